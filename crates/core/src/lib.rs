@@ -1,0 +1,17 @@
+//! Quillpath's state machines and wire messages.
+//!
+//! Nothing here opens a socket, reads a clock or draws ambient randomness. Time and seeds are
+//! arguments, so the servers and the simulator drive the same code.
+
+mod key;
+pub mod model;
+mod time;
+pub mod wire;
+
+pub use key::{BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, Hint, Namespace, Span, Tenant};
+pub use time::Time;
+
+/// The longest prompt that is served, in tokens.
+pub const MAX_PROMPT_TOKENS: usize = 262_144;
+/// The longest answer that is served, in tokens.
+pub const MAX_OUTPUT_TOKENS: u32 = 131_072;

@@ -1,0 +1,135 @@
+//! The stand-in model: blocks are chained hashes of the tokens, paid for in CPU work.
+
+use std::num::NonZeroU32;
+
+use aws_lc_rs::pbkdf2;
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use crate::{BLOCK_TOKENS, Namespace};
+
+/// The stand-in's name, unless its operator gives it another.
+pub const DEFAULT_NAME: &str = "stand-in";
+
+/// Everything about a model that its blocks depend on. A real engine's numbers are zero.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ModelSpec {
+    pub name: String,
+    pub work_per_token: u32,
+    pub block_bytes: u32,
+}
+
+impl ModelSpec {
+    /// About two seconds of CPU for 30,000 tokens.
+    pub fn full(name: &str) -> Self {
+        Self { name: name.to_owned(), work_per_token: 500, block_bytes: 256 }
+    }
+
+    /// Cheap enough for many workers on one machine.
+    pub fn light(name: &str) -> Self {
+        Self { name: name.to_owned(), work_per_token: 1, block_bytes: 64 }
+    }
+
+    /// A model served by a real engine behind a bridge.
+    pub fn engine(name: &str) -> Self {
+        Self { name: name.to_owned(), work_per_token: 0, block_bytes: 0 }
+    }
+
+    pub fn is_engine(&self) -> bool {
+        self.block_bytes == 0
+    }
+
+    /// Starts the chain of block contents.
+    pub fn first_link(&self, namespace: &Namespace) -> Link {
+        let mut hash = Sha256::new_with_prefix(b"quillpath-stand-in-1");
+        for field in [&self.name, namespace.tenant.as_str(), &namespace.salt] {
+            hash.update((field.len() as u32).to_le_bytes());
+            hash.update(field);
+        }
+        Link(hash.finalize().into())
+    }
+
+    /// Computes the block of up to 16 `tokens` that follows `link`, appends it to `out`, and
+    /// returns the next link.
+    pub fn block(&self, link: Link, tokens: &[u32], out: &mut Vec<u8>) -> Link {
+        let rounds = NonZeroU32::new(self.work_per_token * tokens.len() as u32)
+            .expect("a stand-in's block has tokens, and work for each");
+        let mut state = [0; 32];
+        let salt = bytemuck::cast_slice(tokens);
+        pbkdf2::derive(pbkdf2::PBKDF2_HMAC_SHA256, rounds, salt, &link.0, &mut state);
+        let start = out.len();
+        for i in 0..self.block_bytes / 32 {
+            out.extend_from_slice(&expand(&state, i));
+        }
+        Link::after(&out[start..])
+    }
+
+    /// The seed of a prompt's answer, by a full recompute.
+    pub fn recompute(&self, namespace: &Namespace, prompt: &[u32]) -> Seed {
+        let mut link = self.first_link(namespace);
+        let mut reader = Reader::default();
+        let mut block = Vec::new();
+        for tokens in prompt.chunks(BLOCK_TOKENS) {
+            block.clear();
+            link = self.block(link, tokens, &mut block);
+            reader.read(&block);
+        }
+        reader.seed()
+    }
+}
+
+fn expand(state: &[u8; 32], index: u32) -> [u8; 32] {
+    Sha256::new_with_prefix(state).chain_update(index.to_le_bytes()).finalize().into()
+}
+
+/// What a block needs from the one before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Link([u8; 32]);
+
+impl Link {
+    pub fn after(block: &[u8]) -> Self {
+        Self(Sha256::digest(block).into())
+    }
+}
+
+/// Reads every byte of a prompt's blocks in order, as attention would.
+#[derive(Clone, Default)]
+pub struct Reader(Sha256);
+
+impl Reader {
+    pub fn read(&mut self, block: &[u8]) {
+        self.0.update(block);
+    }
+
+    pub fn seed(self) -> Seed {
+        Seed(self.0.finalize().into())
+    }
+}
+
+/// Determines every token of an answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Seed(pub [u8; 32]);
+
+impl Seed {
+    pub fn token(&self, index: u32) -> OutputToken {
+        OutputToken(bytemuck::pod_read_unaligned(&expand(&self.0, index)[..4]))
+    }
+
+    /// The text of the answer's first `tokens` tokens.
+    pub fn text(&self, tokens: u32) -> String {
+        (0..tokens).flat_map(|index| self.token(index).text().map(char::from)).collect()
+    }
+}
+
+/// One token of an answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OutputToken([u8; 4]);
+
+impl OutputToken {
+    /// Eight hexadecimal digits and a space, in ASCII.
+    pub fn text(self) -> [u8; 9] {
+        let mut text = [b' '; 9];
+        hex::encode_to_slice(self.0, &mut text[..8]).expect("four bytes make eight digits");
+        text
+    }
+}

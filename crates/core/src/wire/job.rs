@@ -1,0 +1,148 @@
+//! One request's messages between a router and a worker.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{Load, Member};
+use crate::model::OutputToken;
+use crate::{BLOCK_TOKENS, Namespace, Span};
+
+/// Names one attempt at a request, among those of one router.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct JobId(pub u64);
+
+/// Orders requests by arrival, roughly. A job waits for blocks only from jobs of lower rank, so
+/// waits form no cycle, however wrong the routers' clocks are.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Rank(pub u64);
+
+/// From a router to a worker.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Order {
+    /// Starts a job on a stand-in worker.
+    Run(Box<Job>),
+    /// Starts a job on a bridge.
+    Relay(Box<Relay>),
+    /// Answers [`Update::NeedTokens`] with the whole prompt.
+    Tokens(Vec<u32>),
+    /// Answers [`Update::NeedPlan`].
+    Plan(Plan),
+    Cancel,
+}
+
+/// From a worker to a router.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Update {
+    /// The job would wait longer than its terms allow. It is over.
+    Refused(Box<Load>),
+    /// The job needs a part of the prompt that the router left out.
+    NeedTokens,
+    /// The job has much to compute after its first `held` blocks. Has anyone else begun on it?
+    NeedPlan {
+        held: u32,
+    },
+    /// The job is alive. Sent at least every [`PROGRESS_INTERVAL`] while nothing else is.
+    Progress,
+    /// The answer's first tokens. The job is over once all that were asked for are sent.
+    Began {
+        sources: TokenSources,
+        tokens: Vec<OutputToken>,
+    },
+    Tokens(Vec<OutputToken>),
+    /// An engine's response begins. Sent only once its first token, or its error, has arrived.
+    RelayHead {
+        status: u16,
+        content_type: String,
+        sources: TokenSources,
+    },
+    RelayBody(Bytes),
+    /// An engine's response is complete.
+    RelayEnd,
+    /// The worker cannot finish the job. It is over.
+    Failed,
+}
+
+/// How often a worker shows that a job is alive.
+pub const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Job {
+    pub namespace: Namespace,
+    pub prompt: Outline,
+    /// The answer's tokens that are wanted. A resumed answer starts above zero.
+    pub output: std::ops::Range<u32>,
+    pub plan: Plan,
+    pub terms: Terms,
+}
+
+/// A prompt without the parts that the worker is not expected to need.
+///
+/// Blocks before the span are left out: the worker holds the span's first block, and finds them
+/// by its parents. Blocks in the span are named by key. What follows is given as tokens.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Outline {
+    pub span: Span,
+    pub tokens: Vec<u32>,
+}
+
+impl Outline {
+    /// The whole prompt's length in tokens.
+    pub fn token_count(&self) -> usize {
+        self.span.end() * BLOCK_TOKENS + self.tokens.len()
+    }
+}
+
+/// Where a worker may find the blocks that it lacks. It is only a hint.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Plan {
+    pub peer: Option<Member>,
+    /// The peer holds, or soon will, the blocks before this position.
+    pub peer_to: u32,
+    /// Past the peer's blocks, the store holds those before this position.
+    pub store_to: u32,
+}
+
+/// The conditions on which a worker may take a job.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Terms {
+    pub rank: Rank,
+    /// The worker refuses at once if it expects the job to wait longer for the compute lane.
+    pub max_wait: Duration,
+    /// The router gives up on the first token after this long.
+    pub deadline: Duration,
+    /// The tenant is asking for more than its share of the fleet, so others go first.
+    pub over_share: bool,
+}
+
+/// A client's request, whole, for a real engine.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Relay {
+    pub namespace: Namespace,
+    pub path: String,
+    /// The headers to pass on, such as `traceparent`.
+    pub headers: Vec<(String, String)>,
+    pub body: Bytes,
+    pub prompt_tokens: u32,
+    /// The tokens that the router expects the engine to find in its cache.
+    pub expected_cached: u32,
+    pub terms: Terms,
+}
+
+/// Where a worker got the tokens of a prompt.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenSources {
+    pub fast: u32,
+    pub peer: u32,
+    pub store: u32,
+    pub computed: u32,
+}
+
+impl TokenSources {
+    pub fn cached(&self) -> u32 {
+        self.fast + self.peer + self.store
+    }
+}

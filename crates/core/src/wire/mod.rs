@@ -1,0 +1,21 @@
+//! What nodes say to each other. Each frame on a link is one of these messages, in postcard.
+//!
+//! | Link | Dialled by | Dialler sends | Listener sends |
+//! |---|---|---|---|
+//! | to a router | workers, stores, bridges | [`ToRouter`] | [`FromRouter`] |
+//! | to a worker | workers | [`ToPeer`] | [`FromPeer`] |
+//! | to a store | workers | [`ToStore`] | [`FromStore`] |
+
+mod blocks;
+mod job;
+mod load;
+pub(crate) mod packed;
+mod stream;
+
+pub use blocks::*;
+pub use job::*;
+pub use load::*;
+pub use stream::*;
+
+/// Changes whenever a message does. Nodes with different versions refuse each other.
+pub const VERSION: u32 = 1;

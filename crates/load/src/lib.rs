@@ -1,0 +1,1 @@
+//! An open-loop client that checks every answer.

@@ -1,0 +1,1 @@
+//! Turns request bodies into tokens and block keys.

@@ -1,0 +1,3 @@
+//! The `quillpath` command.
+
+fn main() {}

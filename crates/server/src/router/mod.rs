@@ -1,0 +1,1 @@
+//! The router: any number run side by side, each with the whole index.
