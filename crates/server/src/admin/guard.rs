@@ -1,0 +1,129 @@
+//! Decides who may use the admin API.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use aws_lc_rs::constant_time::verify_slices_are_equal;
+use axum::extract::{Request, State};
+use axum::http::uri::Authority;
+use axum::http::{HeaderMap, HeaderName, Method, StatusCode, header};
+use axum::middleware::Next;
+use axum::response::Response;
+use sha2::{Digest, Sha256};
+
+use super::Failure;
+use crate::args::NodeArgs;
+
+const SHORTEST_TOKEN: usize = 16;
+
+/// Paths that reveal nothing: probes carry no token, and the live page must load to ask for one.
+const OPEN_PATHS: [&str; 4] = ["/ready", "/", "/page.js", "/page.css"];
+
+pub(super) enum Guard {
+    /// Callers show the token with this digest.
+    Token([u8; 32]),
+    /// Only this machine can connect.
+    Loopback,
+}
+
+impl Guard {
+    pub(super) fn new(node: &NodeArgs) -> anyhow::Result<Self> {
+        let Some(path) = &node.admin_token_file else {
+            ensure!(
+                node.admin.ip().is_loopback(),
+                "--admin {} is beyond loopback, so it needs --admin-token-file",
+                node.admin
+            );
+            return Ok(Self::Loopback);
+        };
+        let text = std::fs::read_to_string(path)
+            .with_context(|| format!("cannot read --admin-token-file {}", path.display()))?;
+        let token = text.trim();
+        ensure!(
+            token.len() >= SHORTEST_TOKEN && token.bytes().all(|byte| byte.is_ascii_graphic()),
+            "{} must hold a token of at least {SHORTEST_TOKEN} ASCII characters, with no spaces",
+            path.display()
+        );
+        Ok(Self::Token(Sha256::digest(token).into()))
+    }
+
+    fn admit(&self, headers: &HeaderMap) -> Result<(), Failure> {
+        let text = |name: HeaderName| headers.get(name).and_then(|value| value.to_str().ok());
+        match self {
+            Self::Token(digest) => {
+                let shown = text(header::AUTHORIZATION)
+                    .and_then(|value| value.split_once(' '))
+                    .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
+                    .map_or("", |(_, token)| token.trim());
+                verify_slices_are_equal(&Sha256::digest(shown), digest).map_err(|_| {
+                    let message = "send the admin token as `Authorization: Bearer TOKEN`";
+                    Failure(StatusCode::UNAUTHORIZED, message.into())
+                })
+            }
+            // Any web page in the operator's browser can reach loopback too, either directly or
+            // by pointing its own name there.
+            Self::Loopback => {
+                let host = text(header::HOST);
+                let is_same_origin = text(header::ORIGIN)
+                    .is_none_or(|origin| origin.strip_prefix("http://") == host);
+                if is_same_origin && host.is_none_or(is_literal_host) {
+                    return Ok(());
+                }
+                let message = "without --admin-token-file, the admin API answers only at \
+                               localhost or an IP address, and not to pages of other sites";
+                Err(Failure(StatusCode::FORBIDDEN, message.into()))
+            }
+        }
+    }
+}
+
+fn is_literal_host(host: &str) -> bool {
+    host.parse::<Authority>().is_ok_and(|authority| {
+        let name = authority.host().trim_matches(['[', ']']);
+        name.eq_ignore_ascii_case("localhost") || name.parse::<IpAddr>().is_ok()
+    })
+}
+
+pub(super) async fn check(
+    State(guard): State<Arc<Guard>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Failure> {
+    let reads = matches!(*request.method(), Method::GET | Method::HEAD);
+    if !(reads && OPEN_PATHS.contains(&request.uri().path())) {
+        guard.admit(request.headers())?;
+    }
+    Ok(next.run(request).await)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn refusal(guard: &Guard, headers: &[(&'static str, &str)]) -> Option<u16> {
+        let headers = headers
+            .iter()
+            .map(|(name, value)| (HeaderName::from_static(name), value.parse().unwrap()));
+        guard.admit(&headers.collect()).err().map(|failure| failure.0.as_u16())
+    }
+
+    #[test]
+    fn a_token_is_asked_of_every_caller() {
+        let guard = Guard::Token(Sha256::digest("a-long-enough-token").into());
+        assert_eq!(refusal(&guard, &[("authorization", "Bearer a-long-enough-token")]), None);
+        assert_eq!(refusal(&guard, &[("authorization", "Bearer another")]), Some(401));
+        assert_eq!(refusal(&guard, &[("host", "localhost")]), Some(401));
+    }
+
+    #[test]
+    fn loopback_turns_away_pages_of_other_sites() {
+        let guard = Guard::Loopback;
+        let host = ("host", "127.0.0.1:8001");
+        assert_eq!(refusal(&guard, &[host]), None);
+        assert_eq!(refusal(&guard, &[("host", "[::1]:8001")]), None);
+        assert_eq!(refusal(&guard, &[host, ("origin", "http://127.0.0.1:8001")]), None);
+        assert_eq!(refusal(&guard, &[host, ("origin", "http://site.example")]), Some(403));
+        assert_eq!(refusal(&guard, &[("host", "site.example:8001")]), Some(403));
+    }
+}

@@ -1,0 +1,91 @@
+//! The admin API that every node serves: readiness, metrics and whatever its role adds.
+
+mod explain;
+mod guard;
+
+use std::sync::Arc;
+
+use anyhow::Context;
+use axum::Router;
+use axum::http::{StatusCode, header};
+use axum::middleware::from_fn_with_state;
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use prometheus_client::encoding::text::encode;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+use tokio::net::TcpListener;
+
+pub use explain::{Holding, Question, Tier, explain_route};
+
+use crate::args::NodeArgs;
+use guard::Guard;
+
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// Binds the node's admin address and serves it in the background.
+///
+/// `/ready` and `/metrics` are added to `routes`. Metrics are served under the names that
+/// `registry` gives them, so make it with [`registry`].
+pub async fn serve(
+    node: &NodeArgs,
+    registry: Registry,
+    ready: impl Fn() -> bool + Send + Sync + 'static,
+    routes: Router,
+) -> anyhow::Result<()> {
+    let guard = Arc::new(Guard::new(node)?);
+    let listener = TcpListener::bind(node.admin)
+        .await
+        .with_context(|| format!("cannot listen on --admin {}", node.admin))?;
+    tracing::info!(address = %listener.local_addr()?, "serving the admin API");
+
+    let (registry, ready) = (Arc::new(registry), Arc::new(ready));
+    let app = routes
+        .route("/metrics", get(async move || metrics(&registry)))
+        .route("/ready", get(async move || readiness(ready())))
+        .layer(from_fn_with_state(guard, guard::check));
+    tokio::spawn(axum::serve(listener, app).into_future());
+    Ok(())
+}
+
+/// A registry that starts every metric's name with `quillpath_`.
+pub fn registry() -> Registry {
+    let mut registry = Registry::with_prefix("quillpath");
+    let version = ("version".into(), env!("CARGO_PKG_VERSION").into());
+    registry.sub_registry_with_label(version).register(
+        "build_info",
+        "Always 1; the label gives the running version",
+        ConstGauge::new(1_i64),
+    );
+    registry
+}
+
+fn metrics(registry: &Registry) -> Response {
+    let mut text = String::new();
+    encode(&mut text, registry).expect("writing to a string cannot fail");
+    ([(header::CONTENT_TYPE, OPEN_METRICS)], text).into_response()
+}
+
+fn readiness(is_ready: bool) -> (StatusCode, &'static str) {
+    if is_ready {
+        (StatusCode::OK, "ready\n")
+    } else {
+        (StatusCode::SERVICE_UNAVAILABLE, "not ready\n")
+    }
+}
+
+/// An admin request that was not served, and why.
+#[derive(Debug)]
+pub struct Failure(pub StatusCode, pub String);
+
+impl Failure {
+    pub fn bad_request(cause: impl ToString) -> Self {
+        Self(StatusCode::BAD_REQUEST, cause.to_string())
+    }
+}
+
+impl IntoResponse for Failure {
+    fn into_response(self) -> Response {
+        (self.0, axum::Json(serde_json::json!({"error": {"message": self.1}}))).into_response()
+    }
+}

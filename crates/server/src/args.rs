@@ -1,0 +1,84 @@
+//! Flags that several roles share.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use quillpath_core::model::{DEFAULT_NAME, ModelSpec};
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct NodeArgs {
+    /// This node's name, unique in the cluster
+    #[arg(long, value_parser = node_name)]
+    pub name: String,
+
+    /// Where to serve /ready, /metrics and the rest of the admin API
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:0")]
+    pub admin: SocketAddr,
+
+    /// File with the bearer token that the admin API asks for. Needed beyond loopback
+    #[arg(long, value_name = "FILE")]
+    pub admin_token_file: Option<PathBuf>,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct ModelArgs {
+    /// The name by which clients ask for the model
+    #[arg(long, default_value = DEFAULT_NAME)]
+    pub model: String,
+
+    /// What the stand-in model costs
+    #[arg(long, value_enum, default_value_t)]
+    pub profile: Profile,
+
+    /// Folder with Hugging Face's tokenizer.json and chat template [default: embedded vocabulary]
+    #[arg(long, value_name = "DIR")]
+    pub tokenizer: Option<PathBuf>,
+}
+
+impl ModelArgs {
+    pub fn spec(&self) -> ModelSpec {
+        self.profile.spec(&self.model)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum Profile {
+    /// About two seconds of CPU for 30,000 tokens
+    #[default]
+    Full,
+    /// The same paces with little CPU, for many workers on one machine
+    Light,
+}
+
+impl Profile {
+    pub fn spec(self, model: &str) -> ModelSpec {
+        match self {
+            Self::Full => ModelSpec::full(model),
+            Self::Light => ModelSpec::light(model),
+        }
+    }
+
+    /// The value that selects this profile on a command line.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Full => "full",
+            Self::Light => "light",
+        }
+    }
+}
+
+/// Parses a node's name. Names end up in response headers, logs and file names.
+pub fn node_name(text: &str) -> Result<String, &'static str> {
+    let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
+    if (1..=128).contains(&text.len()) && text.bytes().all(is_plain) {
+        Ok(text.to_owned())
+    } else {
+        Err("a name is 1 to 128 letters, digits, hyphens, underscores and dots")
+    }
+}
+
+/// Parses a speed or a pace.
+pub fn positive(text: &str) -> Result<f32, &'static str> {
+    let number = text.parse().ok().filter(|number: &f32| number.is_normal() && *number > 0.0);
+    number.ok_or("expected a number above zero")
+}
