@@ -3,5 +3,6 @@
 pub mod admin;
 pub mod args;
 pub mod clock;
+pub mod link;
 pub mod router;
 pub mod shutdown;

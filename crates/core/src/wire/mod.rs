@@ -7,6 +7,7 @@
 //! | to a store | workers | [`ToStore`] | [`FromStore`] |
 
 mod blocks;
+pub mod frame;
 mod job;
 mod load;
 pub(crate) mod packed;

@@ -1,0 +1,274 @@
+//! The two halves of an open link. Neither holds a buffer while the link is idle.
+
+use std::future::poll_fn;
+use std::marker::PhantomData;
+use std::mem::{MaybeUninit, take};
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+use std::{fmt, io};
+
+use futures_util::task::AtomicWaker;
+use parking_lot::Mutex;
+use quillpath_core::wire::frame::{self, MAX_FRAME_BYTES};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncRead, AsyncWriteExt, ReadBuf, ReadHalf, WriteHalf};
+use tokio::sync::Notify;
+use tokio::time::timeout;
+use tracing::warn;
+
+use super::handshake::Stream;
+
+/// A link closes rather than hold more unwritten bytes than this.
+pub const MAX_BACKLOG_BYTES: usize = 4 * MAX_FRAME_BYTES;
+/// A link closes if the other end takes none of its bytes for this long.
+pub const STALL_LIMIT: Duration = Duration::from_secs(10);
+const READ_BYTES: usize = 64 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the link is closed")]
+pub struct Closed;
+
+#[derive(Default)]
+struct Outbox {
+    queued: Vec<u8>,
+    /// Bytes that the writer has taken, and not yet given to the kernel.
+    writing: usize,
+    /// Every sender is gone.
+    finished: bool,
+    closed: bool,
+    /// The receiver still hands over what has arrived, though the link is closed.
+    readable: bool,
+}
+
+#[derive(Default)]
+struct Shared {
+    outbox: Mutex<Outbox>,
+    writer: AtomicWaker,
+    reader: AtomicWaker,
+    /// The outbox has emptied, or the link has closed.
+    drained: Notify,
+}
+
+impl Shared {
+    fn close(&self, readable: bool) {
+        *self.outbox.lock() = Outbox { closed: true, readable, ..Outbox::default() };
+        self.writer.wake();
+        self.reader.wake();
+        self.drained.notify_waiters();
+    }
+
+    /// Waits, in the writer's task, until `take` gives a value.
+    async fn wait<T>(&self, mut take: impl FnMut(&mut Outbox) -> Option<T>) -> T {
+        poll_fn(|cx| {
+            self.writer.register(cx.waker());
+            take(&mut self.outbox.lock()).map_or(Poll::Pending, Poll::Ready)
+        })
+        .await
+    }
+}
+
+pub fn open<Out, In>(stream: Stream) -> (Sender<Out>, Receiver<In>) {
+    let (read, mut write) = tokio::io::split(stream);
+    let shared = Arc::new(Shared::default());
+    let writer = shared.clone();
+    tokio::spawn(async move {
+        tokio::select! {
+            biased;
+            () = writer.wait(|outbox| outbox.closed.then_some(())) => {}
+            // After a reset the other end's last words may still wait to be read.
+            Err(error) = write_until_finished(&writer, &mut write) => {
+                writer.close(error.kind() != io::ErrorKind::TimedOut);
+            }
+        }
+        // The other end must learn of the close even while someone here still holds the receiver.
+        let _ = timeout(STALL_LIMIT, write.shutdown()).await;
+    });
+    let sender = Sender { handle: Arc::new(Handle(shared.clone())), messages: PhantomData };
+    (sender, Receiver { shared, read, buffer: Vec::new(), consumed: 0, messages: PhantomData })
+}
+
+async fn write_until_finished(shared: &Shared, write: &mut WriteHalf<Stream>) -> io::Result<()> {
+    loop {
+        let bytes = shared.wait(|outbox| {
+            outbox.writing = outbox.queued.len();
+            (outbox.writing > 0 || outbox.finished).then(|| take(&mut outbox.queued))
+        });
+        let bytes = bytes.await;
+        if bytes.is_empty() {
+            break;
+        }
+        for piece in bytes.chunks(256 << 10) {
+            timeout(STALL_LIMIT, write.write_all(piece)).await??;
+        }
+        timeout(STALL_LIMIT, write.flush()).await??;
+        shared.outbox.lock().writing = 0;
+        shared.drained.notify_waiters();
+    }
+    // Closing with unread input would reset the connection and lose our last bytes, so the other
+    // end gets time to close first.
+    timeout(STALL_LIMIT, write.shutdown()).await??;
+    tokio::time::sleep(STALL_LIMIT).await;
+    Err(io::ErrorKind::TimedOut.into())
+}
+
+/// A message encoded once, to be sent on many links.
+pub struct Frame<T>(Vec<u8>, PhantomData<fn(T)>);
+
+impl<T: Serialize> Frame<T> {
+    pub fn new(message: &T) -> Result<Self, frame::Error> {
+        let mut bytes = Vec::new();
+        frame::encode(message, &mut bytes)?;
+        Ok(Self(bytes, PhantomData))
+    }
+}
+
+struct Handle(Arc<Shared>);
+
+impl Drop for Handle {
+    fn drop(&mut self) {
+        self.0.outbox.lock().finished = true;
+        self.0.writer.wake();
+    }
+}
+
+/// Sends messages without blocking. Once every clone is dropped, the link is flushed and closed.
+pub struct Sender<T> {
+    handle: Arc<Handle>,
+    messages: PhantomData<fn(T)>,
+}
+
+impl<T> Clone for Sender<T> {
+    fn clone(&self) -> Self {
+        Self { handle: self.handle.clone(), messages: PhantomData }
+    }
+}
+
+impl<T> fmt::Debug for Sender<T> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Sender").field("closed", &self.is_closed()).finish()
+    }
+}
+
+impl<T: Serialize> Sender<T> {
+    /// Queues a message. All that are queued before the link's task next runs leave in one write.
+    pub fn send(&self, message: &T) -> Result<(), Closed> {
+        self.queue(|bytes| frame::encode(message, bytes))
+    }
+}
+
+impl<T> Sender<T> {
+    pub fn send_frame(&self, frame: &Frame<T>) -> Result<(), Closed> {
+        self.queue(|bytes| {
+            bytes.extend_from_slice(&frame.0);
+            Ok(())
+        })
+    }
+
+    fn queue(
+        &self,
+        append: impl FnOnce(&mut Vec<u8>) -> Result<(), frame::Error>,
+    ) -> Result<(), Closed> {
+        let shared = &self.handle.0;
+        let mut outbox = shared.outbox.lock();
+        if outbox.closed {
+            return Err(Closed);
+        }
+        let appended = append(&mut outbox.queued);
+        let backlog = outbox.queued.len() + outbox.writing;
+        drop(outbox);
+        match appended {
+            Ok(()) if backlog <= MAX_BACKLOG_BYTES => {
+                shared.writer.wake();
+                return Ok(());
+            }
+            Ok(()) => warn!("closing a link that is over {MAX_BACKLOG_BYTES} bytes behind"),
+            Err(error) => warn!("closing a link: {error}"),
+        }
+        self.close();
+        Err(Closed)
+    }
+
+    /// The bytes that are queued and not yet with the kernel.
+    pub fn backlog(&self) -> usize {
+        let outbox = self.handle.0.outbox.lock();
+        outbox.queued.len() + outbox.writing
+    }
+
+    /// Waits until the backlog is at most `bytes`, as it is once the link has closed.
+    pub async fn drain_to(&self, bytes: usize) {
+        loop {
+            let drained = pin!(self.handle.0.drained.notified());
+            if self.backlog() <= bytes {
+                return;
+            }
+            drained.await;
+        }
+    }
+
+    /// Ends the link in both directions at once, and drops what is queued.
+    pub fn close(&self) {
+        self.handle.0.close(false);
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.handle.0.outbox.lock().closed
+    }
+}
+
+pub struct Receiver<T> {
+    shared: Arc<Shared>,
+    read: ReadHalf<Stream>,
+    buffer: Vec<u8>,
+    consumed: usize,
+    messages: PhantomData<fn() -> T>,
+}
+
+impl<T: DeserializeOwned> Receiver<T> {
+    /// The next message, or `None` once the link has closed. Cancel-safe.
+    pub async fn recv(&mut self) -> Option<T> {
+        let message = poll_fn(|cx| self.poll_recv(cx)).await;
+        if message.is_none() {
+            self.shared.close(false);
+        }
+        message
+    }
+
+    fn poll_recv(&mut self, cx: &mut Context<'_>) -> Poll<Option<T>> {
+        self.shared.reader.register(cx.waker());
+        if matches!(*self.shared.outbox.lock(), Outbox { closed: true, readable: false, .. }) {
+            return Poll::Ready(None);
+        }
+        loop {
+            match frame::decode(&self.buffer[self.consumed..]) {
+                Ok(Some((message, length))) => {
+                    self.consumed += length;
+                    if self.consumed == self.buffer.len() {
+                        (self.buffer, self.consumed) = (Vec::new(), 0);
+                    }
+                    return Poll::Ready(Some(message));
+                }
+                Ok(None) if ready!(self.poll_fill(cx)) => {}
+                Ok(None) => return Poll::Ready(None),
+                Err(error) => {
+                    warn!("closing a link: {error}");
+                    return Poll::Ready(None);
+                }
+            }
+        }
+    }
+
+    /// Reads more bytes. Returns false at the end of the stream.
+    #[inline(never)]
+    fn poll_fill(&mut self, cx: &mut Context<'_>) -> Poll<bool> {
+        // The scratch space is on the stack, so thousands of waiting links share it.
+        let mut scratch = [MaybeUninit::uninit(); READ_BYTES];
+        let mut scratch = ReadBuf::uninit(&mut scratch);
+        let outcome = ready!(Pin::new(&mut self.read).poll_read(cx, &mut scratch));
+        self.buffer.drain(..take(&mut self.consumed));
+        self.buffer.extend_from_slice(scratch.filled());
+        Poll::Ready(outcome.is_ok() && !scratch.filled().is_empty())
+    }
+}

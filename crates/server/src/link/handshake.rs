@@ -1,0 +1,114 @@
+//! What two nodes say before any message moves.
+//!
+//! 1. Each sends a greeting: its wire version, whether it uses TLS, and a fresh challenge.
+//! 2. TLS begins, if both use it.
+//! 3. The dialler sends its proof. The listener sends its own only if that one is right, so a
+//!    stranger who connects gets nothing to guess the secret against.
+//!
+//! A proof is an HMAC of the prover's side, both greetings and a value that TLS derives from the
+//! session's keys. It is worthless in the other direction and on any other connection.
+
+use anyhow::{Context, Result, ensure};
+use aws_lc_rs::{hmac, rand};
+use quillpath_core::wire::VERSION;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use super::LinkArgs;
+use super::tls::Tls;
+
+/// The magic and the version stay at the front of the greeting in every release.
+const MAGIC: &[u8; 9] = b"quillpath";
+const CHALLENGE_BYTES: usize = 32;
+const PROOF_BYTES: usize = 32;
+const MIN_SECRET_BYTES: usize = 16;
+const WRONG_SECRET: &str = "it does not hold the same --cluster-secret-file as this node";
+
+pub trait Duplex: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Duplex for T {}
+pub type Stream = Box<dyn Duplex>;
+
+#[derive(Clone, Copy)]
+pub enum Side {
+    Dialler,
+    Listener,
+}
+
+pub struct Credentials {
+    key: hmac::Key,
+    has_secret: bool,
+    tls: Option<Tls>,
+}
+
+impl Credentials {
+    pub fn load(args: &LinkArgs) -> Result<Self> {
+        let mut secret = Vec::new();
+        if let Some(path) = &args.cluster_secret_file {
+            let flag = format!("--cluster-secret-file {}", path.display());
+            let contents = std::fs::read(path).with_context(|| format!("cannot read {flag}"))?;
+            secret = contents.trim_ascii().to_vec();
+            ensure!(
+                secret.len() >= MIN_SECRET_BYTES,
+                "{flag} must hold at least {MIN_SECRET_BYTES} bytes, such as `openssl rand -hex 32` prints"
+            );
+        }
+        let key = hmac::Key::new(hmac::HMAC_SHA256, &secret);
+        Ok(Self { key, has_secret: !secret.is_empty(), tls: Tls::load(args)? })
+    }
+
+    pub fn has_secret(&self) -> bool {
+        self.has_secret
+    }
+
+    pub async fn shake_hands(&self, mut tcp: TcpStream, side: Side) -> Result<Stream> {
+        let ours = self.greeting()?;
+        tcp.write_all(&ours).await?;
+        let theirs = self.read_greeting(&mut tcp).await?;
+        let (mut stream, session) = match &self.tls {
+            Some(tls) => tls.begin(tcp, side).await?,
+            None => (Box::new(tcp) as Stream, [0; 32]),
+        };
+        let our_claim = [&[side as u8], &ours[..], &theirs, &session].concat();
+        let their_claim = [&[1 - side as u8], &theirs[..], &ours, &session].concat();
+        let our_proof = hmac::sign(&self.key, &our_claim);
+
+        if let Side::Dialler = side {
+            send(&mut stream, our_proof.as_ref()).await?;
+        }
+        let mut their_proof = [0; PROOF_BYTES];
+        stream.read_exact(&mut their_proof).await?;
+        let proved = hmac::verify(&self.key, &their_claim, &their_proof).is_ok();
+        if let Side::Listener = side {
+            // Zeros in place of a proof let the dialler name the cause.
+            send(&mut stream, if proved { our_proof.as_ref() } else { &[0; PROOF_BYTES] }).await?;
+        }
+        ensure!(proved, WRONG_SECRET);
+        Ok(stream)
+    }
+
+    fn greeting(&self) -> Result<Vec<u8>> {
+        let mut challenge = [0; CHALLENGE_BYTES];
+        rand::fill(&mut challenge).ok().context("the system gave no random bytes")?;
+        Ok([&MAGIC[..], &VERSION.to_le_bytes(), &[self.tls.is_some().into()], &challenge].concat())
+    }
+
+    async fn read_greeting(&self, tcp: &mut TcpStream) -> Result<Vec<u8>> {
+        let mut magic = [0; MAGIC.len()];
+        tcp.read_exact(&mut magic).await?;
+        ensure!(&magic == MAGIC, "it is not a Quillpath node's --listen port");
+        let version = tcp.read_u32_le().await?;
+        ensure!(version == VERSION, "it speaks wire version {version}, and this node {VERSION}");
+        let mut rest = [0; 1 + CHALLENGE_BYTES];
+        tcp.read_exact(&mut rest).await?;
+        ensure!(
+            rest[0] == u8::from(self.tls.is_some()),
+            "only one of the two nodes has --cluster-tls-cert"
+        );
+        Ok([&magic[..], &version.to_le_bytes(), &rest].concat())
+    }
+}
+
+async fn send(stream: &mut Stream, bytes: &[u8]) -> std::io::Result<()> {
+    stream.write_all(bytes).await?;
+    stream.flush().await
+}

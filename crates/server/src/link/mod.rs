@@ -1,0 +1,202 @@
+//! Links between nodes: typed messages over TCP, once both ends have proved the cluster secret.
+
+mod channel;
+mod handshake;
+mod tls;
+
+use std::marker::PhantomData;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use socket2::{SockRef, TcpKeepalive};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+use tracing::warn;
+
+pub use self::channel::{Closed, Frame, MAX_BACKLOG_BYTES, Receiver, STALL_LIMIT, Sender};
+use self::handshake::{Credentials, Side, Stream};
+
+/// The time allowed for connecting and proving the secret.
+const HANDSHAKE_LIMIT: Duration = Duration::from_secs(3);
+/// Connections that may be proving the secret at once. Others wait in the kernel's queue.
+const MAX_HANDSHAKES: usize = 1024;
+/// A whole fleet dials a restarted router at the same moment.
+const ACCEPT_QUEUE: u32 = 8192;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct LinkArgs {
+    /// Address on which to listen for other nodes
+    #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:0")]
+    pub listen: SocketAddr,
+    /// Host, or host:port, at which other nodes reach this one [default: the --listen address]
+    #[arg(long, value_name = "HOST[:PORT]")]
+    pub advertise: Option<String>,
+    /// File with the secret that nodes prove to each other. Needed beyond loopback
+    #[arg(long, value_name = "FILE")]
+    pub cluster_secret_file: Option<PathBuf>,
+    /// Encrypt links between nodes with this PEM certificate, valid for the DNS name "quillpath"
+    #[arg(long, value_name = "FILE", requires_all = ["cluster_tls_key", "cluster_tls_ca"])]
+    pub cluster_tls_cert: Option<PathBuf>,
+    /// PEM private key of --cluster-tls-cert
+    #[arg(long, value_name = "FILE", requires = "cluster_tls_cert")]
+    pub cluster_tls_key: Option<PathBuf>,
+    /// PEM certificate of the authority that signed the nodes' certificates
+    #[arg(long, value_name = "FILE", requires = "cluster_tls_cert")]
+    pub cluster_tls_ca: Option<PathBuf>,
+}
+
+impl Default for LinkArgs {
+    /// A free loopback port, with no secret.
+    fn default() -> Self {
+        Self {
+            listen: ([127, 0, 0, 1], 0).into(),
+            advertise: None,
+            cluster_secret_file: None,
+            cluster_tls_cert: None,
+            cluster_tls_key: None,
+            cluster_tls_ca: None,
+        }
+    }
+}
+
+/// One node's way of reaching the others, and of being reached.
+#[derive(Clone)]
+pub struct Network {
+    credentials: Arc<Credentials>,
+    advertised: Arc<str>,
+    /// Bound early, so that the port is known before anyone listens on it.
+    socket: Arc<Mutex<Option<TcpSocket>>>,
+}
+
+impl Network {
+    pub fn new(args: &LinkArgs) -> Result<Self> {
+        let listen = args.listen;
+        ensure!(
+            listen.ip().is_loopback() || args.cluster_secret_file.is_some(),
+            "--listen {listen} reaches beyond loopback, so it needs --cluster-secret-file"
+        );
+        ensure!(
+            !listen.ip().is_unspecified() || args.advertise.is_some(),
+            "--listen {listen} needs --advertise, the host at which other nodes reach this one"
+        );
+        let credentials = Arc::new(Credentials::load(args)?);
+        let socket = if listen.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(listen).with_context(|| format!("cannot bind --listen {listen}"))?;
+        let advertised = advertised(args.advertise.as_deref(), socket.local_addr()?).into();
+        Ok(Self { credentials, advertised, socket: Arc::new(Mutex::new(Some(socket))) })
+    }
+
+    /// The `host:port` at which other nodes reach this one.
+    pub fn advertised(&self) -> Arc<str> {
+        self.advertised.clone()
+    }
+
+    pub async fn dial<Out: Serialize, In: DeserializeOwned>(
+        &self,
+        address: &str,
+    ) -> Result<(Sender<Out>, Receiver<In>)> {
+        let dialling = async {
+            let tcp = TcpStream::connect(address).await?;
+            ensure!(
+                tcp.peer_addr()?.ip().is_loopback() || self.credentials.has_secret(),
+                "it lies beyond loopback, so this node needs --cluster-secret-file"
+            );
+            secure(tcp, &self.credentials, Side::Dialler).await
+        };
+        let stream = in_time(dialling).await;
+        Ok(channel::open(stream.with_context(|| format!("cannot link to {address}"))?))
+    }
+
+    /// Starts listening. A node does so once.
+    pub async fn listen<Out, In>(&self) -> Result<Listener<Out, In>> {
+        let socket = self.socket.lock().take().context("this node already listens")?;
+        let address = socket.local_addr()?;
+        Ok(Listener {
+            tcp: socket
+                .listen(ACCEPT_QUEUE)
+                .with_context(|| format!("cannot listen on {address}"))?,
+            credentials: self.credentials.clone(),
+            handshakes: JoinSet::new(),
+            messages: PhantomData,
+        })
+    }
+}
+
+fn advertised(given: Option<&str>, bound: SocketAddr) -> String {
+    let Some(given) = given else { return bound.to_string() };
+    if let Ok(ip) = given.parse() {
+        SocketAddr::new(ip, bound.port()).to_string()
+    } else if given.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok()) {
+        given.to_owned()
+    } else {
+        format!("{given}:{}", bound.port())
+    }
+}
+
+async fn in_time(handshake: impl Future<Output = Result<Stream>>) -> Result<Stream> {
+    let outcome = timeout(HANDSHAKE_LIMIT, handshake).await.ok();
+    outcome.with_context(|| format!("no answer within {HANDSHAKE_LIMIT:?}"))?
+}
+
+async fn secure(tcp: TcpStream, credentials: &Credentials, side: Side) -> Result<Stream> {
+    tcp.set_nodelay(true)?;
+    // The kernel ends a link whose other host has gone silent, with or without bytes in flight.
+    let socket = SockRef::from(&tcp);
+    let keepalive = TcpKeepalive::new().with_time(STALL_LIMIT).with_interval(STALL_LIMIT / 5);
+    socket.set_tcp_keepalive(&keepalive)?;
+    socket.set_tcp_user_timeout(Some(STALL_LIMIT))?;
+    credentials.shake_hands(tcp, side).await
+}
+
+pub struct Listener<Out, In> {
+    tcp: TcpListener,
+    credentials: Arc<Credentials>,
+    handshakes: JoinSet<Option<Stream>>,
+    messages: PhantomData<fn(Out) -> In>,
+}
+
+impl<Out: Serialize, In: DeserializeOwned> Listener<Out, In> {
+    /// The next link whose other end has proved the secret. Cancel-safe.
+    pub async fn accept(&mut self) -> (Sender<Out>, Receiver<In>) {
+        loop {
+            tokio::select! {
+                Some(finished) = self.handshakes.join_next() => {
+                    if let Ok(Some(stream)) = finished {
+                        return channel::open(stream);
+                    }
+                }
+                accepted = self.tcp.accept(), if self.handshakes.len() < MAX_HANDSHAKES => {
+                    match accepted {
+                        Ok((tcp, from)) => self.begin_handshake(tcp, from),
+                        Err(error) => {
+                            warn!("cannot accept a link (is `ulimit -n` too low?): {error}");
+                            sleep(Duration::from_millis(250)).await;
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    fn begin_handshake(&mut self, tcp: TcpStream, from: SocketAddr) {
+        let credentials = self.credentials.clone();
+        self.handshakes.spawn(async move {
+            let stream = in_time(secure(tcp, &credentials, Side::Listener)).await;
+            // A port probe or an abandoned dial ends in a bare I/O error, and is not worth a line.
+            if let Err(error) = &stream
+                && !error.is::<std::io::Error>()
+            {
+                warn!("refused a link from {from}: {error:#}");
+            }
+            stream.ok()
+        });
+    }
+}

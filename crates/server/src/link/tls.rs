@@ -1,0 +1,80 @@
+//! TLS between nodes.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow};
+use tokio::net::TcpStream;
+use tokio_rustls::rustls::crypto::aws_lc_rs::default_provider;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_rustls::rustls::version::TLS13;
+use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use super::LinkArgs;
+use super::handshake::{Side, Stream};
+
+/// Nodes learn each other's addresses as they run, so certificates name the cluster, not a host.
+const CERTIFICATE_NAME: &str = "quillpath";
+const EXPORTER_LABEL: &[u8] = b"EXPORTER-quillpath-link";
+
+pub struct Tls {
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
+}
+
+impl Tls {
+    pub fn load(args: &LinkArgs) -> Result<Option<Self>> {
+        let (Some(cert), Some(key), Some(ca)) =
+            (&args.cluster_tls_cert, &args.cluster_tls_key, &args.cluster_tls_ca)
+        else {
+            return Ok(None);
+        };
+        let certificates = |path: &std::path::Path, flag| {
+            let read = CertificateDer::pem_file_iter(path).and_then(Iterator::collect);
+            let read: Vec<_> =
+                read.with_context(|| format!("cannot read {flag} {}", path.display()))?;
+            anyhow::ensure!(!read.is_empty(), "{flag} {} holds no certificate", path.display());
+            Ok(read)
+        };
+        let chain = certificates(cert, "--cluster-tls-cert")?;
+        let key = PrivateKeyDer::from_pem_file(key)
+            .with_context(|| format!("cannot read --cluster-tls-key {}", key.display()))?;
+        let mut roots = RootCertStore::empty();
+        for authority in certificates(ca, "--cluster-tls-ca")? {
+            roots.add(authority).context("cannot use --cluster-tls-ca")?;
+        }
+
+        let provider = Arc::new(default_provider());
+        let client = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&TLS13])?
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+        let server = ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&TLS13])?
+            .with_no_client_auth()
+            .with_single_cert(chain, key)
+            .context("cannot use --cluster-tls-cert with --cluster-tls-key")?;
+        Ok(Some(Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() }))
+    }
+
+    /// Returns the encrypted stream, and a value that only the two ends of this session know.
+    pub async fn begin(&self, tcp: TcpStream, side: Side) -> Result<(Stream, [u8; 32])> {
+        let failed = |error| anyhow!("TLS failed: {error}");
+        Ok(match side {
+            Side::Dialler => {
+                let name = CERTIFICATE_NAME.try_into()?;
+                let tls = self.connector.connect(name, tcp).await.map_err(failed)?;
+                let session =
+                    tls.get_ref().1.export_keying_material([0; 32], EXPORTER_LABEL, None)?;
+                (Box::new(tls), session)
+            }
+            Side::Listener => {
+                let tls = self.acceptor.accept(tcp).await.map_err(failed)?;
+                let session =
+                    tls.get_ref().1.export_keying_material([0; 32], EXPORTER_LABEL, None)?;
+                (Box::new(tls), session)
+            }
+        })
+    }
+}
