@@ -1,1 +1,19 @@
 //! Turns request bodies into tokens and block keys.
+//!
+//! [`Body::parse`] reads a request. A [`Tokenizer`] renders and tokenises it as vLLM would. An
+//! [`Encoder`] does the same for a router, and gives a [`Prompt`] with the keys of its blocks.
+
+mod body;
+mod chat;
+mod encoder;
+mod error;
+mod prompt;
+mod template;
+mod tojson;
+mod tokenizer;
+
+pub use body::{Body, Kind, StreamOptions};
+pub use encoder::{Encoder, Pending};
+pub use error::BadRequest;
+pub use prompt::Prompt;
+pub use tokenizer::Tokenizer;

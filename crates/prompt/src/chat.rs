@@ -1,0 +1,176 @@
+//! A chat request's messages and tools, and the shape in which vLLM hands them to a template.
+//!
+//! A router's tokens must equal an engine's, or its block keys name nothing that the engine holds.
+
+use std::fmt;
+use std::sync::Arc;
+
+use minijinja::Value;
+use minijinja::value::Serde;
+use serde::de::{self, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer};
+use serde_json::Map;
+
+#[derive(Clone, Default)]
+pub(crate) struct Chat {
+    pub messages: Vec<Message>,
+    pub tools: Option<Vec<Tool>>,
+    pub documents: Option<Value>,
+    pub reasoning_effort: Option<String>,
+    pub add_generation_prompt: bool,
+    pub continue_final_message: bool,
+    /// `chat_template_kwargs`.
+    pub variables: Map<String, serde_json::Value>,
+}
+
+/// How a template wants a message's content.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ContentFormat {
+    Text,
+    Parts,
+}
+
+#[derive(Clone, Deserialize)]
+#[serde(expecting = "a message with `role` and `content`")]
+pub(crate) struct Message {
+    role: Arc<str>,
+    #[serde(default)]
+    pub content: Content,
+    name: Option<Arc<str>>,
+    tool_calls: Option<Vec<ToolCall>>,
+    tool_call_id: Option<Arc<str>>,
+    reasoning: Option<Arc<str>>,
+    reasoning_content: Option<Arc<str>>,
+}
+
+impl Message {
+    pub fn to_value(&self, format: ContentFormat) -> Value {
+        let mut fields =
+            vec![("role", (&self.role).into()), ("content", self.content.to_value(format))];
+        if &*self.role == "assistant" {
+            if let Some(calls) = self.tool_calls.as_ref().filter(|calls| !calls.is_empty()) {
+                fields.push(("tool_calls", calls.iter().map(|call| &call.0).collect()));
+            }
+            if let Some(text) = self.reasoning.as_ref().or(self.reasoning_content.as_ref()) {
+                fields.extend([("reasoning", text.into()), ("reasoning_content", text.into())]);
+            }
+        }
+        if let Some(id) = self.tool_call_id.as_ref().filter(|_| &*self.role == "tool") {
+            fields.push(("tool_call_id", id.into()));
+        }
+        fields.extend(self.name.iter().map(|name| ("name", name.into())));
+        Value::from_pairs(fields)
+    }
+}
+
+/// The text parts of a message. A string is one part, and null is none.
+#[derive(Clone, Default)]
+pub(crate) struct Content(pub Vec<Arc<str>>);
+
+impl Content {
+    fn to_value(&self, format: ContentFormat) -> Value {
+        let part = |text: &Arc<str>| {
+            Value::from_pairs([("type", Value::from("text")), ("text", text.into())])
+        };
+        match (format, &self.0[..]) {
+            (ContentFormat::Text, [text]) => text.into(),
+            (ContentFormat::Text, parts) => parts.join("\n").into(),
+            (ContentFormat::Parts, parts) => parts.iter().map(part).collect(),
+        }
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(expecting = "a content part with `type` and `text`")]
+struct Part {
+    #[serde(rename = "type")]
+    kind: String,
+    #[serde(alias = "refusal", alias = "thinking")]
+    text: Option<Arc<str>>,
+}
+
+impl<'de> Deserialize<'de> for Content {
+    fn deserialize<D: Deserializer<'de>>(parser: D) -> Result<Self, D::Error> {
+        parser.deserialize_any(ContentVisitor)
+    }
+}
+
+struct ContentVisitor;
+
+impl<'de> Visitor<'de> for ContentVisitor {
+    type Value = Content;
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("a string, a list of text parts or null")
+    }
+
+    fn visit_unit<E>(self) -> Result<Content, E> {
+        Ok(Content::default())
+    }
+
+    fn visit_str<E>(self, text: &str) -> Result<Content, E> {
+        Ok(Content(vec![text.into()]))
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Content, A::Error> {
+        let mut texts = Vec::new();
+        while let Some(Part { kind, text }) = parts.next_element()? {
+            if !matches!(&*kind, "text" | "input_text" | "output_text" | "refusal" | "thinking") {
+                let problem = format!("only text is supported, not a part of type `{kind}`");
+                return Err(de::Error::custom(problem));
+            }
+            texts.push(text.ok_or_else(|| de::Error::missing_field("text"))?);
+        }
+        Ok(Content(texts))
+    }
+}
+
+/// A call that the assistant made. Its arguments arrive as a string of JSON, and templates expect
+/// them parsed.
+#[derive(Clone, Deserialize)]
+#[serde(try_from = "Map<String, serde_json::Value>")]
+struct ToolCall(Value);
+
+impl TryFrom<Map<String, serde_json::Value>> for ToolCall {
+    type Error = String;
+
+    fn try_from(mut call: Map<String, serde_json::Value>) -> Result<Self, String> {
+        let function = call.get_mut("function").and_then(|function| function.as_object_mut());
+        let function = function.ok_or("a tool call needs a `function` object")?;
+        let arguments = function.entry("arguments").or_insert(serde_json::Value::Null);
+        if arguments.is_null() || arguments == "" {
+            *arguments = Map::new().into();
+        } else if let Some(json) = arguments.as_str() {
+            *arguments = serde_json::from_str(json)
+                .map_err(|error| format!("`function.arguments` is not valid JSON ({error})"))?;
+        }
+        Ok(Self(Serde(call).into()))
+    }
+}
+
+/// A tool on offer. Templates print it as JSON, so the order of its fields matters.
+#[derive(Clone, Deserialize)]
+#[serde(expecting = "a tool with a `function`")]
+pub(crate) struct Tool {
+    function: Function,
+}
+
+#[derive(Clone, Deserialize)]
+#[serde(expecting = "a function with a `name`")]
+struct Function {
+    name: Arc<str>,
+    description: Option<Arc<str>>,
+    parameters: Option<Value>,
+}
+
+impl Tool {
+    pub fn to_value(&self) -> Value {
+        let Function { name, description, parameters } = self.function.clone();
+        let function = Value::from_pairs([
+            ("name", Value::from(name)),
+            ("description", description.into()),
+            ("parameters", parameters.into()),
+        ]);
+        Value::from_pairs([("type", "function".into()), ("function", function)])
+    }
+}
