@@ -1,1 +1,7 @@
 //! An open-loop client that checks every answer.
+
+pub mod measure;
+mod request;
+pub mod workload;
+
+pub use request::{Fleet, Request, Segment, mix};

@@ -1,0 +1,105 @@
+//! The built-in workloads, as numbers.
+
+use std::fmt;
+
+use clap::ValueEnum;
+
+use super::draw::Length;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Kind {
+    /// Editor traffic: short turns on shared repositories, and now and then a cold one
+    Steady,
+    /// Conversations that grow by tool output, with prompts of about 60,000 tokens
+    Agents,
+    /// Steady, but in the middle third a crowd on one new repository sends half of all requests
+    FlashCrowd,
+    /// Steady, but a third of the way in, commits and a new system prompt invalidate prefixes
+    Invalidation,
+    /// Editor traffic on repositories that add up to three times the fleet's fast memory
+    WorkingSet,
+    /// Steady, but in the middle third one tenant adds a third more requests, with long tails
+    NoisyTenant,
+    /// Steady with answers of 200 tokens; give the workers --decode-tokens-per-s 50
+    LongAnswers,
+    /// Every request opens with the same 36,000 tokens
+    HotPrefix,
+    /// Steady, plus one tenant that adds a tenth more requests, each long and unique
+    Flood,
+}
+
+impl fmt::Display for Kind {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.to_possible_value().expect("no kind is hidden").get_name())
+    }
+}
+
+/// Populations are for one worker of 200,000 blocks.
+#[derive(Clone, Copy)]
+pub(super) struct Shape {
+    pub tenants: f64,
+    pub repositories: f64,
+    pub users: f64,
+    pub smallest_repository: u32,
+    /// The share of sessions that use only a repository's first part.
+    pub partial_share: f64,
+    /// The share of requests that open a repository which nobody has seen.
+    pub cold_share: f64,
+    /// What a turn adds to its session's history, for later turns to build on.
+    pub turn: Length,
+    /// What follows the history in one request only, such as the text around the cursor.
+    pub tail: Length,
+    /// A session ends when its history reaches between a third of this and all of it.
+    pub longest_history: u32,
+    pub answer: Length,
+}
+
+const EDITOR: Shape = Shape {
+    tenants: 0.83,
+    repositories: 21.0,
+    users: 83.0,
+    smallest_repository: 18_000,
+    partial_share: 0.25,
+    cold_share: 0.007,
+    turn: Length { median: 110, longest: 2_000 },
+    tail: Length { median: 70, longest: 1_500 },
+    longest_history: 4_500,
+    answer: Length { median: 16, longest: 64 },
+};
+
+impl Kind {
+    /// Whether the middle of a step differs from its ends.
+    pub fn has_burst(self) -> bool {
+        matches!(self, Self::FlashCrowd | Self::Invalidation | Self::NoisyTenant)
+    }
+
+    pub(super) fn shape(self) -> Shape {
+        match self {
+            Self::Agents => Shape {
+                repositories: 10.0,
+                users: 25.0,
+                turn: Length { median: 1_000, longest: 12_000 },
+                longest_history: 90_000,
+                ..EDITOR
+            },
+            // 400 repositories of 24,000 tokens are three times 200,000 blocks.
+            Self::WorkingSet => {
+                Shape { repositories: 400.0, users: 400.0, partial_share: 0.0, ..EDITOR }
+            }
+            Self::LongAnswers => {
+                Shape { answer: Length { median: u32::MAX, longest: 200 }, ..EDITOR }
+            }
+            // Longer tails replace the cold repositories, so that the ceiling equals steady's.
+            Self::HotPrefix => Shape {
+                tenants: 0.0,
+                repositories: 0.0,
+                smallest_repository: super::population::LARGEST_REPOSITORY,
+                partial_share: 0.0,
+                cold_share: 0.0,
+                tail: Length { median: 185, longest: 3_000 },
+                ..EDITOR
+            },
+            _ => EDITOR,
+        }
+    }
+}
