@@ -5,6 +5,8 @@ use std::path::PathBuf;
 
 use quillpath_core::model::{DEFAULT_NAME, ModelSpec};
 
+use crate::link::LinkArgs;
+
 #[derive(Clone, Debug, clap::Args)]
 pub struct NodeArgs {
     /// This node's name, unique in the cluster
@@ -18,6 +20,9 @@ pub struct NodeArgs {
     /// File with the bearer token that the admin API asks for. Needed beyond loopback
     #[arg(long, value_name = "FILE")]
     pub admin_token_file: Option<PathBuf>,
+
+    #[command(flatten)]
+    pub link: LinkArgs,
 }
 
 #[derive(Clone, Debug, clap::Args)]

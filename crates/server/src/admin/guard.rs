@@ -1,6 +1,7 @@
 //! Decides who may use the admin API.
 
 use std::net::IpAddr;
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
@@ -37,15 +38,7 @@ impl Guard {
             );
             return Ok(Self::Loopback);
         };
-        let text = std::fs::read_to_string(path)
-            .with_context(|| format!("cannot read --admin-token-file {}", path.display()))?;
-        let token = text.trim();
-        ensure!(
-            token.len() >= SHORTEST_TOKEN && token.bytes().all(|byte| byte.is_ascii_graphic()),
-            "{} must hold a token of at least {SHORTEST_TOKEN} ASCII characters, with no spaces",
-            path.display()
-        );
-        Ok(Self::Token(Sha256::digest(token).into()))
+        Ok(Self::Token(Sha256::digest(read_token(path)?).into()))
     }
 
     fn admit(&self, headers: &HeaderMap) -> Result<(), Failure> {
@@ -76,6 +69,19 @@ impl Guard {
             }
         }
     }
+}
+
+/// Reads an `--admin-token-file`.
+pub fn read_token(path: &Path) -> anyhow::Result<String> {
+    let text = std::fs::read_to_string(path)
+        .with_context(|| format!("cannot read --admin-token-file {}", path.display()))?;
+    let token = text.trim();
+    ensure!(
+        token.len() >= SHORTEST_TOKEN && token.bytes().all(|byte| byte.is_ascii_graphic()),
+        "{} must hold a token of at least {SHORTEST_TOKEN} ASCII characters, with no spaces",
+        path.display()
+    );
+    Ok(token.to_owned())
 }
 
 fn is_literal_host(host: &str) -> bool {

@@ -17,6 +17,7 @@ use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
 
 pub use explain::{Holding, Question, Tier, explain_route};
+pub use guard::read_token;
 
 use crate::args::NodeArgs;
 use guard::Guard;

@@ -1,1 +1,3 @@
 //! The router: any number run side by side, each with the whole index.
+
+pub mod admin;

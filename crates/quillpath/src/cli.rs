@@ -1,0 +1,73 @@
+//! The subcommands, and the variables that stand in for their flags.
+
+use std::ffi::OsString;
+
+use clap::builder::BoolishValueParser;
+use clap::{Arg, ArgAction, CommandFactory, FromArgMatches, Parser, Subcommand};
+
+use crate::process::{self, LogArgs};
+use crate::up;
+
+/// A prefix-aware request router and tiered cache for model fleets
+#[derive(Parser)]
+#[command(name = "quillpath", version, args_override_self = true, max_term_width = 100)]
+#[command(after_help = "\
+Examples:
+  quillpath demo
+  quillpath up --dir cluster --routers 2 --workers 8 --stores 2 --profile light
+  quillpath status --dir cluster
+
+Every flag can also be a variable: --store-blocks is QUILLPATH_STORE_BLOCKS. The flag wins.")]
+pub struct Cli {
+    #[command(subcommand)]
+    pub command: Command,
+    #[command(flatten)]
+    pub log: LogArgs,
+}
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Start a cluster on this host, or this host's part of a larger one
+    #[command(after_help = up::EXAMPLES)]
+    Up(Box<up::Args>),
+}
+
+impl Command {
+    /// Workers and bridges run `on_one_thread`, because a thousand may share a machine.
+    pub fn run(self) -> anyhow::Result<()> {
+        match self {
+            Self::Up(args) => process::on_one_thread(up::run(*args)),
+        }
+    }
+}
+
+impl Cli {
+    /// Parses a command line, taking the flags that it lacks from the environment.
+    pub fn read(argv: impl IntoIterator<Item = OsString>) -> Result<Self, clap::Error> {
+        let command = Self::command()
+            .mut_args(with_variable)
+            .mut_subcommands(|subcommand| subcommand.mut_args(with_variable));
+        Self::from_arg_matches(&command.try_get_matches_from(argv)?)
+    }
+}
+
+fn with_variable(arg: Arg) -> Arg {
+    let Some(flag) = arg.get_long() else { return arg };
+    let variable = format!("QUILLPATH_{}", flag.replace('-', "_").to_uppercase());
+    // A variable may hold a key, which --help must not print.
+    let arg = arg.env(variable).hide_env(true);
+    match arg.get_action() {
+        ArgAction::SetTrue => arg.value_parser(BoolishValueParser::new()),
+        _ => arg,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_flags_of_every_subcommand_are_consistent() {
+        Cli::command().debug_assert();
+    }
+}

@@ -1,0 +1,78 @@
+//! What every subcommand's process sets up: logs, limits and a runtime.
+
+use std::io::{IsTerminal, stderr};
+
+use anyhow::{Context, ensure};
+use rustix::process::{self, Pid, Resource, Rlimit, Signal};
+use tokio::runtime::Builder;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+
+/// Holds the pid of the `up` that started this node. It is not a flag, so that a node started
+/// again from its `argv` outlives whoever started it.
+pub const LAUNCHER_VARIABLE: &str = "QUILLPATH_LAUNCHER_PID";
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Logs")]
+pub struct LogArgs {
+    /// What to log to standard error: a level, or a list such as warn,quillpath_server=debug
+    #[arg(long, global = true, value_name = "FILTER", default_value = "warn,quillpath=info")]
+    log: Targets,
+
+    /// How to write each event
+    #[arg(long, global = true, value_enum, value_name = "FORMAT", default_value = "text")]
+    log_format: LogFormat,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum LogFormat {
+    Text,
+    Json,
+}
+
+pub fn prepare(args: &LogArgs) -> anyhow::Result<()> {
+    let lines = tracing_subscriber::fmt::layer().with_writer(stderr);
+    let lines = match args.log_format {
+        LogFormat::Text => lines.with_ansi(stderr().is_terminal()).boxed(),
+        LogFormat::Json => lines.json().flatten_event(true).boxed(),
+    };
+    tracing_subscriber::registry().with(lines).with(args.log.clone()).init();
+    raise_open_files_limit()?;
+    die_with_launcher()
+}
+
+/// The usual soft limit of 1,024 is there for programs that call `select`.
+fn raise_open_files_limit() -> anyhow::Result<()> {
+    let Rlimit { maximum, .. } = process::getrlimit(Resource::Nofile);
+    process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
+        .context("cannot raise the limit on open files")
+}
+
+/// Covers the one way for `up` to end without stopping its nodes: being killed.
+fn die_with_launcher() -> anyhow::Result<()> {
+    let Ok(launcher) = std::env::var(LAUNCHER_VARIABLE) else { return Ok(()) };
+    process::set_parent_process_death_signal(Some(Signal::KILL))?;
+    let launcher = launcher.parse().ok().and_then(Pid::from_raw);
+    ensure!(process::getppid() == launcher, "the `quillpath up` that started this node is gone");
+    Ok(())
+}
+
+pub fn on_one_thread(main: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    block_on(Builder::new_current_thread().max_blocking_threads(4), main)
+}
+
+#[allow(dead_code)]
+pub fn on_every_core(main: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    block_on(&mut Builder::new_multi_thread(), main)
+}
+
+fn block_on(
+    builder: &mut Builder,
+    main: impl Future<Output = anyhow::Result<()>>,
+) -> anyhow::Result<()> {
+    let runtime = builder.enable_all().build().context("cannot start the runtime")?;
+    let outcome = runtime.block_on(main);
+    // The role has drained. A name lookup that hangs must not keep the process alive.
+    runtime.shutdown_background();
+    outcome
+}

@@ -1,0 +1,147 @@
+//! The flags of `quillpath up`.
+
+use std::net::IpAddr;
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+
+use clap::value_parser;
+use quillpath_server::args::{ModelArgs, node_name, positive};
+
+pub const EXAMPLES: &str = "\
+Examples:
+  A whole cluster here, with clients on port 8000 and the live page on 8001:
+    quillpath up --dir cluster --routers 2 --workers 8 --stores 2 --profile light
+
+  A router and a store on host a, then 100 workers on host b, with the secrets that a made:
+    quillpath up --dir cluster --workers 0 --advertise a --tenants tenants.toml
+    quillpath up --dir cluster --routers 0 --stores 0 --workers 100 --advertise b --join a:8002 \\
+        --cluster-secret-file cluster.secret --block-secret-file block.secret";
+
+#[derive(Clone, Debug, clap::Parser)]
+pub struct Args {
+    /// Folder for cluster.json, the secrets, the logs and the stores' data
+    #[arg(long)]
+    pub dir: PathBuf,
+
+    /// How many routers to start
+    #[arg(long, value_name = "R", default_value_t = 1)]
+    pub routers: u16,
+
+    /// How many workers to start
+    #[arg(long, value_name = "N", default_value_t = 4)]
+    pub workers: u16,
+
+    /// How many stores to start
+    #[arg(long, value_name = "S", default_value_t = 1)]
+    pub stores: u16,
+
+    /// Router i serves clients on P+3i, admin on P+3i+1 and nodes on P+3i+2. 0 picks free ports
+    #[arg(long, value_name = "P", default_value_t = 8000)]
+    pub port: u16,
+
+    /// TOML file of tenants and their keys. Without one, clients are served on loopback only
+    #[arg(long, value_name = "FILE")]
+    pub tenants: Option<PathBuf>,
+
+    #[command(flatten)]
+    pub model: ModelArgs,
+
+    /// Multiplies every pace of the workers
+    #[arg(long, value_name = "X", default_value_t = 1.0, value_parser = positive)]
+    pub speed: f32,
+
+    /// Each worker's fast memory, in 16-token blocks
+    #[arg(long, value_name = "B", default_value_t = 200_000)]
+    #[arg(value_parser = value_parser!(u32).range(1..))]
+    pub blocks_per_worker: u32,
+
+    /// Capacity of these stores together, in blocks [default: four times the workers' fast memory
+    /// or half the free disk, whichever is less]
+    #[arg(long, value_name = "B", value_parser = value_parser!(u64).range(1..))]
+    pub store_blocks: Option<u64>,
+
+    /// Paces each request's output [default: decoding is free]
+    #[arg(long, value_name = "X", value_parser = positive)]
+    pub decode_tokens_per_s: Option<f32>,
+
+    /// Serve the workers' /test/ endpoints, which inject faults
+    #[arg(long)]
+    pub test_hooks: bool,
+
+    /// Give up if the nodes are not ready after this long
+    #[arg(long, value_name = "SECONDS", default_value_t = 120)]
+    pub ready_timeout: u32,
+
+    /// One more flag for every router, as in --router-arg=--flag=value. May be repeated
+    #[arg(long, value_name = "FLAG", allow_hyphen_values = true)]
+    pub router_arg: Vec<String>,
+
+    /// The same, for every worker
+    #[arg(long, value_name = "FLAG", allow_hyphen_values = true)]
+    pub worker_arg: Vec<String>,
+
+    /// The same, for every store
+    #[arg(long, value_name = "FLAG", allow_hyphen_values = true)]
+    pub store_arg: Vec<String>,
+
+    #[command(flatten)]
+    pub hosts: HostArgs,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Many hosts")]
+pub struct HostArgs {
+    /// The name or IP address at which other hosts reach this one
+    #[arg(long, value_name = "HOST", value_parser = host)]
+    pub advertise: Option<String>,
+
+    /// Node addresses of routers on other hosts, separated by commas
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = host_and_port)]
+    #[arg(requires_all = ["advertise", "cluster_secret_file"])]
+    pub join: Vec<String>,
+
+    /// The interface to listen on [default: all of them, if --advertise is beyond loopback]
+    #[arg(long, value_name = "IP", requires = "advertise")]
+    pub bind: Option<IpAddr>,
+
+    /// Starts every node's name, to keep it unique in the cluster [default: the advertised host]
+    #[arg(long, value_name = "NAME", value_parser = node_name)]
+    pub name_prefix: Option<String>,
+
+    /// Where to pick ports, two a node [default: from 10000 to the kernel's ephemeral ports]
+    #[arg(long, value_name = "LOW-HIGH", value_parser = port_range)]
+    pub port_range: Option<RangeInclusive<u16>>,
+
+    /// The secret that nodes prove to each other [default: DIR/cluster.secret, made if missing]
+    #[arg(long, value_name = "FILE")]
+    pub cluster_secret_file: Option<PathBuf>,
+
+    /// The workers' secret for block digests [default: DIR/block.secret, made if missing]
+    #[arg(long, value_name = "FILE")]
+    pub block_secret_file: Option<PathBuf>,
+
+    /// The admin API's bearer token. Without one, the admin API stays on loopback
+    #[arg(long, value_name = "FILE")]
+    pub admin_token_file: Option<PathBuf>,
+}
+
+fn host(text: &str) -> Result<String, &'static str> {
+    if text.parse::<IpAddr>().is_ok() {
+        return Ok(text.to_owned());
+    }
+    node_name(text).or(Err("expected a host name or IP address, with no port"))
+}
+
+fn host_and_port(text: &str) -> Result<String, &'static str> {
+    match text.rsplit_once(':') {
+        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(text.into()),
+        _ => Err("expected HOST:PORT, such as router.example:8002"),
+    }
+}
+
+fn port_range(text: &str) -> Result<RangeInclusive<u16>, &'static str> {
+    text.split_once('-')
+        .and_then(|(low, high)| Some(low.parse().ok()?..=high.parse().ok()?))
+        .filter(|range| *range.start() > 0 && !range.is_empty())
+        .ok_or("expected LOW-HIGH, such as 10000-15999")
+}

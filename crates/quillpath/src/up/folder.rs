@@ -1,0 +1,133 @@
+//! The cluster's folder: secrets, logs, the stores' data and `cluster.json`.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail};
+use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
+
+const MANIFEST: &str = "cluster.json";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Router,
+    Worker,
+    Store,
+}
+
+impl Role {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Router => "router",
+            Self::Worker => "worker",
+            Self::Store => "store",
+        }
+    }
+}
+
+/// One entry of `cluster.json`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Node {
+    pub role: Role,
+    pub name: String,
+    pub pid: u32,
+    pub argv: Vec<String>,
+    /// Where a router serves clients.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub url: Option<String>,
+    pub admin: String,
+    /// The `host:port` at which other nodes reach this one.
+    pub address: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub data: Option<PathBuf>,
+    pub log: PathBuf,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Manifest {
+    nodes: Vec<Node>,
+}
+
+/// A folder that no other `up` uses. Its `cluster.json` exists only while the cluster runs.
+pub struct Folder {
+    path: PathBuf,
+    _lock: File,
+}
+
+impl Folder {
+    pub fn open(path: &Path) -> anyhow::Result<Self> {
+        let path = std::path::absolute(path).context("--dir is not a usable path")?;
+        let lock = fs::create_dir_all(path.join("logs"))
+            .and_then(|()| File::create(path.join("up.lock")))
+            .with_context(|| format!("cannot write to --dir {}", path.display()))?;
+        match lock.try_lock() {
+            Ok(()) => {}
+            Err(TryLockError::WouldBlock) => {
+                bail!("another `quillpath up` is running in {}", path.display())
+            }
+            Err(TryLockError::Error(error)) => bail!("cannot lock {}: {error}", path.display()),
+        }
+        let folder = Self { path, _lock: lock };
+        folder.withdraw()?;
+        Ok(folder)
+    }
+
+    pub fn manifest(&self) -> PathBuf {
+        self.path.join(MANIFEST)
+    }
+
+    pub fn log(&self, node: &str) -> PathBuf {
+        self.path.join(format!("logs/{node}.log"))
+    }
+
+    pub fn stores(&self) -> PathBuf {
+        self.path.join("stores")
+    }
+
+    /// The file of a lasting secret, which is made on first use.
+    pub fn secret(&self, name: &str) -> anyhow::Result<PathBuf> {
+        let path = self.path.join(name);
+        if !path.exists() {
+            let mut secret = [0; 32];
+            aws_lc_rs::rand::fill(&mut secret).ok().context("the system has no randomness")?;
+            self.write(&path, format!("{}\n", hex::encode(secret)).as_bytes())?;
+        }
+        Ok(path)
+    }
+
+    pub fn publish(&self, nodes: &[Node]) -> anyhow::Result<()> {
+        let json = serde_json::to_string_pretty(&Manifest { nodes: nodes.to_vec() })?;
+        self.write(&self.manifest(), (json + "\n").as_bytes())
+    }
+
+    fn withdraw(&self) -> anyhow::Result<()> {
+        match fs::remove_file(self.manifest()) {
+            Err(error) if error.kind() != ErrorKind::NotFound => {
+                bail!("cannot remove {}: {error}", self.manifest().display())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Writes a file whole or not at all, readable by its owner alone.
+    fn write(&self, path: &Path, bytes: &[u8]) -> anyhow::Result<()> {
+        let write = || -> std::io::Result<File> {
+            let mut file = NamedTempFile::new_in(&self.path)?;
+            file.write_all(bytes)?;
+            file.as_file().sync_all()?;
+            Ok(file.persist(path)?)
+        };
+        write().map(drop).with_context(|| format!("cannot write {}", path.display()))
+    }
+}
+
+impl Drop for Folder {
+    fn drop(&mut self) {
+        if let Err(error) = self.withdraw() {
+            tracing::warn!("{error}");
+        }
+    }
+}

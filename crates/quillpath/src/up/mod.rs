@@ -1,0 +1,148 @@
+//! `quillpath up`: starts one process for each node, and stops them all together.
+
+mod args;
+mod capacity;
+mod children;
+mod folder;
+mod plan;
+mod ports;
+mod ready;
+
+use std::io::Write;
+use std::time::{Duration, Instant};
+
+use anyhow::{anyhow, bail, ensure};
+use quillpath_server::shutdown;
+
+pub use args::{Args, EXAMPLES};
+pub use folder::{Node, Role};
+
+use crate::cli::Cli;
+use crate::client::AdminClient;
+use children::{Children, log_excerpt};
+use folder::Folder;
+use ports::Ports;
+
+/// Routers finish their answers while the workers still run, and workers their writes while the
+/// stores do.
+const DRAIN_ORDER: [(Role, Duration); 3] = [
+    (Role::Router, Duration::from_secs(15)),
+    (Role::Worker, Duration::from_secs(15)),
+    (Role::Store, Duration::from_secs(10)),
+];
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let mut stop = std::pin::pin!(shutdown::requested());
+    let began = Instant::now();
+    let mut cluster = tokio::select! {
+        cluster = Cluster::start(&args) => cluster?,
+        () = &mut stop => return Ok(()),
+    };
+    // Whoever started us may have closed the pipe, and the cluster is of use without it.
+    writeln!(std::io::stdout(), "{}", cluster.summary(began.elapsed())).ok();
+    loop {
+        tokio::select! {
+            (node, status) = cluster.children.next_exit() => {
+                let log = node.log.display();
+                tracing::warn!(node = node.name, %status, %log, "a node ended and stays down");
+            }
+            () = &mut stop => break,
+        }
+    }
+    let stop_now = shutdown::requested();
+    tracing::info!("draining; a second signal kills the nodes");
+    tokio::select! {
+        () = cluster.stop() => {}
+        () = stop_now => {}
+    }
+    Ok(())
+}
+
+/// Running nodes. Dropping this kills them.
+pub struct Cluster {
+    nodes: Vec<Node>,
+    // Dropped in this order: the nodes end before their folder and ports are given up.
+    children: Children,
+    folder: Folder,
+    _ports: Ports,
+}
+
+impl Cluster {
+    /// Checks `args`, starts the nodes, waits until they are ready and writes `cluster.json`.
+    ///
+    /// If it fails or is cancelled, no node is left running.
+    pub async fn start(args: &Args) -> anyhow::Result<Self> {
+        check(args)?;
+        let client = AdminClient::new(args.hosts.admin_token_file.as_deref())?;
+        let folder = Folder::open(&args.dir)?;
+        let (nodes, ports) = plan::plan(args, &folder)?;
+        for alike in nodes.chunk_by(|a, b| a.role == b.role) {
+            check_command_line(&alike[0])?;
+        }
+
+        let mut cluster = Self { nodes, children: Children::new()?, folder, _ports: ports };
+        for node in &mut cluster.nodes {
+            cluster.children.spawn(node)?;
+        }
+        let limit = Duration::from_secs(args.ready_timeout.into());
+        tokio::select! {
+            biased;
+            (node, status) = cluster.children.next_exit() => {
+                bail!("{} ended while starting ({status})\n{}", node.name, log_excerpt(&node.log))
+            }
+            ready = ready::wait(&cluster.nodes, &client, limit) => ready?,
+        }
+        cluster.folder.publish(&cluster.nodes)?;
+        Ok(cluster)
+    }
+
+    /// Routers first, then stores, then workers.
+    pub fn nodes(&self) -> &[Node] {
+        &self.nodes
+    }
+
+    /// Drains the nodes, and kills those that take too long.
+    pub async fn stop(mut self) {
+        for (role, grace) in DRAIN_ORDER {
+            self.children.drain(role, grace).await;
+        }
+    }
+
+    fn summary(&self, took: Duration) -> String {
+        let mut lines = vec![format!("{} nodes are ready after {took:.1?}.", self.nodes.len())];
+        for Node { name, url, admin, address, .. } in self.nodes() {
+            if let Some(url) = url {
+                lines.push(format!("  {name}: API {url}/v1, live page {admin}, nodes {address}"));
+            }
+        }
+        lines.push(format!("{} lists them. Ctrl-C stops them.", self.folder.manifest().display()));
+        lines.join("\n")
+    }
+}
+
+/// Finds the mistakes that would otherwise show only in some node's log.
+fn check(args: &Args) -> anyhow::Result<()> {
+    let hosts = &args.hosts;
+    ensure!(
+        [args.routers, args.workers, args.stores] != [0; 3],
+        "there is nothing to start: --routers, --workers and --stores are all 0"
+    );
+    ensure!(
+        args.routers > 0 || !hosts.join.is_empty(),
+        "--routers 0 needs --join, to name the routers on other hosts"
+    );
+    ensure!(
+        args.workers == 0 || hosts.join.is_empty() || hosts.block_secret_file.is_some(),
+        "workers that --join need the --block-secret-file of the cluster's other workers"
+    );
+    capacity::check_open_files(args)?;
+    Ok(())
+}
+
+fn check_command_line(node: &Node) -> anyhow::Result<()> {
+    Cli::read(node.argv.iter().map(Into::into)).map(drop).map_err(|error| {
+        let text = error.to_string();
+        let cause = text.split("\n\n").next().unwrap_or_default().trim_start_matches("error: ");
+        anyhow!("a {} would not start: {cause}", node.role.as_str())
+    })
+}

@@ -1,0 +1,182 @@
+//! Turns the flags of `up` into each node's name, addresses and command line.
+
+use std::fmt::Display;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+
+use super::folder::Folder;
+use super::ports::{self, Ports};
+use super::{Args, Node, Role, capacity};
+
+const LOOPBACK: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
+
+/// The nodes to start, routers first, and the claim on their ports.
+pub fn plan(args: &Args, folder: &Folder) -> anyhow::Result<(Vec<Node>, Ports)> {
+    let outside = Interface::for_other_hosts(args);
+    let mut claim = Ports::new(outside.ip);
+    let mut ports = take_ports(args, &mut claim)?.into_iter();
+    let mut port = || ports.next().expect("a port was taken for every listener");
+
+    // Whatever cannot tell who is calling stays on loopback.
+    let inside = Interface { ip: LOOPBACK, host: LOOPBACK.to_string() };
+    let clients = if args.tenants.is_some() { &outside } else { &inside };
+    let admins = if args.hosts.admin_token_file.is_some() { &outside } else { &inside };
+
+    let program = std::env::current_exe().context("cannot find this program's own file")?;
+    let prefix = args.hosts.name_prefix.as_ref().or(args.hosts.advertise.as_ref());
+    let prefix = prefix.map_or(String::new(), |prefix| prefix.replace(':', "_") + "-");
+    let mut routers = args.hosts.join.clone();
+    let mut nodes = Vec::new();
+
+    let counts =
+        [(Role::Router, args.routers), (Role::Store, args.stores), (Role::Worker, args.workers)];
+    for (role, count) in counts.into_iter().filter(|&(_, count)| count > 0) {
+        let shared = role_flags(role, args, folder, &routers)?;
+        for number in 0..count {
+            let name = format!("{prefix}{}-{number}", role.as_str());
+            let http = (role == Role::Router).then(&mut port);
+            let (admin, link) = (port(), port());
+            let address = outside.reach(link);
+            let data = (role == Role::Store).then(|| folder.stores().join(&name));
+            if role == Role::Router && !routers.contains(&address) {
+                routers.push(address.clone());
+            }
+
+            let mut argv = Argv(vec![absolute(&program)?, role.as_str().into()]);
+            argv.flag("name", &name);
+            argv.optional("http", http.map(|port| clients.bind(port)));
+            argv.flag("admin", admins.bind(admin));
+            argv.flag("listen", outside.bind(link));
+            argv.optional("advertise", args.hosts.advertise.as_ref().map(|_| &address));
+            argv.path("data", data.as_deref())?;
+            argv.0.extend_from_slice(&shared.0);
+            nodes.push(Node {
+                role,
+                pid: 0,
+                argv: argv.0,
+                url: http.map(|port| clients.url(port)),
+                admin: admins.url(admin),
+                address,
+                data,
+                log: folder.log(&name),
+                name,
+            });
+        }
+    }
+    Ok((nodes, claim))
+}
+
+/// Three ports for each router, then two for each other node.
+fn take_ports(args: &Args, claim: &mut Ports) -> anyhow::Result<Vec<u16>> {
+    let for_routers = 3 * usize::from(args.routers);
+    let for_others = 2 * (usize::from(args.workers) + usize::from(args.stores));
+    let mut ports = if args.port == 0 { Vec::new() } else { claim.fix(args.port, for_routers)? };
+    let range = args.hosts.port_range.clone().map_or_else(ports::default_range, Ok)?;
+    ports.extend(claim.pick(range, for_routers + for_others - ports.len())?);
+    Ok(ports)
+}
+
+/// The flags that are the same for every node of a role.
+fn role_flags(
+    role: Role,
+    args: &Args,
+    folder: &Folder,
+    routers: &[String],
+) -> anyhow::Result<Argv> {
+    let secret =
+        |given: &Option<PathBuf>, name| given.clone().map_or_else(|| folder.secret(name), Ok);
+    // Both are made even on a host with no workers, for the operator to copy to the others.
+    let cluster_secret = secret(&args.hosts.cluster_secret_file, "cluster.secret")?;
+    let block_secret = secret(&args.hosts.block_secret_file, "block.secret")?;
+
+    let mut argv = Argv(Vec::new());
+    argv.path("cluster-secret-file", Some(&cluster_secret))?;
+    argv.path("admin-token-file", args.hosts.admin_token_file.as_deref())?;
+    argv.path("tokenizer", args.model.tokenizer.as_deref())?;
+    if role != Role::Router {
+        argv.flag("routers", routers.join(","));
+        argv.flag("model", &args.model.model);
+        argv.flag("profile", args.model.profile.as_str());
+    }
+    let extra = match role {
+        Role::Router => {
+            argv.path("tenants", args.tenants.as_deref())?;
+            &args.router_arg
+        }
+        Role::Worker => {
+            argv.path("block-secret-file", Some(&block_secret))?;
+            argv.flag("speed", args.speed);
+            argv.flag("blocks-per-worker", args.blocks_per_worker);
+            argv.optional("decode-tokens-per-s", args.decode_tokens_per_s);
+            argv.0.extend(args.test_hooks.then(|| "--test-hooks".into()));
+            &args.worker_arg
+        }
+        Role::Store => {
+            let block_bytes = u64::from(args.model.spec().block_bytes) + 64;
+            let disk = capacity::disk_for_stores(&folder.stores())?;
+            argv.flag("store-blocks", capacity::blocks_per_store(args, block_bytes, disk)?);
+            &args.store_arg
+        }
+    };
+    argv.0.extend_from_slice(extra);
+    Ok(argv)
+}
+
+/// Where to listen, and what others call that place.
+struct Interface {
+    ip: IpAddr,
+    host: String,
+}
+
+impl Interface {
+    fn for_other_hosts(args: &Args) -> Self {
+        let host = args.hosts.advertise.clone().unwrap_or_else(|| LOOPBACK.to_string());
+        let advertised = host.parse::<IpAddr>().ok();
+        let ip = args.hosts.bind.unwrap_or(match advertised {
+            Some(ip) if ip.is_loopback() => ip,
+            Some(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+            None if host == "localhost" => LOOPBACK,
+            _ => Ipv4Addr::UNSPECIFIED.into(),
+        });
+        Self { ip, host: if host.contains(':') { format!("[{host}]") } else { host } }
+    }
+
+    fn bind(&self, port: u16) -> SocketAddr {
+        SocketAddr::new(self.ip, port)
+    }
+
+    fn reach(&self, port: u16) -> String {
+        format!("{}:{port}", self.host)
+    }
+
+    fn url(&self, port: u16) -> String {
+        format!("http://{}", self.reach(port))
+    }
+}
+
+struct Argv(Vec<String>);
+
+impl Argv {
+    fn flag(&mut self, name: &str, value: impl Display) {
+        self.0.extend([format!("--{name}"), value.to_string()]);
+    }
+
+    fn optional(&mut self, name: &str, value: Option<impl Display>) {
+        if let Some(value) = value {
+            self.flag(name, value);
+        }
+    }
+
+    fn path(&mut self, name: &str, path: Option<&Path>) -> anyhow::Result<()> {
+        self.optional(name, path.map(absolute).transpose()?);
+        Ok(())
+    }
+}
+
+/// A path that works from any folder. Links are kept, as their targets may be swapped later.
+fn absolute(path: &Path) -> anyhow::Result<String> {
+    let path = std::path::absolute(path)?;
+    path.to_str().map(String::from).with_context(|| format!("{} is not UTF-8", path.display()))
+}

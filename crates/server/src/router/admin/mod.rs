@@ -1,0 +1,5 @@
+//! The router's admin API.
+
+mod status;
+
+pub use status::{NodeStatus, Status};
