@@ -12,6 +12,7 @@ use std::io::Write;
 use std::time::{Duration, Instant};
 
 use anyhow::{anyhow, bail, ensure};
+use quillpath_prompt::Tokenizer;
 use quillpath_server::shutdown;
 
 pub use args::{Args, EXAMPLES};
@@ -135,6 +136,7 @@ fn check(args: &Args) -> anyhow::Result<()> {
         args.workers == 0 || hosts.join.is_empty() || hosts.block_secret_file.is_some(),
         "workers that --join need the --block-secret-file of the cluster's other workers"
     );
+    Tokenizer::load(args.model.tokenizer.as_deref())?;
     capacity::check_open_files(args)?;
     Ok(())
 }

@@ -1,16 +1,26 @@
 //! `POST /explain`: who holds a prompt's blocks.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use axum::body::Bytes;
 use axum::extract::DefaultBodyLimit;
-use axum::routing::post;
+use axum::http::StatusCode;
+use axum::routing::{MethodRouter, post};
 use axum::{Json, Router};
-use quillpath_core::{BlockKey, Namespace};
+use quillpath_core::model::ModelSpec;
+use quillpath_core::{BlockKey, MAX_PROMPT_TOKENS, Namespace};
+use quillpath_prompt::{Body, Kind, Tokenizer};
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use tokio::sync::Semaphore;
 
 use super::Failure;
 use crate::args::ModelArgs;
+
+const MAX_BODY_BYTES: usize = 16 << 20;
+/// Questions that are worked on at once. Others wait, so that they cannot crowd out real work.
+const MAX_QUESTIONS: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "lowercase")]
@@ -28,12 +38,60 @@ pub struct Holding {
     pub to_block: usize,
 }
 
-/// The body of a request to `/explain`.
-#[derive(Deserialize)]
+/// The body of a request to `/explain`: that of a completion or chat request, with a `tenant`.
 pub struct Question {
-    tenant: String,
-    cache_salt: Option<String>,
-    prompt: Vec<u32>,
+    pub namespace: Namespace,
+    pub body: Body,
+    /// The prompt, if it needs no tokeniser.
+    ids: Option<Vec<u32>>,
+}
+
+impl Question {
+    fn parse(bytes: Bytes) -> Result<Self, Failure> {
+        #[derive(Deserialize)]
+        struct Fields<'a> {
+            tenant: String,
+            #[serde(borrow)]
+            prompt: Option<&'a RawValue>,
+            messages: Option<IgnoredAny>,
+        }
+        let body = Body::parse(Kind::Tokenize, bytes.clone()).map_err(Failure::bad_request)?;
+        let fields: Fields = serde_json::from_slice(&bytes).map_err(Failure::bad_request)?;
+        let prompt = fields.prompt.filter(|_| fields.messages.is_none());
+        let ids = prompt.and_then(|prompt| serde_json::from_str(prompt.get()).ok());
+        Ok(Self { namespace: Namespace::new(&fields.tenant, &body.cache_salt), body, ids })
+    }
+
+    /// The prompt's tokens. `tokenizer` is called only for text.
+    pub fn tokens<'a>(
+        &mut self,
+        tokenizer: impl FnOnce() -> Result<&'a Tokenizer, Failure>,
+    ) -> Result<Vec<u32>, Failure> {
+        match self.ids.take() {
+            Some(ids) if ids.len() <= MAX_PROMPT_TOKENS => Ok(ids),
+            _ => tokenizer()?.encode(&self.body).map_err(Failure::bad_request),
+        }
+    }
+
+    pub fn keys(&self, model: &ModelSpec, tokens: &[u32]) -> Vec<BlockKey> {
+        self.namespace.root(model).chain(tokens).collect()
+    }
+}
+
+/// Serves `answer` off the I/O threads: tokenising a long prompt would delay heartbeats.
+pub fn explain_with<A: Serialize + Send + 'static>(
+    answer: impl Fn(Question) -> Result<A, Failure> + Send + Sync + 'static,
+) -> MethodRouter {
+    let (answer, turns) = (Arc::new(answer), Arc::new(Semaphore::new(MAX_QUESTIONS)));
+    let explain = async move |bytes: Bytes| {
+        let turn = turns.acquire_owned().await;
+        let work = tokio::task::spawn_blocking(move || {
+            let _turn = turn;
+            answer(Question::parse(bytes)?).map(Json)
+        });
+        work.await.map_err(|error| Failure(StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))?
+    };
+    post(explain).layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
 }
 
 /// The `/explain` of a worker or store. `holds` says which of a prompt's blocks it really has.
@@ -41,12 +99,17 @@ pub fn explain_route(
     model: &ModelArgs,
     holds: impl Fn(&[BlockKey]) -> Vec<Holding> + Send + Sync + 'static,
 ) -> Router {
-    let (spec, holds) = (model.spec(), Arc::new(holds));
-    let explain = async move |body: Bytes| {
-        let question: Question = serde_json::from_slice(&body).map_err(Failure::bad_request)?;
-        let namespace = Namespace::new(&question.tenant, &question.cache_salt.unwrap_or_default());
-        let keys: Vec<_> = namespace.root(&spec).chain(&question.prompt).collect();
-        Ok::<_, Failure>(Json(serde_json::json!({"holders": holds(&keys)})))
+    let (spec, folder) = (model.spec(), model.tokenizer.clone());
+    // Nothing else on these nodes needs a tokeniser, and a thousand of them may share a machine.
+    let tokenizer = OnceLock::new();
+    let answer = move |mut question: Question| {
+        let tokens = question.tokens(|| {
+            tokenizer
+                .get_or_init(|| Tokenizer::load(folder.as_deref()))
+                .as_ref()
+                .map_err(|error| Failure(StatusCode::INTERNAL_SERVER_ERROR, format!("{error:#}")))
+        })?;
+        Ok(serde_json::json!({"holders": holds(&question.keys(&spec, &tokens))}))
     };
-    Router::new().route("/explain", post(explain).layer(DefaultBodyLimit::max(16 << 20)))
+    Router::new().route("/explain", explain_with(answer))
 }

@@ -16,7 +16,7 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
 
-pub use explain::{Holding, Question, Tier, explain_route};
+pub use explain::{Holding, Question, Tier, explain_route, explain_with};
 pub use guard::read_token;
 
 use crate::args::NodeArgs;
