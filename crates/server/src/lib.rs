@@ -3,6 +3,8 @@
 pub mod admin;
 pub mod args;
 pub mod clock;
+mod http;
 pub mod link;
 pub mod router;
 pub mod shutdown;
+pub mod tenants;

@@ -1,3 +1,4 @@
 //! The router: any number run side by side, each with the whole index.
 
 pub mod admin;
+pub mod api;

@@ -1,0 +1,75 @@
+//! What the API needs from whatever finds workers and gets answers from them.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use quillpath_core::model::{ModelSpec, OutputToken};
+use quillpath_core::wire::TokenSources;
+use quillpath_core::{Namespace, Time};
+use quillpath_prompt::Prompt;
+
+/// Answers requests that the API has authenticated, checked and tokenised.
+pub trait Backend: Send + Sync + 'static {
+    type Answer: Answer;
+
+    fn models(&self) -> Vec<Arc<ModelSpec>>;
+
+    fn is_ready(&self) -> bool;
+
+    /// Resolves when the first token is ready. Dropping the future cancels the request.
+    fn start(&self, request: Request)
+    -> impl Future<Output = Result<Self::Answer, Refusal>> + Send;
+}
+
+pub struct Request {
+    pub model: Arc<ModelSpec>,
+    pub namespace: Namespace,
+    pub prompt: Arc<Prompt>,
+    /// The answer's tokens that are wanted. Never empty.
+    pub output: Range<u32>,
+    /// When the body's last byte was read.
+    pub arrived: Time,
+    pub path: &'static str,
+    /// The headers to pass on to an engine. Empty for a stand-in.
+    pub headers: Vec<(String, String)>,
+    /// The client's body, for an engine. Empty for a stand-in.
+    pub body: Bytes,
+}
+
+/// Why a request cannot be answered now, and when it is worth sending again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Refusal {
+    pub kind: RefusalKind,
+    /// The API adds jitter.
+    pub retry_after: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RefusalKind {
+    Busy,
+    NoWorker,
+}
+
+/// An answer whose first token is ready. Dropping it cancels the rest.
+pub trait Answer: Send + 'static {
+    /// The name of the worker that began the answer.
+    fn worker(&self) -> &str;
+
+    fn sources(&self) -> TokenSources;
+
+    /// The status and content type of an engine's response. `None` for a stand-in's.
+    fn relay_head(&self) -> Option<(u16, &str)>;
+
+    /// The next piece, beginning with the first, or `None` at the clean end. An error means that
+    /// no worker can finish the answer. Not cancel-safe.
+    fn next(&mut self) -> impl Future<Output = Result<Option<Piece>, Refusal>> + Send;
+}
+
+#[derive(Debug)]
+pub enum Piece {
+    Tokens(Vec<OutputToken>),
+    /// Part of an engine's response body.
+    Relayed(Bytes),
+}

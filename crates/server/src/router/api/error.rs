@@ -1,0 +1,114 @@
+//! Failures as OpenAI's clients expect them.
+
+use std::borrow::Cow;
+use std::time::Duration;
+
+use hyper::header::{self, HeaderMap, HeaderValue};
+use hyper::{Response, StatusCode};
+use serde_json::json;
+
+use super::{Outcome, Refusal, RefusalKind, Reply};
+
+/// Clients treat a hint of zero as no hint, and the `openai` SDK gives up at one above 120 s.
+const RETRY_RANGE: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(30));
+
+#[derive(Debug)]
+pub struct ApiError {
+    status: StatusCode,
+    code: &'static str,
+    message: Cow<'static, str>,
+    /// The field at fault.
+    param: Option<String>,
+    retry_after: Option<Duration>,
+}
+
+impl ApiError {
+    pub fn new(
+        status: StatusCode,
+        code: &'static str,
+        message: impl Into<Cow<'static, str>>,
+    ) -> Self {
+        Self { status, code, message: message.into(), param: None, retry_after: None }
+    }
+
+    pub fn bad_request(message: impl Into<Cow<'static, str>>) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, "invalid_request", message)
+    }
+
+    /// The router itself has no room for the request.
+    pub fn busy(message: &'static str) -> Self {
+        Self::new(StatusCode::TOO_MANY_REQUESTS, "overloaded", message).retry_soon()
+    }
+
+    pub fn unavailable(message: &'static str) -> Self {
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, "no_worker", message).retry_soon()
+    }
+
+    fn retry_soon(self) -> Self {
+        Self { retry_after: Some(Duration::from_secs(1)), ..self }
+    }
+
+    pub fn outcome(&self) -> Outcome {
+        Outcome::of(self.status)
+    }
+
+    fn json(&self) -> String {
+        let kind = match self.status.as_u16() {
+            401 => "authentication_error",
+            429 => "rate_limit_error",
+            500.. => "server_error",
+            _ => "invalid_request_error",
+        };
+        json!({"error": {"message": self.message, "type": kind, "param": self.param, "code": self.code}})
+            .to_string()
+    }
+
+    /// Ends a stream. Some clients take an error object without the event's name for a success.
+    pub fn event(&self) -> String {
+        format!("event: error\ndata: {}\n\n", self.json())
+    }
+
+    pub fn response(&self) -> Response<Reply> {
+        let mut response = super::reply::json(self.json());
+        *response.status_mut() = self.status;
+        let headers = response.headers_mut();
+        if let Some(wait) = self.retry_after {
+            hint_retry(headers, wait);
+        }
+        if self.status == StatusCode::UNAUTHORIZED {
+            headers.insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        }
+        response
+    }
+}
+
+/// Clients add no jitter to a hint, so those refused together would otherwise return together.
+pub fn hint_retry(headers: &mut HeaderMap, wait: Duration) {
+    let wait = wait.clamp(RETRY_RANGE.0, RETRY_RANGE.1).mul_f64(1.0 + fastrand::f64() / 2.0);
+    let millis = wait.as_millis() as u64;
+    headers.insert(header::RETRY_AFTER, millis.div_ceil(1000).into());
+    headers.insert("retry-after-ms", millis.into());
+}
+
+impl From<Refusal> for ApiError {
+    fn from(refusal: Refusal) -> Self {
+        let error = match refusal.kind {
+            RefusalKind::Busy => Self::busy("the workers are too busy to answer in time"),
+            RefusalKind::NoWorker => Self::unavailable("no worker is available to answer"),
+        };
+        Self { retry_after: Some(refusal.retry_after), ..error }
+    }
+}
+
+impl From<quillpath_prompt::BadRequest> for ApiError {
+    fn from(error: quillpath_prompt::BadRequest) -> Self {
+        Self {
+            param: error.param,
+            ..Self::new(
+                StatusCode::BAD_REQUEST,
+                error.code.unwrap_or("invalid_request"),
+                error.message,
+            )
+        }
+    }
+}

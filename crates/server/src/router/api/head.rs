@@ -1,0 +1,72 @@
+//! The little that the API uses of a request's headers.
+
+use hyper::StatusCode;
+use hyper::header::{AUTHORIZATION, HeaderMap, HeaderName, HeaderValue};
+use quillpath_core::Tenant;
+
+use super::error::ApiError;
+use crate::tenants::Tenants;
+
+const REQUEST_ID: HeaderName = HeaderName::from_static("x-request-id");
+const TRACE_PARENT: HeaderName = HeaderName::from_static("traceparent");
+const TRACE_STATE: HeaderName = HeaderName::from_static("tracestate");
+const LAST_EVENT_ID: HeaderName = HeaderName::from_static("last-event-id");
+const MAX_TRACE_HEADER_BYTES: usize = 512;
+
+/// Copied out, because a header's value pins the whole buffer that it was read into.
+pub struct Head {
+    pub tenant: Option<Tenant>,
+    has_key: bool,
+    pub last_event_id: Option<Box<[u8]>>,
+    /// The request's id and trace context, which go on to an engine and back to the client.
+    pub trace: Vec<(HeaderName, HeaderValue)>,
+    pub answer_id: u64,
+}
+
+impl Head {
+    pub fn read(headers: &HeaderMap, tenants: &Tenants) -> Self {
+        let given = |name| headers.get(name).map(HeaderValue::as_bytes).filter(|v| !v.is_empty());
+        let key = given(&AUTHORIZATION).and_then(|value| {
+            let (scheme, key) = value.split_at_checked("Bearer ".len())?;
+            scheme.eq_ignore_ascii_case(b"Bearer ").then_some(key.trim_ascii())
+        });
+        let answer_id = fastrand::u64(..);
+        let mut trace: Vec<_> = [REQUEST_ID, TRACE_PARENT, TRACE_STATE]
+            .into_iter()
+            .filter_map(|name| {
+                let value = headers.get(&name)?.to_str().ok()?;
+                let fits = (1..=MAX_TRACE_HEADER_BYTES).contains(&value.len());
+                Some((name, HeaderValue::from_str(value).ok().filter(|_| fits)?))
+            })
+            .collect();
+        if trace.first().is_none_or(|(name, _)| name != REQUEST_ID) {
+            trace.push((REQUEST_ID, header_value(format!("{answer_id:016x}"))));
+        }
+        Self {
+            tenant: tenants.identify(key),
+            has_key: key.is_some(),
+            last_event_id: given(&LAST_EVENT_ID).map(Box::from),
+            trace,
+            answer_id,
+        }
+    }
+
+    pub fn engine_headers(&self) -> Vec<(String, String)> {
+        let text = |value: &HeaderValue| String::from_utf8_lossy(value.as_bytes()).into_owned();
+        self.trace.iter().map(|(name, value)| (name.to_string(), text(value))).collect()
+    }
+
+    pub fn tenant(&self) -> Result<&Tenant, ApiError> {
+        self.tenant.as_ref().ok_or_else(|| {
+            let message = match self.has_key {
+                true => "the API key belongs to no tenant",
+                false => "no API key; send one as `Authorization: Bearer KEY`",
+            };
+            ApiError::new(StatusCode::UNAUTHORIZED, "invalid_api_key", message)
+        })
+    }
+}
+
+pub fn header_value(text: String) -> HeaderValue {
+    HeaderValue::try_from(text).unwrap_or(HeaderValue::from_static("?"))
+}

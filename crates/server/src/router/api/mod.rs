@@ -1,0 +1,168 @@
+//! The OpenAI-compatible API that a router serves to clients.
+//!
+//! [`service`] checks a request and has it tokenised, a [`Backend`] gets the answer from a worker,
+//! and [`reply`] sends it. Nothing is kept between requests, so any router can resume any stream.
+
+mod backend;
+mod error;
+mod format;
+mod head;
+mod intake;
+mod observer;
+mod offload;
+mod output;
+mod reply;
+mod resume;
+mod service;
+mod stop;
+#[cfg(test)]
+mod tests;
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use parking_lot::Mutex;
+use quillpath_prompt::{Encoder, Tokenizer};
+use tokio::net::TcpListener;
+use tokio_rustls::TlsAcceptor;
+
+pub use backend::{Answer, Backend, Piece, Refusal, RefusalKind, Request};
+pub use observer::{Observer, Outcome};
+
+use self::intake::Intake;
+use self::offload::Offload;
+use self::reply::Reply;
+use self::service::Service;
+use crate::http::{self, Limits};
+use crate::tenants::Tenants;
+
+/// Longer than the 60 s for which load balancers usually keep an idle connection, so that they
+/// close it first and never send on one that the router is closing.
+const HEAD_TIME: Duration = Duration::from_secs(75);
+const BODY_TIME: Duration = Duration::from_secs(60);
+const WRITE_TIME: Duration = Duration::from_secs(30);
+/// Inside the 30 s that Kubernetes allows by default.
+const DRAIN_TIME: Duration = Duration::from_secs(25);
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct ApiArgs {
+    /// Where to serve clients. Beyond loopback this needs --tenants
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:8000")]
+    pub http: SocketAddr,
+
+    /// TOML file of tenants and their keys, reloaded when it changes [default: every key is a tenant]
+    #[arg(long, value_name = "FILE")]
+    pub tenants: Option<PathBuf>,
+
+    /// Folder with Hugging Face's tokenizer.json and chat template [default: embedded vocabulary]
+    #[arg(long, value_name = "DIR")]
+    pub tokenizer: Option<PathBuf>,
+
+    /// One model's tokenizer folder, in place of --tokenizer. May be repeated
+    #[arg(long, value_name = "MODEL=DIR", value_parser = model_tokenizer)]
+    pub model_tokenizer: Vec<(String, PathBuf)>,
+
+    /// PEM certificate chain, to serve clients over HTTPS
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    pub tls_cert: Option<PathBuf>,
+
+    /// PEM private key of --tls-cert
+    #[arg(long, value_name = "FILE", requires = "tls_cert")]
+    pub tls_key: Option<PathBuf>,
+
+    /// Memory for remembering what prompts' openings tokenised to
+    #[arg(long, value_name = "MIB", default_value_t = 1024)]
+    pub memo_mib: u32,
+
+    /// Memory for the bodies of requests in flight. Requests past it get a 429
+    #[arg(long, value_name = "MIB", default_value_t = 4096, value_parser = clap::value_parser!(u32).range(16..))]
+    pub request_mib: u32,
+
+    /// Client connections open at once. Requests on further ones get a 429
+    #[arg(long, value_name = "N", default_value_t = 100_000, value_parser = clap::value_parser!(u32).range(1..))]
+    pub max_connections: u32,
+}
+
+fn model_tokenizer(text: &str) -> Result<(String, PathBuf), &'static str> {
+    let (model, folder) = text.split_once('=').ok_or("expected MODEL=DIR")?;
+    Ok((model.to_owned(), folder.into()))
+}
+
+pub struct Api {
+    address: SocketAddr,
+    /// Until `serve` takes it.
+    listener: Mutex<Option<TcpListener>>,
+    tls: Option<TlsAcceptor>,
+    limits: Limits,
+    tenants: Tenants,
+    intake: Intake,
+    offload: Offload,
+    default_encoder: Encoder,
+    model_encoders: Vec<(String, Encoder)>,
+}
+
+impl Api {
+    /// Reads the files that `args` name and binds the port, so that mistakes show at once.
+    pub fn new(args: &ApiArgs) -> anyhow::Result<Arc<Self>> {
+        ensure!(
+            args.tenants.is_some() || args.http.ip().is_loopback(),
+            "--http {} is beyond loopback, so it needs --tenants: without that file any key is served",
+            args.http
+        );
+        let tenants = Tenants::open(args.tenants.as_deref())?;
+        let tls = args.tls_cert.as_deref().zip(args.tls_key.as_deref());
+        let tls = tls.map(|(certificate, key)| http::tls_acceptor(certificate, key)).transpose()?;
+        let memo_bytes = ((args.memo_mib as usize) << 20) / (1 + args.model_tokenizer.len());
+        let encoder =
+            |folder| anyhow::Ok(Encoder::new(Arc::new(Tokenizer::load(folder)?), memo_bytes));
+        let default_encoder = encoder(args.tokenizer.as_deref())?;
+        let model_encoders = (args.model_tokenizer.iter())
+            .map(|(model, folder)| Ok((model.clone(), encoder(Some(folder))?)))
+            .collect::<anyhow::Result<_>>()?;
+        let listener = http::bind(args.http)
+            .with_context(|| format!("cannot listen for clients on {}", args.http))?;
+        Ok(Arc::new(Self {
+            address: listener.local_addr()?,
+            listener: Mutex::new(Some(listener)),
+            tls,
+            limits: Limits {
+                connections: args.max_connections as usize,
+                head_time: HEAD_TIME,
+                write_time: WRITE_TIME,
+                drain_time: DRAIN_TIME,
+            },
+            tenants,
+            intake: Intake::new((args.request_mib as usize) << 20, BODY_TIME),
+            offload: Offload::new(),
+            default_encoder,
+            model_encoders,
+        }))
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    pub fn encoder(&self, model: &str) -> &Encoder {
+        let own = self.model_encoders.iter().find(|(name, _)| name == model);
+        own.map_or(&self.default_encoder, |(_, encoder)| encoder)
+    }
+
+    /// Serves until `stop`, and returns once the requests in flight have ended. Call it once.
+    pub async fn serve(
+        self: &Arc<Self>,
+        backend: Arc<impl Backend>,
+        observer: Arc<dyn Observer>,
+        stop: impl Future,
+    ) {
+        let listener = self.listener.lock().take().expect("an API is served once");
+        let service = Service { api: self.clone(), backend, observer };
+        tokio::select! {
+            () = http::serve(listener, self.tls.clone(), self.limits, service, stop) => {}
+            never = self.tenants.follow() => never,
+        }
+    }
+}

@@ -1,0 +1,86 @@
+//! What the API tells metrics about each request for an answer.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hyper::{Response, StatusCode};
+use quillpath_core::Tenant;
+use quillpath_core::wire::TokenSources;
+
+use super::Reply;
+use super::error::ApiError;
+
+/// Hears of completion and chat requests. It is called on the I/O threads, so it must be quick.
+///
+/// Every request is `received` once and `ended` once. One that gets a first token `began` between.
+pub trait Observer: Send + Sync + 'static {
+    fn received(&self) {}
+
+    /// `wait` runs from the request's last byte to its first token.
+    fn began(&self, _tenant: &Tenant, _wait: Duration, _sources: TokenSources) {}
+
+    /// `tenant` is `None` if the key was wrong. An engine's `output_tokens` are not counted.
+    fn ended(&self, _tenant: Option<&Tenant>, _outcome: Outcome, _output_tokens: u32) {}
+}
+
+/// Observes nothing.
+impl Observer for () {}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Outcome {
+    Answered,
+    /// Refused with 429.
+    Busy,
+    /// Refused with 503.
+    NoWorker,
+    /// The client's fault: any other 4xx.
+    Invalid,
+    /// A stream ended with `event: error`, or an engine answered with a 5xx.
+    Failed,
+    /// The client left first.
+    Cancelled,
+}
+
+impl Outcome {
+    pub(super) fn of(status: StatusCode) -> Self {
+        match status.as_u16() {
+            ..400 => Self::Answered,
+            429 => Self::Busy,
+            503 => Self::NoWorker,
+            400..500 => Self::Invalid,
+            _ => Self::Failed,
+        }
+    }
+}
+
+/// Reports a request's end when dropped, so that one whose client leaves is counted too.
+pub(super) struct Tally {
+    observer: Arc<dyn Observer>,
+    pub tenant: Option<Tenant>,
+    pub outcome: Outcome,
+    pub output_tokens: u32,
+}
+
+impl Tally {
+    pub fn open(observer: Arc<dyn Observer>) -> Self {
+        observer.received();
+        Self { observer, tenant: None, outcome: Outcome::Cancelled, output_tokens: 0 }
+    }
+
+    pub fn began(&self, wait: Duration, sources: TokenSources) {
+        if let Some(tenant) = &self.tenant {
+            self.observer.began(tenant, wait, sources);
+        }
+    }
+
+    pub fn refuse(mut self, error: ApiError) -> Response<Reply> {
+        self.outcome = error.outcome();
+        error.response()
+    }
+}
+
+impl Drop for Tally {
+    fn drop(&mut self) {
+        self.observer.ended(self.tenant.as_ref(), self.outcome, self.output_tokens);
+    }
+}

@@ -1,0 +1,196 @@
+//! Turns a backend's answer into a response body.
+//!
+//! Clients take a stream that ends cleanly for a whole answer, so every stream that cannot be
+//! finished ends with an error event.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::{Stream, StreamExt, stream};
+use http_body_util::combinators::UnsyncBoxBody;
+use http_body_util::{BodyExt, Full, StreamBody};
+use hyper::body::Frame;
+use hyper::header::{CACHE_CONTROL, CONTENT_TYPE, HeaderValue};
+use hyper::{Response, StatusCode};
+use quillpath_core::model::OutputToken;
+
+use super::error::{ApiError, hint_retry};
+use super::format::{Envelope, Events};
+use super::observer::Tally;
+use super::output::Output;
+use super::{Answer, Outcome, Piece};
+
+/// The most tokens formatted ahead of a client that reads slowly.
+const BATCH_TOKENS: usize = 128;
+/// The longest unstreamed response that is taken from an engine.
+const MAX_RELAYED_BYTES: usize = 64 << 20;
+const EVENT_STREAM: &str = "text/event-stream";
+
+pub type Reply = UnsyncBoxBody<Bytes, Infallible>;
+
+pub fn json(body: impl Into<Bytes>) -> Response<Reply> {
+    let mut response = Response::new(Full::new(body.into()).boxed_unsync());
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
+    response
+}
+
+fn event_stream(body: impl Stream<Item = Bytes> + Send + 'static) -> Response<Reply> {
+    let body = StreamBody::new(body.map(|bytes| Ok(Frame::data(bytes))));
+    let mut response = Response::new(body.boxed_unsync());
+    let headers = response.headers_mut();
+    headers.insert(CONTENT_TYPE, HeaderValue::from_static(EVENT_STREAM));
+    headers.insert(CACHE_CONTROL, HeaderValue::from_static("no-cache"));
+    // Or nginx, in front of the router, would hold events back.
+    headers.insert("x-accel-buffering", HeaderValue::from_static("no"));
+    response
+}
+
+fn broken_off() -> ApiError {
+    ApiError::unavailable("the worker broke off its answer")
+}
+
+/// The next tokens of an answer that is still owed some.
+async fn next_tokens(answer: &mut impl Answer) -> Result<Vec<OutputToken>, ApiError> {
+    match answer.next().await? {
+        Some(Piece::Tokens(tokens)) => Ok(tokens),
+        Some(Piece::Relayed(_)) | None => Err(broken_off()),
+    }
+}
+
+async fn next_relayed(answer: &mut impl Answer) -> Result<Option<Bytes>, ApiError> {
+    match answer.next().await? {
+        Some(Piece::Relayed(bytes)) => Ok(Some(bytes)),
+        Some(Piece::Tokens(_)) => Err(broken_off()),
+        None => Ok(None),
+    }
+}
+
+pub async fn whole(
+    mut answer: impl Answer,
+    mut output: Output,
+    envelope: Envelope<'_>,
+    mut tally: Tally,
+) -> Response<Reply> {
+    let mut text = Vec::new();
+    loop {
+        match next_tokens(&mut answer).await {
+            Ok(tokens) => output.push(&tokens, |_, token| text.extend_from_slice(token)),
+            Err(error) => return tally.refuse(error),
+        }
+        if let Some(finish) = output.finish() {
+            (tally.outcome, tally.output_tokens) = (Outcome::Answered, output.sent());
+            return json(envelope.whole(&text, finish, output.settled()));
+        }
+    }
+}
+
+pub fn streamed(
+    answer: impl Answer,
+    output: Output,
+    events: Events,
+    tally: Tally,
+) -> Response<Reply> {
+    let state = Streaming { answer, output, events, tally, tokens: Vec::new(), taken: 0 };
+    event_stream(stream::unfold(Some(Box::new(state)), |state| async {
+        let mut state = state?;
+        let (bytes, is_last) = state.next_write().await;
+        Some((bytes.into(), (!is_last).then_some(state)))
+    }))
+}
+
+struct Streaming<A> {
+    answer: A,
+    output: Output,
+    events: Events,
+    tally: Tally,
+    /// The latest piece, of which the first `taken` tokens are dealt with.
+    tokens: Vec<OutputToken>,
+    taken: usize,
+}
+
+impl<A: Answer> Streaming<A> {
+    /// The events that are ready, and whether they end the stream.
+    async fn next_write(&mut self) -> (Vec<u8>, bool) {
+        if self.taken == self.tokens.len() {
+            match next_tokens(&mut self.answer).await {
+                Ok(tokens) => (self.tokens, self.taken) = (tokens, 0),
+                Err(error) => {
+                    self.tally.outcome = Outcome::Failed;
+                    return (error.event().into(), true);
+                }
+            }
+        }
+        let batch = &self.tokens[self.taken..self.tokens.len().min(self.taken + BATCH_TOKENS)];
+        self.taken += batch.len();
+        let closing_events = if batch.len() >= self.output.wanted().len() { 3 } else { 0 };
+        let mut out =
+            Vec::with_capacity((batch.len() + closing_events) * self.events.event_bytes());
+        self.output.push(batch, |count, text| self.events.token(&mut out, count, text));
+        self.tally.output_tokens = self.output.sent();
+        let Some(finish) = self.output.finish() else { return (out, false) };
+        self.events.end(&mut out, self.output.settled(), finish);
+        self.tally.outcome = Outcome::Answered;
+        (out, true)
+    }
+}
+
+/// Passes on an engine's response as it is.
+pub async fn relayed(mut answer: impl Answer, mut tally: Tally) -> Response<Reply> {
+    let head = answer.relay_head().and_then(|(status, content_type)| {
+        Some((StatusCode::from_u16(status).ok()?, HeaderValue::from_str(content_type).ok()?))
+    });
+    let Some((status, content_type)) = head else { return tally.refuse(broken_off()) };
+    let mut response =
+        if status.is_success() && content_type.as_bytes().starts_with(EVENT_STREAM.as_bytes()) {
+            relayed_stream(answer, tally)
+        } else {
+            match collect_relayed(&mut answer).await {
+                Ok(body) => {
+                    tally.outcome = Outcome::of(status);
+                    json(body)
+                }
+                Err(error) => return tally.refuse(error),
+            }
+        };
+    *response.status_mut() = status;
+    response.headers_mut().insert(CONTENT_TYPE, content_type);
+    if matches!(Outcome::of(status), Outcome::Busy | Outcome::NoWorker) {
+        hint_retry(response.headers_mut(), Duration::from_secs(1));
+    }
+    response
+}
+
+async fn collect_relayed(answer: &mut impl Answer) -> Result<Vec<u8>, ApiError> {
+    let mut body = Vec::new();
+    while let Some(bytes) = next_relayed(answer).await? {
+        if body.len() + bytes.len() > MAX_RELAYED_BYTES {
+            let message = "the engine's response is over the limit of 64 MiB; ask for a stream";
+            return Err(ApiError::bad_request(message));
+        }
+        body.extend_from_slice(&bytes);
+    }
+    Ok(body)
+}
+
+fn relayed_stream(answer: impl Answer, tally: Tally) -> Response<Reply> {
+    event_stream(stream::unfold(Some((answer, tally, true)), |state| async {
+        let (mut answer, mut tally, between_events) = state?;
+        match next_relayed(&mut answer).await {
+            Ok(Some(bytes)) => {
+                let between_events = bytes.ends_with(b"\n\n");
+                Some((bytes, Some((answer, tally, between_events))))
+            }
+            Ok(None) => {
+                tally.outcome = Outcome::Answered;
+                None
+            }
+            Err(error) => {
+                tally.outcome = Outcome::Failed;
+                // The error must not be read as the rest of a half-sent event.
+                let separator = if between_events { "" } else { "\n\n" };
+                Some(((separator.to_owned() + &error.event()).into(), None))
+            }
+        }
+    }))
+}

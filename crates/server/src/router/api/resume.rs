@@ -1,0 +1,64 @@
+//! Event ids, which let a client resume a broken stream at any router.
+
+use quillpath_core::{BLOCK_TOKENS, BlockKey};
+use quillpath_prompt::Prompt;
+
+use super::error::ApiError;
+use super::format::Shape;
+
+/// Names a request by all that decides its answer, and by nothing else.
+///
+/// Tokens stand in for the body, so the spelling of the JSON does not matter. No secret goes in,
+/// since an id grants nothing: whoever resumes must send the request, and the key, again.
+#[derive(Clone, Copy)]
+pub struct Digest([u8; 32]);
+
+impl Digest {
+    /// The prompt's last key covers the model, the tenant and the salt. So does `root`, which
+    /// serves for a prompt shorter than a block.
+    pub fn new(
+        shape: Shape,
+        root: impl FnOnce() -> BlockKey,
+        prompt: &Prompt,
+        max_tokens: u32,
+        stops: &[String],
+    ) -> Self {
+        let (_, tail) = prompt.tail();
+        let unkeyed = &tail[tail.len() - prompt.token_count() % BLOCK_TOKENS..];
+        let mut stops: Vec<_> = stops.iter().collect();
+        stops.sort_unstable();
+        stops.dedup();
+        let last_key = prompt.keys().last().copied().unwrap_or_else(root).0;
+        let fields = ("quillpath-request-1", shape as u8, last_key, unkeyed, max_tokens, stops);
+        let encoded = postcard::to_stdvec(&fields).expect("plain data can be encoded");
+        let mut digits = [0; 32];
+        let hash = <sha2::Sha256 as sha2::Digest>::digest(encoded);
+        hex::encode_to_slice(&hash[..16], &mut digits).expect("16 bytes make 32 digits");
+        Self(digits)
+    }
+
+    pub fn as_str(&self) -> &str {
+        str::from_utf8(&self.0).expect("hexadecimal digits are ASCII")
+    }
+
+    /// How many tokens the client already has, according to its `Last-Event-ID`.
+    pub fn position(&self, last_event_id: &[u8], max_tokens: u32) -> Result<u32, ApiError> {
+        let parts = str::from_utf8(last_event_id).ok().and_then(|id| id.split_once(':'));
+        let Some((digest, Ok(sent))) = parts.map(|(digest, sent)| (digest, sent.parse())) else {
+            return Err(ApiError::bad_request(
+                "Last-Event-ID must be <request digest>:<tokens sent>",
+            ));
+        };
+        if digest != self.as_str() {
+            return Err(ApiError::bad_request(
+                "Last-Event-ID holds the digest of another request; resend the same one",
+            ));
+        }
+        if sent > max_tokens {
+            let message =
+                format!("Last-Event-ID counts {sent} tokens, but max_tokens is {max_tokens}");
+            return Err(ApiError::bad_request(message));
+        }
+        Ok(sent)
+    }
+}

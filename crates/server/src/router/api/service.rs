@@ -1,0 +1,284 @@
+//! The endpoints: from an HTTP request to a backend's request.
+
+use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use bytes::Bytes;
+use hyper::body::{Body as _, Incoming};
+use hyper::header::{ALLOW, CONNECTION, HeaderName, HeaderValue};
+use hyper::{Method, Response, StatusCode};
+use quillpath_core::model::ModelSpec;
+use quillpath_core::wire::TokenSources;
+use quillpath_core::{MAX_PROMPT_TOKENS, Namespace};
+use quillpath_prompt::{Body, Kind, Prompt, StreamOptions};
+use serde_json::json;
+
+use super::error::ApiError;
+use super::format::{Envelope, Shape, Usage, UsageEvents};
+use super::head::{Head, header_value};
+use super::observer::Tally;
+use super::output::Output;
+use super::resume::Digest;
+use super::{Answer, Api, Backend, Observer, Reply, Request, reply};
+use crate::{clock, http};
+
+const DEFAULT_MAX_TOKENS: u32 = 16;
+/// Tokenising more bytes than this would hold up the other requests of an I/O thread.
+const LIGHT_TOKENIZE_BYTES: usize = 16 * 1024;
+const WORKER: HeaderName = HeaderName::from_static("x-quillpath-worker");
+const TOKENS: HeaderName = HeaderName::from_static("x-quillpath-tokens");
+
+pub struct Service<B> {
+    pub api: Arc<Api>,
+    pub backend: Arc<B>,
+    pub observer: Arc<dyn Observer>,
+}
+
+#[derive(Clone, Copy)]
+enum Endpoint {
+    Generate(Shape),
+    Tokenize,
+    Models,
+    Health,
+}
+
+impl Endpoint {
+    fn at(path: &str) -> Option<(Self, Method)> {
+        Some(match path {
+            "/v1/completions" => (Self::Generate(Shape::Completion), Method::POST),
+            "/v1/chat/completions" => (Self::Generate(Shape::Chat), Method::POST),
+            "/tokenize" => (Self::Tokenize, Method::POST),
+            "/v1/models" => (Self::Models, Method::GET),
+            "/health" => (Self::Health, Method::GET),
+            _ => return None,
+        })
+    }
+}
+
+fn unix_seconds() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_secs())
+}
+
+impl<B: Backend> http::Handler for Service<B> {
+    type Body = Reply;
+
+    // Boxed, because a connection keeps room for this future for as long as it is open.
+    fn handle(&self, request: hyper::Request<Incoming>) -> impl Future<Output = Response<Reply>> {
+        let (parts, body) = request.into_parts();
+        let head = Head::read(&parts.headers, &self.api.tenants);
+        let endpoint = Endpoint::at(parts.uri.path());
+        let method = if parts.method == Method::HEAD { Method::GET } else { parts.method };
+        Box::pin(async move {
+            let has_body = !body.is_end_stream();
+            let mut response = match endpoint {
+                None => not_found().response(),
+                Some((_, allowed)) if allowed != method => wrong_method(&allowed),
+                Some((Endpoint::Generate(shape), _)) => self.generate(shape, &head, body).await,
+                Some((Endpoint::Tokenize, _)) => or_error(self.tokenize(&head, body).await),
+                Some((Endpoint::Models, _)) => or_error(self.models(&head)),
+                Some((Endpoint::Health, _)) => or_error(self.health()),
+            };
+            // The body may be unread, which ends the connection. Say so, or the client might
+            // send its next request on it.
+            if has_body && response.status().is_client_error() {
+                response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            }
+            tracing::debug!(status = response.status().as_u16(), trace = ?head.trace, "responding");
+            response.headers_mut().extend(head.trace);
+            response
+        })
+    }
+
+    fn turn_away(&self) -> Response<Reply> {
+        Tally::open(self.observer.clone())
+            .refuse(ApiError::busy("the router has too many connections"))
+    }
+}
+
+fn or_error(result: Result<Response<Reply>, ApiError>) -> Response<Reply> {
+    result.unwrap_or_else(|error| error.response())
+}
+
+fn not_found() -> ApiError {
+    let message = "no such path; a router serves /v1/completions, /v1/chat/completions, \
+                   /v1/models, /tokenize and /health";
+    ApiError::new(StatusCode::NOT_FOUND, "unknown_url", message)
+}
+
+fn wrong_method(allowed: &Method) -> Response<Reply> {
+    let message = format!("this path takes {allowed} requests");
+    let mut response =
+        ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", message).response();
+    response.headers_mut().insert(ALLOW, header_value(allowed.to_string()));
+    response
+}
+
+/// A request that is ready for a backend, and what its response will need.
+struct Prepared {
+    request: Request,
+    output: Output,
+    /// `None` if the answer is not streamed.
+    stream: Option<(Digest, UsageEvents)>,
+}
+
+impl<B: Backend> Service<B> {
+    fn health(&self) -> Result<Response<Reply>, ApiError> {
+        match self.backend.is_ready() {
+            true => Ok(reply::json(r#"{"status":"ok"}"#)),
+            false => Err(ApiError::unavailable("the router is not ready")),
+        }
+    }
+
+    fn models(&self, head: &Head) -> Result<Response<Reply>, ApiError> {
+        head.tenant()?;
+        let describe = |model: &Arc<ModelSpec>| {
+            json!({"id": model.name, "object": "model", "created": 0, "owned_by": "quillpath",
+                   "max_model_len": MAX_PROMPT_TOKENS})
+        };
+        let data: Vec<_> = self.backend.models().iter().map(describe).collect();
+        Ok(reply::json(json!({"object": "list", "data": data}).to_string()))
+    }
+
+    async fn tokenize(&self, head: &Head, body: Incoming) -> Result<Response<Reply>, ApiError> {
+        head.tenant()?;
+        let body = self.parse(Kind::Tokenize, self.api.intake.read(body).await?).await?;
+        let tokenizer = self.api.encoder(&self.model(&body)?.name).tokenizer().clone();
+        let is_heavy = body.bytes.len() > LIGHT_TOKENIZE_BYTES;
+        let work = move || {
+            let tokens = tokenizer.encode(&body)?;
+            Ok(super::format::token_list(&tokens))
+        };
+        self.api.offload.run(is_heavy, work).await.map(reply::json)
+    }
+
+    async fn parse(&self, kind: Kind, bytes: Bytes) -> Result<Body, ApiError> {
+        let is_heavy = bytes.len() > Body::HEAVY_BYTES;
+        self.api.offload.run(is_heavy, move || Body::parse(kind, bytes)).await
+    }
+
+    fn model(&self, body: &Body) -> Result<Arc<ModelSpec>, ApiError> {
+        let models = self.backend.models();
+        let found = match &body.model {
+            Some(name) => models.iter().find(|model| model.name == *name),
+            None => models.first().filter(|_| models.len() == 1),
+        };
+        found.cloned().ok_or_else(|| {
+            // Its workers may be yet to connect, and a 404 would tell the client not to retry.
+            if models.is_empty() || !self.backend.is_ready() {
+                return ApiError::unavailable("no worker for this model has joined the router");
+            }
+            let served = models.iter().map(|model| &model.name[..]).collect::<Vec<_>>().join(", ");
+            match &body.model {
+                None => {
+                    ApiError::bad_request(format!("`model` is required; choose from: {served}"))
+                }
+                Some(name) => {
+                    let message =
+                        format!("the model `{name:.200}` does not exist; choose from: {served}");
+                    ApiError::new(StatusCode::NOT_FOUND, "model_not_found", message)
+                }
+            }
+        })
+    }
+
+    async fn prompt(
+        &self,
+        body: &Body,
+        model: &Arc<ModelSpec>,
+        namespace: &Namespace,
+    ) -> Result<Prompt, ApiError> {
+        let encoder = self.api.encoder(&model.name);
+        if body.bytes.len() > Body::HEAVY_BYTES {
+            let (encoder, body) = (encoder.clone(), body.clone());
+            let (model, namespace) = (model.clone(), namespace.clone());
+            let work = move || encoder.prompt(&body, &model, &namespace);
+            return self.api.offload.run(true, work).await;
+        }
+        let pending = encoder.begin(body, model, namespace)?;
+        self.api.offload.run(pending.is_heavy(), move || pending.finish()).await
+    }
+
+    async fn prepare(
+        &self,
+        shape: Shape,
+        head: &Head,
+        body: Incoming,
+    ) -> Result<Prepared, ApiError> {
+        let tenant = head.tenant()?.clone();
+        let bytes = self.api.intake.read(body).await?;
+        let arrived = clock::now();
+        let body = self.parse(shape.kind(), bytes).await?;
+        let model = self.model(&body)?;
+        if head.last_event_id.is_some() && (model.is_engine() || !body.stream) {
+            return Err(ApiError::bad_request(match body.stream {
+                true => "Last-Event-ID cannot resume a real engine's answer, which does not repeat",
+                false => "Last-Event-ID resumes a stream, so it needs `stream` to be true",
+            }));
+        }
+        let namespace = Namespace { tenant, salt: body.cache_salt.clone() };
+        let prompt = Arc::new(self.prompt(&body, &model, &namespace).await?);
+        let max_tokens = body.max_tokens.unwrap_or(DEFAULT_MAX_TOKENS);
+        let stream = body.stream.then(|| {
+            let root = || namespace.root(&model);
+            let digest = Digest::new(shape, root, &prompt, max_tokens, &body.stop);
+            (digest, usage_events(body.stream_options))
+        });
+        let resumed_at = match (&stream, &head.last_event_id) {
+            (Some((digest, _)), Some(id)) => digest.position(id, max_tokens)?,
+            _ => 0,
+        };
+        let output = Output::new(max_tokens, body.stop, resumed_at);
+        let (headers, body) = match model.is_engine() {
+            true => (head.engine_headers(), body.bytes),
+            false => Default::default(),
+        };
+        let (wanted, path) = (output.wanted(), shape.path());
+        let request =
+            Request { model, namespace, prompt, output: wanted, arrived, path, headers, body };
+        Ok(Prepared { request, output, stream })
+    }
+
+    async fn generate(&self, shape: Shape, head: &Head, body: Incoming) -> Response<Reply> {
+        let mut tally = Tally::open(self.observer.clone());
+        tally.tenant.clone_from(&head.tenant);
+        let Prepared { request, output, stream } = match self.prepare(shape, head, body).await {
+            Ok(prepared) => prepared,
+            Err(error) => return tally.refuse(error),
+        };
+        let (model, arrived) = (request.model.clone(), request.arrived);
+        let prompt_tokens = request.prompt.token_count() as u32;
+        let answer = match self.backend.start(request).await {
+            Ok(answer) => answer,
+            Err(refusal) => return tally.refuse(refusal.into()),
+        };
+        let sources = answer.sources();
+        tally.began(clock::now() - arrived, sources);
+        let worker = header_value(answer.worker().to_owned());
+        let envelope = Envelope {
+            shape,
+            id: head.answer_id,
+            created: unix_seconds(),
+            model: &model.name,
+            usage: Usage { prompt_tokens, cached_tokens: sources.cached() },
+        };
+        let mut response = match stream {
+            _ if model.is_engine() => reply::relayed(answer, tally).await,
+            Some((digest, usage)) => {
+                reply::streamed(answer, output, envelope.events(digest, usage), tally)
+            }
+            None => reply::whole(answer, output, envelope, tally).await,
+        };
+        let TokenSources { fast, peer, store, computed } = sources;
+        let sources = format!("fast={fast},peer={peer},store={store},computed={computed}");
+        response.headers_mut().extend([(WORKER, worker), (TOKENS, header_value(sources))]);
+        response
+    }
+}
+
+fn usage_events(options: StreamOptions) -> UsageEvents {
+    match (options.include_usage, options.continuous_usage_stats) {
+        (false, _) => UsageEvents::None,
+        (true, false) => UsageEvents::Last,
+        (true, true) => UsageEvents::All,
+    }
+}
