@@ -8,6 +8,7 @@ mod key;
 pub mod model;
 mod time;
 pub mod wire;
+pub mod worker;
 
 pub use key::{BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, Hint, Namespace, Span, Tenant};
 pub use time::Time;

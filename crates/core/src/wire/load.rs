@@ -20,6 +20,12 @@ impl Paces {
     pub fn stand_in(speed: f32) -> Self {
         Self { compute: 15_000.0 * speed, peer: 150_000.0 * speed, store: 75_000.0 * speed }
     }
+
+    /// Seconds of the inbound link that so many tokens from a peer and from the store take.
+    pub fn copy_s(&self, peer: usize, store: usize) -> f32 {
+        let seconds = |tokens, pace| if tokens == 0 { 0.0 } else { tokens as f32 / pace };
+        seconds(peer, self.peer) + seconds(store, self.store)
+    }
 }
 
 /// A worker's state at one moment. Each report replaces the one before, so none needs repair.
@@ -28,6 +34,8 @@ pub struct Load {
     pub paces: Paces,
     /// The tokens that each waiting or running job has yet to compute.
     pub backlog: Vec<u32>,
+    /// The same for the jobs of tenants that are over their share, added up. They go last.
+    pub deferred: u32,
     /// The share of the last few seconds that the compute lane spent on short jobs.
     pub short_share: f32,
     /// Seconds of copying that wait for the inbound link.
@@ -37,6 +45,33 @@ pub struct Load {
     pub claims: Vec<Claim>,
     /// The worker finishes its jobs and takes no more.
     pub draining: bool,
+}
+
+impl Load {
+    /// Jobs with fewer tokens than this to compute are short.
+    pub const SHORT_TOKENS: u32 = 2048;
+
+    pub fn enqueue(&mut self, tokens: u32, over_share: bool) {
+        if over_share {
+            self.deferred = self.deferred.saturating_add(tokens);
+        } else if tokens > 0 {
+            self.backlog.push(tokens);
+        }
+    }
+
+    /// The seconds that a new job with `tokens` to compute would spend waiting for the lane.
+    ///
+    /// It waits for the jobs that are shorter. A long job also waits for the other long ones,
+    /// which have aged, and gets only the time that the short jobs to come leave over.
+    pub fn wait_s(&self, tokens: u32, over_share: bool) -> f32 {
+        let goes_last = over_share || tokens >= Self::SHORT_TOKENS;
+        let ahead = self.backlog.iter().filter(|&&other| goes_last || other <= tokens);
+        let deferred = if over_share { self.deferred } else { 0 };
+        let ahead = ahead.map(|&other| other as f32).sum::<f32>() + deferred as f32;
+        // Routers move short jobs away from a worker that they crowd, so some time is always left.
+        let left = if goes_last { (1.0 - self.short_share).max(0.25) } else { 1.0 };
+        ((ahead + tokens as f32) / left - tokens as f32) / self.paces.compute
+    }
 }
 
 /// Chunks that a worker lacks, but is computing or copying for one job.

@@ -1,0 +1,171 @@
+//! The work that a worker does on bytes: computing, sealing, checking and reading blocks.
+
+use bytes::Bytes;
+use sha2::{Digest, Sha256};
+
+use crate::model::{Link, ModelSpec, Reader, Seed};
+use crate::{BLOCK_TOKENS, BlockKey, Namespace};
+
+const DIGEST_BYTES: usize = 16;
+
+/// PBKDF2 rounds that take about 7 ms. The worker attends to nothing else during a slice.
+const ROUNDS_PER_SLICE: usize = 64_000;
+
+/// The stand-in model, or the simulator's free imitation of it.
+pub trait Kernel {
+    /// The size of a block's record.
+    fn record_bytes(&self) -> usize;
+
+    /// The most blocks to compute in one go.
+    fn slice_blocks(&self) -> usize;
+
+    fn root(&self, namespace: &Namespace) -> BlockKey;
+
+    /// The keys of the whole blocks of `tokens`, which follow `parent`.
+    fn chain(&self, parent: BlockKey, tokens: &[u32]) -> impl Iterator<Item = BlockKey>;
+
+    /// How many of the leading records are those of `keys`, which follow `parent`.
+    fn count_genuine(&self, parent: BlockKey, keys: &[BlockKey], records: &[u8]) -> usize;
+
+    /// The records of `keys`. `previous` is the checked record of `parent`, unless that is the root.
+    fn compute(&self, after: After<'_>, keys: &[BlockKey], tokens: &[u32]) -> Vec<u8>;
+
+    /// Reads a prompt's checked records, and then the short block made of `rest`.
+    fn read(&self, namespace: &Namespace, runs: &[&[u8]], rest: &[u32]) -> Seed;
+}
+
+/// The point in a prompt from which computing goes on.
+#[derive(Clone, Copy)]
+pub struct After<'a> {
+    pub namespace: &'a Namespace,
+    pub parent: BlockKey,
+    pub previous: Option<&'a [u8]>,
+}
+
+/// Records that passed their check, or were just computed. The cache takes nothing else.
+pub struct Verified {
+    start: usize,
+    keys: Vec<BlockKey>,
+    records: Bytes,
+}
+
+impl Verified {
+    /// Keeps the leading records that are those of `keys`, the first of which is at `start`.
+    pub fn check(
+        kernel: &impl Kernel,
+        start: usize,
+        parent: BlockKey,
+        keys: &[BlockKey],
+        records: &Bytes,
+    ) -> Self {
+        let genuine = kernel.count_genuine(parent, keys, records);
+        let records = records.slice(..genuine * kernel.record_bytes());
+        Self { start, keys: keys[..genuine].to_vec(), records }
+    }
+
+    pub fn compute(
+        kernel: &impl Kernel,
+        start: usize,
+        after: After<'_>,
+        keys: &[BlockKey],
+        tokens: &[u32],
+    ) -> Self {
+        Self { start, keys: keys.to_vec(), records: kernel.compute(after, keys, tokens).into() }
+    }
+
+    pub fn blocks(&self) -> usize {
+        self.keys.len()
+    }
+
+    /// The keys and records from `position` on, if that is among these blocks.
+    pub(super) fn starting_at(&self, position: usize) -> Option<(&[BlockKey], &[u8])> {
+        let skip = position.checked_sub(self.start).filter(|&skip| skip < self.keys.len())?;
+        let record_bytes = self.records.len() / self.keys.len();
+        Some((&self.keys[skip..], &self.records[skip * record_bytes..]))
+    }
+}
+
+pub struct StandIn {
+    model: ModelSpec,
+    /// SHA-256 after one block of secret. Every message that follows has the same length and the
+    /// result is halved, so the hash cannot be extended, and HMAC's outer hash would add nothing.
+    keyed: Sha256,
+}
+
+impl StandIn {
+    pub fn new(model: ModelSpec, block_secret: &[u8]) -> Self {
+        let secret =
+            Sha256::new_with_prefix(b"quillpath-block-digest-1").chain_update(block_secret);
+        let keyed = Sha256::new_with_prefix(secret.finalize()).chain_update([0; 32]);
+        Self { model, keyed }
+    }
+
+    /// The digest covers the parent too, so a chain can be followed from its last key to its root.
+    fn digest(&self, parent: BlockKey, key: BlockKey, block: &[u8]) -> [u8; DIGEST_BYTES] {
+        let hash = self.keyed.clone().chain_update(parent.0).chain_update(key.0);
+        bytemuck::pod_read_unaligned(&hash.chain_update(block).finalize()[..DIGEST_BYTES])
+    }
+
+    fn block<'a>(&self, record: &'a [u8]) -> &'a [u8] {
+        &record[..self.model.block_bytes as usize]
+    }
+
+    fn link(&self, namespace: &Namespace, previous: Option<&[u8]>) -> Link {
+        previous.map_or_else(|| self.model.first_link(namespace), |r| Link::after(self.block(r)))
+    }
+}
+
+impl Kernel for StandIn {
+    fn record_bytes(&self) -> usize {
+        self.model.block_bytes as usize + DIGEST_BYTES
+    }
+
+    fn slice_blocks(&self) -> usize {
+        (ROUNDS_PER_SLICE / (self.model.work_per_token as usize * BLOCK_TOKENS)).max(1)
+    }
+
+    fn root(&self, namespace: &Namespace) -> BlockKey {
+        namespace.root(&self.model)
+    }
+
+    fn chain(&self, parent: BlockKey, tokens: &[u32]) -> impl Iterator<Item = BlockKey> {
+        parent.chain(tokens)
+    }
+
+    fn count_genuine(&self, mut parent: BlockKey, keys: &[BlockKey], records: &[u8]) -> usize {
+        let is_genuine = |&(&key, record): &(&BlockKey, &[u8])| {
+            let (block, digest) = record.split_at(self.model.block_bytes as usize);
+            self.digest(std::mem::replace(&mut parent, key), key, block) == digest
+        };
+        keys.iter().zip(records.chunks_exact(self.record_bytes())).take_while(is_genuine).count()
+    }
+
+    fn compute(&self, after: After<'_>, keys: &[BlockKey], tokens: &[u32]) -> Vec<u8> {
+        let mut records = Vec::with_capacity(keys.len() * self.record_bytes());
+        let mut link = self.link(after.namespace, after.previous);
+        let mut parent = after.parent;
+        for (&key, tokens) in keys.iter().zip(tokens.chunks_exact(BLOCK_TOKENS)) {
+            let start = records.len();
+            link = self.model.block(link, tokens, &mut records);
+            let digest = self.digest(parent, key, &records[start..]);
+            records.extend_from_slice(&digest);
+            parent = key;
+        }
+        records
+    }
+
+    fn read(&self, namespace: &Namespace, runs: &[&[u8]], rest: &[u32]) -> Seed {
+        let mut reader = Reader::default();
+        let mut last = None;
+        for record in runs.iter().flat_map(|run| run.chunks_exact(self.record_bytes())) {
+            reader.read(self.block(record));
+            last = Some(record);
+        }
+        if !rest.is_empty() {
+            let mut block = Vec::new();
+            self.model.block(self.link(namespace, last), rest, &mut block);
+            reader.read(&block);
+        }
+        reader.seed()
+    }
+}

@@ -1,0 +1,47 @@
+//! What the compute lane has lately been doing.
+
+use std::time::Duration;
+
+use crate::Time;
+
+/// Averages forget with this time constant: long enough to span many short jobs, and short enough
+/// to follow a change in routing.
+const MEMORY_S: f32 = 2.0;
+
+/// Decaying sums of the lane's seconds.
+#[derive(Clone, Copy, Default)]
+pub struct Meter {
+    at: Time,
+    short: f32,
+    paid: f32,
+    /// Time that the lane had work but no CPU.
+    lost: f32,
+}
+
+impl Meter {
+    fn decayed(mut self, now: Time) -> Self {
+        let keep = (-(now - self.at).as_secs_f32() / MEMORY_S).exp();
+        (self.at, self.short) = (now, self.short * keep);
+        (self.paid, self.lost) = (self.paid * keep, self.lost * keep);
+        self
+    }
+
+    pub fn record(&mut self, now: Time, paid: Duration, lost: Duration, is_short: bool) {
+        *self = self.decayed(now);
+        self.paid += paid.as_secs_f32();
+        self.lost += lost.as_secs_f32();
+        self.short += if is_short { (paid + lost).as_secs_f32() } else { 0.0 };
+    }
+
+    pub fn short_share(&self, now: Time) -> f32 {
+        (self.decayed(now).short / MEMORY_S).min(1.0)
+    }
+
+    /// The share of its pace that the lane achieves on this machine. It drifts back to 1 while
+    /// idle, so that a worker that was once slow is tried again.
+    pub fn efficiency(&self, now: Time) -> f32 {
+        const BENEFIT_OF_DOUBT_S: f32 = 0.05;
+        let Self { paid, lost, .. } = self.decayed(now);
+        (paid + BENEFIT_OF_DOUBT_S) / (paid + BENEFIT_OF_DOUBT_S + lost)
+    }
+}

@@ -1,0 +1,290 @@
+//! Getting the blocks that jobs lack: which job has the lane and the inbound link, and what
+//! happens when it has them all.
+
+use std::collections::hash_map::Entry;
+use std::time::Duration;
+
+use foldhash::HashMap;
+
+use super::cache::Doomed;
+use super::decode::Answer;
+use super::feed::PIECE_BLOCKS;
+use super::fetch::Source;
+use super::job::{Job, LONG_BLOCKS, Need, Sources};
+use super::kernel::{After, Kernel, Verified};
+use super::outbox::Ticket;
+use super::pace::time_for;
+use super::{Discipline, Worker};
+use crate::model::Seed;
+use crate::wire::{TokenSources, Update};
+use crate::{BLOCK_TOKENS, BlockKey, Time};
+
+/// The lane looks for more urgent work this often.
+const SLICE: Duration = Duration::from_millis(8);
+/// Seconds of remaining compute that a job is forgiven for each second of waiting, so that short
+/// jobs cannot hold a long one back for ever.
+const AGEING: f32 = 0.15;
+
+/// A piece of work on the lane or the inbound link.
+pub struct Piece {
+    ticket: Ticket,
+    blocks: Verified,
+    source: Option<Source>,
+    pays_rest: bool,
+}
+
+/// The jobs and peers that wait for one block.
+struct Waiters {
+    /// The job that gets it for all: the one of lowest rank.
+    leader: usize,
+    count: u32,
+}
+
+impl<K: Kernel> Worker<K> {
+    /// Runs the lane and the inbound link, and returns when to call again.
+    pub(super) fn poll_prefill(&mut self, now: Time) -> Option<Time> {
+        let mut may_compute = true;
+        loop {
+            let lane_was_busy = !self.lane.is_free();
+            for piece in [self.lane.finish(now), self.inbound.finish(now)].into_iter().flatten() {
+                self.deliver(now, piece);
+            }
+            self.answer_complete_jobs(now);
+            let (waiters, wake) = self.steer_jobs(now);
+            let mut began = self.inbound.is_free() && self.begin_copy(now);
+            if self.lane.is_free() {
+                self.lane_is_eager |= lane_was_busy;
+                let Some(next) = self.next_for_lane(now, &waiters) else {
+                    self.lane_is_eager = false;
+                    if began {
+                        continue;
+                    }
+                    return wake.into_iter().chain(self.inbound.due()).min();
+                };
+                // One slice a call: it costs real CPU, and messages are waiting.
+                if !std::mem::take(&mut may_compute) {
+                    return Some(now);
+                }
+                self.begin_compute(now, next);
+                began = true;
+            }
+            if !began {
+                return wake.into_iter().chain(self.inbound.due()).chain(self.lane.due()).min();
+            }
+        }
+    }
+
+    /// Settles what each job needs, and returns who waits for which block and when to look again.
+    fn steer_jobs(&mut self, now: Time) -> (HashMap<BlockKey, Waiters>, Option<Time>) {
+        let mut waiters = HashMap::default();
+        let mut wake = None;
+        let sources = Sources {
+            placement: &self.placement,
+            record_bytes: self.kernel.record_bytes(),
+            compute_pace: self.paces.compute,
+        };
+        for (leader, job) in self.jobs.iter_mut().enumerate() {
+            match job.next_key().map(|key| waiters.entry(key)) {
+                Some(Entry::Occupied(entry)) => {
+                    let Waiters { count, .. } = entry.into_mut();
+                    *count += 1;
+                    job.need = if job.has_records_at_pin() { Need::Link } else { Need::Others };
+                    continue;
+                }
+                Some(Entry::Vacant(entry)) => _ = entry.insert(Waiters { leader, count: 1 }),
+                None => {}
+            }
+            wake = wake.into_iter().chain(job.steer(now, &sources, &mut self.out)).min();
+        }
+        for (_, key) in self.outbound.feeds.iter().filter_map(|feed| feed.wanted()) {
+            waiters.entry(key).and_modify(|waiters| waiters.count += 1);
+        }
+        (waiters, wake)
+    }
+
+    /// Shortest remaining first, where work that several wait for counts as shorter in proportion.
+    fn next_for_lane(&self, now: Time, waiters: &HashMap<BlockKey, Waiters>) -> Option<usize> {
+        let mut ready = self.jobs.iter().enumerate().filter(|(_, job)| job.need == Need::Lane);
+        if self.tactics.discipline == Discipline::FirstCome {
+            return ready.next().map(|(index, _)| index);
+        }
+        let urgency = |(index, job): (usize, &Job)| {
+            let waiting = job.next_key().and_then(|key| waiters.get(&key));
+            let count = waiting.filter(|w| w.leader == index).map_or(1, |w| w.count);
+            let remaining = job.tokens_to_compute() as f32 / self.paces.compute / count as f32;
+            (job.terms.over_share, remaining - AGEING * (now - job.arrived).as_secs_f32(), index)
+        };
+        let first = ready.map(urgency).min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
+        first.map(|(.., index)| index)
+    }
+
+    fn begin_compute(&mut self, now: Time, index: usize) {
+        let job = &self.jobs[index];
+        let (start, ahead) = (job.position(), job.keys_ahead());
+        let arrived = job.fetch.as_ref().and_then(|fetch| fetch.first_arrived());
+        let slice = (SLICE.as_secs_f32() * self.paces.compute) as usize / BLOCK_TOKENS + 1;
+        let count = (ahead.len().min(slice).min(self.kernel.slice_blocks()))
+            .min(arrived.map_or(usize::MAX, |(position, _)| position - start));
+        let (parent, previous) = match self.last_block(job) {
+            Ok(last) => last,
+            Err(position) => return self.discard_damaged(index, position),
+        };
+        let after = After { namespace: &job.namespace, parent, previous };
+        let tokens = job.tokens_ahead().expect("a job needs the lane only once it has tokens");
+        let blocks = Verified::compute(&self.kernel, start, after, &ahead[..count], tokens);
+        let pays_rest = count == ahead.len() && !job.rest_paid;
+        let tokens = count * BLOCK_TOKENS + if pays_rest { job.rest().len() } else { 0 };
+        let is_short =
+            job.got.computed as usize + job.tokens_to_compute() < LONG_BLOCKS * BLOCK_TOKENS;
+        let piece = Piece { ticket: job.ticket, blocks, source: None, pays_rest };
+        let unused = self.lane.begin(now, tokens, self.paces.compute, piece);
+        let lost = if self.lane_is_eager { unused } else { Duration::ZERO };
+        self.meter.record(now, time_for(tokens, self.paces.compute), lost, is_short);
+        self.out.counts.tokens_computed += tokens as u64;
+    }
+
+    /// The key and the checked record of the block before a job's pin, or that block's position if
+    /// it is damaged.
+    fn last_block(&self, job: &Job) -> Result<(BlockKey, Option<&[u8]>), usize> {
+        let mut keys = self.cache.before(&job.pin).flat_map(|run| run.keys.iter().rev().copied());
+        let (Some(key), Some(run)) = (keys.next(), self.cache.before(&job.pin).next()) else {
+            return Ok((job.root, None));
+        };
+        let record = &run.records[run.records.len() - self.kernel.record_bytes()..];
+        match self.kernel.count_genuine(keys.next().unwrap_or(job.root), &[key], record) {
+            0 => Err(job.position() - 1),
+            _ => Ok((key, Some(record))),
+        }
+    }
+
+    /// Gives the inbound link to the job with the least left to copy. Returns whether any has.
+    fn begin_copy(&mut self, now: Time) -> bool {
+        let ready = self.jobs.iter_mut().filter(|job| job.need == Need::Link);
+        let left = |job: &&mut Job| {
+            let (peer, store) = job.blocks_to_copy();
+            (job.terms.over_share, peer + 2 * store)
+        };
+        let Some(job) = ready.min_by_key(left) else { return false };
+        let fetch = job.fetch.as_ref().expect("a job needs the link only for records it has");
+        let (start, records) = fetch.first_arrived().expect("as above");
+        let count = (records.len() / self.kernel.record_bytes()).min(PIECE_BLOCKS);
+        let last = self.cache.before(&job.pin).next().and_then(|run| run.keys.last());
+        let (parent, keys) = (*last.unwrap_or(&job.root), &job.keys_ahead()[..count]);
+        let blocks = Verified::check(&self.kernel, start, parent, keys, records);
+        let source = fetch.source();
+        if let Some(fetch) = job.fetch.as_mut().filter(|_| blocks.blocks() < count) {
+            fetch.reject_first(&mut self.out);
+            job.store_is_damaged |= source == Source::Store;
+            self.out.counts.checks_failed += 1;
+        }
+        let pace = if source == Source::Peer { self.paces.peer } else { self.paces.store };
+        let piece = Piece { ticket: job.ticket, blocks, source: Some(source), pays_rest: false };
+        self.inbound.begin(now, count * BLOCK_TOKENS, pace, piece);
+        true
+    }
+
+    fn deliver(&mut self, now: Time, piece: Piece) {
+        let Some(job) = self.jobs.iter_mut().find(|job| job.ticket == piece.ticket) else { return };
+        let start = job.position();
+        let tokens = (self.cache.append(&mut job.pin, &piece.blocks) * BLOCK_TOKENS) as u32;
+        let counts = &mut self.out.counts;
+        match piece.source {
+            Some(Source::Peer) => {
+                job.got.peer += tokens;
+                counts.tokens_peer += u64::from(tokens);
+            }
+            Some(Source::Store) => {
+                job.got.store += tokens;
+                counts.tokens_store += u64::from(tokens);
+            }
+            None if tokens > 0 => {
+                job.got.computed += tokens;
+                job.computed_from = Some(job.computed_from.map_or(start, |from| from.min(start)));
+            }
+            None => {}
+        }
+        job.rest_paid |= piece.pays_rest;
+        // Before eviction, so that a job that shares the new blocks has them pinned.
+        self.jobs.iter_mut().for_each(|job| job.advance(&mut self.cache));
+        self.make_room(now);
+    }
+
+    fn answer_complete_jobs(&mut self, now: Time) {
+        while let Some(index) = self.jobs.iter().position(Job::is_complete) {
+            match self.read(&self.jobs[index]) {
+                Ok(seed) => self.answer(now, index, seed),
+                Err(position) => self.discard_damaged(index, position),
+            }
+        }
+    }
+
+    /// Checks and reads every block of a job, from a root that this worker derived itself. Fails
+    /// with the position of the first damaged one.
+    fn read(&self, job: &Job) -> Result<Seed, usize> {
+        let runs: Vec<_> = self.cache.before(&job.pin).collect();
+        let mut parent = job.root;
+        let mut checked = Vec::with_capacity(runs.len());
+        for run in runs.into_iter().rev() {
+            let genuine = self.kernel.count_genuine(parent, run.keys, run.records);
+            if genuine < run.keys.len() {
+                return Err(run.start + genuine);
+            }
+            parent = run.keys[genuine - 1];
+            checked.push(run.records);
+        }
+        Ok(self.kernel.read(&job.namespace, &checked, job.rest()))
+    }
+
+    fn answer(&mut self, now: Time, index: usize, seed: Seed) {
+        let mut job = self.jobs.remove(index);
+        self.wind_up(now, &mut job);
+        let TokenSources { peer, store, computed, .. } = job.got;
+        let fast = (job.end() * BLOCK_TOKENS) as u32 - peer - store - computed;
+        self.out.counts.tokens_fast += u64::from(fast);
+        let sources =
+            TokenSources { fast, computed: computed + job.rest().len() as u32, ..job.got };
+        let mut answer = Answer { seed, unsent: job.output, pin: job.pin, next_at: now };
+        let tokens = answer.take_due(now, self.decode_pace);
+        self.out.update(job.ticket, Update::Began { sources, tokens });
+        self.decoder.carry_on(now, job.ticket, answer, &mut self.cache);
+    }
+
+    /// Ends a job's fetch, and sends what it computed on its way to the store, where it outlives
+    /// this worker.
+    pub(super) fn wind_up(&mut self, now: Time, job: &mut Job) {
+        job.drop_fetch(&mut self.out);
+        self.load_changed = true;
+        let Some(from) = job.computed_from else { return };
+        let chunks = self.cache.chunks(&job.pin, from);
+        if job.store_is_damaged {
+            self.spill.overwrite(chunks, &self.placement, &mut self.out);
+        } else if self.tactics.write_early {
+            chunks.into_iter().for_each(|chunk| self.spill.offer(now, chunk, &mut self.out));
+        }
+    }
+
+    /// Drops a damaged block before a job's pin. Damage is seldom single, so the search goes back
+    /// to the first damaged block rather than finding them one slice at a time.
+    fn discard_damaged(&mut self, index: usize, position: usize) {
+        self.out.counts.checks_failed += 1;
+        let job = &self.jobs[index];
+        let first = self.read(job).err().unwrap_or(position);
+        let doomed = self.cache.begin_discard(&job.pin, first);
+        self.discard(doomed);
+    }
+
+    pub(super) fn discard(&mut self, doomed: Doomed) {
+        for job in &mut self.jobs {
+            let before = job.position();
+            self.cache.rescue(&doomed, &mut job.pin);
+            if job.position() < before {
+                job.fall_back(&mut self.out);
+            }
+        }
+        let feeds = self.outbound.feeds.iter_mut().map(|feed| &mut feed.pin);
+        for pin in feeds.chain(self.decoder.pins()) {
+            self.cache.rescue(&doomed, pin);
+        }
+        self.cache.finish_discard(doomed);
+    }
+}

@@ -1,0 +1,384 @@
+//! Workers with the real model, joined by links that lose nothing and take no time.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::*;
+use crate::model::{ModelSpec, OutputToken};
+use crate::wire::{JobId, Outline, Plan, Rank, Terms, ToStore, TokenSources};
+use crate::{Namespace, Span};
+
+const ROUTER: Caller = Caller(u64::MAX);
+
+#[derive(Clone, Copy, PartialEq)]
+enum StoreMood {
+    Honest,
+    Silent,
+    /// Serves valid records, but each under the key before its own.
+    Swapping,
+}
+
+struct Request {
+    namespace: Namespace,
+    prompt: Vec<u32>,
+    sent: Time,
+    first_token: Option<(Duration, TokenSources)>,
+    tokens: Vec<OutputToken>,
+    was_refused: bool,
+}
+
+struct Fleet {
+    now: Time,
+    workers: Vec<Worker<StandIn>>,
+    frozen: Option<usize>,
+    store: HashMap<BlockKey, Bytes>,
+    mood: StoreMood,
+    requests: Vec<Request>,
+}
+
+fn model() -> ModelSpec {
+    ModelSpec::light("stand-in")
+}
+
+fn member(name: impl ToString) -> Member {
+    Member { name: name.to_string().into(), address: "".into() }
+}
+
+fn prompt(parts: &[(u32, u32)]) -> Vec<u32> {
+    parts.iter().flat_map(|&(id, tokens)| (0..tokens).map(move |i| id * 1_000_000 + i)).collect()
+}
+
+fn from_peer(worker: usize, to: u32) -> Plan {
+    Plan { peer: Some(member(worker)), peer_to: to, store_to: 0 }
+}
+
+impl Fleet {
+    fn new(workers: usize, blocks: usize) -> Self {
+        let config =
+            Config { blocks, speed: 1.0, decode_tokens_per_s: None, tactics: Tactics::QUILLPATH };
+        let worker = |_| {
+            let mut worker = Worker::new(StandIn::new(model(), b"secret"), config);
+            worker.set_stores(vec![member("store")]);
+            worker
+        };
+        Self {
+            now: Time::ZERO + Duration::from_secs(1),
+            workers: (0..workers).map(worker).collect(),
+            frozen: None,
+            store: HashMap::new(),
+            mood: StoreMood::Honest,
+            requests: Vec::new(),
+        }
+    }
+
+    /// Sends a request whose outline leaves out `omit` chunks and names the next by key.
+    fn send(&mut self, to: usize, tenant: &str, prompt: &[u32], omit: usize, plan: Plan) -> usize {
+        let namespace = Namespace::new(tenant, "");
+        let named = if omit == 0 { 0 } else { (omit + 1) * 64 };
+        let keys = namespace.root(&model()).chain(prompt).take(named).skip(omit * 64).collect();
+        let span = Span { chunk: omit as u32, keys };
+        let id = self.requests.len();
+        let long = Duration::from_secs(9);
+        let job = wire::Job {
+            namespace: namespace.clone(),
+            prompt: Outline { span, tokens: prompt[named * BLOCK_TOKENS..].to_vec() },
+            output: 0..4,
+            plan,
+            terms: Terms {
+                rank: Rank(id as u64),
+                max_wait: long / 2,
+                deadline: long,
+                over_share: false,
+            },
+        };
+        self.workers[to].handle_order(self.now, (ROUTER, JobId(id as u64)), Order::Run(job.into()));
+        let (prompt, sent) = (prompt.to_vec(), self.now);
+        let (first_token, tokens, was_refused) = (None, Vec::new(), false);
+        self.requests.push(Request { namespace, prompt, sent, first_token, tokens, was_refused });
+        id
+    }
+
+    fn run_for(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        while self.now < end {
+            let mut wake = end;
+            for from in
+                (0..self.workers.len()).filter(|&w| Some(w) != self.frozen).collect::<Vec<_>>()
+            {
+                wake = wake.min(self.workers[from].poll(self.now).unwrap_or(end));
+                for output in self.workers[from].take_outputs().collect::<Vec<_>>() {
+                    self.carry(from, output);
+                    wake = self.now;
+                }
+            }
+            self.now = self.now.max(wake);
+        }
+    }
+
+    fn carry(&mut self, from: usize, output: Output) {
+        let now = self.now;
+        match output {
+            Output::Update(ticket, update) => {
+                let request = &mut self.requests[ticket.1.0 as usize];
+                match update {
+                    Update::Began { sources, tokens } => {
+                        request.first_token = Some((now - request.sent, sources));
+                        request.tokens = tokens;
+                    }
+                    Update::NeedTokens => {
+                        let tokens = Order::Tokens(request.prompt.clone());
+                        self.workers[from].handle_order(now, ticket, tokens);
+                    }
+                    Update::Refused(_) => request.was_refused = true,
+                    _ => {}
+                }
+            }
+            Output::ToPeer(peer, request) => {
+                let peer = &mut self.workers[peer.name.parse::<usize>().unwrap()];
+                peer.handle_peer_request(now, Caller(from as u64), request);
+            }
+            Output::FromPeer(to, reply) => {
+                self.workers[to.0 as usize].handle_peer_reply(now, reply)
+            }
+            Output::ToStore(_, request) if self.mood != StoreMood::Silent => {
+                for reply in self.serve(request) {
+                    self.workers[from].handle_store_reply(reply);
+                }
+            }
+            Output::ToStore(..) => {}
+        }
+    }
+
+    fn serve(&mut self, request: ToStore) -> Vec<FromStore> {
+        let held = |keys: &[BlockKey]| -> Vec<Bytes> {
+            keys.iter().map_while(|key| self.store.get(key).cloned()).collect()
+        };
+        match request {
+            ToStore::Read { id, parts } => (parts.iter())
+                .map(|part| {
+                    let skip =
+                        usize::from(part.skip) + usize::from(self.mood == StoreMood::Swapping);
+                    let records = held(&part.span.keys[skip..]).concat().into();
+                    FromStore::Records { id, chunk: part.span.chunk, records }
+                })
+                .collect(),
+            ToStore::Offer { id, chunks } => {
+                let blocks = chunks.iter().map(|span| held(&span.keys).len() as u8).collect();
+                vec![FromStore::Held { id, blocks }]
+            }
+            ToStore::Write(writes) => {
+                for (part, records) in writes {
+                    let keys = part.span.keys[part.skip.into()..].iter().copied();
+                    self.store.extend(keys.zip(records.chunks(80).map(Bytes::copy_from_slice)));
+                }
+                Vec::new()
+            }
+        }
+    }
+
+    /// Lets the fleet settle, checks a request's answer, and returns its wait and sources.
+    fn outcome(&mut self, id: usize) -> (f32, TokenSources) {
+        self.run_for(Duration::from_secs(10));
+        let request = &self.requests[id];
+        let seed = model().recompute(&request.namespace, &request.prompt);
+        assert_eq!(request.tokens, (0..4).map(|index| seed.token(index)).collect::<Vec<_>>());
+        let (wait, sources) = request.first_token.unwrap();
+        assert_eq!((sources.cached() + sources.computed) as usize, request.prompt.len());
+        (wait.as_secs_f32(), sources)
+    }
+
+    fn ask(&mut self, to: usize, prompt: &[u32], omit: usize, plan: Plan) -> (f32, TokenSources) {
+        let id = self.send(to, "acme", prompt, omit, plan);
+        self.outcome(id)
+    }
+
+    fn warm(workers: usize, prompt: &[u32]) -> Self {
+        let mut fleet = Self::new(workers, 200_000);
+        fleet.ask(0, prompt, 0, Plan::default());
+        fleet
+    }
+}
+
+fn assert_near(seconds: f32, expected: f32) {
+    assert!((expected - 0.011..expected + 0.02).contains(&seconds), "{seconds} s, not {expected}");
+}
+
+#[test]
+fn a_cold_prompt_keeps_the_compute_pace_and_its_repeat_is_a_hit() {
+    let (mut fleet, prompt) = (Fleet::new(1, 200_000), prompt(&[(1, 30_005)]));
+    assert_near(fleet.ask(0, &prompt, 0, Plan::default()).0, 2.0);
+    let (wait, sources) = fleet.ask(0, &prompt, 28, Plan::default());
+    assert_near(wait, 0.0);
+    assert_eq!((sources.fast, sources.computed), (30_000, 5));
+}
+
+#[test]
+fn copies_keep_their_paces() {
+    let prompt = prompt(&[(1, 30_000)]);
+    let mut fleet = Fleet::warm(3, &prompt);
+    let (wait, sources) = fleet.ask(1, &prompt, 0, from_peer(0, 1875));
+    assert_near(wait, 0.2);
+    assert_eq!(sources.peer, 30_000);
+    let (wait, sources) = fleet.ask(2, &prompt, 0, Plan::default());
+    assert_near(wait, 0.4);
+    assert_eq!(sources.store, 30_000);
+}
+
+#[test]
+fn copies_share_the_senders_link() {
+    let prompt = prompt(&[(1, 30_000)]);
+    let mut fleet = Fleet::warm(3, &prompt);
+    let ids = [1, 2].map(|to| fleet.send(to, "acme", &prompt, 0, from_peer(0, 1875)));
+    assert_near(fleet.outcome(ids[0]).0.max(fleet.outcome(ids[1]).0), 0.4);
+}
+
+#[test]
+fn a_stranger_misses_in_every_tier() {
+    let prompt = prompt(&[(1, 4_000)]);
+    let mut fleet = Fleet::warm(2, &prompt);
+    for to in [0, 1] {
+        let id = fleet.send(to, &format!("other-{to}"), &prompt, 0, from_peer(0, 250));
+        assert_eq!(fleet.outcome(id).1.cached(), 0);
+    }
+}
+
+#[test]
+fn an_outline_of_another_tenants_blocks_gets_no_answer_from_them() {
+    let prompt = prompt(&[(1, 2_048)]);
+    let mut fleet = Fleet::warm(1, &prompt);
+    let keys = Namespace::new("acme", "").root(&model()).chain(&prompt).skip(64).collect();
+    let job = wire::Job {
+        namespace: Namespace::new("globex", ""),
+        prompt: Outline { span: Span { chunk: 1, keys }, tokens: Vec::new() },
+        output: 0..4,
+        plan: Plan::default(),
+        terms: Terms { deadline: Duration::from_secs(9), ..Terms::default() },
+    };
+    let (worker, ticket) = (&mut fleet.workers[0], (ROUTER, JobId(9)));
+    worker.handle_order(fleet.now, ticket, Order::Run(job.into()));
+    worker.poll(fleet.now);
+    assert_eq!(
+        worker.take_outputs().collect::<Vec<_>>(),
+        [Output::Update(ticket, Update::NeedTokens)]
+    );
+    worker.handle_order(fleet.now, ticket, Order::Tokens(prompt));
+    assert_eq!(worker.take_outputs().collect::<Vec<_>>(), [Output::Update(ticket, Update::Failed)]);
+}
+
+#[test]
+fn a_worker_that_lacks_an_omitted_prefix_asks_for_it() {
+    let mut fleet = Fleet::new(1, 200_000);
+    assert_eq!(fleet.ask(0, &prompt(&[(1, 9_000)]), 5, Plan::default()).1.computed, 9_000);
+}
+
+#[test]
+fn damaged_blocks_are_fetched_afresh() {
+    let mut fleet = Fleet::warm(2, &prompt(&[(1, 9_600)]));
+    fleet.workers[0].corrupt();
+    let longer = prompt(&[(1, 9_600), (2, 100)]);
+    assert_eq!(fleet.ask(1, &longer, 0, from_peer(0, 600)).1.peer, 0);
+    assert_eq!(fleet.ask(0, &longer, 5, Plan::default()).1.fast, 0);
+}
+
+#[test]
+fn a_lying_or_silent_store_costs_about_one_recompute() {
+    let prompt = prompt(&[(1, 30_000)]);
+    for mood in [StoreMood::Swapping, StoreMood::Silent] {
+        let mut fleet = Fleet::warm(2, &prompt);
+        fleet.mood = mood;
+        let (wait, sources) = fleet.ask(1, &prompt, 0, Plan { store_to: 1856, ..Plan::default() });
+        assert_eq!(sources.computed, 30_000);
+        assert!(wait < 2.45, "{wait}");
+    }
+}
+
+#[test]
+fn damage_in_the_store_heals() {
+    let prompt = prompt(&[(1, 4_000)]);
+    let mut fleet = Fleet::warm(3, &prompt);
+    fleet.store.values_mut().for_each(|record| *record = vec![0; 80].into());
+    assert_eq!(fleet.ask(1, &prompt, 0, Plan::default()).1.computed, 4_000);
+    assert_eq!(fleet.ask(2, &prompt, 0, Plan::default()).1.store, 4_000);
+}
+
+#[test]
+fn a_frozen_peer_gives_way_to_the_store() {
+    let prompt = prompt(&[(1, 30_000)]);
+    let mut fleet = Fleet::warm(2, &prompt);
+    fleet.frozen = Some(0);
+    let (wait, sources) = fleet.ask(1, &prompt, 0, from_peer(0, 1875));
+    assert!(wait < 0.85 && sources.store == 30_000, "{wait} {sources:?}");
+}
+
+#[test]
+fn a_prefix_in_flight_is_computed_once() {
+    let mut fleet = Fleet::new(2, 200_000);
+    let ids =
+        [(0, Plan::default()), (0, Plan::default()), (1, from_peer(0, 1856))].map(|(to, plan)| {
+            let tail = fleet.requests.len() as u32 + 2;
+            fleet.send(to, "acme", &prompt(&[(1, 30_000), (tail, 160)]), 0, plan)
+        });
+    let outcomes = ids.map(|id| fleet.outcome(id));
+    assert_eq!(outcomes.map(|(_, sources)| sources.computed), [30_160, 160, 160]);
+    assert!(outcomes.iter().all(|&(wait, _)| wait < 2.1));
+}
+
+#[test]
+fn workers_that_plan_on_each_other_do_not_deadlock() {
+    let (mut fleet, prompt) = (Fleet::new(2, 200_000), prompt(&[(1, 15_000)]));
+    let ids = [0, 1].map(|to| fleet.send(to, "acme", &prompt, 0, from_peer(1 - to, 896)));
+    assert!(ids.iter().all(|&id| fleet.outcome(id).0 < 1.1));
+}
+
+#[test]
+fn a_short_job_passes_a_long_one() {
+    let mut fleet = Fleet::new(1, 200_000);
+    fleet.send(0, "acme", &prompt(&[(1, 30_000)]), 0, Plan::default());
+    fleet.run_for(Duration::from_millis(300));
+    assert!(fleet.ask(0, &prompt(&[(2, 300)]), 0, Plan::default()).0 < 0.03);
+}
+
+#[test]
+fn a_job_that_would_wait_too_long_is_refused_at_once() {
+    let mut fleet = Fleet::new(1, 200_000);
+    for id in 1..=4 {
+        fleet.send(0, "acme", &prompt(&[(id, 30_000)]), 0, Plan::default());
+    }
+    fleet.run_for(Duration::from_millis(1));
+    let refused: Vec<_> = fleet.requests.iter().map(|request| request.was_refused).collect();
+    assert_eq!(refused, [false, false, false, true]);
+}
+
+#[test]
+fn a_cancelled_job_stops_computing() {
+    let mut fleet = Fleet::new(1, 200_000);
+    fleet.send(0, "acme", &prompt(&[(1, 30_000)]), 0, Plan::default());
+    fleet.run_for(Duration::from_millis(100));
+    fleet.workers[0].router_lost(fleet.now, ROUTER);
+    fleet.run_for(Duration::from_secs(3));
+    assert!(fleet.workers[0].counts().tokens_computed < 2_000);
+    assert_eq!(fleet.workers[0].load(fleet.now).backlog, []);
+}
+
+#[test]
+fn a_prompt_larger_than_the_cache_is_answered_and_then_evicted_leaves_first() {
+    let (mut fleet, prompt) = (Fleet::new(1, 200), prompt(&[(1, 16_000)]));
+    fleet.ask(0, &prompt, 0, Plan::default());
+    let keys: Vec<_> = Namespace::new("acme", "").root(&model()).chain(&prompt).collect();
+    assert_eq!((fleet.workers[0].blocks(), fleet.workers[0].held(&keys)), (192, 192));
+}
+
+#[test]
+fn a_reset_or_a_spill_under_a_running_job_changes_no_answer() {
+    let upsets: [fn(&mut Worker<StandIn>); 3] = [Worker::reset, Worker::spill_all, Worker::corrupt];
+    for upset in upsets {
+        let mut fleet = Fleet::warm(1, &prompt(&[(1, 4_000)]));
+        let id = fleet.send(0, "acme", &prompt(&[(1, 4_000), (2, 9_001)]), 2, Plan::default());
+        fleet.run_for(Duration::from_millis(200));
+        upset(&mut fleet.workers[0]);
+        fleet.outcome(id);
+        assert!(!fleet.workers[0].is_spilling());
+    }
+}
