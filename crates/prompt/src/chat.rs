@@ -2,6 +2,7 @@
 //!
 //! A router's tokens must equal an engine's, or its block keys name nothing that the engine holds.
 
+use std::borrow::Cow;
 use std::fmt;
 use std::sync::Arc;
 
@@ -41,6 +42,25 @@ pub(crate) struct Message {
     tool_call_id: Option<Arc<str>>,
     reasoning: Option<Arc<str>>,
     reasoning_content: Option<Arc<str>>,
+}
+
+impl Chat {
+    /// For a template that does not know the `developer` role: if it is used, it counts as
+    /// `system`, and all system messages become one at the start.
+    pub fn without_developer_role(&self) -> Cow<'_, [Message]> {
+        if self.messages.iter().all(|message| &*message.role != "developer") {
+            return Cow::Borrowed(&self.messages);
+        }
+        let instructs = |message: &Message| matches!(&*message.role, "developer" | "system");
+        let (system, others): (Vec<_>, Vec<_>) = self.messages.iter().cloned().partition(instructs);
+        let mut first = Message { role: "system".into(), ..system[0].clone() };
+        if self.messages[1..].iter().any(instructs) {
+            let texts = system.iter().map(|message| message.content.0.join("\n"));
+            let texts: Vec<_> = texts.filter(|text| !text.is_empty()).collect();
+            first.content = Content(vec![texts.join("\n\n").into()]);
+        }
+        std::iter::once(first).chain(others).collect()
+    }
 }
 
 impl Message {

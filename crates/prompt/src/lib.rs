@@ -8,8 +8,8 @@ mod chat;
 mod encoder;
 mod error;
 mod prompt;
+mod python;
 mod template;
-mod tojson;
 mod tokenizer;
 
 pub use body::{Body, Kind, StreamOptions};

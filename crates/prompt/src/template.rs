@@ -1,5 +1,7 @@
 //! A model's chat template, in the environment that Hugging Face gives it.
 
+use std::borrow::Cow;
+
 use anyhow::Context;
 use minijinja::syntax::SyntaxConfig;
 use minijinja::value::Serde;
@@ -8,13 +10,14 @@ use regex_lite::Regex;
 
 use crate::BadRequest;
 use crate::chat::{Chat, ContentFormat};
-use crate::tojson::tojson;
+use crate::python;
 
 const NAME: &str = "chat";
 
 pub(crate) struct Template {
     environment: Environment<'static>,
     format: ContentFormat,
+    knows_developer_role: bool,
 }
 
 impl Template {
@@ -26,7 +29,12 @@ impl Template {
             .set_syntax(SyntaxConfig::builder().trim_blocks(true).lstrip_blocks(true).build()?);
         environment
             .set_unknown_method_callback(minijinja_contrib::pycompat::unknown_method_callback);
-        environment.add_filter("tojson", tojson);
+        environment.add_filter("tojson", python::tojson);
+        environment.add_filter("string", python::str);
+        environment.set_formatter(|out, _, value| Ok(write!(out, "{}", python::str(value)?)?));
+        // Unlike Python, minijinja can iterate over none, which templates ask of absent tools.
+        environment
+            .add_test("iterable", |value: &Value| !value.is_none() && value.try_iter().is_ok());
         environment.add_function("raise_exception", raise_exception);
         environment.add_function("strftime_now", strftime_now);
         for (name, token) in special_tokens {
@@ -36,10 +44,11 @@ impl Template {
         let source =
             Regex::new(r"(\{%[-+]?\s*(?:end)?)generation\b")?.replace_all(source, "${1}with");
         let format = content_format(&source)?;
+        let knows_developer_role = Regex::new(r#"["']developer["']"#)?.is_match(&source);
         environment
             .add_template_owned(NAME, source.into_owned())
             .context("the chat template is not valid")?;
-        Ok(Self { environment, format })
+        Ok(Self { environment, format, knows_developer_role })
     }
 
     pub fn render(&self, chat: &Chat) -> Result<String, BadRequest> {
@@ -55,7 +64,11 @@ impl Template {
         variables
             .extend(chat.reasoning_effort.iter().map(|effort| ("reasoning_effort", effort.into())));
         variables.extend(chat.variables.iter().map(|(name, value)| (&**name, Serde(value).into())));
-        let messages = chat.messages.iter().map(|message| message.to_value(self.format));
+        let messages = match self.knows_developer_role {
+            true => Cow::Borrowed(&chat.messages[..]),
+            false => chat.without_developer_role(),
+        };
+        let messages = messages.iter().map(|message| message.to_value(self.format));
         variables.push(("messages", messages.collect()));
 
         let mut text = (self.environment.get_template(NAME))
@@ -77,7 +90,8 @@ impl Template {
 
 /// Like vLLM, gives parts to a template that loops over a message's content, and text to others.
 fn content_format(source: &str) -> anyhow::Result<ContentFormat> {
-    let loops = Regex::new(r#"\{%[-+]?\s*for\s+\w+\s+in\s+\w+(\.content\b|\[["']content["']\])"#)?;
+    let content = r#"(content\b|\w+\.content\b|\w+\[["']content["']\])"#;
+    let loops = Regex::new(&format!(r"\{{%[-+]?\s*for\s+\w+\s+in\s+{content}"))?;
     Ok(if loops.is_match(source) { ContentFormat::Parts } else { ContentFormat::Text })
 }
 

@@ -15,7 +15,7 @@ fn embedded() -> Tokenizer {
 /// The embedded vocabulary with another `tokenizer_config.json`.
 fn configured(config: Value) -> Tokenizer {
     let dir = tempfile::tempdir().unwrap();
-    fs::write(dir.path().join("tokenizer.json"), include_str!("../vocabulary/tokenizer.json"))
+    fs::write(dir.path().join("tokenizer.json"), include_str!("../../vocabulary/tokenizer.json"))
         .unwrap();
     fs::write(dir.path().join("tokenizer_config.json"), config.to_string()).unwrap();
     Tokenizer::load(Some(dir.path())).unwrap()
@@ -32,7 +32,8 @@ fn assert_renders(tokenizer: &Tokenizer, body: Value, text: &str) {
 
 #[test]
 fn the_embedded_vocabulary_packs_code_like_a_real_one() {
-    let code = concat!(include_str!("../src/body.rs"), include_str!("../vocabulary/train.py"));
+    let code =
+        concat!(include_str!("../../src/body.rs"), include_str!("../../vocabulary/train.py"));
     let bytes_per_token = code.len() as f64 / embedded().encode_text(code).unwrap().len() as f64;
     assert!((3.0..4.5).contains(&bytes_per_token), "{bytes_per_token}");
 }
