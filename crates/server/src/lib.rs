@@ -8,3 +8,4 @@ pub mod link;
 pub mod router;
 pub mod shutdown;
 pub mod tenants;
+pub mod uplink;

@@ -1,6 +1,7 @@
 //! The link between a router and a node that holds blocks.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -52,15 +53,101 @@ pub enum Event {
     Cleared,
 }
 
+impl Event {
+    /// Roughly the bytes that the event takes in memory.
+    pub fn weight(&self) -> usize {
+        let hints = match self {
+            Self::Stored { hints, .. } | Self::ChunksStored(hints) | Self::ChunksEvicted(hints) => {
+                hints.len()
+            }
+            Self::Evicted { .. } | Self::Cleared => 0,
+        };
+        size_of::<Self>() + hints * size_of::<Hint>()
+    }
+}
+
+/// Names one run of a process. It is drawn at random at the start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Incarnation(pub u64);
+
+/// One message of a node's stream.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    pub incarnation: Incarnation,
+    /// A count of the node's batches of events. The first batch is number 1.
+    pub sequence: u64,
+    pub body: ReportBody,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ReportBody {
+    /// The events of batch `sequence`.
+    Batch(Vec<Event>),
+    /// Part of the events that rebuild, from nothing, what the node held after batch `sequence`.
+    Snapshot { part: u32, last: bool, events: Vec<Event> },
+    /// Every change made before the probe with this reading arrived is in a batch up to `sequence`.
+    Echo(Time),
+}
+
+impl Report {
+    /// Roughly the bytes that the report takes in memory.
+    pub fn weight(&self) -> usize {
+        let events = match &self.body {
+            ReportBody::Batch(events) | ReportBody::Snapshot { events, .. } => &events[..],
+            ReportBody::Echo(_) => &[],
+        };
+        size_of::<Self>() + events.iter().map(Event::weight).sum::<usize>()
+    }
+}
+
+/// A router's request for what it has missed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Repair {
+    /// The batches from this one on.
+    Replay(u64),
+    Snapshot,
+}
+
+/// What one router knows of the cluster. Each replaces the one before.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Fleet {
+    /// The least time between a node's reports.
+    pub report_interval: Duration,
+    /// The addresses of the routers that other nodes have lately reached.
+    pub routers: Vec<Arc<str>>,
+    /// The stores that answer this router.
+    pub stores: Vec<Member>,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToRouter {
-    Hello { member: Member, role: Role },
+    /// The first message of a worker, store or bridge.
+    Hello {
+        member: Member,
+        role: Role,
+        incarnation: Incarnation,
+    },
+    /// These addresses are live routers'. A router that joins sends only this, about itself.
+    Routers(Vec<Arc<str>>),
+    Report(Report),
     Load(Load),
     Job(JobId, Update),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum FromRouter {
-    Probe { sent: Time },
+    /// The first message. It lets a node notice that two addresses lead to one router.
+    Welcome {
+        incarnation: Incarnation,
+        address: Arc<str>,
+    },
+    /// The last message, with the reason.
+    TurnedAway(String),
+    Fleet(Fleet),
+    /// A reading of the router's clock, for the node to echo.
+    Probe(Time),
+    Repair(Repair),
+    /// The router has caught up with the node's stream for the first time on this link.
+    CaughtUp,
     Job(JobId, Order),
 }

@@ -125,6 +125,18 @@ impl<T: Serialize> Frame<T> {
     }
 }
 
+impl<T> Frame<T> {
+    pub fn bytes(&self) -> usize {
+        self.0.len()
+    }
+}
+
+impl<T> Clone for Frame<T> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone(), PhantomData)
+    }
+}
+
 struct Handle(Arc<Shared>);
 
 impl Drop for Handle {

@@ -1,0 +1,36 @@
+//! Keeping a router's index in step with what each node holds, and knowing when it is not.
+//!
+//! A node's [`Publisher`] numbers its batches of events. A router's [`Intake`] applies them in
+//! order, and asks for a replay or a snapshot when one is missing.
+//!
+//! Credit is a lease. Every [`PROBE_INTERVAL`] the router sends a reading of its own clock. The
+//! node publishes its pending events, then echoes the reading with its sequence number. Once that
+//! number is applied, the index shows the node as it was no earlier than the reading, and may be
+//! trusted until [`LEASE`] after it. No message's delay and no other clock enters that argument.
+
+mod intake;
+mod leases;
+mod publisher;
+mod roster;
+mod subscriber;
+
+use std::time::Duration;
+
+pub use intake::{Intake, Totals};
+pub use leases::{Leases, MAX_SLOTS};
+pub use publisher::Publisher;
+pub use roster::Roster;
+pub use subscriber::Progress;
+
+/// How long credit lasts from the clock reading that a node has echoed.
+pub const LEASE: Duration = Duration::from_millis(2500);
+/// Three probes fit in a lease, so one late echo costs no credit.
+pub const PROBE_INTERVAL: Duration = Duration::from_millis(750);
+
+/// The least time between a node's reports in a fleet of this size.
+///
+/// A report costs a router far more than the events in it, so it takes about 48,000 a second at
+/// most, until the interval reaches half of the 100 ms within which an event should take effect.
+pub fn report_interval(nodes: usize) -> Duration {
+    Duration::from_millis(5) * nodes.div_ceil(240).clamp(1, 10) as u32
+}

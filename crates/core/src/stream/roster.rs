@@ -1,0 +1,95 @@
+//! What a node believes about the cluster, from what its routers say.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::{LEASE, report_interval};
+use crate::Time;
+use crate::wire::{Fleet, Incarnation, Member};
+
+/// A router on a newer link than this may have just started or woken, and not yet have heard from
+/// every live store. Its word can add a store, but not remove one.
+const SETTLING: Duration = Duration::from_secs(3);
+
+struct Source {
+    fleet: Fleet,
+    linked: Time,
+    heard: Time,
+    standing: Standing,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Standing {
+    Silent,
+    New,
+    Settled,
+}
+
+#[derive(Default)]
+pub struct Roster {
+    sources: BTreeMap<Incarnation, Source>,
+    stores: Vec<Member>,
+    outdated: bool,
+}
+
+impl Roster {
+    pub fn told(&mut self, router: Incarnation, fleet: Fleet, now: Time) {
+        let linked = self.sources.get(&router).map_or(now, |source| source.linked);
+        self.sources.insert(router, Source { fleet, linked, heard: now, standing: Standing::New });
+        self.outdated = true;
+    }
+
+    /// Notes that the router is alive, so that what it last told still stands.
+    pub fn heard(&mut self, router: Incarnation, now: Time) {
+        if let Some(source) = self.sources.get_mut(&router) {
+            source.heard = now;
+        }
+    }
+
+    pub fn lost(&mut self, router: Incarnation) {
+        self.sources.remove(&router);
+        self.outdated = true;
+    }
+
+    /// The live stores in order of name, if they have changed since the last call.
+    ///
+    /// A store is live while any router that is itself alive lists it. With no settled router to
+    /// say otherwise, known stores stay.
+    pub fn changed_stores(&mut self, now: Time) -> Option<&[Member]> {
+        for source in self.sources.values_mut() {
+            let standing = if now - source.heard > LEASE {
+                Standing::Silent
+            } else if source.heard - source.linked < SETTLING {
+                Standing::New
+            } else {
+                Standing::Settled
+            };
+            self.outdated |= std::mem::replace(&mut source.standing, standing) != standing;
+        }
+        if !std::mem::take(&mut self.outdated) {
+            return None;
+        }
+        let settled = self.sources.values().any(|source| source.standing == Standing::Settled);
+        let kept = if settled { &[] } else { &self.stores[..] };
+        let alive = self.sources.values().filter(|source| source.standing != Standing::Silent);
+        let listed = kept.iter().chain(alive.flat_map(|source| &source.fleet.stores));
+        let by_name: BTreeMap<_, _> = listed.map(|store| (&store.name, store)).collect();
+        let stores: Vec<_> = by_name.into_values().cloned().collect();
+        (stores != self.stores).then(|| {
+            self.stores = stores;
+            &self.stores[..]
+        })
+    }
+
+    /// Whether any linked router lists a router at `address`.
+    pub fn lists_router(&self, address: &Arc<str>) -> bool {
+        self.sources.values().any(|source| source.fleet.routers.contains(address))
+    }
+
+    /// The longest interval asked for, since a router that has just started sees a small fleet.
+    pub fn report_interval(&self) -> Duration {
+        let asked = self.sources.values().map(|source| source.fleet.report_interval);
+        asked.max().unwrap_or_default().clamp(report_interval(0), report_interval(usize::MAX))
+    }
+}

@@ -1,0 +1,122 @@
+//! Who is linked to this router, in which slot, and what they are told of the cluster.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use quillpath_core::Time;
+use quillpath_core::index::Slot;
+use quillpath_core::stream::{MAX_SLOTS, report_interval};
+use quillpath_core::wire::{Fleet, FromRouter, Incarnation, Member, Role};
+use tokio_util::sync::CancellationToken;
+
+use crate::link::{Frame, Sender};
+
+/// A router is listed for this long after a node last vouched for it, which nodes do every 10 s.
+const ROUTER_LISTING: Duration = Duration::from_secs(25);
+const MAX_ROUTERS: usize = 1024;
+
+pub struct Node {
+    pub member: Member,
+    pub role: Role,
+    pub incarnation: Incarnation,
+    pub sender: Sender<FromRouter>,
+    /// Cancelled once the node is removed, and the watcher has been told.
+    pub gone: CancellationToken,
+}
+
+#[derive(Default)]
+pub struct Members {
+    slots: BTreeMap<Arc<str>, Slot>,
+    nodes: BTreeMap<Slot, Node>,
+    /// Slots that the index has forgotten. The lowest goes first, to keep its tables dense.
+    free: BTreeSet<Slot>,
+    slots_made: u32,
+    /// The stores that answer.
+    stores: BTreeSet<Member>,
+    /// When each router was last vouched for.
+    routers: BTreeMap<Arc<str>, Time>,
+    /// What every node has been told.
+    told: Fleet,
+}
+
+impl Members {
+    pub fn get(&self, slot: Slot) -> Option<&Node> {
+        self.nodes.get(&slot)
+    }
+
+    pub fn named(&self, name: &str) -> Option<(Slot, &Node)> {
+        self.slots.get(name).map(|slot| (*slot, &self.nodes[slot]))
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Slot, &Node)> {
+        self.slots.values().map(|slot| (*slot, &self.nodes[slot]))
+    }
+
+    /// Gives a slot to a node whose name is free, unless there is none left.
+    pub fn insert(&mut self, node: Node) -> Option<Slot> {
+        let slot = self.free.pop_first().or_else(|| {
+            (self.slots_made < MAX_SLOTS).then(|| {
+                self.slots_made += 1;
+                Slot(self.slots_made - 1)
+            })
+        })?;
+        let _ = node.sender.send(&FromRouter::Fleet(self.told.clone()));
+        self.slots.insert(node.member.name.clone(), slot);
+        self.nodes.insert(slot, node);
+        self.set_answering(slot, true);
+        Some(slot)
+    }
+
+    /// The slot stays taken until it is [`free`](Self::free)d.
+    pub fn remove(&mut self, slot: Slot) {
+        self.set_answering(slot, false);
+        if let Some(node) = self.nodes.remove(&slot) {
+            self.slots.remove(&node.member.name);
+            node.gone.cancel();
+        }
+    }
+
+    pub fn free(&mut self, slot: Slot) {
+        self.free.insert(slot);
+    }
+
+    /// Lists or unlists the node, if it is a store.
+    pub fn set_answering(&mut self, slot: Slot, answering: bool) {
+        if let Some(Node { member, role: Role::Store, .. }) = self.nodes.get(&slot) {
+            if answering {
+                self.stores.insert(member.clone());
+            } else {
+                self.stores.remove(member);
+            }
+        }
+    }
+
+    pub fn vouch(&mut self, routers: Vec<Arc<str>>, now: Time) {
+        for address in routers {
+            if self.routers.len() < MAX_ROUTERS || self.routers.contains_key(&address) {
+                self.routers.insert(address, now);
+            }
+        }
+    }
+
+    pub fn routers(&self) -> Vec<Arc<str>> {
+        self.routers.keys().cloned().collect()
+    }
+
+    /// Tells every node, if the cluster is not as they were last told.
+    pub fn tell(&mut self, now: Time) {
+        self.routers.retain(|_, vouched| now - *vouched < ROUTER_LISTING);
+        let fleet = Fleet {
+            report_interval: report_interval(self.nodes.len()),
+            routers: self.routers(),
+            stores: self.stores.iter().cloned().collect(),
+        };
+        if fleet != self.told
+            && let Ok(frame) = Frame::new(&FromRouter::Fleet(fleet.clone()))
+        {
+            self.nodes.values().for_each(|node| _ = node.sender.send_frame(&frame));
+            self.told = fleet;
+        }
+    }
+}

@@ -1,0 +1,237 @@
+//! Finds routers, keeps one link to each, and acts on what they say.
+
+use std::collections::{HashMap, HashSet};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use parking_lot::Mutex;
+use quillpath_core::Time;
+use quillpath_core::stream::Roster;
+use quillpath_core::wire::{Fleet, FromRouter, Incarnation, ToRouter};
+use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, timeout};
+use tracing::{info, warn};
+
+use super::reporter::Reporter;
+use super::{Holder, LinkedRouter, RouterId, RouterLink, Shared};
+use crate::clock;
+use crate::link::{Receiver, STALL_LIMIT};
+
+const SHORTEST_REDIAL: Duration = Duration::from_millis(25);
+/// A router that starts counts on every live node to dial it within this time.
+const LONGEST_REDIAL: Duration = Duration::from_millis(500);
+const RESOLVE_INTERVAL: Duration = Duration::from_secs(5);
+/// An address is given up once it has not answered, and nobody has named it, for this long.
+const FORGET_AFTER: Duration = Duration::from_secs(60);
+/// How often a router is told again of the other routers that this node reaches.
+const VOUCH_INTERVAL: Duration = Duration::from_secs(10);
+/// Silence is counted in checks that really ran, so a node that wakes from a pause blames nobody.
+const SILENT_CHECKS: u32 = 4;
+
+pub struct Dialler {
+    shared: Arc<Shared>,
+    holder: Arc<dyn Holder>,
+    reporter: Arc<Reporter>,
+    roster: Mutex<Roster>,
+    /// Every address that has a task dialling it, and when it was last named or reached.
+    targets: Mutex<HashMap<Arc<str>, Time>>,
+    next_id: AtomicU64,
+}
+
+impl Dialler {
+    pub fn start(shared: Arc<Shared>, holder: Arc<dyn Holder>, reporter: Arc<Reporter>) {
+        let seeds: HashSet<Arc<str>> = shared.seeds.iter().map(|seed| (&**seed).into()).collect();
+        let (roster, targets, next_id) = Default::default();
+        let dialler = Arc::new(Self { shared, holder, reporter, roster, targets, next_id });
+        for seed in seeds {
+            if seed.parse::<SocketAddr>().is_ok() {
+                dialler.target(seed);
+            } else {
+                tokio::spawn(dialler.clone().resolve(seed));
+            }
+        }
+    }
+
+    async fn resolve(self: Arc<Self>, name: Arc<str>) {
+        let mut failing = false;
+        loop {
+            match tokio::net::lookup_host(&*name).await {
+                Ok(found) => {
+                    failing = false;
+                    found.for_each(|address| self.target(address.to_string().into()));
+                }
+                Err(error) if !failing => {
+                    failing = true;
+                    warn!("cannot resolve the router {name:?}, given as host:port: {error}");
+                }
+                Err(_) => {}
+            }
+            self.shared.untried.lock().remove(&name);
+            let linked = !self.shared.links.borrow().is_empty();
+            sleep(jittered(if linked { RESOLVE_INTERVAL } else { LONGEST_REDIAL })).await;
+        }
+    }
+
+    fn target(self: &Arc<Self>, address: Arc<str>) {
+        if self.targets.lock().insert(address.clone(), clock::now()).is_none() {
+            self.shared.untried.lock().insert(address.clone());
+            tokio::spawn(self.clone().keep_linked(address));
+        }
+    }
+
+    async fn keep_linked(self: Arc<Self>, address: Arc<str>) {
+        let (mut pause, mut last_error) = (SHORTEST_REDIAL, String::new());
+        while self.is_wanted(&address) {
+            match self.link(&address).await {
+                Ok(()) => {
+                    self.targets.lock().insert(address.clone(), clock::now());
+                    (pause, last_error) = (SHORTEST_REDIAL, String::new());
+                }
+                Err(error) => {
+                    let error = format!("{error:#}");
+                    if error != last_error {
+                        warn!("no link to a router, and trying again: {error}");
+                    }
+                    (pause, last_error) = (LONGEST_REDIAL.min(2 * pause), error);
+                }
+            }
+            self.shared.untried.lock().remove(&address);
+            sleep(jittered(pause)).await;
+        }
+    }
+
+    /// Gives the address up if it is not. A node with no router at all gives up none.
+    fn is_wanted(&self, address: &Arc<str>) -> bool {
+        let alone = self.shared.links.borrow().is_empty();
+        let listed = self.shared.seeds.iter().any(|seed| **seed == **address)
+            || self.roster.lock().lists_router(address);
+        let mut targets = self.targets.lock();
+        let wanted = alone || listed || clock::now() - targets[address] < FORGET_AFTER;
+        if !wanted {
+            targets.remove(address);
+        }
+        wanted
+    }
+
+    /// Runs one link to its end. It is an error if the router never caught up with this node.
+    async fn link(self: &Arc<Self>, dialled: &Arc<str>) -> Result<()> {
+        let shared = &self.shared;
+        let (sender, mut receiver) = shared.network.dial(dialled).await?;
+        let Ok(Some(FromRouter::Welcome { incarnation, address })) =
+            timeout(STALL_LIMIT, receiver.recv()).await
+        else {
+            bail!("{dialled} gave no welcome: is it a router's --listen address?");
+        };
+        let is_this = |link: &LinkedRouter| link.incarnation == incarnation;
+        let first = shared.links.send_if_modified(|links| {
+            let first = !links.iter().any(is_this);
+            if first {
+                let sender = sender.clone();
+                links.push(LinkedRouter { incarnation, address, sender, caught_up: false });
+            }
+            first
+        });
+        shared.untried.lock().remove(dialled);
+        if !first {
+            // Another address leads to the same router. Stand by until that link ends.
+            drop((sender, receiver));
+            let _ = shared.links.subscribe().wait_for(|links| !links.iter().any(is_this)).await;
+            return Ok(());
+        }
+
+        let router =
+            RouterLink { id: RouterId(self.next_id.fetch_add(1, Ordering::Relaxed)), sender };
+        let (member, role) = (shared.member.clone(), shared.role.clone());
+        let _ =
+            router.sender.send(&ToRouter::Hello { member, role, incarnation: shared.incarnation });
+        self.reporter.add(&router);
+        let outcome = self.serve(&router, incarnation, receiver).await;
+        router.sender.close();
+        self.reporter.remove(router.id);
+        self.roster.lock().lost(incarnation);
+        let caught_up = shared.links.borrow().iter().any(|link| is_this(link) && link.caught_up);
+        shared.links.send_modify(|links| links.retain(|link| !is_this(link)));
+        self.holder.router_lost(router.id);
+
+        let Err(reason) = outcome;
+        if caught_up {
+            info!("lost the router at {dialled}: {reason}");
+            return Ok(());
+        }
+        Err(reason).with_context(|| format!("the link to {dialled} ended"))
+    }
+
+    async fn serve(
+        self: &Arc<Self>,
+        router: &RouterLink,
+        incarnation: Incarnation,
+        mut receiver: Receiver<FromRouter>,
+    ) -> Result<std::convert::Infallible> {
+        let period = STALL_LIMIT / SILENT_CHECKS;
+        let mut checks = interval_at(Instant::now() + period, period);
+        checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut silent_checks = 0;
+        let mut links = self.shared.links.subscribe();
+        let mut next_vouch = Time::ZERO;
+        loop {
+            let message = tokio::select! {
+                biased;
+                message = receiver.recv() => message.context("it closed the link")?,
+                _ = checks.tick() => {
+                    silent_checks += 1;
+                    anyhow::ensure!(silent_checks <= SILENT_CHECKS, "it went silent");
+                    continue;
+                }
+            };
+            silent_checks = 0;
+            match message {
+                FromRouter::Job(id, order) => self.holder.order(router, id, order),
+                FromRouter::Probe(sent) => {
+                    self.reporter.probed(router.id, sent);
+                    let now = clock::now();
+                    self.update_roster(|roster| roster.heard(incarnation, now));
+                    if now >= next_vouch || links.has_changed()? {
+                        next_vouch = now + VOUCH_INTERVAL;
+                        let links = links.borrow_and_update();
+                        let addresses = links.iter().map(|link| link.address.clone()).collect();
+                        let _ = router.sender.send(&ToRouter::Routers(addresses));
+                    }
+                }
+                FromRouter::Repair(repair) => self.reporter.repair(router.id, repair),
+                FromRouter::Fleet(fleet) => self.learn(incarnation, fleet),
+                FromRouter::CaughtUp => self.shared.links.send_modify(|links| {
+                    let this = links.iter_mut().filter(|link| link.incarnation == incarnation);
+                    this.for_each(|link| link.caught_up = true);
+                }),
+                FromRouter::TurnedAway(reason) => bail!("it turned this node away: {reason}"),
+                FromRouter::Welcome { .. } => bail!("it sent a second welcome"),
+            }
+        }
+    }
+
+    fn learn(self: &Arc<Self>, router: Incarnation, fleet: Fleet) {
+        for address in &fleet.routers {
+            if !self.shared.links.borrow().iter().any(|link| link.address == *address) {
+                self.target(address.clone());
+            }
+        }
+        self.update_roster(|roster| roster.told(router, fleet, clock::now()));
+        let interval = self.roster.lock().report_interval();
+        self.reporter.set_interval(interval);
+    }
+
+    fn update_roster(&self, update: impl FnOnce(&mut Roster)) {
+        let mut roster = self.roster.lock();
+        update(&mut roster);
+        if let Some(stores) = roster.changed_stores(clock::now()) {
+            self.shared.stores.send_replace(stores.to_vec());
+        }
+    }
+}
+
+/// Between half of `pause` and all of it, so that a fleet does not act in step.
+fn jittered(pause: Duration) -> Duration {
+    pause.mul_f32(0.5 + fastrand::f32() / 2.0)
+}

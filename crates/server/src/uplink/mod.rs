@@ -1,0 +1,159 @@
+//! A worker's, store's or bridge's links to every router.
+
+mod dialler;
+mod reporter;
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use quillpath_core::wire::{
+    Event, Incarnation, JobId, Load, Member, Order, Role, ToRouter, Update,
+};
+use tokio::sync::{Notify, watch};
+
+use self::dialler::Dialler;
+use self::reporter::Reporter;
+use crate::link::{Network, Sender};
+
+/// A node that holds blocks. Its methods may call any of [`Uplink`]'s.
+pub trait Holder: Send + Sync + 'static {
+    /// Every event since the last call.
+    fn take_events(&self) -> Vec<Event>;
+
+    /// In one atomic step: [`take_events`](Self::take_events), and events that rebuild the
+    /// node's contents from nothing, parents first.
+    fn snapshot(&self) -> (Vec<Event>, Vec<Event>);
+
+    fn load(&self) -> Option<Load> {
+        None
+    }
+
+    fn order(&self, _router: &RouterLink, _id: JobId, _order: Order) {}
+
+    /// The link has closed, so the router's jobs are cancelled.
+    fn router_lost(&self, _router: RouterId) {}
+}
+
+/// Names one connection to a router. It is never used again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RouterId(pub u64);
+
+#[derive(Clone, Debug)]
+pub struct RouterLink {
+    id: RouterId,
+    sender: Sender<ToRouter>,
+}
+
+impl RouterLink {
+    pub fn id(&self) -> RouterId {
+        self.id
+    }
+
+    /// If the link has closed the update is dropped, and [`Holder::router_lost`] follows.
+    pub fn send(&self, id: JobId, update: Update) {
+        let _ = self.sender.send(&ToRouter::Job(id, update));
+    }
+}
+
+/// What the holder and the uplink's tasks share. No lock here is held while the holder is called.
+struct Shared {
+    network: Network,
+    seeds: Vec<String>,
+    member: Member,
+    role: Role,
+    incarnation: Incarnation,
+    /// The holder has changed since the last report.
+    changed: AtomicBool,
+    report_due: Notify,
+    report_urgent: Notify,
+    batches_to_drop: AtomicU64,
+    stores: watch::Sender<Vec<Member>>,
+    links: watch::Sender<Vec<LinkedRouter>>,
+    /// Names and addresses on which the node's first try has not yet ended.
+    untried: Mutex<HashSet<Arc<str>>>,
+    started: AtomicBool,
+}
+
+struct LinkedRouter {
+    incarnation: Incarnation,
+    address: Arc<str>,
+    sender: Sender<ToRouter>,
+    caught_up: bool,
+}
+
+#[derive(Clone)]
+pub struct Uplink(Arc<Shared>);
+
+impl Uplink {
+    /// `routers` are `host:port` pairs. A DNS name stands for all of its addresses.
+    pub fn new(network: Network, routers: Vec<String>, member: Member, role: Role) -> Self {
+        Self(Arc::new(Shared {
+            untried: Mutex::new(routers.iter().map(|seed| seed.as_str().into()).collect()),
+            network,
+            seeds: routers,
+            member,
+            role,
+            incarnation: Incarnation(fastrand::u64(..)),
+            changed: AtomicBool::new(false),
+            report_due: Notify::new(),
+            report_urgent: Notify::new(),
+            batches_to_drop: AtomicU64::new(0),
+            stores: watch::Sender::default(),
+            links: watch::Sender::default(),
+            started: AtomicBool::new(false),
+        }))
+    }
+
+    /// Dials the routers and reports to them, for as long as the runtime lives. Call once.
+    pub fn start(&self, holder: Arc<dyn Holder>) {
+        let reporter = Arc::new(Reporter::new(self.0.clone(), holder.clone()));
+        tokio::spawn(reporter.clone().run());
+        Dialler::start(self.0.clone(), holder, reporter);
+    }
+
+    /// The holder's events or load have changed. They are reported at once after a quiet spell,
+    /// and otherwise within the interval that the routers ask for.
+    pub fn changed(&self) {
+        if !self.0.changed.swap(true, Ordering::AcqRel) {
+            self.0.report_due.notify_one();
+        }
+    }
+
+    /// Like [`changed`](Self::changed), but does not wait out the interval.
+    pub fn changed_urgently(&self) {
+        self.0.report_urgent.notify_one();
+        self.changed();
+    }
+
+    /// The live stores, in order of name.
+    pub fn stores(&self) -> watch::Receiver<Vec<Member>> {
+        self.0.stores.subscribe()
+    }
+
+    /// Whether a router has caught up with this node. At the start, every router that answers must.
+    pub fn is_ready(&self) -> bool {
+        let shared = &self.0;
+        let tried = shared.untried.lock().is_empty();
+        let links = shared.links.borrow();
+        if tried && !links.is_empty() && links.iter().all(|link| link.caught_up) {
+            shared.started.store(true, Ordering::Relaxed);
+        }
+        shared.started.load(Ordering::Relaxed) && links.iter().any(|link| link.caught_up)
+    }
+
+    /// For tests: loses the next `count` batches of events on the way to every router.
+    pub fn drop_batches(&self, count: u64) {
+        self.0.batches_to_drop.fetch_add(count, Ordering::AcqRel);
+    }
+
+    /// Waits, for a second at most, until all that was sent is with the kernel. Call before exiting.
+    pub async fn flush(&self) {
+        let senders: Vec<_> =
+            self.0.links.borrow().iter().map(|link| link.sender.clone()).collect();
+        let drained = futures_util::future::join_all(senders.iter().map(|link| link.drain_to(0)));
+        let _ = tokio::time::timeout(Duration::from_secs(1), drained).await;
+    }
+}
