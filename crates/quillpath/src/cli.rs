@@ -6,7 +6,7 @@ use clap::builder::BoolishValueParser;
 use clap::{Arg, ArgAction, CommandFactory, FromArgMatches, Parser, Subcommand};
 
 use crate::process::{self, LogArgs};
-use crate::up;
+use crate::{status, up};
 
 /// A prefix-aware request router and tiered cache for model fleets
 #[derive(Parser)]
@@ -30,6 +30,9 @@ pub enum Command {
     /// Start a cluster on this host, or this host's part of a larger one
     #[command(after_help = up::EXAMPLES)]
     Up(Box<up::Args>),
+    /// Show a router's view of the cluster
+    #[command(after_help = status::EXAMPLES)]
+    Status(status::Args),
 }
 
 impl Command {
@@ -37,6 +40,7 @@ impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Up(args) => process::on_one_thread(up::run(*args)),
+            Self::Status(args) => process::on_one_thread(status::run(args)),
         }
     }
 }

@@ -11,6 +11,7 @@ use hyper::header::AUTHORIZATION;
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
+use quillpath_server::router::admin::Status;
 
 const TIMEOUT: Duration = Duration::from_secs(5);
 const LARGEST_REPLY: usize = 64 << 20;
@@ -33,6 +34,11 @@ impl AdminClient {
         let url = format!("{}{path}", admin.trim_end_matches('/'));
         let reply = tokio::time::timeout(TIMEOUT, self.fetch(&url)).await;
         reply.context("no answer in time").flatten().with_context(|| format!("GET {url}"))
+    }
+
+    pub async fn status(&self, admin: &str) -> anyhow::Result<Status> {
+        serde_json::from_slice(&self.get(admin, "/status").await?)
+            .with_context(|| format!("{admin} is not a router of this version of Quillpath"))
     }
 
     async fn fetch(&self, url: &str) -> anyhow::Result<Bytes> {

@@ -3,6 +3,7 @@
 mod cli;
 mod client;
 mod process;
+mod status;
 mod up;
 
 use std::process::ExitCode;

@@ -4,7 +4,7 @@ use std::fs::{self, File, TryLockError};
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
@@ -49,6 +49,18 @@ pub struct Node {
 #[derive(Serialize, Deserialize)]
 struct Manifest {
     nodes: Vec<Node>,
+}
+
+/// The admin URLs of the routers that run in the folder `dir`.
+pub fn router_admins(dir: &Path) -> anyhow::Result<Vec<String>> {
+    let path = dir.join(MANIFEST);
+    let read = || -> anyhow::Result<Manifest> { Ok(serde_json::from_slice(&fs::read(&path)?)?) };
+    let manifest = read()
+        .with_context(|| format!("cannot read {}; is `quillpath up` running?", path.display()))?;
+    let routers = manifest.nodes.into_iter().filter(|node| node.role == Role::Router);
+    let admins: Vec<String> = routers.map(|router| router.admin).collect();
+    ensure!(!admins.is_empty(), "{} lists no router; pass one with --admin", path.display());
+    Ok(admins)
 }
 
 /// A folder that no other `up` uses. Its `cluster.json` exists only while the cluster runs.

@@ -14,9 +14,10 @@ use std::time::{Duration, Instant};
 use anyhow::{anyhow, bail, ensure};
 use quillpath_prompt::Tokenizer;
 use quillpath_server::shutdown;
+use quillpath_server::tenants::Tenants;
 
 pub use args::{Args, EXAMPLES};
-pub use folder::{Node, Role};
+pub use folder::{Node, Role, router_admins};
 
 use crate::cli::Cli;
 use crate::client::AdminClient;
@@ -27,7 +28,7 @@ use ports::Ports;
 /// Routers finish their answers while the workers still run, and workers their writes while the
 /// stores do.
 const DRAIN_ORDER: [(Role, Duration); 3] = [
-    (Role::Router, Duration::from_secs(15)),
+    (Role::Router, Duration::from_secs(30)),
     (Role::Worker, Duration::from_secs(15)),
     (Role::Store, Duration::from_secs(10)),
 ];
@@ -136,6 +137,7 @@ fn check(args: &Args) -> anyhow::Result<()> {
         args.workers == 0 || hosts.join.is_empty() || hosts.block_secret_file.is_some(),
         "workers that --join need the --block-secret-file of the cluster's other workers"
     );
+    Tenants::open(args.tenants.as_deref())?;
     Tokenizer::load(args.model.tokenizer.as_deref())?;
     capacity::check_open_files(args)?;
     Ok(())

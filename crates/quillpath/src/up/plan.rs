@@ -103,6 +103,7 @@ fn role_flags(
     let extra = match role {
         Role::Router => {
             argv.path("tenants", args.tenants.as_deref())?;
+            argv.optional("join", (!routers.is_empty()).then(|| routers.join(",")));
             &args.router_arg
         }
         Role::Worker => {

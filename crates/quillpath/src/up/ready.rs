@@ -3,8 +3,7 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
-use quillpath_server::router::admin::Status;
+use anyhow::bail;
 use tokio::time::{Instant, sleep};
 
 use super::children::log_excerpt;
@@ -33,8 +32,7 @@ pub async fn wait(nodes: &[Node], client: &AdminClient, limit: Duration) -> anyh
 async fn check(node: &Node, holders: &[&Node], client: &AdminClient) -> anyhow::Result<()> {
     client.get(&node.admin, "/ready").await?;
     if node.role == Role::Router {
-        let status: Status = serde_json::from_slice(&client.get(&node.admin, "/status").await?)
-            .context("its status cannot be read")?;
+        let status = client.status(&node.admin).await?;
         let credited: HashSet<&str> =
             status.nodes.iter().filter(|known| known.credited).map(|known| &*known.name).collect();
         if let Some(missing) = holders.iter().find(|holder| !credited.contains(&*holder.name)) {

@@ -2,8 +2,10 @@
 
 mod explain;
 mod guard;
+mod scrape;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
 use axum::Router;
@@ -11,17 +13,33 @@ use axum::http::{StatusCode, header};
 use axum::middleware::from_fn_with_state;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full};
+use hyper::Request;
+use hyper::body::Incoming;
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
-use tokio::net::TcpListener;
+use tower_service::Service;
 
 pub use explain::{Holding, Question, Tier, explain_route, explain_with};
 pub use guard::read_token;
+pub use scrape::{Scrape, on_scrape};
 
 use crate::args::NodeArgs;
+use crate::http::{self, Handler, Limits};
 use guard::Guard;
 
+const LIMITS: Limits = Limits {
+    connections: 256,
+    // Longer than Prometheus's default interval, so that it can keep its connection.
+    head_time: Duration::from_secs(75),
+    write_time: Duration::from_secs(30),
+    // The admin API is served until the process ends.
+    drain_time: Duration::ZERO,
+};
+/// For a request's body to arrive and be answered.
+const REQUEST_TIME: Duration = Duration::from_secs(30);
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// Binds the node's admin address and serves it in the background.
@@ -35,8 +53,7 @@ pub async fn serve(
     routes: Router,
 ) -> anyhow::Result<()> {
     let guard = Arc::new(Guard::new(node)?);
-    let listener = TcpListener::bind(node.admin)
-        .await
+    let listener = http::bind(node.admin)
         .with_context(|| format!("cannot listen on --admin {}", node.admin))?;
     tracing::info!(address = %listener.local_addr()?, "serving the admin API");
 
@@ -45,8 +62,35 @@ pub async fn serve(
         .route("/metrics", get(async move || metrics(&registry)))
         .route("/ready", get(async move || readiness(ready())))
         .layer(from_fn_with_state(guard, guard::check));
-    tokio::spawn(axum::serve(listener, app).into_future());
+    tokio::spawn(http::serve(listener, None, LIMITS, Routes(app), std::future::pending::<()>()));
     Ok(())
+}
+
+/// Serves axum's routes within the bounds of [`http::serve`].
+struct Routes(Router);
+
+impl Handler for Routes {
+    type Body = Full<Bytes>;
+
+    async fn handle(&self, request: Request<Incoming>) -> Response<Self::Body> {
+        let response = match tokio::time::timeout(REQUEST_TIME, self.0.clone().call(request)).await
+        {
+            Ok(Ok(response)) => response,
+            Err(_) => {
+                let message = format!("the request took over {REQUEST_TIME:?}");
+                Failure(StatusCode::REQUEST_TIMEOUT, message).into_response()
+            }
+        };
+        let (head, body) = response.into_parts();
+        let body = body.collect().await.expect("admin replies are whole in memory");
+        Response::from_parts(head, body.to_bytes().into())
+    }
+
+    fn turn_away(&self) -> Response<Self::Body> {
+        let mut response = Response::new("too many admin connections\n".into());
+        *response.status_mut() = StatusCode::SERVICE_UNAVAILABLE;
+        response
+    }
 }
 
 /// A registry that starts every metric's name with `quillpath_`.

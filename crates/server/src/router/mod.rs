@@ -3,3 +3,5 @@
 pub mod admin;
 pub mod api;
 pub mod directory;
+pub mod metrics;
+mod page;

@@ -1,5 +1,123 @@
-//! The router's admin API.
+//! The router's admin API: `/explain`, `/status`, metrics and the live page.
 
+mod explain;
 mod status;
 
-pub use status::{NodeStatus, Status};
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::routing::get;
+use prometheus_client::registry::Registry;
+use quillpath_core::index::Slot;
+use quillpath_core::model::ModelSpec;
+use quillpath_core::wire::{Load, TokenSources};
+use quillpath_core::{BlockKey, Namespace};
+use tokio::time::{MissedTickBehavior, interval};
+
+pub use status::{IndexStatus, NodeStatus, Status, WorkerLoad};
+
+use super::api::Api;
+use super::directory::Directory;
+use super::metrics::{Metrics, SAMPLE_INTERVAL};
+use super::page;
+use crate::admin::{self, Scrape};
+use crate::args::NodeArgs;
+use crate::clock;
+
+/// What the admin API asks of the dispatcher. None of it changes anything.
+pub trait Inspect: Send + Sync + 'static {
+    fn is_ready(&self) -> bool;
+
+    fn models(&self) -> Vec<Arc<ModelSpec>>;
+
+    /// Each worker's latest report.
+    fn loads(&self) -> Vec<(Slot, Load)>;
+
+    /// How a prompt of `tokens` tokens, whose blocks have these `keys`, would be routed now.
+    fn explain(
+        &self,
+        model: &ModelSpec,
+        namespace: &Namespace,
+        keys: &[BlockKey],
+        tokens: usize,
+    ) -> Reasons;
+}
+
+/// What routing weighs beyond the index.
+#[derive(Clone, Debug, Default)]
+pub struct Reasons {
+    /// Blocks that credited workers are computing or copying.
+    pub in_flight: Vec<(Slot, Range<u32>)>,
+    /// Best first.
+    pub candidates: Vec<Candidate>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Candidate {
+    pub slot: Slot,
+    /// Where the plan would have the worker get the prompt.
+    pub tokens: TokenSources,
+    /// The predicted time to the first token.
+    pub wait: Duration,
+    /// The lowest wins.
+    pub score: f32,
+}
+
+/// The parts of a router that the admin API reads.
+pub struct Parts {
+    pub api: Arc<Api>,
+    pub directory: Arc<Directory>,
+    pub metrics: Arc<Metrics>,
+    pub dispatcher: Arc<dyn Inspect>,
+}
+
+/// Binds the admin address and serves it in the background.
+///
+/// The metrics of requests, streams and worker load are added to `registry`.
+pub async fn serve(node: &NodeArgs, parts: Parts, mut registry: Registry) -> anyhow::Result<()> {
+    let parts = Arc::new(parts);
+    tokio::spawn(sample(parts.metrics.clone()));
+
+    parts.directory.register_metrics(&mut registry);
+    let scraped = parts.clone();
+    admin::on_scrape(&mut registry, move |scrape| scraped.export(scrape));
+
+    let (explained, reported, name) = (parts.clone(), parts.clone(), node.name.clone());
+    let routes = page::routes()
+        .route("/explain", admin::explain_with(move |question| explained.explain(question)))
+        .route("/status", get(async move || Json(reported.status(name))));
+    admin::serve(node, registry, move || parts.dispatcher.is_ready(), routes).await
+}
+
+async fn sample(metrics: Arc<Metrics>) {
+    let mut ticks = interval(SAMPLE_INTERVAL);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    ticks.reset();
+    loop {
+        ticks.tick().await;
+        metrics.sample(clock::now());
+    }
+}
+
+impl Parts {
+    fn export(&self, scrape: &mut Scrape) -> fmt::Result {
+        self.metrics.export(scrape)?;
+        // A series for each worker from each router would number tens of thousands.
+        let loads = self.dispatcher.loads();
+        let queues =
+            || loads.iter().map(|(_, load)| f64::from(WorkerLoad::of(load).queued_seconds));
+        scrape.gauge(
+            "fleet_queued_seconds",
+            "Compute time that waits at all workers together",
+            queues().fold(0.0, |sum, seconds| sum + seconds),
+        )?;
+        scrape.gauge(
+            "fleet_longest_queue_seconds",
+            "Compute time that waits at the busiest worker",
+            queues().fold(0.0, f64::max),
+        )
+    }
+}

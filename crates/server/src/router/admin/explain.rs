@@ -1,0 +1,113 @@
+//! A router's `/explain`: all the credit that routing could use, and what it would make of it.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use quillpath_core::BlockKey;
+use quillpath_core::index::Slot;
+use quillpath_core::model::{DEFAULT_NAME, ModelSpec};
+use quillpath_core::wire::TokenSources;
+use serde::Serialize;
+
+use super::{Candidate, Parts, Reasons};
+use crate::admin::{Failure, Holding, Question, Tier};
+use crate::clock;
+
+#[derive(Serialize)]
+pub(super) struct Explanation {
+    tokens: usize,
+    blocks: usize,
+    holders: Vec<Holding>,
+    in_flight: Vec<InFlight>,
+    candidates: Vec<Scored>,
+}
+
+#[derive(Serialize)]
+struct InFlight {
+    node: Arc<str>,
+    from_block: u32,
+    to_block: u32,
+}
+
+#[derive(Serialize)]
+struct Scored {
+    node: Arc<str>,
+    tokens: TokenSources,
+    first_token_seconds: f32,
+    score: f32,
+}
+
+impl Parts {
+    pub(super) fn explain(&self, mut question: Question) -> Result<Explanation, Failure> {
+        let models = self.dispatcher.models();
+        let model = choose(&models, question.body.model.as_deref())?;
+        let name = model.map_or(DEFAULT_NAME, |model| &model.name);
+        let tokens = question.tokens(|| Ok(self.api.encoder(name).tokenizer()))?;
+        let (holders, reasons) = match model {
+            Some(model) => {
+                let keys = question.keys(model, &tokens);
+                let reasons =
+                    self.dispatcher.explain(model, &question.namespace, &keys, tokens.len());
+                (self.holders(&keys), reasons)
+            }
+            // Until a worker names a model, no key can be derived, so nothing can be credited.
+            None => (Vec::new(), Reasons::default()),
+        };
+
+        let in_flight = |(slot, blocks): (Slot, Range<u32>)| {
+            Some(InFlight {
+                node: self.name(slot)?,
+                from_block: blocks.start,
+                to_block: blocks.end,
+            })
+        };
+        let scored = |Candidate { slot, tokens, wait, score }| {
+            let first_token_seconds = wait.as_secs_f32();
+            Some(Scored { node: self.name(slot)?, tokens, first_token_seconds, score })
+        };
+        Ok(Explanation {
+            tokens: tokens.len(),
+            blocks: tokens.len() / quillpath_core::BLOCK_TOKENS,
+            holders,
+            in_flight: reasons.in_flight.into_iter().filter_map(in_flight).collect(),
+            candidates: reasons.candidates.into_iter().filter_map(scored).collect(),
+        })
+    }
+
+    fn holders(&self, keys: &[BlockKey]) -> Vec<Holding> {
+        let (fast, stored) = {
+            let lookup = self.directory.index().lookup(keys);
+            let now = clock::now();
+            let credited = |slot| self.directory.leases().is_credited(slot, now);
+            (lookup.deepest(usize::MAX, 0, credited), lookup.store_ranges(credited))
+        };
+        let fast = fast.into_iter().map(|(slot, depth)| (slot, Tier::Fast, 0..depth));
+        let stored = stored.into_iter().map(|(slot, blocks)| (slot, Tier::Store, blocks));
+        let holding = |(slot, tier, blocks): (Slot, Tier, Range<u32>)| {
+            let (from_block, to_block) = (blocks.start as usize, blocks.end as usize);
+            Some(Holding { node: self.name(slot)?, tier, from_block, to_block })
+        };
+        fast.chain(stored).filter_map(holding).collect()
+    }
+
+    /// `None` if the node has just left.
+    fn name(&self, slot: Slot) -> Option<Arc<str>> {
+        self.directory.member(slot).map(|member| member.name)
+    }
+}
+
+/// The model that a question is about. It need not name the only one, or the stand-in.
+fn choose<'a>(
+    models: &'a [Arc<ModelSpec>],
+    asked: Option<&str>,
+) -> Result<Option<&'a ModelSpec>, Failure> {
+    let name = match (models, asked) {
+        ([], _) => return Ok(None),
+        ([only], None) => return Ok(Some(only)),
+        (_, asked) => asked.unwrap_or(DEFAULT_NAME),
+    };
+    models.iter().find(|model| model.name == name).map(|model| Some(&**model)).ok_or_else(|| {
+        let names: Vec<&str> = models.iter().map(|model| model.name.as_str()).collect();
+        Failure::bad_request(format!("`model` must be one of: {}", names.join(", ")))
+    })
+}

@@ -1,0 +1,26 @@
+//! The live page. It is built into the binary and loads nothing from elsewhere.
+
+use axum::Router;
+use axum::http::header;
+use axum::routing::get;
+
+const FILES: [(&str, &str, &str); 3] = [
+    ("/", "text/html; charset=utf-8", include_str!("index.html")),
+    ("/page.css", "text/css; charset=utf-8", include_str!("page.css")),
+    ("/page.js", "text/javascript; charset=utf-8", include_str!("page.js")),
+];
+
+/// Has the browser refuse outside resources, and any attempt to turn a string into markup.
+const POLICY: &str = "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; \
+                      frame-ancestors 'none'; require-trusted-types-for 'script'";
+
+pub fn routes() -> Router {
+    FILES.into_iter().fold(Router::new(), |routes, (path, kind, text)| {
+        let headers = [
+            (header::CONTENT_TYPE, kind),
+            (header::CONTENT_SECURITY_POLICY, POLICY),
+            (header::CACHE_CONTROL, "no-cache"),
+        ];
+        routes.route(path, get(async move || (headers, text)))
+    })
+}
