@@ -9,14 +9,17 @@ import shutil
 import sys
 from importlib.metadata import distribution
 from pathlib import Path
+from typing import Any
 
 import jinja2
 from huggingface_hub import snapshot_download
 from jinja2 import nodes
 from transformers import PreTrainedTokenizerFast
 
+Json = dict[str, Any]
+
 # Each tokeniser, with the templates to try on it. None stands for its own.
-MODELS = {
+MODELS: dict[str, list[str | None]] = {
     "HuggingFaceTB/SmolLM2-135M-Instruct": [None],
     "FacebookAI/roberta-base": ["llama3_1"],
     "google-t5/t5-small": ["mistral_nemo"],
@@ -42,14 +45,18 @@ TOOL = {
     },
 }
 ARGUMENTS = json.dumps({"path": "é.rs", "share": 0.5, "all": True, "lines": [1, None, "x"]})
-CALL = {"id": "call00001", "type": "function", "function": {"name": "read", "arguments": ARGUMENTS}}
+CALL: Json = {
+    "id": "call00001",
+    "type": "function",
+    "function": {"name": "read", "arguments": ARGUMENTS},
+}
 SYSTEM = {"role": "system", "content": " Be brief. "}
 USER = {"role": "user", "content": TEXTS[1]}
 ANSWER = {"role": "assistant", "content": "<think>\nhm\n</think>\n\nYes "}
 PARTS = {"role": "user", "content": [{"type": "text", "text": text} for text in TEXTS]}
 CALLING = {"role": "assistant", "content": None, "tool_calls": [CALL]}
 RESULT = {"role": "tool", "content": "fn main() {}", "tool_call_id": "call00001"}
-CHATS = [
+CHATS: list[Json] = [
     {"messages": [USER]},
     {"messages": [SYSTEM, PARTS, ANSWER, USER]},
     {"messages": [USER, ANSWER], "add_generation_prompt": False},
@@ -58,7 +65,7 @@ CHATS = [
 ]
 
 
-def wants_parts(template):
+def wants_parts(template: str) -> bool:
     """Whether the template loops over a message's content, which is vLLM's test."""
     source = template.replace("endgeneration", "endwith").replace(" generation ", " with ")
     tree = jinja2.Environment(extensions=["jinja2.ext.loopcontrols"]).parse(source)
@@ -76,7 +83,7 @@ def wants_parts(template):
     return False
 
 
-def as_vllm_passes(message, parts):
+def as_vllm_passes(message: Json, parts: bool) -> Json:
     content = message["content"] or []
     texts = [content] if isinstance(content, str) else [part["text"] for part in content]
     content = [{"type": "text", "text": text} for text in texts] if parts else "\n".join(texts)
@@ -87,7 +94,7 @@ def as_vllm_passes(message, parts):
     return message
 
 
-def chat_tokens(tokenizer, request):
+def chat_tokens(tokenizer: Any, request: Json) -> Any:
     parts = wants_parts(tokenizer.chat_template)
     try:
         return tokenizer.apply_chat_template(
@@ -101,18 +108,18 @@ def chat_tokens(tokenizer, request):
         return None
 
 
-def prepare(model, template, root):
+def prepare(model: str, template: str | None, root: Path) -> None:
     source = snapshot_download(model, allow_patterns=["tokenizer.json", "tokenizer_config.json"])
     folder = root / f"{model.split('/')[1]}+{template or 'own'}"
     shutil.copytree(source, folder, dirs_exist_ok=True)
     if template:
         path = distribution("trl").locate_file(f"trl/chat_templates/{template}.jinja")
-        shutil.copy(path, folder / "chat_template.jinja")
+        shutil.copy(str(path), folder / "chat_template.jinja")
         end = "<|endoftext|>" if "gpt2" in model else "</s>"
         config = {"bos_token": end, "eos_token": end}
         (folder / "tokenizer_config.json").write_text(json.dumps(config))
     tokenizer = PreTrainedTokenizerFast.from_pretrained(folder)
-    cases = [({"prompt": text}, tokenizer.encode(text)) for text in TEXTS]
+    cases: list[tuple[Json, Any]] = [({"prompt": text}, tokenizer.encode(text)) for text in TEXTS]
     cases += [(request, chat_tokens(tokenizer, request)) for request in CHATS]
     (folder / "expected.json").write_text(json.dumps(cases))
 
