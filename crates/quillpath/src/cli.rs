@@ -33,6 +33,11 @@ pub enum Command {
     /// Show a router's view of the cluster
     #[command(after_help = status::EXAMPLES)]
     Status(status::Args),
+    /// Run one node of the shared store, which keeps blocks on disk
+    #[command(after_help = "\
+Example:
+  quillpath store --name store-0 --routers 127.0.0.1:8002 --data blocks --store-blocks 1000000")]
+    Store(Box<quillpath_server::store::Args>),
 }
 
 impl Command {
@@ -41,6 +46,7 @@ impl Command {
         match self {
             Self::Up(args) => process::on_one_thread(up::run(*args)),
             Self::Status(args) => process::on_one_thread(status::run(args)),
+            Self::Store(args) => process::on_every_core(quillpath_server::store::run(*args)),
         }
     }
 }

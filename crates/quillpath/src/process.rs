@@ -61,7 +61,6 @@ pub fn on_one_thread(main: impl Future<Output = anyhow::Result<()>>) -> anyhow::
     block_on(Builder::new_current_thread().max_blocking_threads(4), main)
 }
 
-#[allow(dead_code)]
 pub fn on_every_core(main: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
     block_on(&mut Builder::new_multi_thread(), main)
 }

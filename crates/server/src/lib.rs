@@ -7,5 +7,6 @@ mod http;
 pub mod link;
 pub mod router;
 pub mod shutdown;
+pub mod store;
 pub mod tenants;
 pub mod uplink;

@@ -1,0 +1,16 @@
+//! What one store node holds, apart from the bytes themselves.
+//!
+//! A store holds leading blocks of chunks. Many prompts share a chunk's first blocks and then
+//! part, so a chunk is a small trie of *runs*: the blocks that one write added. A run never changes
+//! its extent. It hangs from any block of its parent and is found by its first key, so a lookup
+//! costs the same however many prompts part at one block.
+
+mod catalog;
+mod head;
+mod runs;
+#[cfg(test)]
+mod tests;
+
+pub use catalog::{Catalog, Extract, Rejected, Written};
+pub use head::Head;
+pub use runs::{RunId, RunRef};

@@ -1,0 +1,85 @@
+//! What a store counts.
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::{Metric, Registry};
+
+pub struct Metrics {
+    pub blocks: Gauge,
+    pub runs: Gauge,
+    pub disk_bytes: Gauge,
+    pub queued_bytes: Gauge,
+    pub hits: Counter,
+    pub misses: Counter,
+    pub read_blocks: Counter,
+    pub dropped_reads: Counter,
+    pub written_blocks: Counter,
+    pub replaced_blocks: Counter,
+    pub removed_runs: Counter,
+    pub damaged_runs: Counter,
+    pub disk_failures: Counter,
+    pub dropped_busy: Counter,
+    pub dropped_no_disk: Counter,
+    pub dropped_detached: Counter,
+    pub dropped_malformed: Counter,
+    pub read_seconds: Histogram,
+    pub commit_seconds: Histogram,
+}
+
+impl Metrics {
+    pub fn new(capacity: u64, registry: &mut Registry) -> Self {
+        let registry = registry.sub_registry_with_prefix("store");
+        let dropped = |reason: &'static str| {
+            let registry = registry.sub_registry_with_label(("reason".into(), reason.into()));
+            plain(registry, "dropped_writes", "Chunks given but not stored")
+        };
+        let [dropped_busy, dropped_no_disk, dropped_detached, dropped_malformed] =
+            ["busy", "no_disk", "detached", "malformed"].map(dropped);
+        let limit: Gauge = plain(registry, "capacity_blocks", "The most blocks that may be held");
+        limit.set(capacity as i64);
+        let seconds = || Histogram::new(exponential_buckets(25e-6, 4.0, 10));
+        Self {
+            blocks: plain(registry, "blocks", "Blocks held"),
+            runs: plain(registry, "runs", "Runs of blocks held"),
+            disk_bytes: plain(registry, "disk_bytes", "Size of the store's files"),
+            queued_bytes: plain(registry, "queued_bytes", "Writes that wait for the disk"),
+            hits: plain(registry, "hits", "Chunks asked for of which some blocks were held"),
+            misses: plain(registry, "misses", "Chunks asked for of which no block was held"),
+            read_blocks: plain(registry, "read_blocks", "Blocks sent to workers"),
+            dropped_reads: plain(
+                registry,
+                "dropped_reads",
+                "Held chunks not sent, as the disk was behind",
+            ),
+            written_blocks: plain(registry, "written_blocks", "New blocks taken"),
+            replaced_blocks: plain(
+                registry,
+                "replaced_blocks",
+                "Held blocks that were written again",
+            ),
+            removed_runs: plain(registry, "removed_runs", "Runs evicted or lost"),
+            damaged_runs: plain(registry, "damaged_runs", "Runs that could not be read back"),
+            disk_failures: plain(
+                registry,
+                "disk_failures",
+                "Times that the disk failed and was emptied",
+            ),
+            dropped_busy,
+            dropped_no_disk,
+            dropped_detached,
+            dropped_malformed,
+            read_seconds: add(registry, "disk_read_seconds", "Wait for a disk read", seconds()),
+            commit_seconds: add(registry, "commit_seconds", "Time to commit a batch", seconds()),
+        }
+    }
+}
+
+fn plain<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &str) -> M {
+    add(registry, name, help, M::default())
+}
+
+fn add<M: Metric + Clone>(registry: &mut Registry, name: &str, help: &str, metric: M) -> M {
+    registry.register(name, help, metric.clone());
+    metric
+}

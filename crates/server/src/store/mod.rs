@@ -1,0 +1,120 @@
+//! The store node: one shard of the slower, shared tier.
+//!
+//! The catalog in memory decides everything, and the disk only keeps records by run id. A store
+//! holds no block secret, so records are opaque here and workers check them.
+
+mod disk;
+mod folder;
+mod metrics;
+mod pending;
+mod reader;
+mod shard;
+#[cfg(test)]
+mod tests;
+mod writer;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use quillpath_core::wire::{FromStore, Member, Role, ToStore};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::task::JoinSet;
+
+pub use self::folder::disk_bytes;
+pub use self::reader::Reply;
+pub use self::shard::Shard;
+use crate::admin::{self, Holding, Tier};
+use crate::args::{ModelArgs, NodeArgs};
+use crate::link::{Network, Receiver, Sender};
+use crate::shutdown;
+use crate::uplink::Uplink;
+
+/// A worker with this much of its answers unread is not listened to until it catches up.
+const MAX_UNREAD_BYTES: usize = 8 << 20;
+const DRAIN_LIMIT: Duration = Duration::from_secs(8);
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    pub node: NodeArgs,
+
+    #[command(flatten)]
+    pub model: ModelArgs,
+
+    /// The routers' node addresses
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', required = true)]
+    pub routers: Vec<String>,
+
+    /// The folder that holds the blocks
+    #[arg(long, value_name = "DIR")]
+    pub data: PathBuf,
+
+    /// The most blocks that this node holds
+    #[arg(long, default_value_t = 10_000_000, value_parser = clap::value_parser!(u64).range(1..1 << 32))]
+    pub store_blocks: u64,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let mut stop = std::pin::pin!(shutdown::requested());
+    // Unhandled, a limit on file size would end the process. Handled, it is a full disk.
+    let _too_large = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
+    let network = Network::new(&args.node.link)?;
+    let name: Arc<str> = args.node.name.as_str().into();
+    let member = Member { name: name.clone(), address: network.advertised() };
+    let uplink = Uplink::new(network.clone(), args.routers, member, Role::Store);
+
+    let mut registry = admin::registry();
+    let (spec, reporter) = (args.model.spec(), uplink.clone());
+    let changed = move || reporter.changed();
+    let shard = Shard::open(&args.data, args.store_blocks, &spec, &mut registry, changed)?;
+    let mut listener = network.listen().await?;
+    uplink.start(shard.clone());
+
+    let holder = shard.clone();
+    let explain = admin::explain_route(&args.model, move |prompt| {
+        let holding = |blocks: std::ops::Range<usize>| Holding {
+            node: name.clone(),
+            tier: Tier::Store,
+            from_block: blocks.start,
+            to_block: blocks.end,
+        };
+        holder.ranges(prompt).into_iter().map(holding).collect()
+    });
+    admin::serve(&args.node, registry, move || uplink.is_ready(), explain).await?;
+    tracing::info!(blocks = shard.metrics.blocks.get(), "the store is open");
+
+    let mut workers = JoinSet::new();
+    loop {
+        tokio::select! {
+            (sender, receiver) = listener.accept() => {
+                workers.spawn(serve(shard.clone(), sender, receiver));
+            }
+            Some(_) = workers.join_next() => {}
+            () = &mut stop => break,
+        }
+    }
+    drop(listener);
+    workers.shutdown().await;
+    // Not `spawn_blocking`: the runtime would wait for that without limit on a disk that hangs.
+    let (closed, drained) = tokio::sync::oneshot::channel();
+    std::thread::spawn(move || {
+        shard.close();
+        closed.send(())
+    });
+    if tokio::time::timeout(DRAIN_LIMIT, drained).await.is_err() {
+        tracing::warn!("the disk is too slow to drain, so the latest writes are lost");
+    }
+    Ok(())
+}
+
+async fn serve(shard: Arc<Shard>, sender: Sender<FromStore>, mut receiver: Receiver<ToStore>) {
+    let link = sender.clone();
+    // A closed link ends the loop below.
+    let reply: Reply = Arc::new(move |answer| _ = link.send(&answer));
+    while let Some(message) = receiver.recv().await {
+        shard.handle(message, &reply);
+        sender.drain_to(MAX_UNREAD_BYTES).await;
+    }
+}
