@@ -20,14 +20,11 @@ SPLIT = (
 # How code spells a word, and how often.
 SPELLINGS = {" {}": 20, "{}": 10, "_{}": 4, ".{}": 3, "({}": 2}
 CAPITALISED_SPELLINGS = {"{}": 4, " {}": 3}
-PUNCTUATION = (
-    r"""
+PUNCTUATION = r"""
     = == != <= >= += -= => -> :: : ; , . ( ) () (); ), ); ): )) )); (), (). ()) ). )? )?; [ ] [] ],
     ]) ]; { } {} }, }; }) }); (" ") ", "); ": (' ') ', ': [' '] [" "] " ' "" '' # #[ // /// //! /*
     */ * ** + - / % & && | || ! < > >> << >, >( (& ` `` ... --- ---- ==== __ @ ? \
-""".split()
-    + ['"""']
-)
+"""
 
 Pair = tuple[bytes, bytes]
 
@@ -44,7 +41,7 @@ def corpus() -> Counter[str]:
             pieces[spelling.format(word.capitalize())] += weight * count
         for ending in ("s", "d" if word.endswith("e") else "ed", "ing"):
             pieces[f" {word}{ending}"] += count // 2
-    for mark in PUNCTUATION:
+    for mark in [*PUNCTUATION.split(), '"""']:
         for piece in (mark, f" {mark}", f"{mark}\n", f" {mark}\n"):
             pieces[piece] += 200
     for piece in ("\n\n", " }\n\n", "}\n\n", ";\n\n", ")\n\n", ".\n\n", "\r\n", "\t\t", "\t\t\t"):
