@@ -57,7 +57,7 @@ pub struct Args {
 
     /// Capacity of these stores together, in blocks [default: four times the workers' fast memory
     /// or half the free disk, whichever is less]
-    #[arg(long, value_name = "B", value_parser = value_parser!(u64).range(1..))]
+    #[arg(long, value_name = "B", value_parser = value_parser!(u64).range(1..1 << 48))]
     pub store_blocks: Option<u64>,
 
     /// Paces each request's output [default: decoding is free]

@@ -5,6 +5,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
+use quillpath_server::store;
 use rustix::process::{Resource, getrlimit};
 
 use super::Args;
@@ -43,46 +44,58 @@ fn bytes_under(path: &Path) -> std::io::Result<u64> {
 }
 
 /// Each store's capacity in blocks, given `disk` bytes for all of them.
-pub fn blocks_per_store(args: &Args, block_bytes: u64, disk: u64) -> anyhow::Result<u64> {
-    let fit = disk / block_bytes;
-    let blocks = match (args.store_blocks, args.workers) {
-        (Some(blocks), _) => blocks,
+pub fn blocks_per_store(args: &Args, disk: u64) -> anyhow::Result<u64> {
+    let (stores, model) = (u64::from(args.stores), args.model.spec());
+    let needs = |share| stores.saturating_mul(store::disk_bytes(share, &model));
+    let megabytes = |bytes: u64| bytes / 1_000_000;
+    if let Some(blocks) = args.store_blocks {
+        let share = blocks.div_ceil(stores);
+        ensure!(
+            needs(share) <= disk,
+            "--store-blocks {blocks} cannot fit: it needs {} MB of disk, and {} MB are free",
+            megabytes(needs(share)),
+            megabytes(disk)
+        );
+        return Ok(share);
+    }
+    let wanted = match u64::from(args.workers) {
         // The workers are on other hosts, so their memory is unknown.
-        (None, 0) => fit / 2,
-        (None, workers) => {
-            (4 * u64::from(workers) * u64::from(args.blocks_per_worker)).min(fit / 2)
-        }
+        0 => u64::MAX,
+        workers => (4 * workers * u64::from(args.blocks_per_worker)).div_ceil(stores),
     };
-    ensure!(
-        blocks <= fit,
-        "--store-blocks {blocks} cannot fit: the disk has {} MB free, enough for {fit} blocks",
-        disk / 1_000_000
-    );
-    Ok(blocks / u64::from(args.stores))
+    // The largest share that takes half the disk, found bit by bit.
+    let bits = (0..u32::BITS).rev().map(|bit| 1 << bit);
+    let fit = bits.fold(0, |fit, bit| if needs(fit | bit) <= disk / 2 { fit | bit } else { fit });
+    ensure!(fit > 0, "the stores cannot fit: the disk has only {} MB free", megabytes(disk));
+    Ok(wanted.min(fit))
 }
 
 #[cfg(test)]
 mod tests {
     use clap::Parser;
+    use quillpath_core::model::ModelSpec;
 
     use super::*;
 
-    fn share(flags: &str, disk: u64) -> anyhow::Result<u64> {
-        let line = format!("up --dir x --stores 2 --blocks-per-worker 1000 {flags}");
-        blocks_per_store(&Args::parse_from(line.split_whitespace()), 100, disk)
+    /// The share of each of two stores, on a disk with room for `room` blocks in each.
+    fn share(flags: &str, room: u64) -> anyhow::Result<u64> {
+        let line = format!("up --dir x --stores 2 {flags}");
+        let disk = 2 * store::disk_bytes(room, &ModelSpec::full("any"));
+        blocks_per_store(&Args::parse_from(line.split_whitespace()), disk)
     }
 
     #[test]
     fn the_store_is_four_times_fast_memory_or_half_the_disk() {
-        assert_eq!(share("--workers 10", 1 << 40).unwrap(), 20_000);
-        assert_eq!(share("--workers 10", 1_000_000).unwrap(), 2_500);
-        assert_eq!(share("--workers 0", 1_000_000).unwrap(), 2_500);
+        assert_eq!(share("--workers 10", 100_000_000).unwrap(), 4_000_000);
+        for flags in ["--workers 1000", "--workers 0"] {
+            assert!((49_000_000..=50_000_000).contains(&share(flags, 100_000_000).unwrap()));
+        }
     }
 
     #[test]
     fn a_store_larger_than_the_disk_is_refused() {
-        assert_eq!(share("--store-blocks 10000", 1_000_000).unwrap(), 5_000);
-        let error = share("--store-blocks 10001", 1_000_000).unwrap_err();
+        assert_eq!(share("--store-blocks 2000000", 1_000_000).unwrap(), 1_000_000);
+        let error = share("--store-blocks 2100000", 1_000_000).unwrap_err();
         assert!(error.to_string().contains("cannot fit"), "{error}");
     }
 }

@@ -115,9 +115,8 @@ fn role_flags(
             &args.worker_arg
         }
         Role::Store => {
-            let block_bytes = u64::from(args.model.spec().block_bytes) + 64;
             let disk = capacity::disk_for_stores(&folder.stores())?;
-            argv.flag("store-blocks", capacity::blocks_per_store(args, block_bytes, disk)?);
+            argv.flag("store-blocks", capacity::blocks_per_store(args, disk)?);
             &args.store_arg
         }
     };

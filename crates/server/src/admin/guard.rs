@@ -19,7 +19,7 @@ use crate::args::NodeArgs;
 const SHORTEST_TOKEN: usize = 16;
 
 /// Paths that reveal nothing: probes carry no token, and the live page must load to ask for one.
-const OPEN_PATHS: [&str; 4] = ["/ready", "/", "/page.js", "/page.css"];
+const OPEN_PATHS: [&str; 5] = ["/live", "/ready", "/", "/page.js", "/page.css"];
 
 pub(super) enum Guard {
     /// Callers show the token with this digest.

@@ -44,7 +44,7 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 
 /// Binds the node's admin address and serves it in the background.
 ///
-/// `/ready` and `/metrics` are added to `routes`. Metrics are served under the names that
+/// `/live`, `/ready` and `/metrics` are added to `routes`. Metrics are served under the names that
 /// `registry` gives them, so make it with [`registry`].
 pub async fn serve(
     node: &NodeArgs,
@@ -60,6 +60,7 @@ pub async fn serve(
     let (registry, ready) = (Arc::new(registry), Arc::new(ready));
     let app = routes
         .route("/metrics", get(async move || metrics(&registry)))
+        .route("/live", get("live\n"))
         .route("/ready", get(async move || readiness(ready())))
         .layer(from_fn_with_state(guard, guard::check));
     tokio::spawn(http::serve(listener, None, LIMITS, Routes(app), std::future::pending::<()>()));

@@ -1,0 +1,17 @@
+FROM rust:1.95-bookworm AS build
+WORKDIR /src
+COPY Cargo.toml Cargo.lock ./
+COPY crates crates
+RUN cargo install --locked --path crates/quillpath --root /out
+
+FROM debian:bookworm-slim
+COPY --from=build /out/bin/quillpath /usr/local/bin/quillpath
+COPY LICENSE /usr/share/doc/quillpath/LICENSE
+RUN install -d -o 10001 -g 10001 /data
+USER 10001:10001
+WORKDIR /data
+ENV QUILLPATH_LOG_FORMAT=json
+# A router's clients, every node's admin API, and links between nodes.
+EXPOSE 8000 8001 8002
+ENTRYPOINT ["quillpath"]
+CMD ["--help"]
