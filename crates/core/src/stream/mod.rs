@@ -14,6 +14,11 @@ mod publisher;
 mod roster;
 mod subscriber;
 
+#[cfg(test)]
+mod simulation;
+#[cfg(test)]
+mod tests;
+
 use std::time::Duration;
 
 pub use intake::{Intake, Totals};

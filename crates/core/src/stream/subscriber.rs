@@ -152,7 +152,7 @@ impl Subscriber {
         }
         let repair = if self.contents == Contents::Known {
             self.progress.replays += 1;
-            Repair::Replay(self.progress.applied + 1)
+            Repair::Replay(self.progress.applied.saturating_add(1))
         } else if self.last_snapshot.is_none_or(|last| now - last >= self.rest) {
             Repair::Snapshot
         } else {

@@ -13,6 +13,9 @@ mod load;
 pub(crate) mod packed;
 mod stream;
 
+#[cfg(test)]
+mod tests;
+
 pub use blocks::*;
 pub use job::*;
 pub use load::*;

@@ -4,6 +4,9 @@ mod channel;
 mod handshake;
 mod tls;
 
+#[cfg(test)]
+mod tests;
+
 use std::marker::PhantomData;
 use std::net::SocketAddr;
 use std::path::PathBuf;

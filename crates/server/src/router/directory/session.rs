@@ -146,6 +146,7 @@ impl Session<'_> {
                     watcher.update(slot, id, update)
                 }
                 (Some(ToRouter::Load(load)), Some(watcher)) => watcher.load(slot, load),
+                (Some(ToRouter::Load(_)), None) => {}
                 (Some(ToRouter::Report(report)), _) => self.queue(report).await,
                 (Some(ToRouter::Routers(routers)), _) => {
                     members.lock().vouch(routers, clock::now())

@@ -1,0 +1,329 @@
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::*;
+use crate::index::{Index, Slot};
+use crate::wire::{Event, ExtentId, Fleet, Incarnation, Member, Repair, Report, ReportBody};
+use crate::{BlockKey, Hint, Time};
+
+pub const PROMPTS: usize = 4;
+pub const PROMPT_BLOCKS: usize = 8;
+const NO_LAG: Duration = Duration::ZERO;
+
+pub fn keys(prompt: usize) -> Vec<BlockKey> {
+    let key = |block| (1 + (prompt * PROMPT_BLOCKS + block) as u128).wrapping_mul(u128::MAX / 77);
+    (0..PROMPT_BLOCKS).map(|block| BlockKey(key(block).to_le_bytes())).collect()
+}
+
+/// A worker's memory, holding the start of each of a few unrelated prompts.
+#[derive(Default)]
+pub struct Cache {
+    pub held: [usize; PROMPTS],
+    events: Vec<Event>,
+}
+
+impl Cache {
+    pub fn set(&mut self, prompt: usize, blocks: usize) {
+        let (extent, was) = (ExtentId(prompt as u32), self.held[prompt]);
+        self.held[prompt] = blocks;
+        if blocks > was {
+            let hints = keys(prompt)[was..blocks].iter().map(|key| key.hint()).collect();
+            let parent = (was > 0).then_some(extent);
+            self.events.push(Event::Stored { extent, parent, start: was as u32, hints });
+        } else if blocks < was {
+            self.events.push(Event::Evicted { extent, from: blocks as u32 });
+        }
+    }
+
+    pub fn clear(&mut self) {
+        self.held.fill(0);
+        self.events.push(Event::Cleared);
+    }
+
+    pub fn take_events(&mut self) -> Vec<Event> {
+        std::mem::take(&mut self.events)
+    }
+
+    /// The contents, with a part's worth of harmless padding after each of the first few events.
+    pub fn padded(&self, paddings: usize) -> Vec<Event> {
+        let mut copy = Self::default();
+        for prompt in 0..PROMPTS {
+            copy.set(prompt, self.held[prompt]);
+            if prompt < paddings {
+                copy.events.push(Event::ChunksEvicted(vec![Hint(1); 6144]));
+            }
+        }
+        copy.events
+    }
+}
+
+/// One node and one router, with messages passed by hand.
+struct Pair {
+    cache: Cache,
+    publisher: Publisher,
+    index: Arc<Index>,
+    leases: Arc<Leases>,
+    intake: Intake,
+    now: Time,
+}
+
+impl Pair {
+    const SLOT: Slot = Slot(0);
+
+    fn in_step() -> Self {
+        let (index, leases) = (Arc::new(Index::new(usize::MAX)), Arc::<Leases>::default());
+        let mut pair = Self {
+            cache: Cache::default(),
+            publisher: Publisher::new(Incarnation(1)),
+            intake: Intake::new(index.clone(), leases.clone()),
+            index,
+            leases,
+            now: Time::ZERO + Duration::from_secs(100),
+        };
+        pair.intake.join(Self::SLOT, Incarnation(1));
+        pair.set(0, 8);
+        assert_eq!(pair.repair(), [Repair::Snapshot]);
+        pair.probe();
+        assert_eq!(pair.credit(0), 8);
+        pair
+    }
+
+    fn deliver(&mut self, reports: impl IntoIterator<Item = Report>) {
+        for report in reports {
+            self.intake.receive(Self::SLOT, &report, NO_LAG, self.now);
+        }
+    }
+
+    fn publish(&mut self, events: Vec<Event>) -> Vec<Report> {
+        let mut batches = Vec::new();
+        self.publisher.publish(events, |batch| batches.push(batch.clone()));
+        batches
+    }
+
+    fn set(&mut self, prompt: usize, blocks: usize) {
+        self.cache.set(prompt, blocks);
+        let events = self.cache.take_events();
+        let batches = self.publish(events);
+        self.deliver(batches);
+    }
+
+    fn probe(&mut self) {
+        self.now += PROBE_INTERVAL;
+        self.leases.answered(Self::SLOT, self.now);
+        self.deliver([self.publisher.echo(self.now)]);
+    }
+
+    fn asked(&mut self) -> Vec<Repair> {
+        self.intake.repairs(NO_LAG, self.now).into_iter().map(|(_, repair)| repair).collect()
+    }
+
+    fn repair(&mut self) -> Vec<Repair> {
+        let asked = self.asked();
+        for &repair in &asked {
+            let reports: Vec<_> = match repair {
+                Repair::Replay(from) if let Some(batches) = self.publisher.replay(from) => {
+                    batches.cloned().collect()
+                }
+                _ => self.publisher.snapshot(self.cache.padded(2)).collect(),
+            };
+            self.deliver(reports);
+        }
+        asked
+    }
+
+    fn credit(&self, prompt: usize) -> u32 {
+        let credited = self.leases.is_credited(Self::SLOT, self.now);
+        u32::from(credited) * self.index.lookup(&keys(prompt)).overlap(Self::SLOT)
+    }
+}
+
+#[test]
+fn credit_ends_by_itself_when_a_node_goes_silent() {
+    let mut pair = Pair::in_step();
+    pair.now += LEASE - Duration::from_millis(1);
+    assert_eq!(pair.credit(0), 8);
+    pair.now += Duration::from_millis(1);
+    assert_eq!(pair.credit(0), 0);
+    assert!(!pair.leases.is_responsive(Pair::SLOT, pair.now));
+}
+
+#[test]
+fn an_echo_that_sat_in_a_buffer_gives_no_credit() {
+    let mut pair = Pair::in_step();
+    let old = pair.publisher.echo(pair.now + PROBE_INTERVAL);
+    pair.now += Duration::from_secs(6);
+    pair.leases.answered(Pair::SLOT, pair.now);
+    pair.deliver([old, pair.publisher.echo(pair.now + LEASE)]);
+    assert_eq!(pair.credit(0), 0);
+}
+
+#[test]
+fn a_closed_link_ends_credit_before_the_indexer_hears_of_it() {
+    let mut pair = Pair::in_step();
+    pair.leases.link_closed(Pair::SLOT);
+    pair.deliver([pair.publisher.echo(pair.now)]);
+    assert_eq!(pair.credit(0), 0);
+}
+
+#[test]
+fn an_idle_node_reveals_a_lost_last_event_at_the_next_probe() {
+    let mut pair = Pair::in_step();
+    pair.publisher.drop_batches(1);
+    pair.set(0, 3);
+    assert_eq!(pair.credit(0), 8);
+    pair.probe();
+    assert_eq!(pair.credit(0), 0);
+    assert!(pair.leases.is_responsive(Pair::SLOT, pair.now));
+    assert_eq!(pair.repair(), [Repair::Replay(2)]);
+    assert_eq!(pair.credit(0), 3);
+}
+
+#[test]
+fn one_gap_under_churn_causes_one_repair_however_slow() {
+    let mut pair = Pair::in_step();
+    pair.publisher.drop_batches(1);
+    pair.set(1, 1);
+    pair.set(1, 2);
+    assert_eq!(pair.credit(0), 0);
+    assert_eq!(pair.asked(), [Repair::Replay(2)]);
+    for blocks in 3..=8 {
+        pair.now += Duration::from_secs(2);
+        pair.set(1, blocks);
+        assert_eq!(pair.asked(), []);
+    }
+    pair.deliver(pair.publisher.replay(2).unwrap().cloned().collect::<Vec<_>>());
+    pair.probe();
+    assert_eq!((pair.credit(1), pair.asked()), (8, vec![]));
+    assert_eq!(pair.intake.totals().gaps, 1);
+}
+
+#[test]
+fn a_gap_older_than_the_replay_buffer_is_mended_by_one_snapshot() {
+    let mut pair = Pair::in_step();
+    pair.publisher.drop_batches(10_000);
+    (0..10_000).for_each(|round| pair.set(1, 1 + round % 8));
+    assert!(pair.publisher.replay(2).is_none());
+    pair.probe();
+    assert_eq!(pair.repair().len(), 1);
+    pair.set(2, 5);
+    assert_eq!((pair.credit(1), pair.credit(2), pair.asked()), (8, 5, vec![]));
+}
+
+#[test]
+fn a_new_incarnation_does_not_renew_the_old_ones_credit() {
+    let mut pair = Pair::in_step();
+    (pair.publisher, pair.cache) = (Publisher::new(Incarnation(2)), Cache::default());
+    for blocks in 1..=4 {
+        pair.set(1, blocks);
+        pair.probe();
+    }
+    assert_eq!((pair.credit(0), pair.credit(1)), (0, 0));
+}
+
+#[test]
+fn a_node_whose_events_are_always_refused_is_asked_ever_more_rarely() {
+    let mut pair = Pair::in_step();
+    let mut snapshots = 0;
+    for _ in 0..400 {
+        let bad = pair.publish(vec![Event::Evicted { extent: ExtentId(99), from: 0 }]);
+        pair.deliver(bad);
+        assert_eq!(pair.credit(0), 0);
+        pair.probe();
+        snapshots += pair.repair().len();
+    }
+    assert!((10..30).contains(&snapshots), "{snapshots} snapshots in five minutes");
+}
+
+#[test]
+fn a_lagging_router_gives_up_a_stream_and_repairs_it_only_with_time_to_spare() {
+    let mut pair = Pair::in_step();
+    let late = Duration::from_millis(1500);
+    let batch = pair.publish(vec![Event::Evicted { extent: ExtentId(0), from: 2 }]);
+    pair.cache.held[0] = 2;
+    pair.intake.receive(Pair::SLOT, &batch[0], late, pair.now);
+    assert_eq!(pair.credit(0), 0);
+    assert_eq!(pair.intake.repairs(late, pair.now), []);
+    assert_eq!((pair.repair(), pair.credit(0)), (vec![Repair::Snapshot], 2));
+}
+
+#[test]
+fn frozen_nodes_hold_up_neither_repairs_nor_readiness() {
+    let leases = Arc::<Leases>::default();
+    let mut intake = Intake::new(Arc::new(Index::new(usize::MAX)), leases.clone());
+    let mut now = Time::ZERO;
+    for slot in (0..40).map(Slot) {
+        intake.join(slot, Incarnation(1));
+        leases.answered(slot, now);
+    }
+    let mut asked = intake.repairs(NO_LAG, now).len();
+    assert!(asked < 40 && !intake.is_caught_up(now));
+    while now < Time::ZERO + LEASE {
+        now += Duration::from_millis(100);
+        asked += intake.repairs(NO_LAG, now).len();
+    }
+    assert_eq!((asked, intake.is_caught_up(now)), (40, true));
+}
+
+#[test]
+fn a_stores_huge_event_travels_in_small_parts() {
+    let marks: Vec<_> = (0..100_000).map(Hint).collect();
+    let parts = Publisher::new(Incarnation(1)).snapshot(vec![Event::ChunksStored(marks.clone())]);
+    let mut arrived = Vec::new();
+    for part in parts {
+        assert!(part.weight() < 128 << 10);
+        let ReportBody::Snapshot { events, last, .. } = part.body else { panic!() };
+        for event in events {
+            let Event::ChunksStored(piece) = event else { panic!() };
+            arrived.extend(piece);
+        }
+        assert_eq!(last, arrived.len() == marks.len());
+    }
+    assert_eq!(arrived, marks);
+}
+
+mod roster {
+    use super::*;
+
+    const OLD: Incarnation = Incarnation(1);
+    const NEW: Incarnation = Incarnation(2);
+
+    fn at(seconds: u64) -> Time {
+        Time::ZERO + Duration::from_secs(seconds)
+    }
+
+    fn fleet(stores: &[&str]) -> Fleet {
+        let stores = stores.iter().map(|&name| Member { name: name.into(), address: name.into() });
+        Fleet { stores: stores.collect(), ..Fleet::default() }
+    }
+
+    fn change(roster: &mut Roster, seconds: u64) -> Option<String> {
+        roster.changed_stores(at(seconds)).map(|stores| stores.iter().map(|s| &*s.name).collect())
+    }
+
+    #[test]
+    fn stores_outlast_an_outage_of_all_routers_and_a_partial_list() {
+        let mut roster = Roster::default();
+        roster.told(OLD, fleet(&["b", "a"]), at(0));
+        assert_eq!(change(&mut roster, 0).unwrap(), "ab");
+        roster.lost(OLD);
+        assert_eq!(change(&mut roster, 600), None);
+        roster.told(NEW, fleet(&["a"]), at(600));
+        assert_eq!(change(&mut roster, 600), None);
+        roster.heard(NEW, at(604));
+        assert_eq!(change(&mut roster, 604).unwrap(), "a");
+    }
+
+    #[test]
+    fn a_frozen_routers_list_does_not_keep_a_dead_store() {
+        let mut roster = Roster::default();
+        for router in [OLD, NEW] {
+            roster.told(router, fleet(&["a", "b"]), at(0));
+            roster.heard(router, at(10));
+        }
+        assert_eq!(change(&mut roster, 10).unwrap(), "ab");
+        roster.told(NEW, fleet(&["a"]), at(11));
+        assert_eq!(change(&mut roster, 11), None);
+        roster.heard(NEW, at(13));
+        assert_eq!(change(&mut roster, 13).unwrap(), "a");
+    }
+}

@@ -1,0 +1,213 @@
+use std::path::Path;
+
+use bytes::Bytes;
+use quillpath_core::wire::VERSION;
+use quillpath_core::wire::frame::MAX_FRAME_BYTES;
+use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::mpsc;
+
+use super::*;
+
+type Link = (Sender<Bytes>, Receiver<Bytes>);
+
+const SECRET: &str = "0123456789abcdef0123456789abcdef";
+const GREETING_BYTES: usize = 46;
+
+fn file(dir: &Path, name: &str, contents: &str) -> Option<PathBuf> {
+    std::fs::write(dir.join(name), contents).unwrap();
+    Some(dir.join(name))
+}
+
+fn network(secret: Option<&str>, certificate: Option<&(String, String)>) -> Network {
+    let dir = TempDir::new().unwrap();
+    let args = LinkArgs {
+        cluster_secret_file: secret.and_then(|secret| file(dir.path(), "secret", secret)),
+        cluster_tls_cert: certificate.and_then(|(cert, _)| file(dir.path(), "cert", cert)),
+        cluster_tls_ca: certificate.and_then(|(cert, _)| file(dir.path(), "ca", cert)),
+        cluster_tls_key: certificate.and_then(|(_, key)| file(dir.path(), "key", key)),
+        ..LinkArgs::default()
+    };
+    Network::new(&args).unwrap()
+}
+
+fn certificate() -> (String, String) {
+    let made = rcgen::generate_simple_self_signed(["quillpath".to_owned()]).unwrap();
+    (made.cert.pem(), made.signing_key.serialize_pem())
+}
+
+/// Listens, and returns the address and the links that are accepted.
+async fn serve(network: &Network) -> (Arc<str>, mpsc::UnboundedReceiver<Link>) {
+    let mut listener = network.listen().await.unwrap();
+    let (accepted, links) = mpsc::unbounded_channel();
+    tokio::spawn(async move { while accepted.send(listener.accept().await).is_ok() {} });
+    (network.advertised(), links)
+}
+
+async fn pair(network: Network) -> (Link, Link) {
+    let (address, mut links) = serve(&network).await;
+    (network.dial(&address).await.unwrap(), links.recv().await.unwrap())
+}
+
+async fn refusal(dialler: Network, listener: Network) -> String {
+    let (address, mut links) = serve(&listener).await;
+    let error = dialler.dial::<Bytes, Bytes>(&address).await.err().unwrap();
+    assert!(timeout(Duration::from_millis(100), links.recv()).await.is_err());
+    format!("{error:#}")
+}
+
+#[tokio::test]
+async fn messages_of_every_size_arrive_in_order_and_before_the_close() {
+    for certificate in [None, Some(certificate())] {
+        let ((sender, _unread), (back, mut receiver)) =
+            pair(network(Some(SECRET), certificate.as_ref())).await;
+        let sizes = [0, 1, 65_535, 65_536, 3, MAX_FRAME_BYTES - 8, 7];
+        let messages = sizes.map(|size| Bytes::from(vec![size as u8; size]));
+        back.send(&messages[1]).unwrap();
+        messages.iter().for_each(|message| sender.send(message).unwrap());
+        drop(sender);
+        for message in messages {
+            assert!(receiver.recv().await.unwrap() == message);
+        }
+        assert_eq!(receiver.recv().await, None);
+        assert_eq!(back.send(&Bytes::new()), Err(Closed));
+    }
+}
+
+#[tokio::test]
+async fn closing_wakes_both_ends() {
+    let ((sender, mut ours), (_sender, mut theirs)) = pair(network(None, None)).await;
+    let waiting = tokio::spawn(async move { (ours.recv().await, ours) });
+    tokio::task::yield_now().await;
+    sender.close();
+    let (message, _still_held) = waiting.await.unwrap();
+    assert_eq!((message, theirs.recv().await), (None, None));
+}
+
+#[tokio::test]
+async fn a_link_closes_rather_than_queue_without_bound() {
+    let ((sender, _receiver), _unread) = pair(network(None, None)).await;
+    let message = Bytes::from(vec![0; 1 << 20]);
+    let sent = (0..1000).take_while(|_| sender.send(&message).is_ok()).count();
+    assert_eq!((sent, sender.backlog()), ((MAX_BACKLOG_BYTES >> 20) - 1, 0));
+}
+
+#[tokio::test]
+async fn a_link_to_a_peer_that_never_reads_ends() {
+    let ((sender, mut receiver), _unread) = pair(network(None, None)).await;
+    sender.send(&Bytes::from(vec![0; 30 << 20])).unwrap();
+    assert_eq!(timeout(3 * STALL_LIMIT, receiver.recv()).await, Ok(None));
+}
+
+#[tokio::test]
+async fn a_message_of_the_wrong_kind_closes_the_link() {
+    let network = network(None, None);
+    let (address, mut links) = serve(&network).await;
+    let (sender, _receiver) = network.dial::<u8, Bytes>(&address).await.unwrap();
+    sender.send(&9).unwrap();
+    assert_eq!(links.recv().await.unwrap().1.recv().await, None);
+}
+
+#[tokio::test]
+async fn each_mismatch_is_refused_by_name() {
+    let with_secret = || network(Some(SECRET), None);
+    let with_tls = || network(Some(SECRET), Some(&certificate()));
+    for (dialler, listener, cause) in [
+        (network(Some("another secret, just as long"), None), with_secret(), "secret"),
+        (network(None, None), with_secret(), "secret"),
+        (with_secret(), network(None, None), "secret"),
+        (with_secret(), with_tls(), "--cluster-tls-cert"),
+        (with_tls(), with_secret(), "--cluster-tls-cert"),
+        (with_tls(), with_tls(), "TLS failed"),
+    ] {
+        let error = refusal(dialler, listener).await;
+        assert!(error.contains(cause), "{error}");
+    }
+}
+
+/// Dials a listener that sends `reply` and nothing else. Returns the error, and what it was sent.
+async fn dial_mock(reply: Vec<u8>) -> (String, Vec<u8>) {
+    let mock = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = mock.local_addr().unwrap().to_string();
+    let heard = tokio::spawn(async move {
+        let (mut tcp, mut heard) = (mock.accept().await.unwrap().0, Vec::new());
+        tcp.write_all(&reply).await.unwrap();
+        let _ = tcp.read_to_end(&mut heard).await;
+        heard
+    });
+    let error = network(Some(SECRET), None).dial::<Bytes, Bytes>(&address).await.err().unwrap();
+    (format!("{error:#}"), heard.await.unwrap())
+}
+
+fn greeting(version: u32) -> Vec<u8> {
+    [&b"quillpath"[..], &version.to_le_bytes(), &[0; 33]].concat()
+}
+
+#[tokio::test]
+async fn other_versions_and_other_servers_are_named() {
+    let (error, _) = dial_mock(greeting(VERSION + 1)).await;
+    assert!(error.contains(&format!("wire version {}", VERSION + 1)), "{error}");
+    let (error, _) = dial_mock(b"HTTP/1.1 400 Bad Request\r\n\r\n".to_vec()).await;
+    assert!(error.contains("not a Quillpath node"), "{error}");
+    let (error, _) = dial_mock(Vec::new()).await;
+    assert!(error.contains("no answer"), "{error}");
+}
+
+#[tokio::test]
+async fn a_dialler_does_not_take_its_own_words_back_as_proof() {
+    let mirror = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = mirror.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        let (mut read, mut write) = mirror.accept().await.unwrap().0.into_split();
+        tokio::io::copy(&mut read, &mut write).await
+    });
+    let error = network(Some(SECRET), None).dial::<Bytes, Bytes>(&address).await.err().unwrap();
+    assert!(format!("{error:#}").contains("secret"));
+}
+
+#[tokio::test]
+async fn a_proof_from_one_connection_fails_on_the_next() {
+    let (address, mut links) = serve(&network(Some(SECRET), None)).await;
+    let mut old_greeting = vec![0; GREETING_BYTES];
+    TcpStream::connect(&*address).await.unwrap().read_exact(&mut old_greeting).await.unwrap();
+    let (_, recorded) = dial_mock([old_greeting, vec![0; 32]].concat()).await;
+    assert_eq!(recorded.len(), GREETING_BYTES + 32);
+
+    let (mut tcp, mut reply) = (TcpStream::connect(&*address).await.unwrap(), Vec::new());
+    tcp.write_all(&recorded).await.unwrap();
+    tcp.read_to_end(&mut reply).await.unwrap();
+    assert_eq!(reply[GREETING_BYTES..], [0; 32]);
+    assert!(links.try_recv().is_err());
+}
+
+#[tokio::test]
+async fn silent_connections_do_not_hold_up_others() {
+    let network = network(None, None);
+    let (address, _links) = serve(&network).await;
+    let mut silent = Vec::new();
+    for _ in 0..50 {
+        silent.push(TcpStream::connect(&*address).await.unwrap());
+    }
+    network.dial::<Bytes, Bytes>(&address).await.unwrap();
+}
+
+#[test]
+fn unsafe_or_unusable_settings_are_refused_before_binding() {
+    let dir = TempDir::new().unwrap();
+    let error = |listen: &str, secret: Option<&str>| {
+        let cluster_secret_file = secret.and_then(|secret| file(dir.path(), "secret", secret));
+        let args =
+            LinkArgs { listen: listen.parse().unwrap(), cluster_secret_file, ..Default::default() };
+        Network::new(&args).err().unwrap().to_string()
+    };
+    assert!(error("0.0.0.0:0", None).contains("--cluster-secret-file"));
+    assert!(error("0.0.0.0:0", Some(SECRET)).contains("--advertise"));
+    assert!(error("127.0.0.1:0", Some("short\n")).contains("at least 16 bytes"));
+}
+
+#[test]
+fn an_advertised_host_gets_the_bound_port() {
+    let of = |given| advertised(given, ([127, 0, 0, 1], 7).into());
+    let given = [None, Some("host"), Some("host:9"), Some("::1"), Some("[::1]:9")];
+    assert_eq!(given.map(of), ["127.0.0.1:7", "host:7", "host:9", "[::1]:7", "[::1]:9"]);
+}
