@@ -6,6 +6,7 @@
 pub mod index;
 mod key;
 pub mod model;
+pub mod routing;
 pub mod store;
 pub mod stream;
 mod time;

@@ -33,6 +33,16 @@ pub enum Command {
     /// Show a router's view of the cluster
     #[command(after_help = status::EXAMPLES)]
     Status(status::Args),
+    /// Run a router, which serves clients and picks a worker for each request
+    #[command(after_help = "\
+Example:
+  quillpath router --name router-0 --http 127.0.0.1:8000 --listen 127.0.0.1:8002")]
+    Router(Box<quillpath_server::router::Args>),
+    /// Run a stand-in worker
+    #[command(after_help = "\
+Example:
+  quillpath worker --name worker-0 --routers 127.0.0.1:8002 --block-secret-file block.secret")]
+    Worker(Box<quillpath_server::worker::Args>),
     /// Run one node of the shared store, which keeps blocks on disk
     #[command(after_help = "\
 Example:
@@ -46,6 +56,8 @@ impl Command {
         match self {
             Self::Up(args) => process::on_one_thread(up::run(*args)),
             Self::Status(args) => process::on_one_thread(status::run(args)),
+            Self::Router(args) => process::on_every_core(quillpath_server::router::run(*args)),
+            Self::Worker(args) => process::on_one_thread(quillpath_server::worker::run(*args)),
             Self::Store(args) => process::on_every_core(quillpath_server::store::run(*args)),
         }
     }

@@ -10,3 +10,4 @@ pub mod shutdown;
 pub mod store;
 pub mod tenants;
 pub mod uplink;
+pub mod worker;

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Rank, packed};
-use crate::Hint;
+use crate::{BLOCK_TOKENS, BlockKey, Hint};
 
 /// A worker's speeds, in tokens a second.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -36,13 +36,15 @@ pub struct Load {
     pub backlog: Vec<u32>,
     /// The same for the jobs of tenants that are over their share, added up. They go last.
     pub deferred: u32,
-    /// The share of the last few seconds that the compute lane spent on short jobs.
+    /// The share of the compute lane that the short jobs of the last few seconds asked for.
     pub short_share: f32,
     /// Seconds of copying that wait for the inbound link.
     pub inbound: f32,
     /// Seconds of copying that wait for the outbound link.
     pub outbound: f32,
     pub claims: Vec<Claim>,
+    /// The routers that have lately sent jobs, among which the worker's compute is divided.
+    pub routers: u16,
     /// The worker finishes its jobs and takes no more.
     pub draining: bool,
 }
@@ -80,4 +82,12 @@ pub struct Claim {
     pub rank: Rank,
     #[serde(with = "packed")]
     pub marks: Vec<Hint>,
+}
+
+impl Claim {
+    /// Claims the chunks of `keys`, which begin where a chunk does, unless that is a short job.
+    pub fn of(rank: Rank, keys: &[BlockKey]) -> Option<Self> {
+        let is_long = keys.len() * BLOCK_TOKENS >= Load::SHORT_TOKENS as usize;
+        is_long.then(|| Self { rank, marks: BlockKey::marks(keys).collect() })
+    }
 }

@@ -40,6 +40,10 @@ impl Feed {
         Some((position, *self.span.keys.get(position - self.span.start())?))
     }
 
+    pub fn unsent_blocks(&self) -> usize {
+        self.span.end().saturating_sub(self.sent_to)
+    }
+
     pub fn ready_blocks(&self) -> usize {
         self.pin.position().saturating_sub(self.sent_to)
     }

@@ -8,11 +8,9 @@ use super::fetch::{Fetch, Source, Wanted};
 use super::kernel::Kernel;
 use super::outbox::{Outbox, Ticket};
 use super::placement::Placement;
-use crate::wire::{self, Claim, Member, Plan, Terms, TokenSources, Update};
+use crate::wire::{self, Claim, Load, Member, Plan, Terms, TokenSources, Update};
 use crate::{BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, Namespace, Span, Time};
 
-/// Work of this many blocks is announced, so that it is done once in the fleet.
-pub const LONG_BLOCKS: usize = 2 * CHUNK_BLOCKS;
 /// The first pause between requests for a new plan. It doubles, since the danger is a twin that
 /// arrived elsewhere at the same moment.
 const FIRST_REPLAN: Duration = Duration::from_millis(10);
@@ -213,11 +211,7 @@ impl Job {
 
     pub fn claim(&self) -> Option<Claim> {
         let from = self.position().max(self.shared_to);
-        if !self.is_located() || self.end() < from + LONG_BLOCKS {
-            return None;
-        }
-        let marks = BlockKey::marks(self.keys_from_chunk_of(from)).collect();
-        Some(Claim { rank: self.terms.rank, marks })
+        self.is_located().then(|| Claim::of(self.terms.rank, self.keys_from_chunk_of(from)))?
     }
 
     fn keys_from_chunk_of(&self, position: usize) -> &[BlockKey] {
@@ -273,7 +267,7 @@ impl Job {
             return None;
         }
         self.need = Need::Lane;
-        if self.tokens_to_compute() < LONG_BLOCKS * BLOCK_TOKENS {
+        if self.tokens_to_compute() < Load::SHORT_TOKENS as usize {
             return None;
         }
         if self.replan_at <= now {

@@ -26,11 +26,16 @@ impl Meter {
         self
     }
 
-    pub fn record(&mut self, now: Time, paid: Duration, lost: Duration, is_short: bool) {
+    pub fn slice(&mut self, now: Time, paid: Duration, lost: Duration) {
         *self = self.decayed(now);
         self.paid += paid.as_secs_f32();
         self.lost += lost.as_secs_f32();
-        self.short += if is_short { (paid + lost).as_secs_f32() } else { 0.0 };
+    }
+
+    /// Short jobs count as they arrive, so the share falls as soon as a burst ends.
+    pub fn short_job(&mut self, now: Time, seconds: f32) {
+        *self = self.decayed(now);
+        self.short += seconds;
     }
 
     pub fn short_share(&self, now: Time) -> f32 {

@@ -20,6 +20,8 @@ mod spill;
 #[cfg(test)]
 mod tests;
 
+use std::time::Duration;
+
 pub use kernel::{After, Kernel, StandIn};
 pub use outbox::{Caller, Counts, Output, Ticket};
 
@@ -43,6 +45,8 @@ use crate::{BLOCK_TOKENS, BlockKey, MAX_OUTPUT_TOKENS, MAX_PROMPT_TOKENS, Time};
 /// The most jobs that may wait for their first token, and the most answers in progress.
 const MAX_JOBS: usize = 1024;
 const MAX_ANSWERS: usize = 65_536;
+/// A router counts as one of those that share this worker for so long after its last job.
+const ROUTER_MEMORY: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
@@ -100,6 +104,7 @@ pub struct Worker<K> {
     outbound: Outbound,
     spill: Spill,
     placement: Placement,
+    routers: Vec<(Caller, Time)>,
     is_emptying: bool,
     is_draining: bool,
     progress_at: Time,
@@ -126,6 +131,7 @@ impl<K: Kernel> Worker<K> {
             outbound: Outbound::default(),
             spill: Spill::default(),
             placement: Placement::default(),
+            routers: Vec::new(),
             is_emptying: false,
             is_draining: false,
             progress_at: Time::ZERO,
@@ -167,12 +173,18 @@ impl<K: Kernel> Worker<K> {
         let is_full = self.jobs.len() >= MAX_JOBS
             || self.decoder.len() >= MAX_ANSWERS
             || self.cache.is_over_capacity();
-        let wait = load.wait_s(job.tokens_to_compute() as u32, job.terms.over_share);
+        let tokens = job.tokens_to_compute() as u32;
+        let wait = load.wait_s(tokens, job.terms.over_share);
         if self.is_draining || is_full || wait > job.terms.max_wait.as_secs_f32() {
             self.cache.release(job.pin, Time::ZERO);
             self.out.counts.jobs_refused += 1;
             return self.out.update(ticket, Update::Refused(Box::new(load)));
         }
+        if tokens < Load::SHORT_TOKENS && !job.terms.over_share {
+            self.meter.short_job(now, tokens as f32 / load.paces.compute);
+        }
+        self.routers.retain(|&(router, heard)| router != ticket.0 && now - heard < ROUTER_MEMORY);
+        self.routers.push((ticket.0, now));
         self.out.counts.jobs_taken += 1;
         self.load_changed = true;
         self.took_long_job |= job.claim().is_some();
@@ -362,8 +374,9 @@ impl<K: Kernel> Worker<K> {
         let mut load = Load {
             paces: Paces { compute, ..self.paces },
             short_share: self.meter.short_share(now),
-            outbound: self.outbound.backlog_s(&self.paces),
+            outbound: self.outbound.promised_s(&self.paces),
             claims: self.jobs.iter().filter_map(Job::claim).collect(),
+            routers: self.routers.len() as u16,
             draining: self.is_draining,
             ..Load::default()
         };

@@ -20,9 +20,14 @@ pub struct Outbound {
 }
 
 impl Outbound {
-    pub fn backlog_s(&self, paces: &Paces) -> f32 {
+    fn backlog_s(&self, paces: &Paces) -> f32 {
         (self.feeds.iter().map(Feed::ready_blocks).sum::<usize>() * BLOCK_TOKENS) as f32
             / paces.peer
+    }
+
+    /// The seconds that the feeds will take at most, counting blocks that are yet to be computed.
+    pub fn promised_s(&self, paces: &Paces) -> f32 {
+        paces.copy_s(self.feeds.iter().map(Feed::unsent_blocks).sum::<usize>() * BLOCK_TOKENS, 0)
     }
 
     pub fn is_idle(&self) -> bool {

@@ -10,7 +10,7 @@ use super::cache::Doomed;
 use super::decode::Answer;
 use super::feed::PIECE_BLOCKS;
 use super::fetch::Source;
-use super::job::{Job, LONG_BLOCKS, Need, Sources};
+use super::job::{Job, Need, Sources};
 use super::kernel::{After, Kernel, Verified};
 use super::outbox::Ticket;
 use super::pace::time_for;
@@ -134,12 +134,10 @@ impl<K: Kernel> Worker<K> {
         let blocks = Verified::compute(&self.kernel, start, after, &ahead[..count], tokens);
         let pays_rest = count == ahead.len() && !job.rest_paid;
         let tokens = count * BLOCK_TOKENS + if pays_rest { job.rest().len() } else { 0 };
-        let is_short =
-            job.got.computed as usize + job.tokens_to_compute() < LONG_BLOCKS * BLOCK_TOKENS;
         let piece = Piece { ticket: job.ticket, blocks, source: None, pays_rest };
         let unused = self.lane.begin(now, tokens, self.paces.compute, piece);
         let lost = if self.lane_is_eager { unused } else { Duration::ZERO };
-        self.meter.record(now, time_for(tokens, self.paces.compute), lost, is_short);
+        self.meter.slice(now, time_for(tokens, self.paces.compute), lost);
         self.out.counts.tokens_computed += tokens as u64;
     }
 

@@ -3,5 +3,50 @@
 pub mod admin;
 pub mod api;
 pub mod directory;
+mod dispatch;
 pub mod metrics;
 mod page;
+
+use std::sync::Arc;
+
+use anyhow::Result;
+
+use self::api::{Api, ApiArgs};
+use self::directory::{Directory, DirectoryArgs};
+use self::dispatch::Dispatcher;
+use self::metrics::Metrics;
+use crate::args::NodeArgs;
+use crate::link::Network;
+use crate::shutdown;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    pub node: NodeArgs,
+
+    #[command(flatten)]
+    pub api: ApiArgs,
+
+    #[command(flatten)]
+    pub directory: DirectoryArgs,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let stop = shutdown::requested();
+    let api = Api::new(&args.api)?;
+    let directory = Directory::new(&args.directory);
+    let mut registry = crate::admin::registry();
+    let dispatcher = Arc::new(Dispatcher::new(directory.clone(), &mut registry));
+    directory.start(Network::new(&args.node.link)?, dispatcher.workers()).await?;
+
+    let metrics = Metrics::new();
+    let parts = admin::Parts {
+        api: api.clone(),
+        directory,
+        metrics: metrics.clone(),
+        dispatcher: dispatcher.clone(),
+    };
+    admin::serve(&args.node, parts, registry).await?;
+    api.serve(dispatcher, metrics, stop).await;
+    Ok(())
+}

@@ -1,0 +1,155 @@
+//! One request's attempts: when to try again, where not to, and when to give up.
+
+use std::time::Duration;
+
+use crate::Time;
+use crate::index::Slot;
+use crate::wire::{PROGRESS_INTERVAL, Paces, Rank};
+
+/// The longest wait for a token, its own compute aside. The promise is ten seconds, and the rest is
+/// slack for a busy router and the way back to the client.
+pub const PATIENCE: Duration = Duration::from_millis(9_300);
+/// A prompt with no more compute than this gets none of it set aside.
+const SMALL_PROMPT_S: f32 = 3.0;
+/// A job that shows no sign of life for this long is taken elsewhere.
+const SILENCE: Duration = PROGRESS_INTERVAL.saturating_mul(4);
+/// The most workers that may fail between one token and the next. Only silence and broken links
+/// count, and never slowness, so a slow fleet does not multiply its own work.
+const MAX_FAILURES: usize = 6;
+/// The refusals after which a request stops holding out for the wait that it was led to expect.
+const CHOOSY_REFUSALS: u32 = 2;
+const MAX_REFUSALS: u32 = 5;
+/// How long a new request waits for a worker to appear. It covers a router that wakes from a
+/// pause to find every lease expired.
+const WORKER_GRACE: Duration = Duration::from_secs(1);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+/// Why a request is not placed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Shortage {
+    Busy { retry_after: Duration },
+    NoWorker,
+}
+
+impl Shortage {
+    pub const BUSY: Self = Self::Busy { retry_after: Duration::from_secs(1) };
+}
+
+/// How an attempt ended early.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Setback {
+    Refused,
+    Failed,
+    Silent,
+    /// The deadline came first.
+    Late,
+    LinkLost,
+}
+
+pub struct Journey {
+    pub rank: Rank,
+    /// The request's arrival, or its latest token.
+    waiting_since: Time,
+    own_compute: Duration,
+    /// Tokens have reached the client, so a refusal would now break its answer.
+    has_begun: bool,
+    refusals: u32,
+    failed: Vec<Slot>,
+    /// The workers that refused, with the latest last.
+    refused: Vec<Slot>,
+    /// Decided at the first placement.
+    pub(super) over_share: Option<bool>,
+}
+
+impl Journey {
+    pub fn new(arrived: Time, rank: Rank) -> Self {
+        Self {
+            rank,
+            waiting_since: arrived,
+            own_compute: Duration::ZERO,
+            has_begun: false,
+            refusals: 0,
+            failed: Vec::new(),
+            refused: Vec::new(),
+            over_share: None,
+        }
+    }
+
+    /// Allows for the compute of a large prompt. A worker holds the job to the time that it
+    /// really spends computing, which the router cannot see.
+    pub(super) fn placed(&mut self, prompt_tokens: usize, paces: &Paces) {
+        // `compute` falls when CPU is short, which is no excuse, so the links tell the speed.
+        let speed = paces.peer / Paces::stand_in(1.0).peer;
+        let pace =
+            if speed > 0.0 { Paces::stand_in(speed.min(1.0)).compute } else { paces.compute };
+        if prompt_tokens as f32 > SMALL_PROMPT_S * pace {
+            self.own_compute =
+                Duration::from_secs_f32(prompt_tokens as f32 / paces.compute.max(1.0));
+        }
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.waiting_since + PATIENCE + self.own_compute
+    }
+
+    /// How much longer the request may wait, its own compute aside.
+    pub(super) fn patience(&self, now: Time) -> Duration {
+        (self.deadline() - now).min(PATIENCE)
+    }
+
+    /// When an attempt whose last sign of life was at `heard` has fallen silent.
+    pub fn silent_at(heard: Time) -> Time {
+        heard + SILENCE
+    }
+
+    pub fn got_tokens(&mut self, now: Time) {
+        (self.waiting_since, self.has_begun, self.refusals) = (now, true, 0);
+        (self.own_compute, self.over_share) = (Duration::ZERO, Some(false));
+        self.failed.clear();
+        self.refused.clear();
+    }
+
+    /// Notes an attempt's end, and returns whether to make another.
+    pub fn set_back(&mut self, now: Time, slot: Slot, setback: Setback) -> bool {
+        if setback == Setback::Refused {
+            if !self.is_choosy() {
+                self.refused.push(slot);
+            }
+            self.refusals += 1;
+        } else {
+            self.failed.push(slot);
+        }
+        now < self.deadline()
+            && self.failed.len() < MAX_FAILURES
+            && (self.has_begun || self.refusals < MAX_REFUSALS)
+    }
+
+    /// When to look for a worker again, or `None` to refuse.
+    pub fn retry_at(&mut self, now: Time, shortage: Shortage) -> Option<Time> {
+        let until = match shortage {
+            _ if self.has_begun => self.deadline(),
+            Shortage::NoWorker => self.waiting_since + WORKER_GRACE,
+            Shortage::Busy { .. } => now,
+        };
+        self.refused.clear();
+        Some(now + RETRY_PAUSE).filter(|&at| at < until)
+    }
+
+    /// Whether a worker should hand the job back if it is much busier than the router thinks.
+    pub(super) fn is_choosy(&self) -> bool {
+        self.refusals < CHOOSY_REFUSALS
+    }
+
+    /// Whether the request has lost a worker, and so has a claim to any wait that it can afford.
+    pub(super) fn is_failing_over(&self) -> bool {
+        self.has_begun || !self.failed.is_empty()
+    }
+
+    pub(super) fn was_failed_by(&self, slot: Slot) -> bool {
+        self.failed.contains(&slot)
+    }
+
+    pub(super) fn was_refused_by(&self, slot: Slot) -> bool {
+        self.refused.contains(&slot)
+    }
+}

@@ -1,0 +1,244 @@
+//! One request in flight: placing it, serving its worker's questions, and failing over.
+
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use quillpath_core::routing::{Holders, Journey, Pool, Query, Route, Setback, Shortage};
+use quillpath_core::wire::{Job, Order, Rank, Relay, TokenSources, Update};
+use quillpath_core::{BLOCK_TOKENS, Time};
+
+use super::Shared;
+use super::workers::{Attempt, Model};
+use crate::clock;
+use crate::router::api::{Answer, Piece, Refusal, RefusalKind, Request};
+
+/// Tokenising again more blocks than this takes too long for a thread that serves sockets.
+const INLINE_BLOCKS: usize = 256;
+
+pub struct Flight {
+    shared: Arc<Shared>,
+    model: Arc<Model>,
+    /// Its `output` shrinks as tokens arrive, so a later attempt goes on where the last one ended.
+    request: Request,
+    journey: Journey,
+    attempt: Option<Attempt>,
+    head: Option<Head>,
+    first: Option<Piece>,
+}
+
+/// What is known once the answer has begun.
+struct Head {
+    worker: Arc<str>,
+    sources: TokenSources,
+    relay: Option<(u16, String)>,
+}
+
+impl From<Shortage> for Refusal {
+    fn from(shortage: Shortage) -> Self {
+        match shortage {
+            Shortage::Busy { retry_after } => Self { kind: RefusalKind::Busy, retry_after },
+            Shortage::NoWorker => Self { kind: RefusalKind::NoWorker, ..Shortage::BUSY.into() },
+        }
+    }
+}
+
+impl Flight {
+    /// Returns once the first token is ready.
+    pub(super) async fn start(
+        shared: Arc<Shared>,
+        model: Arc<Model>,
+        request: Request,
+    ) -> Result<Self, Refusal> {
+        let rank = Rank(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64);
+        let journey = Journey::new(request.arrived, rank);
+        let mut flight =
+            Self { shared, model, request, journey, attempt: None, head: None, first: None };
+        flight.first = flight.advance().await?;
+        Ok(flight)
+    }
+
+    async fn advance(&mut self) -> Result<Option<Piece>, Shortage> {
+        while !self.request.output.is_empty() {
+            let mut attempt = match self.attempt.take() {
+                Some(attempt) => attempt,
+                None => self.place().await?,
+            };
+            let setback = match self.follow(&mut attempt).await {
+                Ok(piece) => {
+                    self.attempt = Some(attempt);
+                    return Ok(piece);
+                }
+                Err(setback) => setback,
+            };
+            let now = clock::now();
+            self.shared.count(setback);
+            if setback == Setback::Silent {
+                self.model.pool.lock().suspect(now, attempt.slot);
+            }
+            // An engine would not repeat its answer exactly, so nobody can finish it.
+            if self.relay_head().is_some() || !self.journey.set_back(now, attempt.slot, setback) {
+                return Err(Shortage::BUSY);
+            }
+        }
+        Ok(None)
+    }
+
+    async fn place(&mut self) -> Result<Attempt, Shortage> {
+        loop {
+            let shortage = match self.with_pool(Pool::route) {
+                Ok(route) => {
+                    let slot = route.slot;
+                    let order = self.order(route).await;
+                    match self.shared.workers.begin(slot, &self.model, order) {
+                        Some(attempt) => return Ok(attempt),
+                        None => Shortage::NoWorker,
+                    }
+                }
+                Err(shortage) => shortage,
+            };
+            let now = clock::now();
+            tokio::time::sleep(self.journey.retry_at(now, shortage).ok_or(shortage)? - now).await;
+        }
+    }
+
+    fn with_pool<T>(
+        &mut self,
+        decide: impl FnOnce(&mut Pool, &Query<'_>, &Holders, &mut Journey) -> T,
+    ) -> T {
+        let Request { namespace, prompt, .. } = &self.request;
+        self.shared.query(namespace, prompt.keys(), prompt.token_count(), |query| {
+            let holders = query.holders(fastrand::u64(..));
+            decide(&mut self.model.pool.lock(), query, &holders, &mut self.journey)
+        })
+    }
+
+    async fn order(&self, route: Route) -> Order {
+        let Request { namespace, prompt, output, path, headers, body, .. } = &self.request;
+        let (namespace, terms) = (namespace.clone(), route.terms);
+        if self.model.spec.is_engine() {
+            return Order::Relay(Box::new(Relay {
+                namespace,
+                path: (*path).to_owned(),
+                headers: headers.clone(),
+                body: body.clone(),
+                prompt_tokens: prompt.token_count() as u32,
+                expected_cached: route.held * BLOCK_TOKENS as u32,
+                terms,
+            }));
+        }
+        let prompt =
+            route.outline(prompt.keys(), self.tokens_from(route.compute_from as usize).await);
+        Order::Run(Box::new(Job {
+            namespace,
+            prompt,
+            output: output.clone(),
+            plan: route.plan,
+            terms,
+        }))
+    }
+
+    async fn tokens_from(&self, block: usize) -> Vec<u32> {
+        let prompt = &self.request.prompt;
+        if prompt.tail().0 <= block + INLINE_BLOCKS {
+            return prompt.tokens_from(block);
+        }
+        let prompt = prompt.clone();
+        match tokio::task::spawn_blocking(move || prompt.tokens_from(block)).await {
+            Ok(tokens) => tokens,
+            // The runtime is stopping, and is about to drop this task too.
+            Err(_) => std::future::pending().await,
+        }
+    }
+
+    /// Serves an attempt until it yields a piece of the answer, ends it, or fails.
+    async fn follow(&mut self, attempt: &mut Attempt) -> Result<Option<Piece>, Setback> {
+        loop {
+            let update = self.next_update(attempt).await?;
+            let head =
+                |sources, relay| Head { worker: attempt.worker.name.clone(), sources, relay };
+            let tokens = match update {
+                Update::Began { sources, tokens } => {
+                    self.head.get_or_insert_with(|| head(sources, None));
+                    tokens
+                }
+                Update::Tokens(tokens) if self.head.is_some() => tokens,
+                Update::RelayHead { status, content_type, sources } if self.head.is_none() => {
+                    self.head = Some(head(sources, Some((status, content_type))));
+                    return Ok(None);
+                }
+                Update::RelayBody(bytes) if self.head.is_some() => {
+                    return Ok(Some(Piece::Relayed(bytes)));
+                }
+                Update::RelayEnd if self.head.is_some() => {
+                    (attempt.is_over, self.request.output) = (true, 0..0);
+                    return Ok(None);
+                }
+                Update::Progress => continue,
+                Update::NeedTokens => {
+                    self.shared.prompts_resent.inc();
+                    attempt.send(Order::Tokens(self.tokens_from(0).await));
+                    continue;
+                }
+                Update::NeedPlan { held } => {
+                    let plan = self.with_pool(|pool, query, holders, journey| {
+                        pool.replan(query, holders, (attempt.slot, held), journey.rank)
+                    });
+                    plan.into_iter().for_each(|plan| attempt.send(Order::Plan(plan)));
+                    continue;
+                }
+                Update::Refused(_) => {
+                    attempt.is_over = true;
+                    return Err(Setback::Refused);
+                }
+                _ => return Err(Setback::Failed),
+            };
+            if !(1..=self.request.output.len()).contains(&tokens.len()) {
+                return Err(Setback::Failed);
+            }
+            self.request.output.start += tokens.len() as u32;
+            attempt.is_over = self.request.output.is_empty();
+            return Ok(Some(Piece::Tokens(tokens)));
+        }
+    }
+
+    async fn next_update(&mut self, attempt: &mut Attempt) -> Result<Update, Setback> {
+        let now = clock::now();
+        // An unstreamed engine shows nothing until its last token, so its bridge keeps the time.
+        let is_timed = !self.model.spec.is_engine();
+        let deadline = if is_timed { self.journey.deadline() } else { Time::from_nanos(u64::MAX) };
+        let silent_at = Journey::silent_at(now);
+        match tokio::time::timeout(silent_at.min(deadline) - now, attempt.updates.recv()).await {
+            Ok(update) => update.ok_or(Setback::LinkLost),
+            Err(_) if silent_at < deadline => Err(Setback::Silent),
+            Err(_) => Err(Setback::Late),
+        }
+    }
+
+    fn head(&self) -> &Head {
+        self.head.as_ref().expect("a flight is handed out only once its answer has begun")
+    }
+}
+
+impl Answer for Flight {
+    fn worker(&self) -> &str {
+        &self.head().worker
+    }
+
+    fn sources(&self) -> TokenSources {
+        self.head().sources
+    }
+
+    fn relay_head(&self) -> Option<(u16, &str)> {
+        let (status, content_type) = self.head.as_ref()?.relay.as_ref()?;
+        Some((*status, content_type))
+    }
+
+    async fn next(&mut self) -> Result<Option<Piece>, Refusal> {
+        // The time that a slow client took to ask is not a wait for the fleet.
+        self.journey.got_tokens(clock::now());
+        match self.first.take() {
+            Some(piece) => Ok(Some(piece)),
+            None => Ok(self.advance().await?),
+        }
+    }
+}

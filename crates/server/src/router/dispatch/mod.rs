@@ -1,0 +1,126 @@
+//! Gets each request's answer from the fleet.
+
+mod flight;
+mod workers;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::registry::Registry;
+use quillpath_core::index::Slot;
+use quillpath_core::model::ModelSpec;
+use quillpath_core::routing::{Query, Setback, Shortage};
+use quillpath_core::wire::Load;
+use quillpath_core::{BlockKey, Namespace};
+
+use self::flight::Flight;
+use self::workers::Workers;
+use super::admin::{Candidate, Inspect, Reasons};
+use super::api::{Backend, Refusal, Request};
+use super::directory::{Directory, Watcher};
+use crate::clock;
+
+pub struct Dispatcher(Arc<Shared>);
+
+struct Shared {
+    directory: Arc<Directory>,
+    workers: Arc<Workers>,
+    setbacks: Family<[(&'static str, &'static str); 1], Counter>,
+    prompts_resent: Counter,
+}
+
+impl Shared {
+    fn query<T>(
+        &self,
+        namespace: &Namespace,
+        keys: &[BlockKey],
+        tokens: usize,
+        ask: impl FnOnce(&Query<'_>) -> T,
+    ) -> T {
+        let (lookup, leases) = (&self.directory.index().lookup(keys), self.directory.leases());
+        ask(&Query { now: clock::now(), tenant: &namespace.tenant, keys, tokens, lookup, leases })
+    }
+
+    fn count(&self, setback: Setback) {
+        let cause = match setback {
+            Setback::Refused => "refused",
+            Setback::Failed => "failed",
+            Setback::Silent => "silent",
+            Setback::Late => "late",
+            Setback::LinkLost => "link_lost",
+        };
+        self.setbacks.get_or_create(&[("cause", cause)]).inc();
+    }
+}
+
+impl Dispatcher {
+    pub fn new(directory: Arc<Directory>, registry: &mut Registry) -> Self {
+        let (workers, setbacks, prompts_resent) = Default::default();
+        let shared = Shared { directory, workers, setbacks, prompts_resent };
+        let help = "Attempts on a worker that ended without finishing the answer";
+        registry.register("setbacks", help, shared.setbacks.clone());
+        let help = "Whole prompts sent to workers that lacked a part that was left out";
+        registry.register("prompts_resent", help, shared.prompts_resent.clone());
+        Self(shared.into())
+    }
+
+    pub fn workers(&self) -> Arc<dyn Watcher> {
+        self.0.workers.clone()
+    }
+}
+
+impl Backend for Dispatcher {
+    type Answer = Flight;
+
+    fn models(&self) -> Vec<Arc<ModelSpec>> {
+        self.0.workers.models().iter().map(|model| model.spec.clone()).collect()
+    }
+
+    fn is_ready(&self) -> bool {
+        self.0.directory.is_ready()
+    }
+
+    async fn start(&self, request: Request) -> Result<Flight, Refusal> {
+        let model = self.0.workers.model(&request.model).ok_or(Shortage::NoWorker)?;
+        Flight::start(self.0.clone(), model, request).await
+    }
+}
+
+impl Inspect for Dispatcher {
+    fn is_ready(&self) -> bool {
+        Backend::is_ready(self)
+    }
+
+    fn models(&self) -> Vec<Arc<ModelSpec>> {
+        Backend::models(self)
+    }
+
+    fn loads(&self) -> Vec<(Slot, Load)> {
+        let mut loads = Vec::new();
+        for model in self.0.workers.models() {
+            loads.extend(model.pool.lock().loads().map(|(slot, load)| (slot, load.clone())));
+        }
+        loads
+    }
+
+    fn explain(
+        &self,
+        model: &ModelSpec,
+        namespace: &Namespace,
+        keys: &[BlockKey],
+        tokens: usize,
+    ) -> Reasons {
+        let Some(model) = self.0.workers.model(model) else { return Reasons::default() };
+        let (in_flight, candidates) =
+            self.0.query(namespace, keys, tokens, |query| model.pool.lock().explain(query));
+        let candidates = candidates.into_iter().map(|candidate| Candidate {
+            slot: candidate.slot,
+            tokens: candidate.tokens,
+            wait: Duration::try_from_secs_f32(candidate.time).unwrap_or_default(),
+            score: candidate.score,
+        });
+        Reasons { in_flight, candidates: candidates.collect() }
+    }
+}

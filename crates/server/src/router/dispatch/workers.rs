@@ -1,0 +1,155 @@
+//! The workers that are linked to this router, and the jobs that it has on each.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use foldhash::HashMap;
+use parking_lot::{Mutex, RwLock};
+use quillpath_core::index::Slot;
+use quillpath_core::model::ModelSpec;
+use quillpath_core::routing::Pool;
+use quillpath_core::wire::{JobId, Load, Member, Order, Update};
+use tokio::sync::mpsc;
+
+use crate::router::directory::{Watcher, WorkerLink};
+
+/// A job whose client lets this many updates go unread is dropped, like one on a lost worker.
+const UNREAD_UPDATES: usize = 4096;
+const MAX_MODELS: usize = 256;
+
+pub struct Model {
+    pub spec: Arc<ModelSpec>,
+    pub pool: Mutex<Pool>,
+}
+
+pub struct Worker {
+    pub name: Arc<str>,
+    model: Arc<Model>,
+    link: WorkerLink,
+    /// `None` once the worker has left.
+    jobs: Mutex<Option<HashMap<JobId, mpsc::Sender<Update>>>>,
+}
+
+#[derive(Default)]
+pub struct Workers {
+    models: RwLock<Vec<Arc<Model>>>,
+    by_slot: RwLock<HashMap<Slot, Arc<Worker>>>,
+    jobs_begun: AtomicU64,
+}
+
+impl Workers {
+    /// A model stays known when its workers are gone, so that its clients hear 503 and not 404.
+    pub fn models(&self) -> Vec<Arc<Model>> {
+        self.models.read().clone()
+    }
+
+    pub fn model(&self, spec: &ModelSpec) -> Option<Arc<Model>> {
+        self.models.read().iter().find(|model| *model.spec == *spec).cloned()
+    }
+
+    /// Sends the order that starts a job, unless the slot no longer holds a worker of `model`.
+    pub fn begin(&self, slot: Slot, model: &Arc<Model>, order: Order) -> Option<Attempt> {
+        let worker = self.get(slot).filter(|worker| Arc::ptr_eq(&worker.model, model))?;
+        let id = JobId(self.jobs_begun.fetch_add(1, Ordering::Relaxed));
+        let (sender, updates) = mpsc::channel(UNREAD_UPDATES);
+        worker.jobs.lock().as_mut()?.insert(id, sender);
+        let attempt = Attempt { slot, worker, id, updates, is_over: false };
+        attempt.send(order);
+        Some(attempt)
+    }
+
+    fn get(&self, slot: Slot) -> Option<Arc<Worker>> {
+        self.by_slot.read().get(&slot).cloned()
+    }
+}
+
+impl Watcher for Workers {
+    fn joined(
+        &self,
+        slot: Slot,
+        member: Member,
+        spec: ModelSpec,
+        link: WorkerLink,
+    ) -> Result<(), String> {
+        let mut models = self.models.write();
+        let is_full = models.len() >= MAX_MODELS;
+        let is_rival = |model: &Model| model.spec.name == spec.name && *model.spec != spec;
+        models.retain(|model| !((is_full || is_rival(model)) && model.pool.lock().is_empty()));
+        if let Some(rival) = models.iter().find(|model| is_rival(model)) {
+            return Err(format!(
+                "other workers serve this model as {:?}, which gives other answers: check --profile",
+                rival.spec
+            ));
+        }
+        let model = match models.iter().find(|model| *model.spec == spec) {
+            Some(model) => model.clone(),
+            None if models.len() >= MAX_MODELS => {
+                return Err(format!("a cluster serves at most {MAX_MODELS} models"));
+            }
+            None => {
+                let pool = Mutex::new(Pool::new(fastrand::u64(..)));
+                models.push_mut(Arc::new(Model { spec: spec.into(), pool })).clone()
+            }
+        };
+        let name = member.name.clone();
+        model.pool.lock().join(slot, member);
+        let worker = Worker { name, model, link, jobs: Mutex::new(Some(HashMap::default())) };
+        self.by_slot.write().insert(slot, worker.into());
+        Ok(())
+    }
+
+    fn load(&self, slot: Slot, load: Load) {
+        if let Some(worker) = self.get(slot) {
+            worker.model.pool.lock().report(slot, load);
+        }
+    }
+
+    fn update(&self, slot: Slot, id: JobId, update: Update) {
+        let Some(worker) = self.get(slot) else { return };
+        if let Update::Refused(load) = &update {
+            worker.model.pool.lock().report(slot, Load::clone(load));
+        }
+        if let Some(jobs) = &mut *worker.jobs.lock()
+            && jobs.get(&id).is_some_and(|job| job.try_send(update).is_err())
+        {
+            jobs.remove(&id);
+        }
+    }
+
+    fn left(&self, slot: Slot) {
+        let worker = self.by_slot.write().remove(&slot);
+        if let Some(worker) = worker {
+            worker.model.pool.lock().leave(slot);
+            *worker.jobs.lock() = None;
+        }
+    }
+}
+
+/// One job on one worker. Dropping it cancels the job.
+pub struct Attempt {
+    pub slot: Slot,
+    pub worker: Arc<Worker>,
+    id: JobId,
+    /// Ends when the worker is lost.
+    pub updates: mpsc::Receiver<Update>,
+    /// The worker has already forgotten the job.
+    pub is_over: bool,
+}
+
+impl Attempt {
+    /// If the link has closed, the updates end.
+    pub fn send(&self, order: Order) {
+        _ = self.worker.link.send(self.id, order);
+    }
+}
+
+impl Drop for Attempt {
+    fn drop(&mut self) {
+        if let Some(jobs) = &mut *self.worker.jobs.lock() {
+            jobs.remove(&self.id);
+        }
+        if !self.is_over {
+            self.send(Order::Cancel);
+        }
+    }
+}
