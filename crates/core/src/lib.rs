@@ -5,6 +5,7 @@
 
 pub mod index;
 mod key;
+pub mod mirror;
 pub mod model;
 pub mod routing;
 pub mod store;

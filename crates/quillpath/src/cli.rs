@@ -30,6 +30,13 @@ pub enum Command {
     /// Start a cluster on this host, or this host's part of a larger one
     #[command(after_help = up::EXAMPLES)]
     Up(Box<up::Args>),
+    /// Join a vLLM or SGLang engine to the cluster as a worker
+    #[command(after_help = "\
+Example:
+  quillpath bridge --name gpu-0 --engine http://127.0.0.1:8000 \\
+      --engine-events tcp://127.0.0.1:5557 --engine-replay tcp://127.0.0.1:5558 \\
+      --routers 127.0.0.1:7000")]
+    Bridge(Box<quillpath_server::bridge::Args>),
     /// Show a router's view of the cluster
     #[command(after_help = status::EXAMPLES)]
     Status(status::Args),
@@ -54,6 +61,7 @@ impl Command {
     /// Workers and bridges run `on_one_thread`, because a thousand may share a machine.
     pub fn run(self) -> anyhow::Result<()> {
         match self {
+            Self::Bridge(args) => process::on_one_thread(quillpath_server::bridge::run(*args)),
             Self::Up(args) => process::on_one_thread(up::run(*args)),
             Self::Status(args) => process::on_one_thread(status::run(args)),
             Self::Router(args) => process::on_every_core(quillpath_server::router::run(*args)),

@@ -2,6 +2,7 @@
 
 pub mod admin;
 pub mod args;
+pub mod bridge;
 pub mod clock;
 mod http;
 pub mod link;

@@ -5,9 +5,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Load, Member};
+use super::{Load, Member, packed};
 use crate::model::OutputToken;
-use crate::{BLOCK_TOKENS, Namespace, Span};
+use crate::{BLOCK_TOKENS, Hint, Namespace, Span};
 
 /// Names one attempt at a request, among those of one router.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -129,6 +129,9 @@ pub struct Relay {
     pub prompt_tokens: u32,
     /// The tokens that the router expects the engine to find in its cache.
     pub expected_cached: u32,
+    /// The marks of the prompt's whole chunks.
+    #[serde(with = "packed")]
+    pub marks: Vec<Hint>,
     pub terms: Terms,
 }
 

@@ -99,7 +99,15 @@ pub fn explain_route(
     model: &ModelArgs,
     holds: impl Fn(&[BlockKey]) -> Vec<Holding> + Send + Sync + 'static,
 ) -> Router {
-    let (spec, folder) = (model.spec(), model.tokenizer.clone());
+    explain_model(model.spec(), model.tokenizer.clone(), holds)
+}
+
+/// [`explain_route`] for any model, with the tokeniser in `folder`.
+pub fn explain_model(
+    spec: ModelSpec,
+    folder: Option<std::path::PathBuf>,
+    holds: impl Fn(&[BlockKey]) -> Vec<Holding> + Send + Sync + 'static,
+) -> Router {
     // Nothing else on these nodes needs a tokeniser, and a thousand of them may share a machine.
     let tokenizer = OnceLock::new();
     let answer = move |mut question: Question| {

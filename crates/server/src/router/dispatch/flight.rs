@@ -5,7 +5,7 @@ use std::time::SystemTime;
 
 use quillpath_core::routing::{Holders, Journey, Pool, Query, Route, Setback, Shortage};
 use quillpath_core::wire::{Job, Order, Rank, Relay, TokenSources, Update};
-use quillpath_core::{BLOCK_TOKENS, Time};
+use quillpath_core::{BLOCK_TOKENS, BlockKey, Time};
 
 use super::Shared;
 use super::workers::{Attempt, Model};
@@ -123,6 +123,7 @@ impl Flight {
                 body: body.clone(),
                 prompt_tokens: prompt.token_count() as u32,
                 expected_cached: route.held * BLOCK_TOKENS as u32,
+                marks: BlockKey::marks(prompt.keys()).collect(),
                 terms,
             }));
         }

@@ -1,0 +1,85 @@
+//! Notices when routers and an engine disagree about prompts, which otherwise costs every hit and
+//! shows no error.
+
+use std::fmt;
+
+/// What one side made of a prompt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Counts {
+    pub prompt: u32,
+    /// Engines report this only if configured to.
+    pub cached: Option<u32>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cause {
+    PromptLength,
+    UnforeseenHits,
+    MissedHits,
+}
+
+impl Cause {
+    pub const ALL: [Self; 3] = [Self::PromptLength, Self::UnforeseenHits, Self::MissedHits];
+
+    pub fn label(self) -> &'static str {
+        match self {
+            Self::PromptLength => "prompt_length",
+            Self::UnforeseenHits => "unforeseen_hits",
+            Self::MissedHits => "missed_hits",
+        }
+    }
+}
+
+impl fmt::Display for Cause {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::PromptLength => {
+                "routers and the engine count different prompt lengths: the routers' --tokenizer \
+                 probably lacks this model's tokeniser or chat template"
+            }
+            Self::UnforeseenHits => {
+                "the engine hits where routers predict misses: their tokeniser or chat template \
+                 probably differs from the engine's, or its events omit salts or a cache tier"
+            }
+            Self::MissedHits => {
+                "the engine misses where routers predict hits: its events probably come from \
+                 another engine or rank, or the model's hybrid cache evicts in other groups"
+            }
+        })
+    }
+}
+
+/// Raised by a cause that half of the last 16 requests show, until no more than two do. Single
+/// disagreements are normal, since the cache moves while a request waits.
+#[derive(Default)]
+pub struct Alarm {
+    /// For each cause, one bit a request.
+    history: [u16; 3],
+    raised: Option<Cause>,
+}
+
+impl Alarm {
+    /// Compares a router's prediction with the engine's usage. Returns how they disagree.
+    pub fn compare(&mut self, router: Counts, engine: Counts) -> Option<Cause> {
+        // Engines hit only whole blocks of their own size, and never a prompt's last token.
+        let slack = (router.prompt / 8).max(128);
+        let cause = match (router.cached, engine.cached) {
+            _ if router.prompt != engine.prompt => Some(Cause::PromptLength),
+            (Some(ours), Some(its)) if its > ours + slack => Some(Cause::UnforeseenHits),
+            (Some(ours), Some(its)) if ours > its.saturating_add(slack) => Some(Cause::MissedHits),
+            _ => None,
+        };
+        for each in Cause::ALL {
+            let history = &mut self.history[each as usize];
+            *history = *history << 1 | u16::from(cause == Some(each));
+        }
+        let seen = |cause: &Cause| self.history[*cause as usize].count_ones();
+        let lasting = self.raised.filter(|cause| seen(cause) > 2);
+        self.raised = Cause::ALL.into_iter().find(|cause| seen(cause) >= 8).or(lasting);
+        cause
+    }
+
+    pub fn raised(&self) -> Option<Cause> {
+        self.raised
+    }
+}

@@ -1,0 +1,161 @@
+//! An engine's blocks, whatever their size, and which of our 16-token blocks each stands for.
+
+use foldhash::HashMap;
+
+use super::event::{EngineEvent, EngineHash, Medium, Stored};
+use super::salt::Salts;
+use super::tree::Tree;
+use crate::{BLOCK_TOKENS, BlockKey, Hint};
+
+/// Follows an engine's events. It may credit less than the engine holds, never more.
+#[derive(Default)]
+pub struct Cache {
+    blocks: HashMap<EngineHash, Block>,
+    /// The cache group that is followed. A hybrid model has several, which evict separately.
+    group: Option<u64>,
+    pub tree: Tree,
+}
+
+/// Where our chain of keys stands after some number of tokens.
+#[derive(Clone)]
+struct Chain {
+    key: BlockKey,
+    /// The last whole block, if there is one.
+    last: Option<Hint>,
+    /// The tokens after it.
+    rest: Vec<u32>,
+}
+
+struct Block {
+    parent: Option<EngineHash>,
+    /// Our block before the first of `hints`.
+    after: Option<Hint>,
+    /// Our blocks that end within this one.
+    hints: Vec<Hint>,
+    /// Our blocks that take tokens from this one and end within a descendant.
+    feeds: Vec<Hint>,
+    end: Chain,
+    /// By [`Medium`].
+    copies: [u32; 2],
+}
+
+impl Cache {
+    pub fn apply(&mut self, event: &EngineEvent, salts: &Salts) {
+        match event {
+            EngineEvent::Stored(stored) => {
+                if *self.group.get_or_insert(stored.group) == stored.group {
+                    self.store(stored, salts);
+                }
+            }
+            EngineEvent::Removed { hashes, medium, group } => {
+                if self.group == Some(*group) {
+                    hashes.iter().for_each(|&hash| self.remove(hash, *medium));
+                }
+            }
+            EngineEvent::Cleared => self.clear(),
+        }
+    }
+
+    pub fn clear(&mut self) {
+        self.blocks = HashMap::default();
+        self.group = None;
+        self.tree.clear();
+    }
+
+    fn store(&mut self, event: &Stored, salts: &Salts) {
+        // An engine hits a chain's first block rather than computing it again. So a known chain
+        // stored from its root is a hit being announced again, and adds no second copy.
+        let announces = event.parent.is_none() && !event.tokens.is_empty();
+        let mut parent = event.parent;
+        if let Some(parent) = parent {
+            self.restore(parent);
+        }
+        for (index, &hash) in event.hashes.iter().enumerate() {
+            if let Some(block) = self.blocks.get_mut(&hash) {
+                let copies = &mut block.copies[event.medium as usize];
+                *copies = if announces { (*copies).max(1) } else { *copies + 1 };
+                self.restore(hash);
+            } else if let Some(mut block) = self.derive(event, index, parent, salts) {
+                block.copies[event.medium as usize] = 1;
+                self.blocks.insert(hash, block);
+                self.credit(hash, true);
+            }
+            parent = Some(hash);
+        }
+    }
+
+    /// Describes an event's block in our terms, if its tokens and its whole ancestry are known.
+    fn derive(
+        &self,
+        event: &Stored,
+        index: usize,
+        parent: Option<EngineHash>,
+        salts: &Salts,
+    ) -> Option<Block> {
+        let tokens = event.tokens.chunks(event.block_size.max(1)).nth(index)?;
+        let Chain { mut key, last: after, mut rest } = match parent {
+            Some(parent) => self.blocks.get(&parent)?.end.clone(),
+            None => Chain { key: salts.root(&event.salt)?, last: None, rest: Vec::new() },
+        };
+        rest.extend_from_slice(tokens);
+        let hints: Vec<_> = key.chain(&rest).inspect(|&k| key = k).map(BlockKey::hint).collect();
+        let rest = rest[hints.len() * BLOCK_TOKENS..].to_vec();
+        let end = Chain { key, last: hints.last().copied().or(after), rest };
+        Some(Block { parent, after, hints, feeds: Vec::new(), end, copies: [0; 2] })
+    }
+
+    /// Credits a block and its ancestors again, if they lost credit when an earlier block left
+    /// ahead of them and that block is back.
+    fn restore(&mut self, hash: EngineHash) {
+        let mut lost = Vec::new();
+        let mut next = Some(hash);
+        while let Some(hash) = next {
+            // The length rules out a cycle, which only colliding hashes could make.
+            let Some(block) = self.blocks.get(&hash).filter(|_| lost.len() <= self.blocks.len())
+            else {
+                return;
+            };
+            if block.end.last.is_none_or(|last| self.tree.contains(last)) {
+                break;
+            }
+            lost.push(hash);
+            next = block.parent;
+        }
+        lost.into_iter().rev().for_each(|hash| self.credit(hash, false));
+    }
+
+    fn credit(&mut self, hash: EngineHash, is_new: bool) {
+        let block = &self.blocks[&hash];
+        let (Some(&first), mut above) = (block.hints.first(), block.parent) else { return };
+        // The first of our blocks may begin in ancestors, and must go when any of them does.
+        for _ in 1..BLOCK_TOKENS {
+            let Some(hash) = above else { break };
+            let Some(ancestor) = self.blocks.get_mut(&hash) else { return };
+            if ancestor.end.rest.is_empty() {
+                break;
+            }
+            ancestor.feeds.retain(|&hint| hint != first && self.tree.contains(hint));
+            ancestor.feeds.push(first);
+            above = ancestor.parent.filter(|_| ancestor.hints.is_empty());
+        }
+        let block = &self.blocks[&hash];
+        let mut after = block.after;
+        for &hint in &block.hints {
+            if is_new || !self.tree.contains(hint) {
+                self.tree.hold(after, hint);
+            }
+            after = Some(hint);
+        }
+    }
+
+    fn remove(&mut self, hash: EngineHash, medium: Medium) {
+        let Some(block) = self.blocks.get_mut(&hash) else { return };
+        let copies = &mut block.copies[medium as usize];
+        *copies = copies.saturating_sub(1);
+        if block.copies == [0; 2] {
+            block.feeds.iter().for_each(|&hint| self.tree.remove(hint));
+            block.hints.iter().rev().for_each(|&hint| self.tree.release(hint));
+            self.blocks.remove(&hash);
+        }
+    }
+}

@@ -1,0 +1,249 @@
+//! What a bridge knows of a real engine: its cache, its queue and its speed.
+//!
+//! Engines publish numbered batches of events and can replay the recent ones. They have no
+//! heartbeat, snapshot or restart marker. [`Mirror`] makes up for those with a *probe*: a replay
+//! from a batch that it has applied. Batches carry a timestamp, so equal bytes prove that the same
+//! process is still there, and the rest of the reply holds whatever the live stream lost.
+
+mod alarm;
+mod cache;
+mod event;
+mod queue;
+mod salt;
+#[cfg(test)]
+mod tests;
+mod tree;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use sha2::{Digest, Sha256};
+
+pub use self::alarm::{Alarm, Cause, Counts};
+use self::cache::Cache;
+pub use self::event::BadBatch;
+pub use self::queue::{Entry, Queue, Ticket, Turn};
+use self::salt::Salts;
+use crate::model::ModelSpec;
+use crate::wire::Event;
+use crate::{Hint, Namespace, Time};
+
+/// How long a probe vouches for the cache, from when it was sent. With a router's own lease on
+/// top, that stays under five seconds even if the bridge dies just after its engine.
+pub const PROOF_LIFE: Duration = Duration::from_secs(2);
+
+/// New salts cost the engine its cache, so a run of losses earns them only at its start, and after
+/// this long without another.
+const CALM: Duration = Duration::from_secs(10);
+
+/// The most batches that are applied from the live stream between two probes.
+const MAX_UNPROVEN: usize = 4096;
+
+/// One of an engine's messages.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Batch {
+    pub sequence: u64,
+    pub payload: Bytes,
+}
+
+/// A question to the engine's replay socket.
+#[derive(Clone, Copy, Debug)]
+pub struct Probe {
+    /// The first batch to ask for.
+    pub from: u64,
+    /// Whether that batch has been applied, so that the engine must know it.
+    anchored: bool,
+    sent: Time,
+}
+
+#[derive(Debug, PartialEq)]
+pub enum Verdict {
+    /// The mirror is current. It took this many batches from the reply.
+    Current { recovered: usize },
+    /// The reply had a hole or no end. Probe again.
+    Incomplete,
+    /// Another process now stands behind the socket. Probe again.
+    Restarted,
+    /// Batches are gone for good. Requests get new salts, so the engine rebuilds its cache in
+    /// view of the mirror. Otherwise a prefix too popular ever to be evicted would stay
+    /// invisible, with everything below it.
+    Lost,
+    /// A batch could not be read, which is treated as a loss.
+    Unreadable(BadBatch),
+}
+
+/// Turns an engine's events into ours.
+///
+/// Give it every live batch, probe several times in each [`PROOF_LIFE`], one probe at a time, and
+/// call [`Mirror::expire`] as often. It credits nothing until a probe has succeeded.
+pub struct Mirror {
+    cache: Cache,
+    salts: Salts,
+    /// Digests of the batches just before `next`, back to the last that a probe returned.
+    recent: VecDeque<[u8; 32]>,
+    next: u64,
+    proven: Option<Time>,
+    last_loss: Option<Time>,
+    /// Whether the engine may hold blocks under today's salts that the mirror has not seen.
+    needs_era: bool,
+    /// Whether routers have been told of the cache.
+    shown: bool,
+    events: Vec<Event>,
+    random: fastrand::Rng,
+}
+
+impl Mirror {
+    /// `seed` must differ from that of any earlier bridge of the same engine.
+    pub fn new(model: ModelSpec, seed: u64) -> Self {
+        Self {
+            cache: Cache::default(),
+            salts: Salts::new(model),
+            recent: VecDeque::new(),
+            next: 0,
+            proven: None,
+            last_loss: None,
+            needs_era: false,
+            shown: false,
+            events: Vec::new(),
+            random: fastrand::Rng::with_seed(seed),
+        }
+    }
+
+    /// The `cache_salt` to send the engine, if any.
+    pub fn salt(&mut self, namespace: &Namespace) -> Option<String> {
+        self.salts.for_engine(namespace)
+    }
+
+    /// Applies a live batch if it is the next one. If not, only a probe can tell why.
+    pub fn receive(&mut self, batch: &Batch) -> bool {
+        let in_turn = batch.sequence == self.next && self.recent.len() < MAX_UNPROVEN;
+        in_turn && self.apply(batch).is_ok() || self.has_applied(batch) == Some(true)
+    }
+
+    pub fn probe(&self, now: Time) -> Probe {
+        let from = self.next - self.recent.len() as u64;
+        Probe { from, anchored: !self.recent.is_empty(), sent: now }
+    }
+
+    /// Takes the reply to a probe. It is whole if it reached the engine's last batch.
+    pub fn replayed(&mut self, probe: Probe, reply: &[Batch], is_whole: bool) -> Verdict {
+        let verdict = match self.reconcile(probe, reply) {
+            Verdict::Current { .. } if !is_whole => Verdict::Incomplete,
+            verdict => verdict,
+        };
+        let is_calm = self.last_loss.is_none_or(|loss| probe.sent - loss > CALM);
+        match verdict {
+            Verdict::Current { .. } => self.proven = Some(probe.sent),
+            Verdict::Incomplete => {}
+            Verdict::Restarted => self.start_at(0),
+            Verdict::Lost | Verdict::Unreadable(_) => {
+                (self.last_loss, self.needs_era) = (Some(probe.sent), true);
+                if let Some(last) = reply.last() {
+                    self.start_at(last.sequence + 1);
+                    self.recent.push_back(digest(last));
+                }
+            }
+        }
+        if is_calm && std::mem::take(&mut self.needs_era) {
+            self.salts.begin_era(self.random.u64(1..));
+            self.cache.clear();
+            self.collect();
+        }
+        verdict
+    }
+
+    fn reconcile(&mut self, probe: Probe, reply: &[Batch]) -> Verdict {
+        let (Some(first), Some(last)) = (reply.first(), reply.last()) else {
+            return if probe.anchored {
+                Verdict::Restarted
+            } else {
+                Verdict::Current { recovered: 0 }
+            };
+        };
+        match self.has_applied(first) {
+            Some(false) => return Verdict::Restarted,
+            None if (first.sequence, self.next) != (0, 0) => return Verdict::Lost,
+            _ => {}
+        }
+        let mut recovered = 0;
+        for batch in reply {
+            if batch.sequence > self.next {
+                return Verdict::Incomplete;
+            } else if batch.sequence == self.next {
+                if let Err(error) = self.apply(batch) {
+                    return Verdict::Unreadable(error);
+                }
+                recovered += 1;
+            }
+        }
+        let kept = (self.next - last.sequence) as usize;
+        self.recent.drain(..self.recent.len().saturating_sub(kept));
+        Verdict::Current { recovered }
+    }
+
+    /// Whether the batch applied under this one's number was this one, if that is remembered.
+    fn has_applied(&self, batch: &Batch) -> Option<bool> {
+        let age = self.next.checked_sub(batch.sequence)?;
+        let index = (self.recent.len() as u64).checked_sub(age)?;
+        Some(*self.recent.get(index as usize)? == digest(batch))
+    }
+
+    fn apply(&mut self, batch: &Batch) -> Result<(), BadBatch> {
+        for event in event::decode(&batch.payload)? {
+            self.cache.apply(&event, &self.salts);
+        }
+        self.recent.push_back(digest(batch));
+        self.next += 1;
+        self.collect();
+        Ok(())
+    }
+
+    fn start_at(&mut self, next: u64) {
+        self.cache.clear();
+        self.collect();
+        self.recent.clear();
+        self.next = next;
+    }
+
+    fn collect(&mut self) {
+        let events = self.cache.tree.take_events();
+        if self.shown {
+            self.events.extend(events);
+        }
+    }
+
+    /// Withdraws all credit if the proof is too old or the engine is not serving, and restores it
+    /// once that has passed. Returns whether either happened.
+    pub fn expire(&mut self, now: Time, is_serving: bool) -> bool {
+        let shown = is_serving && self.proven.is_some_and(|sent| now - sent < PROOF_LIFE);
+        let changed = std::mem::replace(&mut self.shown, shown) != shown;
+        if changed {
+            self.events = vec![Event::Cleared];
+            self.events.extend(self.contents());
+        }
+        changed
+    }
+
+    pub fn take_events(&mut self) -> Vec<Event> {
+        std::mem::take(&mut self.events)
+    }
+
+    /// Events that build the credited blocks from nothing.
+    pub fn contents(&self) -> Vec<Event> {
+        if self.shown { self.cache.tree.contents() } else { Vec::new() }
+    }
+
+    pub fn credited_blocks(&self) -> usize {
+        if self.shown { self.cache.tree.len() } else { 0 }
+    }
+
+    /// Whether a block is credited. If it is, so is every earlier block of its prompt.
+    pub fn credits(&self, hint: Hint) -> bool {
+        self.shown && self.cache.tree.contains(hint)
+    }
+}
+
+fn digest(batch: &Batch) -> [u8; 32] {
+    Sha256::digest(&batch.payload).into()
+}

@@ -1,0 +1,57 @@
+//! The `cache_salt` that an engine sees for each namespace, and the way back.
+
+use super::event::Salt;
+use crate::model::ModelSpec;
+use crate::{BlockKey, Namespace};
+
+const PREFIX: &str = "quillpath:";
+/// The tenant of requests that carry no key.
+const OPEN_TENANT: &str = "default";
+
+/// A one-to-one mapping that needs no table, so a restarted bridge can read the engine's past.
+///
+/// A salt spells out its namespace's root key, which is a hash and so names no tenant. The open
+/// tenant's salts pass unchanged, which lets it use what the engine cached before it was bridged.
+pub struct Salts {
+    model: ModelSpec,
+    /// Changing it starts every namespace afresh in the engine. Zero at first.
+    era: u64,
+    /// Whether any request has been given a salt.
+    used: bool,
+}
+
+impl Salts {
+    pub fn new(model: ModelSpec) -> Self {
+        Self { model, era: 0, used: false }
+    }
+
+    pub fn begin_era(&mut self, era: u64) {
+        self.era = era;
+    }
+
+    pub fn for_engine(&mut self, namespace: &Namespace) -> Option<String> {
+        let is_open = self.era == 0 && namespace.tenant.as_str() == OPEN_TENANT;
+        let salt = if is_open && !namespace.salt.starts_with(PREFIX) {
+            namespace.salt.clone()
+        } else {
+            format!("{PREFIX}{:x}:{}", self.era, hex::encode(namespace.root(&self.model).0))
+        };
+        self.used |= !salt.is_empty();
+        (!salt.is_empty()).then_some(salt)
+    }
+
+    /// The root of the namespace whose requests would now hit a chain with this salt.
+    pub fn root(&self, salt: &Salt) -> Option<BlockKey> {
+        let salt = match salt {
+            Salt::Given(salt) => salt,
+            Salt::Unreported if self.used => return None,
+            Salt::Absent | Salt::Unreported => "",
+        };
+        let Some(ours) = salt.strip_prefix(PREFIX) else {
+            return (self.era == 0).then(|| Namespace::new(OPEN_TENANT, salt).root(&self.model));
+        };
+        let (era, root) = ours.split_once(':')?;
+        let root = hex::FromHex::from_hex(root).ok()?;
+        (u64::from_str_radix(era, 16) == Ok(self.era)).then_some(BlockKey(root))
+    }
+}

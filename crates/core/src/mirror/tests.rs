@@ -1,0 +1,392 @@
+use std::collections::HashSet;
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use proptest::prelude::*;
+use rmpv::Value;
+
+use super::*;
+use crate::index::{Index, Slot};
+use crate::wire::Terms;
+use crate::{BLOCK_TOKENS, BlockKey};
+
+fn model() -> ModelSpec {
+    ModelSpec::engine("m")
+}
+
+fn at(millis: u64) -> Time {
+    Time::ZERO + Duration::from_millis(millis)
+}
+
+fn list<T: Into<Value> + Copy>(items: &[T]) -> Value {
+    items.iter().map(|&item| item.into()).collect()
+}
+
+fn map(fields: Vec<(&str, Value)>) -> Value {
+    Value::Map(fields.into_iter().map(|(name, value)| (name.into(), value)).collect())
+}
+
+fn with(event: Value, name: &str, value: impl Into<Value>) -> Value {
+    let Value::Map(mut fields) = event else { unreachable!() };
+    fields.push((name.into(), value.into()));
+    Value::Map(fields)
+}
+
+fn stored(hashes: &[u64], parent: Option<u64>, tokens: &[u32]) -> Value {
+    map(vec![
+        ("type", "BlockStored".into()),
+        ("block_hashes", list(hashes)),
+        ("parent_block_hash", parent.map_or(Value::Nil, Value::from)),
+        ("token_ids", list(tokens)),
+        ("block_size", (tokens.len() / hashes.len()).into()),
+    ])
+}
+
+fn removed(hashes: &[u64]) -> Value {
+    map(vec![("type", "BlockRemoved".into()), ("block_hashes", list(hashes))])
+}
+
+fn salted(event: Value, salt: &str) -> Value {
+    with(event, "extra_keys", vec![list(&[salt])])
+}
+
+fn tokens(count: u32) -> Vec<u32> {
+    (0..count).collect()
+}
+
+/// An engine, its mirror, and a router's index fed by that.
+struct Rig {
+    log: Vec<Batch>,
+    /// Batches before this one have left the replay buffer.
+    oldest: usize,
+    clock: u64,
+    mirror: Mirror,
+    index: Index,
+}
+
+impl Rig {
+    fn new() -> Self {
+        let (mirror, index) = (Mirror::new(model(), 1), Index::new(1 << 30));
+        let mut rig = Self { log: Vec::new(), oldest: 0, clock: 0, mirror, index };
+        rig.probe();
+        rig
+    }
+
+    fn publish_unheard(&mut self, events: Vec<Value>) {
+        self.clock += 1;
+        let mut payload = Vec::new();
+        let batch = Value::Array(vec![(self.clock as f64).into(), events.into()]);
+        rmpv::encode::write_value(&mut payload, &batch).unwrap();
+        self.log.push(Batch { sequence: self.log.len() as u64, payload: payload.into() });
+    }
+
+    fn publish(&mut self, event: Value) -> bool {
+        self.publish_unheard(vec![event]);
+        self.mirror.receive(self.log.last().unwrap())
+    }
+
+    fn probe(&mut self) -> Verdict {
+        let probe = self.mirror.probe(at(self.clock));
+        let reply = self.log.get(self.oldest.max(probe.from as usize)..).unwrap_or_default();
+        let verdict = self.mirror.replayed(probe, reply, true);
+        self.mirror.expire(at(self.clock), true);
+        verdict
+    }
+
+    /// The tokens that a router credits, whether it followed the stream or took a snapshot.
+    fn credit_in(&mut self, namespace: &Namespace, tokens: &[u32]) -> usize {
+        self.index.apply(Slot(0), &self.mirror.take_events()).unwrap();
+        self.index.forget(Slot(1));
+        self.index.apply(Slot(1), &self.mirror.contents()).unwrap();
+        let keys: Vec<BlockKey> = namespace.root(&model()).chain(tokens).collect();
+        let lookup = self.index.lookup(&keys);
+        assert_eq!(lookup.overlap(Slot(0)), lookup.overlap(Slot(1)));
+        lookup.overlap(Slot(0)) as usize * BLOCK_TOKENS
+    }
+
+    fn credit(&mut self, tokens: &[u32]) -> usize {
+        self.credit_in(&Namespace::new("default", ""), tokens)
+    }
+}
+
+#[test]
+fn a_block_stored_twice_is_credited_until_its_second_removal() {
+    let (mut rig, prompt) = (Rig::new(), tokens(32));
+    rig.publish(stored(&[1, 2], None, &prompt));
+    rig.publish(stored(&[2], Some(1), &prompt[16..]));
+    rig.publish(removed(&[2]));
+    assert_eq!(rig.credit(&prompt), 32);
+    rig.publish(removed(&[2]));
+    assert_eq!(rig.credit(&prompt), 16);
+}
+
+#[test]
+fn a_hit_announced_again_is_not_a_second_copy() {
+    let (mut rig, prompt) = (Rig::new(), tokens(32));
+    rig.publish(stored(&[1, 2], None, &prompt));
+    rig.publish(stored(&[1, 2], None, &prompt));
+    rig.publish(removed(&[2, 1]));
+    assert_eq!(rig.credit(&prompt), 0);
+}
+
+#[test]
+fn eviction_from_one_tier_leaves_the_other_and_unknown_tiers_earn_nothing() {
+    let (mut rig, prompt) = (Rig::new(), tokens(16));
+    rig.publish(stored(&[1], None, &prompt));
+    rig.publish(with(stored(&[1], None, &[]), "medium", "CPU"));
+    rig.publish(with(stored(&[1], None, &prompt), "medium", "TAPE"));
+    rig.publish(removed(&[1]));
+    assert_eq!(rig.credit(&prompt), 16);
+    rig.publish(with(removed(&[1]), "medium", "CPU"));
+    assert_eq!(rig.credit(&prompt), 0);
+}
+
+#[test]
+fn array_events_signed_hashes_and_digests_are_read() {
+    let (mut rig, prompt) = (Rig::new(), tokens(32));
+    let digest = Value::Array(vec![Value::Binary(vec![7; 32])]);
+    let array = |hashes, parent, tokens| {
+        Value::Array(vec![
+            "BlockStored".into(),
+            hashes,
+            parent,
+            list(tokens),
+            16.into(),
+            Value::Nil,
+        ])
+    };
+    rig.publish(array(list(&[-5]), Value::Nil, &prompt[..16]));
+    rig.publish(array(digest.clone(), (-5).into(), &prompt[16..]));
+    assert_eq!(rig.credit(&prompt), 32);
+    rig.publish(Value::Array(vec!["BlockRemoved".into(), digest, "GPU".into()]));
+    assert_eq!(rig.credit(&prompt), 16);
+
+    // This release does not report salts, so once some are in use a chain could be anyone's.
+    rig.publish(list(&["AllBlocksCleared"]));
+    rig.mirror.salt(&Namespace::new("acme", ""));
+    rig.publish(array(list(&[-5]), Value::Nil, &prompt[..16]));
+    assert_eq!(rig.credit(&prompt), 0);
+}
+
+#[test]
+fn adapters_media_and_windowed_groups_earn_no_credit() {
+    let (mut rig, prompt) = (Rig::new(), tokens(32));
+    rig.publish(with(stored(&[1, 2], None, &prompt), "lora_name", "tuned"));
+    rig.publish(with(stored(&[3, 4], None, &prompt), "kv_cache_spec_kind", "sliding_window"));
+    assert_eq!(rig.credit(&prompt), 0);
+    rig.publish(with(
+        stored(&[5, 6], None, &prompt),
+        "extra_keys",
+        vec![Value::Nil, list(&["img"])],
+    ));
+    assert_eq!(rig.credit(&prompt), 16);
+}
+
+#[test]
+fn the_owner_is_credited_and_no_stranger_can_spell_its_salt() {
+    let (mut rig, prompt) = (Rig::new(), tokens(32));
+    let owner = Namespace::new("acme", "");
+    let salt = rig.mirror.salt(&owner).unwrap();
+    rig.publish(salted(stored(&[1], None, &prompt[..16]), &salt));
+    rig.publish(with(stored(&[2], Some(1), &prompt[16..]), "cache_salt", &*salt));
+    assert_eq!(rig.credit_in(&owner, &prompt), 32);
+    for (tenant, own_salt) in [("acme", &*salt), ("other", ""), ("default", ""), ("default", &salt)]
+    {
+        let stranger = Namespace::new(tenant, own_salt);
+        assert_ne!(rig.mirror.salt(&stranger).as_ref(), Some(&salt));
+        assert_eq!(rig.credit_in(&stranger, &prompt), 0);
+    }
+}
+
+#[test]
+fn a_probe_finds_a_lost_last_batch() {
+    let (mut rig, prompt) = (Rig::new(), tokens(16));
+    rig.publish(stored(&[1], None, &prompt));
+    rig.publish_unheard(vec![removed(&[1])]);
+    assert_eq!(rig.probe(), Verdict::Current { recovered: 1 });
+    assert_eq!(rig.credit(&prompt), 0);
+}
+
+#[test]
+fn a_restart_is_found_wherever_the_new_numbers_stand() {
+    for new_batches in 0..5 {
+        let (mut rig, prompt) = (Rig::new(), tokens(16));
+        rig.publish(stored(&[1], None, &prompt));
+        rig.publish(removed(&[9]));
+        rig.probe();
+        rig.log.clear();
+        (0..new_batches).for_each(|_| rig.publish_unheard(Vec::new()));
+        // With two unheard, this looks like the old process's next batch.
+        rig.publish(stored(&[2], None, &[7; 16]));
+        assert_eq!(rig.probe(), Verdict::Restarted);
+        assert_eq!(rig.credit(&prompt), 0);
+        rig.probe();
+        assert_eq!((rig.credit(&prompt), rig.credit(&[7; 16])), (0, 16));
+    }
+}
+
+#[test]
+fn credit_lapses_without_proof_and_returns_with_it() {
+    let (mut rig, prompt) = (Rig::new(), tokens(16));
+    rig.publish(stored(&[1], None, &prompt));
+    rig.clock += PROOF_LIFE.as_millis() as u64;
+    assert!(rig.mirror.expire(at(rig.clock), true));
+    assert_eq!(rig.credit(&prompt), 0);
+    rig.probe();
+    assert_eq!(rig.credit(&prompt), 16);
+}
+
+#[test]
+fn after_a_gap_beyond_replay_new_salts_bring_the_cache_back_into_view() {
+    let (mut rig, prompt, open) = (Rig::new(), tokens(16), Namespace::new("default", ""));
+    let lose = |rig: &mut Rig| {
+        (0..3).for_each(|_| rig.publish_unheard(Vec::new()));
+        rig.oldest = rig.log.len() - 1;
+        assert_eq!(rig.probe(), Verdict::Lost);
+        rig.probe();
+    };
+    rig.publish(stored(&[1], None, &prompt));
+    lose(&mut rig);
+    assert_eq!(rig.credit(&prompt), 0);
+    let salt = rig.mirror.salt(&open).unwrap();
+    rig.publish(salted(stored(&[2], None, &prompt), &salt));
+    assert_eq!(rig.credit(&prompt), 16);
+
+    // A run of losses does not wipe the engine's cache again and again.
+    lose(&mut rig);
+    assert_eq!((rig.credit(&prompt), rig.mirror.salt(&open)), (0, Some(salt.clone())));
+    rig.clock += 11_000;
+    rig.probe();
+    assert_ne!(rig.mirror.salt(&open), Some(salt));
+}
+
+fn name(prefix: &[u32]) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    prefix.hash(&mut hasher);
+    hasher.finish()
+}
+
+proptest! {
+    /// Prompts are words of eight tokens from an alphabet of two, so they part at many offsets.
+    #[test]
+    fn credit_follows_the_engine_at_any_block_size(
+        size in prop::sample::select(vec![1usize, 4, 16, 24, 32]),
+        steps in prop::collection::vec(
+            (prop::collection::vec(0..2u32, 4..12), prop::option::weighted(0.3, 0..96usize)),
+            1..30,
+        ),
+    ) {
+        let (mut rig, mut held, mut prompts) = (Rig::new(), HashSet::new(), Vec::new());
+        for (words, evict) in steps {
+            let prompt: Vec<u32> = words.iter().flat_map(|&word| [word; 8]).collect();
+            let ends: Vec<usize> = (size..=prompt.len()).step_by(size).collect();
+            if let Some(pick) = evict {
+                let hash = name(&prompt[..ends[pick % ends.len()]]);
+                held.remove(&hash);
+                rig.publish(removed(&[hash]));
+            } else {
+                for &end in &ends {
+                    let parent = (end > size).then(|| name(&prompt[..end - size]));
+                    if held.insert(name(&prompt[..end])) {
+                        rig.publish(stored(&[name(&prompt[..end])], parent, &prompt[end - size..end]));
+                    }
+                }
+            }
+            prompts.push(prompt);
+            let hit = |prompt: &[u32]| {
+                let ends = (size..=prompt.len()).step_by(size);
+                ends.take_while(|&end| held.contains(&name(&prompt[..end]))).count() * size
+            };
+            for prompt in &prompts {
+                let credit = rig.credit(prompt);
+                let is_held = |other: &Vec<u32>| hit(other) >= credit && other[..credit] == prompt[..credit];
+                prop_assert!(prompts.iter().any(is_held));
+            }
+        }
+    }
+
+    #[test]
+    fn credit_is_exact_when_leaves_go_first(
+        size in prop::sample::select(vec![1usize, 4, 16, 24, 32]),
+        kept in 0..96usize,
+    ) {
+        let (mut rig, prompt) = (Rig::new(), tokens(96));
+        let hashes: Vec<u64> = (0..96 / size as u64).collect();
+        rig.publish(stored(&hashes, None, &prompt));
+        prop_assert_eq!(rig.credit(&prompt), 96);
+        for &hash in hashes[kept / size..].iter().rev() {
+            rig.publish(removed(&[hash]));
+        }
+        prop_assert_eq!(rig.credit(&prompt), kept / size * size / 16 * 16);
+    }
+
+    #[test]
+    fn no_payload_panics(payload in prop::collection::vec(any::<u8>(), 0..64)) {
+        Rig::new().mirror.receive(&Batch { sequence: 0, payload: payload.into() });
+    }
+}
+
+fn admit(queue: &mut Queue, now: u64, uncached: u32, max_wait_ms: u64) -> Option<Ticket> {
+    let terms = Terms { max_wait: Duration::from_millis(max_wait_ms), ..Terms::default() };
+    let entry = Entry { prompt_tokens: uncached, cached: 0, marks: vec![], body_bytes: 0, terms };
+    queue.admit(at(now), entry).inspect(|&ticket| queue.ready(ticket, queue.is_long(uncached)))
+}
+
+fn next(queue: &mut Queue, now: u64) -> Option<(Ticket, Turn)> {
+    queue.next_turn(at(now), |_| false)
+}
+
+#[test]
+fn hits_pass_between_the_slices_of_a_cold_prompt() {
+    let mut queue = Queue::default();
+    let cold = admit(&mut queue, 0, 30_000, 9000).unwrap();
+    let later = admit(&mut queue, 1, 30_000, 9000).unwrap();
+    assert_eq!(next(&mut queue, 1), Some((cold, Turn::Slice { cached: 0, to: 1024 })));
+    assert_eq!(next(&mut queue, 1), None);
+    let hit = admit(&mut queue, 2, 100, 200).unwrap();
+    assert_eq!(next(&mut queue, 2), Some((hit, Turn::Whole { cached: 0 })));
+    queue.computed(at(100), cold);
+    assert_eq!(next(&mut queue, 100), Some((cold, Turn::Slice { cached: 1024, to: 2048 })));
+    queue.leave(cold);
+    assert_eq!(next(&mut queue, 200).unwrap().0, later);
+}
+
+#[test]
+fn a_cold_prompt_that_has_waited_is_passed_no_more() {
+    let mut queue = Queue::default();
+    let cold = admit(&mut queue, 0, 10_000, 9000).unwrap();
+    assert_eq!(admit(&mut queue, 5000, 100, 500), None);
+    admit(&mut queue, 5000, 100, 2000).unwrap();
+    assert_eq!(next(&mut queue, 5000).unwrap().0, cold);
+}
+
+#[test]
+fn the_engines_speed_is_learnt_and_decides_refusals() {
+    let mut queue = Queue::default();
+    let first = admit(&mut queue, 0, 2000, 0).unwrap();
+    next(&mut queue, 0);
+    let took = queue.computed(at(2000), first).unwrap();
+    queue.learn(2000, took);
+    queue.leave(first);
+    assert!((1000.0..1100.0).contains(&queue.load(at(2000)).paces.compute));
+    admit(&mut queue, 2000, 4000, 0).unwrap();
+    assert_eq!(admit(&mut queue, 2000, 4000, 3000), None);
+}
+
+#[test]
+fn the_alarm_names_a_lasting_disagreement_and_clears() {
+    let counts = |prompt, cached| Counts { prompt, cached: Some(cached) };
+    for (ours, engine, cause) in [
+        (counts(4000, 0), counts(4007, 3968), Cause::PromptLength),
+        (counts(4000, 0), counts(4000, 3968), Cause::UnforeseenHits),
+        (counts(4000, 3968), counts(4000, 0), Cause::MissedHits),
+    ] {
+        let mut alarm = Alarm::default();
+        for seen in 0..8 {
+            assert_eq!(alarm.raised(), None, "after {seen}");
+            alarm.compare(ours, engine);
+        }
+        assert_eq!(alarm.raised(), Some(cause));
+        (0..16).for_each(|_| assert_eq!(alarm.compare(counts(256, 256), counts(256, 224)), None));
+        assert_eq!(alarm.raised(), None);
+    }
+}

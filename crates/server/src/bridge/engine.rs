@@ -1,0 +1,112 @@
+//! An engine's HTTP API.
+
+use std::path::Path;
+
+use anyhow::{Context, bail, ensure};
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::body::Incoming;
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
+use hyper::{Method, Request, Response, Uri};
+use hyper_util::client::legacy::Client;
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::rt::{TokioExecutor, TokioTimer};
+
+/// The longest unstreamed response, or event of a stream, that is relayed.
+pub const MAX_REPLY_BYTES: usize = 16 << 20;
+
+pub struct Engine {
+    base: String,
+    authorization: Option<HeaderValue>,
+    client: Client<HttpConnector, Full<Bytes>>,
+}
+
+impl Engine {
+    pub fn new(url: &Uri, key_file: Option<&Path>) -> anyhow::Result<Self> {
+        ensure!(
+            url.scheme_str() == Some("http"),
+            "--engine must be an http:// address, such as http://127.0.0.1:8000"
+        );
+        let authorization = key_file.map(|path| {
+            let key = std::fs::read_to_string(path)
+                .with_context(|| format!("cannot read --engine-key-file {}", path.display()))?;
+            HeaderValue::try_from(format!("Bearer {}", key.trim()))
+                .context("--engine-key-file must hold one line of text")
+        });
+        let mut connector = HttpConnector::new();
+        connector.set_nodelay(true);
+        let client = Client::builder(TokioExecutor::new())
+            // vLLM closes a connection that is idle for 5 s, and a request could cross with that.
+            .pool_idle_timeout(std::time::Duration::from_secs(3))
+            .pool_timer(TokioTimer::new())
+            .build(connector);
+        let url = url.to_string();
+        let base = url.trim_end_matches('/').trim_end_matches("/v1").to_owned();
+        Ok(Self { base, authorization: authorization.transpose()?, client })
+    }
+
+    /// Dropping the future or the response closes the connection, which stops the engine's work.
+    pub async fn send(
+        &self,
+        method: Method,
+        path: &str,
+        headers: &[(String, String)],
+        body: Bytes,
+    ) -> anyhow::Result<Response<Incoming>> {
+        let mut request = Request::builder().method(method).uri(format!("{}{path}", self.base));
+        for (name, value) in headers {
+            request = request.header(name, value);
+        }
+        let mut request = request.body(Full::new(body))?;
+        request.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
+        if let Some(authorization) = &self.authorization {
+            request.headers_mut().insert(AUTHORIZATION, authorization.clone());
+        }
+        Ok(self.client.request(request).await?)
+    }
+
+    /// Makes a request of the bridge's own, which must succeed.
+    async fn call(&self, method: Method, path: &str, body: Bytes) -> anyhow::Result<Bytes> {
+        let response = self.send(method, path, &[], body).await?;
+        let status = response.status();
+        let body = read_whole(response.into_body()).await?;
+        ensure!(status.is_success(), "{path} answered {status}");
+        Ok(body)
+    }
+
+    pub async fn check_health(&self) -> anyhow::Result<()> {
+        self.call(Method::GET, "/health", Bytes::new()).await.map(drop)
+    }
+
+    pub async fn first_model(&self) -> anyhow::Result<String> {
+        let reply = self.call(Method::GET, "/v1/models", Bytes::new()).await?;
+        let reply: serde_json::Value = serde_json::from_slice(&reply)?;
+        Ok(reply["data"][0]["id"].as_str().context("/v1/models lists no model")?.to_owned())
+    }
+
+    /// Has the engine compute and cache a prompt.
+    pub async fn prefill(
+        &self,
+        model: &str,
+        salt: Option<&str>,
+        prompt: &[u32],
+    ) -> anyhow::Result<Bytes> {
+        #[derive(serde::Serialize)]
+        struct Prefill<'a> {
+            model: &'a str,
+            prompt: &'a [u32],
+            max_tokens: u32,
+            #[serde(skip_serializing_if = "Option::is_none")]
+            cache_salt: Option<&'a str>,
+        }
+        let body = serde_json::to_vec(&Prefill { model, prompt, max_tokens: 1, cache_salt: salt })?;
+        self.call(Method::POST, "/v1/completions", body.into()).await
+    }
+}
+
+pub async fn read_whole(body: Incoming) -> anyhow::Result<Bytes> {
+    match Limited::new(body, MAX_REPLY_BYTES).collect().await {
+        Ok(body) => Ok(body.to_bytes()),
+        Err(error) => bail!("cannot read the engine's response: {error}"),
+    }
+}

@@ -1,0 +1,256 @@
+mod rig;
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use axum::Json;
+use axum::body::Body;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use quillpath_core::Namespace;
+use quillpath_core::wire::{Order, Update};
+use serde_json::{Value, json};
+use tokio::sync::mpsc;
+
+use self::rig::{Rig, batch, eventually, stored};
+
+/// Requests, responses and raw ZeroMQ frames of vLLM 0.33.0, with blocks of 32 tokens.
+const RECORDING: &str = include_str!("vllm-0.33.0.jsonl");
+const QUIET: &[&str] = &["--let-engine-idle"];
+
+fn open() -> Namespace {
+    Namespace::new("default", "")
+}
+
+fn answer(prompt: usize, cached: usize) -> Response {
+    let details = json!({"cached_tokens": cached});
+    let usage =
+        json!({"prompt_tokens": prompt, "completion_tokens": 1, "prompt_tokens_details": details});
+    Json(json!({"choices": [{"text": "a"}], "usage": usage})).into_response()
+}
+
+/// A streamed response, and the way to write it.
+fn stream() -> (mpsc::UnboundedSender<&'static str>, Response) {
+    let (write, mut pieces) = mpsc::unbounded_channel();
+    let body = futures_util::stream::poll_fn(move |context| {
+        pieces.poll_recv(context).map(|piece| piece.map(Ok::<_, Infallible>))
+    });
+    (write, Body::from_stream(body).into_response())
+}
+
+impl Rig {
+    async fn expect_credit(&self, hash: u32, tokens: usize) {
+        let what = format!("{tokens} tokens of block {hash} are credited");
+        eventually(&what, async || self.credit(&open(), &[hash; 16]) == tokens).await;
+    }
+
+    /// Publishes a block and waits for its credit, by when the router has all earlier events too.
+    async fn store(&mut self, hash: u32) {
+        self.stream.publish(stored(hash, None)).await;
+        self.expect_credit(hash, 16).await;
+    }
+}
+
+#[tokio::test]
+async fn credit_agrees_with_every_hit_of_a_recorded_vllm() {
+    let mut rig = Rig::start(QUIET).await;
+    let lines = RECORDING.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    let (mut request, mut chat_tokens) = (Value::Null, Value::Null);
+    let (mut batches, mut compared) = (Vec::new(), Vec::new());
+    for (number, line) in (1_000_000..).zip(lines) {
+        match line["kind"].as_str().unwrap() {
+            "engine_killed" => rig.stream.restart().await,
+            "request" => request = line["body"].clone(),
+            "pub" => {
+                batches.push(BASE64_STANDARD.decode(line["frames"][2].as_str().unwrap()).unwrap())
+            }
+            "response" if line["body"]["tokens"].is_array() => {
+                chat_tokens = line["body"]["tokens"].clone();
+            }
+            "response" if line["body"]["usage"].is_object() => {
+                let prompt = request.get("prompt").unwrap_or(&chat_tokens);
+                let prompt: Vec<u32> = serde_json::from_value(prompt.clone()).unwrap();
+                let salt = request["cache_salt"].as_str().unwrap_or_default();
+                let namespace = Namespace::new("default", salt);
+                rig.store(number).await;
+                // vLLM hits whole blocks of 32, and always computes the last token.
+                let credit = rig.credit(&namespace, &prompt).min(prompt.len() - 1) / 32 * 32;
+                let hit = &line["body"]["usage"]["prompt_tokens_details"]["cached_tokens"];
+                compared.push((line["step"].clone(), credit, hit.as_u64().unwrap() as usize));
+
+                rig.relay(&namespace, &request, prompt.len(), credit);
+                let (received, respond) = rig.call().await;
+                if line["step"] == "report_mode_full" {
+                    request["vllm_xargs"] = json!({});
+                }
+                assert_eq!(received, request);
+                for payload in batches.drain(..) {
+                    rig.stream.publish(payload.into()).await;
+                }
+                respond.send(Json(&line["body"]).into_response()).unwrap();
+                let expected = (Some(200), line["body"].to_string(), Update::RelayEnd);
+                assert_eq!(rig.response().await, expected);
+            }
+            _ => {}
+        }
+    }
+    assert_eq!(compared.len(), 27);
+    compared.retain(|(_, credit, hit)| credit != hit);
+    // The recorded engine was left idle after its reset, and so withheld the news until this one.
+    assert_eq!(compared, [(json!("after_reset"), 320, 0)]);
+}
+
+#[tokio::test]
+async fn an_idle_engine_is_made_to_publish_a_withheld_reset() {
+    let mut rig = Rig::start(&[]).await;
+    rig.store(1).await;
+    let (request, respond) = rig.call().await;
+    assert_eq!(request, json!({"model": "m", "prompt": [0], "max_tokens": 1}));
+    rig.stream.publish(batch(json!({"type": "AllBlocksCleared"}))).await;
+    respond.send(answer(1, 0)).unwrap();
+    rig.expect_credit(1, 0).await;
+}
+
+#[tokio::test]
+async fn a_lost_last_batch_of_an_idle_engine_ends_credit() {
+    let mut rig = Rig::start(QUIET).await;
+    rig.store(1).await;
+    rig.store(2).await;
+    rig.stream.publish_unheard(batch(json!({"type": "BlockRemoved", "block_hashes": [1]})));
+    rig.expect_credit(1, 0).await;
+    rig.expect_credit(2, 16).await;
+}
+
+#[tokio::test]
+async fn a_restart_ends_credit_even_if_the_new_numbers_overtake_the_old() {
+    let mut rig = Rig::start(QUIET).await;
+    rig.store(1).await;
+    rig.stream.restart().await;
+    (2..6).for_each(|hash| rig.stream.publish_unheard(stored(hash, None)));
+    rig.expect_credit(2, 16).await;
+    assert_eq!(rig.credit(&open(), &[1; 16]), 0);
+}
+
+#[tokio::test]
+async fn a_dead_engine_loses_its_credit_and_its_requests() {
+    let mut rig = Rig::start(QUIET).await;
+    rig.store(1).await;
+    rig.relay(&open(), &json!({"stream": true}), 10, 0);
+    let _unanswered = rig.call().await;
+    *rig.is_healthy.lock() = false;
+    rig.stream.kill().await;
+    rig.expect_credit(1, 0).await;
+    assert_eq!(rig.update().await, Update::Failed);
+    eventually("routers hear of it", async || !rig.takes_jobs()).await;
+}
+
+#[tokio::test]
+async fn hits_return_after_a_gap_that_replay_cannot_fill() {
+    let mut rig = Rig::start(QUIET).await;
+    rig.store(1).await;
+    *rig.stream.log.lock() = vec![None; 5];
+    rig.stream.publish(stored(2, None)).await;
+    rig.expect_credit(1, 0).await;
+    rig.relay(&open(), &json!({}), 16, 0);
+    let (request, _respond) = rig.call().await;
+    rig.stream.publish(stored(1, Some(request["cache_salt"].as_str().unwrap()))).await;
+    rig.expect_credit(1, 16).await;
+}
+
+#[tokio::test]
+async fn a_stream_begins_at_its_first_token_and_fails_on_an_event_boundary() {
+    let mut rig = Rig::start(QUIET).await;
+    rig.relay(&open(), &json!({"stream": true}), 10, 0);
+    let (write, response) = stream();
+    rig.call().await.1.send(response).unwrap();
+    write.send(": waiting\n\ndata: {\"choices\":").unwrap();
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    assert!(!rig.has_update());
+    write.send("[1]}\n\ndata: {\"cho").unwrap();
+    drop(write);
+    let first = "data: {\"choices\":[1]}\n\n".to_owned();
+    assert_eq!(rig.response().await, (Some(200), first, Update::Failed));
+}
+
+#[tokio::test]
+async fn a_client_sees_no_usage_event_that_it_did_not_ask_for() {
+    let mut rig = Rig::start(QUIET).await;
+    rig.relay(&open(), &json!({"stream": true}), 10, 0);
+    let (write, response) = stream();
+    rig.call().await.1.send(response).unwrap();
+    let usage = "data: {\"choices\":[],\"usage\":{\"prompt_tokens\":10}}\n\n";
+    for event in ["data: 1\n\n", usage, "data: [DONE]\n\n"] {
+        write.send(event).unwrap();
+    }
+    let relayed = "data: 1\n\ndata: [DONE]\n\n".to_owned();
+    assert_eq!(rig.response().await, (Some(200), relayed, Update::RelayEnd));
+}
+
+#[tokio::test]
+async fn a_clients_error_is_relayed_and_an_engines_error_fails_the_job() {
+    let mut rig = Rig::start(QUIET).await;
+    let in_stream = "data: {\"error\":{\"code\":400}}\n\n";
+    for (status, body, expected) in [
+        (400, "too long", (Some(400), "too long", Update::RelayEnd)),
+        (200, in_stream, (Some(400), "{\"error\":{\"code\":400}}", Update::RelayEnd)),
+        (500, "broken", (None, "", Update::Failed)),
+    ] {
+        rig.relay(&open(), &json!({"stream": true}), 10, 0);
+        let status = StatusCode::from_u16(status).unwrap();
+        rig.call().await.1.send((status, body).into_response()).unwrap();
+        assert_eq!(rig.response().await, (expected.0, expected.1.to_owned(), expected.2));
+    }
+    assert!(rig.takes_jobs());
+}
+
+#[tokio::test]
+async fn a_cancelled_request_is_withdrawn_from_the_engine_and_frees_the_queue() {
+    let mut rig = Rig::start(QUIET).await;
+    let cold = rig.relay(&open(), &json!({"stream": true}), 30_000, 0);
+    let (_, mut respond) = rig.call().await;
+    rig.relay(&open(), &json!({"name": "next"}), 10, 0);
+    rig.order(cold, Order::Cancel);
+    respond.closed().await;
+    assert_eq!(rig.call().await.0["name"], "next");
+}
+
+#[tokio::test]
+async fn a_hit_passes_a_cold_prompt_whose_usage_stays_true() {
+    let mut rig = Rig::start(QUIET).await;
+    rig.relay(&open(), &json!({}), 10, 0);
+    rig.call().await.1.send(answer(10, 0)).unwrap();
+    rig.response().await;
+
+    let cold = rig.relay(&open(), &json!({"name": "cold"}), 20_000, 0);
+    assert_eq!(rig.update().await, Update::NeedTokens);
+    rig.order(cold, Order::Tokens(vec![7; 20_000]));
+    let (mut request, mut respond) = rig.call().await;
+    rig.relay(&open(), &json!({"name": "hit"}), 10, 0);
+    let (hit, respond_to_hit) = rig.call().await;
+    assert_eq!(hit["name"], "hit");
+    respond_to_hit.send(answer(10, 0)).unwrap();
+    rig.response().await;
+
+    let mut held = 0;
+    while let Some(prefix) = request["prompt"].as_array() {
+        respond.send(answer(prefix.len(), held)).unwrap();
+        held = prefix.len();
+        (request, respond) = rig.call().await;
+    }
+    assert!(held > 0 && request["name"] == "cold");
+    respond.send(answer(20_000, held)).unwrap();
+    assert!(rig.response().await.1.contains("\"cached_tokens\":0"));
+}
+
+#[tokio::test]
+async fn a_wrong_template_raises_the_alarm() {
+    let mut rig = Rig::start(QUIET).await;
+    for _ in 0..8 {
+        rig.relay(&open(), &json!({}), 151, 0);
+        rig.call().await.1.send(answer(163, 128)).unwrap();
+        rig.response().await;
+    }
+    let raised = "quillpath_bridge_mismatch_alarm{cause=\"prompt_length\"} 1";
+    eventually("the alarm is raised", async || rig.metrics().await.contains(raised)).await;
+}

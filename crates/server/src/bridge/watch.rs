@@ -1,0 +1,198 @@
+//! The tasks that keep watch on the engine: its events, its replay socket and its health.
+
+use std::time::Duration;
+
+use anyhow::{Context, anyhow};
+use bytes::Bytes;
+use quillpath_core::mirror::{Batch, PROOF_LIFE, Verdict};
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+use zeromq::{DealerSocket, Socket, SocketRecv, SocketSend, SubSocket, ZmqMessage};
+
+use super::Bridge;
+use crate::clock::now;
+
+const INTERVAL: Duration = Duration::from_millis(400);
+/// How long a socket may take to connect, or a replay to bring its next batch.
+const PATIENCE: Duration = Duration::from_secs(1);
+/// A longer reply is applied as far as it has come, and the next probe goes on from there.
+const MAX_REPLY_BYTES: usize = 64 << 20;
+/// How long the engine may go without a scheduler step before it is given one.
+const IDLE: Duration = Duration::from_secs(2);
+
+/// Lets the live stream and the probe tell each other of trouble.
+#[derive(Default)]
+pub struct Signals {
+    gap: Notify,
+    deaf: Notify,
+}
+
+pub async fn subscribe(endpoint: &str, bind: bool) -> anyhow::Result<SubSocket> {
+    let mut socket = SubSocket::new();
+    socket.subscribe("").await?;
+    if bind {
+        let bound = socket.bind(endpoint).await;
+        bound.with_context(|| format!("cannot bind --engine-events {endpoint}"))?;
+    }
+    Ok(socket)
+}
+
+impl Bridge {
+    /// Applies live batches. They are only a short cut: probes alone would bring every one.
+    pub(super) async fn listen(&self, mut socket: SubSocket, connect_to: Option<&str>) {
+        loop {
+            if let Some(endpoint) = connect_to {
+                while !matches!(timeout(PATIENCE, socket.connect(endpoint)).await, Ok(Ok(()))) {
+                    sleep(INTERVAL).await;
+                }
+            }
+            loop {
+                let message = tokio::select! {
+                    message = socket.recv() => message,
+                    () = self.signals.deaf.notified(), if connect_to.is_some() => break,
+                };
+                let Some(batch) = message.ok().and_then(batch) else {
+                    sleep(Duration::from_millis(10)).await;
+                    continue;
+                };
+                self.metrics.live_batches.inc();
+                if !self.change(|state| state.mirror.receive(&batch)) {
+                    self.signals.gap.notify_one();
+                }
+            }
+            // The old connection may be half open, or backing off for half a minute.
+            socket = subscribe("", false).await.expect("an unbound socket can always subscribe");
+        }
+    }
+
+    pub(super) async fn probe(&self, endpoint: &str) {
+        let (mut socket, mut was_failing) = (None, false);
+        let mut unheard = (0, 0);
+        loop {
+            let probe = self.state.lock().mirror.probe(now());
+            let reply = replay(&mut socket, endpoint, probe.from).await;
+            if let (Err(error), false) = (&reply, was_failing) {
+                tracing::warn!("no replay from {endpoint}, so no cache credit: {error:#}");
+            }
+            was_failing = reply.is_err();
+            let verdict = self.change(|state| {
+                state.has_probed = true;
+                let (batches, is_whole) = reply.ok()?;
+                Some(state.mirror.replayed(probe, &batches, is_whole))
+            });
+            match verdict {
+                None => {}
+                Some(Verdict::Current { recovered: 0 }) => {}
+                Some(Verdict::Current { recovered }) => {
+                    self.metrics.replayed_batches.inc_by(recovered as u64);
+                    let live = self.metrics.live_batches.get();
+                    unheard = (live, if live == unheard.0 { unheard.1 + 1 } else { 1 });
+                    if unheard.1 % 3 == 0 {
+                        self.signals.deaf.notify_waiters();
+                    }
+                    if unheard.1 == 9 {
+                        tracing::warn!(
+                            "events arrive only by replay; check --engine-events and whether the \
+                             engine needs --bind-events"
+                        );
+                    }
+                }
+                Some(Verdict::Incomplete) => self.signals.gap.notify_one(),
+                Some(Verdict::Restarted) => {
+                    tracing::warn!("the engine has restarted");
+                    self.metrics.restarts.inc();
+                    self.signals.gap.notify_one();
+                }
+                Some(Verdict::Lost) => {
+                    tracing::warn!("replay cannot reach some events, so the cache starts afresh");
+                    self.metrics.losses.inc();
+                }
+                Some(Verdict::Unreadable(error)) => {
+                    tracing::warn!("{error}");
+                    self.metrics.losses.inc();
+                }
+            }
+            self.refresh();
+            // Replays run on the engine's publishing thread, which must not be kept busy.
+            sleep(INTERVAL / 16).await;
+            let _ = timeout(INTERVAL, self.signals.gap.notified()).await;
+        }
+    }
+
+    pub(super) async fn check_health(&self) {
+        loop {
+            let asked = now();
+            if let Ok(Ok(())) = timeout(PROOF_LIFE, self.engine.check_health()).await {
+                self.state.lock().alive = Some(asked);
+                self.refresh();
+            }
+            sleep(INTERVAL).await;
+        }
+    }
+
+    /// Ends credit on time even when every probe hangs.
+    pub(super) async fn keep_time(&self) {
+        loop {
+            sleep(Duration::from_millis(100)).await;
+            self.refresh();
+        }
+    }
+
+    /// vLLM publishes only after a scheduler step, so an idle one withholds the news that its
+    /// cache was reset. A request of one token makes it take a step.
+    pub(super) async fn stir(&self) {
+        loop {
+            sleep(INTERVAL).await;
+            let is_due = {
+                let state = self.state.lock();
+                state.mirror.credited_blocks() > 0 && now() - state.last_step > IDLE
+            };
+            if is_due {
+                let _ = timeout(IDLE, self.engine.prefill(&self.model.name, None, &[0])).await;
+                self.state.lock().last_step = now();
+            }
+        }
+    }
+}
+
+/// Reads the last two frames, since only newer engines put a topic before them in a replay.
+fn batch(message: ZmqMessage) -> Option<Batch> {
+    let [sequence, payload] = message.into_vec().last_chunk()?.clone();
+    Some(Batch { sequence: u64::from_be_bytes(sequence[..].try_into().ok()?), payload })
+}
+
+/// Fetches batches, and says whether they reach the engine's last. The socket is kept only after a
+/// whole reply, so that no remnant of one is taken for part of the next.
+async fn replay(
+    kept: &mut Option<DealerSocket>,
+    endpoint: &str,
+    from: u64,
+) -> anyhow::Result<(Vec<Batch>, bool)> {
+    let mut socket = match kept.take() {
+        Some(socket) => socket,
+        None => {
+            let mut socket = DealerSocket::new();
+            timeout(PATIENCE, socket.connect(endpoint)).await.context("cannot connect")??;
+            socket
+        }
+    };
+    let mut request = ZmqMessage::from(Bytes::new());
+    request.push_back(Bytes::copy_from_slice(&from.to_be_bytes()));
+    timeout(PATIENCE, socket.send(request)).await??;
+    let (mut batches, mut bytes) = (Vec::new(), 0);
+    while bytes < MAX_REPLY_BYTES || batches.len() < 2 {
+        let message = match timeout(PATIENCE, socket.recv()).await {
+            // Older engines drop the end of a long reply.
+            Err(_) if batches.len() > 1 => break,
+            message => message.context("no reply")??,
+        };
+        let batch = batch(message).ok_or_else(|| anyhow!("the reply is not an engine's"))?;
+        if batch.sequence == u64::MAX {
+            *kept = Some(socket);
+            return Ok((batches, true));
+        }
+        bytes += batch.payload.len();
+        batches.push(batch);
+    }
+    Ok((batches, false))
+}
