@@ -1,0 +1,93 @@
+"""The live page, in a real browser."""
+
+import json
+import shutil
+
+import pytest
+from clients import complete, prompt_of
+from cluster import eventually, up
+from playwright.sync_api import expect, sync_playwright
+
+CHROMIUM = shutil.which("chromium") or shutil.which("google-chrome")
+MARKUP = "<img src=x onerror=alert(1)>"
+pytestmark = pytest.mark.skipif(not CHROMIUM, reason="needs Chromium on PATH")
+expect.set_options(timeout=30_000)
+
+
+@pytest.fixture(scope="module")
+def browser():
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=CHROMIUM)
+
+
+@pytest.fixture
+def page(browser):
+    page = browser.new_page(viewport={"width": 1366, "height": 768})
+    errors, urls = [], []
+    page.on("pageerror", lambda error: errors.append(error))
+    page.on("request", lambda request: urls.append(request.url))
+    yield page
+    assert errors == []
+    assert [url for url in urls if not url.startswith(page.url)] == []
+    page.close()
+
+
+def explain(page, tenant, prompt):
+    page.fill("#prompt", prompt)
+    page.fill("#tenant", tenant)
+    page.get_by_role("button", name="Explain").click()
+
+
+def test_it_shows_traffic_and_who_would_win_a_prompt(page, router):
+    prompt = prompt_of("page", 3000)
+    worker = complete(router, prompt).headers["x-quillpath-worker"]
+    eventually(lambda: any(h["node"] == worker for h in router.holders("acme", prompt)), "credit")
+    page.goto(router.admin)
+    expect(page.locator("#health")).to_have_text("ready")
+    expect(page.locator("#heat div")).to_have_count(3)
+    expect(page.locator("#tenants")).to_contain_text("acme")
+    expect(page.locator("#stream-figures")).to_contain_text("5 / 5")
+
+    explain(page, "acme", json.dumps(prompt))
+    expect(page.locator("#holders")).to_contain_text(f"{worker}fast 0–187")
+    expect(page.locator("#verdict")).to_contain_text(f"{worker} has the lowest score")
+    explain(page, "globex", json.dumps(prompt))
+    expect(page.locator("#verdict")).to_contain_text("held by 0 nodes")
+    explain(page, "acme", "[-1]")
+    expect(page.locator("#verdict")).to_contain_text("token id -1")
+
+
+def test_2400_workers_fit_one_screen_and_names_stay_text(page, router):
+    complete(router, prompt_of("page", 100))
+    status = router.call("/status").json()
+    worker = next(node for node in status["nodes"] if node["role"] == "worker")
+    status["nodes"] = [worker | {"name": f"worker-{number}"} for number in range(2399)]
+    status["nodes"].append(worker | {"name": MARKUP, "credited": False, "state": "silent"})
+    status["traffic"]["busiest_tenants"][0]["name"] = MARKUP
+    page.route("**/status", lambda route: route.fulfill(json=status))
+    page.goto(router.admin)
+
+    cells = page.locator("#heat div")
+    expect(cells).to_have_count(2400)
+    last = cells.last.bounding_box()
+    assert last["width"] >= 7 and last["y"] + last["height"] < 768
+    cells.last.hover()
+    expect(page.locator("#heat-detail")).to_contain_text("worker-2398 at")
+    expect(page.locator("#heat-legend")).to_contain_text("no credit (1)")
+    expect(page.locator("#streams")).to_contain_text(MARKUP)
+    expect(page.locator("#tenants")).to_contain_text(MARKUP)
+    expect(page.locator("img")).to_have_count(0)
+
+
+def test_it_asks_for_the_token_and_says_when_the_router_is_gone(page, tmp_path):
+    token = tmp_path / "token"
+    token.write_text("an-admin-token-for-tests")
+    with up("--workers", 1, "--stores", 0, "--admin-token-file", token) as cluster:
+        page.goto(cluster.routers[0].admin)
+        page.fill("#token", "a wrong token")
+        page.keyboard.press("Enter")
+        expect(page.locator("#login-problem")).to_have_text("That is not the token.")
+        page.fill("#token", token.read_text())
+        page.keyboard.press("Enter")
+        expect(page.locator("#health")).to_have_text("ready")
+    expect(page.locator("#health")).to_have_text("not answering")
