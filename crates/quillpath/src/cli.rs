@@ -6,7 +6,7 @@ use clap::builder::BoolishValueParser;
 use clap::{Arg, ArgAction, CommandFactory, FromArgMatches, Parser, Subcommand};
 
 use crate::process::{self, LogArgs};
-use crate::{status, up};
+use crate::{demo, status, up};
 
 /// A prefix-aware request router and tiered cache for model fleets
 #[derive(Parser)]
@@ -27,6 +27,8 @@ pub struct Cli {
 
 #[derive(Subcommand)]
 pub enum Command {
+    /// Start a small cluster, send it traffic, and show what routing saved
+    Demo,
     /// Start a cluster on this host, or this host's part of a larger one
     #[command(after_help = up::EXAMPLES)]
     Up(Box<up::Args>),
@@ -37,6 +39,9 @@ Example:
       --engine-events tcp://127.0.0.1:5557 --engine-replay tcp://127.0.0.1:5558 \\
       --routers 127.0.0.1:7000")]
     Bridge(Box<quillpath_server::bridge::Args>),
+    /// Send traffic at a set rate, check every answer, and report the waits
+    #[command(after_help = quillpath_load::EXAMPLES)]
+    Load(Box<quillpath_load::Args>),
     /// Show a router's view of the cluster
     #[command(after_help = status::EXAMPLES)]
     Status(status::Args),
@@ -63,6 +68,10 @@ impl Command {
         match self {
             Self::Bridge(args) => process::on_one_thread(quillpath_server::bridge::run(*args)),
             Self::Up(args) => process::on_one_thread(up::run(*args)),
+            Self::Demo => process::on_every_core(demo::run()),
+            Self::Load(args) => process::on_every_core(async {
+                quillpath_load::run(*args, quillpath_server::shutdown::requested()).await
+            }),
             Self::Status(args) => process::on_one_thread(status::run(args)),
             Self::Router(args) => process::on_every_core(quillpath_server::router::run(*args)),
             Self::Worker(args) => process::on_one_thread(quillpath_server::worker::run(*args)),

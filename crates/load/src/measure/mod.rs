@@ -5,6 +5,7 @@
 
 mod ledger;
 mod offer;
+mod search;
 mod summary;
 
 use std::time::Duration;
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::ledger::{Demand, Ledger};
 pub use self::offer::Offer;
+pub use self::search::{Search, Trial};
 pub use self::summary::{MINIMUM_RUN, Quantiles, Summary};
 use crate::Fleet;
 

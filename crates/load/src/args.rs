@@ -1,0 +1,212 @@
+//! The flags of `quillpath load`.
+
+use std::path::PathBuf;
+use std::str::FromStr;
+
+use clap::{ValueEnum, value_parser};
+use quillpath_core::model::ModelSpec;
+use serde::{Deserialize, Serialize};
+
+use crate::workload::Kind;
+
+pub const EXAMPLES: &str = "\
+Examples:
+  quillpath load --cluster cluster --rate 100
+  quillpath load --cluster cluster --workload agents --search --report report.html
+  quillpath load --url http://a:8000,http://b:8000 --workers 16 --trace trace.jsonl --json";
+
+#[derive(Clone, Debug, clap::Parser)]
+pub struct Args {
+    #[command(flatten)]
+    pub target: TargetArgs,
+
+    /// The traffic to make up
+    #[arg(long, value_enum, default_value_t = Kind::Steady, help_heading = "Traffic")]
+    pub workload: Kind,
+
+    /// Replay this JSON Lines file, in Mooncake's format or ours
+    #[arg(long, value_name = "FILE", conflicts_with = "workload", help_heading = "Traffic")]
+    pub trace: Option<PathBuf>,
+
+    /// Requests a second; a list gives one step each [default: 16.7 a worker, or the trace's own]
+    #[arg(long, value_delimiter = ',', value_parser = positive, help_heading = "Traffic")]
+    pub rate: Vec<f64>,
+
+    /// Seconds in each step [default: 60, or the whole trace]
+    #[arg(long, value_name = "SECONDS", value_parser = positive, help_heading = "Traffic")]
+    pub duration: Option<f64>,
+
+    /// Find the sustained rate: short steps, then whole ones. With --rate, start whole ones there
+    #[arg(long, help_heading = "Traffic")]
+    pub search: bool,
+
+    /// Decides a workload's requests, and gives a trace's ids other tokens [default: at random for
+    /// a workload]
+    #[arg(long, help_heading = "Traffic")]
+    pub seed: Option<u64>,
+
+    /// How prompts are sent
+    #[arg(long, value_enum, default_value_t, help_heading = "Traffic")]
+    pub format: Format,
+
+    /// Ask for whole answers. The first token then counts as coming with the last
+    #[arg(long, help_heading = "Traffic")]
+    pub no_stream: bool,
+
+    /// Leave the fast tiers as they are, which makes a quick run that cannot count as sustained
+    #[arg(long, help_heading = "Traffic")]
+    pub no_fill: bool,
+
+    /// Print the report as one line of JSON
+    #[arg(long, help_heading = "Output")]
+    pub json: bool,
+
+    /// Also write the report as one HTML file with plots
+    #[arg(long, value_name = "FILE", help_heading = "Output")]
+    pub report: Option<PathBuf>,
+
+    /// Send only the I-th of every N requests, from 0. Give all N generators the same other flags
+    #[arg(long, value_name = "I/N", requires = "seed", conflicts_with = "search")]
+    #[arg(help_heading = "Many generators")]
+    pub shard: Option<Shard>,
+
+    /// Start the timed step at this time, in seconds since 1970
+    #[arg(long, value_name = "TIME", conflicts_with = "search", help_heading = "Many generators")]
+    pub start_at: Option<u32>,
+
+    /// Send only this step, 0 being the warm-up. Earlier runs must have sent those before it
+    #[arg(long, value_name = "STEP", requires = "seed", conflicts_with = "search")]
+    #[arg(help_heading = "Many generators")]
+    pub only_step: Option<usize>,
+
+    /// Save what became of every request, for --merge
+    #[arg(long, value_name = "FILE", help_heading = "Many generators")]
+    pub records: Option<PathBuf>,
+
+    /// Send nothing, and report on these files of records as one run
+    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["url", "cluster"])]
+    #[arg(help_heading = "Many generators")]
+    pub merge: Vec<PathBuf>,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Target")]
+pub struct TargetArgs {
+    /// The folder of a running `quillpath up`, which supplies the flags below. Repeat it for a
+    /// cluster in several parts
+    #[arg(long, value_name = "DIR")]
+    pub cluster: Vec<PathBuf>,
+
+    /// The routers, separated by commas. Any OpenAI-compatible router over stand-ins will do
+    #[arg(long, value_delimiter = ',', value_parser = base_url)]
+    pub url: Vec<String>,
+
+    /// How many workers there are, which sets the populations and the ceiling
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=100_000))]
+    pub workers: Option<u32>,
+
+    /// The workers' fast memory [default: 200000]
+    #[arg(long, value_name = "B", value_parser = value_parser!(u32).range(1..))]
+    pub blocks_per_worker: Option<u32>,
+
+    /// The workers' speed [default: 1]
+    #[arg(long, value_name = "X", value_parser = positive)]
+    pub speed: Option<f64>,
+
+    /// The workers' profile [default: full]
+    #[arg(long, value_enum)]
+    pub profile: Option<Profile>,
+
+    /// The model's name [default: stand-in]
+    #[arg(long)]
+    pub model: Option<String>,
+
+    /// The routers' tokeniser, for --format chat [default: embedded vocabulary]
+    #[arg(long, value_name = "DIR")]
+    pub tokenizer: Option<PathBuf>,
+
+    /// The routers' tenants file, for its keys
+    #[arg(long, value_name = "FILE")]
+    pub tenants: Option<PathBuf>,
+
+    /// Send all as one tenant, with differing first tokens, for routers that know no tenants
+    #[arg(long)]
+    pub one_tenant: bool,
+
+    /// The workers' admin URLs, to speed up the warm-up and see that the fast tiers are full
+    #[arg(long, value_name = "URL", value_delimiter = ',', value_parser = base_url)]
+    pub worker_admin: Vec<String>,
+
+    /// File with the admin API's bearer token
+    #[arg(long, value_name = "FILE")]
+    pub admin_token_file: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Format {
+    /// Token ids, to /v1/completions
+    #[default]
+    Ids,
+    /// Code-like text, to /v1/chat/completions
+    Chat,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Profile {
+    #[default]
+    Full,
+    Light,
+}
+
+impl Profile {
+    pub fn spec(self, name: &str) -> ModelSpec {
+        match self {
+            Self::Full => ModelSpec::full(name),
+            Self::Light => ModelSpec::light(name),
+        }
+    }
+}
+
+/// One generator's share of the requests. It goes by position, so that every generator, and so
+/// every router, sees every user.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shard {
+    pub index: u32,
+    pub count: u32,
+}
+
+impl Shard {
+    pub const WHOLE: Self = Self { index: 0, count: 1 };
+
+    pub fn select<T>(self, all: impl Iterator<Item = T>) -> impl Iterator<Item = T> {
+        let positions = (0..self.count).cycle();
+        all.zip(positions).filter_map(move |(item, at)| (at == self.index).then_some(item))
+    }
+}
+
+impl FromStr for Shard {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        text.split_once('/')
+            .and_then(|(i, n)| Some(Self { index: i.parse().ok()?, count: n.parse().ok()? }))
+            .filter(|shard| shard.index < shard.count)
+            .ok_or("expected I/N with I from 0 to N-1, such as 0/8")
+    }
+}
+
+fn positive(text: &str) -> Result<f64, &'static str> {
+    let number = text.parse().ok().filter(|number| (0.001..=1e6).contains(number));
+    number.ok_or("expected a number from 0.001 to 1000000")
+}
+
+/// Takes a URL with or without the `/v1` that OpenAI's clients want.
+fn base_url(text: &str) -> Result<String, &'static str> {
+    let url = text.trim_end_matches('/').trim_end_matches("/v1");
+    match url.parse::<hyper::Uri>() {
+        Ok(uri) if uri.scheme_str() == Some("http") => Ok(url.to_owned()),
+        _ => Err("expected http://HOST:PORT; load does not speak TLS"),
+    }
+}

@@ -1,0 +1,266 @@
+//! Sends one request to the routers and follows it to its end.
+
+mod accounts;
+mod reply;
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::pin::Pin;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use http_body_util::{BodyExt, Limited};
+use hyper::body::{Body, Frame, Incoming, SizeHint};
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE};
+use hyper::{Response, StatusCode, Uri};
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::rt::{TokioExecutor, TokioTimer};
+use parking_lot::Mutex;
+use quillpath_core::Tenant;
+use quillpath_core::wire::TokenSources;
+use tokio::time::timeout;
+
+pub use self::accounts::{Accounts, bearer};
+use self::reply::Reply;
+use crate::check::Answer;
+use crate::spelling::Spelling;
+use crate::{Request, mix};
+
+/// The longest silence that is borne, beyond the time to compute the whole prompt. Routers
+/// promise 10 s, and a breach should be measured rather than cut off.
+const PATIENCE: Duration = Duration::from_secs(20);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// Shorter than servers wait before they close an idle connection.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(4);
+/// How long a router that broke a connection is passed over.
+const SHUN: Duration = Duration::from_secs(1);
+const ATTEMPTS: u32 = 4;
+
+pub type Http<B> = hyper_util::client::legacy::Client<HttpConnector, B>;
+
+pub struct Client {
+    http: Http<Slices>,
+    routers: Vec<Router>,
+    sent: AtomicU64,
+    /// The fields of a body that every request shares, up to the value of `max_tokens`.
+    opening: String,
+    stream: bool,
+    compute_pace: f64,
+    pub spelling: Spelling,
+    pub accounts: Accounts,
+}
+
+struct Router {
+    uri: Uri,
+    broke_at: Mutex<Option<Instant>>,
+}
+
+pub struct Exchange {
+    pub ending: Ending,
+    /// How often it was sent again after a broken connection.
+    pub resends: u32,
+}
+
+pub enum Ending {
+    Answered { tenant: Tenant, answer: Answer, first_token: Instant, sources: Option<TokenSources> },
+    Refused { retry_after: Duration },
+    Failed(String),
+}
+
+enum Fault {
+    /// Another router may do better.
+    Broken(String),
+    Final(Ending),
+}
+
+#[derive(Default)]
+struct Progress {
+    reply: Reply,
+    first_token: Option<Instant>,
+    sources: Option<TokenSources>,
+}
+
+impl Client {
+    pub fn new(
+        urls: &[String],
+        model: &str,
+        stream: bool,
+        compute_pace: f64,
+        spelling: Spelling,
+        accounts: Accounts,
+    ) -> anyhow::Result<Self> {
+        let mut connector = HttpConnector::new();
+        connector.set_nodelay(true);
+        connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
+        let http = hyper_util::client::legacy::Client::builder(TokioExecutor::new())
+            .pool_timer(TokioTimer::new())
+            .pool_idle_timeout(IDLE_TIMEOUT)
+            .build(connector);
+        let router = |url| {
+            Ok(Router { uri: format!("{url}{}", spelling.path()).parse()?, broke_at: None.into() })
+        };
+        let routers = urls.iter().map(router).collect::<anyhow::Result<_>>()?;
+        let streaming =
+            if stream { r#""stream":true,"stream_options":{"include_usage":true},"# } else { "" };
+        let opening = format!(r#"{{"model":{},{streaming}"max_tokens":"#, serde_json::json!(model));
+        Ok(Self {
+            http,
+            routers,
+            sent: 0.into(),
+            opening,
+            stream,
+            compute_pace,
+            spelling,
+            accounts,
+        })
+    }
+
+    /// Starts at any router, and takes a broken connection to the next.
+    pub async fn exchange(&self, request: &Request) -> Exchange {
+        let account = self.accounts.of(&request.tenant);
+        let mut body = vec![format!("{}{},", self.opening, request.output_tokens).into()];
+        self.spelling.prompt(&request.segments, &mut body);
+        body.push(Bytes::from_static(b"}"));
+        let patience = PATIENCE
+            + Duration::from_secs_f64(f64::from(request.prompt_tokens()) / self.compute_pace);
+        let mut progress = Progress::default();
+        let mut resends = 0;
+        let ending = loop {
+            let router = self.pick_router();
+            let mut head =
+                hyper::Request::post(&router.uri).header(CONTENT_TYPE, "application/json");
+            if let Some(authorization) = &account.authorization {
+                head = head.header(AUTHORIZATION, authorization);
+            }
+            if let Some(id) = &progress.reply.last_event_id {
+                head = head.header("last-event-id", id);
+            }
+            let Ok(message) = head.body(Slices(body.clone().into())) else {
+                break Ending::Failed("an event's id cannot be sent back".into());
+            };
+            match self.attempt(message, patience, &mut progress).await {
+                Ok(()) => {
+                    break Ending::Answered {
+                        tenant: account.tenant,
+                        answer: progress.reply.answer(progress.sources.is_some()),
+                        first_token: progress.first_token.unwrap_or_else(Instant::now),
+                        sources: progress.sources,
+                    };
+                }
+                Err(Fault::Final(ending)) => break ending,
+                Err(Fault::Broken(cause)) => {
+                    *router.broke_at.lock() = Some(Instant::now());
+                    if resends + 1 >= ATTEMPTS.max(self.routers.len() as u32) {
+                        break Ending::Failed(format!("{}: {cause}", router.uri));
+                    }
+                    resends += 1;
+                    progress.reply.connection_broke();
+                }
+            }
+        };
+        Exchange { ending, resends }
+    }
+
+    /// At random, as a load balancer would, so that no user keeps to one router's memory.
+    fn pick_router(&self) -> &Router {
+        let start = mix(self.sent.fetch_add(1, Relaxed), 0) as usize % self.routers.len();
+        let mut ring = self.routers[start..].iter().chain(&self.routers[..start]);
+        ring.find(|router| router.broke_at.lock().is_none_or(|at| at.elapsed() > SHUN))
+            .unwrap_or(&self.routers[start])
+    }
+
+    async fn attempt(
+        &self,
+        message: hyper::Request<Slices>,
+        patience: Duration,
+        progress: &mut Progress,
+    ) -> Result<(), Fault> {
+        let failed = |cause: String| Fault::Final(Ending::Failed(cause));
+        let silent = |_| failed("no response or next token in time".into());
+        let response = timeout(patience, self.http.request(message)).await;
+        let response = response.map_err(|_| self.after_silence())?.map_err(broken)?;
+        if response.status() != StatusCode::OK {
+            let ending = timeout(patience, rejection(response)).await.map_err(silent)?;
+            return Err(match ending {
+                Ending::Refused { .. } if progress.first_token.is_some() => {
+                    failed("a broken stream was refused when resumed".into())
+                }
+                ending => Fault::Final(ending),
+            });
+        }
+        let sources = header(&response, "x-quillpath-tokens").and_then(reply::sources);
+        progress.sources = progress.sources.or(sources);
+        let mut body = response.into_body();
+        let reply = &mut progress.reply;
+        while let Some(frame) =
+            timeout(patience, body.frame()).await.map_err(|_| self.after_silence())?
+        {
+            let frame = match frame {
+                Err(_) if reply.saw_done => break,
+                frame => frame.map_err(broken)?,
+            };
+            reply.push(frame.data_ref().map_or(&[], |data| data)).map_err(failed)?;
+            if self.stream {
+                reply.read_events().map_err(failed)?;
+                if progress.first_token.is_none() && reply.has_text() {
+                    progress.first_token = Some(Instant::now());
+                }
+            }
+        }
+        match self.stream {
+            true if reply.saw_done => Ok(()),
+            true => Err(failed("the stream ended cleanly, but without [DONE]".into())),
+            false => reply.read_body().map_err(failed),
+        }
+    }
+
+    /// A frozen router is worth leaving. A lone one that is only slow would get the work twice.
+    fn after_silence(&self) -> Fault {
+        let cause = "no response or next token in time".to_owned();
+        if self.routers.len() > 1 {
+            Fault::Broken(cause)
+        } else {
+            Fault::Final(Ending::Failed(cause))
+        }
+    }
+}
+
+fn broken(error: impl Into<anyhow::Error>) -> Fault {
+    Fault::Broken(error.into().root_cause().to_string())
+}
+
+fn header<'a>(response: &'a Response<Incoming>, name: &str) -> Option<&'a str> {
+    response.headers().get(name)?.to_str().ok()
+}
+
+async fn rejection(response: Response<Incoming>) -> Ending {
+    let status = response.status();
+    let retry_after = header(&response, "retry-after-ms").and_then(|ms| ms.parse().ok());
+    let body = Limited::new(response.into_body(), 1 << 16).collect().await;
+    if let StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE = status {
+        return Ending::Refused { retry_after: Duration::from_millis(retry_after.unwrap_or(500)) };
+    }
+    let body = body.map(|body| body.to_bytes()).unwrap_or_default();
+    Ending::Failed(format!("{status}: {}", reply::error_message(&body)))
+}
+
+/// A body of known length that is written from its slices, with no copy.
+struct Slices(VecDeque<Bytes>);
+
+impl Body for Slices {
+    type Data = Bytes;
+    type Error = Infallible;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        _: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
+        Poll::Ready(self.0.pop_front().map(|slice| Ok(Frame::data(slice))))
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        SizeHint::with_exact(self.0.iter().map(|slice| slice.len() as u64).sum())
+    }
+}

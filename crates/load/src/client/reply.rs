@@ -1,0 +1,197 @@
+//! Puts an answer together from a JSON body or from server-sent events.
+
+use std::borrow::Cow;
+
+use quillpath_core::wire::TokenSources;
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+
+use crate::check::Answer;
+
+/// More than the longest answer, so that a server gone wrong cannot use up the memory.
+const LARGEST_REPLY: usize = 16 << 20;
+
+/// A whole response or one event of a stream, for completions or chat.
+#[derive(Deserialize)]
+struct Chunk<'a> {
+    #[serde(borrow, default)]
+    choices: Vec<Choice<'a>>,
+    usage: Option<Usage>,
+    error: Option<IgnoredAny>,
+}
+
+#[derive(Deserialize)]
+struct Choice<'a> {
+    #[serde(borrow)]
+    text: Option<Cow<'a, str>>,
+    #[serde(borrow, alias = "message")]
+    delta: Option<Message<'a>>,
+    finish_reason: Option<String>,
+}
+
+#[derive(Deserialize)]
+struct Message<'a> {
+    #[serde(borrow)]
+    content: Option<Cow<'a, str>>,
+}
+
+#[derive(Deserialize)]
+struct Usage {
+    prompt_tokens: u32,
+    completion_tokens: u32,
+}
+
+/// What has arrived so far. It outlives a broken connection, so that a stream can resume.
+#[derive(Default)]
+pub struct Reply {
+    text: String,
+    ended_at_length: bool,
+    usage: Option<(u32, u32)>,
+    /// The id of the last whole event that had one.
+    pub last_event_id: Option<String>,
+    pub saw_done: bool,
+    unread: Vec<u8>,
+    /// The event that the next blank line completes.
+    event_id: Option<String>,
+    event_data: Vec<u8>,
+}
+
+impl Reply {
+    pub fn has_text(&self) -> bool {
+        !self.text.is_empty()
+    }
+
+    pub fn push(&mut self, bytes: &[u8]) -> Result<(), String> {
+        self.unread.extend_from_slice(bytes);
+        if self.unread.len() + self.event_data.len() + self.text.len() > LARGEST_REPLY {
+            return Err("the response is over 16 MiB".into());
+        }
+        Ok(())
+    }
+
+    /// Reads all that was pushed as one JSON body.
+    pub fn read_body(&mut self) -> Result<(), String> {
+        let body = std::mem::take(&mut self.unread);
+        self.read_chunk(&body)
+    }
+
+    /// Reads the whole lines that were pushed as server-sent events.
+    pub fn read_events(&mut self) -> Result<(), String> {
+        let mut unread = std::mem::take(&mut self.unread);
+        let mut start = 0;
+        for end in memchr::memchr_iter(b'\n', &unread) {
+            let line = unread[start..end].trim_ascii_end();
+            start = end + 1;
+            if let Some(data) = line.strip_prefix(b"data:") {
+                self.event_data.extend_from_slice(data.trim_ascii_start());
+            } else if let Some(id) = line.strip_prefix(b"id:") {
+                self.event_id = Some(String::from_utf8_lossy(id.trim_ascii_start()).into());
+            } else if line.is_empty() {
+                self.end_event()?;
+            }
+        }
+        unread.drain(..start);
+        self.unread = unread;
+        Ok(())
+    }
+
+    /// Drops what the next connection will send again: half an event, or all without an id.
+    pub fn connection_broke(&mut self) {
+        if self.last_event_id.is_none() {
+            *self = Self::default();
+        }
+        self.unread.clear();
+        self.event_data.clear();
+        self.event_id = None;
+    }
+
+    pub fn answer(&self, must_have_usage: bool) -> Answer {
+        let usage = self.usage.or(must_have_usage.then_some((0, 0)));
+        Answer::new(&self.text, self.ended_at_length, usage)
+    }
+
+    fn end_event(&mut self) -> Result<(), String> {
+        let mut data = std::mem::take(&mut self.event_data);
+        match &data[..] {
+            b"" => {}
+            b"[DONE]" => self.saw_done = true,
+            json => self.read_chunk(json)?,
+        }
+        data.clear();
+        self.event_data = data;
+        if let Some(id) = self.event_id.take() {
+            self.last_event_id = Some(id);
+        }
+        Ok(())
+    }
+
+    fn read_chunk(&mut self, json: &[u8]) -> Result<(), String> {
+        let chunk: Chunk =
+            serde_json::from_slice(json).map_err(|_| "the response is not OpenAI's JSON")?;
+        if chunk.error.is_some() {
+            return Err(format!("the answer ended in an error: {}", error_message(json)));
+        }
+        for choice in chunk.choices {
+            self.text += &choice.text.or(choice.delta.and_then(|d| d.content)).unwrap_or_default();
+            if let Some(reason) = choice.finish_reason {
+                self.ended_at_length = reason == "length";
+            }
+        }
+        self.usage = chunk.usage.map(|u| (u.prompt_tokens, u.completion_tokens)).or(self.usage);
+        Ok(())
+    }
+}
+
+/// The message of an OpenAI error body, or the start of any other.
+pub fn error_message(body: &[u8]) -> String {
+    let json: serde_json::Value = serde_json::from_slice(body).unwrap_or_default();
+    let text = json["error"]["message"].as_str().map_or(String::from_utf8_lossy(body), Cow::from);
+    text.chars().filter(|c| !c.is_control()).take(200).collect()
+}
+
+/// Parses `x-quillpath-tokens`.
+pub fn sources(header: &str) -> Option<TokenSources> {
+    let count = |name: &str| {
+        header.split(',').find_map(|part| part.trim().strip_prefix(name)?.parse().ok())
+    };
+    Some(TokenSources {
+        fast: count("fast=")?,
+        peer: count("peer=")?,
+        store: count("store=")?,
+        computed: count("computed=")?,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const EVENTS: [&str; 3] = [
+        "id: d:1\ndata: {\"choices\":[{\"delta\":{\"content\":\"a \"}}]}\n\n",
+        "id: d:2\r\ndata: {\"choices\":[{\"text\":\"b \",\"finish_reason\":\"length\"}]}\r\n\r\n",
+        "data: {\"usage\":{\"prompt_tokens\":7,\"completion_tokens\":2}}\n\ndata: [DONE]\n\n",
+    ];
+
+    #[test]
+    fn a_stream_cut_at_any_byte_resumes_with_no_token_lost_or_repeated() {
+        let whole = EVENTS.concat();
+        for cut in 0..whole.len() {
+            let mut reply = Reply::default();
+            reply.push(&whole.as_bytes()[..cut]).and_then(|()| reply.read_events()).unwrap();
+            assert!(!reply.saw_done);
+            reply.connection_broke();
+            let sent = reply.last_event_id.as_ref().map_or(0, |id| id[2..].parse().unwrap());
+            reply.push(EVENTS[sent..].concat().as_bytes()).unwrap();
+            reply.read_events().unwrap();
+            assert!(reply.saw_done);
+            assert_eq!(reply.answer(true), Answer::new("a b ", true, Some((7, 2))), "cut at {cut}");
+        }
+    }
+
+    #[test]
+    fn an_error_event_is_a_failure_that_names_its_cause() {
+        let mut reply = Reply::default();
+        reply.push(b"event: error\ndata: {\"error\":{\"message\":\"no worker\"}}\n\n").unwrap();
+        assert!(reply.read_events().unwrap_err().contains("no worker"));
+    }
+}

@@ -1,0 +1,140 @@
+//! A run's figures, for people and as JSON.
+
+mod html;
+mod run;
+mod text;
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+
+pub use self::run::{FastTiers, Run, Setup, Step};
+pub use self::text::step_line;
+use crate::Fleet;
+use crate::args::Shard;
+use crate::measure::{Outcome, Quantiles, Record, Summary};
+
+/// A timeline has one point a second, unless that would be more than this many.
+const MOST_MOMENTS: u64 = 600;
+
+#[derive(Serialize)]
+pub struct Report {
+    #[serde(flatten)]
+    pub setup: Setup,
+    pub fast_tiers: FastTiers,
+    /// The highest rate that was sustained, and the position of its step.
+    pub sustained_rate: Option<f64>,
+    pub sustained_step: Option<usize>,
+    /// These three include the requests that were not timed.
+    pub checked: u64,
+    pub wrong: u64,
+    pub failures: BTreeMap<String, u64>,
+    pub warnings: Vec<String>,
+    pub steps: Vec<StepReport>,
+}
+
+#[derive(Serialize)]
+pub struct StepReport {
+    pub base_rate: f64,
+    #[serde(flatten)]
+    pub summary: Summary,
+    /// The generator's own, which is part of every wait.
+    pub lateness: Quantiles,
+    pub resends: u64,
+    pub timeline: Vec<Moment>,
+}
+
+/// The requests that were scheduled from `second` until the next moment.
+#[derive(Serialize)]
+pub struct Moment {
+    pub second: u64,
+    pub requests: usize,
+    pub unanswered: usize,
+    /// Their never-seen tokens, as a share of the fleet's compute pace.
+    pub compute_share: f64,
+    pub first_token: Quantiles,
+    pub extra_wait: Quantiles,
+}
+
+impl Report {
+    pub fn of(run: Run) -> Self {
+        let fleet = run.setup.fleet;
+        let mut steps: Vec<_> = run.steps.iter().map(|step| StepReport::of(step, &fleet)).collect();
+        let Shard { index, count } = run.shard;
+        let replayed = |step: &StepReport| {
+            let Summary { tokens, answered, .. } = step.summary;
+            answered >= 100 && tokens.is_some_and(|tokens| tokens.computed_per_never_seen < 0.9)
+        };
+        let mut warnings = Vec::new();
+        if run.fast_tiers == FastTiers::NotFull {
+            warnings.push("some fast tier was not full at the start".to_owned());
+        }
+        if count > 1 {
+            warnings.push(format!("this is only shard {index}/{count}; --merge gives the whole"));
+        } else if steps.iter().any(replayed) {
+            warnings.push("the caches had seen these requests before; use another --seed".into());
+        }
+        if run.wrong > 0 {
+            warnings.push(format!("{} answers were wrong", run.wrong));
+        }
+        for step in &mut steps {
+            // Each warning so far means that the run is no fair measurement.
+            step.summary.sustained &= warnings.is_empty();
+        }
+        if steps.iter().any(|step| step.lateness.p99 > 0.05) {
+            warnings
+                .push("the generator was over 50 ms late at p99, which counts as waiting".into());
+        }
+        let best = (steps.iter().map(|step| &step.summary).enumerate())
+            .filter(|(_, summary)| summary.sustained)
+            .max_by(|(_, a), (_, b)| a.offer.rate.total_cmp(&b.offer.rate));
+        if best.is_some_and(|(_, summary)| summary.share_of_ceiling > 1.0) {
+            warnings.push("the rate is above the ceiling; are --workers and --speed right?".into());
+        }
+        Self {
+            setup: run.setup,
+            fast_tiers: run.fast_tiers,
+            sustained_rate: best.map(|(_, summary)| summary.offer.rate),
+            sustained_step: best.map(|(index, _)| index),
+            checked: run.checked,
+            wrong: run.wrong,
+            failures: run.failures,
+            warnings,
+            steps,
+        }
+    }
+
+    /// The step of the sustained rate, or else the last.
+    pub fn main_step(&self) -> Option<&StepReport> {
+        self.sustained_step.map_or(self.steps.last(), |index| self.steps.get(index))
+    }
+}
+
+impl StepReport {
+    fn of(step: &Step, fleet: &Fleet) -> Self {
+        let width = step.duration.as_secs().div_ceil(MOST_MOMENTS).max(1);
+        let mut moments = BTreeMap::<u64, Vec<&Record>>::new();
+        for record in &step.records {
+            moments.entry(record.at.as_secs() / width * width).or_default().push(record);
+        }
+        let fleet_tokens = f64::from(fleet.workers) * fleet.compute_pace() * width as f64;
+        let moment = |(second, records): (u64, Vec<&Record>)| Moment {
+            second,
+            requests: records.len(),
+            unanswered: (records.iter())
+                .filter(|record| !matches!(record.outcome, Outcome::Answered { .. }))
+                .count(),
+            compute_share: records.iter().map(|r| f64::from(r.demand.never_seen)).sum::<f64>()
+                / fleet_tokens,
+            first_token: Quantiles::of(records.iter().map(|record| record.first_token())),
+            extra_wait: Quantiles::of(records.iter().map(|record| record.extra_wait(fleet))),
+        };
+        Self {
+            base_rate: step.base_rate,
+            summary: Summary::of(&step.records, step.duration, fleet),
+            lateness: Quantiles::of(step.lateness.iter().map(|&seconds| seconds.into())),
+            resends: step.resends,
+            timeline: moments.into_iter().map(moment).collect(),
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! All that one generator recorded, and the merging of several generators' records.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
+
+use crate::Fleet;
+use crate::args::{Format, Profile, Shard};
+use crate::measure::Record;
+
+const FILE_HEADER: &[u8] = b"quillpath load records 1\n";
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Setup {
+    /// The workload's name, or the trace's.
+    pub traffic: String,
+    pub seed: Option<u64>,
+    pub profile: Profile,
+    pub fleet: Fleet,
+    pub format: Format,
+    pub stream: bool,
+}
+
+/// The state of the workers' fast memory when the timed steps began.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum FastTiers {
+    Full,
+    NotFull,
+    /// The warm-up was sent, but the workers could not be asked.
+    Unverified,
+    /// The trace has no warm-up.
+    ColdStart,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Step {
+    /// The rate that was asked for. Chance and bursts make the offered rate differ.
+    pub base_rate: f64,
+    pub duration: Duration,
+    pub records: Vec<Record>,
+    /// Seconds by which the generator missed each scheduled send.
+    pub lateness: Vec<f32>,
+    pub resends: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Run {
+    pub setup: Setup,
+    pub shard: Shard,
+    pub fast_tiers: FastTiers,
+    pub steps: Vec<Step>,
+    /// These three include the requests that were not timed.
+    pub checked: u64,
+    pub wrong: u64,
+    pub failures: BTreeMap<String, u64>,
+}
+
+impl Run {
+    pub fn new(setup: Setup, shard: Shard) -> Self {
+        let fast_tiers = FastTiers::Unverified;
+        Self { setup, shard, fast_tiers, steps: vec![], checked: 0, wrong: 0, failures: [].into() }
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        postcard::to_extend(self, FILE_HEADER.to_vec()).expect("records have a known size")
+    }
+
+    /// Needs every shard of one run, each once.
+    pub fn merge(paths: &[PathBuf]) -> anyhow::Result<Self> {
+        let open = |path: &PathBuf| {
+            Self::open(path).with_context(|| format!("cannot use the records {}", path.display()))
+        };
+        let mut runs = paths.iter().map(open).collect::<anyhow::Result<Vec<_>>>()?;
+        runs.sort_by_key(|run| run.shard.index);
+        let count = runs.len() as u32;
+        let shards: Vec<_> = runs.iter().map(|run| (run.shard.index, run.shard.count)).collect();
+        ensure!(
+            shards.iter().copied().eq((0..count).map(|index| (index, count))),
+            "--merge needs every shard once, but got (I, N) = {shards:?}"
+        );
+        let mut whole = Self { shard: Shard::WHOLE, ..runs.remove(0) };
+        for run in runs {
+            let plan = |run: &Self| -> Vec<_> {
+                run.steps.iter().map(|step| (step.base_rate, step.duration)).collect()
+            };
+            ensure!(
+                run.setup == whole.setup && plan(&run) == plan(&whole),
+                "shard {} was run with other flags than shard 0",
+                run.shard.index
+            );
+            for (sum, step) in whole.steps.iter_mut().zip(run.steps) {
+                sum.records.extend(step.records);
+                sum.lateness.extend(step.lateness);
+                sum.resends += step.resends;
+            }
+            whole.checked += run.checked;
+            whole.wrong += run.wrong;
+            for (cause, count) in run.failures {
+                *whole.failures.entry(cause).or_default() += count;
+            }
+        }
+        Ok(whole)
+    }
+
+    fn open(path: &Path) -> anyhow::Result<Self> {
+        let bytes = std::fs::read(path)?;
+        let rest =
+            bytes.strip_prefix(FILE_HEADER).context("this version's --records did not write it")?;
+        postcard::from_bytes(rest).ok().context("it is cut short or damaged")
+    }
+}

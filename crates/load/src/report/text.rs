@@ -1,0 +1,142 @@
+//! The report in words.
+
+use std::fmt;
+
+use super::{FastTiers, Report, StepReport};
+use crate::args::{Format, Profile};
+use crate::measure::{Quantiles, Summary};
+
+pub fn time(seconds: f64) -> String {
+    match seconds {
+        f64::INFINITY => "endless".to_owned(),
+        1.0.. => format!("{seconds:.2} s"),
+        0.01.. => format!("{:.0} ms", seconds * 1e3),
+        _ => format!("{:.1} ms", seconds * 1e3),
+    }
+}
+
+pub fn percent(share: f64) -> String {
+    format!("{:.1}%", 100.0 * share)
+}
+
+pub fn verdict(summary: &Summary) -> String {
+    match summary.sustained {
+        true => "sustained".to_owned(),
+        false if summary.breaches.is_empty() => "within the limits".to_owned(),
+        false if summary.is_promising() => "promising, for so short a step".to_owned(),
+        false => summary.breaches.join("; "),
+    }
+}
+
+/// One step in one line.
+pub fn step_line(summary: &Summary) -> String {
+    format!(
+        "{:>8.1}/s for {:>3.0} s, {:>5} of the ceiling, extra wait p90 {:>7} p99 {:>7}: {}",
+        summary.offer.rate,
+        summary.offer.seconds,
+        percent(summary.share_of_ceiling),
+        time(summary.extra_wait.p90),
+        time(summary.extra_wait.p99),
+        verdict(summary),
+    )
+}
+
+fn spread(Quantiles { p50, p90, p99, max }: Quantiles) -> String {
+    format!("p50 {}, p90 {}, p99 {}, worst {}", time(p50), time(p90), time(p99), time(max))
+}
+
+impl Report {
+    pub(super) fn title(&self) -> String {
+        let (setup, fleet) = (&self.setup, &self.setup.fleet);
+        format!(
+            "{}{} as {}, on {} {} workers of {} blocks at speed {}",
+            setup.traffic,
+            setup.seed.map_or(String::new(), |seed| format!(" (seed {seed})")),
+            if setup.format == Format::Chat { "chat text" } else { "token ids" },
+            fleet.workers,
+            if setup.profile == Profile::Light { "light" } else { "full" },
+            fleet.blocks_per_worker,
+            fleet.speed,
+        )
+    }
+
+    /// Labelled figures of the main step and of the run.
+    pub(super) fn rows(&self) -> Vec<(&'static str, String)> {
+        let mut rows = self.main_step().map_or(Vec::new(), StepReport::rows);
+        let fast_tiers = match self.fast_tiers {
+            FastTiers::Full => "full on every worker",
+            FastTiers::NotFull => "not full",
+            FastTiers::Unverified => "warmed up, but the workers could not be asked",
+            FastTiers::ColdStart => "the trace starts cold",
+        };
+        rows.push(("Fast tiers", fast_tiers.to_owned()));
+        rows.push(("Answers", format!("{} checked, {} wrong", self.checked, self.wrong)));
+        rows.extend(self.failures.iter().map(|(cause, n)| ("Failure", format!("{n} × {cause}"))));
+        rows.extend(self.warnings.iter().map(|warning| ("Warning", warning.clone())));
+        rows
+    }
+}
+
+impl StepReport {
+    fn rows(&self) -> Vec<(&'static str, String)> {
+        let (summary, offer) = (&self.summary, &self.summary.offer);
+        let Summary { answered, refused, failed, wrong, cold_requests, .. } = summary;
+        let bound = if offer.ceiling < offer.compute_ceiling { "the links" } else { "compute" };
+        let share = percent(summary.share_of_ceiling);
+        let mut rows = vec![
+            (
+                "Rate",
+                format!("{:.1}/s for {:.0} s: {}", offer.rate, offer.seconds, verdict(summary)),
+            ),
+            (
+                "Ceiling",
+                format!("{:.1}/s, set by {bound}; the rate is {share} of it", offer.ceiling),
+            ),
+            ("Busiest 5 s", format!("{} of the fleet's compute", percent(offer.busiest_share))),
+            (
+                "Requests",
+                format!(
+                    "{answered} answered, {refused} refused, {failed} failed, {wrong} wrong; {} \
+                     resends",
+                    self.resends
+                ),
+            ),
+            ("First token", spread(summary.first_token)),
+            ("Extra wait", spread(summary.extra_wait)),
+            ("  cold requests", format!("{} ({cold_requests})", spread(summary.cold_extra_wait))),
+        ];
+        if let Some(worst) = &summary.worst_tenant {
+            let (first_token, extra_wait) =
+                (time(worst.first_token_p99), time(worst.extra_wait_p99));
+            let figures = format!("p99 first token {first_token}, p99 extra wait {extra_wait}");
+            rows.push(("Worst tenant", format!("{}: {figures}", worst.tenant)));
+        }
+        rows.push((
+            "Tokens a request",
+            format!(
+                "{:.0}, of which {:.0} never seen; {} of those computed within the run",
+                offer.mean_prompt_tokens,
+                offer.mean_never_seen,
+                percent(summary.computed_within_run)
+            ),
+        ));
+        if let Some(t) = summary.tokens {
+            rows.push((
+                "  by source",
+                format!(
+                    "fast {:.0}, peer {:.0}, store {:.0}, computed {:.0} ({:.2} × never seen)",
+                    t.fast, t.peer, t.store, t.computed, t.computed_per_never_seen
+                ),
+            ));
+        }
+        rows.push(("Own lateness", spread(self.lateness)));
+        rows
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}", self.title())?;
+        self.rows().iter().try_for_each(|(label, text)| write!(f, "\n  {label:<18}{text}"))
+    }
+}

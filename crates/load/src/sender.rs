@@ -1,0 +1,193 @@
+//! Sends many requests, open-loop or closed-loop, and keeps their answers for the check.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use anyhow::{bail, ensure};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use quillpath_core::model::ModelSpec;
+use tokio::runtime::Handle;
+
+use crate::Request;
+use crate::check::{Checker, Claim};
+use crate::client::{Client, Ending, Exchange};
+use crate::measure::{Demand, Outcome, Record};
+use crate::report::Step;
+
+/// How often a waiting thread looks whether it was interrupted.
+const TICK: Duration = Duration::from_millis(100);
+/// How long a closed-loop request may go on being refused.
+const LONGEST_REFUSAL: Duration = Duration::from_secs(120);
+const CLOSED_LOOP_FAILURES: usize = 3;
+const MOST_CAUSES: usize = 20;
+
+/// Its methods block. The calling thread keeps the schedule, because the runtime's timers are
+/// only good to a millisecond.
+pub struct Sender<'a> {
+    pub runtime: Handle,
+    pub client: Arc<Client>,
+    pub interrupted: &'a AtomicBool,
+    pub claims: Vec<Claim>,
+    /// Why requests failed, timed or not, and how often.
+    pub failures: BTreeMap<String, u64>,
+}
+
+impl Sender<'_> {
+    /// Sends each request at its time after `start`, whatever became of the earlier ones. Also
+    /// returns those that got no answer.
+    pub fn open_loop(
+        &mut self,
+        number: u32,
+        requests: Vec<(Request, Demand)>,
+        start: Instant,
+        duration: Duration,
+    ) -> anyhow::Result<(Step, Vec<Request>)> {
+        let count = requests.len();
+        let progress = progress_bar(format!("step {}", number + 1), count);
+        let (finished, results) = mpsc::channel();
+        self.sleep_until(start)?;
+        for (request, demand) in requests {
+            let due = start + request.at;
+            self.sleep_until(due)?;
+            let (client, finished) = (self.client.clone(), finished.clone());
+            self.runtime.spawn(async move {
+                let lateness = due.elapsed();
+                let exchange = client.exchange(&request).await;
+                finished.send((request, demand, lateness, exchange)).ok();
+            });
+            progress.inc(1);
+        }
+        let mut step = Step { duration, ..Step::default() };
+        let mut unanswered = Vec::new();
+        for index in 0..count as u32 {
+            let (request, demand, lateness, Exchange { ending, resends }) = self.next(&results)?;
+            let (at, tenant) = (request.at, request.tenant.clone());
+            let outcome = match ending {
+                Ending::Answered { tenant, answer, first_token, sources } => {
+                    let record = Some((number, index));
+                    self.claims.push(Claim { tenant, request, answer, record, confirmed: false });
+                    Outcome::Answered { first_token: first_token - (start + at), sources }
+                }
+                Ending::Refused { .. } => {
+                    unanswered.push(request);
+                    Outcome::Refused
+                }
+                Ending::Failed(cause) => {
+                    self.note_failure(cause);
+                    unanswered.push(request);
+                    Outcome::Failed
+                }
+            };
+            step.records.push(Record { at, tenant, demand, outcome });
+            step.lateness.push(lateness.as_secs_f32());
+            step.resends += u64::from(resends);
+        }
+        Ok((step, unanswered))
+    }
+
+    /// Sends requests in order, `at_once` at a time, each until it is answered.
+    pub fn closed_loop(
+        &mut self,
+        label: &str,
+        requests: Vec<Request>,
+        at_once: usize,
+    ) -> anyhow::Result<()> {
+        let count = requests.len();
+        let progress = progress_bar(label.to_owned(), count);
+        let (finished, results) = mpsc::channel();
+        let mut waiting = requests.into_iter();
+        for done in 0..count {
+            for request in waiting.by_ref().take(if done == 0 { at_once } else { 1 }) {
+                let (client, finished) = (self.client.clone(), finished.clone());
+                self.runtime.spawn(async move {
+                    let outcome = insist(&client, &request).await;
+                    finished.send((request, outcome)).ok();
+                });
+            }
+            let (request, (ending, failures)) = self.next(&results)?;
+            failures.into_iter().for_each(|cause| self.note_failure(cause));
+            match ending {
+                Ending::Answered { tenant, answer, .. } => self.claims.push(Claim {
+                    tenant,
+                    request,
+                    answer,
+                    record: None,
+                    confirmed: false,
+                }),
+                Ending::Refused { .. } => bail!("{label}: refused for {LONGEST_REFUSAL:?} on end"),
+                Ending::Failed(cause) => bail!("{label}: {cause}"),
+            }
+            progress.inc(1);
+        }
+        Ok(())
+    }
+
+    /// Checks the answers so far, and returns how many there were and the wrong ones.
+    pub fn check(&mut self, model: &ModelSpec) -> anyhow::Result<(usize, Vec<Claim>)> {
+        let mut claims = std::mem::take(&mut self.claims);
+        let count = claims.len();
+        let progress = &progress_bar("checking".into(), count);
+        let (spelling, interrupted) = (&self.client.spelling, self.interrupted);
+        Checker { model, spelling, progress, interrupted }.check(&mut claims);
+        self.carry_on()?;
+        claims.retain(|claim| !claim.confirmed);
+        Ok((count, claims))
+    }
+
+    pub fn sleep_until(&self, due: Instant) -> anyhow::Result<()> {
+        while let Some(left) = due.checked_duration_since(Instant::now()) {
+            self.carry_on()?;
+            std::thread::sleep(left.min(TICK));
+        }
+        self.carry_on()
+    }
+
+    fn next<T>(&self, results: &mpsc::Receiver<T>) -> anyhow::Result<T> {
+        loop {
+            self.carry_on()?;
+            if let Ok(result) = results.recv_timeout(TICK) {
+                return Ok(result);
+            }
+        }
+    }
+
+    fn carry_on(&self) -> anyhow::Result<()> {
+        ensure!(!self.interrupted.load(Relaxed), "interrupted");
+        Ok(())
+    }
+
+    fn note_failure(&mut self, cause: String) {
+        let has_room = self.failures.len() < MOST_CAUSES || self.failures.contains_key(&cause);
+        *self.failures.entry(if has_room { cause } else { "other causes".into() }).or_default() +=
+            1;
+    }
+}
+
+/// The last ending, and the failures before it.
+async fn insist(client: &Client, request: &Request) -> (Ending, Vec<String>) {
+    let began = Instant::now();
+    let mut failures = Vec::new();
+    loop {
+        let pause = match client.exchange(request).await.ending {
+            Ending::Refused { retry_after } if began.elapsed() < LONGEST_REFUSAL => retry_after,
+            Ending::Failed(cause) if failures.len() + 1 < CLOSED_LOOP_FAILURES => {
+                failures.push(cause);
+                TICK
+            }
+            ending => return (ending, failures),
+        };
+        tokio::time::sleep(pause.min(Duration::from_secs(2))).await;
+    }
+}
+
+/// Shown only at a terminal.
+fn progress_bar(label: String, count: usize) -> ProgressBar {
+    let style =
+        ProgressStyle::with_template("{msg:<10} {wide_bar} {human_pos}/{human_len} {eta:>4}");
+    ProgressBar::new(count as u64)
+        .with_style(style.expect("the template is valid"))
+        .with_message(label)
+        .with_finish(ProgressFinish::AndClear)
+}

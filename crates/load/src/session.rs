@@ -1,0 +1,297 @@
+//! One run of the client, in order: a first request, the warm-up, the timed steps, the check.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, ensure};
+use quillpath_core::Tenant;
+use quillpath_prompt::Tokenizer;
+use tokio::runtime::Handle;
+
+use crate::admin::Workers;
+use crate::args::{Args, Format, Profile, Shard};
+use crate::client::{Accounts, Client};
+use crate::measure::{Outcome, Search, Summary};
+use crate::report::{FastTiers, Run, Setup, step_line};
+use crate::sender::Sender;
+use crate::spelling::Spelling;
+use crate::target::Target;
+use crate::traffic::Traffic;
+use crate::{Request, Segment};
+
+/// Lets the workers' last events reach the routers before a timed step.
+const SETTLE: Duration = Duration::from_secs(1);
+/// Workers evict runs of blocks, so a full tier is a little under its capacity.
+const FULL_SHARE: f64 = 0.97;
+const MOST_TOP_UPS: u32 = 30;
+/// A step's requests and answers are held in memory.
+const MOST_REQUESTS: f64 = 50e6;
+
+struct Session<'a> {
+    args: &'a Args,
+    target: Target,
+    traffic: Traffic,
+    sender: Sender<'a>,
+    workers: Workers,
+    run: Run,
+    /// The index of the next filler that no generator has sent.
+    next_filler: u64,
+}
+
+/// Sends the traffic that `args` describe and checks its answers. Blocks, and so must be called
+/// outside `runtime`'s own threads.
+pub fn drive(args: &Args, runtime: Handle, interrupted: &AtomicBool) -> anyhow::Result<Run> {
+    let mut session = Session::new(args, runtime, interrupted)?;
+    let rates = session.rates()?;
+    session.greet()?;
+    if args.search {
+        session.search()?;
+    } else {
+        session.run_steps(&rates)?;
+    }
+    session.finish()
+}
+
+impl<'a> Session<'a> {
+    fn new(args: &'a Args, runtime: Handle, interrupted: &'a AtomicBool) -> anyhow::Result<Self> {
+        let target = Target::new(args.target.clone())?;
+        let spelling = match args.format {
+            Format::Ids => Spelling::token_ids(),
+            Format::Chat => Spelling::chat(&Tokenizer::load(target.tokenizer.as_deref())?)
+                .context("cannot write chat text for this tokeniser; use --format ids")?,
+        };
+        let accounts = Accounts::new(target.tenants.as_deref(), args.target.one_tenant)?;
+        let (stream, pace) = (!args.no_stream, target.fleet.compute_pace());
+        let client = Arc::new(Client::new(
+            &target.urls,
+            &target.model.name,
+            stream,
+            pace,
+            spelling,
+            accounts,
+        )?);
+        let seed = args.seed.unwrap_or_else(|| fastrand::u64(..1_000_000_000));
+        let traffic = Traffic::new(args, seed, target.fleet, client.clone())?;
+        let trace_name = args.trace.as_ref().and_then(|path| path.file_name());
+        let setup = Setup {
+            traffic: trace_name
+                .map_or(args.workload.to_string(), |name| name.display().to_string()),
+            seed: if traffic.is_trace() { args.seed } else { Some(seed) },
+            profile: target.profile,
+            fleet: target.fleet,
+            format: args.format,
+            stream,
+        };
+        Ok(Self {
+            args,
+            workers: Workers::new(&target)?,
+            target,
+            next_filler: traffic.fillers(),
+            traffic,
+            sender: Sender {
+                runtime,
+                client,
+                interrupted,
+                claims: Vec::new(),
+                failures: [].into(),
+            },
+            run: Run::new(setup, args.shard.unwrap_or(Shard::WHOLE)),
+        })
+    }
+
+    fn rates(&self) -> anyhow::Result<Vec<f64>> {
+        let args = self.args;
+        let rates = if args.rate.is_empty() {
+            vec![self.traffic.default_rate()]
+        } else {
+            args.rate.clone()
+        };
+        ensure!(!args.search || rates.len() == 1, "--search starts from one --rate");
+        ensure!(
+            args.start_at.is_none() || rates.len() == 1 || args.only_step.is_some(),
+            "--start-at times one step; give one --rate, or choose one with --only-step"
+        );
+        let steps = rates.len();
+        ensure!(args.only_step <= Some(steps), "--only-step must be 0 to {steps}, one a --rate");
+        for &rate in &rates {
+            let requests = rate * self.traffic.duration(rate).as_secs_f64();
+            ensure!(requests <= MOST_REQUESTS, "--rate times --duration is over {MOST_REQUESTS}");
+        }
+        Ok(rates)
+    }
+
+    /// Finds a wrong address, key or profile at once, with a prompt too short to be cached.
+    fn greet(&mut self) -> anyhow::Result<()> {
+        let mut request = Request {
+            at: Duration::ZERO,
+            tenant: Tenant::new("greeter"),
+            segments: vec![Segment { id: 0, tokens: 4 }],
+            output_tokens: 2,
+        };
+        self.sender.client.spelling.frame(&mut request);
+        self.sender.closed_loop("a first request", vec![request], 1)?;
+        ensure!(
+            self.sender.check(&self.target.model)?.1.is_empty(),
+            "the answer to a first request is wrong; do --profile, --tenants, --one-tenant and \
+             --tokenizer match the cluster?"
+        );
+        Ok(())
+    }
+
+    fn run_steps(&mut self, rates: &[f64]) -> anyhow::Result<()> {
+        let only = self.args.only_step;
+        for (step, &rate) in (1..).zip(rates) {
+            if step == 1 || self.traffic.is_trace() {
+                let is_due = only.is_none_or(|only| only == if step == 1 { 0 } else { step });
+                self.warm_up(is_due)?;
+            }
+            let duration = self.traffic.duration(rate);
+            match only {
+                Some(only) if step > only => break,
+                Some(only) if step < only => drop(self.traffic.step(rate, duration)),
+                _ => drop(self.step(rate, duration, step < rates.len())?),
+            }
+        }
+        Ok(())
+    }
+
+    fn search(&mut self) -> anyhow::Result<()> {
+        self.warm_up(true)?;
+        let mut search = Some(match self.args.rate.first() {
+            Some(&rate) => Search::near(rate),
+            None => Search::below(self.traffic.expected_ceiling()),
+        });
+        // A burst takes a third of a step, and needs longer to show its effect.
+        let short_share = if self.args.workload.has_burst() { 0.4 } else { 0.2 };
+        while let Some(going) = search {
+            let trial = going.trial();
+            let share = if trial.is_whole { 1.0 } else { short_share };
+            let duration = self.traffic.duration(trial.rate).mul_f64(share);
+            let summary = self.step(trial.rate, duration, true)?;
+            search = going.after(summary.is_promising());
+            if search.is_some() && self.traffic.is_trace() {
+                self.warm_up(true)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Unless it `is_due`, an earlier run has sent it.
+    fn warm_up(&mut self, is_due: bool) -> anyhow::Result<()> {
+        let requests = self.traffic.warm_up();
+        if self.traffic.is_trace() && requests.is_empty() {
+            self.run.fast_tiers = FastTiers::ColdStart;
+            return Ok(());
+        }
+        if is_due {
+            let began = Instant::now();
+            let speed = self.target.fleet.speed;
+            // The full profile's compute is bound by the CPU, so only its copies could go faster.
+            let boost = if self.target.profile == Profile::Light { 50.0 } else { 1.0 };
+            let hastened =
+                if self.leads() && boost > 1.0 { self.set_speed(speed * boost) } else { 0 };
+            let sent = self.send_warm_up(requests);
+            let restored = if hastened > 0 { self.set_speed(speed) } else { 0 };
+            ensure!(restored >= hastened, "some workers did not go back to their own speed");
+            sent?;
+            eprintln!("warmed up in {:.1?}", began.elapsed());
+        }
+        self.run.fast_tiers = self.fast_tiers();
+        Ok(())
+    }
+
+    fn send_warm_up(&mut self, requests: Vec<Request>) -> anyhow::Result<()> {
+        if !self.args.no_fill && self.traffic.fillers() > 0 {
+            let fillers = self.traffic.fill(self.run.shard.select(0..self.traffic.fillers()));
+            self.sender.closed_loop("filling", fillers, self.at_once())?;
+            self.top_up()?;
+        }
+        self.sender.closed_loop("warming up", requests, self.at_once())?;
+        self.top_up()
+    }
+
+    /// Routers spread fillers unevenly, so the emptiest worker may need more.
+    fn top_up(&mut self) -> anyhow::Result<()> {
+        if self.args.no_fill || self.traffic.is_trace() || !self.leads() {
+            return Ok(());
+        }
+        for _ in 0..MOST_TOP_UPS {
+            if self.fast_tiers() != FastTiers::NotFull {
+                break;
+            }
+            let first = self.next_filler;
+            self.next_filler += 4 * u64::from(self.target.fleet.workers);
+            let fillers = self.traffic.fill(first..self.next_filler);
+            self.sender.closed_loop("topping up", fillers, self.at_once())?;
+        }
+        Ok(())
+    }
+
+    fn step(&mut self, rate: f64, duration: Duration, has_next: bool) -> anyhow::Result<Summary> {
+        let requests = self.traffic.step(rate, duration);
+        let start = match self.args.start_at {
+            Some(time) => {
+                let time = SystemTime::UNIX_EPOCH + Duration::from_secs(time.into());
+                let wait = time.duration_since(SystemTime::now()).map_err(|late| {
+                    anyhow::anyhow!(
+                        "--start-at passed {:.0?} before all was ready",
+                        late.duration()
+                    )
+                })?;
+                Instant::now() + wait
+            }
+            None => Instant::now() + SETTLE,
+        };
+        let number = self.run.steps.len() as u32;
+        let (mut step, unanswered) = self.sender.open_loop(number, requests, start, duration)?;
+        step.base_rate = rate;
+        let summary = Summary::of(&step.records, duration, &self.target.fleet);
+        if self.run.shard == Shard::WHOLE {
+            eprintln!("{}", step_line(&summary));
+        }
+        self.run.steps.push(step);
+        if has_next && !self.traffic.is_trace() {
+            // Their tokens now count as seen, so the next step must not be left to compute them.
+            let again = unanswered.into_iter().map(|r| Request { output_tokens: 1, ..r }).collect();
+            self.sender.closed_loop("catching up", again, self.at_once())?;
+        }
+        Ok(summary)
+    }
+
+    fn finish(mut self) -> anyhow::Result<Run> {
+        let (checked, wrong) = self.sender.check(&self.target.model)?;
+        for (step, index) in wrong.iter().filter_map(|claim| claim.record) {
+            self.run.steps[step as usize].records[index as usize].outcome = Outcome::Wrong;
+        }
+        self.run.checked = checked as u64;
+        self.run.wrong = wrong.len() as u64;
+        self.run.failures = self.sender.failures;
+        Ok(self.run)
+    }
+
+    /// Whether this is the generator that acts for all of them.
+    fn leads(&self) -> bool {
+        self.run.shard.index == 0
+    }
+
+    fn at_once(&self) -> usize {
+        (2 * self.target.fleet.workers).div_ceil(self.run.shard.count) as usize
+    }
+
+    fn set_speed(&self, speed: f64) -> usize {
+        self.sender.runtime.block_on(self.workers.set_speed(speed))
+    }
+
+    fn fast_tiers(&self) -> FastTiers {
+        if !self.leads() {
+            return FastTiers::Unverified;
+        }
+        let full = FULL_SHARE * f64::from(self.target.fleet.blocks_per_worker);
+        match self.sender.runtime.block_on(self.workers.fewest_blocks()) {
+            Some(blocks) if f64::from(blocks) >= full => FastTiers::Full,
+            None if !self.args.no_fill => FastTiers::Unverified,
+            _ => FastTiers::NotFull,
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! The cluster under test, from flags and from `cluster.json`.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use clap::ValueEnum;
+use quillpath_core::model::{DEFAULT_NAME, ModelSpec};
+use serde::Deserialize;
+
+use crate::Fleet;
+use crate::args::{Profile, TargetArgs};
+
+pub struct Target {
+    pub urls: Vec<String>,
+    pub worker_admins: Vec<String>,
+    pub admin_token_file: Option<PathBuf>,
+    pub fleet: Fleet,
+    pub profile: Profile,
+    pub model: ModelSpec,
+    pub tokenizer: Option<PathBuf>,
+    pub tenants: Option<PathBuf>,
+}
+
+#[derive(Deserialize)]
+struct Manifest {
+    nodes: Vec<Node>,
+}
+
+#[derive(Deserialize)]
+struct Node {
+    role: String,
+    argv: Vec<String>,
+    url: Option<String>,
+    admin: String,
+}
+
+impl Target {
+    /// A flag wins over what the cluster's nodes were started with.
+    pub fn new(args: TargetArgs) -> anyhow::Result<Self> {
+        let mut nodes = Vec::new();
+        for folder in &args.cluster {
+            nodes.extend(read_nodes(folder)?);
+        }
+        let with_role = |role: &'static str| nodes.iter().filter(move |node| node.role == role);
+        let flag = |role, name| with_role(role).next().and_then(|node| node.flag(name));
+        let or_found = |given: Vec<String>, found| if given.is_empty() { found } else { given };
+
+        let urls = or_found(args.url, nodes.iter().filter_map(|node| node.url.clone()).collect());
+        ensure!(!urls.is_empty(), "name the routers with --cluster DIR or --url URL");
+        let worker_admins =
+            or_found(args.worker_admin, with_role("worker").map(|n| n.admin.clone()).collect());
+        let workers = args.workers.unwrap_or(worker_admins.len() as u32);
+        ensure!(workers > 0, "say how many workers there are, with --workers N");
+        let blocks = flag("worker", "--blocks-per-worker").and_then(|text| text.parse().ok());
+        let speed = flag("worker", "--speed").and_then(|text| text.parse().ok());
+        let profile =
+            flag("worker", "--profile").and_then(|text| Profile::from_str(text, false).ok());
+        let profile = args.profile.or(profile).unwrap_or_default();
+        let model = args.model.as_deref().or(flag("worker", "--model")).unwrap_or(DEFAULT_NAME);
+        let path = |role, name| flag(role, name).map(PathBuf::from);
+        Ok(Self {
+            urls,
+            worker_admins,
+            admin_token_file: args.admin_token_file.or(path("worker", "--admin-token-file")),
+            fleet: Fleet {
+                workers,
+                blocks_per_worker: args.blocks_per_worker.or(blocks).unwrap_or(200_000),
+                speed: args.speed.or(speed).unwrap_or(1.0),
+            },
+            profile,
+            model: profile.spec(model),
+            tokenizer: args.tokenizer.or(path("router", "--tokenizer")),
+            tenants: args.tenants.or(path("router", "--tenants")),
+        })
+    }
+}
+
+impl Node {
+    /// The last value of `name`, given as `--name value` or `--name=value`.
+    fn flag(&self, name: &str) -> Option<&str> {
+        self.argv.iter().enumerate().rev().find_map(|(at, word)| match word.strip_prefix(name)? {
+            "" => self.argv.get(at + 1).map(String::as_str),
+            rest => rest.strip_prefix('='),
+        })
+    }
+}
+
+fn read_nodes(folder: &Path) -> anyhow::Result<Vec<Node>> {
+    let path = if folder.is_file() { folder.to_owned() } else { folder.join("cluster.json") };
+    let text = std::fs::read_to_string(&path)
+        .with_context(|| format!("cannot read {}; is `quillpath up` ready?", path.display()))?;
+    let manifest: Manifest =
+        serde_json::from_str(&text).with_context(|| format!("cannot use {}", path.display()))?;
+    Ok(manifest.nodes)
+}

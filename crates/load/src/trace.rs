@@ -1,0 +1,179 @@
+//! Reads traces: JSON Lines in Mooncake's format or in ours.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, bail, ensure};
+use encoding_rs_io::DecodeReaderBytesBuilder;
+use quillpath_core::{MAX_OUTPUT_TOKENS, MAX_PROMPT_TOKENS, Tenant};
+use serde::Deserialize;
+
+use crate::{Request, Segment, mix};
+
+/// Tokens that one of Mooncake's hash ids stands for.
+const HASH_TOKENS: u32 = 512;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Trace {
+    pub warm_up: Vec<Request>,
+    /// In order of time, the first at zero. Never empty.
+    pub timed: Vec<Request>,
+}
+
+#[derive(Deserialize)]
+#[serde(expecting = "one request as a JSON object")]
+struct Line {
+    timestamp: Option<f64>,
+    tenant: Option<String>,
+    segments: Option<Vec<(i128, u32)>>,
+    input_length: Option<u32>,
+    hash_ids: Option<Vec<i128>>,
+    output_length: u32,
+    warmup: Option<bool>,
+}
+
+impl Trace {
+    pub fn open(path: &Path) -> anyhow::Result<Self> {
+        let read = || {
+            let text = DecodeReaderBytesBuilder::new().strip_bom(true).build(File::open(path)?);
+            Self::read(BufReader::new(text))
+        };
+        read().with_context(|| format!("cannot use the trace {}", path.display()))
+    }
+
+    fn read(text: impl BufRead) -> anyhow::Result<Self> {
+        let (mut warm_up, mut timed) = (Vec::new(), Vec::new());
+        for (line, number) in text.lines().zip(1..) {
+            let take = || {
+                let line = line?;
+                if line.trim().is_empty() {
+                    return Ok(());
+                }
+                let line: Line = serde_json::from_str(&line).map_err(|error| {
+                    let text = error.to_string();
+                    let cause = text.split(" at line ").next().unwrap_or_default();
+                    anyhow!("{cause} at column {}; each line is one JSON object", error.column())
+                })?;
+                let is_warm_up = line.warmup == Some(true);
+                ensure!(!is_warm_up || timed.is_empty(), "warm-up lines must come first");
+                let request = line.into_request(number, is_warm_up)?;
+                if is_warm_up { &mut warm_up } else { &mut timed }.push(request);
+                Ok(())
+            };
+            take().with_context(|| format!("line {number}"))?;
+        }
+        timed.sort_by_key(|request| request.at);
+        let first = timed.first().context("it has no timed requests")?.at;
+        timed.iter_mut().for_each(|request| request.at -= first);
+        Ok(Self { warm_up, timed })
+    }
+
+    /// From the first request to one mean gap after the last.
+    pub fn duration(&self) -> Duration {
+        let count = self.timed.len() as f64;
+        let last = self.timed[self.timed.len() - 1].at.as_secs_f64();
+        let seconds = (last * count / (count - 1.0).max(1.0)).max(0.001);
+        // A minute's recording ends just short of 60 s, and is still a minute's.
+        let whole = seconds.ceil();
+        Duration::from_secs_f64(if whole <= seconds * 1.01 { whole } else { seconds })
+    }
+}
+
+impl Line {
+    fn into_request(self, number: u64, is_warm_up: bool) -> anyhow::Result<Request> {
+        let at = match self.timestamp {
+            _ if is_warm_up => Duration::ZERO,
+            Some(milliseconds) => Duration::try_from_secs_f64(milliseconds / 1e3)
+                .ok()
+                .context("`timestamp` must be milliseconds from zero up")?,
+            None => bail!("missing field `timestamp`"),
+        };
+        let mut segments = match (self.segments, self.hash_ids, self.input_length) {
+            (Some(pairs), None, _) => {
+                pairs.into_iter().map(|(id, tokens)| Segment { id: id as u64, tokens }).collect()
+            }
+            (None, Some(ids), Some(length)) => mooncake_segments(&ids, length, number)?,
+            _ => bail!("expected either `segments`, or `input_length` with `hash_ids`"),
+        };
+        segments.retain(|segment| segment.tokens > 0);
+        let tokens: u64 = segments.iter().map(|segment| u64::from(segment.tokens)).sum();
+        ensure!(
+            (1..=MAX_PROMPT_TOKENS as u64).contains(&tokens),
+            "the prompt has {tokens} tokens, but must have 1 to {MAX_PROMPT_TOKENS}"
+        );
+        ensure!(
+            (1..=MAX_OUTPUT_TOKENS).contains(&self.output_length),
+            "`output_length` must be 1 to {MAX_OUTPUT_TOKENS}"
+        );
+        let tenant = Tenant::new(self.tenant.as_deref().unwrap_or("default"));
+        Ok(Request { at, tenant, segments, output_tokens: self.output_length })
+    }
+}
+
+fn mooncake_segments(ids: &[i128], length: u32, line: u64) -> anyhow::Result<Vec<Segment>> {
+    let needed = length.div_ceil(HASH_TOKENS) as usize;
+    ensure!(
+        ((length / HASH_TOKENS) as usize..=needed).contains(&ids.len()),
+        "`input_length` {length} needs {needed} `hash_ids` of {HASH_TOKENS} tokens, not {}",
+        ids.len()
+    );
+    // A short last block may have no id, and is then shared with nothing.
+    let ids = ids.iter().map(|&id| id as u64).chain([mix(line, u64::MAX)]);
+    let sizes = (0..length).step_by(HASH_TOKENS as usize).map(|at| HASH_TOKENS.min(length - at));
+    Ok(ids.zip(sizes).map(|(id, tokens)| Segment { id, tokens }).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const OURS: &str = r#"{"timestamp": 12.5, "tenant": "acme", "segments": [[1, 60], [7, 9]], "output_length": 2}"#;
+    const MOONCAKE: &str =
+        r#"{"timestamp": 10, "input_length": 600, "output_length": 5, "hash_ids": [0, 4]}"#;
+
+    fn open(bytes: impl AsRef<[u8]>) -> anyhow::Result<Trace> {
+        let file = tempfile::NamedTempFile::new()?;
+        std::fs::write(&file, bytes)?;
+        Trace::open(file.path())
+    }
+
+    #[test]
+    fn both_formats_are_read_and_put_in_order() {
+        let warm = r#"{"warmup": true, "segments": [[1, 60]], "output_length": 1}"#;
+        let trace = open(format!("{warm}\n{OURS}\n{MOONCAKE}\n")).unwrap();
+        let segments = |request: &Request| -> Vec<_> {
+            request.segments.iter().map(|segment| (segment.id, segment.tokens)).collect()
+        };
+        assert_eq!(trace.warm_up.len(), 1);
+        assert_eq!(segments(&trace.timed[0]), [(0, 512), (4, 88)]);
+        assert_eq!(segments(&trace.timed[1]), [(1, 60), (7, 9)]);
+        assert_eq!(trace.timed[1].at, Duration::from_micros(2_500));
+    }
+
+    #[test]
+    fn a_trace_saved_on_windows_reads_the_same() {
+        let plain = open(format!("{OURS}\n{MOONCAKE}")).unwrap();
+        let saved = format!("\u{feff}{OURS}\r\n\r\n{MOONCAKE}\r\n \r\n");
+        let utf16: Vec<u8> = saved.encode_utf16().flat_map(u16::to_le_bytes).collect();
+        assert_eq!(open(saved).unwrap(), plain);
+        assert_eq!(open(utf16).unwrap(), plain);
+    }
+
+    #[test]
+    fn a_mistake_is_named_with_its_line() {
+        for (from, to, cause) in [
+            ("600", "6000", "needs 12 `hash_ids`"),
+            ("10", "-1", "`timestamp`"),
+            ("5", "0", "`output_length`"),
+            ("hash_ids", "hashes", "expected either"),
+            ("}", "", "column"),
+            ("{", r#"{"warmup": true, "#, "must come first"),
+        ] {
+            let error = open(format!("{OURS}\n\n{}", MOONCAKE.replace(from, to))).unwrap_err();
+            let message = format!("{error:#}");
+            assert!(message.contains("line 3") && message.contains(cause), "{message}");
+        }
+    }
+}

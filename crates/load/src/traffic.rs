@@ -1,0 +1,152 @@
+//! A workload or a trace, as steps of requests that are ready to send.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::args::{Args, Shard};
+use crate::client::Client;
+use crate::measure::{Demand, Ledger, MINIMUM_RUN, Offer};
+use crate::trace::Trace;
+use crate::workload::Workload;
+use crate::{Fleet, Request, mix};
+
+/// The requests a second that a worker of the intended fleet serves: 40,000 over 2,400.
+const DESIGN_RATE: f64 = 16.7;
+
+#[derive(Clone)]
+enum Source {
+    Workload(Box<Workload>),
+    /// Each replay gives the ids other tokens, so that it finds nothing of itself in the caches.
+    Trace {
+        trace: Arc<Trace>,
+        disguise: Option<u64>,
+    },
+}
+
+/// Every generator follows all the requests, since their never-seen tokens depend on each other,
+/// and keeps its own share.
+#[derive(Clone)]
+pub struct Traffic {
+    source: Source,
+    client: Arc<Client>,
+    ledger: Ledger,
+    fleet: Fleet,
+    shard: Shard,
+    duration: Option<Duration>,
+}
+
+impl Traffic {
+    pub fn new(args: &Args, seed: u64, fleet: Fleet, client: Arc<Client>) -> anyhow::Result<Self> {
+        let source = match &args.trace {
+            Some(path) => Source::Trace { trace: Trace::open(path)?.into(), disguise: args.seed },
+            None => Source::Workload(Workload::new(args.workload, fleet, seed).into()),
+        };
+        Ok(Self {
+            source,
+            client,
+            ledger: Ledger::new(&fleet),
+            fleet,
+            shard: args.shard.unwrap_or(Shard::WHOLE),
+            duration: args.duration.map(Duration::from_secs_f64),
+        })
+    }
+
+    pub fn is_trace(&self) -> bool {
+        matches!(self.source, Source::Trace { .. })
+    }
+
+    pub fn default_rate(&self) -> f64 {
+        match &self.source {
+            Source::Workload(_) => DESIGN_RATE * f64::from(self.fleet.workers) * self.fleet.speed,
+            Source::Trace { trace, .. } => {
+                trace.timed.len() as f64 / trace.duration().as_secs_f64()
+            }
+        }
+    }
+
+    /// The length of a whole step.
+    pub fn duration(&self, rate: f64) -> Duration {
+        match &self.source {
+            Source::Workload(_) => self.duration.unwrap_or(MINIMUM_RUN),
+            Source::Trace { trace, .. } => {
+                let whole = trace.duration().mul_f64(self.default_rate() / rate);
+                self.duration.map_or(whole, |duration| duration.min(whole))
+            }
+        }
+    }
+
+    /// How many fillers the fleet's fast memory takes. A trace has none.
+    pub fn fillers(&self) -> u64 {
+        match &self.source {
+            Source::Workload(workload) => workload.fillers(),
+            Source::Trace { .. } => 0,
+        }
+    }
+
+    pub fn fill(&self, indexes: impl Iterator<Item = u64>) -> Vec<Request> {
+        let Source::Workload(workload) = &self.source else { return Vec::new() };
+        indexes.map(|index| dress(workload.filler(index), None, &self.client)).collect()
+    }
+
+    pub fn warm_up(&mut self) -> Vec<Request> {
+        let (requests, disguise) = match &mut self.source {
+            Source::Workload(workload) => (workload.warm_up(), None),
+            Source::Trace { trace, disguise } => (trace.warm_up.clone(), *disguise),
+        };
+        let is_trace = self.is_trace();
+        let entered = requests.into_iter().map(|mut request| {
+            if !is_trace {
+                // Answers leave nothing in a cache, and paced ones would slow the warm-up.
+                request.output_tokens = 1;
+            }
+            let request = dress(request, disguise, &self.client);
+            self.ledger.enter(&request);
+            request
+        });
+        self.shard.select(entered).collect()
+    }
+
+    /// Fresh requests. After a trace's step, its warm-up is due again.
+    pub fn step(&mut self, rate: f64, duration: Duration) -> Vec<(Request, Demand)> {
+        let stretch = self.default_rate() / rate;
+        let (requests, disguise): (Box<dyn Iterator<Item = Request>>, _) = match &mut self.source {
+            Source::Workload(workload) => (Box::new(workload.step(rate, duration)), None),
+            Source::Trace { trace, disguise } => {
+                let timed = trace
+                    .timed
+                    .iter()
+                    .map(|request| Request { at: request.at.mul_f64(stretch), ..request.clone() });
+                let next = mix(disguise.unwrap_or(0), 1);
+                (
+                    Box::new(timed.take_while(|request| request.at <= duration)),
+                    disguise.replace(next),
+                )
+            }
+        };
+        let entered = requests.map(|request| {
+            let request = dress(request, disguise, &self.client);
+            let demand = self.ledger.enter(&request);
+            (request, demand)
+        });
+        self.shard.select(entered).collect()
+    }
+
+    /// The ceiling of a step like the next one.
+    pub fn expected_ceiling(&self) -> f64 {
+        let rate = self.default_rate();
+        let duration = self.duration(rate);
+        let step = self.clone().step(rate, duration);
+        let demands = step.iter().map(|(request, demand)| (request.at, *demand));
+        Offer::of(demands, duration, &self.fleet).ceiling
+    }
+}
+
+/// Makes a request's segments say exactly which tokens the server will see.
+fn dress(mut request: Request, disguise: Option<u64>, client: &Client) -> Request {
+    if let Some(disguise) = disguise {
+        request.segments.iter_mut().for_each(|segment| segment.id = mix(segment.id, disguise));
+    }
+    client.accounts.keep_apart(&mut request);
+    client.spelling.frame(&mut request);
+    request
+}

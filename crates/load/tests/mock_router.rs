@@ -1,0 +1,157 @@
+//! The whole client, against a router that recomputes every prompt and misbehaves on demand.
+
+use std::future::pending;
+use std::io::Write;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use clap::Parser;
+use futures_util::{StreamExt, stream};
+use quillpath_core::Namespace;
+use quillpath_core::model::ModelSpec;
+use quillpath_load::{Args, Report};
+use quillpath_prompt::{Kind, Tokenizer};
+use serde_json::json;
+
+/// What the mock does to every fifth request.
+#[derive(Clone, Copy, PartialEq)]
+enum Fault {
+    None,
+    Refuse,
+    Lie,
+    EndEarly,
+    BreakMidStream,
+}
+
+struct Mock {
+    fault: Fault,
+    tokenizer: Tokenizer,
+    requests: AtomicU32,
+}
+
+async fn answer(State(mock): State<Arc<Mock>>, headers: HeaderMap, body: Bytes) -> Response {
+    let resumed = headers.get("last-event-id").map(|id| id.to_str().unwrap()[2..].parse().unwrap());
+    let is_due = resumed.is_none() && mock.requests.fetch_add(1, Relaxed) % 5 == 4;
+    let fault = if is_due { mock.fault } else { Fault::None };
+    if fault == Fault::Refuse {
+        return (StatusCode::TOO_MANY_REQUESTS, [("retry-after-ms", "1")]).into_response();
+    }
+    let body = quillpath_prompt::Body::parse(Kind::Tokenize, body).unwrap();
+    let prompt = mock.tokenizer.encode(&body).unwrap();
+    let tenant = if fault == Fault::Lie { "stranger" } else { "default" };
+    let seed = ModelSpec::light("stand-in").recompute(&Namespace::new(tenant, ""), &prompt);
+    let count = body.max_tokens.unwrap();
+    let usage = json!({"prompt_tokens": prompt.len(), "completion_tokens": count});
+    let chunk = |text: &str| json!({"choices": [{"text": text, "finish_reason": "length"}], "usage": usage});
+    if !body.stream {
+        return chunk(&seed.text(count)).to_string().into_response();
+    }
+    let event = |i| {
+        let text = seed.token(i).text();
+        Ok(format!("id: d:{}\ndata: {}\n\n", i + 1, chunk(str::from_utf8(&text).unwrap())))
+    };
+    let mut events: Vec<_> = (resumed.unwrap_or(0)..count).map(event).collect();
+    match fault {
+        Fault::EndEarly => {}
+        Fault::BreakMidStream => events[2] = Err(std::io::Error::other("cut")),
+        _ => events.push(Ok("data: [DONE]\n\n".into())),
+    }
+    let paced = stream::iter(events).then(async |event| {
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        event
+    });
+    Body::from_stream(paced).into_response()
+}
+
+/// Flags for a trace of 40 requests from three tenants, to a new mock.
+async fn flags(fault: Fault, folder: &tempfile::TempDir) -> String {
+    let mock = Mock { fault, tokenizer: Tokenizer::load(None).unwrap(), requests: 0.into() };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    let routes = axum::Router::new().fallback(answer).with_state(Arc::new(mock));
+    tokio::spawn(async { axum::serve(listener, routes).await });
+    let path = folder.path().join("trace.jsonl");
+    let mut trace = std::fs::File::create(&path).unwrap();
+    for i in 0..40 {
+        let (tenant, segments) = (format!("t{}", i % 3), [[1, 500], [2, 20 * i], [100 + i, 30]]);
+        let line =
+            json!({"timestamp": i, "tenant": tenant, "segments": segments, "output_length": 5});
+        writeln!(trace, "{line}").unwrap();
+    }
+    format!(
+        "--url http://{address} --trace {} --workers 1 --profile light --one-tenant",
+        path.display()
+    )
+}
+
+fn args(flags: &str) -> Args {
+    Args::parse_from(["load"].into_iter().chain(flags.split_whitespace()))
+}
+
+async fn report(fault: Fault, more: &str) -> Report {
+    let folder = tempfile::tempdir().unwrap();
+    let flags = flags(fault, &folder).await;
+    quillpath_load::report(args(&format!("{flags} {more}")), pending()).await.unwrap()
+}
+
+fn endings(report: &Report) -> [usize; 4] {
+    let summary = &report.steps[0].summary;
+    [summary.answered, summary.refused, summary.failed, summary.wrong]
+}
+
+#[tokio::test]
+async fn right_answers_pass_in_every_form() {
+    for form in ["", "--no-stream", "--format chat", "--format chat --no-stream"] {
+        assert_eq!(endings(&report(Fault::None, form).await), [40, 0, 0, 0], "{form}");
+    }
+}
+
+#[tokio::test]
+async fn refusals_short_answers_and_wrong_ones_are_each_counted() {
+    assert_eq!(endings(&report(Fault::Refuse, "").await), [32, 8, 0, 0]);
+    assert_eq!(endings(&report(Fault::EndEarly, "").await), [32, 0, 8, 0]);
+    assert_eq!(endings(&report(Fault::Lie, "").await), [32, 0, 0, 8]);
+}
+
+#[tokio::test]
+async fn a_broken_stream_is_resumed() {
+    let report = report(Fault::BreakMidStream, "").await;
+    assert_eq!(endings(&report), [40, 0, 0, 0]);
+    assert!(report.steps[0].resends >= 8);
+}
+
+#[tokio::test]
+async fn requests_go_round_a_dead_router() {
+    // Bound but not listening, so the port refuses connections and stays ours.
+    let dead = tokio::net::TcpSocket::new_v4().unwrap();
+    dead.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let report = report(Fault::None, &format!("--url http://{}", dead.local_addr().unwrap())).await;
+    assert_eq!(endings(&report), [40, 0, 0, 0]);
+}
+
+#[tokio::test]
+async fn the_shards_of_a_run_merge_into_the_whole() {
+    let folder = tempfile::tempdir().unwrap();
+    let flags = flags(Fault::None, &folder).await;
+    let file = |name: &str| folder.path().join(name).display().to_string();
+    for shard in ["0", "1", "2"] {
+        let args = args(&format!("{flags} --seed 1 --shard {shard}/3 --records {}", file(shard)));
+        quillpath_load::run(args, pending()).await.unwrap();
+    }
+    let merge = |shards: &[&str]| {
+        let files: Vec<_> = shards.iter().map(|shard| file(shard)).collect();
+        quillpath_load::report(args(&format!("--merge {}", files.join(" "))), pending())
+    };
+    let (merged, whole) = (merge(&["2", "0", "1"]).await.unwrap(), report(Fault::None, "").await);
+    assert_eq!(endings(&merged), [40, 0, 0, 0]);
+    let never_seen = |report: &Report| report.steps[0].summary.offer.mean_never_seen;
+    assert_eq!(never_seen(&merged), never_seen(&whole));
+    assert!(merged.html().unwrap().contains("<svg"));
+    assert!(merge(&["0", "1"]).await.is_err());
+}
