@@ -103,11 +103,13 @@ class Cluster:
 
 
 @contextlib.contextmanager
-def up(*flags: object, tenants: Mapping[str, str] | None = None) -> Iterator[Cluster]:
+def up(
+    *flags: object, tenants: Mapping[str, str] | None = None, program: str | None = None
+) -> Iterator[Cluster]:
     """Runs a cluster on free ports in a temporary folder. `tenants` maps names to keys."""
     with tempfile.TemporaryDirectory(prefix="quillpath-") as name:
         folder = Path(name)
-        argv = [binary(), "up", "--dir", name, "--port", "0", *map(str, flags)]
+        argv = [program or binary(), "up", "--dir", name, "--port", "0", *map(str, flags)]
         if tenants:
             entries = (f'[tenants.{name}]\nkeys = ["{key}"]\n' for name, key in tenants.items())
             (folder / "tenants.toml").write_text("".join(entries))

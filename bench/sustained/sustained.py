@@ -1,0 +1,180 @@
+"""Finds the sustained rate of each workload on a fresh cluster, and sets it beside the ceiling."""
+
+import argparse
+import itertools
+import json
+import os
+import random
+import shlex
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import cluster
+
+WORKLOADS = [
+    "steady",
+    "agents",
+    "long-answers",
+    "working-set",
+    "flash-crowd",
+    "invalidation",
+    "noisy-tenant",
+    "hot-prefix",
+]
+
+
+@dataclass
+class Case:
+    traffic: str
+    seed: int
+    program: str
+    label: str
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="bench/run sustained", description=__doc__)
+    add = parser.add_argument
+    add("--quick", action="store_true", help="8 small workers, and whole steps only")
+    add("--workload", nargs="+", default=["steady"], choices=[*WORKLOADS, "flood", "all"])
+    add("--trace", type=Path, help="replay this file instead of a workload")
+    add("--seed", type=int, nargs="+", help="one run each (default: fresh ones)")
+    add("--runs", type=int, default=1, help="how many fresh seeds")
+    add("--workers", type=int, help="default: 24")
+    add("--routers", type=int, default=2)
+    add("--stores", type=int, default=2)
+    add("--profile", choices=["light", "full"], default="light")
+    add("--speed", type=float, default=1)
+    add("--blocks-per-worker", type=int, help="default: 200000 light, 50000 full")
+    add("--rate", help="start the search with a whole step at this rate")
+    add("--no-search", action="store_true", help="only run --rate, which may be a list: 400,700")
+    add("--binary", nargs="+", help="the programs under test (default: this checkout's)")
+    add("--parallel", type=int, default=1, help="how many clusters to run side by side")
+    add("--up", default="", help="more flags for `quillpath up`, as in --up='--store-blocks 9'")
+    add("--load", default="", help="more flags for `quillpath load`, as in --load='--format chat'")
+    add("--out", type=Path, help="keep each run's JSON and HTML reports in this folder")
+    options = parser.parse_args()
+    small = options.quick or options.profile == "full"
+    options.blocks_per_worker = options.blocks_per_worker or (50_000 if small else 200_000)
+    options.workers = options.workers or (8 if options.quick else 24)
+    if options.quick and not options.rate and not options.trace:
+        options.rate = str(28 * options.workers * options.speed)
+    return options
+
+
+def measure(case: Case, options: argparse.Namespace) -> dict[str, Any]:
+    """One search on a cluster of its own. The client is always this checkout's."""
+    up = ["--test-hooks", *shlex.split(options.up)]
+    for name in ("workers", "routers", "stores", "profile", "speed", "blocks_per_worker"):
+        up += ["--" + name.replace("_", "-"), getattr(options, name)]
+    if case.traffic == "long-answers":
+        up += ["--decode-tokens-per-s", "50"]
+    load = [cluster.binary(), "load", "--json", "--seed", str(case.seed)]
+    load += ["--trace", str(options.trace)] if options.trace else ["--workload", case.traffic]
+    load += ["--rate", options.rate] if options.rate else []
+    load += [] if options.no_search else ["--search"]
+    load += ["--report", str(options.out / f"{case.label}.html")] if options.out else []
+
+    with cluster.up(*up, program=case.program) as running:
+        argv = [*load, "--cluster", str(running.folder), *shlex.split(options.load)]
+        pipe = subprocess.PIPE
+        with subprocess.Popen(argv, stdout=pipe, stderr=subprocess.STDOUT, text=True) as client:
+            report, last_line = None, ""
+            for line in client.stdout or []:
+                if line.startswith("{"):
+                    report = json.loads(line)
+                else:
+                    last_line = line.strip()
+                    print(f"{case.label}: {line}", end="", file=sys.stderr, flush=True)
+    result = {"traffic": case.traffic, "seed": case.seed, "binary": case.program}
+    if report is None:
+        return {**result, "error": last_line}
+    if options.out:
+        (options.out / f"{case.label}.json").write_text(json.dumps(report))
+    for step in report["steps"]:
+        del step["timeline"]
+    return {**result, **report}
+
+
+def milliseconds(seconds: float | None) -> str:
+    return "endless" if seconds is None else f"{1000 * seconds:.0f}"
+
+
+def rows(label: str, result: dict[str, Any], every_step: bool) -> list[list[str]]:
+    """A search shows the step that was sustained, or else its last."""
+    if "error" in result:
+        return [[label, result["error"]]]
+    best = result["sustained_step"]
+    steps = result["steps"] if every_step else [result["steps"][-1 if best is None else best]]
+    table = []
+    for step in steps:
+        tokens = step["tokens"] or {}
+        notes = [*step["breaches"], *result["warnings"]]
+        table.append(
+            [
+                label,
+                f"{step['rate']:.1f}",
+                f"{step['ceiling']:.1f}",
+                f"{step['share_of_ceiling']:.1%}",
+                f"{step['busiest_share']:.1%}",
+                "/".join(milliseconds(step["first_token"][q]) for q in ("p50", "p99")),
+                "/".join(milliseconds(step["extra_wait"][q]) for q in ("p90", "p99")),
+                milliseconds((step["worst_tenant"] or {}).get("first_token_p99")),
+                "/".join(f"{tokens.get(s, 0):.0f}" for s in ("fast", "peer", "store", "computed")),
+                f"{step['mean_never_seen']:.0f}",
+                "; ".join(["sustained" if step["sustained"] else "NOT SUSTAINED", *notes]),
+            ]
+        )
+    return table
+
+
+HEADINGS = [
+    ["run", "rate", "ceiling", "share", "busiest", "first token", "extra wait", "worst tenant"]
+    + ["tokens a request", "never", "result"],
+    ["", "/s", "/s", "", "5 s", "p50/p99 ms", "p90/p99 ms", "p99 ms"]
+    + ["fast/peer/store/computed", "seen", ""],
+]
+
+
+def print_table(table: list[list[str]]) -> None:
+    columns = itertools.zip_longest(*(row[:-1] for row in table), fillvalue="")
+    widths = [max(map(len, column)) for column in columns]
+    for row in table:
+        print("  ".join([*map(str.ljust, row[:-1], widths), row[-1]]).rstrip())
+
+
+def main() -> int:
+    options = parse_options()
+    if "QUILLPATH_BIN" not in os.environ:
+        subprocess.run(["cargo", "build", "--release", "--quiet"], cwd=cluster.ROOT, check=True)
+    if options.out:
+        options.out.mkdir(parents=True, exist_ok=True)
+    workloads = WORKLOADS if "all" in options.workload else options.workload
+    traffic = [options.trace.stem] if options.trace else workloads
+    seeds = options.seed or [random.randrange(10**6) for _ in range(options.runs)]
+    programs = [str(Path(path).resolve()) for path in options.binary or [cluster.binary()]]
+    cases = [
+        Case(name, seed, program, f"{name}-{seed}" + (f"-bin{i}" if len(programs) > 1 else ""))
+        for seed, name, (i, program) in itertools.product(seeds, traffic, enumerate(programs))
+    ]
+    with ThreadPoolExecutor(options.parallel) as pool:
+        results = list(pool.map(lambda case: measure(case, options), cases))
+
+    print(
+        f"{options.workers} {options.profile} workers of {options.blocks_per_worker} blocks at "
+        f"speed {options.speed}, {options.routers} routers, {options.stores} stores; "
+        f"{min(options.parallel, len(cases))} at a time on {os.cpu_count()} cores"
+    )
+    body = (rows(c.label, r, options.no_search) for c, r in zip(cases, results, strict=True))
+    print_table([*HEADINGS, *itertools.chain.from_iterable(body)])
+    wrong = sum(result.get("wrong", 0) for result in results)
+    rates = [result.get("sustained_rate") for result in results]
+    print(json.dumps({"sustained_rates": rates, "wrong": wrong, "runs": results}))
+    return int(wrong > 0 or any("error" in result for result in results))
+
+
+if __name__ == "__main__":
+    sys.exit(main())
