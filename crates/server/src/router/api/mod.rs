@@ -14,6 +14,7 @@ mod output;
 mod reply;
 mod resume;
 mod service;
+mod share;
 mod stop;
 #[cfg(test)]
 mod tests;
@@ -77,9 +78,10 @@ pub struct ApiArgs {
     #[arg(long, value_name = "MIB", default_value_t = 1024)]
     pub memo_mib: u32,
 
-    /// Memory for the bodies of requests in flight. Requests past it get a 429
-    #[arg(long, value_name = "MIB", default_value_t = 4096, value_parser = clap::value_parser!(u32).range(16..))]
-    pub request_mib: u32,
+    /// Total size of the requests in flight. More get a 429 [default: a quarter of the host's
+    /// memory, up to 8192]
+    #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u32).range(32..))]
+    pub request_mib: Option<u32>,
 
     /// Client connections open at once. Requests on further ones get a 429
     #[arg(long, value_name = "N", default_value_t = 100_000, value_parser = clap::value_parser!(u32).range(1..))]
@@ -89,6 +91,12 @@ pub struct ApiArgs {
 fn model_tokenizer(text: &str) -> Result<(String, PathBuf), &'static str> {
     let (model, folder) = text.split_once('=').ok_or("expected MODEL=DIR")?;
     Ok((model.to_owned(), folder.into()))
+}
+
+/// 8 GiB holds 50,000 streams with prompts of 140 KB.
+fn default_request_bytes() -> usize {
+    let host = rustix::system::sysinfo();
+    (host.totalram as usize * host.mem_unit as usize / 4).min(8 << 30)
 }
 
 pub struct Api {
@@ -122,6 +130,8 @@ impl Api {
         let model_encoders = (args.model_tokenizer.iter())
             .map(|(model, folder)| Ok((model.clone(), encoder(Some(folder))?)))
             .collect::<anyhow::Result<_>>()?;
+        let request_bytes =
+            args.request_mib.map_or_else(default_request_bytes, |mib| (mib as usize) << 20);
         let listener = http::bind(args.http)
             .with_context(|| format!("cannot listen for clients on {}", args.http))?;
         Ok(Arc::new(Self {
@@ -135,8 +145,9 @@ impl Api {
                 drain_time: DRAIN_TIME,
             },
             tenants,
-            intake: Intake::new((args.request_mib as usize) << 20, BODY_TIME),
-            offload: Offload::new(),
+            intake: Intake::new(request_bytes, BODY_TIME),
+            // Half the cores, so that cold prompts cannot starve the streams in flight.
+            offload: Offload::new(std::thread::available_parallelism()?.get().div_ceil(2)),
             default_encoder,
             model_encoders,
         }))

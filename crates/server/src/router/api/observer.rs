@@ -9,6 +9,7 @@ use quillpath_core::wire::TokenSources;
 
 use super::Reply;
 use super::error::ApiError;
+use super::share::Room;
 
 /// Hears of completion and chat requests. It is called on the I/O threads, so it must be quick.
 ///
@@ -59,12 +60,14 @@ pub(super) struct Tally {
     pub tenant: Option<Tenant>,
     pub outcome: Outcome,
     pub output_tokens: u32,
+    /// Held here because a tally lasts exactly as long as its request.
+    pub room: Option<Room>,
 }
 
 impl Tally {
     pub fn open(observer: Arc<dyn Observer>) -> Self {
         observer.received();
-        Self { observer, tenant: None, outcome: Outcome::Cancelled, output_tokens: 0 }
+        Self { observer, tenant: None, outcome: Outcome::Cancelled, output_tokens: 0, room: None }
     }
 
     pub fn began(&self, wait: Duration, sources: TokenSources) {

@@ -9,7 +9,7 @@ use hyper::header::{ALLOW, CONNECTION, HeaderName, HeaderValue};
 use hyper::{Method, Response, StatusCode};
 use quillpath_core::model::ModelSpec;
 use quillpath_core::wire::TokenSources;
-use quillpath_core::{MAX_PROMPT_TOKENS, Namespace};
+use quillpath_core::{MAX_PROMPT_TOKENS, Namespace, Tenant};
 use quillpath_prompt::{Body, Kind, Prompt, StreamOptions};
 use serde_json::json;
 
@@ -19,6 +19,7 @@ use super::head::{Head, header_value};
 use super::observer::Tally;
 use super::output::Output;
 use super::resume::Digest;
+use super::share::Room;
 use super::{Answer, Api, Backend, Observer, Reply, Request, reply};
 use crate::{clock, http};
 
@@ -116,6 +117,7 @@ fn wrong_method(allowed: &Method) -> Response<Reply> {
 /// A request that is ready for a backend, and what its response will need.
 struct Prepared {
     request: Request,
+    room: Room,
     output: Output,
     /// `None` if the answer is not streamed.
     stream: Option<(Digest, UsageEvents)>,
@@ -140,20 +142,21 @@ impl<B: Backend> Service<B> {
     }
 
     async fn tokenize(&self, head: &Head, body: Incoming) -> Result<Response<Reply>, ApiError> {
-        head.tenant()?;
-        let body = self.parse(Kind::Tokenize, self.api.intake.read(body).await?).await?;
+        let tenant = head.tenant()?;
+        let (bytes, _room) = self.api.intake.read(tenant, body).await?;
+        let body = self.parse(tenant, Kind::Tokenize, bytes).await?;
         let tokenizer = self.api.encoder(&self.model(&body)?.name).tokenizer().clone();
         let is_heavy = body.bytes.len() > LIGHT_TOKENIZE_BYTES;
         let work = move || {
             let tokens = tokenizer.encode(&body)?;
             Ok(super::format::token_list(&tokens))
         };
-        self.api.offload.run(is_heavy, work).await.map(reply::json)
+        self.api.offload.run(tenant, is_heavy, work).await.map(reply::json)
     }
 
-    async fn parse(&self, kind: Kind, bytes: Bytes) -> Result<Body, ApiError> {
+    async fn parse(&self, tenant: &Tenant, kind: Kind, bytes: Bytes) -> Result<Body, ApiError> {
         let is_heavy = bytes.len() > Body::HEAVY_BYTES;
-        self.api.offload.run(is_heavy, move || Body::parse(kind, bytes)).await
+        self.api.offload.run(tenant, is_heavy, move || Body::parse(kind, bytes)).await
     }
 
     fn model(&self, body: &Body) -> Result<Arc<ModelSpec>, ApiError> {
@@ -187,15 +190,15 @@ impl<B: Backend> Service<B> {
         model: &Arc<ModelSpec>,
         namespace: &Namespace,
     ) -> Result<Prompt, ApiError> {
-        let encoder = self.api.encoder(&model.name);
+        let (encoder, tenant) = (self.api.encoder(&model.name), &namespace.tenant);
         if body.bytes.len() > Body::HEAVY_BYTES {
             let (encoder, body) = (encoder.clone(), body.clone());
             let (model, namespace) = (model.clone(), namespace.clone());
             let work = move || encoder.prompt(&body, &model, &namespace);
-            return self.api.offload.run(true, work).await;
+            return self.api.offload.run(tenant, true, work).await;
         }
         let pending = encoder.begin(body, model, namespace)?;
-        self.api.offload.run(pending.is_heavy(), move || pending.finish()).await
+        self.api.offload.run(tenant, pending.is_heavy(), move || pending.finish()).await
     }
 
     async fn prepare(
@@ -205,9 +208,9 @@ impl<B: Backend> Service<B> {
         body: Incoming,
     ) -> Result<Prepared, ApiError> {
         let tenant = head.tenant()?.clone();
-        let bytes = self.api.intake.read(body).await?;
+        let (bytes, room) = self.api.intake.read(&tenant, body).await?;
         let arrived = clock::now();
-        let body = self.parse(shape.kind(), bytes).await?;
+        let body = self.parse(&tenant, shape.kind(), bytes).await?;
         let model = self.model(&body)?;
         if head.last_event_id.is_some() && (model.is_engine() || !body.stream) {
             return Err(ApiError::bad_request(match body.stream {
@@ -235,16 +238,18 @@ impl<B: Backend> Service<B> {
         let (wanted, path) = (output.wanted(), shape.path());
         let request =
             Request { model, namespace, prompt, output: wanted, arrived, path, headers, body };
-        Ok(Prepared { request, output, stream })
+        Ok(Prepared { request, room, output, stream })
     }
 
     async fn generate(&self, shape: Shape, head: &Head, body: Incoming) -> Response<Reply> {
         let mut tally = Tally::open(self.observer.clone());
         tally.tenant.clone_from(&head.tenant);
-        let Prepared { request, output, stream } = match self.prepare(shape, head, body).await {
+        let Prepared { request, room, output, stream } = match self.prepare(shape, head, body).await
+        {
             Ok(prepared) => prepared,
             Err(error) => return tally.refuse(error),
         };
+        tally.room = Some(room);
         let (model, arrived) = (request.model.clone(), request.arrived);
         let prompt_tokens = request.prompt.token_count() as u32;
         let answer = match self.backend.start(request).await {

@@ -97,15 +97,18 @@ async fn connections_past_the_limit_are_told_to_retry() {
 }
 
 #[tokio::test]
-async fn bodies_in_flight_share_one_budget_and_give_it_back() {
-    let router = Router::configured(Script::NeverBegin, &["--request-mib=16"], |_| {});
-    let big = json!({"model": "engine", "padding": " ".repeat(9 << 20)});
-    let holder = router.begin(big.clone()).await;
-    eventually("it starts", async || router.in_flight() == 1).await;
+async fn requests_in_flight_share_one_budget_that_no_tenant_can_empty() {
+    let router = Router::configured(Script::PauseAt(2), &["--request-mib=32"], |_| {});
+    let big = json!({"stream": true, "padding": " ".repeat(13 << 20)});
+    let holders = [router.begin(big.clone()).await, router.begin(big).await];
+    eventually("they start", async || router.in_flight() == 2).await;
     *router.fleet.script.lock() = Script::Whole;
-    router.post(CHAT, &[], padded("stand-in", 9 << 20)).await.assert_error(429, "memory");
-    drop(holder);
-    eventually("it is cancelled", async || router.in_flight() == 0).await;
+    let (body, stranger) = (padded("stand-in", 3 << 20), [("authorization", "Bearer b")]);
+    router.post(CHAT, &[], &body).await.assert_error(429, "memory");
+    assert_eq!(router.post(CHAT, &stranger, &body).await.status, 200);
+    router.post(CHAT, &stranger, padded("stand-in", 7 << 20)).await.assert_error(429, "memory");
+    drop(holders);
+    eventually("they end", async || router.fleet.ended.lock().len() == 5).await;
     assert_eq!(router.post(CHAT, &[], padded("stand-in", LIMIT)).await.status, 200);
 }
 

@@ -63,7 +63,7 @@ struct Scripted {
     wanted: Range<u32>,
     relayed: VecDeque<Result<&'static str, Refusal>>,
     gate: CancellationToken,
-    _held: (Arc<()>, Bytes),
+    _held: Arc<()>,
 }
 
 impl Backend for Fleet {
@@ -80,7 +80,7 @@ impl Backend for Fleet {
 
     async fn start(&self, request: Request) -> Result<Scripted, Refusal> {
         assert!(!request.output.is_empty());
-        let _held = (self.in_flight.clone(), request.body.clone());
+        let _held = self.in_flight.clone();
         let (script, wanted) = (self.script.lock().clone(), request.output.clone());
         let seed = seed(&request.namespace, &request.prompt.all_tokens());
         let relayed = match &script {
