@@ -184,22 +184,20 @@ async fn misses(store: &Store, done: impl Fn() -> bool) -> Result<Vec<Duration>>
 /// Writes as fast as the disk takes it, through several turnovers.
 async fn burst(store: &Store, runs: u64, figures: &mut Figures) -> Result<()> {
     let mut client = store.connect().await?;
-    let (started, mut peak_disk) = (Instant::now(), 0.0_f64);
+    let started = Instant::now();
     for first in (0..runs).step_by(1_000) {
         for message in (first..first + 1_000).step_by(20) {
             client.write(message..message + 20)?;
         }
         client.read([first + 999].into_iter(), true).await?;
-        peak_disk = peak_disk.max(store.metric("disk_bytes")?);
         let allowed = if first + 1_000 < runs { 64e6 } else { 0.0 };
         while store.metric("queued_bytes")? > allowed {
             sleep(Duration::from_millis(2)).await;
         }
     }
-    let (written, held) = (store.metric("written_blocks_total")?, store.metric("blocks")?);
+    let written = store.metric("written_blocks_total")?;
     figures.add("burst_million_blocks_per_s", written / started.elapsed().as_secs_f64() / 1e6);
     figures.add("burst_cpu_us_per_block", store.cpu_seconds()? * 1e6 / written);
-    figures.add("peak_disk_bytes_per_block", peak_disk / held);
     figures.add("memory_after_burst_mb", store.memory_bytes()? / 1e6);
     Ok(())
 }
@@ -265,7 +263,13 @@ async fn measure(binary: &Path, blocks: u64, profile: Profile) -> Result<Figures
     );
 
     let held = store.metric("blocks")?;
+    // The database never shrinks, so this is its peak.
+    figures.add("disk_bytes_per_block", store.metric("disk_bytes")? / held);
     figures.add("held_percent", 100.0 * held / blocks as f64);
+    // The kill lands while these are being committed.
+    let (mut client, last) = (store.connect().await?, ABSENT - 5_000..ABSENT);
+    client.write(last.clone())?;
+    client.read(last.take(1), true).await?;
     drop(store);
     let killed = Instant::now();
     let store = Store::start(&mut command, profile).await?;

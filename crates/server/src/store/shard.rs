@@ -26,6 +26,8 @@ use crate::uplink::Holder;
 
 /// Writes past this are dropped. It is several seconds of a busy store's traffic.
 const MAX_QUEUED_BYTES: usize = 128 << 20;
+/// Keeps a whole chunk's records well within a frame.
+const MAX_RECORD_BYTES: usize = 64 << 10;
 
 pub struct Shard {
     pub(super) state: Mutex<State>,
@@ -83,9 +85,10 @@ impl Shard {
         Ok(shard)
     }
 
-    /// Answers the reads that are queued, commits the writes, and closes the disk.
+    /// Withdraws from the routers, answers the queued reads, commits the writes, and closes the disk.
     pub fn close(&self) {
         self.state.lock().stopping = true;
+        (self.changed)();
         self.wake_writer.notify_one();
         for _ in 0..READERS {
             self.reads.0.send(None).expect("the shard holds the receiver");
@@ -137,11 +140,12 @@ impl Shard {
         part: &ChunkPart,
         mut records: Bytes,
     ) -> Result<(), Rejected> {
-        if records.is_empty() {
+        let given = part.span.keys.len().saturating_sub(part.skip.into());
+        if !(1..=given * MAX_RECORD_BYTES).contains(&records.len()) {
             return Err(Rejected::Malformed);
         }
         let written = state.catalog.write(part, records.len())?;
-        let mut new_blocks = part.span.keys.len() - usize::from(part.skip);
+        let mut new_blocks = given;
         for old in written.replaced {
             new_blocks -= old.blocks.len();
             self.metrics.replaced_blocks.inc_by(old.blocks.len() as u64);
@@ -190,13 +194,18 @@ impl Shard {
     }
 }
 
+/// A store that is draining takes no more reads, so it tells routers that it holds nothing.
 impl Holder for Shard {
     fn take_events(&self) -> Vec<Event> {
-        self.state.lock().catalog.take_events()
+        let mut state = self.state.lock();
+        if state.stopping { vec![Event::Cleared] } else { state.catalog.take_events() }
     }
 
     fn snapshot(&self) -> (Vec<Event>, Vec<Event>) {
-        let catalog = &mut self.state.lock().catalog;
-        (catalog.take_events(), catalog.snapshot())
+        let mut state = self.state.lock();
+        if state.stopping {
+            return (vec![Event::Cleared], Vec::new());
+        }
+        (state.catalog.take_events(), state.catalog.snapshot())
     }
 }

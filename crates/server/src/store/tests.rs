@@ -202,6 +202,59 @@ fn a_full_disk_withdraws_everything_and_the_store_carries_on() {
 }
 
 #[test]
+#[ignore = "fills its disk: set TMPDIR to a file system of 128 MiB"]
+fn a_disk_that_others_fill_shrinks_the_store_and_lets_it_recover() {
+    let dir = tempdir().unwrap();
+    let disk = rustix::fs::statvfs(dir.path()).unwrap();
+    assert_eq!(disk.f_blocks * disk.f_frsize, 128 << 20);
+    let data = dir.path().join("data");
+    let mut families = 0..;
+    let mut churn = |store: &Store| {
+        let chunks: Vec<_> = families.by_ref().take(12_000).map(|n| chunk(n, 0, 64)).collect();
+        for batch in chunks.chunks(100) {
+            batch.iter().for_each(|keys| store.write(keys));
+            store.settle();
+        }
+        let held = chunks.iter().filter(|keys| store.held(keys) > 0);
+        held.inspect(|keys| assert_eq!(store.read(keys, 0), records(keys))).count()
+    };
+    let fill = |name| assert!(fs::write(dir.path().join(name), vec![1; 128 << 20]).is_err());
+
+    let store = Store::open(&data, 600_000);
+    assert_eq!(churn(&store), 9_375);
+    fill("other");
+    assert!((1..9_375).contains(&churn(&store)));
+    drop(store);
+
+    fs::remove_dir_all(&data).unwrap();
+    fill("another");
+    let store = Store::open(&data, 600_000);
+    assert_eq!(churn(&store), 0);
+    ["other", "another"].iter().for_each(|name| fs::remove_file(dir.path().join(name)).unwrap());
+    assert!((0..100).any(|_| churn(&store) == 9_375));
+}
+
+#[test]
+fn a_draining_store_announces_nothing() {
+    let dir = tempdir().unwrap();
+    let store = Store::open(dir.path(), 1_000);
+    store.write(&chunk(1, 1, 64));
+    let shard = store.0.clone();
+    drop(store);
+    assert_eq!(shard.take_events(), [Event::Cleared]);
+    assert_eq!(shard.snapshot().1, []);
+}
+
+#[test]
+fn empty_and_oversized_records_are_dropped_and_counted() {
+    let dir = tempdir().unwrap();
+    let (store, keys) = (Store::open(dir.path(), 1_000), chunk(1, 1, 1));
+    store.write_as(&keys, 0, Vec::new());
+    store.write_as(&keys, 0, vec![0; 65_537]);
+    assert_eq!((store.held(&keys), store.0.metrics.dropped_malformed.get()), (0, 2));
+}
+
+#[test]
 fn a_smaller_size_after_a_restart_keeps_the_newest_blocks() {
     let dir = tempdir().unwrap();
     let store = Store::open(dir.path(), 1_000);
