@@ -44,14 +44,14 @@ impl Workers {
     }
 
     /// The blocks in the emptiest fast tier, if every worker says how many it holds.
-    pub async fn fewest_blocks(&self) -> Option<u32> {
+    pub async fn fewest_blocks(&self) -> Option<f64> {
         let blocks = |metrics: anyhow::Result<Bytes>| {
             let metrics = metrics.ok()?;
             let mut lines = str::from_utf8(&metrics).ok()?.lines();
-            lines.find_map(|line| line.strip_prefix(BLOCKS_GAUGE)?.parse().ok())
+            lines.find_map(|line| line.strip_prefix(BLOCKS_GAUGE)?.parse::<f64>().ok())
         };
-        // `None` is the least, so one silent worker makes the answer unknown.
-        self.ask_all(Method::GET, "/metrics", String::new()).await.into_iter().map(blocks).min()?
+        let replies = self.ask_all(Method::GET, "/metrics", String::new()).await;
+        replies.into_iter().map(blocks).collect::<Option<Vec<_>>>()?.into_iter().reduce(f64::min)
     }
 
     async fn ask_all(

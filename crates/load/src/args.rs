@@ -40,6 +40,11 @@ pub struct Args {
     #[arg(long, help_heading = "Traffic")]
     pub search: bool,
 
+    /// Start the search's short steps at this rate and climb, for routers that never refuse
+    #[arg(long, value_name = "RATE", value_parser = positive, requires = "search")]
+    #[arg(conflicts_with = "rate", help_heading = "Traffic")]
+    pub ramp_from: Option<f64>,
+
     /// Decides a workload's requests, and gives a trace's ids other tokens [default: at random for
     /// a workload]
     #[arg(long, help_heading = "Traffic")]

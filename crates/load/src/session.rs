@@ -24,6 +24,7 @@ use crate::{Request, Segment};
 const SETTLE: Duration = Duration::from_secs(1);
 /// Workers evict runs of blocks, so a full tier is a little under its capacity.
 const FULL_SHARE: f64 = 0.97;
+const HASTE: f64 = 50.0;
 const MOST_TOP_UPS: u32 = 30;
 /// A step's requests and answers are held in memory.
 const MOST_REQUESTS: f64 = 50e6;
@@ -158,9 +159,10 @@ impl<'a> Session<'a> {
 
     fn search(&mut self) -> anyhow::Result<()> {
         self.warm_up(true)?;
-        let mut search = Some(match self.args.rate.first() {
-            Some(&rate) => Search::near(rate),
-            None => Search::below(self.traffic.expected_ceiling()),
+        let mut search = Some(match (self.args.rate.first(), self.args.ramp_from) {
+            (Some(&rate), _) => Search::near(rate),
+            (None, Some(rate)) => Search::climbing(rate, self.traffic.expected_ceiling()),
+            (None, None) => Search::below(self.traffic.expected_ceiling()),
         });
         // A burst takes a third of a step, and needs longer to show its effect.
         let short_share = if self.args.workload.has_burst() { 0.4 } else { 0.2 };
@@ -186,19 +188,26 @@ impl<'a> Session<'a> {
         }
         if is_due {
             let began = Instant::now();
-            let speed = self.target.fleet.speed;
-            // The full profile's compute is bound by the CPU, so only its copies could go faster.
-            let boost = if self.target.profile == Profile::Light { 50.0 } else { 1.0 };
-            let hastened =
-                if self.leads() && boost > 1.0 { self.set_speed(speed * boost) } else { 0 };
-            let sent = self.send_warm_up(requests);
-            let restored = if hastened > 0 { self.set_speed(speed) } else { 0 };
-            ensure!(restored >= hastened, "some workers did not go back to their own speed");
-            sent?;
+            self.in_haste(|session| session.send_warm_up(requests))?;
             eprintln!("warmed up in {:.1?}", began.elapsed());
         }
         self.run.fast_tiers = self.fast_tiers();
         Ok(())
+    }
+
+    /// Does untimed work with the workers sped up, where they allow it.
+    fn in_haste(
+        &mut self,
+        work: impl FnOnce(&mut Self) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let speed = self.target.fleet.speed;
+        // The full profile's compute is bound by the CPU, whatever its pace.
+        let can_hasten = self.leads() && self.target.profile == Profile::Light;
+        let hastened = if can_hasten { self.set_speed(speed * HASTE) } else { 0 };
+        let done = work(self);
+        let restored = if can_hasten { self.set_speed(speed) } else { 0 };
+        ensure!(restored >= hastened, "some workers did not go back to their own speed");
+        done
     }
 
     fn send_warm_up(&mut self, requests: Vec<Request>) -> anyhow::Result<()> {
@@ -251,10 +260,11 @@ impl<'a> Session<'a> {
             eprintln!("{}", step_line(&summary));
         }
         self.run.steps.push(step);
-        if has_next && !self.traffic.is_trace() {
+        if has_next && !self.traffic.is_trace() && !unanswered.is_empty() {
             // Their tokens now count as seen, so the next step must not be left to compute them.
             let again = unanswered.into_iter().map(|r| Request { output_tokens: 1, ..r }).collect();
-            self.sender.closed_loop("catching up", again, self.at_once())?;
+            let at_once = self.at_once();
+            self.in_haste(|session| session.sender.closed_loop("catching up", again, at_once))?;
         }
         Ok(summary)
     }
@@ -289,7 +299,7 @@ impl<'a> Session<'a> {
         }
         let full = FULL_SHARE * f64::from(self.target.fleet.blocks_per_worker);
         match self.sender.runtime.block_on(self.workers.fewest_blocks()) {
-            Some(blocks) if f64::from(blocks) >= full => FastTiers::Full,
+            Some(blocks) if blocks >= full => FastTiers::Full,
             None if !self.args.no_fill => FastTiers::Unverified,
             _ => FastTiers::NotFull,
         }

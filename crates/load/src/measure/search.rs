@@ -2,7 +2,9 @@
 
 /// Short steps end when they have the rate between bounds this close.
 const SHORT_RESOLUTION: f64 = 1.08;
-const MOST_SHORT_STEPS: u32 = 7;
+const MOST_SHORT_STEPS: u32 = 10;
+/// No short step exceeds the best so far by more than this factor.
+const CLIMB: f64 = 1.3;
 const WHOLE_RESOLUTION: f64 = 1.03;
 /// Whole steps end after this many if one held, and after twice as many if none did.
 const WHOLE_STEPS: u32 = 3;
@@ -27,7 +29,12 @@ pub struct Search {
 
 impl Search {
     pub fn below(ceiling: f64) -> Self {
-        Self::at(ceiling, Trial { rate: 0.8 * ceiling, is_whole: false })
+        Self::climbing(0.8 * ceiling, ceiling)
+    }
+
+    /// Starts low, so that no step overloads the fleet by much.
+    pub fn climbing(rate: f64, ceiling: f64) -> Self {
+        Self::at(ceiling, Trial { rate, is_whole: false })
     }
 
     /// Starts with a whole step at a rate that is known to be close.
@@ -54,7 +61,7 @@ impl Search {
                 let rate = 0.97 * self.held.unwrap_or(high / 2.0);
                 return Some(Self::at(self.ceiling, Trial { rate, is_whole: true }));
             }
-            self.trial.rate = low.midpoint(high);
+            self.trial.rate = low.midpoint(high).min(self.held.map_or(high, |low| low * CLIMB));
             return Some(self);
         }
         let stride = 1.0 + 0.025 * f64::from(1 << self.steps.min(4));
@@ -91,7 +98,7 @@ mod tests {
                     search = going.after(held);
                     steps += 1;
                 }
-                assert!(best > 0.83 * limit && steps <= 13, "{limit} × {flattery}: {best}");
+                assert!(best > 0.83 * limit && steps <= 16, "{limit} × {flattery}: {best}");
             }
         }
     }
