@@ -6,9 +6,6 @@ use crate::BLOCK_TOKENS;
 use crate::index::Slot;
 use crate::wire::{Paces, Plan, TokenSources};
 
-/// Routes do not name peers yet.
-const COPIES: bool = false;
-
 /// What the index says of one prompt. It is gathered first, so that the pool is not locked while
 /// the index is searched.
 pub struct Holders {
@@ -48,7 +45,7 @@ impl Survey {
 
     /// Where a worker with the first `own` blocks would get a prompt.
     pub fn tokens(&self, query: &Query<'_>, own: u32, paces: &Paces) -> TokenSources {
-        let peer_to = if COPIES && paces.peer > 0.0 { self.peer_to.max(own) } else { own };
+        let peer_to = if paces.peer > 0.0 { self.peer_to.max(own) } else { own };
         let store_to = if paces.store > 0.0 { query.stored_to(peer_to) } else { peer_to };
         let [fast, peer, store] =
             [own, peer_to - own, store_to - peer_to].map(|blocks| blocks * BLOCK_TOKENS as u32);
@@ -83,7 +80,7 @@ impl Survey {
         }
         match best {
             (seconds, Some((slot, source, peer_to)))
-                if COPIES && paces.peer > 0.0 && seconds < rest_s(own) =>
+                if paces.peer > 0.0 && seconds < rest_s(own) =>
             {
                 let peer = Some(source.member.clone());
                 (Plan { peer, peer_to, store_to: query.stored_to(peer_to) }, Some(slot))

@@ -66,7 +66,7 @@ pub async fn run(args: Args) -> Result<()> {
         blocks: args.blocks_per_worker as usize,
         speed: args.speed,
         decode_tokens_per_s: args.decode_tokens_per_s,
-        tactics: Tactics::STOCK,
+        tactics: Tactics::QUILLPATH,
     };
     let worker = Worker::new(StandIn::new(args.model.spec(), secret), config);
 
