@@ -1,4 +1,4 @@
-//! All of a router's streams: what to apply, what to repair first, and what to give up.
+//! The streams that one thread applies: what to apply, what to repair first, and what to give up.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -19,9 +19,9 @@ const SPARE_LAG: Duration = Duration::from_millis(25);
 /// A batch that has waited this long shows that the router cannot follow every stream. Giving up
 /// that batch's stream keeps the others' leases alive, where a longer queue would end them all.
 const SHEDDING_LAG: Duration = Duration::from_secs(1);
-
-/// [`Progress`], summed over every stream that the router has had.
-pub type Totals = Progress;
+/// Streams are given up at a pace that would take this long for all. A passing stall makes every
+/// batch late, and must not cost every stream a snapshot.
+const SHEDDING_SPAN: Duration = Duration::from_secs(4);
 
 struct Stream {
     subscriber: Subscriber,
@@ -39,7 +39,9 @@ pub struct Intake {
     streams: Vec<Option<Stream>>,
     needy: VecDeque<Slot>,
     turns: Vec<(Slot, Time)>,
-    departed: Totals,
+    count: u32,
+    next_shedding: Time,
+    departed: Progress,
 }
 
 impl Intake {
@@ -50,7 +52,9 @@ impl Intake {
             streams: Vec::new(),
             needy: VecDeque::new(),
             turns: Vec::new(),
-            departed: Totals::default(),
+            count: 0,
+            next_shedding: Time::ZERO,
+            departed: Progress::default(),
         }
     }
 
@@ -61,6 +65,7 @@ impl Intake {
         let subscriber = Subscriber::new(slot, incarnation);
         self.streams[position] = Some(Stream { subscriber, queued: true });
         self.needy.push_back(slot);
+        self.count += 1;
     }
 
     /// Frees the slot, and all that its node reported.
@@ -70,19 +75,26 @@ impl Intake {
         };
         self.leases.credit_until(slot, Time::ZERO);
         self.index.forget(slot);
+        self.count -= 1;
         self.needy.retain(|&needy| needy != slot);
         self.turns.retain(|&(turn, _)| turn != slot);
         let progress = stream.subscriber.progress();
         // Batches that a departed node never delivered are no longer owed.
-        self.departed = add(self.departed, Progress { applied: progress.published, ..progress });
+        self.departed = self.departed + Progress { applied: progress.published, ..progress };
     }
 
     /// Takes a report that has waited `lag` since it was read from its link.
     pub fn receive(&mut self, slot: Slot, report: &Report, lag: Duration, now: Time) {
         let Some(Some(stream)) = self.streams.get_mut(slot.0 as usize) else { return };
         let subscriber = &mut stream.subscriber;
-        if lag > SHEDDING_LAG && matches!(report.body, ReportBody::Batch(_)) {
-            subscriber.abandon();
+        if lag > SHEDDING_LAG
+            && now >= self.next_shedding
+            && matches!(report.body, ReportBody::Batch(_))
+            && subscriber.abandon()
+        {
+            // Turns missed while this thread was not running are kept, up to a few percent.
+            let earliest = now - SHEDDING_SPAN / 40;
+            self.next_shedding = self.next_shedding.max(earliest) + SHEDDING_SPAN / self.count;
         }
         subscriber.receive(report, &self.index, now);
         self.leases.credit_until(slot, subscriber.credited_until());
@@ -115,32 +127,13 @@ impl Intake {
         repairs
     }
 
-    /// Whether every node that answers has had its first snapshot applied, or refused.
-    pub fn is_caught_up(&self, now: Time) -> bool {
-        self.progress().all(|(slot, progress)| {
-            self.leases.is_credited(slot, now)
-                || progress.gaps + progress.abandoned > 0
-                || !self.leases.is_responsive(slot, now)
-        })
-    }
-
     pub fn progress(&self) -> impl Iterator<Item = (Slot, Progress)> {
         let slots = (0..).map(Slot).zip(&self.streams);
         slots.filter_map(|(slot, stream)| Some((slot, stream.as_ref()?.subscriber.progress())))
     }
 
-    pub fn totals(&self) -> Totals {
-        self.progress().map(|(_, progress)| progress).fold(self.departed, add)
-    }
-}
-
-fn add(a: Progress, b: Progress) -> Progress {
-    Progress {
-        published: a.published.wrapping_add(b.published),
-        applied: a.applied.wrapping_add(b.applied),
-        gaps: a.gaps + b.gaps,
-        replays: a.replays + b.replays,
-        snapshots: a.snapshots + b.snapshots,
-        abandoned: a.abandoned + b.abandoned,
+    /// The sum over every stream that there has been.
+    pub fn totals(&self) -> Progress {
+        self.progress().fold(self.departed, |sum, (_, progress)| sum + progress)
     }
 }

@@ -21,7 +21,7 @@ mod tests;
 
 use std::time::Duration;
 
-pub use intake::{Intake, Totals};
+pub use intake::Intake;
 pub use leases::{Leases, MAX_SLOTS};
 pub use publisher::Publisher;
 pub use roster::Roster;

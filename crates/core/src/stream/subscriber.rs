@@ -1,5 +1,6 @@
 //! A router's end of one node's stream.
 
+use std::ops::Add;
 use std::time::Duration;
 
 use super::LEASE;
@@ -25,6 +26,21 @@ pub struct Progress {
     pub snapshots: u64,
     /// Times that the index refused an event, or the router had no time for a batch.
     pub abandoned: u64,
+}
+
+impl Add for Progress {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            published: self.published.wrapping_add(other.published),
+            applied: self.applied.wrapping_add(other.applied),
+            gaps: self.gaps + other.gaps,
+            replays: self.replays + other.replays,
+            snapshots: self.snapshots + other.snapshots,
+            abandoned: self.abandoned + other.abandoned,
+        }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -137,12 +153,13 @@ impl Subscriber {
         applied
     }
 
-    /// Stops following the stream. Its batches cost nothing until a snapshot is asked for.
-    pub fn abandon(&mut self) {
-        if self.contents != Contents::Unknown {
-            self.contents = Contents::Unknown;
-            self.progress.abandoned += 1;
-        }
+    /// Stops following the stream, so that its batches cost nothing until a snapshot is asked for.
+    /// Returns whether it was being followed.
+    pub fn abandon(&mut self) -> bool {
+        let followed =
+            std::mem::replace(&mut self.contents, Contents::Unknown) != Contents::Unknown;
+        self.progress.abandoned += u64::from(followed);
+        followed
     }
 
     /// The repair to ask for, if one is needed and none is under way. Call only to send it.

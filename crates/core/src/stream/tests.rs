@@ -246,22 +246,39 @@ fn a_lagging_router_gives_up_a_stream_and_repairs_it_only_with_time_to_spare() {
     assert_eq!((pair.repair(), pair.credit(0)), (vec![Repair::Snapshot], 2));
 }
 
+fn crowd(nodes: u32) -> Intake {
+    let mut intake = Intake::new(Arc::new(Index::new(usize::MAX)), Arc::default());
+    (0..nodes).for_each(|slot| intake.join(Slot(slot), Incarnation(1)));
+    intake
+}
+
 #[test]
-fn frozen_nodes_hold_up_neither_repairs_nor_readiness() {
-    let leases = Arc::<Leases>::default();
-    let mut intake = Intake::new(Arc::new(Index::new(usize::MAX)), leases.clone());
-    let mut now = Time::ZERO;
-    for slot in (0..40).map(Slot) {
-        intake.join(slot, Incarnation(1));
-        leases.answered(slot, now);
-    }
+fn frozen_nodes_do_not_hold_up_the_repairs_of_others() {
+    let (mut intake, mut now) = (crowd(40), Time::ZERO);
     let mut asked = intake.repairs(NO_LAG, now).len();
-    assert!(asked < 40 && !intake.is_caught_up(now));
+    assert!(asked < 40);
     while now < Time::ZERO + LEASE {
         now += Duration::from_millis(100);
         asked += intake.repairs(NO_LAG, now).len();
     }
-    assert_eq!((asked, intake.is_caught_up(now)), (40, true));
+    assert_eq!(asked, 40);
+}
+
+#[test]
+fn a_passing_stall_costs_few_streams_and_a_lasting_one_as_many_as_it_takes() {
+    let (mut intake, mut now) = (crowd(1000), Time::ZERO + LEASE);
+    let empty = Publisher::new(Incarnation(1)).snapshot(Vec::new()).next().unwrap();
+    while let [_, ..] = intake.repairs(NO_LAG, now)[..] {
+        (0..1000).for_each(|slot| intake.receive(Slot(slot), &empty, NO_LAG, now));
+    }
+    let mut abandoned = Vec::new();
+    for sequence in 1..=100 {
+        let batch = Report { sequence, body: ReportBody::Batch(Vec::new()), ..empty };
+        (0..1000).for_each(|slot| intake.receive(Slot(slot), &batch, LEASE, now));
+        abandoned.push(intake.totals().abandoned);
+        now += Duration::from_millis(50);
+    }
+    assert!((1..100).contains(&abandoned[3]) && abandoned[99] == 1000, "{abandoned:?}");
 }
 
 #[test]

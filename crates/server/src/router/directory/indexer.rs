@@ -1,4 +1,4 @@
-//! The thread that writes the index, and the queue that feeds it.
+//! The threads that write the index, and the queues that feed them.
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -9,25 +9,22 @@ use foldhash::HashMap;
 use parking_lot::{Condvar, Mutex};
 use quillpath_core::Time;
 use quillpath_core::index::Slot;
-use quillpath_core::stream::{Intake, Progress, Totals};
-use quillpath_core::wire::{FromRouter, Incarnation, Report};
+use quillpath_core::stream::{Intake, Progress};
+use quillpath_core::wire::{FromRouter, Incarnation, Report, Role};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::Directory;
 use crate::clock;
 use crate::link::Sender;
 
-/// Past this, links drop batches. The gaps withdraw credit, and are repaired when there is time.
+/// One lane serves the workers, and the rest serve the stores. A store's snapshot takes a thousand
+/// times as long as a worker's, and must not be in the way of the workers' events.
+pub const LANES: usize = 5;
+/// Past this, a lane's links drop batches. The gaps withdraw credit, and are repaired later.
 const MAX_QUEUED_BYTES: usize = 256 << 20;
-/// Inputs taken between looks at the repairs and the clock's other duties.
+/// Inputs taken between looks at the repairs.
 const ROUND: usize = 64;
-const CHORE_INTERVAL: Duration = Duration::from_millis(50);
-/// Nodes redial twice a second or more, so by now all that are alive have dialled.
-const SHORTEST_START: Duration = Duration::from_secs(1);
-/// While nodes join more often than this, more are taken to be on their way...
-const JOINING_LULL: Duration = Duration::from_millis(250);
-/// ...though not for ever.
-const LONGEST_START: Duration = Duration::from_secs(10);
+const SUMMARY_INTERVAL: Duration = Duration::from_millis(100);
 
 pub enum Input {
     Joined(Incarnation, Sender<FromRouter>),
@@ -44,13 +41,18 @@ struct Queued {
 }
 
 #[derive(Default)]
-pub struct Queue {
+pub struct Lane {
     inputs: Mutex<VecDeque<Queued>>,
     pushed: Condvar,
     bytes: AtomicUsize,
+    summary: Mutex<Summary>,
 }
 
-impl Queue {
+impl Lane {
+    pub fn summary(&self) -> Summary {
+        self.summary.lock().clone()
+    }
+
     pub fn push(&self, slot: Slot, input: Input) {
         let bytes = if let Input::Report(report, _) = &input { report.weight() } else { 0 };
         self.bytes.fetch_add(bytes, Ordering::Relaxed);
@@ -70,7 +72,7 @@ impl Queue {
     fn take(&self, round: &mut Vec<Queued>) {
         let mut inputs = self.inputs.lock();
         if inputs.is_empty() {
-            self.pushed.wait_for(&mut inputs, CHORE_INTERVAL);
+            self.pushed.wait_for(&mut inputs, SUMMARY_INTERVAL);
         }
         let count = inputs.len().min(ROUND);
         round.extend(inputs.drain(..count));
@@ -82,108 +84,94 @@ impl Queue {
     }
 }
 
-/// The indexer's state as of its last chores, for status pages and metrics.
-#[derive(Default)]
+/// A lane's recent state, for status pages and metrics.
+#[derive(Clone, Default)]
 pub struct Summary {
-    /// In order of slot.
     pub streams: Arc<[(Slot, Progress)]>,
-    pub totals: Totals,
+    pub totals: Progress,
     /// The longest that a report waited in the queue, over the last second or two.
     pub lag: Duration,
 }
 
-pub struct Indexer {
+impl Directory {
+    /// The lane for a node that joins.
+    pub(super) fn choose_lane(&self, role: &Role) -> &Lane {
+        &self.lanes[match role {
+            Role::Worker(_) => 0,
+            Role::Store => 1 + self.stores_joined.fetch_add(1, Ordering::Relaxed) % (LANES - 1),
+        }]
+    }
+
+    /// The threads end once the directory is dropped.
+    pub(super) fn spawn_indexers(self: &Arc<Self>) -> std::io::Result<()> {
+        for lane in 0..LANES {
+            let indexer = Indexer {
+                intake: Intake::new(self.index.clone(), self.leases.clone()),
+                senders: HashMap::default(),
+                lags: Default::default(),
+                second_began: Time::ZERO,
+            };
+            let (name, directory) = (format!("indexer-{lane}"), Arc::downgrade(self));
+            std::thread::Builder::new().name(name).spawn(move || indexer.run(directory, lane))?;
+        }
+        Ok(())
+    }
+}
+
+struct Indexer {
     intake: Intake,
     senders: HashMap<Slot, Sender<FromRouter>>,
-    /// Nodes that have yet to be told that the router has caught up with them.
-    newcomers: Vec<Slot>,
-    started: Time,
-    last_join: Time,
-    last_chores: Time,
-    /// The longest waits in the last second and in this one, which began at the given time.
-    lags: (Duration, Duration, Time),
+    /// The longest waits in the last second and in this one.
+    lags: [Duration; 2],
+    second_began: Time,
 }
 
 impl Indexer {
-    /// The thread ends once the directory is dropped.
-    pub fn spawn(directory: &Arc<Directory>) -> std::io::Result<()> {
-        let now = clock::now();
-        let indexer = Self {
-            intake: Intake::new(directory.index.clone(), directory.leases.clone()),
-            senders: HashMap::default(),
-            newcomers: Vec::new(),
-            started: now,
-            last_join: now,
-            last_chores: Time::ZERO,
-            lags: Default::default(),
-        };
-        let directory = Arc::downgrade(directory);
-        std::thread::Builder::new().name("indexer".into()).spawn(|| indexer.run(directory))?;
-        Ok(())
-    }
-
-    fn run(mut self, directory: Weak<Directory>) {
-        let mut round = Vec::new();
+    fn run(mut self, directory: Weak<Directory>, lane: usize) {
+        let (mut round, mut summarised) = (Vec::new(), Time::ZERO);
         while let Some(directory) = directory.upgrade() {
-            directory.queue.take(&mut round);
+            let lane = &directory.lanes[lane];
+            lane.take(&mut round);
             for queued in round.drain(..) {
+                lane.bytes.fetch_sub(queued.bytes, Ordering::Relaxed);
                 self.take(queued, &directory);
             }
             let now = clock::now();
-            for (slot, repair) in self.intake.repairs(directory.queue.lag(now), now) {
+            for (slot, repair) in self.intake.repairs(lane.lag(now), now) {
                 let _ = self.senders[&slot].send(&FromRouter::Repair(repair));
             }
-            if now - self.last_chores >= CHORE_INTERVAL {
-                self.last_chores = now;
-                self.chores(&directory, now);
+            if now - summarised >= SUMMARY_INTERVAL {
+                summarised = now;
+                *lane.summary.lock() = self.summarise(now);
             }
         }
     }
 
-    fn take(&mut self, Queued { slot, input, arrived, bytes }: Queued, directory: &Directory) {
+    fn take(&mut self, Queued { slot, input, arrived, .. }: Queued, directory: &Directory) {
         let now = clock::now();
-        self.lags.1 = self.lags.1.max(now - arrived);
+        self.lags[1] = self.lags[1].max(now - arrived);
         match input {
             Input::Joined(incarnation, sender) => {
                 self.intake.join(slot, incarnation);
                 self.senders.insert(slot, sender);
-                self.newcomers.push(slot);
-                self.last_join = now;
             }
             Input::Report(report, _place) => self.intake.receive(slot, &report, now - arrived, now),
             Input::Left => {
                 self.intake.leave(slot);
                 self.senders.remove(&slot);
-                self.newcomers.retain(|&newcomer| newcomer != slot);
                 directory.members.lock().free(slot);
             }
         }
-        directory.queue.bytes.fetch_sub(bytes, Ordering::Relaxed);
     }
 
-    fn chores(&mut self, directory: &Directory, now: Time) {
-        // The fleet goes first, so that by the time a store is ready, workers have been told of it.
-        directory.members.lock().tell(now);
-        for slot in self.newcomers.extract_if(.., |slot| directory.leases.is_credited(*slot, now)) {
-            let _ = self.senders[&slot].send(&FromRouter::CaughtUp);
+    fn summarise(&mut self, now: Time) -> Summary {
+        if now - self.second_began >= Duration::from_secs(1) {
+            (self.lags, self.second_began) = ([self.lags[1], Duration::ZERO], now);
         }
-
-        let age = now - self.started;
-        if !directory.is_ready()
-            && age >= SHORTEST_START
-            && (now - self.last_join >= JOINING_LULL || age >= LONGEST_START)
-            && self.intake.is_caught_up(now)
-        {
-            directory.ready.store(true, Ordering::Release);
-        }
-
-        if now - self.lags.2 >= Duration::from_secs(1) {
-            self.lags = (self.lags.1, Duration::ZERO, now);
-        }
-        *directory.summary.lock() = Summary {
+        Summary {
             streams: self.intake.progress().collect(),
             totals: self.intake.totals(),
-            lag: self.lags.0.max(self.lags.1),
-        };
+            lag: self.lags[0].max(self.lags[1]),
+        }
     }
 }

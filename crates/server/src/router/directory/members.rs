@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use quillpath_core::Time;
 use quillpath_core::index::Slot;
-use quillpath_core::stream::{MAX_SLOTS, report_interval};
+use quillpath_core::stream::{Leases, MAX_SLOTS, report_interval};
 use quillpath_core::wire::{Fleet, FromRouter, Incarnation, Member, Role};
 use tokio_util::sync::CancellationToken;
 
@@ -15,6 +15,8 @@ use crate::link::{Frame, Sender};
 /// A router is listed for this long after a node last vouched for it, which nodes do every 10 s.
 const ROUTER_LISTING: Duration = Duration::from_secs(25);
 const MAX_ROUTERS: usize = 1024;
+/// While nodes join more often than this, more are taken to be on their way.
+const JOINING_LULL: Duration = Duration::from_millis(250);
 
 pub struct Node {
     pub member: Member,
@@ -32,6 +34,9 @@ pub struct Members {
     /// Slots that the index has forgotten. The lowest goes first, to keep its tables dense.
     free: BTreeSet<Slot>,
     slots_made: u32,
+    /// Nodes that the router has yet to catch up with, and whether each answers.
+    newcomers: BTreeMap<Slot, bool>,
+    last_join: Time,
     /// The stores that answer.
     stores: BTreeSet<Member>,
     /// When each router was last vouched for.
@@ -54,7 +59,7 @@ impl Members {
     }
 
     /// Gives a slot to a node whose name is free, unless there is none left.
-    pub fn insert(&mut self, node: Node) -> Option<Slot> {
+    pub fn insert(&mut self, node: Node, now: Time) -> Option<Slot> {
         let slot = self.free.pop_first().or_else(|| {
             (self.slots_made < MAX_SLOTS).then(|| {
                 self.slots_made += 1;
@@ -64,6 +69,8 @@ impl Members {
         let _ = node.sender.send(&FromRouter::Fleet(self.told.clone()));
         self.slots.insert(node.member.name.clone(), slot);
         self.nodes.insert(slot, node);
+        self.newcomers.insert(slot, true);
+        self.last_join = now;
         self.set_answering(slot, true);
         Some(slot)
     }
@@ -71,6 +78,7 @@ impl Members {
     /// The slot stays taken until it is [`free`](Self::free)d.
     pub fn remove(&mut self, slot: Slot) {
         self.set_answering(slot, false);
+        self.newcomers.remove(&slot);
         if let Some(node) = self.nodes.remove(&slot) {
             self.slots.remove(&node.member.name);
             node.gone.cancel();
@@ -81,8 +89,9 @@ impl Members {
         self.free.insert(slot);
     }
 
-    /// Lists or unlists the node, if it is a store.
+    /// A node that does not answer is not waited for, nor listed if it is a store.
     pub fn set_answering(&mut self, slot: Slot, answering: bool) {
+        self.newcomers.entry(slot).and_modify(|answers| *answers = answering);
         if let Some(Node { member, role: Role::Store, .. }) = self.nodes.get(&slot) {
             if answering {
                 self.stores.insert(member.clone());
@@ -102,6 +111,18 @@ impl Members {
 
     pub fn routers(&self) -> Vec<Arc<str>> {
         self.routers.keys().cloned().collect()
+    }
+
+    /// Tells the newcomers that are now credited.
+    pub fn welcome_credited(&mut self, leases: &Leases, now: Time) {
+        for (slot, _) in self.newcomers.extract_if(.., |&slot, _| leases.is_credited(slot, now)) {
+            let _ = self.nodes[&slot].sender.send(&FromRouter::CaughtUp);
+        }
+    }
+
+    /// Whether no node that answers is still being caught up with, and none seems on its way.
+    pub fn is_settled(&self, now: Time) -> bool {
+        now - self.last_join >= JOINING_LULL && !self.newcomers.values().any(|&answers| answers)
     }
 
     /// Tells every node, if the cluster is not as they were last told.

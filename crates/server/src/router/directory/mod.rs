@@ -1,7 +1,7 @@
 //! A router's view of the workers and stores: their links, their leases and what they hold.
 //!
 //! Each link has a task that hands job updates and loads straight to the [`Watcher`], and queues
-//! reports for one thread that alone writes the index. So no snapshot or departure holds up a job.
+//! reports for a thread that writes the index. So no snapshot or departure holds up a job.
 
 mod indexer;
 mod members;
@@ -9,10 +9,11 @@ mod metrics;
 mod session;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
+use foldhash::HashMap;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use quillpath_core::index::{Index, Slot};
@@ -23,12 +24,18 @@ use quillpath_core::wire::{
 };
 use tracing::warn;
 
-use self::indexer::{Indexer, Queue, Summary};
+use self::indexer::{LANES, Lane};
 use self::members::Members;
+use crate::admin::on_scrape;
 use crate::clock;
 use crate::link::{Closed, Network, Sender};
 
 const ANNOUNCE_INTERVAL: Duration = Duration::from_secs(2);
+const CHORE_INTERVAL: Duration = Duration::from_millis(50);
+/// Nodes redial twice a second or more, so by now all that are alive have dialled.
+const SHORTEST_START: Duration = Duration::from_secs(1);
+/// Nodes that keep joining, or whose snapshots keep failing, do not hold a router back for ever.
+const LONGEST_START: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct DirectoryArgs {
@@ -92,8 +99,8 @@ pub struct Directory {
     index: Arc<Index>,
     leases: Arc<Leases>,
     members: Mutex<Members>,
-    queue: Queue,
-    summary: Mutex<Summary>,
+    lanes: [Lane; LANES],
+    stores_joined: AtomicUsize,
     ready: AtomicBool,
 }
 
@@ -105,8 +112,8 @@ impl Directory {
             index: Arc::new(Index::new(args.index_memory_mib.saturating_mul(1 << 20))),
             leases: Arc::default(),
             members: Mutex::default(),
-            queue: Queue::default(),
-            summary: Mutex::default(),
+            lanes: Default::default(),
+            stores_joined: AtomicUsize::new(0),
             ready: AtomicBool::new(false),
         })
     }
@@ -118,7 +125,8 @@ impl Directory {
         watcher: Arc<dyn Watcher>,
     ) -> Result<()> {
         let mut listener = network.listen().await?;
-        Indexer::spawn(self)?;
+        self.spawn_indexers()?;
+        tokio::spawn(self.clone().keep_house());
         for router in &self.join {
             tokio::spawn(announce(network.clone(), router.clone()));
         }
@@ -131,6 +139,21 @@ impl Directory {
             }
         });
         Ok(())
+    }
+
+    async fn keep_house(self: Arc<Self>) {
+        let started = clock::now();
+        loop {
+            tokio::time::sleep(CHORE_INTERVAL).await;
+            let (mut members, now) = (self.members.lock(), clock::now());
+            // In this order, workers have been told of a store by the time that it is ready.
+            members.tell(now);
+            members.welcome_credited(&self.leases, now);
+            let age = now - started;
+            if age >= SHORTEST_START && members.is_settled(now) || age >= LONGEST_START {
+                self.ready.store(true, Ordering::Release);
+            }
+        }
     }
 
     /// Whether the router has, since it started, caught up with all the nodes that answer.
@@ -154,7 +177,8 @@ impl Directory {
     /// Every linked worker and store, in order of name.
     pub fn nodes(&self) -> Vec<NodeStatus> {
         let now = clock::now();
-        let streams = self.summary.lock().streams.clone();
+        let streams: HashMap<_, _> =
+            self.lanes.iter().flat_map(|lane| lane.summary().streams.to_vec()).collect();
         let members = self.members.lock();
         let statuses = members.iter().map(|(slot, node)| NodeStatus {
             slot,
@@ -163,8 +187,7 @@ impl Directory {
             responsive: self.leases.is_responsive(slot, now),
             credited: self.leases.is_credited(slot, now),
             lag: self.leases.confirmed_at(slot).map(|confirmed| now - confirmed),
-            progress: (streams.binary_search_by_key(&slot, |&(slot, _)| slot))
-                .map_or_else(|_| Progress::default(), |found| streams[found].1),
+            progress: streams.get(&slot).copied().unwrap_or_default(),
         });
         statuses.collect()
     }
@@ -175,7 +198,8 @@ impl Directory {
     }
 
     pub fn register_metrics(self: &Arc<Self>, registry: &mut Registry) {
-        registry.register_collector(Box::new(metrics::Metrics(self.clone())));
+        let directory = self.clone();
+        on_scrape(registry, move |scrape| metrics::write(&directory, scrape));
     }
 }
 

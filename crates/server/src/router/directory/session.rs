@@ -9,20 +9,21 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 use tracing::{debug, info};
 
-use super::indexer::Input;
+use super::indexer::{Input, Lane};
 use super::members::Node;
 use super::{Directory, Watcher, WorkerLink};
 use crate::clock;
 use crate::link::{Receiver, STALL_LIMIT, Sender};
 
 /// Silence is counted in probes that were really sent, so a router that wakes from a pause blames
-/// nobody. After this many a store is no longer listed, and workers place their blocks elsewhere.
+/// nobody. After this many a node is not waited for, and workers stop using it if it is a store.
 const UNLISTING_PROBES: u32 = 3;
 /// After this many the link is closed.
 const CLOSING_PROBES: u32 = (STALL_LIMIT.as_millis() / PROBE_INTERVAL.as_millis()) as u32;
-/// Parts of one snapshot that may wait for the indexer. A worker's whole snapshot fits, so its job
-/// updates are still read. A store's larger one is read only as fast as it is applied.
-const QUEUED_PARTS: usize = 96;
+/// Parts of one snapshot that may wait to be applied. A worker's whole snapshot fits, so its job
+/// updates are still read. A store's is read only as fast as it is applied.
+const QUEUED_WORKER_PARTS: usize = 96;
+const QUEUED_STORE_PARTS: usize = 2;
 
 pub async fn run(
     directory: Arc<Directory>,
@@ -57,6 +58,7 @@ pub async fn run(
     };
 
     directory.leases.answered(slot, welcomed);
+    let lane = directory.choose_lane(&role);
     let watcher = match role {
         Role::Worker(model) => watcher
             .joined(slot, member, model, WorkerLink(sender.clone()))
@@ -65,9 +67,12 @@ pub async fn run(
     };
     match watcher {
         Ok(watcher) => {
-            directory.queue.push(slot, Input::Joined(incarnation, sender.clone()));
-            let parts = Arc::new(Semaphore::new(QUEUED_PARTS));
-            Session { directory: &directory, watcher, slot, parts }.serve(&sender, receiver).await;
+            lane.push(slot, Input::Joined(incarnation, sender.clone()));
+            let parts = if watcher.is_some() { QUEUED_WORKER_PARTS } else { QUEUED_STORE_PARTS };
+            let parts = Arc::new(Semaphore::new(parts));
+            Session { directory: &directory, lane, watcher, slot, parts }
+                .serve(&sender, receiver)
+                .await;
             directory.leases.link_closed(slot);
             sender.close();
             watcher.inspect(|watcher| watcher.left(slot));
@@ -79,7 +84,7 @@ pub async fn run(
         }
     }
     directory.members.lock().remove(slot);
-    directory.queue.push(slot, Input::Left);
+    lane.push(slot, Input::Left);
 }
 
 /// Gives the node a slot, once any older link of that name is gone.
@@ -89,7 +94,7 @@ async fn admit(directory: &Directory, node: Node) -> Result<Slot, String> {
             let mut members = directory.members.lock();
             let Some((slot, old)) = members.named(&node.member.name) else {
                 let full = || format!("a router follows at most {MAX_SLOTS} nodes");
-                return members.insert(node).ok_or_else(full);
+                return members.insert(node, clock::now()).ok_or_else(full);
             };
             // Two live nodes of one name would otherwise replace each other without end.
             if old.incarnation != node.incarnation
@@ -107,6 +112,7 @@ async fn admit(directory: &Directory, node: Node) -> Result<Slot, String> {
 
 struct Session<'a> {
     directory: &'a Directory,
+    lane: &'a Lane,
     /// A store has none.
     watcher: Option<&'a dyn Watcher>,
     slot: Slot,
@@ -157,17 +163,16 @@ impl Session<'_> {
     }
 
     async fn queue(&self, report: Report) {
-        let Directory { leases, queue, .. } = self.directory;
         match report.body {
-            ReportBody::Batch(_) if queue.is_full() => {}
-            ReportBody::Batch(_) => queue.push(self.slot, Input::Report(report, None)),
+            ReportBody::Batch(_) if self.lane.is_full() => {}
+            ReportBody::Batch(_) => self.lane.push(self.slot, Input::Report(report, None)),
             ReportBody::Echo(sent) => {
-                leases.answered(self.slot, sent.min(clock::now()));
-                queue.push(self.slot, Input::Report(report, None));
+                self.directory.leases.answered(self.slot, sent.min(clock::now()));
+                self.lane.push(self.slot, Input::Report(report, None));
             }
             ReportBody::Snapshot { .. } => {
                 let place = self.parts.clone().acquire_owned().await.ok();
-                queue.push(self.slot, Input::Report(report, place));
+                self.lane.push(self.slot, Input::Report(report, place));
                 tokio::task::yield_now().await;
             }
         }
