@@ -1,181 +1,190 @@
-//! Which node holds which blocks: a radix tree for workers, and sets of chunk marks for stores.
+//! Which node holds which blocks: a radix tree for workers, and a set of chunk marks for stores.
+//!
+//! Any number of threads may look up and apply at once. Each holds one small lock of the shared
+//! tables at a time, for one run or one mark, so a snapshot or a dead worker delays no reader for
+//! longer than an ordinary event does. Start reading at `tree.rs`.
 
+mod extents;
+mod holders;
+mod lookup;
+mod marks;
+mod memory;
+mod run;
+mod shards;
+mod stranded;
 mod tree;
 
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
-use std::ops::Range;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use foldhash::HashSet;
-use parking_lot::{RwLock, RwLockReadGuard};
+use parking_lot::Mutex;
 
 use crate::wire::{Event, ExtentId};
 use crate::{BlockKey, CHUNK_BLOCKS, Hint};
+use extents::{Editor, Extents};
+pub use lookup::Lookup;
+use marks::Marks;
+use memory::{Memory, Meter};
 use tree::Tree;
 
-/// A holder's small, dense number. It may be given to another holder after [`Index::forget`].
+/// A full index has about this much in each shard, of which the table is a small part.
+const BYTES_PER_SHARD: usize = 256 << 10;
+const MAX_SHARDS: usize = 1 << 14;
+
+/// A holder's small, dense number, below 65,536. It may be given to another holder after
+/// [`Index::forget`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Slot(pub u32);
 
-/// Why an event was refused. Events before it in the batch have been applied.
+/// Why a holder must be forgotten and asked for a snapshot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ApplyError {
     #[error("an event names extent {}, which does not exist", .0.0)]
     UnknownExtent(ExtentId),
-    #[error("an event's positions do not fit extent {}", .0.0)]
+    #[error("an event's id or positions do not fit extent {}", .0.0)]
     Misplaced(ExtentId),
-    #[error("the index has reached its memory limit")]
-    Full,
+    #[error("extent {} repeats a block that the worker already holds", .0.0)]
+    Duplicate(ExtentId),
+    #[error("the index has no more than 65,536 slots")]
+    NoSuchSlot,
+    #[error("the index dropped blocks at its memory limit, and now has room for them")]
+    Incomplete,
 }
 
+/// What is known of the holder in one slot.
 #[derive(Default)]
-struct State {
-    tree: Tree,
-    stores: BTreeMap<Slot, HashSet<Hint>>,
-}
-
-impl State {
-    fn forget(&mut self, slot: Slot) {
-        self.tree.forget(slot);
-        self.stores.remove(&slot);
-    }
-
-    fn marks(&self) -> usize {
-        self.stores.values().map(HashSet::len).sum()
-    }
-
-    fn memory_bytes(&self) -> usize {
-        self.tree.memory_bytes() + 16 * self.marks()
-    }
+struct Holder {
+    extents: Extents,
+    chunks: u64,
+    /// Blocks were dropped for lack of memory, so later events may name what the index never saw.
+    is_partial: bool,
 }
 
 pub struct Index {
-    state: RwLock<State>,
-    memory_limit: usize,
+    tree: Tree,
+    marks: Marks,
+    holders: Box<[OnceLock<Box<[Mutex<Holder>; 256]>>]>,
+    totals: Totals,
+}
+
+/// What writers change often, kept off the cache lines that every reader needs.
+#[repr(align(128))]
+struct Totals {
+    memory: Memory,
+    blocks: AtomicU64,
+    chunks: AtomicU64,
 }
 
 impl Index {
+    /// At its memory limit the index ignores new blocks, and so gives less credit. It always obeys evictions.
     pub fn new(memory_limit_bytes: usize) -> Self {
-        Self { state: RwLock::default(), memory_limit: memory_limit_bytes }
+        let shards =
+            (memory_limit_bytes / BYTES_PER_SHARD).clamp(1, MAX_SHARDS).next_power_of_two();
+        Self {
+            tree: Tree::new(shards),
+            marks: Marks::new(shards),
+            holders: (0..256).map(|_| OnceLock::new()).collect(),
+            totals: Totals {
+                memory: Memory::new(memory_limit_bytes),
+                blocks: 0.into(),
+                chunks: 0.into(),
+            },
+        }
     }
 
     /// Applies one holder's events in order. After an error, forget the holder and ask it for a
     /// snapshot.
     pub fn apply(&self, slot: Slot, events: &[Event]) -> Result<(), ApplyError> {
-        let state = &mut *self.state.write();
-        for event in events {
-            match event {
-                Event::Stored { .. } | Event::ChunksStored(_)
-                    if state.memory_bytes() > self.memory_limit =>
-                {
-                    return Err(ApplyError::Full);
-                }
-                Event::Stored { extent, parent, start, hints } => {
-                    state.tree.store(slot, *extent, *parent, *start, hints)?;
-                }
-                Event::Evicted { extent, from } => state.tree.evict(slot, *extent, *from)?,
-                Event::ChunksStored(marks) => state.stores.entry(slot).or_default().extend(marks),
-                Event::ChunksEvicted(marks) => {
-                    let held = state.stores.entry(slot).or_default();
-                    for mark in marks {
-                        held.remove(mark);
-                    }
-                }
-                Event::Cleared => state.forget(slot),
+        let id = u16::try_from(slot.0).map_err(|_| ApplyError::NoSuchSlot)?;
+        let [page, entry] = id.to_be_bytes().map(usize::from);
+        let page =
+            self.holders[page].get_or_init(|| Box::new(std::array::from_fn(|_| Mutex::default())));
+        let holder = &mut *page[entry].lock();
+
+        let before = [holder.extents.blocks, holder.chunks];
+        let mut meter = self.totals.memory.meter();
+        let was_partial = holder.is_partial;
+        let result =
+            events.iter().try_for_each(|event| self.apply_one(id, holder, event, &mut meter));
+        drop(meter);
+        self.totals.blocks.fetch_add(holder.extents.blocks.wrapping_sub(before[0]), Relaxed);
+        if holder.chunks != before[1] {
+            self.totals.chunks.fetch_add(holder.chunks.wrapping_sub(before[1]), Relaxed);
+        }
+        if was_partial && holder.is_partial && self.totals.memory.is_roomy() {
+            return Err(ApplyError::Incomplete);
+        }
+        result
+    }
+
+    fn apply_one(
+        &self,
+        id: u16,
+        holder: &mut Holder,
+        event: &Event,
+        meter: &mut Meter,
+    ) -> Result<(), ApplyError> {
+        let mut editor =
+            Editor { worker: id, extents: &mut holder.extents, tree: &self.tree, meter };
+        let had_room = match event {
+            Event::Stored { extent, parent, start, hints } => {
+                editor.store(*extent, *parent, *start, hints)
             }
+            Event::Evicted { extent, from } => editor.evict(*extent, *from),
+            Event::ChunksStored(marks) => Ok(marks.iter().all(|&mark| {
+                let has_room = meter.has_room(size_of::<Hint>());
+                holder.chunks += u64::from(has_room && self.marks.insert(id, mark, meter));
+                has_room
+            })),
+            Event::ChunksEvicted(marks) => {
+                holder.chunks -=
+                    marks.iter().filter(|&&mark| self.marks.remove(id, mark, meter)).count() as u64;
+                Ok(true)
+            }
+            Event::Cleared => {
+                editor.clear();
+                if holder.chunks > 0 {
+                    self.marks.clear(id, meter);
+                }
+                *holder = Holder::default();
+                Ok(true)
+            }
+        };
+        match had_room {
+            Ok(had_room) => holder.is_partial |= !had_room,
+            // The index knows a prefix of each extent, so an event that misses it changes no credit.
+            Err(ApplyError::UnknownExtent(_) | ApplyError::Misplaced(_)) if holder.is_partial => {}
+            Err(error) => return Err(error),
         }
         Ok(())
     }
 
     /// Drops everything that the holder in `slot` reported.
     pub fn forget(&self, slot: Slot) {
-        self.state.write().forget(slot);
+        // Only a slot that is out of range fails, and that holds nothing.
+        let _ = self.apply(slot, &[Event::Cleared]);
     }
 
+    /// Looks up the prompt whose blocks have these keys.
+    pub fn lookup<'a>(&'a self, keys: &'a [BlockKey]) -> Lookup<'a> {
+        Lookup::new(self, keys)
+    }
+
+    /// Heap memory in use, less the allocator's overhead and a fixed few megabytes.
     pub fn memory_bytes(&self) -> usize {
-        self.state.read().memory_bytes()
+        self.totals.memory.used()
     }
 
-    /// Blocks in workers' fast memory, counted once for each worker.
+    /// Blocks in workers' fast memory that can be credited, counted once for each worker.
     pub fn worker_blocks(&self) -> u64 {
-        self.state.read().tree.blocks()
+        self.totals.blocks.load(Relaxed)
     }
 
     /// Blocks in stores' whole chunks, counted once for each store.
     pub fn store_blocks(&self) -> u64 {
-        (self.state.read().marks() * CHUNK_BLOCKS) as u64
-    }
-
-    /// Looks up the prompt whose blocks have these keys. Drop the result before calling any other
-    /// method of the index on the same thread.
-    pub fn lookup<'a>(&'a self, keys: &'a [BlockKey]) -> Lookup<'a> {
-        let state = self.state.read();
-        Lookup { overlaps: state.tree.overlaps(keys), state, keys }
-    }
-}
-
-/// Who holds the blocks of one prompt.
-pub struct Lookup<'a> {
-    state: RwLockReadGuard<'a, State>,
-    keys: &'a [BlockKey],
-    overlaps: BTreeMap<Slot, u32>,
-}
-
-impl Lookup<'_> {
-    /// The `limit` usable workers with the most overlap, deepest first. `spin` picks among equals.
-    pub fn deepest(
-        &self,
-        limit: usize,
-        spin: u64,
-        usable: impl Fn(Slot) -> bool,
-    ) -> Vec<(Slot, u32)> {
-        let mut found: Vec<_> = self
-            .overlaps
-            .iter()
-            .map(|(&slot, &depth)| (slot, depth))
-            .filter(|&(slot, _)| usable(slot))
-            .collect();
-        found.sort_by_key(|&(_, depth)| std::cmp::Reverse(depth));
-        for equals in found.chunk_by_mut(|a, b| a.1 == b.1) {
-            equals.rotate_left((spin % equals.len() as u64) as usize);
-        }
-        found.truncate(limit);
-        found
-    }
-
-    /// How many blocks the worker holds with no gap from the start of the prompt.
-    pub fn overlap(&self, slot: Slot) -> u32 {
-        self.overlaps.get(&slot).copied().unwrap_or(0)
-    }
-
-    /// How far whole chunks in usable stores reach on from block `from`, or `from` if not at all.
-    pub fn stored_to(&self, from: u32, usable: impl Fn(Slot) -> bool) -> u32 {
-        let first = from as usize / CHUNK_BLOCKS;
-        let held = |mark: &Hint| {
-            self.state.stores.iter().any(|(&slot, marks)| marks.contains(mark) && usable(slot))
-        };
-        let chunks = BlockKey::marks(self.keys).skip(first).take_while(held).count();
-        from.max(((first + chunks) * CHUNK_BLOCKS) as u32)
-    }
-
-    /// Each usable store's runs of whole chunks, in blocks, ordered by slot and position.
-    pub fn store_ranges(&self, usable: impl Fn(Slot) -> bool) -> Vec<(Slot, Range<u32>)> {
-        let mut ranges: Vec<(Slot, Range<u32>)> = Vec::new();
-        for (&slot, marks) in self.state.stores.iter().filter(|&(&slot, _)| usable(slot)) {
-            for (chunk, _) in
-                BlockKey::marks(self.keys).enumerate().filter(|(_, mark)| marks.contains(mark))
-            {
-                let blocks = (chunk * CHUNK_BLOCKS) as u32..((chunk + 1) * CHUNK_BLOCKS) as u32;
-                match ranges.last_mut() {
-                    Some((last, range)) if *last == slot && range.end == blocks.start => {
-                        range.end = blocks.end
-                    }
-                    _ => ranges.push((slot, blocks)),
-                }
-            }
-        }
-        ranges
+        self.totals.chunks.load(Relaxed) * CHUNK_BLOCKS as u64
     }
 }

@@ -119,30 +119,30 @@ fn random_histories_with_holes_match_a_naive_index_and_leave_nothing_behind() {
         let mut workers: Vec<_> =
             (0..[1, 3, 12, 150][seed as usize % 4]).map(|_| Worker::default()).collect();
         let index = Index::new(UNLIMITED);
-        let empty = index.memory_bytes();
         let evictions = rng.u8(10..50);
         for _ in 0..1500 {
             let slot = rng.usize(..workers.len());
-            let (worker, keys) = (&mut workers[slot], &prompts[rng.usize(..prompts.len())]);
-            let event = match rng.u8(..100) {
-                0 => {
-                    *worker = Worker::default();
-                    Some(Event::Cleared)
-                }
-                n if n < evictions => worker.evict(rng),
-                _ => worker.store(rng, keys),
+            let event = if rng.u8(..100) == 0 {
+                workers[slot] = Worker::default();
+                Some(Event::Cleared)
+            } else {
+                change(&mut workers[slot], &prompts, evictions, rng)
             };
             index.apply(Slot(slot as u32), event.as_slice()).unwrap();
             let keys = &prompts[rng.usize(..prompts.len())];
             let length = if rng.bool() { keys.len() } else { rng.usize(..=keys.len()) };
             check(&index, &workers, &keys[..length], rng);
         }
-        assert_eq!(
-            index.worker_blocks(),
-            workers.iter().map(|worker| worker.held.len() as u64).sum()
-        );
+        let reachable = |worker: &Worker| {
+            prompts
+                .iter()
+                .flat_map(|keys| &keys[..worker.overlap(keys) as usize])
+                .collect::<HashSet<_>>()
+                .len() as u64
+        };
+        assert_eq!(index.worker_blocks(), workers.iter().map(reachable).sum());
         (0..workers.len()).for_each(|slot| index.forget(Slot(slot as u32)));
-        assert_eq!((index.worker_blocks(), index.memory_bytes()), (0, empty), "seed {seed}");
+        assert_eq!((index.worker_blocks(), index.memory_bytes()), (0, 0), "seed {seed}");
     }
 }
 
@@ -151,7 +151,6 @@ fn malformed_events_are_refused_without_a_panic() {
     for seed in 0..300 {
         let rng = &mut Rng::with_seed(seed);
         let index = Index::new(UNLIMITED);
-        let empty = index.memory_bytes();
         // Few distinct keys, in no chained order: they repeat within and between extents.
         let pool = chain([0; 3]);
         let keys =
@@ -167,7 +166,7 @@ fn malformed_events_are_refused_without_a_panic() {
             index.lookup(&keys(rng)).deepest(3, 0, |_| true);
         }
         (0..3).for_each(|slot| index.forget(Slot(slot)));
-        assert_eq!((index.worker_blocks(), index.memory_bytes()), (0, empty), "seed {seed}");
+        assert_eq!((index.worker_blocks(), index.memory_bytes()), (0, 0), "seed {seed}");
     }
 }
 
@@ -183,6 +182,8 @@ fn refusals_name_their_cause() {
     assert_eq!(apply(stored(1, Some(0), 6, &keys[6..])), Err(ApplyError::Misplaced(ExtentId(1))));
     assert_eq!(apply(stored(0, Some(0), 4, &keys[4..])), Err(ApplyError::Misplaced(ExtentId(0))));
     assert_eq!(apply(evicted(0, 6)), Err(ApplyError::Misplaced(ExtentId(0))));
+    assert_eq!(apply(stored(1, Some(0), 3, &keys[3..])), Err(ApplyError::Duplicate(ExtentId(1))));
+    assert_eq!(index.apply(Slot(1 << 16), &[]), Err(ApplyError::NoSuchSlot));
     assert_eq!(index.lookup(&keys).overlap(Slot(0)), 5);
 }
 
@@ -202,7 +203,6 @@ fn stores_are_credited_by_whole_chunks_that_need_not_start_the_prompt() {
         lookup.store_ranges(|_| true),
         [(Slot(1), 64..192), (Slot(1), 256..320), (Slot(2), 128..256)]
     );
-    drop(lookup);
     index.apply(Slot(1), &[Event::ChunksEvicted(vec![marks[1]])]).unwrap();
     index.forget(Slot(2));
     assert_eq!(
@@ -210,4 +210,131 @@ fn stores_are_credited_by_whole_chunks_that_need_not_start_the_prompt() {
         [(Slot(1), 128..192), (Slot(1), 256..320)]
     );
     assert_eq!(index.store_blocks(), 128);
+}
+
+/// One random change to `worker`, which evicts `evictions` times in a hundred.
+fn change(
+    worker: &mut Worker,
+    prompts: &[Vec<BlockKey>],
+    evictions: u8,
+    rng: &mut Rng,
+) -> Option<Event> {
+    let keys = &prompts[rng.usize(..prompts.len())];
+    if rng.u8(..100) < evictions { worker.evict(rng) } else { worker.store(rng, keys) }
+}
+
+#[test]
+fn a_prefix_on_thousands_of_workers_is_credited_exactly_as_they_come_and_go() {
+    let rng = &mut Rng::with_seed(1);
+    // Longer than one run may be.
+    let prompts = [chain([0; 100]), chain((0..4200).map(|at| u64::from(at > 50)))];
+    let mut workers: Vec<_> = (0..2000).map(|_| Worker::default()).collect();
+    let index = Index::new(UNLIMITED);
+    for evictions in [0, 40, 100, 100, 20] {
+        for turn in 0..6000 {
+            let slot = rng.usize(..workers.len());
+            let event =
+                change(&mut workers[slot], &prompts[..1 + usize::from(slot < 50)], evictions, rng);
+            index.apply(Slot(slot as u32), event.as_slice()).unwrap();
+            if turn % 500 == 0 {
+                prompts.iter().for_each(|keys| check(&index, &workers, keys, rng));
+            }
+        }
+    }
+}
+
+#[test]
+fn spin_reaches_every_one_of_equal_workers() {
+    let (index, keys) = (Index::new(UNLIMITED), chain([0; 200]));
+    for slot in 0..100 {
+        index.apply(Slot(slot), &[stored(0, None, 0, &keys[..100 + slot as usize])]).unwrap();
+    }
+    let picks = (0..100).map(|spin| index.lookup(&keys[..100]).deepest(1, spin, |_| true)[0].0);
+    assert_eq!(picks.collect::<HashSet<_>>().len(), 100);
+}
+
+#[test]
+fn a_lookup_does_not_credit_blocks_that_replaced_the_ones_it_matched() {
+    let (index, old, new) =
+        (Index::new(UNLIMITED), chain([0; 9]), chain([0, 0, 0, 1, 1, 1, 1, 1, 1]));
+    index.apply(Slot(0), &[stored(0, None, 0, &old)]).unwrap();
+    let lookup = index.lookup(&old);
+    index.forget(Slot(0));
+    index.apply(Slot(1), &[stored(0, None, 0, &new)]).unwrap();
+    assert_eq!((lookup.overlap(Slot(1)), lookup.deepest(2, 0, |_| true)), (3, vec![(Slot(1), 3)]));
+}
+
+#[test]
+fn past_its_memory_limit_the_index_gives_less_credit_and_never_stale_credit() {
+    const LIMIT: usize = 40_000;
+    for seed in 0..30 {
+        let rng = &mut Rng::with_seed(seed);
+        let prompts = prompts(rng, 200, 100);
+        let mut workers: Vec<_> = (0..4).map(|_| Worker::default()).collect();
+        let index = Index::new(LIMIT);
+        let (mut peak, mut short, mut recalled) = (0, false, false);
+        for turn in 0..4000 {
+            let slot = rng.usize(..workers.len());
+            let event =
+                change(&mut workers[slot], &prompts, if turn % 2000 < 1200 { 15 } else { 90 }, rng);
+            if let Err(error) = index.apply(Slot(slot as u32), event.as_slice()) {
+                assert_eq!(error, ApplyError::Incomplete);
+                index.forget(Slot(slot as u32));
+                (workers[slot], recalled) = (Worker::default(), true);
+            }
+            peak = peak.max(index.memory_bytes());
+            let keys = &prompts[rng.usize(..prompts.len())];
+            let (credit, truth) =
+                (index.lookup(keys).overlap(Slot(slot as u32)), workers[slot].overlap(keys));
+            assert!(credit <= truth, "seed {seed}");
+            short |= credit < truth;
+        }
+        // The event that reaches the limit may double this small index's only table.
+        assert!(
+            short && recalled && peak < LIMIT * 3 / 2,
+            "seed {seed}: {short} {recalled} {peak}"
+        );
+        (0..4).for_each(|slot| index.forget(Slot(slot)));
+        assert_eq!(index.memory_bytes(), 0);
+    }
+}
+
+#[test]
+fn a_store_past_the_memory_limit_loses_credit_for_what_it_evicts() {
+    let (index, keys) = (Index::new(1000), chain([0; 64 * 500]));
+    let marks: Vec<_> = BlockKey::marks(&keys).collect();
+    index.apply(Slot(0), &[Event::ChunksStored(marks.clone())]).unwrap();
+    assert!((64..64 * 200).contains(&index.lookup(&keys).stored_to(0, |_| true)));
+    assert_eq!(index.apply(Slot(0), &[Event::ChunksEvicted(marks)]), Err(ApplyError::Incomplete));
+    assert_eq!((index.store_blocks(), index.memory_bytes()), (0, 0));
+}
+
+/// Each thread owns a worker, so it knows that worker's right answers while the others cut and
+/// regrow the very runs that it reads and writes.
+#[test]
+fn threads_that_share_runs_each_see_their_own_worker_exactly() {
+    for seed in 0..12 {
+        let prompts = &prompts(&mut Rng::with_seed(seed), 6, 3);
+        let index = &Index::new(UNLIMITED);
+        std::thread::scope(|scope| {
+            for slot in (0..4).map(Slot) {
+                scope.spawn(move || {
+                    let (rng, mut worker) =
+                        (&mut Rng::with_seed(seed * 4 + u64::from(slot.0)), Worker::default());
+                    for _ in 0..20_000 {
+                        index
+                            .apply(slot, change(&mut worker, prompts, 55, rng).as_slice())
+                            .unwrap();
+                        let keys = &prompts[rng.usize(..prompts.len())];
+                        let (lookup, truth) = (index.lookup(keys), worker.overlap(keys));
+                        assert_eq!(lookup.overlap(slot), truth);
+                        let found = lookup.deepest(1, 0, |other| other == slot);
+                        assert_eq!(found.first().map_or(0, |&(_, depth)| depth), truth);
+                    }
+                    index.forget(slot);
+                });
+            }
+        });
+        assert_eq!((index.worker_blocks(), index.memory_bytes()), (0, 0));
+    }
 }
