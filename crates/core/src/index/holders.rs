@@ -30,7 +30,7 @@ impl Holding {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Holders {
     longest_first: SmallVec<[Holding; 4]>,
     /// The same holdings by worker, kept only for a crowd.
@@ -44,6 +44,11 @@ impl Holders {
             .as_deref()
             .map_or(0, |table| size_of_val(table) + table.allocation_size());
         heap_bytes(&self.longest_first) + table
+    }
+
+    /// A copy, if making one needs no allocation.
+    pub fn cheap_copy(&self) -> Option<Self> {
+        (self.bytes() == 0).then(|| self.clone())
     }
 
     pub fn longest(&self) -> usize {

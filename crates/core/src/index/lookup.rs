@@ -1,5 +1,6 @@
 //! The reader's side of the index.
 
+use std::cell::{Cell, OnceCell};
 use std::ops::Range;
 
 use foldhash::fast::FixedState;
@@ -8,7 +9,7 @@ use smallvec::SmallVec;
 
 use super::holders::{Holders, WorkerId};
 use super::{Index, Slot};
-use crate::{BlockKey, CHUNK_BLOCKS};
+use crate::{BlockKey, CHUNK_BLOCKS, Hint};
 
 /// Who holds the blocks of one prompt.
 ///
@@ -18,35 +19,54 @@ use crate::{BlockKey, CHUNK_BLOCKS};
 pub struct Lookup<'a> {
     index: &'a Index,
     keys: &'a [BlockKey],
-    /// The positions that each run on the prompt's path matched.
-    path: SmallVec<[Range<u32>; 16]>,
+    path: SmallVec<[Step; 6]>,
+    /// By chunk. A scorer asks about the same chunks for one candidate after another.
+    stores: OnceCell<Box<[Cell<Stores>]>>,
+}
+
+/// One run on the prompt's path.
+struct Step {
+    /// The positions that it matched.
+    start: u32,
+    end: u32,
+    /// Most runs have a holder or two. Copying those saves coming back for them.
+    holders: Option<Holders>,
+}
+
+/// What a lookup has learnt of the stores that hold a chunk.
+#[derive(Clone, Copy)]
+enum Stores {
+    Unknown,
+    None,
+    Include(Slot),
 }
 
 impl<'a> Lookup<'a> {
     pub(super) fn new(index: &'a Index, keys: &'a [BlockKey]) -> Self {
-        let mut lookup = Self { index, keys, path: SmallVec::new() };
-        let mut start = 0;
-        while let Some(matched) =
-            lookup.visit(&(start..keys.len() as u32), |_, matched| matched as u32)
-        {
-            lookup.path.push(start..start + matched);
-            start += matched;
+        let mut lookup = Self { index, keys, path: SmallVec::new(), stores: OnceCell::new() };
+        let mut rest = Step { start: 0, end: keys.len() as u32, holders: None };
+        while let Some(step) = lookup.visit(&rest, |holders, matched| Step {
+            start: rest.start,
+            end: rest.start + matched as u32,
+            holders: holders.cheap_copy(),
+        }) {
+            rest.start = step.end;
+            lookup.path.push(step);
         }
         lookup
     }
 
-    /// Shows `read` the holders of the run that begins `positions`, and how many of those match it.
-    /// They are counted at each visit, since the run may have been cut and regrown differently.
-    fn visit<R>(
-        &self,
-        positions: &Range<u32>,
-        read: impl FnOnce(&Holders, usize) -> R,
-    ) -> Option<R> {
-        let keys = &self.keys[positions.start as usize..positions.end as usize];
-        let name = keys.first()?.hint();
-        self.index
-            .tree
-            .read(name, |run| read(&run.holders, 1 + run.matching(1, &keys[1..], |key| key.hint())))
+    /// Shows `read` the holders of a step's run, and how many of the step's blocks match it. These
+    /// are counted afresh, since the run may have been cut and regrown with other blocks.
+    fn visit<R>(&self, step: &Step, read: impl FnOnce(&Holders, usize) -> R) -> Option<R> {
+        let keys = &self.keys[step.start as usize..step.end as usize];
+        if let Some(holders) = &step.holders {
+            return Some(read(holders, keys.len()));
+        }
+        let (first, rest) = keys.split_first()?;
+        self.index.tree.read(first.hint(), |run| {
+            read(&run.holders, 1 + run.matching(1, rest, |key| key.hint()))
+        })
     }
 
     /// The `limit` usable workers with the most overlap, deepest first. `spin` picks among equals.
@@ -96,8 +116,21 @@ impl<'a> Lookup<'a> {
     /// How far whole chunks in usable stores reach on from block `from`, or `from` if not at all.
     pub fn stored_to(&self, from: u32, usable: impl Fn(Slot) -> bool) -> u32 {
         let first = from as usize / CHUNK_BLOCKS;
+        let count = self.keys.len() / CHUNK_BLOCKS;
+        let known = self.stores.get_or_init(|| vec![Cell::new(Stores::Unknown); count].into());
         let marks = BlockKey::marks(self.keys.get(first * CHUNK_BLOCKS..).unwrap_or_default());
-        let chunks = marks.take_while(|&mark| self.index.marks.any(mark, &usable)).count();
+        let is_stored = |&(mark, known): &(Hint, &Cell<Stores>)| match known.get() {
+            Stores::None => false,
+            Stores::Include(store) if usable(store) => true,
+            _ => {
+                known.set(Stores::None);
+                self.index.marks.any(mark, |store| {
+                    known.set(Stores::Include(store));
+                    usable(store)
+                })
+            }
+        };
+        let chunks = marks.zip(known.iter().skip(first)).take_while(is_stored).count();
         from.max(((first + chunks) * CHUNK_BLOCKS) as u32)
     }
 

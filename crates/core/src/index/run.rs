@@ -51,6 +51,13 @@ impl Run {
             return high;
         }
         high -= 1;
+        // Prompts mostly part near their ends, so the first round looks back 4, 8, 16... blocks.
+        let back = |probe: usize| high.saturating_sub(4 << probe);
+        let misses = (0..PROBES).map(|probe| usize::from(!matches(back(probe)))).sum::<usize>();
+        (low, high) = (
+            if misses < PROBES { back(misses) + 1 } else { low },
+            if misses > 0 { back(misses - 1) } else { high },
+        );
         while low < high {
             let step = (high - low).div_ceil(PROBES);
             let probes = (low + step - 1..high).step_by(step);

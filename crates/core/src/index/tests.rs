@@ -257,9 +257,10 @@ fn spin_reaches_every_one_of_equal_workers() {
 fn a_lookup_does_not_credit_blocks_that_replaced_the_ones_it_matched() {
     let (index, old, new) =
         (Index::new(UNLIMITED), chain([0; 9]), chain([0, 0, 0, 1, 1, 1, 1, 1, 1]));
-    index.apply(Slot(0), &[stored(0, None, 0, &old)]).unwrap();
+    let crowd = (10..20).map(Slot);
+    crowd.clone().for_each(|slot| index.apply(slot, &[stored(0, None, 0, &old)]).unwrap());
     let lookup = index.lookup(&old);
-    index.forget(Slot(0));
+    crowd.for_each(|slot| index.forget(slot));
     index.apply(Slot(1), &[stored(0, None, 0, &new)]).unwrap();
     assert_eq!((lookup.overlap(Slot(1)), lookup.deepest(2, 0, |_| true)), (3, vec![(Slot(1), 3)]));
 }
