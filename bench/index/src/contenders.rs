@@ -1,7 +1,6 @@
 //! The three indexes behind one interface, each with its own event format.
 
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
-use std::sync::{Mutex, RwLock};
+use std::sync::Mutex;
 
 use dynamo_kv_router::indexer::KvIndexerInterface;
 use dynamo_kv_router::protocols as dynamo;
@@ -62,34 +61,14 @@ pub trait Contender: Sync {
     fn lookup(&self, keys: &[Self::Key], spin: u64, asked: &[u32], answer: &mut Answer);
 }
 
-/// An experiment. `WAY` is `shards`, `few-shards`, `one-shard`, `one-lock` or `two-copies`.
-pub struct Quillpath {
-    way: String,
-    copies: [RwLock<Index>; 2],
-    shared: Index,
-    active: AtomicUsize,
-    writing: Mutex<()>,
-}
+pub struct Quillpath(Index);
 
 impl Contender for Quillpath {
     type Event = Event;
     type Key = BlockKey;
 
     fn new(_: u32, _: usize) -> Self {
-        let way = std::env::var("WAY").unwrap_or("shards".into());
-        let shards = match &*way {
-            "one-shard" => 1,
-            "few-shards" => 1 << 10,
-            _ => 1 << 14,
-        };
-        let index = || Index::with_shards(usize::MAX, shards);
-        Self {
-            way,
-            copies: [index().into(), index().into()],
-            shared: index(),
-            active: 0.into(),
-            writing: ().into(),
-        }
+        Self(Index::new(usize::MAX))
     }
 
     fn event(_: u32, change: Change) -> Event {
@@ -108,22 +87,11 @@ impl Contender for Quillpath {
     }
 
     fn apply(&self, worker: u32, events: &mut Vec<Event>) {
-        let apply = |index: &Index| index.apply(Slot(worker), events).unwrap();
-        match &*self.way {
-            "one-lock" => apply(&self.copies[0].write().unwrap()),
-            "two-copies" => {
-                let _writing = self.writing.lock();
-                let old = self.active.load(SeqCst);
-                apply(&self.copies[1 - old].write().unwrap());
-                self.active.store(1 - old, SeqCst);
-                apply(&self.copies[old].write().unwrap());
-            }
-            _ => apply(&self.shared),
-        }
+        self.0.apply(Slot(worker), events).expect("the history is well formed");
     }
 
     fn forget(&self, worker: u32) {
-        self.apply(worker, &mut vec![Event::Cleared]);
+        self.0.forget(Slot(worker));
     }
 
     fn key(hash: u64) -> BlockKey {
@@ -131,14 +99,7 @@ impl Contender for Quillpath {
     }
 
     fn lookup(&self, keys: &[BlockKey], spin: u64, asked: &[u32], answer: &mut Answer) {
-        let copy = match &*self.way {
-            "one-lock" => self.copies[0].read().ok(),
-            "two-copies" => {
-                (0..).find_map(|_| self.copies[self.active.load(SeqCst)].try_read().ok())
-            }
-            _ => None,
-        };
-        let lookup = copy.as_deref().unwrap_or(&self.shared).lookup(keys);
+        let lookup = self.0.lookup(keys);
         let deepest = lookup.deepest(CANDIDATES, spin, |_| true);
         answer.deepest.clear();
         answer.deepest.extend(deepest.iter().map(|&(slot, overlap)| (slot.0, overlap)));

@@ -83,10 +83,6 @@ impl Index {
     pub fn new(memory_limit_bytes: usize) -> Self {
         let shards =
             (memory_limit_bytes / BYTES_PER_SHARD).clamp(1, MAX_SHARDS).next_power_of_two();
-        Self::with_shards(memory_limit_bytes, shards)
-    }
-
-    pub fn with_shards(memory_limit_bytes: usize, shards: usize) -> Self {
         Self {
             tree: Tree::new(shards),
             marks: Marks::new(shards),

@@ -4,6 +4,7 @@
 //! shrinks moves only a few hundred entries.
 
 use hashbrown::HashTable;
+use parking_lot::RwLock;
 
 use super::memory::Meter;
 
@@ -53,35 +54,5 @@ pub(super) fn shrink<T: Hashed>(table: &mut HashTable<T>, meter: &mut Meter) {
     if table.len() * size_of::<T>() * 8 < before {
         table.shrink_to(table.len() * 2, T::hash);
         meter.change(before, table.allocation_size());
-    }
-}
-
-/// An experiment: the build's `INDEX_SPIN` makes a thread spin before it sleeps.
-pub(super) struct RwLock<T>(parking_lot::RwLock<T>);
-
-const SPINS: usize = if option_env!("INDEX_SPIN").is_some() { 1000 } else { 0 };
-
-impl<T: Default> Default for RwLock<T> {
-    fn default() -> Self {
-        Self(parking_lot::RwLock::default())
-    }
-}
-
-fn spin<G>(attempt: impl Fn() -> Option<G>) -> Option<G> {
-    (0..SPINS).find_map(|_| {
-        attempt().or_else(|| {
-            std::hint::spin_loop();
-            None
-        })
-    })
-}
-
-impl<T> RwLock<T> {
-    pub fn read(&self) -> parking_lot::RwLockReadGuard<'_, T> {
-        spin(|| self.0.try_read()).unwrap_or_else(|| self.0.read())
-    }
-
-    pub fn write(&self) -> parking_lot::RwLockWriteGuard<'_, T> {
-        spin(|| self.0.try_write()).unwrap_or_else(|| self.0.write())
     }
 }
