@@ -3,10 +3,14 @@
 //! A store may get a chain's tail long before its head, so this is a flat set and not a tree. One
 //! set serves all stores, so that a lookup costs the same however many there are.
 
+use hashbrown::HashTable;
+
 use super::Slot;
 use super::memory::Meter;
 use super::shards::{self, Hashed, Shards, spread};
 use crate::Hint;
+
+const MARKS_PER_LOCK: usize = 64;
 
 /// A store's slot in the low 16 bits, under 48 bits of a mark. The other 16 choose the shard.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -35,27 +39,51 @@ impl Marks {
         Self(Shards::new(shards))
     }
 
-    /// Returns whether the mark is new to the store.
-    pub fn insert(&self, store: u16, mark: Hint, meter: &mut Meter) -> bool {
-        let entry = Entry::new(mark, store);
-        let table = &mut *self.0.of(spread(mark.0)).write();
-        let is_new = table.find(entry.hash(), |&other| other == entry).is_none();
-        if is_new {
-            shards::insert(table, entry, meter);
-        }
-        is_new
+    /// Returns how many marks are new to the store, and whether there was room for all.
+    pub fn insert(&self, store: u16, marks: &[Hint], meter: &mut Meter) -> (u64, bool) {
+        let (mut added, mut had_room) = (0, true);
+        self.by_shard(store, marks, |table, entries| {
+            for &(_, entry) in entries {
+                had_room &= meter.has_room(size_of::<Entry>());
+                if had_room && table.find(entry.hash(), |&other| other == entry).is_none() {
+                    shards::insert(table, entry, meter);
+                    added += 1;
+                }
+            }
+        });
+        (added, had_room)
     }
 
-    /// Returns whether the store had the mark.
-    pub fn remove(&self, store: u16, mark: Hint, meter: &mut Meter) -> bool {
-        let entry = Entry::new(mark, store);
-        let table = &mut *self.0.of(spread(mark.0)).write();
-        let found = table
-            .find_entry(entry.hash(), |&other| other == entry)
-            .map(|found| found.remove().0)
-            .is_ok();
-        shards::shrink(table, meter);
-        found
+    /// Returns how many of the marks the store had.
+    pub fn remove(&self, store: u16, marks: &[Hint], meter: &mut Meter) -> u64 {
+        let mut removed = 0;
+        self.by_shard(store, marks, |table, entries| {
+            for &(_, entry) in entries {
+                if let Ok(found) = table.find_entry(entry.hash(), |&other| other == entry) {
+                    found.remove();
+                    removed += 1;
+                }
+            }
+            shards::shrink(table, meter);
+        });
+        removed
+    }
+
+    /// Takes each lock once for several marks, so that the cache misses of a snapshot overlap.
+    fn by_shard(
+        &self,
+        store: u16,
+        marks: &[Hint],
+        mut write: impl FnMut(&mut HashTable<Entry>, &[(usize, Entry)]),
+    ) {
+        let place = |&mark: &Hint| (self.0.number(spread(mark.0)), Entry::new(mark, store));
+        let mut entries: Vec<_> = marks.iter().map(place).collect();
+        entries.sort_unstable_by_key(|&(shard, _)| shard);
+        for entries in
+            entries.chunk_by(|a, b| a.0 == b.0).flat_map(|all| all.chunks(MARKS_PER_LOCK))
+        {
+            write(&mut self.0.numbered(entries[0].0).write(), entries);
+        }
     }
 
     pub fn clear(&self, store: u16, meter: &mut Meter) {

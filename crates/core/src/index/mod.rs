@@ -23,7 +23,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use parking_lot::Mutex;
 
 use crate::wire::{Event, ExtentId};
-use crate::{BlockKey, CHUNK_BLOCKS, Hint};
+use crate::{BlockKey, CHUNK_BLOCKS};
 use extents::{Editor, Extents};
 pub use lookup::Lookup;
 use marks::Marks;
@@ -63,10 +63,13 @@ struct Holder {
     is_partial: bool,
 }
 
+/// Holders are made a page at a time, and never move, so finding one takes no lock.
+type Page = [Mutex<Holder>; 256];
+
 pub struct Index {
     tree: Tree,
     marks: Marks,
-    holders: Box<[OnceLock<Box<[Mutex<Holder>; 256]>>]>,
+    holders: Box<[OnceLock<Box<Page>>]>,
     totals: Totals,
 }
 
@@ -85,7 +88,8 @@ impl Index {
             (memory_limit_bytes / BYTES_PER_SHARD).clamp(1, MAX_SHARDS).next_power_of_two();
         Self {
             tree: Tree::new(shards),
-            marks: Marks::new(shards),
+            // Marks are small, and arrive in bulk: fewer shards put more of them under each lock.
+            marks: Marks::new(shards.div_ceil(16)),
             holders: (0..256).map(|_| OnceLock::new()).collect(),
             totals: Totals {
                 memory: Memory::new(memory_limit_bytes),
@@ -134,14 +138,13 @@ impl Index {
                 editor.store(*extent, *parent, *start, hints)
             }
             Event::Evicted { extent, from } => editor.evict(*extent, *from),
-            Event::ChunksStored(marks) => Ok(marks.iter().all(|&mark| {
-                let has_room = meter.has_room(size_of::<Hint>());
-                holder.chunks += u64::from(has_room && self.marks.insert(id, mark, meter));
-                has_room
-            })),
+            Event::ChunksStored(marks) => {
+                let (added, had_room) = self.marks.insert(id, marks, meter);
+                holder.chunks += added;
+                Ok(had_room)
+            }
             Event::ChunksEvicted(marks) => {
-                holder.chunks -=
-                    marks.iter().filter(|&&mark| self.marks.remove(id, mark, meter)).count() as u64;
+                holder.chunks -= self.marks.remove(id, marks, meter);
                 Ok(true)
             }
             Event::Cleared => {

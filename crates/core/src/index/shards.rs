@@ -32,8 +32,16 @@ impl<T> Shards<T> {
     }
 
     /// A table picks its bucket by the low bits of a hash, and its tag by the top seven.
+    pub fn number(&self, hash: u64) -> usize {
+        (hash >> 32) as usize & (self.0.len() - 1)
+    }
+
+    pub fn numbered(&self, number: usize) -> &RwLock<HashTable<T>> {
+        &self.0[number].0
+    }
+
     pub fn of(&self, hash: u64) -> &RwLock<HashTable<T>> {
-        &self.0[(hash >> 32) as usize & (self.0.len() - 1)].0
+        self.numbered(self.number(hash))
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &RwLock<HashTable<T>>> {
