@@ -1,0 +1,88 @@
+# Prometheus alert rules, grouped by the promise that they watch. They expect every node to be
+# scraped in a job named quillpath. docs/monitoring.md says what each can and cannot see.
+groups:
+  - name: quillpath-one-right-response
+    rules:
+      - alert: QuillpathAnswersFailing
+        expr: sum(increase(quillpath_requests_total{outcome="failed"}[5m])) > 0
+        labels: {severity: page}
+        annotations:
+          summary: Accepted requests ended in an error, because no worker could finish them.
+      - alert: QuillpathNoRouter
+        expr: absent(quillpath_requests_in_flight)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: No router answers its scrape.
+      - alert: QuillpathNodesDown
+        expr: avg(up{job="quillpath"}) < 0.97
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: Over 3% of the nodes do not answer their scrape.
+
+  - name: quillpath-verified-blocks
+    rules:
+      - alert: QuillpathBlocksFailingChecks
+        expr: sum(increase(quillpath_worker_failed_checks_total[10m])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: Workers discarded damaged blocks. Answers stay right, but cost a recompute.
+          action: Look for bad memory or disks, and for workers with different block secrets.
+      - alert: QuillpathStoreDiskFailing
+        expr: >-
+          increase(quillpath_store_disk_failures_total[10m]) > 0
+          or increase(quillpath_store_damaged_runs_total[10m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: The disk of store {{ $labels.instance }} lost blocks.
+
+  # A block of another tenant fails its check like a damaged one, so QuillpathBlocksFailingChecks
+  # is the alarm for this promise too. What remains is who may act as a tenant.
+  - name: quillpath-tenants
+    rules:
+      - alert: QuillpathRequestsRejected
+        expr: >-
+          sum(rate(quillpath_requests_total{outcome="invalid"}[5m]))
+          / sum(rate(quillpath_requests_total[5m])) > 0.05
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: Over 5% of requests have a wrong key or a bad body.
+          action: Check that the tenants file reached every router. Their logs name a bad line.
+
+  - name: quillpath-five-seconds
+    rules:
+      - alert: QuillpathStreamsUncredited
+        expr: quillpath_streams - quillpath_streams_credited > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: Router {{ $labels.instance }} has withdrawn credit from linked nodes.
+          action: Run `quillpath status` against it to see which, and why.
+      - alert: QuillpathIndexLagging
+        expr: quillpath_stream_lag_seconds > 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: Router {{ $labels.instance }} applies events so late that leases will lapse.
+          action: Give it more CPU.
+
+  - name: quillpath-ten-seconds
+    rules:
+      - alert: QuillpathFirstTokenLate
+        expr: >-
+          sum(increase(quillpath_time_to_first_token_seconds_count[5m]))
+          - sum(increase(quillpath_time_to_first_token_seconds_bucket{le=~"10(.0)?"}[5m])) > 0.5
+        labels: {severity: page}
+        annotations:
+          summary: A first token took over 10 s. Only prompts of over 45,000 tokens may.
+      - alert: QuillpathRefusing
+        expr: >-
+          sum(rate(quillpath_requests_total{outcome=~"busy|no_worker"}[5m]))
+          / sum(rate(quillpath_requests_total[5m])) > 0.001
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: Over 0.1% of requests are refused.
+          action: Add workers, or see whether the share of computed tokens has risen.

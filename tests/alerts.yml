@@ -1,0 +1,51 @@
+# For `promtool test rules`: a healthy fleet raises nothing, and each fault raises its alert.
+rule_files: [../deploy/alerts.yml]
+tests:
+  - name: healthy
+    interval: 1m
+    input_series:
+      - {series: 'up{job="quillpath"}', values: 1x20}
+      - {series: quillpath_requests_in_flight, values: 5x20}
+      - {series: 'quillpath_requests_total{outcome="answered"}', values: 0+10000x20}
+      - {series: 'quillpath_requests_total{outcome="busy"}', values: 0+1x20}
+      - {series: 'quillpath_requests_total{outcome="invalid"}', values: 0+10x20}
+      - {series: 'quillpath_requests_total{outcome="failed"}', values: 3x20}
+      - {series: quillpath_worker_failed_checks_total, values: 3x20}
+      - {series: quillpath_store_damaged_runs_total, values: 3x20}
+      - {series: quillpath_streams, values: 24x20}
+      - {series: quillpath_streams_credited, values: 24x19 23}
+      - {series: quillpath_stream_lag_seconds, values: 0.01x20}
+      - {series: quillpath_time_to_first_token_seconds_count, values: 0+10000x20}
+      - {series: 'quillpath_time_to_first_token_seconds_bucket{le="10.0"}', values: 0+10000x20}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 20m, exp_samples: []}
+
+  - name: everything wrong
+    interval: 1m
+    input_series:
+      - {series: 'up{job="quillpath"}', values: 0x20}
+      - {series: 'quillpath_requests_total{outcome="answered"}', values: 0+100x20}
+      - {series: 'quillpath_requests_total{outcome="busy"}', values: 0+1x20}
+      - {series: 'quillpath_requests_total{outcome="invalid"}', values: 0+10x20}
+      - {series: 'quillpath_requests_total{outcome="failed"}', values: 0x18 1 1}
+      - {series: quillpath_worker_failed_checks_total, values: 0x18 1 1}
+      - {series: quillpath_store_damaged_runs_total, values: 0x18 1 1}
+      - {series: quillpath_streams, values: 24x20}
+      - {series: quillpath_streams_credited, values: 23x20}
+      - {series: quillpath_stream_lag_seconds, values: 2x20}
+      - {series: quillpath_time_to_first_token_seconds_count, values: 0+100x18 1901 2001}
+      - {series: 'quillpath_time_to_first_token_seconds_bucket{le="10.0"}', values: 0+100x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="QuillpathAnswersFailing"}', value: 1}
+          - {labels: '{alertname="QuillpathNoRouter"}', value: 1}
+          - {labels: '{alertname="QuillpathNodesDown"}', value: 1}
+          - {labels: '{alertname="QuillpathBlocksFailingChecks"}', value: 1}
+          - {labels: '{alertname="QuillpathStoreDiskFailing"}', value: 1}
+          - {labels: '{alertname="QuillpathRequestsRejected"}', value: 1}
+          - {labels: '{alertname="QuillpathStreamsUncredited"}', value: 1}
+          - {labels: '{alertname="QuillpathIndexLagging"}', value: 1}
+          - {labels: '{alertname="QuillpathFirstTokenLate"}', value: 1}
+          - {labels: '{alertname="QuillpathRefusing"}', value: 1}

@@ -1,0 +1,119 @@
+"""The admin API, `quillpath status`, and the files in deploy/ that depend on them."""
+
+import json
+import re
+import shutil
+import subprocess
+
+import pytest
+from clients import KEYS, complete, prompt_of, tokenize
+from cluster import ROOT, binary, eventually, request, up
+
+TOKEN = "an-admin-token-for-tests"
+needs_promtool = pytest.mark.skipif(not shutil.which("promtool"), reason="needs promtool")
+
+
+def quillpath(*arguments):
+    argv = [binary(), *map(str, arguments)]
+    return subprocess.run(argv, capture_output=True, text=True, timeout=60)
+
+
+def test_routers_explain_what_the_holders_really_have(cluster):
+    prompt = prompt_of("explained", 4100)
+    worker = cluster[complete(cluster.routers[0], prompt).headers["x-quillpath-worker"]]
+    held = {"node": worker.name, "tier": "fast", "from_block": 0, "to_block": 256}
+    assert worker.holders("acme", prompt) == [held]
+    for router in cluster.routers:
+        eventually(lambda r=router: held in r.holders("acme", prompt), "credit")
+        answer = router.call("/explain", {"tenant": "acme", "prompt": prompt}).json()
+        assert answer["candidates"][0]["node"] == worker.name
+        assert answer["candidates"][0]["tokens"]["fast"] == 4096
+    for node in cluster.nodes:
+        assert node.holders("globex", prompt) == []
+        assert node.holders("acme", prompt, cache_salt="other") == []
+
+
+def test_text_is_explained_as_its_tokens_are(cluster, router):
+    text = "".join(f"fn explained_{number}() {{}}\n" for number in range(100))
+    worker = cluster[complete(router, text).headers["x-quillpath-worker"]]
+    holders = worker.holders("acme", tokenize(router, prompt=text))
+    assert holders and worker.holders("acme", text) == holders
+    eventually(lambda: holders[0] in router.holders("acme", text), "credit")
+
+
+@pytest.mark.parametrize(
+    ("body", "cause"),
+    [
+        (b"{", "JSON"),
+        ({"prompt": [1]}, "tenant"),
+        ({"tenant": "acme"}, "prompt"),
+        ({"tenant": "acme", "prompt": [1] * 262_145}, "262"),
+    ],
+    ids=["syntax", "tenant", "prompt", "length"],
+)
+def test_a_bad_question_is_refused_with_its_cause(cluster, body, cause):
+    for node in (cluster.routers[0], cluster.workers[0], cluster.stores[0]):
+        response = request(f"{node.admin}/explain", body)
+        assert response.status == 400 and cause in response.json()["error"]["message"]
+
+
+def test_with_a_token_only_probes_and_the_empty_page_are_open(tmp_path):
+    token = tmp_path / "token"
+    token.write_text(f"{TOKEN}\r\n")
+    with up("--workers", 1, "--store-blocks", 1000, "--admin-token-file", token) as cluster:
+        for node in cluster.nodes:
+            assert request(f"{node.admin}/ready").status == 200
+            assert request(f"{node.admin}/metrics").status == 401
+            assert request(f"{node.admin}/explain", {"tenant": "a", "prompt": "b"}).status == 401
+            shown = {"authorization": f"Bearer {TOKEN}"}
+            assert request(f"{node.admin}/metrics", headers=shown).status == 200
+        assert request(f"{cluster.workers[0].admin}/reset_prefix_cache", {}).status == 401
+        assert "401" in quillpath("status", "--dir", cluster.folder).stderr
+        ended = quillpath("status", "--dir", cluster.folder, "--admin-token-file", token)
+        assert ended.returncode == 0
+
+
+def test_the_admin_api_will_not_listen_beyond_loopback_without_a_token():
+    ended = quillpath("router", "--name", "r", "--http", "127.0.0.1:0", "--admin", "0.0.0.0:0")
+    assert ended.returncode == 1 and "--admin-token-file" in ended.stderr
+
+
+def test_status_reports_each_router_as_text_and_as_json(cluster, router):
+    def answered():
+        lines = quillpath("status", "--dir", cluster.folder, "--json").stdout.splitlines()
+        reports = {report["name"]: report for report in map(json.loads, lines)}
+        assert set(reports) == {"router-0", "router-1"}
+        return reports[router.name]["traffic"]["since_start"]["requests"]["answered"]
+
+    before = answered()
+    complete(router, prompt_of("status", 100))
+    eventually(lambda: answered() == before + 1, "the request to be counted")
+    text = quillpath("status", "--admin", router.admin).stdout
+    assert "router-0: ready" in text and "3 of 3 credited" in text and "acme" in text
+
+
+def test_no_prompt_or_key_reaches_a_metric_log_or_command_line(cluster, router):
+    complete(router, "a confidential prompt " * 100)
+    complete(router, "a confidential prompt", n=2)
+    seen = [node.call("/metrics").text + " ".join(node.argv) for node in cluster.nodes]
+    seen += [log.read_text() for log in cluster.folder.glob("logs/*")]
+    seen.append(router.call("/status").text)
+    assert not re.search(f"confidential|{KEYS['acme']}", "".join(seen))
+
+
+@needs_promtool
+def test_the_alert_rules_fire_when_they_should():
+    subprocess.run(["promtool", "check", "rules", ROOT / "deploy/alerts.yml"], check=True)
+    subprocess.run(["promtool", "test", "rules", ROOT / "tests/alerts.yml"], check=True)
+
+
+@needs_promtool
+def test_the_dashboard_queries_are_valid(tmp_path):
+    panels = json.loads((ROOT / "deploy/grafana.json").read_text())["panels"]
+    queries = [target["expr"] for panel in panels for target in panel.get("targets", [])]
+    rules = [
+        {"record": f"query:{number}", "expr": query.replace("$__rate_interval", "1m")}
+        for number, query in enumerate(queries)
+    ]
+    (tmp_path / "rules.yml").write_text(json.dumps({"groups": [{"name": "all", "rules": rules}]}))
+    subprocess.run(["promtool", "check", "rules", tmp_path / "rules.yml"], check=True)
