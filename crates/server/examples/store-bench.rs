@@ -267,7 +267,7 @@ async fn measure(binary: &Path, blocks: u64, profile: Profile) -> Result<Figures
     figures.add("disk_bytes_per_block", store.metric("disk_bytes")? / held);
     figures.add("held_percent", 100.0 * held / blocks as f64);
     // The kill lands while these are being committed.
-    let (mut client, last) = (store.connect().await?, ABSENT - 5_000..ABSENT);
+    let (mut client, last) = (store.connect().await?, ABSENT - 3_000..ABSENT);
     client.write(last.clone())?;
     client.read(last.take(1), true).await?;
     drop(store);

@@ -1,6 +1,7 @@
 //! What a store counts.
 
 use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
@@ -30,10 +31,9 @@ pub struct Metrics {
 impl Metrics {
     pub fn new(capacity: u64, registry: &mut Registry) -> Self {
         let registry = registry.sub_registry_with_prefix("store");
-        let dropped = |reason: &'static str| {
-            let registry = registry.sub_registry_with_label(("reason".into(), reason.into()));
-            plain(registry, "dropped_writes", "Chunks given but not stored")
-        };
+        let by_reason: Family<[(&str, &str); 1], Counter> =
+            plain(registry, "dropped_writes", "Chunks given but not stored");
+        let dropped = |reason| by_reason.get_or_create(&[("reason", reason)]).clone();
         let [dropped_busy, dropped_no_disk, dropped_detached, dropped_malformed] =
             ["busy", "no_disk", "detached", "malformed"].map(dropped);
         let limit: Gauge = plain(registry, "capacity_blocks", "The most blocks that may be held");
