@@ -12,6 +12,7 @@ use serde_json::Map;
 
 use crate::BadRequest;
 use crate::chat::{Chat, Message, Tool};
+use crate::ids::UnreadIds;
 
 const MAX_STOP_STRINGS: usize = 64;
 const MAX_STOP_BYTES: usize = 1024;
@@ -56,6 +57,7 @@ pub struct StreamOptions {
 pub(crate) enum Input {
     Text(Arc<str>),
     Ids(Vec<u32>),
+    UnreadIds(UnreadIds),
     Chat(Chat),
 }
 
@@ -93,8 +95,10 @@ impl Body {
     /// Parsing a body longer than this, or beginning its prompt, would hold up other requests.
     pub const HEAVY_BYTES: usize = 512 * 1024;
 
+    /// A fault inside a list of token ids may be found only when the prompt is encoded.
     pub fn parse(kind: Kind, bytes: Bytes) -> Result<Self, BadRequest> {
-        let mut fields = Fields::parse(&bytes)?;
+        let shortcut = (kind == Kind::Completion).then(|| Fields::parse_around_ids(&bytes));
+        let mut fields = shortcut.flatten().map_or_else(|| Fields::parse(&bytes), Ok)?;
         if fields.n.is_some_and(|n| n != 1) {
             return Err(BadRequest::field("n", "only 1 is supported"));
         }
@@ -115,7 +119,17 @@ impl Body {
     }
 }
 
+/// Says what is wrong with a body whose token ids could not be read.
+pub(crate) fn fault_in_ids(json: &[u8]) -> BadRequest {
+    Fields::parse(json).err().unwrap_or_else(|| BadRequest::field("prompt", "is not valid"))
+}
+
 impl Fields {
+    fn parse_around_ids(json: &Bytes) -> Option<Self> {
+        let (ids, rest) = UnreadIds::cut_from(json)?;
+        Some(Self { prompt: Some(Input::UnreadIds(ids)), ..serde_json::from_slice(&rest).ok()? })
+    }
+
     fn parse(json: &[u8]) -> Result<Self, BadRequest> {
         // Serde would also read a struct from a list of its fields.
         if !json.trim_ascii_start().starts_with(b"{") {

@@ -1,28 +1,39 @@
-//! From a request to its block keys.
+//! From a request to its block keys, working only on what the memo lacks.
 
 use std::sync::Arc;
 
 use quillpath_core::model::ModelSpec;
-use quillpath_core::{BlockKey, Namespace};
+use quillpath_core::{BLOCK_TOKENS, BlockKey, MAX_PROMPT_TOKENS, Namespace};
 
+use crate::body::Input;
+use crate::memo::{Checkpoint, Memo, PAGE_BYTES, Page, PageName};
+use crate::prompt::Head;
+use crate::source::Source;
 use crate::{BadRequest, Body, Prompt, Tokenizer};
 
-/// Work on more bytes than this takes over about 0.2 ms.
+/// Tokenising more bytes than this takes over about 0.2 ms.
 const LIGHT_BYTES: usize = 24 * 1024;
 
-/// Makes [`Prompt`]s with one tokeniser. Clones are cheap.
+/// Makes [`Prompt`]s with one tokeniser. Clones share a memo.
 #[derive(Clone)]
 pub struct Encoder {
     tokenizer: Arc<Tokenizer>,
+    memo: Arc<Memo>,
 }
 
 impl Encoder {
-    pub fn new(tokenizer: Arc<Tokenizer>, _memo_bytes: usize) -> Self {
-        Self { tokenizer }
+    /// The memo takes about 1.2 bytes for each token that it covers, up to `memo_bytes`.
+    pub fn new(tokenizer: Arc<Tokenizer>, memo_bytes: usize) -> Self {
+        Self { tokenizer, memo: Arc::new(Memo::new(memo_bytes)) }
     }
 
     pub fn tokenizer(&self) -> &Arc<Tokenizer> {
         &self.tokenizer
+    }
+
+    /// The memory that the memo uses now.
+    pub fn memo_bytes(&self) -> usize {
+        self.memo.bytes()
     }
 
     /// Does all the work on this thread.
@@ -42,26 +53,107 @@ impl Encoder {
         model: &ModelSpec,
         namespace: &Namespace,
     ) -> Result<Pending, BadRequest> {
-        Ok(Pending { encoder: self.clone(), body: body.clone(), root: namespace.root(model) })
+        let root = namespace.root(model);
+        let text = |text| Source::Text {
+            text,
+            add_special_tokens: body.add_special_tokens,
+            tokenizer: self.tokenizer.clone(),
+        };
+        let source = match &body.input {
+            Input::Ids(ids) => return Ok(Pending(Work::Chain(root, ids.clone()))),
+            Input::UnreadIds(ids) => Source::Ids(ids.clone()),
+            Input::Text(prompt) => text(prompt.clone()),
+            // Always rendered afresh: a template may let any message change the text of any other.
+            Input::Chat(chat) => text(self.tokenizer.render(chat)?.into()),
+        };
+        let pages = self.memo.recall(root, &source);
+        Ok(Pending(Work::Read(Reading { root, source, pages, memo: self.memo.clone() })))
     }
 }
 
-/// A prompt that is yet to be tokenised.
-pub struct Pending {
-    encoder: Encoder,
-    body: Body,
-    root: BlockKey,
+/// A prompt whose new parts are yet to be tokenised.
+pub struct Pending(Work);
+
+enum Work {
+    Chain(BlockKey, Vec<u32>),
+    Read(Reading),
 }
 
 impl Pending {
     /// Whether finishing would hold up the other requests of an I/O thread.
     pub fn is_heavy(&self) -> bool {
-        self.body.bytes.len() > LIGHT_BYTES
+        match &self.0 {
+            Work::Chain(_, tokens) => tokens.len() > LIGHT_BYTES,
+            Work::Read(reading) => reading.new_bytes() > LIGHT_BYTES,
+        }
     }
 
     pub fn finish(self) -> Result<Prompt, BadRequest> {
-        let tokens = self.encoder.tokenizer.encode(&self.body)?;
-        BadRequest::check_length(tokens.len())?;
-        Ok(Prompt::from_tokens(self.root, tokens))
+        let prompt = match self.0 {
+            Work::Chain(root, tokens) => Prompt::from_tokens(root, tokens),
+            Work::Read(reading) => reading.finish()?,
+        };
+        BadRequest::check_length(prompt.token_count())?;
+        Ok(prompt)
     }
+}
+
+struct Reading {
+    root: BlockKey,
+    source: Source,
+    pages: Vec<(PageName, Option<Arc<Page>>)>,
+    memo: Arc<Memo>,
+}
+
+impl Reading {
+    fn new_bytes(&self) -> usize {
+        let known = self.pages.iter().filter_map(|(_, page)| page.as_ref());
+        self.source.bytes().len() - known.map(|page| page.bytes).sum::<usize>()
+    }
+
+    fn finish(self) -> Result<Prompt, BadRequest> {
+        let Self { root, source, pages, memo } = self;
+        let mut prompt = Prompt::from_tokens(root, Vec::new());
+        let mut checkpoints = Vec::with_capacity(pages.len() + 1);
+        let mut at = Checkpoint::default();
+        checkpoints.push(at);
+        for (number, (name, known)) in pages.into_iter().enumerate() {
+            if let Some(page) = known {
+                prompt.keys.extend_from_slice(&page.keys);
+                prompt.tail.clear();
+                prompt.tail.extend_from_slice(page.end.spare_tokens());
+                at = page.end;
+            } else {
+                let from = at;
+                if let Some(cut) = source.last_cut(number * PAGE_BYTES..(number + 1) * PAGE_BYTES) {
+                    at = extend(&mut prompt, root, &source, from.offset..cut)?;
+                }
+                let keys = prompt.keys[from.blocks..].into();
+                memo.insert(name, Page { bytes: at.offset - from.offset, keys, end: at });
+            }
+            checkpoints.push(at);
+        }
+        extend(&mut prompt, root, &source, at.offset..source.bytes().len())?;
+        prompt.head = (prompt.tail().0 > 0).then_some(Head { source, checkpoints });
+        Ok(prompt)
+    }
+}
+
+/// Adds the tokens and keys of the source's next `piece`.
+fn extend(
+    prompt: &mut Prompt,
+    root: BlockKey,
+    source: &Source,
+    piece: std::ops::Range<usize>,
+) -> Result<Checkpoint, BadRequest> {
+    let Prompt { keys, tail, .. } = prompt;
+    let whole_blocks = |tokens: &[u32]| tokens.len() - tokens.len() % BLOCK_TOKENS;
+    let keyed = whole_blocks(tail);
+    source.read(piece.clone(), tail)?;
+    if keys.len() * BLOCK_TOKENS + tail.len() - keyed > MAX_PROMPT_TOKENS {
+        return Err(BadRequest::too_long());
+    }
+    let parent = keys.last().copied().unwrap_or(root);
+    keys.extend(parent.chain(&tail[keyed..]));
+    Ok(Checkpoint::new(piece.end, keys.len(), &tail[whole_blocks(tail)..]))
 }

@@ -1,14 +1,19 @@
 //! Turns request bodies into tokens and block keys.
 //!
 //! [`Body::parse`] reads a request. A [`Tokenizer`] renders and tokenises it as vLLM would. An
-//! [`Encoder`] does the same for a router, and gives a [`Prompt`] with the keys of its blocks.
+//! [`Encoder`] does the same for a router, and gives a [`Prompt`] with the keys of its blocks. It
+//! remembers what the openings of earlier prompts came to, and works only on what is new.
 
 mod body;
 mod chat;
+mod cuts;
 mod encoder;
 mod error;
+mod ids;
+mod memo;
 mod prompt;
 mod python;
+mod source;
 mod template;
 mod tokenizer;
 

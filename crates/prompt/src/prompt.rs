@@ -1,18 +1,30 @@
-use quillpath_core::BlockKey;
+use quillpath_core::{BLOCK_TOKENS, BlockKey};
 
-/// A tokenised prompt, and the keys of its blocks in one namespace.
+use crate::memo::Checkpoint;
+use crate::source::Source;
+
+/// The keys of a prompt's blocks in one namespace, and the way to its tokens.
 pub struct Prompt {
-    keys: Vec<BlockKey>,
-    tokens: Vec<u32>,
+    pub(crate) keys: Vec<BlockKey>,
+    /// The tokens from the start of some block to the end.
+    pub(crate) tail: Vec<u32>,
+    /// Where the tokens before the tail come from, if there are any.
+    pub(crate) head: Option<Head>,
+}
+
+pub(crate) struct Head {
+    pub source: Source,
+    /// In order, from the source's start on.
+    pub checkpoints: Vec<Checkpoint>,
 }
 
 impl Prompt {
     pub fn from_tokens(root: BlockKey, tokens: Vec<u32>) -> Self {
-        Self { keys: root.chain(&tokens).collect(), tokens }
+        Self { keys: root.chain(&tokens).collect(), tail: tokens, head: None }
     }
 
     pub fn token_count(&self) -> usize {
-        self.tokens.len()
+        self.keys.len() * BLOCK_TOKENS + self.tail.len() % BLOCK_TOKENS
     }
 
     /// The key of every whole block.
@@ -22,13 +34,24 @@ impl Prompt {
 
     /// The tokens that are at hand: the position of a block, and all from there to the end.
     pub fn tail(&self) -> (usize, &[u32]) {
-        (0, &self.tokens)
+        (self.keys.len() - self.tail.len() / BLOCK_TOKENS, &self.tail)
     }
 
-    /// The tokens from the start of `block` to the end. Those before the tail may be tokenised
-    /// again. `block` is at most the number of keys.
+    /// The tokens from the start of `block` to the end. `block` is at most the number of keys.
+    ///
+    /// If it is before the tail they are tokenised again, at about 30 µs a thousand.
     pub fn tokens_from(&self, block: usize) -> Vec<u32> {
-        self.tokens[block * quillpath_core::BLOCK_TOKENS..].to_vec()
+        let (first, tail) = self.tail();
+        let Some(Head { source, checkpoints }) = self.head.as_ref().filter(|_| block < first)
+        else {
+            return tail[(block - first) * BLOCK_TOKENS..].to_vec();
+        };
+        let from = &checkpoints[checkpoints.partition_point(|point| point.blocks <= block) - 1];
+        let mut tokens = from.spare_tokens().to_vec();
+        (source.read(from.offset..source.bytes().len(), &mut tokens))
+            .expect("every piece of the source has been read before");
+        tokens.drain(..(block - from.blocks) * BLOCK_TOKENS);
+        tokens
     }
 
     pub fn all_tokens(&self) -> Vec<u32> {

@@ -11,6 +11,7 @@ use tokenizers::{EncodeOptions, Override};
 
 use crate::body::Input;
 use crate::chat::Chat;
+use crate::cuts::Cuts;
 use crate::template::Template;
 use crate::{BadRequest, Body};
 
@@ -18,6 +19,7 @@ pub struct Tokenizer {
     vocabulary: tokenizers::Tokenizer,
     /// By name. Most models have only `default`, and some `tool_use` too.
     templates: BTreeMap<String, Template>,
+    pub(crate) cuts: Option<Cuts>,
 }
 
 impl Tokenizer {
@@ -58,14 +60,16 @@ impl Tokenizer {
         let templates = (sources.into_iter())
             .map(|(name, source)| Ok((name.to_owned(), Template::new(source, &special_tokens)?)))
             .collect::<anyhow::Result<_>>()?;
-        Ok(Self { vocabulary, templates })
+        Ok(Self { cuts: Cuts::of(&vocabulary), vocabulary, templates })
     }
 
-    /// The tokens of a request's prompt. There may be none, but not more than the limit.
+    /// The tokens of a request's prompt, with no memo and no cuts. There may be none, but not more
+    /// than the limit.
     pub fn encode(&self, body: &Body) -> Result<Vec<u32>, BadRequest> {
         let tokens = match &body.input {
             Input::Text(text) => self.tokens(text, body.add_special_tokens)?,
             Input::Ids(ids) => ids.clone(),
+            Input::UnreadIds(ids) => ids.read(0..ids.bytes().len())?,
             Input::Chat(chat) => self.tokens(&self.render(chat)?, body.add_special_tokens)?,
         };
         BadRequest::check_length(tokens.len().max(1))?;
@@ -85,7 +89,14 @@ impl Tokenizer {
         self.tokens(&self.render(&chat)?, false)
     }
 
-    fn render(&self, chat: &Chat) -> Result<String, BadRequest> {
+    /// What `add_special_tokens` puts before a text, and after it.
+    pub(crate) fn frame(&self) -> [Vec<u32>; 2] {
+        let frame = self.vocabulary.get_post_processor().single();
+        [&frame.prefix, &frame.suffix]
+            .map(|side| side.iter().map(|(token, _)| token.id()).collect())
+    }
+
+    pub(crate) fn render(&self, chat: &Chat) -> Result<String, BadRequest> {
         let for_tools = chat.tools.as_ref().and_then(|_| self.templates.get("tool_use"));
         let template = for_tools.or(self.templates.get("default")).ok_or_else(|| {
             BadRequest::field("messages", "the model has no chat template: send a `prompt`")
@@ -93,7 +104,11 @@ impl Tokenizer {
         template.render(chat)
     }
 
-    fn tokens(&self, text: &str, add_special_tokens: bool) -> Result<Vec<u32>, BadRequest> {
+    pub(crate) fn tokens(
+        &self,
+        text: &str,
+        add_special_tokens: bool,
+    ) -> Result<Vec<u32>, BadRequest> {
         let mut options = EncodeOptions::default().with_add_special_tokens(add_special_tokens);
         (options.padding, options.truncation) = (Override::Off, Override::Off);
         let mut tokens = Vec::with_capacity(text.len() / 3);

@@ -1,2 +1,3 @@
+mod memo;
 mod real;
 mod requests;

@@ -33,3 +33,14 @@ fn tokens_equal_those_of_transformers() {
     }
     assert!(differences.is_empty(), "{}", differences.join("\n"));
 }
+
+#[test]
+#[ignore = "needs downloads: run crates/prompt/tests/real/run"]
+fn remembered_prompts_equal_the_whole_path() {
+    for (folder, tokenizer) in models() {
+        let hits = crate::memo::check_against_whole_path(tokenizer, 200);
+        // T5's normaliser and prefix space leave no safe cut.
+        let is_t5 = folder.file_name().unwrap().to_string_lossy().starts_with("t5");
+        assert_eq!(hits == 0, is_t5, "{}", folder.display());
+    }
+}

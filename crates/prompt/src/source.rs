@@ -1,0 +1,66 @@
+//! Bytes that can be turned into tokens a piece at a time.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use crate::ids::UnreadIds;
+use crate::{BadRequest, Tokenizer};
+
+pub(crate) enum Source {
+    /// A completion's prompt, or a chat as its template rendered it.
+    Text {
+        text: Arc<str>,
+        add_special_tokens: bool,
+        tokenizer: Arc<Tokenizer>,
+    },
+    Ids(UnreadIds),
+}
+
+impl Source {
+    pub fn bytes(&self) -> &[u8] {
+        match self {
+            Self::Text { text, .. } => text.as_bytes(),
+            Self::Ids(ids) => ids.bytes(),
+        }
+    }
+
+    /// Tells apart sources whose equal bytes would come to different tokens. It is none for a
+    /// source that cannot be cut.
+    pub fn reading(&self) -> Option<u8> {
+        match self {
+            Self::Text { tokenizer, add_special_tokens, .. } => {
+                tokenizer.cuts.as_ref().map(|_| u8::from(*add_special_tokens))
+            }
+            Self::Ids(_) => Some(2),
+        }
+    }
+
+    /// The last cut in `range`. Neither it nor the tokens before it depend on bytes past the range.
+    pub fn last_cut(&self, range: Range<usize>) -> Option<usize> {
+        match self {
+            Self::Text { text, tokenizer, .. } => {
+                tokenizer.cuts.as_ref()?.last(text.as_bytes(), range)
+            }
+            Self::Ids(ids) => ids.last_cut(range),
+        }
+    }
+
+    /// Appends the tokens from the start or a cut, to a cut or the end.
+    pub fn read(&self, range: Range<usize>, tokens: &mut Vec<u32>) -> Result<(), BadRequest> {
+        match self {
+            Self::Text { text, add_special_tokens, tokenizer } => {
+                let [before, after] =
+                    if *add_special_tokens { tokenizer.frame() } else { Default::default() };
+                if range.start == 0 {
+                    tokens.extend(before);
+                }
+                tokens.extend(tokenizer.tokens(&text[range.clone()], false)?);
+                if range.end == text.len() {
+                    tokens.extend(after);
+                }
+            }
+            Self::Ids(ids) => tokens.extend(ids.read(range)?),
+        }
+        Ok(())
+    }
+}
