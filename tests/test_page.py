@@ -49,7 +49,7 @@ def test_it_shows_traffic_and_who_would_win_a_prompt(page, router):
     expect(page.locator("#stream-figures")).to_contain_text("5 / 5")
 
     explain(page, "acme", json.dumps(prompt))
-    expect(page.locator("#holders")).to_contain_text(f"{worker}fast 0–187")
+    expect(page.locator("#holders")).to_contain_text(f"{worker}fast, 187 blocks")
     expect(page.locator("#verdict")).to_contain_text(f"{worker} has the lowest score")
     explain(page, "globex", json.dumps(prompt))
     expect(page.locator("#verdict")).to_contain_text("held by 0 nodes")

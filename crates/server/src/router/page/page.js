@@ -50,8 +50,22 @@ function table(id, heads, rows) {
   $(id).replaceChildren(...(rows.length ? [row("th", heads), ...body] : []));
 }
 
+/** An axis has ticks, and places a value between 0 (bottom) and 1 (top). */
+function linearAxis(highest) {
+  const decade = 10 ** Math.floor(Math.log10(Math.max(highest, 2)));
+  const top = decade * [2, 3, 4, 6, 8, 10].find((step) => step * decade >= highest);
+  return { ticks: [0, top / 2, top], place: (value) => value / top, format: short };
+}
+
+/** Logarithmic, because a hit and a recompute are a thousand times apart. */
+const waitAxis = () => ({
+  ticks: [0.001, 0.01, 0.1, 1, 10],
+  place: (seconds) => Math.max(0, Math.min(1.05, (Math.log10(seconds) + 3) / 4)),
+  format: time,
+});
+
 /** Plots `series`, an object of value lists that end now. A missing value leaves a gap. */
-function chart(id, series, { stacked, format, least }) {
+function chart(id, series, axisUpTo, { stacked }) {
   const { width, height } = $(id).getBoundingClientRect();
   const [left, top, bottom] = [50, 8, height - 18];
   let below = [];
@@ -59,13 +73,11 @@ function chart(id, series, { stacked, format, least }) {
     if (stacked) below = values = values.map((value, i) => value + (below[i] ?? 0));
     return { name, values };
   });
-  const highest = Math.max(least, ...layers.flatMap(({ values }) => values.map((v) => v ?? 0)));
-  const decade = 10 ** Math.floor(Math.log10(highest));
-  const ceiling = decade * [1, 2, 3, 4, 6, 8, 10].find((step) => step * decade >= highest);
+  const { ticks, place, format } = axisUpTo(Math.max(0, ...below));
   const x = (age) => width - 2 - ((width - 2 - left) * age) / (HISTORY_SECONDS - 1);
-  const y = (value) => bottom - ((bottom - top) * value) / ceiling;
+  const y = (value) => bottom - (bottom - top) * place(value);
 
-  const grid = [0, ceiling / 2, ceiling].flatMap((value) => [
+  const grid = ticks.flatMap((value) => [
     shape("line", { x1: left, x2: width, y1: y(value), y2: y(value) }),
     shape("text", { x: left - 6, y: y(value) + 4, "text-anchor": "end" }, format(value)),
   ]);
@@ -104,17 +116,17 @@ function showTraffic({ recent, history, in_flight }) {
     ...outcomes.map((name) => [short(requests(recent, name)), name, name]),
     [whole(in_flight), "in flight"],
   ]);
-  chart("requests-chart", over(outcomes, requests), { stacked: true, format: short, least: 2 });
+  chart("requests-chart", over(outcomes, requests), linearAxis, { stacked: true });
 
   const quantiles = ["p50", "p90", "p99"];
   const wait = (interval, name) => interval.first_token_seconds?.[name];
   figures("wait-figures", quantiles.map((name) => [time(wait(recent, name)), name, name]));
-  chart("wait-chart", over(quantiles, wait), { format: time, least: 0.01 });
+  chart("wait-chart", over(quantiles, wait), waitAxis, { stacked: false });
 
   const share = (name) => percent(recent.prompt_tokens[name], total(recent.prompt_tokens));
   const tokens = (interval, name) => rate(interval.prompt_tokens[name], interval);
   figures("tokens-figures", SOURCES.map((name) => [share(name), name, name]));
-  chart("tokens-chart", over(SOURCES, tokens), { stacked: true, format: short, least: 1000 });
+  chart("tokens-chart", over(SOURCES, tokens), linearAxis, { stacked: true });
 }
 
 function showTenants({ busiest_tenants, tenant_count }) {
@@ -166,7 +178,7 @@ function showWorkers(nodes) {
 
   // The cells shrink until the whole fleet fits in about the same area.
   const heat = $("heat");
-  const pitch = Math.max(5, Math.min(46, Math.floor(Math.sqrt((heat.clientWidth * 260) / cells.length))));
+  const pitch = Math.max(5, Math.min(64, Math.floor(Math.sqrt((heat.clientWidth * 240) / cells.length))));
   const gap = Math.ceil(pitch / 12);
   heat.style.setProperty("--cell", `${pitch - gap}px`);
   heat.style.setProperty("--gap", `${gap}px`);
@@ -243,22 +255,34 @@ function verdict({ tokens, blocks, holders, candidates: [best, second] }) {
 }
 
 function showExplanation(answer) {
-  const bar = ({ node, tier, from_block, to_block }) => {
-    const range = element("div", tier.replace(" ", "-"));
-    range.style.left = `${(100 * from_block) / answer.blocks}%`;
-    range.style.width = `${(100 * (to_block - from_block)) / answer.blocks}%`;
-    const label = element("span", "quiet", `${tier} ${whole(from_block)}–${whole(to_block)}`);
-    return element("div", "holder", element("span", "", node), element("div", "track", range), label);
+  const length = (range) => range.to_block - range.from_block;
+  const blocks = (ranges) => sum(ranges.map(length));
+  const bar = (tier, ranges) => {
+    const marks = ranges.map((range) => {
+      const mark = element("div", tier.replace(" ", "-"));
+      mark.style.left = `${(100 * range.from_block) / answer.blocks}%`;
+      mark.style.width = `${(100 * length(range)) / answer.blocks}%`;
+      mark.title = `blocks ${range.from_block} to ${range.to_block}`;
+      return mark;
+    });
+    const label = element("span", "quiet", `${tier}, ${plural(blocks(ranges), "block")}`);
+    const name = element("span", "", ranges[0].node);
+    return element("div", "holder", name, element("div", "track", ...marks), label);
   };
-  // Every worker may hold a system prompt, so each tier shows only its longest ranges.
-  const ranges = [...answer.holders, ...answer.in_flight.map((r) => ({ ...r, tier: "in flight" }))];
-  ranges.sort((a, b) => b.to_block - b.from_block - (a.to_block - a.from_block));
-  const shown = ["fast", "in flight", "store"].flatMap((tier) => ranges.filter((r) => r.tier === tier).slice(0, 4));
-  const hidden = ranges.length - shown.length;
+  // Every worker may hold a system prompt, so each tier shows only the nodes that hold most.
+  const bars = (tier, ranges) => {
+    const nodes = [...Map.groupBy(ranges, ({ node }) => node).values()];
+    const shown = nodes.sort((a, b) => blocks(b) - blocks(a)).slice(0, 4);
+    const more = nodes.length - shown.length;
+    const rest = more ? [element("div", "quiet", `and ${plural(more, "other node")} (${tier})`)] : [];
+    return [...shown.map((held) => bar(tier, held)), ...rest];
+  };
+  const held = (name) => answer.holders.filter(({ tier }) => tier === name);
   $("verdict").replaceChildren(verdict(answer));
   $("holders").replaceChildren(
-    ...shown.map(bar),
-    element("div", "quiet", hidden ? `and ${plural(hidden, "more range")}, none longer in its tier` : ""),
+    ...bars("fast", held("fast")),
+    ...bars("in flight", answer.in_flight),
+    ...bars("store", held("store")),
   );
   const row = ({ node, tokens, first_token_seconds, score }) => [
     node,
