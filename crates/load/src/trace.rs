@@ -9,6 +9,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use quillpath_core::{MAX_OUTPUT_TOKENS, MAX_PROMPT_TOKENS, Tenant};
 use serde::Deserialize;
+use serde_json::Number;
 
 use crate::{Request, Segment, mix};
 
@@ -27,11 +28,45 @@ pub struct Trace {
 struct Line {
     timestamp: Option<f64>,
     tenant: Option<String>,
-    segments: Option<Vec<(i128, u32)>>,
-    input_length: Option<u32>,
-    hash_ids: Option<Vec<i128>>,
-    output_length: u32,
+    segments: Option<Vec<(Id, Count)>>,
+    input_length: Option<Count>,
+    hash_ids: Option<Vec<Id>>,
+    output_length: Count,
     warmup: Option<bool>,
+}
+
+/// Any 64-bit integer, signed or not.
+#[derive(Clone, Copy, Deserialize)]
+#[serde(try_from = "Number")]
+struct Id(u64);
+
+#[derive(Deserialize)]
+#[serde(try_from = "Number")]
+struct Count(u32);
+
+impl TryFrom<Number> for Id {
+    type Error = String;
+
+    fn try_from(number: Number) -> Result<Self, String> {
+        whole(&number)
+            .map(|id| Self(id as u64))
+            .ok_or_else(|| format!("the id {number} is not an integer"))
+    }
+}
+
+impl TryFrom<Number> for Count {
+    type Error = String;
+
+    fn try_from(number: Number) -> Result<Self, String> {
+        let count = whole(&number).and_then(|count| count.try_into().ok());
+        count.map(Self).ok_or_else(|| format!("{number} is not a count of tokens"))
+    }
+}
+
+/// Data frames write 6000 as 6000.0. Past 2^53, such a number has lost digits.
+fn whole(number: &Number) -> Option<i128> {
+    let exact = number.as_f64().filter(|x| x.fract() == 0.0 && x.abs() < 2f64.powi(53));
+    number.as_i128().or(exact.map(|x| x as i128))
 }
 
 impl Trace {
@@ -92,9 +127,9 @@ impl Line {
         };
         let mut segments = match (self.segments, self.hash_ids, self.input_length) {
             (Some(pairs), None, _) => {
-                pairs.into_iter().map(|(id, tokens)| Segment { id: id as u64, tokens }).collect()
+                pairs.into_iter().map(|(Id(id), Count(tokens))| Segment { id, tokens }).collect()
             }
-            (None, Some(ids), Some(length)) => mooncake_segments(&ids, length, number)?,
+            (None, Some(ids), Some(Count(length))) => mooncake_segments(&ids, length, number)?,
             _ => bail!("expected either `segments`, or `input_length` with `hash_ids`"),
         };
         segments.retain(|segment| segment.tokens > 0);
@@ -104,15 +139,15 @@ impl Line {
             "the prompt has {tokens} tokens, but must have 1 to {MAX_PROMPT_TOKENS}"
         );
         ensure!(
-            (1..=MAX_OUTPUT_TOKENS).contains(&self.output_length),
+            (1..=MAX_OUTPUT_TOKENS).contains(&self.output_length.0),
             "`output_length` must be 1 to {MAX_OUTPUT_TOKENS}"
         );
         let tenant = Tenant::new(self.tenant.as_deref().unwrap_or("default"));
-        Ok(Request { at, tenant, segments, output_tokens: self.output_length })
+        Ok(Request { at, tenant, segments, output_tokens: self.output_length.0 })
     }
 }
 
-fn mooncake_segments(ids: &[i128], length: u32, line: u64) -> anyhow::Result<Vec<Segment>> {
+fn mooncake_segments(ids: &[Id], length: u32, line: u64) -> anyhow::Result<Vec<Segment>> {
     let needed = length.div_ceil(HASH_TOKENS) as usize;
     ensure!(
         ((length / HASH_TOKENS) as usize..=needed).contains(&ids.len()),
@@ -120,7 +155,7 @@ fn mooncake_segments(ids: &[i128], length: u32, line: u64) -> anyhow::Result<Vec
         ids.len()
     );
     // A short last block may have no id, and is then shared with nothing.
-    let ids = ids.iter().map(|&id| id as u64).chain([mix(line, u64::MAX)]);
+    let ids = ids.iter().map(|id| id.0).chain([mix(line, u64::MAX)]);
     let sizes = (0..length).step_by(HASH_TOKENS as usize).map(|at| HASH_TOKENS.min(length - at));
     Ok(ids.zip(sizes).map(|(id, tokens)| Segment { id, tokens }).collect())
 }
@@ -153,9 +188,9 @@ mod tests {
     }
 
     #[test]
-    fn a_trace_saved_on_windows_reads_the_same() {
+    fn a_trace_saved_on_windows_or_by_a_data_frame_reads_the_same() {
         let plain = open(format!("{OURS}\n{MOONCAKE}")).unwrap();
-        let saved = format!("\u{feff}{OURS}\r\n\r\n{MOONCAKE}\r\n \r\n");
+        let saved = format!("\u{feff}{OURS}\r\n\r\n{MOONCAKE}\r\n \r\n").replace("600", "600.0");
         let utf16: Vec<u8> = saved.encode_utf16().flat_map(u16::to_le_bytes).collect();
         assert_eq!(open(saved).unwrap(), plain);
         assert_eq!(open(utf16).unwrap(), plain);
@@ -165,6 +200,7 @@ mod tests {
     fn a_mistake_is_named_with_its_line() {
         for (from, to, cause) in [
             ("600", "6000", "needs 12 `hash_ids`"),
+            ("600", "600.5", "not a count"),
             ("10", "-1", "`timestamp`"),
             ("5", "0", "`output_length`"),
             ("hash_ids", "hashes", "expected either"),
