@@ -1,0 +1,92 @@
+"""`quillpath load` and `quillpath demo` on real clusters."""
+
+import json
+import os
+import signal
+import subprocess
+import time
+
+import pytest
+from cluster import binary, eventually, up
+
+SMALL = ["--routers", 2, "--workers", 2, "--profile", "light", "--blocks-per-worker", 20_000]
+
+
+def command(cluster, *flags):
+    return [binary(), "load", "--json", "--cluster", str(cluster.folder), *map(str, flags)]
+
+
+def load(cluster, *flags):
+    return json.loads(subprocess.check_output(command(cluster, *flags)))
+
+
+@pytest.fixture(scope="module")
+def small():
+    with up(*SMALL, "--test-hooks") as cluster:
+        yield cluster
+
+
+@pytest.mark.parametrize("form", ["ids", "chat"])
+@pytest.mark.parametrize("workload", ["steady", "agents", "working-set", "flash-crowd"])
+def test_a_workload_fills_the_fast_tiers_and_is_answered_rightly(small, workload, form):
+    report = load(small, "--workload", workload, "--format", form, "--rate", 10, "--duration", 1)
+    assert report["fast_tiers"] == "full"
+    assert report["checked"] > report["steps"][0]["answered"]
+    assert report["wrong"] == 0
+
+
+@pytest.mark.parametrize("form", ["ids", "chat"])
+def test_a_lone_worker_computes_exactly_the_never_seen_tokens(form, tmp_path):
+    prompts = [[[1, 600], [2, 333]], [[1, 600], [2, 500], [3, 41]], [[1, 250], [4, 100]]]
+    lines = [
+        {"timestamp": 500 * i, "tenant": tenant, "segments": segments, "output_length": 3}
+        for i, segments in enumerate(prompts)
+        for tenant in ("listed", "borrower")
+    ]
+    trace = tmp_path / "trace.jsonl"
+    trace.write_text("".join(json.dumps(line) + "\n" for line in lines))
+    with up("--workers", 1, "--profile", "light", tenants={"listed": "sk-1"}) as cluster:
+        step = load(cluster, "--trace", trace, "--format", form)["steps"][0]
+    assert step["answered"] == 6
+    assert step["tokens"]["computed"] == step["mean_never_seen"]
+
+
+def test_no_answer_is_lost_when_a_router_dies_mid_stream():
+    with up(*SMALL, "--decode-tokens-per-s", 50, "--test-hooks") as cluster:
+        flags = ["--workload", "long-answers", "--no-fill", "--seed", 1, "--rate", 10]
+        load(cluster, *flags, "--only-step", 0)
+        argv = command(cluster, *flags, "--only-step", 1, "--duration", 3)
+        with subprocess.Popen(argv, stdout=subprocess.PIPE) as client:
+            time.sleep(3)
+            os.kill(cluster.routers[0].pid, signal.SIGKILL)
+            step = json.load(client.stdout)["steps"][0]
+    assert step["resends"] > 0
+    assert step["answered"] == step["requests"]
+
+
+def test_a_replayed_run_is_called_out(small):
+    flags = ["--workload", "hot-prefix", "--seed", 2, "--rate", 40, "--duration", 4, "--no-fill"]
+    warnings = [" ".join(load(small, *flags)["warnings"]) for _ in range(2)]
+    assert ["seen these requests before" in text for text in warnings] == [False, True]
+
+
+def test_an_interrupted_warm_up_gives_the_workers_their_own_speed_back(small):
+    def jobs():
+        text = small.workers[0].call("/metrics").text
+        return float(text.split("\nquillpath_worker_jobs_taken_total ")[1].split()[0])
+
+    before = jobs()
+    with subprocess.Popen(command(small, "--workers", 100)) as client:
+        eventually(lambda: jobs() > before + 3, "the warm-up to begin")
+        client.send_signal(signal.SIGINT)
+    assert client.returncode == 1
+    # A worker is never faster than its pace, however busy the machine is.
+    step = load(small, "--workload", "hot-prefix", "--no-fill", "--duration", 1)["steps"][0]
+    assert step["extra_wait"]["p50"] > -0.011
+
+
+def test_the_demo_ends_by_itself_and_shows_a_saving():
+    text = subprocess.check_output([binary(), "demo"], stdin=subprocess.DEVNULL, text=True)
+    assert "live page is at http://" in text
+    assert " 0 wrong" in text
+    assert "Routing saved" in text
