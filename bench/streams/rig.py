@@ -1,0 +1,129 @@
+"""A router and the processes that feed it, and ways to measure them from outside."""
+
+import contextlib
+import os
+import socket
+import subprocess
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+from cluster import Node, binary, eventually, request
+
+# Each worker feeder plays a tenth of the fleet, so that one signal strikes a tenth.
+FEEDERS = 10
+STORES = 8
+
+
+@dataclass(frozen=True)
+class Fleet:
+    workers: int
+    blocks_per_worker: int
+    shape: str = "fleet"
+
+    def flags(self) -> list[str]:
+        return [f"--{name.replace('_', '-')}={value}" for name, value in vars(self).items()]
+
+
+def free_address() -> str:
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        return f"127.0.0.1:{server.getsockname()[1]}"
+
+
+class Process:
+    def __init__(self, *argv: str) -> None:
+        pipe = subprocess.PIPE
+        self.child = subprocess.Popen(argv, stdin=pipe, stdout=pipe, text=True, bufsize=1)
+        self.proc = Path(f"/proc/{self.child.pid}")
+
+    def tell(self, command: str) -> None:
+        print(command, file=self.child.stdin)
+
+    def read(self) -> str:
+        assert self.child.stdout
+        return str(self.child.stdout.readline())
+
+    def kill(self) -> None:
+        self.child.kill()
+        self.child.wait()
+
+    def cpu_seconds(self) -> float:
+        user, system = (self.proc / "stat").read_text().split()[13:15]
+        return (int(user) + int(system)) / os.sysconf("SC_CLK_TCK")
+
+    def memory_gb(self, field: str = "VmRSS") -> float:
+        return int((self.proc / "status").read_text().split(f"{field}:")[1].split()[0]) * 1024 / 1e9
+
+    def thread(self, name: str) -> int:
+        tasks = (self.proc / "task").iterdir()
+        return next(int(task.name) for task in tasks if (task / "comm").read_text().strip() == name)
+
+
+class Rig:
+    """The feeders run throughout. Routers come and go at one address."""
+
+    def __init__(self, fleet: Fleet) -> None:
+        self.fleet = fleet
+        self.address = free_address()
+        self.admin = Node("router", "router", 0, [], f"http://{free_address()}")
+        self.processes: list[Process] = []
+        self.rate = 0
+        self.feeders = [self.start_feeder(part) for part in range(FEEDERS)]
+        self.stores = self.start_feeder(None)
+        self.updates()
+
+    def close(self) -> None:
+        for process in self.processes:
+            process.kill()
+
+    def start(self, *argv: str) -> Process:
+        self.processes.append(Process(*argv))
+        return self.processes[-1]
+
+    def start_helper(self, *argv: str) -> Process:
+        return self.start(os.environ["STREAMS_BENCH"], *argv, *self.fleet.flags())
+
+    def start_feeder(self, part: int | None) -> Process:
+        flags = [f"--router={self.address}", f"--stores={STORES}", f"--parts={FEEDERS}"]
+        feeder = self.start_helper("feed", *flags, *([] if part is None else [f"--part={part}"]))
+        feeder.tell(f"rate {self.rate}")
+        return feeder
+
+    def start_router(self, *flags: str) -> Process:
+        """Returns once the router says that it is ready."""
+        admin = self.admin.admin.removeprefix("http://")
+        addresses = [f"--listen={self.address}", f"--admin={admin}", "--http=127.0.0.1:0"]
+        router = self.start(binary(), "router", "--name=router", "--log=warn", *addresses, *flags)
+        eventually(self.is_ready, "the router", 120)
+        return router
+
+    def is_ready(self) -> bool:
+        with contextlib.suppress(ConnectionError):
+            return request(self.admin.admin + "/ready").status == 200
+        return False
+
+    def set_rate(self, updates_per_worker: int) -> None:
+        self.rate = updates_per_worker
+        for feeder in [*self.feeders, self.stores]:
+            feeder.tell(f"rate {self.rate}")
+
+    def updates(self) -> int:
+        """The blocks that workers have stored or evicted so far."""
+        for feeder in self.feeders:
+            feeder.tell("updates")
+        return sum(int(feeder.read()) for feeder in self.feeders)
+
+    def metrics(self) -> dict[str, float]:
+        lines = self.admin.call("/metrics").text.splitlines()
+        pairs = (line.rsplit(" ", 1) for line in lines if line.startswith("quillpath_"))
+        return {name.removeprefix("quillpath_"): float(value) for name, value in pairs}
+
+    def time_marker(self, verb: str, token: int, part: int, patience: float = 10) -> float:
+        """Seconds from telling a worker to store or evict a block until /explain agrees."""
+        start = time.monotonic()
+        self.feeders[part].tell(f"{verb} {token}")
+        while time.monotonic() - start < patience:
+            if bool(self.admin.holders("marker", [token] * 16)) == (verb == "store"):
+                break
+            time.sleep(0.002)
+        return time.monotonic() - start

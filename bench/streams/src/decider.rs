@@ -1,0 +1,133 @@
+//! Route decisions at a fixed rate, on the runtime that also reads the streams, as in a router.
+//!
+//! It prints `ready` once caught up. The command `N` decides for N seconds and prints the timings.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use quillpath_core::index::Slot;
+use quillpath_core::model::ModelSpec;
+use quillpath_core::routing::{Journey, Pool, Query};
+use quillpath_core::wire::{JobId, Load, Member, Rank, Update};
+use quillpath_core::{BLOCK_TOKENS, BlockKey, Hint, Tenant};
+use quillpath_server::clock;
+use quillpath_server::link::{LinkArgs, Network};
+use quillpath_server::router::directory::{Directory, DirectoryArgs, Watcher, WorkerLink};
+use serde_json::json;
+
+use crate::{FleetArgs, feeder, key};
+
+const PROMPTS: usize = 2000;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    fleet: FleetArgs,
+    #[command(flatten)]
+    link: LinkArgs,
+    #[arg(long)]
+    decisions_per_s: u32,
+}
+
+struct Router {
+    directory: Arc<Directory>,
+    pool: Mutex<Pool>,
+    tenant: Tenant,
+    prompts: Vec<Vec<BlockKey>>,
+}
+
+impl Watcher for Router {
+    fn joined(&self, slot: Slot, who: Member, _: ModelSpec, _: WorkerLink) -> Result<(), String> {
+        self.pool.lock().join(slot, who);
+        Ok(())
+    }
+
+    fn load(&self, slot: Slot, load: Load) {
+        self.pool.lock().report(slot, load);
+    }
+
+    fn update(&self, _: Slot, _: JobId, _: Update) {}
+
+    fn left(&self, slot: Slot) {
+        self.pool.lock().leave(slot);
+    }
+}
+
+struct Timing {
+    from_due: Duration,
+    deciding: Duration,
+    held: Option<u32>,
+}
+
+impl Router {
+    fn decide(&self, number: usize, due: Instant) -> Timing {
+        let (began, now, keys) = (Instant::now(), clock::now(), &self.prompts[number % PROMPTS]);
+        let (lookup, leases) = (&self.directory.index().lookup(keys), self.directory.leases());
+        let tokens = keys.len() * BLOCK_TOKENS;
+        let query = Query { now, tenant: &self.tenant, keys, tokens, lookup, leases };
+        let holders = query.holders(fastrand::u64(..));
+        let mut pool = self.pool.lock();
+        let route = pool.route(&query, &holders, &mut Journey::new(now, Rank(0))).ok();
+        let ended = Instant::now();
+        // The job is taken back, or it would pile up in the runs in which workers report nothing.
+        route.iter().for_each(|route| pool.report(route.slot, feeder::idle_load()));
+        Timing {
+            from_due: ended - due,
+            deciding: ended - began,
+            held: route.map(|route| route.held),
+        }
+    }
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let traffic = args.fleet.traffic();
+    let served = [feeder::full_worker(0, &args.fleet, &traffic)];
+    let prompts = traffic.queries(&served, PROMPTS, &mut fastrand::Rng::with_seed(1));
+    let router = Arc::new(Router {
+        directory: Directory::new(&DirectoryArgs::default()),
+        pool: Mutex::new(Pool::new(1)),
+        tenant: Tenant::new("tenant"),
+        prompts: prompts
+            .iter()
+            .map(|prompt| prompt.hashes().map(Hint).map(key).collect())
+            .collect(),
+    });
+    let runtime = tokio::runtime::Runtime::new()?;
+    runtime.block_on(router.directory.start(Network::new(&args.link)?, router.clone()))?;
+    while !router.directory.is_ready() {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    println!("ready");
+
+    for seconds in std::io::stdin().lines() {
+        let count = seconds?.parse::<u32>()? * args.decisions_per_s;
+        let start = Instant::now();
+        let spawn = |number: u32| {
+            let due = start + Duration::from_secs(1) * number / args.decisions_per_s;
+            while Instant::now() < due {
+                std::hint::spin_loop();
+            }
+            let router = router.clone();
+            runtime.spawn(async move { router.decide(number as usize, due) })
+        };
+        let decisions: Vec<_> = (0..count).map(spawn).collect();
+        let timings = runtime.block_on(futures_util::future::try_join_all(decisions))?;
+        let held: Vec<_> = timings.iter().filter_map(|timing| timing.held).collect();
+        let result = json!({
+            "from_due_us": quantiles(timings.iter().map(|timing| timing.from_due)),
+            "deciding_us": quantiles(timings.iter().map(|timing| timing.deciding)),
+            "unplaced": timings.len() - held.len(),
+            "mean_held": held.iter().map(|&held| held as usize).sum::<usize>() / held.len().max(1),
+        });
+        println!("{result}");
+    }
+    Ok(())
+}
+
+/// The median and the 99th percentile.
+fn quantiles(times: impl Iterator<Item = Duration>) -> [u128; 2] {
+    let mut times: Vec<_> = times.collect();
+    times.sort_unstable();
+    [50, 99].map(|percent| times[times.len() * percent / 100].as_micros())
+}

@@ -1,0 +1,229 @@
+"""Measures a real router that is fed by thousands of streams. See docs/benchmarks/streams.md."""
+
+import argparse
+import contextlib
+import json
+import os
+import random
+import resource
+import signal
+import sys
+import time
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+from typing import Any
+
+from cluster import eventually, request, up
+from rig import FEEDERS, STORES, Fleet, Process, Rig
+
+# Stored and evicted blocks a second, for each worker: 12 million for 2,400.
+RATE = 5000
+Rows = Iterator[tuple[str, dict[str, Any]]]
+
+
+def milliseconds(seconds: Sequence[float]) -> dict[str, float]:
+    ordered = sorted(seconds)
+    at = {"p50_ms": len(ordered) // 2, "p99_ms": len(ordered) * 99 // 100, "max_ms": -1}
+    return {name: round(1000 * ordered[position], 1) for name, position in at.items()}
+
+
+def cost(rig: Rig, router: Process, seconds: float) -> dict[str, Any]:
+    def read() -> list[float]:
+        metrics = rig.metrics()
+        counts = [metrics[f"stream_{name}_total"] for name in ("batches_applied", "gaps")]
+        return [time.monotonic(), router.cpu_seconds(), rig.updates(), *counts]
+
+    before = read()
+    time.sleep(seconds)
+    elapsed, cpu, updates, batches, gaps = (b - a for a, b in zip(before, read(), strict=True))
+    return {
+        "M_updates_s": round(updates / elapsed / 1e6, 1),
+        "batches_s": round(batches / elapsed),
+        "cores": round(cpu / elapsed, 3),
+        "rss_gb": round(router.memory_gb(), 2),
+        "gaps": int(gaps),
+        "credited": int(rig.metrics()["streams_credited"]),
+    }
+
+
+def marker_delays(
+    rig: Rig, seconds: float, patience: float = 10
+) -> tuple[list[float], list[float]]:
+    """How long stored blocks, and evicted ones, take to show in /explain."""
+    end = time.monotonic() + seconds
+
+    def follow(part: int) -> list[tuple[float, float]]:
+        delays = []
+        while time.monotonic() < end:
+            token, pair = random.randrange(1 << 31), []
+            for verb, limit in (("store", patience), ("evict", 10)):
+                # Otherwise each event would follow a report at once, and wait the longest.
+                time.sleep(random.uniform(0, 0.05))
+                pair.append(rig.time_marker(verb, token, part, limit))
+            delays.append((pair[0], pair[1]))
+        return delays
+
+    with ThreadPoolExecutor(FEEDERS) as pool:
+        pairs = [pair for delays in pool.map(follow, range(FEEDERS)) for pair in delays]
+    return [stored for stored, _ in pairs], [evicted for _, evicted in pairs]
+
+
+def restart(rig: Rig) -> tuple[Process, dict[str, Any]]:
+    start = time.monotonic()
+    router = rig.start_router()
+    ready = time.monotonic() - start
+    nodes = rig.fleet.workers + STORES
+    eventually(lambda: rig.metrics()["streams_credited"] == nodes, "the whole index", 120)
+    whole, metrics = time.monotonic() - start, rig.metrics()
+    return router, {
+        "ready_s": round(ready, 1),
+        "whole_index_s": round(whole, 1),
+        "M_fast_blocks": round(metrics["index_fast_blocks"] / 1e6),
+        "M_store_blocks": round(metrics["index_store_blocks"] / 1e6),
+        "snapshots": int(metrics["stream_snapshots_total"]),
+        "peak_rss_gb": round(router.memory_gb("VmHWM"), 2),
+    }
+
+
+def steady(fleet: Fleet, seconds: int) -> Rows:
+    with contextlib.closing(Rig(fleet)) as rig:
+        rig.set_rate(RATE)
+        router, row = restart(rig)
+        yield "restart", row
+        for name, rate in (("idle", 0), ("rate_1x", RATE), ("rate_2x", 2 * RATE)):
+            rig.set_rate(rate)
+            time.sleep(1)
+            yield name, cost(rig, router, seconds)
+            stored, evicted = marker_delays(rig, seconds / 2)
+            yield f"{name}_delay", {**milliseconds(stored + evicted), "events": 2 * len(stored)}
+
+
+def decisions(fleet: Fleet, seconds: int) -> Rows:
+    with contextlib.closing(Rig(fleet)) as rig:
+        rate = f"--decisions-per-s={40_000 * fleet.workers // 2400}"
+        decider = rig.start_helper("decide", f"--listen={rig.address}", rate)
+        decider.read()
+
+        def measure(meanwhile: Callable[[], None] = lambda: None) -> dict[str, Any]:
+            decider.tell(str(seconds))
+            meanwhile()
+            return dict(json.loads(decider.read()))
+
+        def kill_and_revive() -> None:
+            for part in range(seconds // 3):
+                rig.feeders[part % FEEDERS].kill()
+                time.sleep(1)
+                rig.feeders[part % FEEDERS] = rig.start_feeder(part % FEEDERS)
+                time.sleep(2)
+
+        yield "decide_idle", measure()
+        rig.set_rate(RATE)
+        yield "decide_1x", measure()
+        yield "decide_resync", measure(kill_and_revive)
+
+
+def turnovers(fleet: Fleet, seconds: int) -> Rows:
+    """Ten turnovers of prompts that share nothing, hurried to ten times `seconds`."""
+    with contextlib.closing(Rig(replace(fleet, shape="no-sharing"))) as rig:
+        router, _ = restart(rig)
+        rig.set_rate(2 * fleet.blocks_per_worker // seconds)
+        memory = [round(router.memory_gb(), 2)]
+        while len(memory) <= 10:
+            time.sleep(0.2)
+            if rig.updates() >= len(memory) * 2 * fleet.workers * fleet.blocks_per_worker:
+                memory.append(round(router.memory_gb(), 2))
+        yield "turnovers", {"rss_gb": memory, "gaps": int(rig.metrics()["stream_gaps_total"])}
+
+
+def overload(fleet: Fleet, seconds: int) -> Rows:
+    def observe(rig: Rig, router: Process) -> dict[str, Any]:
+        before = rig.metrics()["stream_snapshots_total"]
+        with ThreadPoolExecutor(1) as pool:
+            delays, credited = pool.submit(marker_delays, rig, 2 * seconds, 1.5), []
+            while not delays.done():
+                time.sleep(0.5)
+                credited.append((metrics := rig.metrics())["streams_credited"])
+        return {
+            "mean_credited": round(sum(credited) / len(credited)),
+            "M_fast_blocks": round(metrics["index_fast_blocks"] / 1e6),
+            "snapshots": int(metrics["stream_snapshots_total"] - before),
+            "stalest_ms": milliseconds(delays.result()[1])["max_ms"],
+            "peak_rss_gb": round(router.memory_gb("VmHWM"), 2),
+        }
+
+    with contextlib.closing(Rig(fleet)) as rig:
+        rig.set_rate(2 * RATE)
+        router, _ = restart(rig)
+        limit = int(rig.metrics()["index_memory_bytes"]) // 2 >> 20
+        # The thread that applies events is left a tenth of one processor by a busy neighbour.
+        indexer, processor = router.thread("indexer-0"), {max(os.sched_getaffinity(0))}
+        neighbour = rig.start(sys.executable, "-c", "while True: pass")
+        for task in (indexer, neighbour.child.pid):
+            os.sched_setaffinity(task, processor)
+        os.setpriority(os.PRIO_PROCESS, indexer, os.getpriority(os.PRIO_PROCESS, 0) + 10)
+        yield "starved", observe(rig, router)
+        neighbour.kill()
+        start, nodes = time.monotonic(), fleet.workers + STORES
+        eventually(lambda: rig.metrics()["streams_credited"] == nodes, "recovery", 120)
+        yield "starved_recovery", {"whole_index_s": round(time.monotonic() - start, 1)}
+
+        router.kill()
+        router = rig.start_router(f"--index-memory-mib={limit}")
+        yield "half_memory", {"limit_gb": round(limit * 2**20 / 1e9, 2), **observe(rig, router)}
+
+
+def bystander(fleet: Fleet, seconds: int) -> Rows:
+    """A real, full worker answers through one router while another keeps restarting."""
+    flags = ("--workers=1", "--routers=2", "--stores=0", "--profile=light", "--speed=1000")
+    with up(*flags, f"--blocks-per-worker={fleet.blocks_per_worker}") as cluster:
+        serving, victim = cluster.routers
+
+        def ask(first_token: int) -> float:
+            start, body = time.monotonic(), {"prompt": [first_token] + [1] * 4095, "max_tokens": 1}
+            assert request(serving.url + "/v1/completions", body).status == 200
+            return time.monotonic() - start
+
+        def measure() -> dict[str, float]:
+            end, waits = time.monotonic() + seconds, []
+            while time.monotonic() < end:
+                waits.append(ask(0))
+            return milliseconds(waits)
+
+        for prompt in range(fleet.blocks_per_worker // 256, -1, -1):
+            ask(prompt)
+        yield "worker_calm", measure()
+        os.kill(victim.pid, signal.SIGKILL)
+        with ThreadPoolExecutor(1) as pool:
+            waits, restarts = pool.submit(measure), 0
+            while not waits.done():
+                time.sleep(0.1)
+                router, restarts = Process(*victim.argv, "--log=error"), restarts + 1
+                time.sleep(0.9)
+                router.kill()
+        yield "worker_resyncing", {**waits.result(), "restarts": restarts}
+
+
+PARTS = {part.__name__: part for part in (steady, decisions, overload, turnovers, bystander)}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(prog="bench/run streams", description=__doc__)
+    parser.add_argument("--quick", action="store_true", help="measure for a third as long")
+    parser.add_argument("--only", nargs="+", choices=PARTS, default=list(PARTS))
+    parser.add_argument("--workers", type=int, default=2400)
+    parser.add_argument("--blocks-per-worker", type=int, default=200_000)
+    parser.add_argument("--shape", default="fleet", help="a shape of `bench/run index`")
+    args = parser.parse_args()
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    fleet, results = Fleet(args.workers, args.blocks_per_worker, args.shape), {}
+    for part in args.only:
+        for name, row in PARTS[part](fleet, 8 if args.quick else 24):
+            results[name] = row
+            print(f"{name:17}", *(f"{key} {value} " for key, value in row.items()), flush=True)
+    print(json.dumps(results, separators=(",", ":")))
+
+
+if __name__ == "__main__":
+    main()
