@@ -1,0 +1,85 @@
+"""Hundreds of paced streams, while the nodes behind them stop."""
+
+import contextlib
+import http.client
+import json
+import os
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from clients import KEYS, bearer, expected, prompt_of
+from cluster import up
+
+# Enough that the router batches their writes.
+STREAMS = 300
+TOKENS = 100
+
+
+class Stream:
+    def __init__(self, prompt, max_tokens=TOKENS):
+        self.body = {"prompt": prompt, "max_tokens": max_tokens, "stream": True}
+        self.answer = expected(prompt, max_tokens)
+        self.text, self.last_id = "", ""
+
+    def open(self, router):
+        self.connection = http.client.HTTPConnection(router.url.removeprefix("http://"), timeout=60)
+        headers = bearer() | {"last-event-id": self.last_id}
+        self.connection.request("POST", "/v1/completions", json.dumps(self.body), headers)
+        self.response = self.connection.getresponse()
+        assert self.response.status == 200
+
+    def read(self):
+        """Reads to the end, and says whether the connection held."""
+        with contextlib.closing(self.connection):
+            try:
+                data, held = self.response.read(), True
+            except http.client.IncompleteRead as broken:
+                data, held = broken.partial, False
+        *events, _partial = data.decode().split("\n\n")
+        if held:
+            assert events.pop() == "data: [DONE]"
+        for event in events:
+            id_line, data_line = event.splitlines()
+            self.last_id = id_line.removeprefix("id: ")
+            self.text += json.loads(data_line.removeprefix("data: "))["choices"][0]["text"]
+        return held
+
+
+@pytest.fixture
+def streaming():
+    """A cluster whose first router is in the middle of many answers."""
+    flags = ["--routers", 2, "--workers", 3, "--stores", 0, "--decode-tokens-per-s", 25]
+    streams = [Stream(prompt_of(n, 20)) for n in range(STREAMS)]
+    with up(*flags, "--profile", "light", tenants=KEYS) as cluster:
+        with ThreadPoolExecutor(16) as pool:
+            list(pool.map(lambda stream: stream.open(cluster.routers[0]), streams))
+        yield cluster, streams
+
+
+def test_streams_outlive_a_killed_worker_and_are_finished_by_a_draining_router(streaming):
+    cluster, streams = streaming
+    os.kill(cluster[streams[-1].response.headers["x-quillpath-worker"]].pid, signal.SIGKILL)
+    os.kill(cluster.routers[0].pid, signal.SIGTERM)
+    assert all(stream.read() for stream in streams)
+    assert all(stream.text == stream.answer for stream in streams)
+
+
+def test_a_killed_routers_streams_break_and_resume_on_another(streaming):
+    cluster, streams = streaming
+    os.kill(cluster.routers[0].pid, signal.SIGKILL)
+    broken = [stream for stream in streams if not stream.read()]
+    assert broken
+    for stream in broken:
+        stream.open(cluster.routers[1])
+    assert all(stream.read() for stream in broken)
+    assert all(stream.text == stream.answer for stream in streams)
+
+
+def test_a_client_that_pauses_in_the_longest_answer_still_gets_all_of_it(router):
+    stream = Stream(prompt_of("longest", 20), max_tokens=131_072)
+    stream.open(router)
+    time.sleep(3)
+    assert stream.read()
+    assert stream.text == stream.answer
