@@ -4,6 +4,7 @@
 //! and [`reply`] sends it. Nothing is kept between requests, so any router can resume any stream.
 
 mod backend;
+mod batch;
 mod error;
 mod format;
 mod head;
@@ -33,6 +34,7 @@ use tokio_rustls::TlsAcceptor;
 pub use backend::{Answer, Backend, Piece, Refusal, RefusalKind, Request};
 pub use observer::{Observer, Outcome};
 
+use self::batch::Batching;
 use self::intake::Intake;
 use self::offload::Offload;
 use self::reply::Reply;
@@ -83,6 +85,11 @@ pub struct ApiArgs {
     #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u32).range(32..))]
     pub request_mib: Option<u32>,
 
+    /// With over 256 streams open, write to each at most this often, which saves CPU. A first
+    /// token is never delayed. 0 writes every token at once
+    #[arg(long, value_name = "MS", default_value_t = 50, value_parser = clap::value_parser!(u32).range(..=1000))]
+    pub token_batch_ms: u32,
+
     /// Client connections open at once. Requests on further ones get a 429
     #[arg(long, value_name = "N", default_value_t = 100_000, value_parser = clap::value_parser!(u32).range(1..))]
     pub max_connections: u32,
@@ -108,6 +115,7 @@ pub struct Api {
     tenants: Tenants,
     intake: Intake,
     offload: Offload,
+    batching: Batching,
     default_encoder: Encoder,
     model_encoders: Vec<(String, Encoder)>,
 }
@@ -148,6 +156,7 @@ impl Api {
             intake: Intake::new(request_bytes, BODY_TIME),
             // Half the cores, so that cold prompts cannot starve the streams in flight.
             offload: Offload::new(std::thread::available_parallelism()?.get().div_ceil(2)),
+            batching: Batching::new(Duration::from_millis(args.token_batch_ms.into())),
             default_encoder,
             model_encoders,
         }))

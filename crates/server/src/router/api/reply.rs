@@ -15,6 +15,7 @@ use hyper::header::{CACHE_CONTROL, CONTENT_TYPE, HeaderValue};
 use hyper::{Response, StatusCode};
 use quillpath_core::model::OutputToken;
 
+use super::batch::Batching;
 use super::error::{ApiError, hint_retry};
 use super::format::{Envelope, Events};
 use super::observer::Tally;
@@ -35,8 +36,11 @@ pub fn json(body: impl Into<Bytes>) -> Response<Reply> {
     response
 }
 
-fn event_stream(body: impl Stream<Item = Bytes> + Send + 'static) -> Response<Reply> {
-    let body = StreamBody::new(body.map(|bytes| Ok(Frame::data(bytes))));
+fn event_stream(
+    body: impl Stream<Item = Bytes> + Send + 'static,
+    batching: &Batching,
+) -> Response<Reply> {
+    let body = StreamBody::new(batching.apply(body).map(|bytes| Ok(Frame::data(bytes))));
     let mut response = Response::new(body.boxed_unsync());
     let headers = response.headers_mut();
     headers.insert(CONTENT_TYPE, HeaderValue::from_static(EVENT_STREAM));
@@ -90,13 +94,15 @@ pub fn streamed(
     output: Output,
     events: Events,
     tally: Tally,
+    batching: &Batching,
 ) -> Response<Reply> {
     let state = Streaming { answer, output, events, tally, tokens: Vec::new(), taken: 0 };
-    event_stream(stream::unfold(Some(Box::new(state)), |state| async {
+    let body = stream::unfold(Some(Box::new(state)), |state| async {
         let mut state = state?;
         let (bytes, is_last) = state.next_write().await;
         Some((bytes.into(), (!is_last).then_some(state)))
-    }))
+    });
+    event_stream(body, batching)
 }
 
 struct Streaming<A> {
@@ -136,14 +142,18 @@ impl<A: Answer> Streaming<A> {
 }
 
 /// Passes on an engine's response as it is.
-pub async fn relayed(mut answer: impl Answer, mut tally: Tally) -> Response<Reply> {
+pub async fn relayed(
+    mut answer: impl Answer,
+    mut tally: Tally,
+    batching: &Batching,
+) -> Response<Reply> {
     let head = answer.relay_head().and_then(|(status, content_type)| {
         Some((StatusCode::from_u16(status).ok()?, HeaderValue::from_str(content_type).ok()?))
     });
     let Some((status, content_type)) = head else { return tally.refuse(broken_off()) };
     let mut response =
         if status.is_success() && content_type.as_bytes().starts_with(EVENT_STREAM.as_bytes()) {
-            relayed_stream(answer, tally)
+            relayed_stream(answer, tally, batching)
         } else {
             match collect_relayed(&mut answer).await {
                 Ok(body) => {
@@ -173,8 +183,8 @@ async fn collect_relayed(answer: &mut impl Answer) -> Result<Vec<u8>, ApiError> 
     Ok(body)
 }
 
-fn relayed_stream(answer: impl Answer, tally: Tally) -> Response<Reply> {
-    event_stream(stream::unfold(Some((answer, tally, true)), |state| async {
+fn relayed_stream(answer: impl Answer, tally: Tally, batching: &Batching) -> Response<Reply> {
+    let body = stream::unfold(Some((answer, tally, true)), |state| async {
         let (mut answer, mut tally, between_events) = state?;
         match next_relayed(&mut answer).await {
             Ok(Some(bytes)) => {
@@ -192,5 +202,6 @@ fn relayed_stream(answer: impl Answer, tally: Tally) -> Response<Reply> {
                 Some(((separator.to_owned() + &error.event()).into(), None))
             }
         }
-    }))
+    });
+    event_stream(body, batching)
 }

@@ -267,10 +267,14 @@ impl<B: Backend> Service<B> {
             usage: Usage { prompt_tokens, cached_tokens: sources.cached() },
         };
         let mut response = match stream {
-            _ if model.is_engine() => reply::relayed(answer, tally).await,
-            Some((digest, usage)) => {
-                reply::streamed(answer, output, envelope.events(digest, usage), tally)
-            }
+            _ if model.is_engine() => reply::relayed(answer, tally, &self.api.batching).await,
+            Some((digest, usage)) => reply::streamed(
+                answer,
+                output,
+                envelope.events(digest, usage),
+                tally,
+                &self.api.batching,
+            ),
             None => reply::whole(answer, output, envelope, tally).await,
         };
         let TokenSources { fast, peer, store, computed } = sources;
