@@ -13,6 +13,7 @@ use serde_json::Map;
 use crate::BadRequest;
 use crate::chat::{Chat, Message, Tool};
 use crate::ids::UnreadIds;
+use crate::texts::Texts;
 
 const MAX_STOP_STRINGS: usize = 64;
 const MAX_STOP_BYTES: usize = 1024;
@@ -97,8 +98,15 @@ impl Body {
 
     /// A fault inside a list of token ids may be found only when the prompt is encoded.
     pub fn parse(kind: Kind, bytes: Bytes) -> Result<Self, BadRequest> {
-        let shortcut = (kind == Kind::Completion).then(|| Fields::parse_around_ids(&bytes));
-        let mut fields = shortcut.flatten().map_or_else(|| Fields::parse(&bytes), Ok)?;
+        // The shortcuts give up on anything unusual, and leave it to the ordinary parser.
+        let shortcut = match kind {
+            Kind::Completion => {
+                Fields::parse_around_ids(&bytes).or_else(|| Fields::parse_around_texts(&bytes))
+            }
+            Kind::Chat => Fields::parse_around_texts(&bytes),
+            Kind::Tokenize => None,
+        };
+        let mut fields = shortcut.map_or_else(|| Fields::parse(&bytes), Ok)?;
         if fields.n.is_some_and(|n| n != 1) {
             return Err(BadRequest::field("n", "only 1 is supported"));
         }
@@ -127,7 +135,19 @@ pub(crate) fn fault_in_ids(json: &[u8]) -> BadRequest {
 impl Fields {
     fn parse_around_ids(json: &Bytes) -> Option<Self> {
         let (ids, rest) = UnreadIds::cut_from(json)?;
-        Some(Self { prompt: Some(Input::UnreadIds(ids)), ..serde_json::from_slice(&rest).ok()? })
+        Some(Self { prompt: Some(Input::UnreadIds(ids)), ..Self::parse(&rest).ok()? })
+    }
+
+    fn parse_around_texts(json: &[u8]) -> Option<Self> {
+        let (texts, rest) = Texts::cut_from(json)?;
+        let mut fields = Self::parse(&rest).ok()?;
+        let prompt = match &mut fields.prompt {
+            Some(Input::Text(text)) => Some(text),
+            _ => None,
+        };
+        let messages = fields.messages.iter_mut().flatten();
+        texts.restore(messages.flat_map(|message| &mut message.content.0).chain(prompt))?;
+        Some(fields)
     }
 
     fn parse(json: &[u8]) -> Result<Self, BadRequest> {

@@ -15,6 +15,7 @@ mod prompt;
 mod python;
 mod source;
 mod template;
+mod texts;
 mod tokenizer;
 
 pub use body::{Body, Kind, StreamOptions};

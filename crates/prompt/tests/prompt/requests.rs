@@ -96,6 +96,21 @@ fn a_template_that_objects_or_is_missing_says_so() {
 }
 
 #[test]
+fn long_texts_stay_where_they_were_sent() {
+    let tokenizer = embedded();
+    let (long, stub) = ("a \"line\"\n".repeat(20), "\u{0}0");
+    let tool = json!({"function": {"name": "f", "parameters": {"content": long}}});
+    for body in [
+        json!({"messages": [{"role": "user", "content": long}], "tools": [tool]}),
+        json!({"messages": [{"role": "user", "content": stub}], "ignored": {"text": long}}),
+        json!({"messages": [{"name": "content", "role": long, "content": [{"text": long, "type": "text"}]}]}),
+    ] {
+        let expected = encode(&tokenizer, Kind::Tokenize, body.clone()).unwrap();
+        assert_eq!(encode(&tokenizer, Kind::Chat, body).unwrap(), expected);
+    }
+}
+
+#[test]
 fn a_list_of_one_prompt_is_that_prompt() {
     let tokenizer = embedded();
     let tokens = |prompt| encode(&tokenizer, Kind::Completion, json!({"prompt": prompt})).unwrap();
