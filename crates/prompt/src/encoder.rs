@@ -1,12 +1,13 @@
 //! From a request to its block keys, working only on what the memo lacks.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use quillpath_core::model::ModelSpec;
 use quillpath_core::{BLOCK_TOKENS, BlockKey, MAX_PROMPT_TOKENS, Namespace};
 
 use crate::body::Input;
-use crate::memo::{Checkpoint, Memo, PAGE_BYTES, Page, PageName};
+use crate::memo::{Checkpoint, Lookup, Memo, Page};
 use crate::prompt::Head;
 use crate::source::Source;
 use crate::{BadRequest, Body, Prompt, Tokenizer};
@@ -101,13 +102,13 @@ impl Pending {
 struct Reading {
     root: BlockKey,
     source: Source,
-    pages: Vec<(PageName, Option<Arc<Page>>)>,
+    pages: Vec<Lookup>,
     memo: Arc<Memo>,
 }
 
 impl Reading {
     fn new_bytes(&self) -> usize {
-        let known = self.pages.iter().filter_map(|(_, page)| page.as_ref());
+        let known = self.pages.iter().filter_map(|page| page.known.as_ref());
         self.source.bytes().len() - known.map(|page| page.bytes).sum::<usize>()
     }
 
@@ -117,17 +118,19 @@ impl Reading {
         let mut checkpoints = Vec::with_capacity(pages.len() + 1);
         let mut at = Checkpoint::default();
         checkpoints.push(at);
-        for (number, (name, known)) in pages.into_iter().enumerate() {
+        for Lookup { name, range, known } in pages {
             if let Some(page) = known {
                 prompt.keys.extend_from_slice(&page.keys);
                 prompt.tail.clear();
                 prompt.tail.extend_from_slice(page.end.spare_tokens());
                 at = page.end;
             } else {
-                let from = at;
-                if let Some(cut) = source.last_cut(number * PAGE_BYTES..(number + 1) * PAGE_BYTES) {
-                    at = extend(&mut prompt, root, &source, from.offset..cut)?;
+                if let Some(cut) = source.last_cut(range.clone()).filter(|&cut| cut > at.offset) {
+                    at = extend(&mut prompt, root, &source, at.offset..cut)?;
                 }
+                // The last checkpoint that no byte of this page had a part in.
+                let from = checkpoints
+                    [checkpoints[1..].partition_point(|point| point.offset < range.start)];
                 let keys = prompt.keys[from.blocks..].into();
                 memo.insert(name, Page { bytes: at.offset - from.offset, keys, end: at });
             }
@@ -144,7 +147,7 @@ fn extend(
     prompt: &mut Prompt,
     root: BlockKey,
     source: &Source,
-    piece: std::ops::Range<usize>,
+    piece: Range<usize>,
 ) -> Result<Checkpoint, BadRequest> {
     let Prompt { keys, tail, .. } = prompt;
     let whole_blocks = |tokens: &[u32]| tokens.len() - tokens.len() % BLOCK_TOKENS;

@@ -4,18 +4,22 @@
 //! cryptographic hash of the namespace and of every byte up to the page's end. Its entry takes
 //! tokenising on to the last safe cut before that end. So the entry depends on nothing but what its
 //! name covers, and serves every prompt that opens with those bytes.
+//!
+//! Large pages hash ten times faster than small ones, as BLAKE3 works on 16 KiB side by side, but
+//! they leave more of a known prefix to be tokenised again. So small pages cover the two places
+//! where prompts part ways: the first large page that is new, and what follows the last.
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use quick_cache::Weighter;
 use quick_cache::sync::Cache;
+use quick_cache::{OptionsBuilder, Weighter};
 use quillpath_core::{BLOCK_TOKENS, BlockKey};
 
 use crate::source::Source;
 
-/// Larger pages hash faster, as BLAKE3 works on their 1 KiB chunks side by side, but leave more of
-/// a known prefix to be tokenised again.
-pub(crate) const PAGE_BYTES: usize = 8 * 1024;
+const LARGE_PAGE_BYTES: usize = 16 * 1024;
+const SMALL_PAGE_BYTES: usize = 2 * 1024;
 
 /// A cut, and what is needed to go on from it.
 #[derive(Clone, Copy, Default)]
@@ -42,7 +46,7 @@ impl Checkpoint {
 }
 
 pub(crate) struct Page {
-    /// Bytes of the source between the previous page's checkpoint and this one's.
+    /// Bytes of the source between the checkpoint before the page and its own.
     pub bytes: usize,
     /// The keys of the blocks that end in those bytes.
     pub keys: Box<[BlockKey]>,
@@ -52,6 +56,13 @@ pub(crate) struct Page {
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) struct PageName(blake3::Hash);
 
+/// One page of a source.
+pub(crate) struct Lookup {
+    pub name: PageName,
+    pub range: Range<usize>,
+    pub known: Option<Arc<Page>>,
+}
+
 /// Pages of one tokeniser, bounded in bytes.
 ///
 /// The cache keeps new entries on probation in 3% of its room, so pages that are seen once cannot
@@ -60,20 +71,45 @@ pub(crate) struct Memo(Cache<PageName, Arc<Page>, Footprint>);
 
 impl Memo {
     pub fn new(bytes: usize) -> Self {
-        // A page of code comes to about 140 keys.
-        let pages = bytes / (140 * size_of::<BlockKey>());
-        Self(Cache::with_weighter(pages, bytes as u64, Footprint))
+        // In a small shard, probation would have no room for a large page, and so would not protect.
+        let options = (OptionsBuilder::new().shards((bytes >> 22).clamp(1, 128)))
+            .weight_capacity(bytes as u64)
+            .build()
+            .expect("the capacity is set");
+        Self(Cache::with_options(options, Footprint, Default::default(), Default::default()))
     }
 
-    /// The name of each whole page of `source`, and its entry if there is one.
-    pub fn recall(&self, root: BlockKey, source: &Source) -> Vec<(PageName, Option<Arc<Page>>)> {
+    /// The pages of `source`, in the order of their ends. Only a page that is not known has others
+    /// inside it.
+    pub fn recall(&self, root: BlockKey, source: &Source) -> Vec<Lookup> {
         let Some(reading) = source.reading() else { return Vec::new() };
-        let mut hash = blake3::Hasher::new().update(&root.0).update(&[reading]).finalize();
-        let pages = source.bytes().chunks_exact(PAGE_BYTES).map(|page| {
-            hash = blake3::keyed_hash(hash.as_bytes(), page);
-            (PageName(hash), self.0.get(&PageName(hash)))
-        });
-        pages.collect()
+        let look_up = |before: PageName, range: Range<usize>| {
+            let name =
+                PageName(blake3::keyed_hash(before.0.as_bytes(), &source.bytes()[range.clone()]));
+            Lookup { name, range, known: self.0.get(&name) }
+        };
+        let small_pages = |mut before, range: Range<usize>| {
+            let starts = range.clone().step_by(SMALL_PAGE_BYTES);
+            starts.take_while(move |start| start + SMALL_PAGE_BYTES < range.end).map(move |start| {
+                let page = look_up(before, start..start + SMALL_PAGE_BYTES);
+                before = page.name;
+                page
+            })
+        };
+        let mut before =
+            PageName(blake3::Hasher::new().update(&root.0).update(&[reading]).finalize());
+        let (mut pages, mut start, mut all_known) = (Vec::new(), 0, true);
+        while start + LARGE_PAGE_BYTES <= source.bytes().len() {
+            let page = look_up(before, start..start + LARGE_PAGE_BYTES);
+            if all_known && page.known.is_none() {
+                all_known = false;
+                pages.extend(small_pages(before, page.range.clone()));
+            }
+            (before, start) = (page.name, page.range.end);
+            pages.push(page);
+        }
+        pages.extend(small_pages(before, start..source.bytes().len()));
+        pages
     }
 
     pub fn insert(&self, name: PageName, page: Page) {

@@ -12,7 +12,8 @@ use quillpath_core::{BLOCK_TOKENS, Namespace};
 use quillpath_prompt::{Body, Encoder, Kind, Prompt, Tokenizer};
 use serde_json::{Value, json};
 
-const PAGE_BYTES: usize = 8 * 1024;
+/// The smaller size of the memo's pages.
+const PAGE_BYTES: usize = 2 * 1024;
 #[rustfmt::skip]
 const FRAGMENTS: &[&str] = &[
     "a", "return", "Value", "HTTP", "x1", "7", "12345", "it's", "'", "'ll", "'S", ".", ");", "/", "_",
@@ -32,7 +33,7 @@ fn text() -> impl Strategy<Value = String> {
         8 => fragments(0..1500),
         1 => (select(FRAGMENTS), 0..5000_usize).prop_map(|(fragment, n)| fragment.repeat(n)),
     ];
-    prop::collection::vec(stretch, 1..12).prop_map(|stretches| stretches.concat())
+    prop::collection::vec(stretch, 1..24).prop_map(|stretches| stretches.concat())
 }
 
 /// One request of a series: an edit to the text of the one before, and a way to send it.
@@ -222,7 +223,6 @@ fn complete(encoder: &Encoder, model: &str, namespace: &Namespace, prompt: Value
     encoder.prompt(&body, &ModelSpec::light(model), namespace).unwrap()
 }
 
-/// A little over three pages.
 fn document(name: impl std::fmt::Display) -> Value {
     format!("{name}{}", " the same words".repeat(1700)).into()
 }
@@ -246,6 +246,20 @@ fn the_owner_hits_and_other_tenants_salts_and_models_miss() {
         assert!(!hits("m", "a", "") && hits("m", "a", ""));
         assert!(!hits("m", "b", "") && !hits("m", "a", "s") && !hits("n", "a", ""));
     }
+}
+
+#[test]
+fn only_the_end_of_a_known_prefix_is_tokenised_again() {
+    let (encoder, namespace) = (embedded_encoder(1 << 24), Namespace::new("t", ""));
+    let prefix = " word".repeat(12_000);
+    let send = |tail: &str| {
+        complete(&encoder, "m", &namespace, json!(prefix.clone() + &tail.repeat(5000)))
+    };
+    for tail in [" one", " two"] {
+        send(tail);
+    }
+    let known_tokens = send(" three").tail().0 * BLOCK_TOKENS;
+    assert!((12_000 - PAGE_BYTES / " word".len() - BLOCK_TOKENS..=12_000).contains(&known_tokens));
 }
 
 #[test]
