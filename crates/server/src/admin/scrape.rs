@@ -66,7 +66,7 @@ impl Scrape<'_> {
             .try_for_each(|(labels, value)| metric.encode_family(&labels)?.encode_gauge(&value))
     }
 
-    /// `buckets` are upper bounds, the last `f64::MAX`, each with its own count.
+    /// `buckets` are upper bounds, the last infinite, each with its own count.
     pub fn histogram(
         &mut self,
         name: &str,

@@ -132,7 +132,7 @@ impl Waits {
 
     /// Each bucket's upper bound and own count.
     pub fn buckets(&self) -> Vec<(f64, u64)> {
-        BOUNDS.into_iter().chain([f64::MAX]).zip(self.counts).collect()
+        BOUNDS.into_iter().chain([f64::INFINITY]).zip(self.counts).collect()
     }
 
     /// Interpolates within a bucket, as Prometheus does.

@@ -47,6 +47,7 @@ fn any_number_of_tenants_takes_bounded_memory_and_series() {
     encode(&mut text, &registry).unwrap();
     assert!(text.contains("quillpath_requests_total{outcome=\"answered\"} 10000\n"), "{text}");
     assert_eq!(text.matches("{tenant=").count(), 1000);
+    assert!(text.contains("first_token_seconds_bucket{le=\"+Inf\"} 10000\n"), "{text}");
 
     (1..=100).for_each(|second| metrics.sample(at(&metrics, second)));
     answer(&metrics, "newcomer", 1);
