@@ -9,7 +9,12 @@ mod up;
 
 use std::process::ExitCode;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn main() -> ExitCode {
+    // Before anything is allocated, which is before the subcommand is known.
+    process::allow_huge_pages(false);
     let cli = cli::Cli::read(std::env::args_os()).unwrap_or_else(|error| error.exit());
     match process::prepare(&cli.log).and_then(|()| cli.command.run()) {
         Ok(()) => ExitCode::SUCCESS,
@@ -19,11 +24,3 @@ fn main() -> ExitCode {
         }
     }
 }
-
-#[cfg(feature = "tikv-jemallocator")]
-#[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
-
-#[cfg(feature = "mimalloc")]
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

@@ -57,11 +57,18 @@ fn die_with_launcher() -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Huge pages save a router about 7% of its CPU, and cost each of a thousand workers 8 MB.
+pub fn allow_huge_pages(allow: bool) {
+    // It is only advice, which some sandboxes refuse.
+    rustix::thread::disable_transparent_huge_pages(!allow).ok();
+}
+
 pub fn on_one_thread(main: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
     block_on(Builder::new_current_thread().max_blocking_threads(4), main)
 }
 
 pub fn on_every_core(main: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    allow_huge_pages(true);
     block_on(&mut Builder::new_multi_thread(), main)
 }
 
