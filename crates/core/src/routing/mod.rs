@@ -293,8 +293,7 @@ impl Pool {
         let mut candidates = Vec::with_capacity(2 * SOURCES + SHORTLIST);
         candidates
             .extend(survey.holders.iter().filter_map(|&(slot, held)| weigh(slot, Some(held))));
-        let uncached = query.tokens as u32 - survey.store_to * BLOCK_TOKENS as u32;
-        let others = self.least_busy(query, uncached, journey, rng);
+        let others = self.least_busy(query, survey, journey, rng);
         for slot in survey.claimants.iter().map(|claimant| claimant.slot).chain(others) {
             if candidates.iter().all(|other: &Candidate| other.slot != slot) {
                 candidates.extend(weigh(slot, None));
@@ -307,21 +306,26 @@ impl Pool {
     fn least_busy(
         &self,
         query: &Query<'_>,
-        uncached: u32,
+        survey: &Survey,
         journey: &Journey,
         rng: &mut fastrand::Rng,
     ) -> impl Iterator<Item = Slot> + use<> {
         let (over_share, count) = (journey.over_share == Some(true), self.slots.len());
-        let is_thorough = uncached >= Load::SHORT_TOKENS || !journey.is_choosy();
+        let own = survey.holders.first().map_or(0, |&(_, held)| held);
+        let is_thorough = query.tokens as u32 - own * BLOCK_TOKENS as u32 >= Load::SHORT_TOKENS
+            || !journey.is_choosy();
         let (first, last) = self.slots.split_at(rng.usize(..count.max(1)));
+        let mut tokens = None;
         let busyness = |&slot: &Slot| {
             let seat = self.open_seat(query, slot)?;
             let is_avoided = query.now < seat.suspect_until || journey.was_failed_by(slot);
-            let wait = seat.load.wait_s(uncached.max(Load::SHORT_TOKENS), over_share);
-            Some((wait + seat.load.inbound + if is_avoided { LAST_RESORT } else { 0.0 }, slot))
+            let tokens = *tokens.get_or_insert_with(|| survey.tokens(query, 0, &seat.load.paces));
+            let score = Candidate::new(slot, 0, tokens, &seat.load, over_share).score;
+            Some((score + if is_avoided { LAST_RESORT } else { 0.0 }, slot))
         };
         let sample = last.iter().chain(first).filter_map(busyness);
-        let mut sample: Vec<_> = sample.take(SAMPLES[usize::from(is_thorough)]).collect();
+        let mut sample: Vec<_> =
+            sample.take(if is_thorough { SAMPLES[1] } else { crate::knob(9) as usize }).collect();
         sample.sort_by(|a, b| a.0.total_cmp(&b.0));
         sample.into_iter().take(SHORTLIST).map(|(_, slot)| slot)
     }

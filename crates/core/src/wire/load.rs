@@ -71,7 +71,8 @@ impl Load {
         let deferred = if over_share { self.deferred } else { 0 };
         let ahead = ahead.map(|&other| other as f32).sum::<f32>() + deferred as f32;
         // Routers move short jobs away from a worker that they crowd, so some time is always left.
-        let left = if goes_last { (1.0 - self.short_share).max(0.25) } else { 1.0 };
+        let left =
+            if goes_last { (1.0 - crate::knob(4) * self.short_share).max(0.25) } else { 1.0 };
         ((ahead + tokens as f32) / left - tokens as f32) / self.paces.compute
     }
 }

@@ -12,7 +12,7 @@ use slab::Slab;
 use super::extents::{Extents, push_stored};
 use super::kernel::Verified;
 use crate::wire::{Event, ExtentId};
-use crate::{BlockKey, CHUNK_BLOCKS, Span, Time};
+use crate::{BlockKey, CHUNK_BLOCKS, Span};
 
 type RunId = u32;
 
@@ -24,9 +24,30 @@ struct Run {
     extent: ExtentId,
     children: u32,
     pins: u32,
-    /// When this run was last used. A use marks only the run where it ends, and the mark passes
-    /// to the parent on eviction, which is the first moment that the parent's mark matters.
-    used: Time,
+    usage: Usage,
+}
+
+/// How a run has been used. A use is noted only on the run where it ends, and passes to the parent
+/// on eviction, which is the first moment that the parent's usage matters.
+#[derive(Clone, Copy, Default)]
+struct Usage {
+    /// The cache's clock at the last use.
+    last: u64,
+    count: u32,
+}
+
+impl Usage {
+    fn add(&mut self, other: Self) {
+        (self.last, self.count) =
+            (self.last.max(other.last), self.count.saturating_add(other.count));
+    }
+
+    /// The lowest is evicted first. Each doubling of the count keeps a run for a while longer, so
+    /// prompts that are seen once cannot flush those that are shared.
+    fn worth(self, capacity: usize) -> u64 {
+        let doublings = (self.count.max(1) as f32).log2().min(crate::knob(13));
+        self.last + (doublings * crate::knob(12) * capacity as f32) as u64
+    }
 }
 
 impl Run {
@@ -83,7 +104,9 @@ pub struct Cache {
     blocks: usize,
     runs: Slab<Run>,
     by_first_key: HashMap<BlockKey, RunId>,
-    evictable: BTreeSet<(Time, RunId)>,
+    evictable: BTreeSet<(u64, RunId)>,
+    /// Counts blocks added and uses, so that it runs at the speed of the cache's turnover.
+    clock: u64,
     extents: Extents,
 }
 
@@ -96,6 +119,7 @@ impl Cache {
             runs: Slab::new(),
             by_first_key: HashMap::default(),
             evictable: BTreeSet::new(),
+            clock: 0,
             extents: Extents::default(),
         }
     }
@@ -150,6 +174,7 @@ impl Cache {
         let start = pin.position as u32;
         let extent = self.extents.stored(pin.run.map(|id| self.run(id).extent), start, keys);
         self.blocks += keys.len();
+        self.clock += keys.len() as u64;
         let within_chunk = !pin.position.is_multiple_of(CHUNK_BLOCKS);
         if let Some(run) = pin.run.map(|id| &mut self.runs[id as usize])
             && within_chunk
@@ -171,7 +196,7 @@ impl Cache {
             extent,
             children: 0,
             pins: 0,
-            used: Time::ZERO,
+            usage: Usage::default(),
         }) as RunId;
         self.by_first_key.insert(keys[0], id);
         if let Some(parent) = pin.run {
@@ -180,13 +205,17 @@ impl Cache {
         self.repin(pin, Some(id));
     }
 
-    /// Ends a pin, and counts it as a use at `used`.
-    pub fn release(&mut self, pin: Pin, used: Time) {
+    pub fn release(&mut self, pin: Pin) {
         if let Some(id) = pin.run {
-            self.update(id, |run| {
-                run.pins -= 1;
-                run.used = run.used.max(used);
-            });
+            self.update(id, |run| run.pins -= 1);
+        }
+    }
+
+    /// Counts a request's use of the blocks before `pin`.
+    pub fn note_use(&mut self, pin: &Pin) {
+        self.clock += 1;
+        if let Some(id) = pin.run {
+            self.runs[id as usize].usage.add(Usage { last: self.clock, count: 1 });
         }
     }
 
@@ -215,7 +244,7 @@ impl Cache {
         chunks
     }
 
-    /// Evicts the least recently used leaf, and returns its chunk as far as the leaf's end.
+    /// Evicts the leaf of least worth, and returns its chunk as far as the leaf's end.
     pub fn evict(&mut self) -> Option<Chunk> {
         let &(_, id) = self.evictable.first()?;
         let chunk = self.chunk_ending_with(id);
@@ -325,6 +354,7 @@ impl Cache {
             records: run.records[..count * self.record_bytes].to_vec(),
             children: 1,
             pins: 0,
+            usage: Usage::default(),
             ..*run
         };
         run.start += count as u32;
@@ -341,32 +371,32 @@ impl Cache {
             self.update(id, |run| run.pins += 1);
         }
         let position = to.map_or(0, |id| self.run(id).end());
-        self.release(std::mem::replace(pin, Pin { run: to, position }), Time::ZERO);
+        self.release(std::mem::replace(pin, Pin { run: to, position }));
     }
 
     /// Changes a run, and keeps the set of evictable ones in step.
     fn update(&mut self, id: RunId, change: impl FnOnce(&mut Run)) {
         let run = &mut self.runs[id as usize];
         if run.is_evictable() {
-            self.evictable.remove(&(run.used, id));
+            self.evictable.remove(&(run.usage.worth(self.capacity), id));
         }
         change(run);
         if run.is_evictable() {
-            self.evictable.insert((run.used, id));
+            self.evictable.insert((run.usage.worth(self.capacity), id));
         }
     }
 
     fn remove(&mut self, id: RunId) {
         let run = self.runs.remove(id as usize);
         debug_assert!(run.is_evictable());
-        self.evictable.remove(&(run.used, id));
+        self.evictable.remove(&(run.usage.worth(self.capacity), id));
         self.by_first_key.remove(&run.keys[0]);
         self.blocks -= run.keys.len();
         self.extents.evicted(run.extent, run.start);
         if let Some(parent) = run.parent {
             self.update(parent, |parent| {
                 parent.children -= 1;
-                parent.used = parent.used.max(run.used);
+                parent.usage.add(run.usage);
             });
         }
     }

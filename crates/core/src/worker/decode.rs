@@ -52,7 +52,7 @@ impl Decoder {
     /// Keeps `answer` and its pin until its last token is sent.
     pub fn carry_on(&mut self, now: Time, ticket: Ticket, answer: Answer, cache: &mut Cache) {
         if answer.unsent.is_empty() {
-            return cache.release(answer.pin, now);
+            return cache.release(answer.pin);
         }
         let due = answer.next_at.min(now + PROGRESS_INTERVAL).as_nanos();
         let tick = Time::from_nanos(due.next_multiple_of(TICK.as_nanos() as u64));
@@ -76,9 +76,9 @@ impl Decoder {
         self.answers.first_key_value().map(|(&(tick, _), _)| tick)
     }
 
-    pub fn cancel(&mut self, now: Time, is_meant: impl Fn(Ticket) -> bool, cache: &mut Cache) {
+    pub fn cancel(&mut self, is_meant: impl Fn(Ticket) -> bool, cache: &mut Cache) {
         for (_, answer) in self.answers.extract_if(.., |&(_, ticket), _| is_meant(ticket)) {
-            cache.release(answer.pin, now);
+            cache.release(answer.pin);
         }
     }
 

@@ -176,7 +176,7 @@ impl<K: Kernel> Worker<K> {
         let tokens = job.tokens_to_compute() as u32;
         let wait = load.wait_s(tokens, job.terms.over_share);
         if self.is_draining || is_full || wait > job.terms.max_wait.as_secs_f32() {
-            self.cache.release(job.pin, Time::ZERO);
+            self.cache.release(job.pin);
             self.out.counts.jobs_refused += 1;
             return self.out.update(ticket, Update::Refused(Box::new(load)));
         }
@@ -198,10 +198,10 @@ impl<K: Kernel> Worker<K> {
     fn abandon(&mut self, now: Time, is_meant: impl Fn(Ticket) -> bool) {
         for mut job in self.jobs.extract_if(.., |job| is_meant(job.ticket)).collect::<Vec<_>>() {
             self.wind_up(now, &mut job);
-            self.cache.release(job.pin, now);
+            self.cache.release(job.pin);
             self.out.counts.jobs_abandoned += 1;
         }
-        self.decoder.cancel(now, is_meant, &mut self.cache);
+        self.decoder.cancel(is_meant, &mut self.cache);
     }
 
     /// A router's connection closed, so nobody waits for its jobs.

@@ -46,7 +46,7 @@ impl Outbound {
     pub fn close(&mut self, caller: Caller, id: Option<FetchId>, cache: &mut Cache) {
         let is_meant = |feed: &mut Feed| feed.caller == caller && id.is_none_or(|id| feed.id == id);
         for feed in self.feeds.extract_if(.., is_meant) {
-            cache.release(feed.pin, Time::ZERO);
+            cache.release(feed.pin);
         }
     }
 
@@ -97,7 +97,7 @@ impl Outbound {
         for feed in self.feeds.extract_if(.., is_exhausted) {
             out.send(Output::FromPeer(feed.caller, FromPeer::End(feed.id)));
             // Being copied is no reason to stay: the blocks now have another home.
-            cache.release(feed.pin, Time::ZERO);
+            cache.release(feed.pin);
         }
     }
 }

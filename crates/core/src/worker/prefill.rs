@@ -112,7 +112,16 @@ impl<K: Kernel> Worker<K> {
             let waiting = job.next_key().and_then(|key| waiters.get(&key));
             let count = waiting.filter(|w| w.leader == index).map_or(1, |w| w.count);
             let remaining = job.tokens_to_compute() as f32 / self.paces.compute / count as f32;
-            (job.terms.over_share, remaining - AGEING * (now - job.arrived).as_secs_f32(), index)
+            (
+                job.terms.over_share,
+                remaining
+                    - crate::knob(5)
+                        * ((now - job.arrived).as_secs_f32()
+                            - job.got.computed as f32 / self.paces.compute
+                            - crate::knob(14))
+                        .max(0.0),
+                index,
+            )
         };
         let first = ready.map(urgency).min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
         first.map(|(.., index)| index)
@@ -160,7 +169,11 @@ impl<K: Kernel> Worker<K> {
         let ready = self.jobs.iter_mut().filter(|job| job.need == Need::Link);
         let left = |job: &&mut Job| {
             let (peer, store) = job.blocks_to_copy();
-            (job.terms.over_share, peer + 2 * store)
+            (
+                job.terms.over_share,
+                (peer + 2 * store) as i64
+                    - ((now - job.arrived).as_secs_f32() * crate::knob(15) * 9375.0) as i64,
+            )
         };
         let Some(job) = ready.min_by_key(left) else { return false };
         let fetch = job.fetch.as_ref().expect("a job needs the link only for records it has");
@@ -251,6 +264,7 @@ impl<K: Kernel> Worker<K> {
     /// this worker.
     pub(super) fn wind_up(&mut self, now: Time, job: &mut Job) {
         job.drop_fetch(&mut self.out);
+        self.cache.note_use(&job.pin);
         self.load_changed = true;
         let Some(from) = job.computed_from else { return };
         let chunks = self.cache.chunks(&job.pin, from);
