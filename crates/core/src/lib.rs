@@ -21,15 +21,3 @@ pub use time::Time;
 pub const MAX_PROMPT_TOKENS: usize = 262_144;
 /// The longest answer that is served, in tokens.
 pub const MAX_OUTPUT_TOKENS: u32 = 131_072;
-
-/// Experimental weights, from the variable `KNOBS`.
-pub fn knob(index: usize) -> f32 {
-    static KNOBS: std::sync::LazyLock<Vec<f32>> = std::sync::LazyLock::new(|| {
-        std::env::var("KNOBS")
-            .unwrap_or("1,10,1,1,0.5,1,2,0,0,4,1,1,0.25,2,2,0".into())
-            .split(',')
-            .map(|x| x.parse().unwrap())
-            .collect()
-    });
-    KNOBS[index]
-}

@@ -46,6 +46,21 @@ pub enum Setback {
     LinkLost,
 }
 
+impl Setback {
+    pub const ALL: [Self; 5] =
+        [Self::Refused, Self::Failed, Self::Silent, Self::Late, Self::LinkLost];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Refused => "refused",
+            Self::Failed => "failed",
+            Self::Silent => "silent",
+            Self::Late => "late",
+            Self::LinkLost => "link_lost",
+        }
+    }
+}
+
 pub struct Journey {
     pub rank: Rank,
     /// The request's arrival, or its latest token.

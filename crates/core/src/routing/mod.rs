@@ -324,8 +324,7 @@ impl Pool {
             Some((score + if is_avoided { LAST_RESORT } else { 0.0 }, slot))
         };
         let sample = last.iter().chain(first).filter_map(busyness);
-        let mut sample: Vec<_> =
-            sample.take(if is_thorough { SAMPLES[1] } else { crate::knob(9) as usize }).collect();
+        let mut sample: Vec<_> = sample.take(SAMPLES[usize::from(is_thorough)]).collect();
         sample.sort_by(|a, b| a.0.total_cmp(&b.0));
         sample.into_iter().take(SHORTLIST).map(|(_, slot)| slot)
     }

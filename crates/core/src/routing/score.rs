@@ -1,7 +1,20 @@
-//! What a request would cost on one worker.
+//! What a request would cost on one worker, in seconds.
+//!
+//! The score is the request's own predicted time to its first token, plus the time that it takes
+//! from others. Everything is in seconds at the worker's reported paces, so there is nothing to tune.
+//!
+//! The effect is that short jobs leave a worker while it computes a long one, and gather on the
+//! rest. Long jobs then run at nearly full pace, and no lane idles while one waits.
 
 use crate::index::Slot;
 use crate::wire::{Load, TokenSources};
+
+/// A copy goes ahead of longer ones on the link, so it waits at most about this many times its
+/// own length however long the queue is.
+const COPY_STRETCH: f32 = 10.0;
+/// Short jobs answer for no more than this much of the long work that they hold up. Without the
+/// cap, a fleet full of long work would drive them all onto too few workers.
+const MOST_HELD_UP_S: f32 = 1.0;
 
 /// One worker that a request could go to.
 #[derive(Clone, Copy, Debug)]
@@ -22,29 +35,17 @@ pub struct Candidate {
 impl Candidate {
     pub fn new(slot: Slot, held: u32, tokens: TokenSources, load: &Load, over_share: bool) -> Self {
         let copy = load.paces.copy_s(tokens.peer as usize, tokens.store as usize);
-        let compute = tokens.computed as f32 / load.paces.compute;
+        let link_wait = load.inbound.min(copy * COPY_STRETCH);
         let lane_wait = load.wait_s(tokens.computed, over_share);
-        use crate::knob;
-        let sum = |long: bool| {
-            load.backlog.iter().filter(|&&t| (t >= Load::SHORT_TOKENS) == long).sum::<u32>() as f32
-                / load.paces.compute
-        };
-        let link_wait = load.inbound.min(copy * knob(1));
-        let time = copy + link_wait + lane_wait + compute;
-        let score = if tokens.computed >= Load::SHORT_TOKENS {
-            time + knob(0) * copy + knob(7) * load.short_share * compute
-        } else {
-            time + knob(0) * copy
-                + knob(2)
-                    * sum(true).min(knob(10))
-                    * if knob(11) > 0.0 {
-                        load.short_share.max(compute).min(knob(11)) / knob(11)
-                    } else {
-                        1.0
-                    }
-                + knob(3) * sum(false)
-                + knob(8) * load.short_share
-        };
+        let time = link_wait + copy + lane_wait + tokens.computed as f32 / load.paces.compute;
+        // A copy takes the same time from the link's other users.
+        let mut score = time + copy;
+        if tokens.computed < Load::SHORT_TOKENS {
+            // One short job delays others little, but the rest of its session follows it here. So
+            // it answers for the delay that this worker's short jobs cause together.
+            let (short, long) = load.backlog_s();
+            score += short + load.short_share * long.min(MOST_HELD_UP_S);
+        }
         Self { slot, held, tokens, lane_wait, time, score }
     }
 }

@@ -61,6 +61,18 @@ impl Load {
         }
     }
 
+    /// The seconds of compute that wait in short jobs and in long ones.
+    pub fn backlog_s(&self) -> (f32, f32) {
+        self.backlog.iter().fold((0.0, 0.0), |(short, long), &tokens| {
+            let seconds = tokens as f32 / self.paces.compute;
+            if tokens < Self::SHORT_TOKENS {
+                (short + seconds, long)
+            } else {
+                (short, long + seconds)
+            }
+        })
+    }
+
     /// The seconds that a new job with `tokens` to compute would spend waiting for the lane.
     ///
     /// It waits for the jobs that are shorter. A long job also waits for the other long ones,
@@ -70,9 +82,8 @@ impl Load {
         let ahead = self.backlog.iter().filter(|&&other| goes_last || other <= tokens);
         let deferred = if over_share { self.deferred } else { 0 };
         let ahead = ahead.map(|&other| other as f32).sum::<f32>() + deferred as f32;
-        // Routers move short jobs away from a worker that they crowd, so some time is always left.
-        let left =
-            if goes_last { (1.0 - crate::knob(4) * self.short_share).max(0.25) } else { 1.0 };
+        // Routers move short jobs away from long ones, so only about half of them stay.
+        let left = if goes_last { 1.0 - self.short_share / 2.0 } else { 1.0 };
         ((ahead + tokens as f32) / left - tokens as f32) / self.paces.compute
     }
 }

@@ -42,11 +42,12 @@ impl Usage {
             (self.last.max(other.last), self.count.saturating_add(other.count));
     }
 
-    /// The lowest is evicted first. Each doubling of the count keeps a run for a while longer, so
-    /// prompts that are seen once cannot flush those that are shared.
+    /// The lowest is evicted first. A second and a fourth use each keep a run for a quarter of a
+    /// turnover longer, so prompts that are seen once do not flush those that are shared. A larger
+    /// reward would fill the cache with sessions that have ended or moved.
     fn worth(self, capacity: usize) -> u64 {
-        let doublings = (self.count.max(1) as f32).log2().min(crate::knob(13));
-        self.last + (doublings * crate::knob(12) * capacity as f32) as u64
+        let doublings = (self.count.max(1) as f32).log2().min(2.0);
+        self.last + (doublings * 0.25 * capacity as f32) as u64
     }
 }
 

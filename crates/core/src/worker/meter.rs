@@ -6,6 +6,7 @@ use crate::Time;
 
 /// Averages forget with this time constant: long enough to span many short jobs, and short enough
 /// to follow a change in routing.
+const MEMORY_S: f32 = 2.0;
 
 /// Decaying sums of the lane's seconds.
 #[derive(Clone, Copy, Default)]
@@ -19,7 +20,7 @@ pub struct Meter {
 
 impl Meter {
     fn decayed(mut self, now: Time) -> Self {
-        let keep = (-(now - self.at).as_secs_f32() / crate::knob(6)).exp();
+        let keep = (-(now - self.at).as_secs_f32() / MEMORY_S).exp();
         (self.at, self.short) = (now, self.short * keep);
         (self.paid, self.lost) = (self.paid * keep, self.lost * keep);
         self
@@ -38,7 +39,7 @@ impl Meter {
     }
 
     pub fn short_share(&self, now: Time) -> f32 {
-        (self.decayed(now).short / crate::knob(6)).min(1.0)
+        (self.decayed(now).short / MEMORY_S).min(1.0)
     }
 
     /// The share of its pace that the lane achieves on this machine. It drifts back to 1 while

@@ -21,9 +21,9 @@ use crate::{BLOCK_TOKENS, BlockKey, Time};
 
 /// The lane looks for more urgent work this often.
 const SLICE: Duration = Duration::from_millis(8);
-/// Seconds of remaining compute that a job is forgiven for each second of waiting, so that short
-/// jobs cannot hold a long one back for ever.
-const AGEING: f32 = 0.15;
+/// Once a job has waited this long, each further second counts as a second of its compute done, so
+/// short jobs cannot hold it back for ever. Ageing from the start would delay many for no gain.
+const AGEING_AFTER: Duration = Duration::from_secs(2);
 
 /// A piece of work on the lane or the inbound link.
 pub struct Piece {
@@ -112,16 +112,9 @@ impl<K: Kernel> Worker<K> {
             let waiting = job.next_key().and_then(|key| waiters.get(&key));
             let count = waiting.filter(|w| w.leader == index).map_or(1, |w| w.count);
             let remaining = job.tokens_to_compute() as f32 / self.paces.compute / count as f32;
-            (
-                job.terms.over_share,
-                remaining
-                    - crate::knob(5)
-                        * ((now - job.arrived).as_secs_f32()
-                            - job.got.computed as f32 / self.paces.compute
-                            - crate::knob(14))
-                        .max(0.0),
-                index,
-            )
+            let computing = time_for(job.got.computed as usize, self.paces.compute);
+            let overdue = now - (job.arrived + computing + AGEING_AFTER);
+            (job.terms.over_share, remaining - overdue.as_secs_f32(), index)
         };
         let first = ready.map(urgency).min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
         first.map(|(.., index)| index)
@@ -169,11 +162,7 @@ impl<K: Kernel> Worker<K> {
         let ready = self.jobs.iter_mut().filter(|job| job.need == Need::Link);
         let left = |job: &&mut Job| {
             let (peer, store) = job.blocks_to_copy();
-            (
-                job.terms.over_share,
-                (peer + 2 * store) as i64
-                    - ((now - job.arrived).as_secs_f32() * crate::knob(15) * 9375.0) as i64,
-            )
+            (job.terms.over_share, peer + 2 * store)
         };
         let Some(job) = ready.min_by_key(left) else { return false };
         let fetch = job.fetch.as_ref().expect("a job needs the link only for records it has");

@@ -44,14 +44,7 @@ impl Shared {
     }
 
     fn count(&self, setback: Setback) {
-        let cause = match setback {
-            Setback::Refused => "refused",
-            Setback::Failed => "failed",
-            Setback::Silent => "silent",
-            Setback::Late => "late",
-            Setback::LinkLost => "link_lost",
-        };
-        self.setbacks.get_or_create(&[("cause", cause)]).inc();
+        self.setbacks.get_or_create(&[("cause", setback.name())]).inc();
     }
 }
 
@@ -59,6 +52,10 @@ impl Dispatcher {
     pub fn new(directory: Arc<Directory>, registry: &mut Registry) -> Self {
         let (workers, setbacks, prompts_resent) = Default::default();
         let shared = Shared { directory, workers, setbacks, prompts_resent };
+        // A series that first appears at 1 shows no increase.
+        Setback::ALL
+            .iter()
+            .for_each(|it| _ = shared.setbacks.get_or_create(&[("cause", it.name())]));
         let help = "Attempts on a worker that ended without finishing the answer";
         registry.register("setbacks", help, shared.setbacks.clone());
         let help = "Whole prompts sent to workers that lacked a part that was left out";
