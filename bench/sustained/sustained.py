@@ -67,7 +67,7 @@ def parse_options() -> argparse.Namespace:
 
 def measure(case: Case, options: argparse.Namespace) -> dict[str, Any]:
     """One search on a cluster of its own. The client is always this checkout's."""
-    up = ["--test-hooks", *shlex.split(options.up)]
+    up = ["--test-hooks", "--log", "warn", *shlex.split(options.up)]
     for name in ("workers", "routers", "stores", "profile", "speed", "blocks_per_worker"):
         up += ["--" + name.replace("_", "-"), getattr(options, name)]
     if case.traffic == "long-answers":

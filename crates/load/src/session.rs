@@ -254,7 +254,7 @@ impl<'a> Session<'a> {
         };
         let number = self.run.steps.len() as u32;
         let (mut step, unanswered) = self.sender.open_loop(number, requests, start, duration)?;
-        step.base_rate = rate;
+        (step.base_rate, step.start_at) = (rate, self.args.start_at);
         let summary = Summary::of(&step.records, duration, &self.target.fleet);
         if self.run.shard == Shard::WHOLE {
             eprintln!("{}", step_line(&summary));

@@ -152,6 +152,7 @@ async fn the_shards_of_a_run_merge_into_the_whole() {
     assert_eq!(endings(&merged), [40, 0, 0, 0]);
     let never_seen = |report: &Report| report.steps[0].summary.offer.mean_never_seen;
     assert_eq!(never_seen(&merged), never_seen(&whole));
+    assert!(merged.warnings[0].contains("no common --start-at"));
     assert!(merged.html().unwrap().contains("<svg"));
     assert!(merge(&["0", "1"]).await.is_err());
 }

@@ -74,6 +74,10 @@ impl Report {
         } else if steps.iter().any(replayed) {
             warnings.push("the caches had seen these requests before; use another --seed".into());
         }
+        if run.generators > 1 && run.steps.iter().any(|step| step.start_at.is_none()) {
+            warnings
+                .push("the shards had no common --start-at, so may not have run together".into());
+        }
         if run.wrong > 0 {
             warnings.push(format!("{} answers were wrong", run.wrong));
         }

@@ -11,7 +11,7 @@ use crate::Fleet;
 use crate::args::{Format, Profile, Shard};
 use crate::measure::Record;
 
-const FILE_HEADER: &[u8] = b"quillpath load records 1\n";
+const FILE_HEADER: &[u8] = b"quillpath load records 2\n";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Setup {
@@ -41,6 +41,8 @@ pub struct Step {
     /// The rate that was asked for. Chance and bursts make the offered rate differ.
     pub base_rate: f64,
     pub duration: Duration,
+    /// The `--start-at` of every generator. Absent if they did not share one.
+    pub start_at: Option<u32>,
     pub records: Vec<Record>,
     /// Seconds by which the generator missed each scheduled send.
     pub lateness: Vec<f32>,
@@ -51,6 +53,8 @@ pub struct Step {
 pub struct Run {
     pub setup: Setup,
     pub shard: Shard,
+    /// How many generators' records these are.
+    pub generators: u32,
     pub fast_tiers: FastTiers,
     pub steps: Vec<Step>,
     /// These three include the requests that were not timed.
@@ -62,7 +66,16 @@ pub struct Run {
 impl Run {
     pub fn new(setup: Setup, shard: Shard) -> Self {
         let fast_tiers = FastTiers::Unverified;
-        Self { setup, shard, fast_tiers, steps: vec![], checked: 0, wrong: 0, failures: [].into() }
+        Self {
+            setup,
+            shard,
+            generators: 1,
+            fast_tiers,
+            steps: vec![],
+            checked: 0,
+            wrong: 0,
+            failures: [].into(),
+        }
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
@@ -82,7 +95,7 @@ impl Run {
             shards.iter().copied().eq((0..count).map(|index| (index, count))),
             "--merge needs every shard once, but got (I, N) = {shards:?}"
         );
-        let mut whole = Self { shard: Shard::WHOLE, ..runs.remove(0) };
+        let mut whole = Self { shard: Shard::WHOLE, generators: count, ..runs.remove(0) };
         for run in runs {
             let plan = |run: &Self| -> Vec<_> {
                 run.steps.iter().map(|step| (step.base_rate, step.duration)).collect()
@@ -93,6 +106,7 @@ impl Run {
                 run.shard.index
             );
             for (sum, step) in whole.steps.iter_mut().zip(run.steps) {
+                sum.start_at = sum.start_at.filter(|&time| step.start_at == Some(time));
                 sum.records.extend(step.records);
                 sum.lateness.extend(step.lateness);
                 sum.resends += step.resends;
