@@ -43,17 +43,20 @@ enum Stores {
 
 impl<'a> Lookup<'a> {
     pub(super) fn new(index: &'a Index, keys: &'a [BlockKey]) -> Self {
-        let mut lookup = Self { index, keys, path: SmallVec::new(), stores: OnceCell::new() };
-        let mut rest = Step { start: 0, end: keys.len() as u32, holders: None };
-        while let Some(step) = lookup.visit(&rest, |holders, matched| Step {
-            start: rest.start,
-            end: rest.start + matched as u32,
-            holders: holders.cheap_copy(),
-        }) {
-            rest.start = step.end;
-            lookup.path.push(step);
+        let (mut path, mut start) = (SmallVec::new(), 0);
+        while let Some((first, rest)) = keys[start as usize..].split_first() {
+            let may_go_on = index.tree.read(first.hint(), |run| {
+                let matched = 1 + run.search(1, rest, |key| key.hint());
+                let end = start + matched as u32;
+                path.push(Step { start, end, holders: run.holders.cheap_copy() });
+                start = end;
+                run.may_branch(matched)
+            });
+            if may_go_on != Some(true) {
+                break;
+            }
         }
-        lookup
+        Self { index, keys, path, stores: OnceCell::new() }
     }
 
     /// Shows `read` the holders of a step's run, and how many of the step's blocks match it. These
@@ -65,7 +68,7 @@ impl<'a> Lookup<'a> {
         }
         let (first, rest) = keys.split_first()?;
         self.index.tree.read(first.hint(), |run| {
-            read(&run.holders, 1 + run.matching(1, rest, |key| key.hint()))
+            read(&run.holders, 1 + run.confirm(1, rest, |key| key.hint()))
         })
     }
 

@@ -7,7 +7,10 @@ use crate::Hint;
 /// Bounds what is copied under a lock when a run outgrows its allocation.
 const MAX_BLOCKS: usize = 4096;
 
-/// Probes in one round of a search. They do not depend on each other, so their cache misses overlap.
+/// The first round of a search, counted back from the last block. Prompts mostly part near their
+/// ends, so it touches each of the last cache lines.
+const LOOK_BACK: [usize; 12] = [0, 8, 16, 24, 32, 40, 48, 56, 64, 128, 256, 512];
+/// Probes in each later round.
 const PROBES: usize = 8;
 
 pub(super) struct Run {
@@ -16,8 +19,8 @@ pub(super) struct Run {
     /// As long as the longest holding.
     hints: Vec<Hint>,
     pub holders: Holders,
-    /// The run was cut back to its present end, so a child may branch off there.
-    pub was_cut: bool,
+    /// No child branches off after more of the run's blocks than this.
+    last_branch: usize,
 }
 
 impl Hashed for Run {
@@ -28,7 +31,7 @@ impl Hashed for Run {
 
 impl Run {
     pub fn new(name: Hint) -> Self {
-        Self { name, hints: Vec::new(), holders: Holders::default(), was_cut: false }
+        Self { name, hints: Vec::new(), holders: Holders::default(), last_branch: 0 }
     }
 
     pub fn bytes(&self) -> usize {
@@ -39,56 +42,63 @@ impl Run {
         &self.hints
     }
 
+    /// Whether a child might branch off after `blocks` of the run's blocks.
+    pub fn may_branch(&self, blocks: usize) -> bool {
+        blocks <= self.last_branch
+    }
+
+    /// How many of `blocks` equal the run's own from `offset` on, if probably all do.
+    pub fn confirm<T>(&self, offset: usize, blocks: &[T], hint: impl Fn(&T) -> Hint) -> usize {
+        let count = blocks.len().min(self.hints.len() - offset);
+        let all_match = count == 0 || self.hints[offset + count - 1] == hint(&blocks[count - 1]);
+        if all_match { count } else { self.search(offset, blocks, hint) }
+    }
+
     /// How many of `blocks` equal the run's own from `offset` on.
     ///
     /// Keys are chained: if one matches, so do all before it. That allows a search, not a scan.
-    pub fn matching<T>(&self, offset: usize, blocks: &[T], hint: impl Fn(&T) -> Hint) -> usize {
+    /// The probes of a round do not depend on each other, so their cache misses overlap.
+    pub fn search<T>(&self, offset: usize, blocks: &[T], hint: impl Fn(&T) -> Hint) -> usize {
         let own = &self.hints[offset..];
-        let matches = |at: usize| own[at] == hint(&blocks[at]);
-        // Blocks before `low` match, and those from `high` on do not.
-        let (mut low, mut high) = (0, own.len().min(blocks.len()));
-        if high == 0 || matches(high - 1) {
-            return high;
+        let Some(last) = own.len().min(blocks.len()).checked_sub(1) else { return 0 };
+        let matches = |at: usize| usize::from(own[at] == hint(&blocks[at]));
+        let probes = LOOK_BACK.map(|back| last.saturating_sub(back));
+        let misses = probes.len() - probes.into_iter().map(matches).sum::<usize>();
+        if misses == 0 {
+            return last + 1;
         }
-        high -= 1;
-        // Prompts mostly part near their ends, so the first round looks back 4, 8, 16... blocks.
-        let back = |probe: usize| high.saturating_sub(4 << probe);
-        let misses = (0..PROBES).map(|probe| usize::from(!matches(back(probe)))).sum::<usize>();
-        (low, high) = (
-            if misses < PROBES { back(misses) + 1 } else { low },
-            if misses > 0 { back(misses - 1) } else { high },
-        );
+        // Blocks before `low` match, and those from `high` on do not.
+        let (mut low, mut high) = (probes.get(misses).map_or(0, |at| at + 1), probes[misses - 1]);
         while low < high {
             let step = (high - low).div_ceil(PROBES);
-            let probes = (low + step - 1..high).step_by(step);
-            low += step * probes.map(|at| usize::from(matches(at))).sum::<usize>();
+            low += step * (low + step - 1..high).step_by(step).map(matches).sum::<usize>();
             high = high.min(low + step - 1);
         }
         low
     }
 
     /// Lengthens `worker`'s holding of `offset` blocks by those of `hints` that the run has, or
-    /// that it can take at its end if `may_append`. Returns how many that is.
-    pub fn hold(
-        &mut self,
-        worker: WorkerId,
-        offset: usize,
-        hints: &[Hint],
-        may_append: bool,
-    ) -> usize {
-        let mut count = self.matching(offset, hints, |&hint| hint);
+    /// that it can take at its end. Returns how many that is.
+    ///
+    /// `is_new` says that no child begins with the first hint, and that the caller will make one
+    /// if this returns 0.
+    pub fn hold(&mut self, worker: WorkerId, offset: usize, hints: &[Hint], is_new: bool) -> usize {
+        let has_first = self.hints.get(offset) == Some(&hints[0]);
+        let mut count =
+            if has_first { 1 + self.confirm(offset + 1, &hints[1..], |&hint| hint) } else { 0 };
         let end = self.hints.len();
-        if offset + count == end && (!self.was_cut || may_append && count == 0) {
+        if offset + count == end && (!self.may_branch(end) || is_new && count == 0) {
             let new = &hints[count..hints.len().min(MAX_BLOCKS - offset)];
             if end + new.len() > self.hints.capacity() {
                 self.hints.reserve_exact(new.len().max(end / 2));
             }
             self.hints.extend_from_slice(new);
-            self.was_cut = false;
             count += new.len();
         }
         if count > 0 {
             self.holders.change(worker, offset, offset + count);
+        } else if is_new {
+            self.last_branch = self.last_branch.max(offset);
         }
         count
     }
@@ -99,7 +109,7 @@ impl Run {
         let end = self.holders.longest();
         if end < self.hints.len() {
             self.hints.truncate(end);
-            self.was_cut = true;
+            self.last_branch = self.last_branch.min(end);
             if end * 3 < self.hints.capacity() {
                 self.hints.shrink_to_fit();
             }

@@ -85,17 +85,14 @@ impl Tree {
         hints: &[Hint],
         meter: &mut Meter,
     ) -> Result<Segment, AlreadyHeld> {
-        let hold_in = |place: Segment, may_append: bool, meter: &mut Meter| {
+        let hold_in = |place: Segment, is_new: bool, meter: &mut Meter| {
             let offset = place.offset(place.end);
             let held = self.write(place.run, meter, |run| {
-                if run.hints().get(offset) == Some(&hints[0]) {
-                    if run.holders.blocks_of(worker) != offset {
-                        return Some(Err(AlreadyHeld));
-                    }
-                } else if offset < run.hints().len() {
-                    return None;
+                let has_block = run.hints().get(offset) == Some(&hints[0]);
+                if has_block && run.holders.blocks_of(worker) != offset {
+                    return Some(Err(AlreadyHeld));
                 }
-                let count = run.hold(worker, offset, hints, may_append) as u32;
+                let count = run.hold(worker, offset, hints, is_new) as u32;
                 (count > 0).then_some(Ok(Segment { end: place.end + count, ..place }))
             });
             held.flatten()
