@@ -14,7 +14,8 @@ use crate::history::{Prompt, Shape, Traffic, Worker};
 
 const UPDATES_PER_WORKER_PER_S: f64 = 5000.0;
 const READERS: usize = 2;
-/// Together the readers make 40,000 lookups a second, if the index lets them.
+/// The mean gap for one reader: 40,000 lookups a second in all, if the index allows. Gaps are random,
+/// because even ones fall into step with the kernel's tick, which then lands in 1% of lookups.
 const LOOKUP_INTERVAL: Duration = Duration::from_micros(50);
 /// Lightly loaded workers whose overlap a route decision also asks for.
 const ASKED: usize = 8;
@@ -199,9 +200,10 @@ impl<C: Contender> Trial<C> {
             })
         };
         thread::scope(|scope| {
-            let shares = queries.chunks(queries.len() / READERS);
-            let readers: Vec<_> =
-                shares.map(|share| scope.spawn(move || self.read(share, began))).collect();
+            let shares = queries.chunks(queries.len() / READERS).zip(0..);
+            let readers: Vec<_> = shares
+                .map(|(share, seed)| scope.spawn(move || self.read(share, seed, began)))
+                .collect();
             scope.spawn(|| {
                 for worker in resyncing.iter().cycle().take_while(|_| !done.load(Relaxed)) {
                     self.index.forget(worker.number);
@@ -222,14 +224,16 @@ impl<C: Contender> Trial<C> {
     }
 
     /// Times each lookup from its own start, so that a slow index is not also charged for a queue.
-    fn read(&self, queries: &[Prompt], began: Instant) -> Vec<Duration> {
-        let (mut rng, mut answer) = (Rng::with_seed(2), self.answer());
+    fn read(&self, queries: &[Prompt], seed: u64, began: Instant) -> Vec<Duration> {
+        let (mut rng, mut answer) = (Rng::with_seed(seed), self.answer());
+        let mut due = Duration::ZERO;
         let (mut keys, mut times) = (Vec::new(), Vec::new());
         for query in queries.iter().cycle().take_while(|_| began.elapsed() < self.setup.phase) {
             keys.clear();
             query.hashes().for_each(|hash| keys.push(C::key(hash)));
             let (spin, asked) = (rng.u64(..), [(); ASKED].map(|()| rng.u32(..self.setup.workers)));
-            while began.elapsed() < LOOKUP_INTERVAL * times.len() as u32 {
+            due += LOOKUP_INTERVAL.mul_f64(-(1.0 - rng.f64()).ln());
+            while began.elapsed() < due {
                 std::hint::spin_loop();
             }
             let start = Instant::now();
