@@ -1,4 +1,7 @@
-//! The link between a router and a node that holds blocks.
+//! The two links between a router and a node that holds blocks.
+//!
+//! The *job link* carries orders and updates, which a client waits for. The *stream link* carries
+//! all else, which the router reads in batches. If either closes, both do.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -70,6 +73,10 @@ impl Event {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Incarnation(pub u64);
 
+/// Pairs a node's job link with its stream link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Ticket(pub u64);
+
 /// One message of a node's stream.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Report {
@@ -121,7 +128,9 @@ pub struct Fleet {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToRouter {
-    /// The first message of a worker, store or bridge.
+    /// The first message on a job link: the ticket from the stream link's welcome.
+    Jobs(Ticket),
+    /// The first message on a stream link.
     Hello {
         member: Member,
         role: Role,
@@ -136,10 +145,11 @@ pub enum ToRouter {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum FromRouter {
-    /// The first message. It lets a node notice that two addresses lead to one router.
+    /// The first message on a stream link. It shows when two addresses lead to one router.
     Welcome {
         incarnation: Incarnation,
         address: Arc<str>,
+        ticket: Ticket,
     },
     /// The last message, with the reason.
     TurnedAway(String),

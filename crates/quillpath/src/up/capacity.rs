@@ -10,11 +10,11 @@ use rustix::process::{Resource, getrlimit};
 
 use super::Args;
 
-/// A router or store has a connection to each worker. This is for its clients and own files.
+/// A router has two connections to each worker and store. This is for its clients and own files.
 const SPARE_FILES: u64 = 256;
 
 pub fn check_open_files(args: &Args) -> anyhow::Result<()> {
-    let needed = u64::from(args.workers) + u64::from(args.stores) + SPARE_FILES;
+    let needed = 2 * (u64::from(args.workers) + u64::from(args.stores)) + SPARE_FILES;
     let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     ensure!(
         limit >= needed,

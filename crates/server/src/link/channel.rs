@@ -19,7 +19,8 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 use tracing::warn;
 
-use super::handshake::Stream;
+use super::Urgency;
+use super::handshake::{Proved, Stream};
 
 /// A link closes rather than hold more unwritten bytes than this.
 pub const MAX_BACKLOG_BYTES: usize = 4 * MAX_FRAME_BYTES;
@@ -70,11 +71,11 @@ impl Shared {
     }
 }
 
-pub fn open<Out, In>(stream: Stream) -> (Sender<Out>, Receiver<In>) {
+pub fn open<Out, In>(Proved { stream, urgency, runtime }: Proved) -> (Sender<Out>, Receiver<In>) {
     let (read, mut write) = tokio::io::split(stream);
     let shared = Arc::new(Shared::default());
     let writer = shared.clone();
-    tokio::spawn(async move {
+    runtime.spawn(async move {
         tokio::select! {
             biased;
             () = writer.wait(|outbox| outbox.closed.then_some(())) => {}
@@ -87,7 +88,10 @@ pub fn open<Out, In>(stream: Stream) -> (Sender<Out>, Receiver<In>) {
         let _ = timeout(STALL_LIMIT, write.shutdown()).await;
     });
     let sender = Sender { handle: Arc::new(Handle(shared.clone())), messages: PhantomData };
-    (sender, Receiver { shared, read, buffer: Vec::new(), consumed: 0, messages: PhantomData })
+    (
+        sender,
+        Receiver { shared, urgency, read, buffer: Vec::new(), consumed: 0, messages: PhantomData },
+    )
 }
 
 async fn write_until_finished(shared: &Shared, write: &mut WriteHalf<Stream>) -> io::Result<()> {
@@ -232,6 +236,7 @@ impl<T> Sender<T> {
 
 pub struct Receiver<T> {
     shared: Arc<Shared>,
+    urgency: Urgency,
     read: ReadHalf<Stream>,
     buffer: Vec<u8>,
     consumed: usize,
@@ -239,6 +244,11 @@ pub struct Receiver<T> {
 }
 
 impl<T: DeserializeOwned> Receiver<T> {
+    /// What the dialler asked for.
+    pub fn urgency(&self) -> Urgency {
+        self.urgency
+    }
+
     /// The next message, or `None` once the link has closed. Cancel-safe.
     pub async fn recv(&mut self) -> Option<T> {
         let message = poll_fn(|cx| self.poll_recv(cx)).await;

@@ -1,6 +1,7 @@
 //! What two nodes say before any message moves.
 //!
-//! 1. Each sends a greeting: its wire version, whether it uses TLS, and a fresh challenge.
+//! 1. Each sends a greeting: its wire version, whether it uses TLS, the link's urgency and a fresh
+//!    challenge.
 //! 2. TLS begins, if both use it.
 //! 3. The dialler sends its proof. The listener sends its own only if that one is right, so a
 //!    stranger who connects gets nothing to guess the secret against.
@@ -13,9 +14,10 @@ use aws_lc_rs::{hmac, rand};
 use quillpath_core::wire::VERSION;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::runtime::Handle;
 
-use super::LinkArgs;
 use super::tls::Tls;
+use super::{LinkArgs, Urgency};
 
 /// The magic and the version stay at the front of the greeting in every release.
 const MAGIC: &[u8; 9] = b"quillpath";
@@ -28,10 +30,18 @@ pub trait Duplex: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Duplex for T {}
 pub type Stream = Box<dyn Duplex>;
 
-#[derive(Clone, Copy)]
 pub enum Side {
-    Dialler,
-    Listener,
+    Dialler(Urgency),
+    /// With the runtime that is to serve the link if the dialler says that it is patient.
+    Listener(Handle),
+}
+
+/// A connection on which both ends have proved the secret.
+pub struct Proved {
+    pub stream: Stream,
+    pub urgency: Urgency,
+    /// The runtime that is told when the socket is ready.
+    pub runtime: Handle,
 }
 
 pub struct Credentials {
@@ -60,51 +70,63 @@ impl Credentials {
         self.has_secret
     }
 
-    pub async fn shake_hands(&self, mut tcp: TcpStream, side: Side) -> Result<Stream> {
-        let ours = self.greeting()?;
+    pub async fn shake_hands(&self, mut tcp: TcpStream, side: Side) -> Result<Proved> {
+        let (dialling, mut urgency) = match side {
+            Side::Dialler(urgency) => (true, urgency),
+            Side::Listener(_) => (false, Urgency::Prompt),
+        };
+        let ours = self.greeting(urgency)?;
         tcp.write_all(&ours).await?;
-        let theirs = self.read_greeting(&mut tcp).await?;
+        let (theirs, asked) = self.read_greeting(&mut tcp).await?;
+        let mut runtime = Handle::current();
+        if let (Side::Listener(patient), Urgency::Patient) = (side, asked) {
+            (runtime, urgency) = (patient, asked);
+            let _inside = runtime.enter();
+            tcp = TcpStream::from_std(tcp.into_std()?)?;
+        }
         let (mut stream, session) = match &self.tls {
-            Some(tls) => tls.begin(tcp, side).await?,
+            Some(tls) => tls.begin(tcp, dialling).await?,
             None => (Box::new(tcp) as Stream, [0; 32]),
         };
-        let our_claim = [&[side as u8], &ours[..], &theirs, &session].concat();
-        let their_claim = [&[1 - side as u8], &theirs[..], &ours, &session].concat();
+        let our_claim = [&[dialling.into()], &ours[..], &theirs, &session].concat();
+        let their_claim = [&[(!dialling).into()], &theirs[..], &ours, &session].concat();
         let our_proof = hmac::sign(&self.key, &our_claim);
 
-        if let Side::Dialler = side {
+        if dialling {
             send(&mut stream, our_proof.as_ref()).await?;
         }
         let mut their_proof = [0; PROOF_BYTES];
         stream.read_exact(&mut their_proof).await?;
         let proved = hmac::verify(&self.key, &their_claim, &their_proof).is_ok();
-        if let Side::Listener = side {
+        if !dialling {
             // Zeros in place of a proof let the dialler name the cause.
             send(&mut stream, if proved { our_proof.as_ref() } else { &[0; PROOF_BYTES] }).await?;
         }
         ensure!(proved, WRONG_SECRET);
-        Ok(stream)
+        Ok(Proved { stream, urgency, runtime })
     }
 
-    fn greeting(&self) -> Result<Vec<u8>> {
+    fn greeting(&self, urgency: Urgency) -> Result<Vec<u8>> {
         let mut challenge = [0; CHALLENGE_BYTES];
         rand::fill(&mut challenge).ok().context("the system gave no random bytes")?;
-        Ok([&MAGIC[..], &VERSION.to_le_bytes(), &[self.tls.is_some().into()], &challenge].concat())
+        let flags = [self.tls.is_some(), urgency == Urgency::Patient].map(u8::from);
+        Ok([&MAGIC[..], &VERSION.to_le_bytes(), &flags, &challenge].concat())
     }
 
-    async fn read_greeting(&self, tcp: &mut TcpStream) -> Result<Vec<u8>> {
+    async fn read_greeting(&self, tcp: &mut TcpStream) -> Result<(Vec<u8>, Urgency)> {
         let mut magic = [0; MAGIC.len()];
         tcp.read_exact(&mut magic).await?;
         ensure!(&magic == MAGIC, "it is not a Quillpath node's --listen port");
         let version = tcp.read_u32_le().await?;
         ensure!(version == VERSION, "it speaks wire version {version}, and this node {VERSION}");
-        let mut rest = [0; 1 + CHALLENGE_BYTES];
+        let mut rest = [0; 2 + CHALLENGE_BYTES];
         tcp.read_exact(&mut rest).await?;
         ensure!(
             rest[0] == u8::from(self.tls.is_some()),
             "only one of the two nodes has --cluster-tls-cert"
         );
-        Ok([&magic[..], &version.to_le_bytes(), &rest].concat())
+        let urgency = if rest[1] == 0 { Urgency::Prompt } else { Urgency::Patient };
+        Ok(([&magic[..], &version.to_le_bytes(), &rest].concat(), urgency))
     }
 }
 

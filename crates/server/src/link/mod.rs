@@ -19,12 +19,13 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tracing::warn;
 
 pub use self::channel::{Closed, Frame, MAX_BACKLOG_BYTES, Receiver, STALL_LIMIT, Sender};
-use self::handshake::{Credentials, Side, Stream};
+use self::handshake::{Credentials, Proved, Side};
 
 /// The time allowed for connecting and proving the secret.
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(3);
@@ -69,6 +70,14 @@ impl Default for LinkArgs {
     }
 }
 
+/// Whether a link's messages must wake the listener at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Urgency {
+    Prompt,
+    /// They may wait a few milliseconds, to be read with those of other links.
+    Patient,
+}
+
 /// One node's way of reaching the others, and of being reached.
 #[derive(Clone)]
 pub struct Network {
@@ -106,13 +115,21 @@ impl Network {
         &self,
         address: &str,
     ) -> Result<(Sender<Out>, Receiver<In>)> {
+        self.dial_with(address, Urgency::Prompt).await
+    }
+
+    pub async fn dial_with<Out: Serialize, In: DeserializeOwned>(
+        &self,
+        address: &str,
+        urgency: Urgency,
+    ) -> Result<(Sender<Out>, Receiver<In>)> {
         let dialling = async {
             let tcp = TcpStream::connect(address).await?;
             ensure!(
                 tcp.peer_addr()?.ip().is_loopback() || self.credentials.has_secret(),
                 "it lies beyond loopback, so this node needs --cluster-secret-file"
             );
-            secure(tcp, &self.credentials, Side::Dialler).await
+            secure(tcp, &self.credentials, Side::Dialler(urgency)).await
         };
         let stream = in_time(dialling).await;
         Ok(channel::open(stream.with_context(|| format!("cannot link to {address}"))?))
@@ -127,6 +144,7 @@ impl Network {
                 .listen(ACCEPT_QUEUE)
                 .with_context(|| format!("cannot listen on {address}"))?,
             credentials: self.credentials.clone(),
+            patient: Handle::current(),
             handshakes: JoinSet::new(),
             messages: PhantomData,
         })
@@ -144,12 +162,12 @@ fn advertised(given: Option<&str>, bound: SocketAddr) -> String {
     }
 }
 
-async fn in_time(handshake: impl Future<Output = Result<Stream>>) -> Result<Stream> {
+async fn in_time(handshake: impl Future<Output = Result<Proved>>) -> Result<Proved> {
     let outcome = timeout(HANDSHAKE_LIMIT, handshake).await.ok();
     outcome.with_context(|| format!("no answer within {HANDSHAKE_LIMIT:?}"))?
 }
 
-async fn secure(tcp: TcpStream, credentials: &Credentials, side: Side) -> Result<Stream> {
+async fn secure(tcp: TcpStream, credentials: &Credentials, side: Side) -> Result<Proved> {
     tcp.set_nodelay(true)?;
     // The kernel ends a link whose other host has gone silent, with or without bytes in flight.
     let socket = SockRef::from(&tcp);
@@ -162,11 +180,17 @@ async fn secure(tcp: TcpStream, credentials: &Credentials, side: Side) -> Result
 pub struct Listener<Out, In> {
     tcp: TcpListener,
     credentials: Arc<Credentials>,
-    handshakes: JoinSet<Option<Stream>>,
+    patient: Handle,
+    handshakes: JoinSet<Option<Proved>>,
     messages: PhantomData<fn(Out) -> In>,
 }
 
 impl<Out: Serialize, In: DeserializeOwned> Listener<Out, In> {
+    /// Has `runtime` watch and write the sockets of patient links. Read them there too.
+    pub fn serve_patient_links_on(&mut self, runtime: Handle) {
+        self.patient = runtime;
+    }
+
     /// The next link whose other end has proved the secret. Cancel-safe.
     pub async fn accept(&mut self) -> (Sender<Out>, Receiver<In>) {
         loop {
@@ -190,9 +214,9 @@ impl<Out: Serialize, In: DeserializeOwned> Listener<Out, In> {
     }
 
     fn begin_handshake(&mut self, tcp: TcpStream, from: SocketAddr) {
-        let credentials = self.credentials.clone();
+        let (credentials, side) = (self.credentials.clone(), Side::Listener(self.patient.clone()));
         self.handshakes.spawn(async move {
-            let stream = in_time(secure(tcp, &credentials, Side::Listener)).await;
+            let stream = in_time(secure(tcp, &credentials, side)).await;
             // A port probe or an abandoned dial ends in a bare I/O error, and is not worth a line.
             if let Err(error) = &stream
                 && !error.is::<std::io::Error>()

@@ -12,7 +12,7 @@ use super::*;
 type Link = (Sender<Bytes>, Receiver<Bytes>);
 
 const SECRET: &str = "0123456789abcdef0123456789abcdef";
-const GREETING_BYTES: usize = 46;
+const GREETING_BYTES: usize = 47;
 
 fn file(dir: &Path, name: &str, contents: &str) -> Option<PathBuf> {
     std::fs::write(dir.join(name), contents).unwrap();
@@ -140,7 +140,7 @@ async fn dial_mock(reply: Vec<u8>) -> (String, Vec<u8>) {
 }
 
 fn greeting(version: u32) -> Vec<u8> {
-    [&b"quillpath"[..], &version.to_le_bytes(), &[0; 33]].concat()
+    [&b"quillpath"[..], &version.to_le_bytes(), &[0; 34]].concat()
 }
 
 #[tokio::test]

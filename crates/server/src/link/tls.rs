@@ -12,7 +12,7 @@ use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::LinkArgs;
-use super::handshake::{Side, Stream};
+use super::handshake::Stream;
 
 /// Nodes learn each other's addresses as they run, so certificates name the cluster, not a host.
 const CERTIFICATE_NAME: &str = "quillpath";
@@ -59,22 +59,17 @@ impl Tls {
     }
 
     /// Returns the encrypted stream, and a value that only the two ends of this session know.
-    pub async fn begin(&self, tcp: TcpStream, side: Side) -> Result<(Stream, [u8; 32])> {
+    pub async fn begin(&self, tcp: TcpStream, dialling: bool) -> Result<(Stream, [u8; 32])> {
         let failed = |error| anyhow!("TLS failed: {error}");
-        Ok(match side {
-            Side::Dialler => {
-                let name = CERTIFICATE_NAME.try_into()?;
-                let tls = self.connector.connect(name, tcp).await.map_err(failed)?;
-                let session =
-                    tls.get_ref().1.export_keying_material([0; 32], EXPORTER_LABEL, None)?;
-                (Box::new(tls), session)
-            }
-            Side::Listener => {
-                let tls = self.acceptor.accept(tcp).await.map_err(failed)?;
-                let session =
-                    tls.get_ref().1.export_keying_material([0; 32], EXPORTER_LABEL, None)?;
-                (Box::new(tls), session)
-            }
+        Ok(if dialling {
+            let name = CERTIFICATE_NAME.try_into()?;
+            let tls = self.connector.connect(name, tcp).await.map_err(failed)?;
+            let session = tls.get_ref().1.export_keying_material([0; 32], EXPORTER_LABEL, None)?;
+            (Box::new(tls), session)
+        } else {
+            let tls = self.acceptor.accept(tcp).await.map_err(failed)?;
+            let session = tls.get_ref().1.export_keying_material([0; 32], EXPORTER_LABEL, None)?;
+            (Box::new(tls), session)
         })
     }
 }

@@ -1,6 +1,7 @@
 //! Finds routers, keeps one link to each, and acts on what they say.
 
 use std::collections::{HashMap, HashSet};
+use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -17,7 +18,7 @@ use tracing::{info, warn};
 use super::reporter::Reporter;
 use super::{Holder, LinkedRouter, RouterId, RouterLink, Shared};
 use crate::clock;
-use crate::link::{Receiver, STALL_LIMIT};
+use crate::link::{Receiver, STALL_LIMIT, Sender, Urgency};
 
 const SHORTEST_REDIAL: Duration = Duration::from_millis(25);
 /// A router that starts counts on every live node to dial it within this time.
@@ -29,6 +30,8 @@ const FORGET_AFTER: Duration = Duration::from_secs(60);
 const VOUCH_INTERVAL: Duration = Duration::from_secs(10);
 /// Silence is counted in checks that really ran, so a node that wakes from a pause blames nobody.
 const SILENT_CHECKS: u32 = 4;
+/// Once the job link has closed, the time for the reason to arrive on the stream link.
+const LAST_WORDS: Duration = Duration::from_millis(100);
 
 pub struct Dialler {
     shared: Arc<Shared>,
@@ -118,36 +121,41 @@ impl Dialler {
     /// Runs one link to its end. It is an error if the router never caught up with this node.
     async fn link(self: &Arc<Self>, dialled: &Arc<str>) -> Result<()> {
         let shared = &self.shared;
-        let (sender, mut receiver) = shared.network.dial(dialled).await?;
-        let Ok(Some(FromRouter::Welcome { incarnation, address })) =
+        let (sender, mut receiver) = shared.network.dial_with(dialled, Urgency::Patient).await?;
+        let Ok(Some(FromRouter::Welcome { incarnation, address, ticket })) =
             timeout(STALL_LIMIT, receiver.recv()).await
         else {
             bail!("{dialled} gave no welcome: is it a router's --listen address?");
         };
+        let (jobs, orders) = shared.network.dial(dialled).await?;
         let is_this = |link: &LinkedRouter| link.incarnation == incarnation;
         let first = shared.links.send_if_modified(|links| {
             let first = !links.iter().any(is_this);
             if first {
-                let sender = sender.clone();
-                links.push(LinkedRouter { incarnation, address, sender, caught_up: false });
+                let jobs = jobs.clone();
+                links.push(LinkedRouter { incarnation, address, jobs, caught_up: false });
             }
             first
         });
         shared.untried.lock().remove(dialled);
         if !first {
             // Another address leads to the same router. Stand by until that link ends.
-            drop((sender, receiver));
+            drop((sender, receiver, jobs, orders));
             let _ = shared.links.subscribe().wait_for(|links| !links.iter().any(is_this)).await;
             return Ok(());
         }
 
-        let router =
-            RouterLink { id: RouterId(self.next_id.fetch_add(1, Ordering::Relaxed)), sender };
         let (member, role) = (shared.member.clone(), shared.role.clone());
-        let _ =
-            router.sender.send(&ToRouter::Hello { member, role, incarnation: shared.incarnation });
-        self.reporter.add(&router);
-        let outcome = self.serve(&router, incarnation, receiver).await;
+        let _ = sender.send(&ToRouter::Hello { member, role, incarnation: shared.incarnation });
+        let _ = jobs.send(&ToRouter::Jobs(ticket));
+        let id = RouterId(self.next_id.fetch_add(1, Ordering::Relaxed));
+        let router = RouterLink { id, sender: jobs };
+        self.reporter.add(id, sender.clone());
+        let outcome = tokio::select! {
+            outcome = self.take_orders(&router, orders) => outcome,
+            outcome = self.serve(id, incarnation, &sender, receiver) => outcome,
+        };
+        sender.close();
         router.sender.close();
         self.reporter.remove(router.id);
         self.roster.lock().lost(incarnation);
@@ -163,12 +171,25 @@ impl Dialler {
         Err(reason).with_context(|| format!("the link to {dialled} ended"))
     }
 
+    async fn take_orders(
+        &self,
+        router: &RouterLink,
+        mut orders: Receiver<FromRouter>,
+    ) -> Result<Infallible> {
+        while let Some(FromRouter::Job(id, order)) = orders.recv().await {
+            self.holder.order(router, id, order);
+        }
+        sleep(LAST_WORDS).await;
+        bail!("it closed the job link")
+    }
+
     async fn serve(
         self: &Arc<Self>,
-        router: &RouterLink,
+        router: RouterId,
         incarnation: Incarnation,
+        sender: &Sender<ToRouter>,
         mut receiver: Receiver<FromRouter>,
-    ) -> Result<std::convert::Infallible> {
+    ) -> Result<Infallible> {
         let period = STALL_LIMIT / SILENT_CHECKS;
         let mut checks = interval_at(Instant::now() + period, period);
         checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -187,26 +208,25 @@ impl Dialler {
             };
             silent_checks = 0;
             match message {
-                FromRouter::Job(id, order) => self.holder.order(router, id, order),
                 FromRouter::Probe(sent) => {
-                    self.reporter.probed(router.id, sent);
+                    self.reporter.probed(router, sent);
                     let now = clock::now();
                     self.update_roster(|roster| roster.heard(incarnation, now));
                     if now >= next_vouch || links.has_changed()? {
                         next_vouch = now + VOUCH_INTERVAL;
                         let links = links.borrow_and_update();
                         let addresses = links.iter().map(|link| link.address.clone()).collect();
-                        let _ = router.sender.send(&ToRouter::Routers(addresses));
+                        let _ = sender.send(&ToRouter::Routers(addresses));
                     }
                 }
-                FromRouter::Repair(repair) => self.reporter.repair(router.id, repair),
+                FromRouter::Repair(repair) => self.reporter.repair(router, repair),
                 FromRouter::Fleet(fleet) => self.learn(incarnation, fleet),
                 FromRouter::CaughtUp => self.shared.links.send_modify(|links| {
                     let this = links.iter_mut().filter(|link| link.incarnation == incarnation);
                     this.for_each(|link| link.caught_up = true);
                 }),
                 FromRouter::TurnedAway(reason) => bail!("it turned this node away: {reason}"),
-                FromRouter::Welcome { .. } => bail!("it sent a second welcome"),
+                FromRouter::Welcome { .. } | FromRouter::Job(..) => bail!("it spoke out of turn"),
             }
         }
     }

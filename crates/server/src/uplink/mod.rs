@@ -83,7 +83,7 @@ struct Shared {
 struct LinkedRouter {
     incarnation: Incarnation,
     address: Arc<str>,
-    sender: Sender<ToRouter>,
+    jobs: Sender<ToRouter>,
     caught_up: bool,
 }
 
@@ -152,10 +152,9 @@ impl Uplink {
         self.0.batches_to_drop.fetch_add(count, Ordering::AcqRel);
     }
 
-    /// Waits, for a second at most, until all that was sent is with the kernel. Call before exiting.
+    /// Waits, for a second at most, until all job updates are with the kernel. Call before exiting.
     pub async fn flush(&self) {
-        let senders: Vec<_> =
-            self.0.links.borrow().iter().map(|link| link.sender.clone()).collect();
+        let senders: Vec<_> = self.0.links.borrow().iter().map(|link| link.jobs.clone()).collect();
         let drained = futures_util::future::join_all(senders.iter().map(|link| link.drain_to(0)));
         let _ = tokio::time::timeout(Duration::from_secs(1), drained).await;
     }

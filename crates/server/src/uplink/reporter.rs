@@ -12,13 +12,13 @@ use quillpath_core::stream::{Publisher, report_interval};
 use quillpath_core::wire::{Event, Load, Repair, Report, ToRouter};
 use tokio::time::{Instant, timeout_at};
 
-use super::{Holder, RouterId, RouterLink, Shared};
+use super::{Holder, RouterId, Shared};
 use crate::link::{Frame, Sender};
 
 /// A router that is this far behind is sent no more batches or loads. It will find the gap.
 const MAX_BEHIND_BYTES: usize = 8 << 20;
-/// A snapshot's next part waits for the link to drain to this, so that job updates pass it.
-const SNAPSHOT_WINDOW_BYTES: usize = 128 << 10;
+/// A snapshot's next part waits for the link to drain to this, so that loads can pass it.
+const SNAPSHOT_WINDOW_BYTES: usize = 256 << 10;
 
 /// The stream as one router gets it.
 struct Feed {
@@ -122,9 +122,9 @@ impl Reporter {
         });
     }
 
-    pub fn add(&self, router: &RouterLink) {
-        let feed = Feed { sender: router.sender.clone(), probe: None, held: None, held_bytes: 0 };
-        self.state.lock().feeds.insert(router.id, feed);
+    pub fn add(&self, router: RouterId, sender: Sender<ToRouter>) {
+        let feed = Feed { sender, probe: None, held: None, held_bytes: 0 };
+        self.state.lock().feeds.insert(router, feed);
     }
 
     pub fn remove(&self, router: RouterId) {

@@ -201,6 +201,11 @@ impl Router {
         Self { directory, log, address: network.advertised(), process }
     }
 
+    /// The thread that reads streams stops too, at the next load that it passes on.
+    fn freeze(&self) -> impl Sized {
+        (self.process.freeze(), self.log.load.lock())
+    }
+
     fn restart(self) -> Self {
         let address = self.address.clone();
         drop(self);
@@ -326,7 +331,8 @@ fn a_frozen_router_holds_up_nobody_and_credits_nothing_stale_when_it_wakes() {
     let worker = Node::ready("worker", &[&slow, &quick]);
     worker.change(stored(0));
     soon(|| slow.credits(0));
-    let frozen = slow.process.freeze();
+    let frozen = slow.freeze();
+    worker.memory.load.lock().backlog = vec![1];
     worker.change(Event::Cleared);
     // Far more than the link to the frozen router will hold.
     for prompt in 1..40 {
@@ -349,7 +355,7 @@ fn links_to_silent_peers_end_on_both_sides_and_are_made_again() {
     let worker = Node::ready("worker", &[&frozen_router]);
     frozen_worker.change(stored(0));
     worker.change(stored(1));
-    let frozen = (frozen_router.process.freeze(), frozen_worker.process.freeze());
+    let frozen = (frozen_router.freeze(), frozen_worker.process.freeze());
     within(2 * STALL_LIMIT, || router.lines() == ["joined frozen", "left"]);
     within(STALL_LIMIT, || worker.memory.routers_lost.load(Ordering::Relaxed) == 1);
     drop(frozen);

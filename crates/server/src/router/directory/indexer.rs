@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use parking_lot::{Condvar, Mutex};
@@ -129,8 +129,12 @@ struct Indexer {
 impl Indexer {
     fn run(mut self, directory: Weak<Directory>, lane: usize) {
         let (mut round, mut summarised) = (Vec::new(), Time::ZERO);
+        let mut last_round = Instant::now();
         while let Some(directory) = directory.upgrade() {
             let lane = &directory.lanes[lane];
+            if lane.inputs.lock().is_empty() {
+                directory.pace.nap(&mut last_round);
+            }
             lane.take(&mut round);
             for queued in round.drain(..) {
                 lane.bytes.fetch_sub(queued.bytes, Ordering::Relaxed);

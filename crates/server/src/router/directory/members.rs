@@ -50,6 +50,10 @@ impl Members {
         self.nodes.get(&slot)
     }
 
+    pub fn count(&self) -> usize {
+        self.nodes.len()
+    }
+
     pub fn named(&self, name: &str) -> Option<(Slot, &Node)> {
         self.slots.get(name).map(|slot| (*slot, &self.nodes[slot]))
     }

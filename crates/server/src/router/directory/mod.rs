@@ -1,11 +1,13 @@
 //! A router's view of the workers and stores: their links, their leases and what they hold.
 //!
-//! Each link has a task that hands job updates and loads straight to the [`Watcher`], and queues
-//! reports for a thread that writes the index. So no snapshot or departure holds up a job.
+//! Job links are read on the runtime that serves clients. Stream links are read on a thread of their
+//! own, which queues their reports for the threads that write the index. So no report, snapshot or
+//! departure holds up a request.
 
 mod indexer;
 mod members;
 mod metrics;
+mod reader;
 mod session;
 
 use std::sync::Arc;
@@ -26,6 +28,8 @@ use tracing::warn;
 
 use self::indexer::{LANES, Lane};
 use self::members::Members;
+use self::reader::Pace;
+use self::session::Reception;
 use crate::admin::on_scrape;
 use crate::clock;
 use crate::link::{Closed, Network, Sender};
@@ -53,7 +57,8 @@ impl Default for DirectoryArgs {
     }
 }
 
-/// Is told of workers, and not of stores. Calls about one slot are made in order.
+/// Is told of workers, and not of stores. Loads come in order, and so do updates, but from
+/// different threads. Both come only between `joined` and `left`.
 pub trait Watcher: Send + Sync + 'static {
     /// An error turns the worker away with that reason.
     fn joined(
@@ -101,6 +106,7 @@ pub struct Directory {
     members: Mutex<Members>,
     lanes: [Lane; LANES],
     stores_joined: AtomicUsize,
+    pace: Arc<Pace>,
     ready: AtomicBool,
 }
 
@@ -114,6 +120,7 @@ impl Directory {
             members: Mutex::default(),
             lanes: Default::default(),
             stores_joined: AtomicUsize::new(0),
+            pace: Arc::default(),
             ready: AtomicBool::new(false),
         })
     }
@@ -125,17 +132,18 @@ impl Directory {
         watcher: Arc<dyn Watcher>,
     ) -> Result<()> {
         let mut listener = network.listen().await?;
+        let (reader, reading) = reader::spawn(self.pace.clone())?;
+        listener.serve_patient_links_on(reader.clone());
+        let reception = Reception::new(self.clone(), watcher, network.advertised(), reader);
         self.spawn_indexers()?;
         tokio::spawn(self.clone().keep_house());
         for router in &self.join {
             tokio::spawn(announce(network.clone(), router.clone()));
         }
-        let directory = self.clone();
         tokio::spawn(async move {
+            let _reading = reading;
             loop {
-                let link = listener.accept().await;
-                let address = network.advertised();
-                tokio::spawn(session::run(directory.clone(), watcher.clone(), address, link));
+                reception.receive(listener.accept().await);
             }
         });
         Ok(())
@@ -149,6 +157,7 @@ impl Directory {
             // In this order, workers have been told of a store by the time that it is ready.
             members.tell(now);
             members.welcome_credited(&self.leases, now);
+            self.pace.suit(members.count());
             let age = now - started;
             if age >= SHORTEST_START && members.is_settled(now) || age >= LONGEST_START {
                 self.ready.store(true, Ordering::Release);

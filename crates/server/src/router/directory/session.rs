@@ -1,11 +1,15 @@
-//! One node's link, from its hello to its end.
+//! One node's two links, from its hello to their end.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use foldhash::HashMap;
+use parking_lot::Mutex;
 use quillpath_core::index::Slot;
 use quillpath_core::stream::{MAX_SLOTS, PROBE_INTERVAL};
-use quillpath_core::wire::{FromRouter, Report, ReportBody, Role, ToRouter};
-use tokio::sync::Semaphore;
+use quillpath_core::wire::{FromRouter, Report, ReportBody, Role, Ticket, ToRouter};
+use tokio::runtime::Handle;
+use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 use tracing::{debug, info};
 
@@ -13,78 +17,157 @@ use super::indexer::{Input, Lane};
 use super::members::Node;
 use super::{Directory, Watcher, WorkerLink};
 use crate::clock;
-use crate::link::{Receiver, STALL_LIMIT, Sender};
+use crate::link::{Receiver, STALL_LIMIT, Sender, Urgency};
 
 /// Silence is counted in probes that were really sent, so a router that wakes from a pause blames
 /// nobody. After this many a node is not waited for, and workers stop using it if it is a store.
 const UNLISTING_PROBES: u32 = 3;
 /// After this many the link is closed.
 const CLOSING_PROBES: u32 = (STALL_LIMIT.as_millis() / PROBE_INTERVAL.as_millis()) as u32;
-/// Parts of one snapshot that may wait to be applied. A worker's whole snapshot fits, so its job
-/// updates are still read. A store's is read only as fast as it is applied.
-const QUEUED_WORKER_PARTS: usize = 96;
+/// Nodes are probed in this many groups, so that one waking serves many.
+const PROBE_PHASES: u32 = 30;
+/// Parts of one snapshot that may wait to be applied. A store's parts take far longer.
+const QUEUED_WORKER_PARTS: usize = 48;
 const QUEUED_STORE_PARTS: usize = 2;
+/// Once the stream link has closed, the time for a worker's last updates to be read.
+const LAST_WORDS: Duration = Duration::from_millis(250);
 
-pub async fn run(
+type Link = (Sender<FromRouter>, Receiver<ToRouter>);
+
+/// Pairs the links that arrive, and runs a session for each pair.
+pub struct Reception {
     directory: Arc<Directory>,
     watcher: Arc<dyn Watcher>,
     address: Arc<str>,
-    (sender, mut receiver): (Sender<FromRouter>, Receiver<ToRouter>),
-) {
-    let welcomed = clock::now();
-    let _ = sender.send(&FromRouter::Welcome { incarnation: directory.incarnation, address });
-    let (member, role, incarnation) = match timeout(STALL_LIMIT, receiver.recv()).await {
-        Ok(Some(ToRouter::Hello { member, role, incarnation })) => (member, role, incarnation),
-        Ok(Some(ToRouter::Routers(routers))) => {
-            return directory.members.lock().vouch(routers, clock::now());
-        }
-        _ => return,
-    };
-    let (name, gone) = (member.name.clone(), Default::default());
-    let node = Node {
-        member: member.clone(),
-        role: role.clone(),
-        incarnation,
-        sender: sender.clone(),
-        gone,
-    };
-    let turn_away = |reason: String| {
-        debug!("turned {name} away: {reason}");
-        let _ = sender.send(&FromRouter::TurnedAway(reason));
-    };
-    let slot = match admit(&directory, node).await {
-        Ok(slot) => slot,
-        Err(reason) => return turn_away(reason),
-    };
+    /// Stream links that wait for their job link.
+    tickets: Mutex<HashMap<Ticket, oneshot::Sender<Link>>>,
+    job_runtime: Handle,
+    stream_runtime: Handle,
+    opened: Instant,
+}
 
-    directory.leases.answered(slot, welcomed);
-    let lane = directory.choose_lane(&role);
-    let watcher = match role {
-        Role::Worker(model) => watcher
-            .joined(slot, member, model, WorkerLink(sender.clone()))
-            .map(|()| Some(&*watcher)),
-        Role::Store => Ok(None),
-    };
-    match watcher {
-        Ok(watcher) => {
-            lane.push(slot, Input::Joined(incarnation, sender.clone()));
-            let parts = if watcher.is_some() { QUEUED_WORKER_PARTS } else { QUEUED_STORE_PARTS };
-            let parts = Arc::new(Semaphore::new(parts));
-            Session { directory: &directory, lane, watcher, slot, parts }
-                .serve(&sender, receiver)
-                .await;
-            directory.leases.link_closed(slot);
-            sender.close();
-            watcher.inspect(|watcher| watcher.left(slot));
-            info!("{name} has left");
-        }
-        Err(reason) => {
-            directory.leases.link_closed(slot);
-            turn_away(reason);
+impl Reception {
+    pub fn new(
+        directory: Arc<Directory>,
+        watcher: Arc<dyn Watcher>,
+        address: Arc<str>,
+        stream_runtime: Handle,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            directory,
+            watcher,
+            address,
+            tickets: Mutex::default(),
+            job_runtime: Handle::current(),
+            stream_runtime,
+            opened: Instant::now(),
+        })
+    }
+
+    pub fn receive(self: &Arc<Self>, link: Link) {
+        match link.1.urgency() {
+            Urgency::Prompt => self.job_runtime.spawn(self.clone().pair(link)),
+            Urgency::Patient => self.stream_runtime.spawn(self.clone().run(link)),
+        };
+    }
+
+    async fn pair(self: Arc<Self>, mut link: Link) {
+        match timeout(STALL_LIMIT, link.1.recv()).await {
+            Ok(Some(ToRouter::Jobs(ticket))) => {
+                if let Some(waiting) = self.tickets.lock().remove(&ticket) {
+                    let _ = waiting.send(link);
+                }
+            }
+            Ok(Some(ToRouter::Routers(routers))) => {
+                self.directory.members.lock().vouch(routers, clock::now());
+            }
+            _ => {}
         }
     }
-    directory.members.lock().remove(slot);
-    lane.push(slot, Input::Left);
+
+    /// Welcomes a node, and waits for its hello and its job link.
+    async fn greet(&self, (sender, receiver): &mut Link) -> Option<(Node, Link)> {
+        let (ticket, (waiting, jobs)) = (Ticket(fastrand::u64(..)), oneshot::channel());
+        self.tickets.lock().insert(ticket, waiting);
+        let (incarnation, address) = (self.directory.incarnation, self.address.clone());
+        let _ = sender.send(&FromRouter::Welcome { incarnation, address, ticket });
+        let greeted = timeout(STALL_LIMIT, async {
+            let ToRouter::Hello { member, role, incarnation } = receiver.recv().await? else {
+                return None;
+            };
+            let (sender, gone) = (sender.clone(), Default::default());
+            Some((Node { member, role, incarnation, sender, gone }, jobs.await.ok()?))
+        });
+        let greeted = greeted.await;
+        self.tickets.lock().remove(&ticket);
+        greeted.ok()?
+    }
+
+    async fn run(self: Arc<Self>, mut link: Link) {
+        let (directory, welcomed) = (&*self.directory, clock::now());
+        let Some((node, (orders, updates))) = self.greet(&mut link).await else { return };
+        let (member, role, incarnation) =
+            (node.member.clone(), node.role.clone(), node.incarnation);
+        let (name, (sender, receiver)) = (member.name.clone(), link);
+        let turn_away = |reason: String| {
+            debug!("turned {name} away: {reason}");
+            let _ = sender.send(&FromRouter::TurnedAway(reason));
+        };
+        let slot = match admit(directory, node).await {
+            Ok(slot) => slot,
+            Err(reason) => return turn_away(reason),
+        };
+
+        directory.leases.answered(slot, welcomed);
+        let lane = directory.choose_lane(&role);
+        let watcher = match role {
+            Role::Worker(model) => (self.watcher)
+                .joined(slot, member, model, WorkerLink(orders.clone()))
+                .map(|()| Some(&self.watcher)),
+            Role::Store => Ok(None),
+        };
+        match watcher {
+            Ok(watcher) => {
+                lane.push(slot, Input::Joined(incarnation, sender.clone()));
+                let passing = pass_updates(updates, slot, watcher.cloned(), sender.clone());
+                let mut passing = self.job_runtime.spawn(passing);
+                let parts =
+                    if watcher.is_some() { QUEUED_WORKER_PARTS } else { QUEUED_STORE_PARTS };
+                let parts = Arc::new(Semaphore::new(parts));
+                let session = Session { directory, lane, watcher, slot, parts };
+                session.serve(&sender, receiver, self.opened).await;
+
+                directory.leases.link_closed(slot);
+                sender.close();
+                let unfinished = timeout(LAST_WORDS, &mut passing).await.is_err();
+                orders.close();
+                if unfinished {
+                    let _ = passing.await;
+                }
+                watcher.inspect(|watcher| watcher.left(slot));
+                info!("{name} has left");
+            }
+            Err(reason) => {
+                directory.leases.link_closed(slot);
+                turn_away(reason);
+            }
+        }
+        directory.members.lock().remove(slot);
+        lane.push(slot, Input::Left);
+    }
+}
+
+/// Reads a job link to its end, and then closes the stream link.
+async fn pass_updates(
+    mut updates: Receiver<ToRouter>,
+    slot: Slot,
+    watcher: Option<Arc<dyn Watcher>>,
+    stream: Sender<FromRouter>,
+) {
+    while let (Some(ToRouter::Job(id, update)), Some(watcher)) = (updates.recv().await, &watcher) {
+        watcher.update(slot, id, update);
+    }
+    stream.close();
 }
 
 /// Gives the node a slot, once any older link of that name is gone.
@@ -114,43 +197,42 @@ struct Session<'a> {
     directory: &'a Directory,
     lane: &'a Lane,
     /// A store has none.
-    watcher: Option<&'a dyn Watcher>,
+    watcher: Option<&'a Arc<dyn Watcher>>,
     slot: Slot,
     parts: Arc<Semaphore>,
 }
 
 impl Session<'_> {
-    async fn serve(&self, sender: &Sender<FromRouter>, mut receiver: Receiver<ToRouter>) {
+    async fn serve(
+        &self,
+        sender: &Sender<FromRouter>,
+        mut receiver: Receiver<ToRouter>,
+        epoch: Instant,
+    ) {
         let (members, slot) = (&self.directory.members, self.slot);
-        let probe = || _ = sender.send(&FromRouter::Probe(clock::now()));
-        probe();
-        // A fleet that joins at one moment is probed at many.
-        let first = Instant::now() + PROBE_INTERVAL.mul_f32(fastrand::f32());
-        let mut probes = interval_at(first, PROBE_INTERVAL);
-        probes.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let phase = epoch + PROBE_INTERVAL * (slot.0 % PROBE_PHASES) / PROBE_PHASES;
+        let mut probes = interval_at(phase, PROBE_INTERVAL);
+        probes.set_missed_tick_behavior(MissedTickBehavior::Skip);
         let mut unanswered = 0;
         loop {
             let message = tokio::select! {
-                biased;
-                _ = probes.tick() => {
-                    match unanswered {
-                        CLOSING_PROBES => return,
-                        UNLISTING_PROBES => members.lock().set_answering(slot, false),
-                        _ => {}
-                    }
-                    unanswered += 1;
-                    probe();
-                    continue;
-                }
-                message = receiver.recv() => message,
-            };
+                            biased;
+                            _ = probes.tick() => {
+                                match unanswered {
+                                    CLOSING_PROBES => return,
+                                    UNLISTING_PROBES => members.lock().set_answering(slot, false),
+                                    _ => {}
+                                }
+                                unanswered += 1;
+            let _ = sender.send(&FromRouter::Probe(clock::now()));
+                                continue;
+                            }
+                            message = receiver.recv() => message,
+                        };
             if std::mem::take(&mut unanswered) > UNLISTING_PROBES {
                 members.lock().set_answering(slot, true);
             }
             match (message, self.watcher) {
-                (Some(ToRouter::Job(id, update)), Some(watcher)) => {
-                    watcher.update(slot, id, update)
-                }
                 (Some(ToRouter::Load(load)), Some(watcher)) => watcher.load(slot, load),
                 (Some(ToRouter::Load(_)), None) => {}
                 (Some(ToRouter::Report(report)), _) => self.queue(report).await,
