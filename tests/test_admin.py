@@ -26,8 +26,10 @@ def test_routers_explain_what_the_holders_really_have(cluster):
     for router in cluster.routers:
         eventually(lambda r=router: held in r.holders("acme", prompt), "credit")
         answer = router.call("/explain", {"tenant": "acme", "prompt": prompt}).json()
-        assert answer["candidates"][0]["node"] == worker.name
-        assert answer["candidates"][0]["tokens"]["fast"] == 4096
+        plans = {candidate["node"]: candidate["tokens"] for candidate in answer["candidates"]}
+        assert plans[worker.name] == {"fast": 4096, "peer": 0, "store": 0, "computed": 4}
+        scores = [candidate["score"] for candidate in answer["candidates"]]
+        assert scores == sorted(scores)
     for node in cluster.nodes:
         assert node.holders("globex", prompt) == []
         assert node.holders("acme", prompt, cache_salt="other") == []
@@ -99,6 +101,21 @@ def test_no_prompt_or_key_reaches_a_metric_log_or_command_line(cluster, router):
     seen += [log.read_text() for log in cluster.folder.glob("logs/*")]
     seen.append(router.call("/status").text)
     assert not re.search(f"confidential|{KEYS['acme']}", "".join(seen))
+
+
+def test_each_metric_is_described_once_and_conventionally_named(cluster):
+    for node in cluster.nodes:
+        families = re.findall(r"^# TYPE (\S+)", node.call("/metrics").text, re.MULTILINE)
+        assert len(set(families)) == len(families)
+        assert all(re.fullmatch("quillpath_[a-z_]+", name) for name in families)
+
+
+@pytest.mark.parametrize("file", ["deploy/alerts.yml", "deploy/grafana.json", "docs/monitoring.md"])
+def test_every_metric_that_is_referred_to_exists(cluster, file):
+    served = "".join(node.call("/metrics").text for node in cluster.nodes)
+    families = set(re.findall(r"^# TYPE (\w+)", served, re.MULTILINE))
+    used = set(re.findall(r"\bquillpath_\w+", (ROOT / file).read_text()))
+    assert used and {re.sub("_(total|bucket|sum|count)$", "", name) for name in used} <= families
 
 
 @needs_promtool

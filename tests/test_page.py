@@ -50,7 +50,8 @@ def test_it_shows_traffic_and_who_would_win_a_prompt(page, router):
 
     explain(page, "acme", json.dumps(prompt))
     expect(page.locator("#holders")).to_contain_text(f"{worker}fast, 187 blocks")
-    expect(page.locator("#verdict")).to_contain_text(f"{worker} has the lowest score")
+    expect(page.locator("#verdict")).to_contain_text("it would compute 8 tokens")
+    expect(page.locator("#candidates")).to_contain_text(f"{worker}2,992")
     explain(page, "globex", json.dumps(prompt))
     expect(page.locator("#verdict")).to_contain_text("held by 0 nodes")
     explain(page, "acme", "[-1]")
