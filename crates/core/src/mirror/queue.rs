@@ -78,6 +78,7 @@ pub struct Queue {
     free_since: Time,
     /// Decaying sums of tokens computed and of the seconds that they took.
     work: (f32, f32),
+    measured: Option<Time>,
     /// A decaying sum of the seconds spent on short jobs, and its date.
     short: (f32, Time),
 }
@@ -91,6 +92,7 @@ impl Default for Queue {
             free_since: Time::ZERO,
             // A guess of 10,000 tokens a second, so light that the first measurement outweighs it.
             work: (100.0, 0.01),
+            measured: None,
             short: (0.0, Time::ZERO),
         }
     }
@@ -204,6 +206,7 @@ impl Queue {
             let kept = (tokens as f32 / -50_000.0).exp();
             let seconds = took.as_secs_f32().max(1e-4);
             self.work = (self.work.0 * kept + tokens as f32, self.work.1 * kept + seconds);
+            self.measured = Some(self.free_since);
         }
     }
 
@@ -220,13 +223,25 @@ impl Queue {
         self.short.0 * (-(now - self.short.1).as_secs_f32() / SHORT_MEMORY).exp()
     }
 
+    /// The speed to tell routers. They avoid an engine that seems slow, so a low guess or an old
+    /// measurement would never be corrected unless it drifted upwards.
+    fn hoped_speed(&self, now: Time) -> f32 {
+        let hope = match self.measured {
+            _ if self.jobs.values().any(|job| self.is_long(job.remaining())) => 1.0,
+            Some(measured) => ((now - measured).as_secs_f32() / 2.0).clamp(1.0, 4.0),
+            None => 100.0,
+        };
+        self.speed() * hope
+    }
+
     pub fn load(&self, now: Time) -> Load {
         let claim = |job: &Job| {
             let marks = job.entry.marks.get((job.entry.cached / CHUNK_TOKENS) as usize..)?;
-            (!marks.is_empty()).then(|| Claim { rank: job.entry.terms.rank, marks: marks.to_vec() })
+            let is_long = job.remaining() >= Load::SHORT_TOKENS;
+            is_long.then(|| Claim { rank: job.entry.terms.rank, marks: marks.to_vec() })
         };
         let mut load = Load {
-            paces: Paces { compute: self.speed(), peer: 0.0, store: 0.0 },
+            paces: Paces { compute: self.hoped_speed(now), peer: 0.0, store: 0.0 },
             short_share: (self.short_seconds(now) / SHORT_MEMORY).min(1.0),
             claims: self.jobs.values().filter_map(claim).collect(),
             ..Load::default()

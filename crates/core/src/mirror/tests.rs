@@ -373,6 +373,14 @@ fn the_engines_speed_is_learnt_and_decides_refusals() {
 }
 
 #[test]
+fn an_engine_that_routers_avoid_comes_to_look_worth_another_try() {
+    let mut queue = Queue::default();
+    assert!(queue.load(at(0)).paces.compute > 10.0 * queue.speed());
+    queue.learn(2000, Duration::from_secs(2));
+    assert!(queue.load(at(10_000)).paces.compute > 2.0 * queue.load(at(0)).paces.compute);
+}
+
+#[test]
 fn the_alarm_names_a_lasting_disagreement_and_clears() {
     let counts = |prompt, cached| Counts { prompt, cached: Some(cached) };
     for (ours, engine, cause) in [
