@@ -1,0 +1,216 @@
+"""Starts each router over its fleet. Every fleet has a network namespace, so ports are fixed."""
+
+import os
+import secrets
+import subprocess
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+import cluster
+import peers
+
+FRONT = "http://127.0.0.1:8000"
+STORES = 2
+BLOCKS = 200_000
+
+
+def stock_binary() -> Path:
+    return Path(cluster.binary()).with_name("quillpath-stock")
+
+
+def local(port: int) -> str:
+    return f"127.0.0.1:{port}"
+
+
+class Fleet:
+    """Processes that end with the namespace that they were started in."""
+
+    def __init__(self, folder: Path, workers: int) -> None:
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+        self.folder, self.workers = folder, workers
+        self.log = (folder / "log").open("w")
+        # The processes that make routing decisions.
+        self.router_pids: list[int] = []
+        self.is_improved = False
+        self.engine_pids: list[int] = []
+        self.bridge_pids: list[int] = []
+        self.engines = [f"http://{local(4000 + n)}" for n in range(workers)]
+        self.events = [f"tcp://{local(5000 + n)}" for n in range(workers)]
+        self.replays = [f"tcp://{local(6000 + n)}" for n in range(workers)]
+        self.secret = folder / "secret"
+        self.secret.write_text(secrets.token_hex(16))
+
+    def spawn(self, *argv: object, **variables: str) -> int:
+        environment = {**os.environ, "HOME": str(self.folder), **variables}
+        words = [str(word) for word in argv]
+        return subprocess.Popen(words, stdout=self.log, stderr=self.log, env=environment).pid
+
+    def spawn_router(self, *argv: object, **variables: str) -> None:
+        self.router_pids.append(self.spawn(*argv, **variables))
+
+    def await_ok(self, url: str, holds: Callable[[str], bool] = lambda _: True) -> None:
+        def attempt() -> bool:
+            with suppress(OSError):
+                response = cluster.request(url)
+                return response.status == 200 and holds(response.text)
+            return False
+
+        cluster.eventually(attempt, url, seconds=120)
+
+    def node(self, role: str, name: str, port: int, *flags: object, binary: str = "") -> int:
+        """Starts a Quillpath node that listens on `port`, with its admin API 10,000 above."""
+        ports = [f"--listen={local(port)}", f"--admin={local(10_000 + port)}"]
+        secret = f"--cluster-secret-file={self.secret}"
+        program = binary or cluster.binary()
+        return self.spawn(program, role, f"--name={name}", *ports, secret, *flags)
+
+    def start_stores(self, router: int, binary: str = "") -> None:
+        blocks = 4 * BLOCKS * self.workers // STORES
+        for n in range(STORES):
+            flags = [f"--data={self.folder}/store-{n}", f"--store-blocks={blocks}"]
+            flags += ["--profile=light", f"--routers={local(router)}"]
+            self.node("store", f"store-{n}", 3000 + n, *flags, binary=binary)
+        for n in range(STORES):
+            self.await_ok(f"http://{local(13_000 + n)}/ready")
+
+    def start_engines(self, improved: bool) -> None:
+        self.is_improved = improved
+        # Stores expect a router to report to. This one gets no requests.
+        self.node("router", "idle", 3100, f"--http={local(3101)}")
+        self.start_stores(3100)
+        stores = ",".join(local(3000 + n) for n in range(STORES))
+        flags = [f"--cluster-secret-file={self.secret}", f"--block-secret-file={self.secret}"]
+        flags += ["--profile=light", f"--stores={stores}", *["--improved"] * improved]
+        for url, events, replay in zip(self.engines, self.events, self.replays, strict=True):
+            ports = ["--http", url.removeprefix("http://"), "--events", events, "--replay", replay]
+            self.engine_pids.append(self.spawn(stock_binary(), "engine", *ports, *flags))
+        for url in self.engines:
+            self.await_ok(f"{url}/health")
+
+    def start_quillpath_router(self, binary: str = "") -> None:
+        router = self.node("router", "router", 7000, f"--http={local(8000)}", binary=binary)
+        self.router_pids.append(router)
+
+    def start_front(self, *flags: object) -> None:
+        engines = f"--engines={','.join(self.engines)}"
+        self.spawn_router(stock_binary(), "front", f"--http={local(8000)}", engines, *flags)
+        self.await_ok(f"{FRONT}/health")
+
+
+def native(fleet: Fleet, binary: str = "") -> None:
+    """Quillpath's own workers. Their admin APIs stand where the engines would."""
+    fleet.start_quillpath_router(binary)
+    fleet.start_stores(7000, binary)
+    fleet.engines = [f"http://{local(14_000 + n)}" for n in range(fleet.workers)]
+    flags = ["--profile=light", "--test-hooks", f"--block-secret-file={fleet.secret}"]
+    for n in range(fleet.workers):
+        fleet.node("worker", f"w{n}", 4000 + n, *flags, f"--routers={local(7000)}", binary=binary)
+    for url in [*fleet.engines, f"http://{local(17_000)}"]:
+        fleet.await_ok(f"{url}/ready")
+
+
+def baseline(fleet: Fleet) -> None:
+    native(fleet, os.environ["QUILLPATH_BASELINE_BIN"])
+
+
+def bridged(fleet: Fleet) -> None:
+    fleet.start_quillpath_router()
+    for n, url in enumerate(fleet.engines):
+        sockets = ["--engine-events", fleet.events[n], "--engine-replay", fleet.replays[n]]
+        flags = ["--engine", url, *sockets, f"--routers={local(7000)}"]
+        fleet.bridge_pids.append(fleet.node("bridge", f"b{n}", 2000 + n, *flags))
+    for port in [*range(12_000, 12_000 + fleet.workers), 17_000]:
+        fleet.await_ok(f"http://{local(port)}/ready")
+
+
+def dynamo(fleet: Fleet, **settings: object) -> None:
+    """Its selection service decides, and the front forwards and reports back."""
+    variables = {f"DYN_ROUTER_{name.upper()}": str(value) for name, value in settings.items()}
+    service = f"http://{local(8092)}"
+    argv = [peers.python("dynamo"), "-m", "dynamo.select_service", "--port=8092"]
+    fleet.spawn_router(*argv, DYN_LOG="warn", **variables)
+    fleet.await_ok(f"{service}/health")
+    for n, url in enumerate(fleet.engines):
+        worker = {
+            "worker_id": n,
+            "model_name": "stand-in",
+            "endpoint": url,
+            "block_size": 16,
+            "total_kv_blocks": BLOCKS,
+            "max_num_batched_tokens": 8192,
+            "kv_events_endpoints": {"0": fleet.events[n]},
+            "replay_endpoint": fleet.replays[n],
+        }
+        response = cluster.request(f"{service}/workers", worker)
+        if response.status >= 300:
+            raise RuntimeError(f"Dynamo did not take a worker: {response.text}")
+    fleet.await_ok(f"{service}/ready")
+    fleet.start_front(f"--dynamo={service}")
+
+
+def gateway(fleet: Fleet, peer: str, *flags: object) -> None:
+    module = f"{peer.replace('-', '_')}.launch_router"
+    listen = ["--host=127.0.0.1", "--port=8000", "--prometheus-host=127.0.0.1"]
+    workers = ["--worker-startup-check-interval=1", "--worker-urls", *fleet.engines]
+    # A retry would compute a prompt twice, and a breaker would take out a merely busy engine.
+    plain = ["--disable-retries", "--disable-circuit-breaker"]
+    fleet.spawn_router(peers.python(peer), "-m", module, *listen, *plain, *flags, *workers)
+    all_healthy = fleet.workers
+    fleet.await_ok(f"{FRONT}/workers", lambda text: text.count('"is_healthy":true') >= all_healthy)
+
+
+def smg(fleet: Fleet, flags: str = "") -> None:
+    fixed = "--policy=cache_aware --backend=vllm --disable-tokenizer-autoload --log-level=warn"
+    gateway(fleet, "smg", *fixed.split(), *flags.split())
+
+
+def vllm_router(fleet: Fleet) -> None:
+    sources = ["--policy=kv_aware", "--kv-event-model=stand-in", "--log-level=warning"]
+    for url, events, replay in zip(fleet.engines, fleet.events, fleet.replays, strict=True):
+        sources += [f"--kv-event-source={url}={events}", f"--kv-event-replay-source={url}={replay}"]
+    gateway(fleet, "vllm-router", *sources)
+
+
+def tuned_dynamo(fleet: Fleet) -> None:
+    # The service counts active requests' blocks even with track_active_blocks off, so that term
+    # is drowned out instead. Stock engines make a miss dearer, and so call for more credit.
+    credit = 1.1 if fleet.is_improved else 2.5
+    dynamo(fleet, prefill_load_scale=1000, predicted_ttl_secs=5, kv_overlap_score_credit=credit)
+
+
+def tuned_smg(fleet: Fleet) -> None:
+    # Its default tree holds a fifth of this fleet's cache, and its spills set off more spills.
+    sticky = "--balance-rel-threshold=100 --disable-worker-overload-protection"
+    smg(fleet, f"--max-tree-size=400000000 --cache-threshold=0.8 {sticky}")
+
+
+def hashing(fleet: Fleet) -> None:
+    fleet.start_front(f"--hash-bound={2 if fleet.is_improved else 8}")
+
+
+@dataclass
+class Contestant:
+    start: Callable[[Fleet], None]
+    # The share of the ceiling at which its search begins, over stock and improved engines.
+    first_share: tuple[float, float]
+    # The environment in peers.py that it needs.
+    package: str = ""
+    # SMG matches prompts only as text.
+    format: str = "ids"
+    has_own_workers: bool = False
+
+
+CONTESTANTS = {
+    "quillpath": Contestant(native, (0.85, 0.85), has_own_workers=True),
+    "baseline": Contestant(baseline, (0.25, 0.25), has_own_workers=True),
+    "bridged": Contestant(bridged, (0.55, 0.7)),
+    "dynamo": Contestant(dynamo, (0.1, 0.3), "dynamo"),
+    "dynamo-tuned": Contestant(tuned_dynamo, (0.25, 0.7), "dynamo"),
+    "smg": Contestant(smg, (0.04, 0.15), "smg", "chat"),
+    "smg-tuned": Contestant(tuned_smg, (0.2, 0.25), "smg", "chat"),
+    "vllm-router": Contestant(vllm_router, (0.2, 0.55), "vllm-router"),
+    "round-robin": Contestant(Fleet.start_front, (0.03, 0.12)),
+    "hashing": Contestant(hashing, (0.2, 0.45)),
+}

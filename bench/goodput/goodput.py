@@ -1,0 +1,217 @@
+"""Finds the sustained rate of Quillpath and of other routers over the same fleet.
+
+Flags after -- go to `quillpath load` in place of the search, as in `-- --rate 100,200`.
+"""
+
+import argparse
+import json
+import math
+import os
+import random
+import statistics
+import subprocess
+import sys
+import tempfile
+from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import asdict, dataclass
+from pathlib import Path
+from typing import Any
+
+import cluster
+import peers
+from contestants import CONTESTANTS
+
+TRIAL = Path(__file__).with_name("trial.py")
+# Dynamo listens on every address, so each fleet gets a network of loopback alone.
+ISOLATE = "unshare --map-root-user --net --pid --mount-proc --kill-child"
+# Roughly the ceiling of one worker, in requests a second. It only says where a search begins.
+WORKLOADS = {"steady": 33.0, "flash-crowd": 26.0, "agents": 9.0}
+ENGINES = ["stock", "improved"]
+OURS = ["quillpath", "bridged", "baseline"]
+REFERENCES = ("round-robin", "hashing")
+
+Result = dict[str, Any]
+
+
+@dataclass(frozen=True)
+class Trial:
+    contestant: str
+    engines: str
+    workload: str
+    seed: int
+    # A rate that is known to be close to the answer.
+    near: float = 0
+
+
+def search_flags(trial: Trial, args: argparse.Namespace) -> list[str]:
+    """Climbs from below, since an engine that never refuses takes long to recover from overload."""
+    if trial.near:
+        return ["--search", f"--rate={trial.near:.1f}"]
+    share = CONTESTANTS[trial.contestant].first_share[trial.engines == "improved"]
+    return ["--search", f"--ramp-from={share * WORKLOADS[trial.workload] * args.workers:.1f}"]
+
+
+def run(trial: Trial, args: argparse.Namespace) -> Result:
+    flags = [f"--workload={trial.workload}", f"--seed={trial.seed}", f"--duration={args.duration}"]
+    flags += args.load_flags or search_flags(trial, args)
+    script = [sys.executable, str(TRIAL), trial.contestant, trial.engines, str(args.workers)]
+    with tempfile.TemporaryDirectory(prefix="quillpath-") as folder:
+        environment = {**os.environ, "TMPDIR": folder}
+        argv = [*ISOLATE.split(), *script, *flags]
+        ended = subprocess.run(argv, capture_output=True, text=True, env=environment)
+    result = asdict(trial) | (json.loads(ended.stdout) if ended.returncode == 0 else {})
+    print(f"{trial}\n{ended.stderr}", file=sys.stderr, flush=True)
+    if args.out:
+        with args.out.open("a") as file:
+            file.write(json.dumps(result) + "\n")
+    return result
+
+
+def best_step(result: Result) -> Result:
+    """The fastest step of full length that broke no limit, from full caches."""
+    steps = result.get("steps", []) if result.get("fast_tiers") == "full" else []
+    whole = max((step["seconds"] for step in steps), default=0)
+    passed = [step for step in steps if step["seconds"] == whole and not step["breaches"]]
+    return max(passed, key=lambda step: step["rate"], default={"rate": 0.0, "base_rate": 0.0})
+
+
+def describe(result: Result) -> str:
+    """One run in one line. A whole step that broke a limit has its rate in brackets."""
+    line = f"{result['workload']:12}{result['engines']:9}{result['contestant']:13}"
+    if "steps" not in result:
+        return f"{line}did not finish"
+    whole = max(step["seconds"] for step in result["steps"])
+    steps = [step for step in result["steps"] if step["seconds"] == whole]
+    tried = " ".join(("({:.0f})" if s["breaches"] else "{:.0f}").format(s["rate"]) for s in steps)
+    if not (step := best_step(result))["rate"]:
+        return f"{line}{'none':>5}{'':38}{tried}, caches {result['fast_tiers']}"
+    computed = step["fleet"]["computed"] / step["requests"] / step["mean_never_seen"]
+    waits = [step["first_token"]["p50"], step["first_token"]["p99"], step["extra_wait"]["p99"]]
+    figures = "".join(f"{1000 * wait:7.0f}" for wait in waits)
+    return (
+        f"{line}{step['rate']:5.0f}{step['share_of_ceiling']:6.0%}{figures}{computed:9.2f}  {tried}"
+    )
+
+
+def group(results: list[Result]) -> dict[tuple[str, str, str], list[float]]:
+    rates = defaultdict(list)
+    for result in results:
+        if "steps" in result:
+            rates[result["workload"], result["engines"], result["contestant"]].append(
+                best_step(result)["rate"]
+            )
+    return rates
+
+
+def best_peers(results: list[Result]) -> dict[tuple[str, str], tuple[float, str]]:
+    """The median rate and name of the best other router, by workload and form of engine."""
+    best: dict[tuple[str, str], tuple[float, str]] = {}
+    for (workload, engines, name), rates in group(results).items():
+        if name not in OURS and not name.startswith(REFERENCES):
+            entry = (statistics.median(rates), name)
+            best[workload, engines] = max(best.get((workload, engines), entry), entry)
+    return best
+
+
+def report(results: list[Result]) -> None:
+    rates = group(results)
+    print("Rates in requests/s; first token at p50 and p99, and extra wait at p99, in ms.")
+    print(
+        "workload    workers  router        rate  ceil    p50    p99  extra computed  whole steps"
+    )
+    print(*sorted(map(describe, results)), sep="\n")
+    ratios: dict[str, dict[str, float]] = defaultdict(dict)
+    for (workload, engines), (theirs, _) in best_peers(results).items():
+        for name, where in [("quillpath", "own"), ("bridged", engines)]:
+            if theirs and (ours := rates.get((workload, where, name))):
+                ratio = statistics.median(ours) / theirs
+                ratios[f"{name}_over_best_peer_on_{engines}"][workload] = round(ratio, 2)
+    for by_workload in ratios.values():
+        mean = math.prod(by_workload.values()) ** (1 / len(by_workload))
+        by_workload["geometric_mean"] = round(mean, 2)
+    wrong = sum(result.get("wrong", 0) for result in results)
+    unfinished = sum("steps" not in result for result in results)
+    print(json.dumps({**ratios, "wrong": wrong, "unfinished": unfinished}))
+
+
+def parse_arguments() -> argparse.Namespace:
+    def names(text: str) -> list[str]:
+        return text.split(",")
+
+    parser = argparse.ArgumentParser(prog="bench/run goodput", description=__doc__)
+    add = parser.add_argument
+    add("--quick", action="store_true", help="4 workers, steps of 10 s, and the best peer alone")
+    add("--faults", action="store_true", help="instead, break bridged engines under load")
+    add("--routers", type=names, help=f"from {', '.join(CONTESTANTS)}")
+    add("--only", type=names, default=[], help="runs, as WORKLOAD/ENGINES/ROUTER[/RATE TO TRY]")
+    add("--engines", type=names, default=ENGINES, help="stock, improved or both")
+    add("--workloads", type=names, default=list(WORKLOADS))
+    add("--workers", type=int, default=24)
+    add("--duration", type=float, default=60, help="seconds in a step that confirms a rate")
+    add("--repeats", type=int, default=3, help="runs of Quillpath and of the best peer")
+    add("--jobs", type=int, default=max(1, (os.cpu_count() or 1) // 4), help="fleets at a time")
+    add("--seed", type=int, default=random.randrange(10**6))
+    add("--baseline", help="a quillpath binary built from the tag `baseline`")
+    add("--out", type=Path, help="append every step of every run to this file, as JSON Lines")
+    add("--show", type=Path, nargs="+", help="run nothing, and report on these files")
+    add("load_flags", nargs="*", help=argparse.SUPPRESS)
+    args = parser.parse_args()
+    if args.quick:
+        args.workers, args.duration, args.repeats, args.jobs = 4, 10, 1, 3
+        args.workloads, args.engines = ["steady"], ["stock"]
+        args.routers = args.routers or ["quillpath", "bridged", "dynamo-tuned"]
+    args.routers = [trial.split("/")[2] for trial in args.only] or args.routers
+    args.routers = args.routers or [n for n in CONTESTANTS if n != "baseline" or args.baseline]
+    if unknown := set(args.routers) - set(CONTESTANTS):
+        parser.error(f"no such router: {', '.join(unknown)}")
+    if "baseline" in args.routers and not args.baseline:
+        parser.error("the router `baseline` needs --baseline")
+    return args
+
+
+def main() -> None:
+    args = parse_arguments()
+    if args.show:
+        report([json.loads(line) for path in args.show for line in path.read_text().splitlines()])
+        return
+    if "QUILLPATH_BIN" not in os.environ:
+        for package in ["-p quillpath", "--manifest-path bench/stock/Cargo.toml"]:
+            build = f"cargo build --release --target-dir target {package}"
+            subprocess.run(build.split(), cwd=cluster.ROOT, check=True)
+    if args.faults:
+        with tempfile.TemporaryDirectory(prefix="quillpath-") as folder:
+            script = [sys.executable, str(TRIAL.with_name("faults.py")), folder]
+            sys.exit(subprocess.run([*ISOLATE.split(), *script]).returncode)
+    if args.baseline:
+        os.environ["QUILLPATH_BASELINE_BIN"] = os.path.abspath(args.baseline)
+    for package in {CONTESTANTS[name].package for name in args.routers} - {""}:
+        peers.python(package)
+
+    # In each round, every router meets the same seed.
+    first = [
+        Trial(name, engines, workload, args.seed)
+        for workload in args.workloads
+        for name in args.routers
+        for engines in (["own"] if CONTESTANTS[name].has_own_workers else args.engines)
+    ]
+    if args.only:
+        wanted = [f"{trial}/0".split("/") for trial in args.only]
+        first = [Trial(w[2], w[1], w[0], args.seed, float(w[3])) for w in wanted]
+    with ThreadPoolExecutor(args.jobs) as pool:
+        results = list(pool.map(lambda trial: run(trial, args), first))
+        best = {(*where, name) for where, (_, name) in best_peers(results).items()}
+        again = [
+            Trial(
+                t.contestant, t.engines, t.workload, args.seed + repeat, best_step(r)["base_rate"]
+            )
+            for repeat in range(1, args.repeats)
+            for t, r in zip(first, results, strict=True)
+            if t.contestant == "quillpath" or (t.workload, t.engines, t.contestant) in best
+        ]
+        results += pool.map(lambda trial: run(trial, args), again)
+    report(results)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,81 @@
+"""One contestant on one workload. Prints the result as JSON.
+
+Arguments: CONTESTANT ENGINES WORKERS, then flags for `quillpath load`. It must be the first process
+of new network and process namespaces, which goodput.py arranges.
+"""
+
+import json
+import os
+import re
+import subprocess
+import sys
+import tempfile
+import time
+from collections import Counter
+from pathlib import Path
+from typing import Any
+
+import cluster
+from contestants import CONTESTANTS, FRONT, Fleet
+
+TOKENS = re.compile(r'^quillpath_worker_tokens_total\{source="(\w+)"\} (\d+)', re.MULTILINE)
+
+
+def cpu_seconds(pid: int) -> float:
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def totals(fleet: Fleet) -> Counter[str]:
+    """The workers' own token counts, which no router's report could flatter, and CPU use."""
+    counts: Counter[str] = Counter(ms=int(1000 * time.monotonic()))
+    for url in fleet.engines:
+        for source, tokens in TOKENS.findall(cluster.request(f"{url}/metrics").text):
+            counts[source] += int(tokens)
+    everyone = [int(name) for name in os.listdir("/proc") if name.isdigit()]
+    for name, pids in [("router_cpu_ms", fleet.router_pids), ("cpu_ms", everyone)]:
+        counts[name] = int(1000 * sum(map(cpu_seconds, pids)))
+    return counts
+
+
+def measure(fleet: Fleet, flags: list[str]) -> dict[str, Any]:
+    target = ["--url", FRONT, "--worker-admin", ",".join(fleet.engines), "--profile=light"]
+    argv = [cluster.binary(), "load", *target, "--one-tenant", "--json", *flags]
+    with (fleet.folder / "report").open("w") as output:
+        load = subprocess.Popen(argv, stdout=output, stderr=subprocess.PIPE, text=True)
+    assert load.stderr
+    # It prints a line after the warm-up and after each step.
+    marks = []
+    for line in load.stderr:
+        print(line, end="", file=sys.stderr, flush=True)
+        marks.append(totals(fleet))
+    load.wait()
+    report: dict[str, Any] = json.loads((fleet.folder / "report").read_text())
+    for step, before, after in zip(report["steps"], marks, marks[1:], strict=False):
+        step["fleet"] = after - before
+        del step["timeline"]
+    return report
+
+
+def main() -> None:
+    name, engines, workers, *flags = sys.argv[1:]
+    contestant = CONTESTANTS[name]
+    folder = Path(tempfile.mkdtemp())
+    fleet = Fleet(folder, int(workers))
+    try:
+        if not contestant.has_own_workers:
+            fleet.start_engines(improved=engines == "improved")
+        contestant.start(fleet)
+        # Subscriptions to the engines' events take a moment.
+        time.sleep(2)
+        print(json.dumps(measure(fleet, [f"--format={contestant.format}", *flags])))
+    finally:
+        # A peer that cannot read the events only warns, and would be measured unfairly.
+        log = re.sub(r"\x1b\[\d+m", "", (folder / "log").read_text(errors="replace"))
+        warnings = re.findall(r"(?:WARN|ERROR|Error|panicked)(?!.*no link to a router).*", log)
+        for text, count in Counter(re.sub(r"\d+", "N", w) for w in warnings).most_common(6):
+            print(f"{count} x {text[:300]}", file=sys.stderr)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,235 @@
+//! The product's own worker, with its paces and checks, behind vLLM's interface.
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use parking_lot::Mutex;
+use quillpath_core::model::ModelSpec;
+use quillpath_core::wire::{self, JobId, Member, Order, Outline, Rank, Terms, Update};
+use quillpath_core::worker::{Caller, Config, News, StandIn, Tactics, Worker};
+use quillpath_core::{BLOCK_TOKENS, BlockKey, MAX_PROMPT_TOKENS, Namespace, Span};
+use quillpath_prompt::Tokenizer;
+use quillpath_server::admin::{self, Holding, Tier};
+use quillpath_server::args::{ModelArgs, positive};
+use quillpath_server::link::{LinkArgs, Network};
+use quillpath_server::worker::{Host, Reply};
+use serde_json::{Value, json};
+use tokio::sync::{Notify, mpsc};
+
+use crate::events::{Prompt, Publisher, Translator};
+use crate::openai;
+
+/// Events gather for this long, about one step of an engine's scheduler.
+const STEP: Duration = Duration::from_millis(10);
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[arg(long, value_name = "IP:PORT")]
+    http: SocketAddr,
+
+    /// The ZeroMQ endpoint to bind for cache events
+    #[arg(long, value_name = "ENDPOINT")]
+    events: String,
+
+    /// The ZeroMQ endpoint to bind for their replay
+    #[arg(long, value_name = "ENDPOINT")]
+    replay: String,
+
+    /// The --listen addresses of Quillpath stores
+    #[arg(long, value_delimiter = ',')]
+    stores: Vec<String>,
+
+    /// Work in Quillpath's order and write to the store early, rather than first come first served
+    /// and on eviction
+    #[arg(long)]
+    improved: bool,
+
+    #[arg(long, default_value_t = 200_000)]
+    blocks_per_worker: usize,
+
+    #[arg(long, value_parser = positive)]
+    decode_tokens_per_s: Option<f32>,
+
+    /// File with the secret that seals blocks
+    #[arg(long, value_name = "FILE")]
+    block_secret_file: PathBuf,
+
+    #[command(flatten)]
+    model: ModelArgs,
+
+    #[command(flatten)]
+    link: LinkArgs,
+}
+
+pub struct Engine {
+    pub model: ModelSpec,
+    pub tokenizer: Tokenizer,
+    capacity: usize,
+    host: Arc<Host>,
+    publisher: Publisher,
+    ids: AtomicU64,
+    listeners: Arc<Mutex<HashMap<JobId, mpsc::UnboundedSender<Update>>>>,
+    /// The prompts whose blocks may be among the events not yet published.
+    prompts: Mutex<HashMap<JobId, Prompt>>,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let config = Config {
+        blocks: args.blocks_per_worker,
+        speed: 1.0,
+        decode_tokens_per_s: args.decode_tokens_per_s,
+        tactics: if args.improved { Tactics::QUILLPATH } else { Tactics::STOCK },
+    };
+    let secret = std::fs::read(&args.block_secret_file)?;
+    let mut worker = Worker::new(StandIn::new(args.model.spec(), &secret), config);
+    let member = |at: &String| Member { name: at.as_str().into(), address: at.as_str().into() };
+    worker.set_stores(args.stores.iter().map(member).collect());
+    let news = Arc::new(Notify::new());
+    let tell = news.clone();
+    let host = Host::start(worker, &Network::new(&args.link)?, move |news| {
+        if news != News::None {
+            tell.notify_one();
+        }
+    });
+    let held = host.clone();
+    let engine = Arc::new(Engine {
+        model: args.model.spec(),
+        tokenizer: Tokenizer::load(args.model.tokenizer.as_deref())?,
+        capacity: args.blocks_per_worker,
+        host,
+        publisher: Publisher::bind(&args.events, &args.replay)?,
+        ids: AtomicU64::new(0),
+        listeners: Arc::default(),
+        prompts: Mutex::default(),
+    });
+    tokio::spawn(engine.clone().publish(news));
+
+    let card = json!({"id": engine.model.name, "object": "model", "owned_by": "vllm",
+        "root": engine.model.name, "max_model_len": MAX_PROMPT_TOKENS});
+    let explain = admin::explain_route(&args.model, move |keys| {
+        let to_block = held.inspect(|worker, _| worker.held(keys));
+        vec![Holding { node: "engine".into(), tier: Tier::Fast, from_block: 0, to_block }]
+    });
+    let routes = Router::new()
+        .route("/health", get(async || ()))
+        .route("/version", get(async || Json(json!({"version": "0.33.0"}))))
+        .route("/v1/models", get(async move || Json(json!({"object": "list", "data": [card]}))))
+        .route("/metrics", get(metrics))
+        .route("/reset_prefix_cache", post(reset))
+        .route("/test/speed", post(set_speed))
+        .route("/test/drop-events", post(drop_events))
+        .merge(openai::routes());
+    crate::serve(args.http, routes.with_state(engine).merge(explain)).await
+}
+
+/// A request in the worker. Dropping it cancels the request.
+pub struct Job {
+    engine: Arc<Engine>,
+    id: JobId,
+    pub updates: mpsc::UnboundedReceiver<Update>,
+}
+
+impl Drop for Job {
+    fn drop(&mut self) {
+        self.engine.order(self.id, Order::Cancel);
+        self.engine.listeners.lock().remove(&self.id);
+    }
+}
+
+impl Engine {
+    /// Like an engine, it takes every request however long the queue.
+    pub fn start(self: &Arc<Self>, salt: &str, tokens: Vec<u32>, output: u32) -> Job {
+        let id = JobId(self.ids.fetch_add(1, Relaxed));
+        let namespace = Namespace::new("default", salt);
+        let keys: Vec<BlockKey> = namespace.root(&self.model).chain(&tokens).collect();
+        let (listener, updates) = mpsc::unbounded_channel();
+        self.listeners.lock().insert(id, listener);
+        let forever = Duration::from_secs(3600);
+        let terms =
+            Terms { rank: Rank(id.0), max_wait: forever, deadline: forever, over_share: false };
+        // Naming the held blocks by key saves the worker from hashing them a second time.
+        let held = self.host.inspect(|worker, _| worker.held(&keys));
+        let span = Span { chunk: 0, keys: keys[..held].to_vec() };
+        let prompt = Outline { span, tokens: tokens[held * BLOCK_TOKENS..].to_vec() };
+        self.prompts.lock().insert(id, Prompt { keys, tokens, salt: salt.to_owned() });
+        let job =
+            wire::Job { namespace, prompt, output: 0..output, plan: Default::default(), terms };
+        self.order(id, Order::Run(Box::new(job)));
+        Job { engine: self.clone(), id, updates }
+    }
+
+    fn order(&self, id: JobId, order: Order) {
+        let listeners = self.listeners.clone();
+        let reply = move || -> Reply {
+            Box::new(move |id, update| _ = listeners.lock().get(&id).map(|to| to.send(update)))
+        };
+        self.host.order(Caller(0), reply, id, order);
+    }
+
+    async fn publish(self: Arc<Self>, news: Arc<Notify>) {
+        let mut translator = Translator::default();
+        loop {
+            news.notified().await;
+            let batch = {
+                let events = self.host.inspect(|worker, _| worker.take_events());
+                let (mut prompts, listeners) = (self.prompts.lock(), self.listeners.lock());
+                let batch = translator.translate(events, &prompts);
+                prompts.retain(|id, _| listeners.contains_key(id));
+                batch
+            };
+            if let Some(batch) = batch {
+                self.publisher.publish(batch);
+            }
+            tokio::time::sleep(STEP).await;
+        }
+    }
+}
+
+impl Job {
+    /// The worker asks if a block that it held at the start has gone.
+    pub fn send_tokens(&self) {
+        let tokens = self.engine.prompts.lock()[&self.id].tokens.clone();
+        self.engine.order(self.id, Order::Tokens(tokens));
+    }
+}
+
+async fn reset(State(engine): State<Arc<Engine>>) {
+    engine.host.change(|worker, _| worker.reset());
+}
+
+async fn set_speed(State(engine): State<Arc<Engine>>, Json(body): Json<Value>) {
+    engine.host.change(|worker, _| worker.set_speed(body["speed"].as_f64().unwrap_or(1.0) as f32));
+}
+
+async fn drop_events(State(engine): State<Arc<Engine>>, Json(body): Json<Value>) {
+    engine.publisher.to_drop.store(body["batches"].as_u64().unwrap_or(0), Relaxed);
+}
+
+/// The gauges that other routers read from vLLM, and the worker's own counts.
+async fn metrics(State(engine): State<Arc<Engine>>) -> String {
+    let (blocks, jobs, counts) = engine.host.inspect(|w, _| (w.blocks(), w.jobs(), w.counts()));
+    let running = jobs.min(1);
+    let labels = format!("{{engine=\"0\",model_name=\"{}\"}}", engine.model.name);
+    // vLLM counts only the blocks of running requests as used.
+    let longest = engine.prompts.lock().values().map(|prompt| prompt.keys.len()).max();
+    let usage = (running * longest.unwrap_or(0)) as f64 / engine.capacity as f64;
+    let gauge = |name, value| format!("# TYPE vllm:{name} gauge\nvllm:{name}{labels} {value}\n");
+    let tokens = |source, n| format!("quillpath_worker_tokens_total{{source=\"{source}\"}} {n}\n");
+    [
+        gauge("num_requests_running", running as f64),
+        gauge("num_requests_waiting", (jobs - running) as f64),
+        gauge("kv_cache_usage_perc", usage),
+        format!("quillpath_worker_blocks {blocks}\n"),
+        tokens("fast", counts.tokens_fast),
+        tokens("store", counts.tokens_store),
+        tokens("computed", counts.tokens_computed),
+    ]
+    .concat()
+}

@@ -1,0 +1,163 @@
+//! vLLM's cache events, made from the worker's own.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::SystemTime;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use quillpath_core::wire::{Event, ExtentId, JobId};
+use quillpath_core::{BLOCK_TOKENS, BlockKey};
+use serde::Serialize;
+
+/// vLLM's default `buffer_steps`.
+const BUFFERED_BATCHES: usize = 10_000;
+const TOPIC: &[u8] = b"";
+
+pub struct Prompt {
+    pub keys: Vec<BlockKey>,
+    pub tokens: Vec<u32>,
+    pub salt: String,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "type")]
+enum EngineEvent<'a> {
+    BlockStored {
+        block_hashes: Vec<u64>,
+        parent_block_hash: Option<u64>,
+        token_ids: &'a [u32],
+        block_size: usize,
+        lora_id: (),
+        lora_name: (),
+        medium: &'static str,
+        #[serde(skip_serializing_if = "Vec::is_empty")]
+        extra_keys: Vec<Option<[&'a str; 1]>>,
+    },
+    BlockRemoved {
+        block_hashes: Vec<u64>,
+        medium: &'static str,
+    },
+    AllBlocksCleared,
+}
+
+/// Remembers each extent's first position and hashes, since vLLM names every evicted block.
+#[derive(Default)]
+pub struct Translator(HashMap<ExtentId, (u32, Vec<u64>)>);
+
+impl Translator {
+    /// One batch's payload, unless there is nothing to say.
+    pub fn translate(
+        &mut self,
+        events: Vec<Event>,
+        prompts: &HashMap<JobId, Prompt>,
+    ) -> Option<Bytes> {
+        let events: Vec<_> = events.into_iter().filter_map(|e| self.event(e, prompts)).collect();
+        let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
+        let encode =
+            || rmp_serde::to_vec_named(&(time, &events, 0)).expect("events are plain data");
+        (!events.is_empty()).then(|| encode().into())
+    }
+
+    fn event<'a>(
+        &mut self,
+        event: Event,
+        prompts: &'a HashMap<JobId, Prompt>,
+    ) -> Option<EngineEvent<'a>> {
+        let medium = "GPU";
+        match event {
+            Event::Stored { extent, start, hints, .. } => {
+                let block_hashes: Vec<u64> = hints.iter().map(|hint| hint.0).collect();
+                self.0.entry(extent).or_insert((start, Vec::new())).1.extend(&block_hashes);
+                let (start, end) = (start as usize, start as usize + hints.len());
+                let has_them = |prompt: &&Prompt| {
+                    prompt.keys.get(end - 1).map(|key| key.hint()) == hints.last().copied()
+                };
+                let prompt = prompts.values().find(has_them).expect("blocks come from prompts");
+                let mut extra_keys = Vec::new();
+                if start == 0 && !prompt.salt.is_empty() {
+                    extra_keys.push(Some([prompt.salt.as_str()]));
+                    extra_keys.resize(hints.len(), None);
+                }
+                Some(EngineEvent::BlockStored {
+                    block_hashes,
+                    parent_block_hash: prompt.keys[..start].last().map(|key| key.hint().0),
+                    token_ids: &prompt.tokens[start * BLOCK_TOKENS..end * BLOCK_TOKENS],
+                    block_size: BLOCK_TOKENS,
+                    lora_id: (),
+                    lora_name: (),
+                    medium,
+                    extra_keys,
+                })
+            }
+            Event::Evicted { extent, from } => {
+                let (start, hashes) = self.0.get_mut(&extent)?;
+                let block_hashes = hashes.drain((from - *start) as usize..).rev().collect();
+                if hashes.is_empty() {
+                    self.0.remove(&extent);
+                }
+                Some(EngineEvent::BlockRemoved { block_hashes, medium })
+            }
+            Event::Cleared => {
+                self.0.clear();
+                Some(EngineEvent::AllBlocksCleared)
+            }
+            Event::ChunksStored(_) | Event::ChunksEvicted(_) => None,
+        }
+    }
+}
+
+type Buffer = Mutex<VecDeque<(u64, Bytes)>>;
+
+pub struct Publisher {
+    socket: Mutex<zmq::Socket>,
+    buffer: Arc<Buffer>,
+    /// So many of the next batches reach only the replay buffer.
+    pub to_drop: AtomicU64,
+}
+
+impl Publisher {
+    pub fn bind(events: &str, replay: &str) -> zmq::Result<Self> {
+        let context = zmq::Context::new();
+        let bind = |kind, endpoint| {
+            let socket = context.socket(kind)?;
+            socket.set_sndhwm(100_000)?;
+            socket.bind(endpoint).map(|()| socket)
+        };
+        let (socket, router) = (bind(zmq::PUB, events)?, bind(zmq::ROUTER, replay)?);
+        let buffer = Arc::<Buffer>::default();
+        let batches = buffer.clone();
+        std::thread::spawn(move || serve_replay(&router, &batches));
+        Ok(Self { socket: socket.into(), buffer, to_drop: AtomicU64::new(0) })
+    }
+
+    pub fn publish(&self, payload: Bytes) {
+        let mut buffer = self.buffer.lock();
+        let sequence = buffer.back().map_or(0, |(last, _)| last + 1);
+        if buffer.len() == BUFFERED_BATCHES {
+            buffer.pop_front();
+        }
+        buffer.push_back((sequence, payload.clone()));
+        if self.to_drop.fetch_update(Relaxed, Relaxed, |count| count.checked_sub(1)).is_err() {
+            let frames = [TOPIC, &sequence.to_be_bytes(), &payload];
+            let _ = self.socket.lock().send_multipart(frames, 0);
+        }
+    }
+}
+
+fn serve_replay(socket: &zmq::Socket, buffer: &Buffer) {
+    loop {
+        let request = socket.recv_multipart(0).unwrap_or_default();
+        let [caller, _, from] = &request[..] else { continue };
+        let Ok(from) = <[u8; 8]>::try_from(&from[..]).map(u64::from_be_bytes) else { continue };
+        let batches: Vec<_> = {
+            let buffer = buffer.lock();
+            buffer.range(buffer.partition_point(|batch| batch.0 < from)..).cloned().collect()
+        };
+        for (sequence, payload) in batches.into_iter().chain([(u64::MAX, Bytes::new())]) {
+            let frames = [&caller[..], b"", TOPIC, &sequence.to_be_bytes(), &payload];
+            let _ = socket.send_multipart(frames, 0);
+        }
+    }
+}

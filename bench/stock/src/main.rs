@@ -1,0 +1,35 @@
+//! What other routers need in order to be measured on Quillpath's workloads. None of it is part
+//! of the product.
+
+mod engine;
+mod events;
+mod front;
+mod openai;
+
+use std::net::SocketAddr;
+
+use axum::extract::DefaultBodyLimit;
+use axum::serve::ListenerExt;
+use clap::Parser;
+
+#[derive(Parser)]
+enum Command {
+    /// A stand-in worker with vLLM's HTTP API and cache events
+    Engine(engine::Args),
+    /// A proxy that places requests by a simple rule, or as Dynamo's selection service says
+    Front(front::Args),
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> anyhow::Result<()> {
+    match Command::parse() {
+        Command::Engine(args) => engine::run(args).await,
+        Command::Front(args) => front::run(args).await,
+    }
+}
+
+async fn serve(address: SocketAddr, routes: axum::Router) -> anyhow::Result<()> {
+    let listener = tokio::net::TcpListener::bind(address).await?;
+    let listener = listener.tap_io(|stream| _ = stream.set_nodelay(true));
+    Ok(axum::serve(listener, routes.layer(DefaultBodyLimit::max(16 << 20))).await?)
+}

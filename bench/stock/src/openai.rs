@@ -1,0 +1,144 @@
+//! As much of vLLM's completion API as routers and `quillpath load` use. It ignores `stop`.
+
+use std::fmt::Write;
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use axum::routing::post;
+use axum::{Json, Router};
+use bytes::Bytes;
+use quillpath_core::MAX_PROMPT_TOKENS;
+use quillpath_core::model::OutputToken;
+use quillpath_core::wire::Update;
+use quillpath_prompt::{Body, Kind};
+use quillpath_server::admin::Failure;
+use serde_json::{Value, json};
+
+use crate::engine::{Engine, Job};
+
+pub fn routes() -> Router<Arc<Engine>> {
+    let answer = |kind| post(async move |State(engine), bytes| complete(engine, kind, bytes).await);
+    let tokenize = async |State(engine): State<Arc<Engine>>, bytes| {
+        let (_, tokens) = read(&engine, Kind::Tokenize, bytes)?;
+        let (count, limit) = (tokens.len(), MAX_PROMPT_TOKENS);
+        Ok::<_, Failure>(Json(json!({"count": count, "max_model_len": limit, "tokens": tokens})))
+    };
+    Router::new()
+        .route("/v1/completions", answer(Kind::Completion))
+        .route("/v1/chat/completions", answer(Kind::Chat))
+        .route("/tokenize", post(tokenize))
+}
+
+fn read(engine: &Engine, kind: Kind, bytes: Bytes) -> Result<(Body, Vec<u32>), Failure> {
+    let body = Body::parse(kind, bytes).map_err(Failure::bad_request)?;
+    let tokens = engine.tokenizer.encode(&body).map_err(Failure::bad_request)?;
+    Ok((body, tokens))
+}
+
+async fn complete(engine: Arc<Engine>, kind: Kind, bytes: Bytes) -> Result<Response, Failure> {
+    let (body, tokens) = read(&engine, kind, bytes)?;
+    let (prompt, wanted) = (tokens.len(), body.max_tokens.unwrap_or(16));
+    let mut answer = Answer {
+        job: engine.start(&body.cache_salt, tokens, wanted),
+        model: engine.model.name.clone(),
+        is_chat: kind == Kind::Chat,
+        prompt,
+        cached: 0,
+        wanted,
+        left: wanted,
+    };
+    if !body.stream {
+        let mut text = String::new();
+        while answer.left > 0 {
+            text.extend(answer.next().await?.iter().flat_map(|token| token.text()).map(char::from));
+        }
+        let mut message = answer.message(Some(answer.choice(&text, "message", true)), "");
+        message["usage"] = answer.usage();
+        return Ok(Json(message).into_response());
+    }
+    let wants_usage = body.stream_options.include_usage;
+    let events = futures_util::stream::try_unfold(answer, move |mut answer| async move {
+        if answer.left == 0 {
+            return Ok(None);
+        }
+        let events = answer.next_events(wants_usage).await.map_err(|failure| failure.1)?;
+        Ok::<_, String>(Some((events, answer)))
+    });
+    let events = axum::body::Body::from_stream(events);
+    Ok(([(CONTENT_TYPE, "text/event-stream")], events).into_response())
+}
+
+struct Answer {
+    job: Job,
+    model: String,
+    is_chat: bool,
+    prompt: usize,
+    cached: u32,
+    wanted: u32,
+    left: u32,
+}
+
+impl Answer {
+    async fn next(&mut self) -> Result<Vec<OutputToken>, Failure> {
+        let tokens = loop {
+            match self.job.updates.recv().await {
+                Some(Update::Began { sources, tokens }) => {
+                    self.cached = sources.cached();
+                    break tokens;
+                }
+                Some(Update::Tokens(tokens)) => break tokens,
+                Some(Update::NeedTokens) => self.job.send_tokens(),
+                Some(Update::Progress | Update::NeedPlan { .. }) => {}
+                _ => return Err(Failure(StatusCode::SERVICE_UNAVAILABLE, "overloaded".into())),
+            }
+        };
+        self.left -= tokens.len() as u32;
+        Ok(tokens)
+    }
+
+    /// One event for the tokens that are ready, as when vLLM's client lags its scheduler.
+    async fn next_events(&mut self, wants_usage: bool) -> Result<String, Failure> {
+        let tokens = self.next().await?;
+        let text: String = tokens.iter().flat_map(|token| token.text()).map(char::from).collect();
+        let choice = self.choice(&text, "delta", self.left == 0);
+        let mut events = format!("data: {}\n\n", self.message(Some(choice), ".chunk"));
+        if self.left == 0 && wants_usage {
+            let mut message = self.message(None, ".chunk");
+            message["usage"] = self.usage();
+            let _ = write!(events, "data: {message}\n\n");
+        }
+        Ok(if self.left == 0 { events + "data: [DONE]\n\n" } else { events })
+    }
+
+    fn choice(&self, text: &str, chat_field: &str, is_last: bool) -> Value {
+        let mut choice = json!({"index": 0, "finish_reason": is_last.then_some("length")});
+        if self.is_chat {
+            choice[chat_field] = json!({"role": "assistant", "content": text});
+        } else {
+            choice["text"] = text.into();
+        }
+        choice
+    }
+
+    fn message(&self, choice: Option<Value>, suffix: &str) -> Value {
+        let object = if self.is_chat {
+            format!("chat.completion{suffix}")
+        } else {
+            "text_completion".into()
+        };
+        let choices = Vec::from_iter(choice);
+        json!({"id": "cmpl-0", "object": object, "created": 0, "model": self.model, "choices": choices})
+    }
+
+    fn usage(&self) -> Value {
+        json!({
+            "prompt_tokens": self.prompt,
+            "completion_tokens": self.wanted,
+            "total_tokens": self.prompt + self.wanted as usize,
+            "prompt_tokens_details": {"cached_tokens": self.cached},
+        })
+    }
+}
