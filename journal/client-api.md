@@ -1,0 +1,87 @@
+# The client API: resuming streams, and what a connection costs
+
+Figures are from `bench/run api` on a shared 32-core machine with a load average of 22 to 88. Trust
+ratios within a run, and not differences under about 15%.
+
+## Resuming a stream that has stop strings
+
+An event's id is a digest and a count of tokens, and the router that resumes has nothing else. A stop
+string makes that hard, since it may span tokens and the text before it must be held back.
+
+| Option | Why not |
+|---|---|
+| Hold back bytes, as engines do | A count of tokens no longer says what text the client has |
+| Hold back whole tokens, and scan from the start on a resume | Exact, but at 50 tokens a second a resume after 500 tokens waits 10 s |
+| Hold back whole tokens, and go on from the count | Misses the stop if the break falls among the last events, and then runs on to `max_tokens` |
+
+We hold back whole tokens, give every generated token an event (empty past the cut), and on a resume
+scan again as many tokens as the longest stop string can touch. A property test resumes after every
+event, with stop strings cut from the answer itself, and requires the same events as an unbroken stream.
+
+The finish reason has its own event. On the last token's event, as vLLM sends it, a stream resumed
+after that token would have no finish reason, or a second copy of the token. That resume also asks a
+worker for one token and discards it, because only a worker can say how much was cached.
+
+The digest is built from the prompt's last block key, not from the body. It costs one small hash
+however long the prompt is, and ignores how the JSON is spelt.
+
+## The read buffer: a wrong guess
+
+hyper keeps a read buffer for each connection, which grows to about 400 KB. We capped it at 32 KiB for
+the sake of 50,000 open streams, and expected to pay for the extra reads. Three interleaved runs each:
+
+| Buffer, KiB | CPU-ms, 134 KB chat | CPU-ms, 977 KB chat | KB an open stream of the 134 KB chat |
+|--:|--:|--:|--:|
+| 16 | 0.29 to 0.35 | 2.4 | |
+| 32 | 0.31 to 0.33 | 2.2 to 2.5 | 275 |
+| 64 | 0.30 to 0.31 | 1.9 to 2.5 | 334 |
+| 128 | 0.30 to 0.34 | 2.0 to 2.1 | |
+| 400 | 0.29 to 0.34 | 2.2 to 2.5 | 332 |
+
+No difference in CPU rose above the noise, so 32 KiB stayed. The options differ only in
+`BUFFER_BYTES` in `http.rs`. A server of our own could read straight into the body and save its one
+copy, but in a profile over TLS all copying in user space was 8% of a request. These runs used glibc's
+allocator. With mimalloc and huge pages, the same stream takes 373 KB.
+
+## Tokens cost more than prompts
+
+We designed for prompts, and formatted events from precomputed parts to make tokens cheap. With free
+decoding they are: 0.1 µs each. A paced token cost 17 to 21 µs, since each had a write of its own. At
+40,000 requests a second, 200 tokens each would take about 140 cores, against 11 for the prompts. The
+profile was 56% kernel and otherwise flat, and formatting was not among its first 60 entries.
+
+Only fewer writes could help, and that means delay. With over 256 streams open, a stream now rests for
+50 ms after each write, and tokens that arrive meanwhile do not wake its task.
+
+| CPU a token, µs | Run 1 | Run 2 | Run 3 |
+|---|--:|--:|--:|
+| A write a token (`--token-batch-ms 0`) | 18.9 | 20.9 | 17.2 |
+| A write at most every 50 ms | 10.7 | 12.7 | 10.4 |
+
+That is 1.7 times less, for 2.5 times fewer writes. Each token still crosses the worker's link and a
+channel on its own, so batching at the worker would be the next step. The first token is never held,
+and a quiet router holds none. Both ways remain, because an operator who cares about the gap between
+tokens more than about cores should be able to choose.
+
+## Refusing a body that is still being sent
+
+Simple clients write a whole request before they read. If the router answers 401 or 413 and closes
+with input unread, the kernel resets the connection, and the client sees a network error in place of
+the cause. So the router reads and discards for up to 5 s after its last response. The tests send
+twice the limit in that way, sized and chunked.
+
+## One tenant's flood
+
+The first version had one queue for tokeniser threads and one budget for bodies, freed when the body
+was dropped. Reading it against a field report, where one client's oversized prompts shut out all the
+others, showed two faults. One tenant could fill either, and a long stream kept its prompt after its
+body's share was freed. Now the share lasts as long as the request, a tenant may hold seven times what
+it leaves free, and each tenant has a few places in the line for a thread. Connections are counted
+before any key is seen, so that limit is still shared.
+
+## Two mistakes in the benchmark
+
+It first showed a p99 of 51 ms for small chats beside cold ones, which looked like tokenising on an I/O
+thread. But those chats also waited for workers that were busy with the cold prompts. A probe that
+needs no worker showed 2.7 ms on the same build. It also showed 0.5 µs a paced token, because
+`--speed 1000` multiplies the decoding pace too, and the streams were not paced at all.
