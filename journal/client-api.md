@@ -58,7 +58,7 @@ Only fewer writes could help, and that means delay. With over 256 streams open, 
 | A write a token (`--token-batch-ms 0`) | 18.9 | 20.9 | 17.2 |
 | A write at most every 50 ms | 10.7 | 12.7 | 10.4 |
 
-That is 1.7 times less, for 2.5 times fewer writes. Each token still crosses the worker's link and a
+That is 1.7 times less, with 20 writes a second at most in place of 50. Each token still crosses the worker's link and a
 channel on its own, so batching at the worker would be the next step. The first token is never held,
 and a quiet router holds none. Both ways remain, because an operator who cares about the gap between
 tokens more than about cores should be able to choose.
