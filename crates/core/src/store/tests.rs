@@ -150,8 +150,10 @@ proptest! {
     #[test]
     fn damaged_heads_never_break_the_catalog(
         damage in prop::collection::vec((any::<usize>(), any::<u8>(), 0..4_usize), 12),
+        // The larger never fills, so there every chunk must be whole.
+        capacity in prop::sample::select(&[200, 10_000_u64][..]),
     ) {
-        let (mut before, mut after) = (Catalog::new(1_000), Catalog::new(200));
+        let (mut before, mut after) = (Catalog::new(1_000), Catalog::new(capacity));
         let chains = (0..12).map(|n| chain(&[n / 8, n / 4, n / 2, n], CHUNK_BLOCKS));
         for (keys, (at, byte, how)) in chains.clone().zip(damage) {
             let (run, head) = before.write(&part(&keys, 0), 0).unwrap().added.unwrap();
@@ -170,7 +172,7 @@ proptest! {
             // The new run may give way only to its own ancestors, when they fill the catalog.
             let missing = (CHUNK_BLOCKS - held(&after, &keys)) as u64;
             let only_ancestors = after.read(&part(&keys, 0)).len() == after.runs();
-            prop_assert!(missing == 0 || only_ancestors && after.blocks() + missing > 200);
+            prop_assert!(missing == 0 || only_ancestors && after.blocks() + missing > capacity);
         }
         after.evict(u64::MAX);
         prop_assert_eq!((after.blocks(), after.runs()), (0, 0));

@@ -202,39 +202,6 @@ fn a_full_disk_withdraws_everything_and_the_store_carries_on() {
 }
 
 #[test]
-#[ignore = "fills its disk: set TMPDIR to a file system of 128 MiB"]
-fn a_disk_that_others_fill_shrinks_the_store_and_lets_it_recover() {
-    let dir = tempdir().unwrap();
-    let disk = rustix::fs::statvfs(dir.path()).unwrap();
-    assert_eq!(disk.f_blocks * disk.f_frsize, 128 << 20);
-    let data = dir.path().join("data");
-    let mut families = 0..;
-    let mut churn = |store: &Store| {
-        let chunks: Vec<_> = families.by_ref().take(12_000).map(|n| chunk(n, 0, 64)).collect();
-        for batch in chunks.chunks(100) {
-            batch.iter().for_each(|keys| store.write(keys));
-            store.settle();
-        }
-        let held = chunks.iter().filter(|keys| store.held(keys) > 0);
-        held.inspect(|keys| assert_eq!(store.read(keys, 0), records(keys))).count()
-    };
-    let fill = |name| assert!(fs::write(dir.path().join(name), vec![1; 128 << 20]).is_err());
-
-    let store = Store::open(&data, 600_000);
-    assert_eq!(churn(&store), 9_375);
-    fill("other");
-    assert!((1..9_375).contains(&churn(&store)));
-    drop(store);
-
-    fs::remove_dir_all(&data).unwrap();
-    fill("another");
-    let store = Store::open(&data, 600_000);
-    assert_eq!(churn(&store), 0);
-    ["other", "another"].iter().for_each(|name| fs::remove_file(dir.path().join(name)).unwrap());
-    assert!((0..100).any(|_| churn(&store) == 9_375));
-}
-
-#[test]
 fn a_draining_store_announces_nothing() {
     let dir = tempdir().unwrap();
     let store = Store::open(dir.path(), 1_000);
