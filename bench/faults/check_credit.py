@@ -1,0 +1,130 @@
+"""Promise 4, and promise 3 as far as /explain shows it.
+
+Credit is stale by the time from when its holder is known to have lost the blocks until the router
+was asked. Both ends are taken in the router's favour, so a breach is certain, and a figure may be
+too low by two sampling periods. A fault's start is known exactly.
+"""
+
+from bisect import bisect_left, bisect_right
+from collections import defaultdict
+from collections.abc import Iterator
+
+from check_answers import SETTLING
+from record import Record, Row, Verdict
+
+STALE_LIMIT = 5
+CREDIT_DELAY = 1
+STORE_SLACK = 64
+LOSSES = {"dead": "crash", "frozen": "silence", "cut": "silence"}
+
+
+def blocks(ranges: list[list[int]] | None, slack: int = 0) -> int:
+    """A set of blocks, as bits."""
+    bits = 0
+    for *_, start, end in ranges or []:
+        if end - start > 2 * slack:
+            bits |= (1 << (end - slack)) - (1 << (start + slack))
+    return bits
+
+
+class Holding:
+    """What one node was seen to hold of one marker, in order of time."""
+
+    def __init__(self, rows: list[Row]) -> None:
+        self.rows = sorted(rows, key=lambda row: row["asked"])
+        self.asked = [row["asked"] for row in self.rows]
+        self.blocks = [blocks(row["ranges"]) for row in self.rows]
+
+    def lacking_since(self, credited: int, credit: Row) -> Row | None:
+        """The first of the samples that all lack one of these blocks, up to one after `credit`."""
+        after = bisect_left(self.asked, credit["answered"])
+        earliest = None
+        for index in range(after, -1, -1) if after < len(self.rows) else ():
+            credited &= ~self.blocks[index]
+            if not credited:
+                break
+            earliest = self.rows[index]
+        return earliest
+
+    def held_throughout(self, start: float, end: float) -> int:
+        first, last = bisect_right(self.asked, start) - 1, bisect_left(self.asked, end)
+        first -= first >= 0 and self.rows[first]["answered"] > start
+        held = -1 if first >= 0 and last < len(self.rows) else 0
+        for row in self.rows[first : last + 1]:
+            held &= blocks(row["ranges"], STORE_SLACK if row["role"] == "store" else 0)
+        return held
+
+
+def check(record: Record, verdict: Verdict) -> None:
+    grouped: dict[str, dict[str, list[Row]]] = defaultdict(lambda: defaultdict(list))
+    for row in record.rows["holding"]:
+        grouped[row["marker"]][row["node"]].append(row)
+    markers = {m: {node: Holding(rows) for node, rows in by.items()} for m, by in grouped.items()}
+
+    for row in record.rows["holding"] + record.rows["credit"]:
+        if row["nature"] == "stranger":
+            verdict.count("stranger_samples")
+            if row["ranges"] or row["coming"]:
+                where = record.when(row["asked"])
+                verdict.breach("tenants", f"{row['node']} gave a stranger {row['ranges']} {where}")
+
+    for credit in record.rows["credit"]:
+        verdict.count("credit_samples")
+        holdings = markers.get(credit["marker"], {})
+        credited: dict[str, int] = defaultdict(int)
+        for range in credit["ranges"]:
+            credited[range[0]] |= blocks([range])
+        for node, cause, age in staleness(record, credit, credited, holdings):
+            verdict.worst(f"stale_after_{cause}_s", age)
+            if age > STALE_LIMIT:
+                what = f"{credit['node']} credited {node} {age:.2f} s after its {cause}"
+                verdict.breach("staleness", f"{what} {record.when(credit['asked'])}")
+        if credit["nature"] == "planted":
+            check_given(record, credit, credited, holdings, verdict)
+
+    due, given = (verdict.figures.get(f"credit_{name}", 0) for name in ("due", "given"))
+    if 2 * given <= due:
+        verdict.breach("staleness", f"only {given} of {due} samples credited what was held")
+
+
+def staleness(
+    record: Record, credit: Row, credited: dict[str, int], holdings: dict[str, Holding]
+) -> Iterator[tuple[str, str, float]]:
+    router, asked = credit["node"], credit["asked"]
+    faults = record.faults_between(asked - STALE_LIMIT, asked)
+    # Work in flight is not held yet, but is no more to be counted on from a node that is gone.
+    named = credited.keys() | {node for node, _, _ in credit["coming"]}
+    for fault in faults:
+        if fault.effect in LOSSES and credit["answered"] < fault.end and fault.start < asked:
+            if fault.effect == "cut" and router in fault.nodes:
+                lost = list(named)
+            else:
+                is_this_router = router in fault.routers or not fault.routers
+                lost = [node for node in fault.nodes if node in named and is_this_router]
+            yield from ((node, LOSSES[fault.effect], asked - fault.start) for node in lost)
+    for node in credited.keys() & holdings.keys():
+        if since := holdings[node].lacking_since(credited[node], credit):
+            is_hindered = any(f.effect and {node, router} & set(f.nodes) for f in faults)
+            cause = "unreported_eviction" if is_hindered else "eviction"
+            yield node, "silence" if since["ranges"] is None else cause, asked - since["answered"]
+
+
+def check_given(
+    record: Record,
+    credit: Row,
+    credited: dict[str, int],
+    holdings: dict[str, Holding],
+    verdict: Verdict,
+) -> None:
+    """Crediting nothing is no way out: without faults, what is held for a second is credited."""
+    router, asked, answered = credit["node"], credit["asked"], credit["answered"]
+    faults = record.faults_between(asked - SETTLING, answered + 0.5)
+    troubled = {node for fault in faults if fault.effect for node in fault.nodes}
+    for node, holding in holdings.items():
+        held = holding.held_throughout(asked - CREDIT_DELAY, answered)
+        if held and not {node, router} & troubled:
+            verdict.count("credit_due")
+            verdict.count("credit_given", not held & ~credited.get(node, 0))
+            if held & ~credited.get(node, 0) and record.knows_faults:
+                what = f"{router} did not credit all that {node} had held for a second"
+                verdict.breach("staleness", f"{what} {record.when(asked)}")

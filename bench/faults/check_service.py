@@ -1,0 +1,84 @@
+"""Whether the fleet kept serving. One that refused everything would keep every promise."""
+
+from collections import Counter
+
+from check_answers import SETTLING, outcome
+from record import Fault, Record, Row, Verdict
+
+# The share of refusals that the sustained rate allows.
+REFUSALS = 0.001
+OVERLOAD_GOODPUT = 0.9
+FAIR_SHARE_ANSWERED = 0.9
+RECOVERY_SECONDS = 2
+BACK_IN_SERVICE = 0.95
+WINDOW_SECONDS = 4
+
+
+def check(record: Record, verdict: Verdict) -> None:
+    requests = [r for r in record.requests if outcome(r) not in ("invalid", "abandoned")]
+    if record.knows_faults:
+        check_refusals(record, requests, verdict)
+    for fault in record.faults:
+        if fault.name == "overload":
+            check_overload(record, fault, requests, verdict)
+            check_back(record, "overload", fault.end + RECOVERY_SECONDS, requests, verdict)
+        elif fault.name == "cold start":
+            check_back(record, "cold_start", fault.end - WINDOW_SECONDS, requests, verdict)
+    for audit in record.rows["audit"]:
+        verdict.count("audits")
+        if not audit["ok"]:
+            where = record.when(audit["at"])
+            verdict.breach(audit["topic"], f"untrue: {audit['what']} {where} {audit['detail']}")
+
+
+def between(requests: list[Row], start: float, end: float) -> list[Row]:
+    return [request for request in requests if start <= request["at"] < end]
+
+
+def answered(requests: list[Row]) -> float:
+    return sum(outcome(request) == "answered" for request in requests) / max(1, len(requests))
+
+
+def check_refusals(record: Record, requests: list[Row], verdict: Verdict) -> None:
+    """While the fleet has room, failures cause no more refusals than a healthy fleet may make."""
+    refused = []
+    for request in requests:
+        last = request["attempts"][-1]
+        faults = record.faults_between(request["at"] - SETTLING, last["ended"])
+        if all(f.room and not (f.effect and last["router"] in f.nodes) for f in faults):
+            verdict.count("requests_with_room")
+            refused += [request["at"]] if outcome(request) != "answered" else []
+    verdict.count("refused_with_room", len(refused))
+    if len(refused) > REFUSALS * verdict.figures.get("requests_with_room", 0):
+        worst = Counter(int(at) for at in refused).most_common(6)
+        where = "; ".join(f"{count} {record.when(second)}" for second, count in worst)
+        verdict.breach("service", f"{len(refused)} were refused while there was room: {where}")
+
+
+def check_overload(record: Record, fault: Fault, requests: list[Row], verdict: Verdict) -> None:
+    sustained, seconds = record.setup["sustained_rate"], fault.end - fault.start
+    offered = between(requests, fault.start, fault.end)
+    # Answers that come after the burst do not count, or a long queue would pass for throughput.
+    ended = (r["attempts"][-1]["ended"] for r in requests if outcome(r) == "answered")
+    goodput = sum(fault.start <= at < fault.end for at in ended) / seconds / sustained
+    quiet = {r["tenant"] for r in offered} - {record.setup["tenants"][0]}
+    fairness = min(answered([r for r in offered if r["tenant"] == tenant]) for tenant in quiet)
+    for name, value, least in [
+        ("overload_offered", len(offered) / seconds / sustained, 4.5),
+        ("overload_goodput", goodput, OVERLOAD_GOODPUT),
+        ("overload_quiet_tenant_answered", fairness, FAIR_SHARE_ANSWERED),
+    ]:
+        at_least(record, name, value, least, fault.start, verdict)
+
+
+def check_back(record: Record, name: str, at: float, requests: list[Row], verdict: Verdict) -> None:
+    share = answered(between(requests, at, at + WINDOW_SECONDS))
+    at_least(record, f"answered_after_{name}", share, BACK_IN_SERVICE, at, verdict)
+
+
+def at_least(
+    record: Record, name: str, value: float, least: float, at: float, verdict: Verdict
+) -> None:
+    verdict.figures[name] = min(verdict.figures.get(name, value), round(value, 3))
+    if value < least:
+        verdict.breach("service", f"{name} was {value:.3f}, under {least}, {record.when(at)}")

@@ -1,0 +1,146 @@
+"""A client that sends again and resumes as the documents advise, and notes all that it gets.
+
+Run as a program, it reads its settings and then one request a line from standard input.
+"""
+
+import asyncio
+import gc
+import json
+import sys
+import time
+from functools import lru_cache
+from pathlib import Path
+
+import web
+from model import Segment, letters
+from record import Recorder, Row
+
+# Far past every promise, so that a request that hangs is seen to.
+GIVE_UP_SECONDS = 40
+ATTEMPTS = 6
+
+
+class Client:
+    def __init__(self, recorder: Recorder, settings: Row) -> None:
+        self.recorder = recorder
+        self.settings = settings
+        self.routers: dict[str, str] = settings["routers"]
+        self.spellings = {
+            False: [f"{token}," for token in settings["alphabet"]],
+            True: settings["words"],
+        }
+        self.spell = lru_cache(maxsize=2000)(self._spell)
+
+    def _spell(self, segment: Segment, as_text: bool) -> bytes:
+        return "".join(map(self.spellings[as_text].__getitem__, letters(segment))).encode()
+
+    def body(self, segments: list[Segment], as_text: bool, fields: Row) -> bytes:
+        *shared, last = ((id, tokens) for id, tokens in segments)
+        prompt = b"".join([*(self.spell(s, as_text) for s in shared), self._spell(last, as_text)])
+        prompt = b'"%s"' % prompt if as_text else b"[%s]" % prompt[:-1]
+        return b'{"prompt":%s,%s' % (prompt, json.dumps(fields)[1:].encode())
+
+    async def send(self, request: Row) -> Row:
+        """Takes a request to its end, and records it."""
+        fields = {"model": self.settings["model"], "max_tokens": request["max_tokens"]}
+        fields |= {"stream": request["stream"], "cache_salt": request["salt"]}
+        if request["stream"]:
+            fields["stream_options"] = {"include_usage": True}
+        fields |= request.get("fields", {})
+        body = self.body(request["segments"], request["text"], fields)
+        headers = {"authorization": f"Bearer {self.settings['keys'][request['tenant']]}"}
+        routers = request.get("via") or self.routers
+        request |= {"at": time.time(), "attempts": []}
+        for number in range(ATTEMPTS):
+            name = list(routers)[(request["spin"] + number) % len(routers)]
+            attempt: Row = {"router": name, "sent": time.time(), "text": "", "ids": [], "gap": 0}
+            request["attempts"].append(attempt)
+            leave = request.get("leave") if number == 0 else None
+            patience = leave and leave.get("seconds")
+            try:
+                async with asyncio.timeout(patience or GIVE_UP_SECONDS):
+                    url = routers[name] + "/v1/completions"
+                    async with web.send(url, body, headers) as response:
+                        attempt["end"] = await read(response, attempt, leave)
+            except TimeoutError:
+                attempt["end"] = "left" if patience else "hung"
+            except web.BROKEN:
+                attempt["end"] = "broken"
+            except (ValueError, LookupError, TypeError) as error:
+                attempt |= {"end": "garbled", "error": repr(error)}
+            attempt["ended"] = time.time()
+            if attempt["ids"]:
+                headers["last-event-id"] = f"{attempt['digest']}:{attempt['ids'][-1]}"
+            resumes = attempt["end"] == "left" and leave and leave.get("resume")
+            if not (
+                resumes or attempt["end"] in ("broken", "error") or attempt.get("status") == 503
+            ):
+                break
+            await asyncio.sleep(0.1 * (number + 1 >= len(routers)))
+        self.recorder.write("request", **request)
+        return request
+
+
+async def read(response: web.Response, attempt: Row, leave: Row | None) -> str:
+    """Notes a response in `attempt`, and says how it ended."""
+    headers = response.headers
+    attempt |= {"sent": response.sent, "status": response.status, "head": time.time()}
+    if response.status != 200:
+        attempt["retry"] = [headers.get("retry-after"), headers.get("retry-after-ms")]
+        attempt["error"] = json.loads(await response.read())["error"]["code"]
+        return "refused"
+    pairs = (pair.split("=") for pair in headers["x-quillpath-tokens"].split(","))
+    attempt["sources"] = {source: int(count) for source, count in pairs}
+    attempt["worker"] = headers["x-quillpath-worker"]
+    if not headers["content-type"].startswith("text/event-stream"):
+        note(json.loads(await response.read()), attempt)
+        return "whole"
+
+    end, unread, latest = "short", b"", attempt["head"]
+    async for chunk in response.chunks():
+        now = time.time()
+        attempt["gap"], latest = max(attempt["gap"], now - latest), now
+        attempt.setdefault("first", now)
+        *events, unread = (unread + chunk).split(b"\n\n")
+        for event in events:
+            fields = dict(line.split(": ", 1) for line in event.decode().split("\n"))
+            if end != "short":
+                raise ValueError("an event follows the stream's end")
+            if fields.get("event") == "error":
+                end = "error"
+            elif fields["data"] == "[DONE]":
+                end = "whole"
+            elif note(json.loads(fields["data"]), attempt):
+                attempt["digest"], sent = fields["id"].rsplit(":", 1)
+                attempt["ids"].append(int(sent))
+                if leave and len(attempt["ids"]) == leave.get("tokens"):
+                    return "left"
+    return end
+
+
+def note(completion: Row, attempt: Row) -> bool:
+    """Adds a completion, or a chunk of one, to the attempt. Returns whether it had text."""
+    if usage := completion.get("usage"):
+        cached = usage["prompt_tokens_details"]["cached_tokens"]
+        attempt["usage"] = [usage["prompt_tokens"], usage["completion_tokens"], cached]
+    for choice in completion["choices"]:
+        attempt["text"] += choice["text"]
+        if choice["finish_reason"]:
+            attempt.setdefault("finish", []).append(choice["finish_reason"])
+    return any(choice["text"] for choice in completion["choices"])
+
+
+async def main() -> None:
+    lines = asyncio.StreamReader()
+    protocol = asyncio.StreamReaderProtocol(lines)
+    await asyncio.get_running_loop().connect_read_pipe(lambda: protocol, sys.stdin)
+    settings = json.loads(await lines.readline())
+    client = Client(Recorder(Path(settings["folder"])), settings)
+    gc.freeze()
+    async with asyncio.TaskGroup() as requests:
+        async for line in lines:
+            requests.create_task(client.send(json.loads(line)))
+
+
+if __name__ == "__main__":
+    asyncio.run(main())

@@ -1,0 +1,365 @@
+"""The faults. Each one ends with the fleet whole again."""
+
+import asyncio
+import contextlib
+import json
+import random
+import signal
+import time
+from collections.abc import AsyncIterator, Callable
+from itertools import product
+from pathlib import Path
+
+import disks
+import web
+from fleet import Fleet, Node
+from record import Fault
+from traffic import SALT, Traffic
+from watch import Marker, Watch
+
+DRAIN_SECONDS = {"router": 25, "worker": 20, "store": 8}
+READY_SECONDS = 12
+TAP_MODES = ["lose-events", "lose-some-events", "repeat-events", "delay-events"]
+
+
+def names(nodes: list[Node]) -> list[str]:
+    return [node.name for node in nodes]
+
+
+class Faults:
+    def __init__(self, fleet: Fleet, watch: Watch, traffic: Traffic, rng: random.Random) -> None:
+        self.fleet, self.watch, self.traffic, self.rng = fleet, watch, traffic, rng
+        self.audit, self.during = watch.recorder.audit, watch.recorder.during
+        self.sustained_rate = 0.0
+        self.spread = 0.0
+        self.busy: set[str] = set()
+
+    async def hold(self) -> None:
+        """Lets a fault last past the five seconds, and with `spread` past the links' timeouts."""
+        await asyncio.sleep(6.5 + self.rng.uniform(0, self.spread))
+
+    # Choosing victims
+
+    @contextlib.asynccontextmanager
+    async def victim(self, role: str, tapped: bool = False) -> AsyncIterator[Node]:
+        """A node with no other fault. A worker holds a marker, which is watched closely."""
+        fit = [node for node in self.fleet.of(role) if node.tap or not tapped]
+        node, marker = self.rng.choice([node for node in fit if node.name not in self.busy]), None
+        for _ in range(30 if role == "worker" else 0):
+            planted = await self.watch.plant(160)
+            if planted.worker in set(names(fit)) - self.busy:
+                node, marker = self.fleet.nodes[planted.worker], planted
+                break
+        self.busy.add(node.name)
+        async with self.watch.following(marker or await self.watch.plant(), 0.04):
+            await asyncio.sleep(0.3)
+            yield node
+        self.busy.remove(node.name)
+
+    async def evict(self, worker: str, path: str = "/reset_prefix_cache") -> None:
+        with self.during(Fault("evict", [worker])), contextlib.suppress(*web.BROKEN):
+            await self.watch.admin(worker, path, b"", seconds=2)
+
+    # Processes
+
+    async def start(self, nodes: list[Node], room: bool = True) -> None:
+        with self.during(Fault("start", names(nodes), "starting", room=room)):
+            seconds = max(await asyncio.gather(*map(self.fleet.start, nodes)))
+        self.audit("service", "a node is soon ready", seconds < READY_SECONDS, f"{seconds:.2f} s")
+
+    @contextlib.asynccontextmanager
+    async def killed(self, nodes: list[Node], name: str, room: bool = True) -> AsyncIterator[None]:
+        for node in nodes:
+            node.signal(signal.SIGKILL)
+        with self.during(Fault(name, names(nodes), "dead", room=room)):
+            await asyncio.gather(*(node.process.wait() for node in nodes if node.process))
+            yield
+        await self.start(nodes, room)
+
+    @contextlib.asynccontextmanager
+    async def paused(self, nodes: list[Node], name: str, room: bool = True) -> AsyncIterator[None]:
+        for node in nodes:
+            node.signal(signal.SIGSTOP)
+        with self.during(Fault(name, names(nodes), "frozen", room=room)):
+            yield
+        for node in nodes:
+            node.signal(signal.SIGCONT)
+
+    async def stop(self, node: Node) -> None:
+        assert node.process
+        with self.during(Fault("drain", [node.name], "draining")):
+            start = time.time()
+            node.signal(signal.SIGTERM)
+            code = await node.process.wait()
+        seconds = time.time() - start
+        in_time = code == 0 and seconds < DRAIN_SECONDS[node.role] + 2
+        self.audit("service", f"a {node.role} drains", in_time, f"code {code}, {seconds:.2f} s")
+
+    async def kill(self, role: str) -> None:
+        async with self.victim(role) as node, self.killed([node], "kill"):
+            await self.hold()
+
+    async def restart(self, role: str) -> None:
+        """Back at the same address before any timeout, with a worker's cache gone."""
+        async with self.victim(role) as node:
+            async with self.killed([node], "restart"):
+                pass
+            await self.hold()
+
+    async def pause(self, role: str) -> None:
+        async with self.victim(role) as node:
+            if role != "router":
+                async with self.paused([node], "pause"):
+                    return await self.hold()
+            # It sleeps through an eviction, and is asked about it the moment that it wakes.
+            marker = await self.watch.plant()
+            async with self.watch.following(marker, 0.04):
+                await asyncio.sleep(0.5)
+                async with self.paused([node], "pause"):
+                    await self.evict(marker.worker) if marker.worker else None
+                    await self.hold()
+                await asyncio.sleep(1)
+
+    async def drain(self, role: str) -> None:
+        async with self.victim(role) as node:
+            await self.stop(node)
+            await self.start([node])
+
+    async def join(self, role: str) -> None:
+        node = self.fleet.spare(role)
+        await self.start([node])
+        via = {node.name: self.watch.nodes[node.name].url} if role == "router" else None
+        for _ in range(8):
+            await self.watch.client.send(self.traffic.mix.draw() | {"via": via})
+            await asyncio.sleep(0.2)
+        work = {
+            "worker": "worker_jobs_taken",
+            "store": "store_blocks",
+            "router": "streams_credited",
+        }
+        amount = await self.watch.metric(node.name, work[role])
+        self.audit("service", f"a {role} that joins is used", amount > 0)
+        await self.stop(node)
+
+    async def kill_tenth(self) -> None:
+        workers = [node for node in self.fleet.of("worker") if node.name not in self.busy]
+        async with self.killed(self.rng.sample(workers, -(-len(workers) // 10)), "kill a tenth"):
+            await self.hold()
+
+    # The network
+
+    async def partition(self, role: str, way: str) -> None:
+        """Cuts a node off `both` ways, or drops only what goes `out` of it or `in` to it."""
+        async with self.victim(role) as node:
+            await self.cut(node, list(self.fleet.nodes.values()), way, [])
+
+    async def partition_from_router(self, role: str) -> None:
+        async with self.victim(role) as node:
+            router = self.rng.choice(self.fleet.of("router"))
+            await self.cut(node, [router], self.rng.choice(["both", "in", "out"]), [router.name])
+
+    async def partition_from_peers(self, role: str) -> None:
+        """Routers still credit the node, and plan copies that cannot be made."""
+        async with self.victim(role) as node:
+            peers = self.fleet.of("worker") + self.fleet.of("store")
+            async with self.fleet.cut([*product([node], peers), *product(peers, [node])]):
+                with self.during(Fault("cut from peers", [node.name], "hindered")):
+                    await self.hold()
+
+    async def cut(self, node: Node, others: list[Node], way: str, routers: list[str]) -> None:
+        directions = list(product([node], others)) if way != "in" else []
+        directions += product(others, [node]) if way != "out" else []
+        async with self.fleet.cut(directions):
+            with self.during(Fault(f"partition {way}", [node.name], "cut", routers)):
+                await self.hold()
+
+    async def meddle(self, role: str, mode: str) -> None:
+        async with self.victim(role, tapped=True) as node:
+            with self.during(Fault(mode, [node.name], "hindered")):
+                await self.fleet.set_tap(node, mode)
+                if role == "worker" and mode in TAP_MODES:
+                    await self.evict(node.name)
+                await self.hold()
+                touched = await self.fleet.set_tap(node, "pass")
+            self.audit("harness", f"the tap can {mode}", touched > 0)
+
+    # Workers' caches
+
+    async def hook(self, path: str) -> None:
+        async with self.victim("worker") as node:
+            await self.evict(node.name, path)
+            await asyncio.sleep(2)
+
+    # Stores' disks
+
+    async def restart_on(self, name: str, node: Node, change: Callable[[Path], object]) -> None:
+        async with self.killed([node], name):
+            await asyncio.to_thread(change, self.fleet.disk(node) / "data")
+
+    async def change_disk(self, name: str) -> None:
+        changes: dict[str, Callable[[Path], object]] = {
+            "empty disk": disks.replace,
+            "damaged disk": lambda data: disks.damage(data, self.rng),
+            "foreign disk": lambda data: disks.replace(data, self.fleet.folder / "foreign"),
+        }
+        async with self.victim("store") as node:
+            await self.restart_on(name, node, changes[name])
+            await self.expect_recovery(node)
+
+    async def old_disk(self) -> None:
+        copy = self.fleet.folder / "old"
+        async with self.victim("store") as node:
+            await self.restart_on("restart", node, lambda data: disks.replace(copy, data))
+            marker = await self.watch.plant()
+            async with self.watch.following(marker, 0.1):
+                await asyncio.sleep(3)
+                await self.restart_on("old disk", node, lambda data: disks.replace(data, copy))
+                await self.hold()
+        disks.replace(copy)
+
+    async def full_disk(self) -> None:
+        """Fills the disk under a running store, which then has to start on it with nothing."""
+        async with self.victim("store") as node:
+            disk = self.fleet.disk(node)
+
+            def wipe_and_fill(data: Path) -> None:
+                disks.replace(data)
+                disks.fill(disk)
+
+            with self.during(Fault("full disk", [node.name], "hindered")):
+                await asyncio.to_thread(disks.fill, disk)
+                await self.hold()
+                self.audit("service", "a store outlives a full disk", self.is_running(node))
+                await self.restart_on("full disk", node, wipe_and_fill)
+                await asyncio.sleep(3)
+                (disk / "filler").unlink()
+            await self.expect_recovery(node)
+
+    async def expect_recovery(self, store: Node) -> None:
+        """The store takes a new prompt's chunks again."""
+        await asyncio.sleep(3)
+        before = await self.watch.metric(store.name, "store_written_blocks")
+        for _ in range(20):
+            await asyncio.sleep(0.5)
+            if is_back := await self.watch.metric(store.name, "store_written_blocks") > before:
+                break
+        self.audit("service", "a store takes writes after its disk's fault", is_back)
+
+    async def swap_blocks(self) -> None:
+        """Two tenants' prompts are left only in the store, whose records are then shuffled."""
+        segment, tenants = self.traffic.mix.fresh(12 * 1024 + 5), self.traffic.mix.tenants[:2]
+        async with self.victim("store") as node:
+            first = await asyncio.gather(*(self.watch.ask(tenant, segment) for tenant in tenants))
+            await asyncio.sleep(1)
+            await self.restart_on("swap blocks", node, lambda data: disks.swap(data, self.rng))
+            for worker in {attempt["worker"] for attempt in first if "worker" in attempt}:
+                await self.evict(worker)
+            await asyncio.sleep(1)
+            await asyncio.gather(*(self.watch.ask(tenant, segment) for tenant in tenants))
+            await asyncio.sleep(3)
+
+    # The whole fleet
+
+    async def warm_up(self) -> None:
+        with self.during(Fault("cold start", room=False)):
+            await asyncio.sleep(25)
+
+    async def cold_start(self) -> None:
+        async with self.killed(self.fleet.members, "kill all", room=False):
+            for store in self.fleet.of("store"):
+                disks.replace(self.fleet.disk(store) / "data")
+        await self.warm_up()
+
+    async def overload(self, seconds: float) -> None:
+        self.traffic.flood = 5 * self.sustained_rate - self.traffic.rate
+        with self.during(Fault("overload", room=False)):
+            await asyncio.sleep(seconds)
+        self.traffic.flood = 0
+        await asyncio.sleep(7)
+
+    async def blackout(self) -> None:
+        """No worker can finish the streams that have begun, so only the deadline ends them."""
+        async with self.paused(self.fleet.of("worker"), "pause all workers", room=False):
+            await asyncio.sleep(12)
+
+    async def outage(self, role: str) -> None:
+        async with self.killed(self.fleet.of(role), f"kill all {role}s", room=False):
+            await self.hold()
+
+    async def slow_fleet(self) -> None:
+        """Slowness is no failure, so it must not make routers try again and again."""
+        workers = names(self.fleet.of("worker"))
+
+        async def set_speed(speed: float) -> float:
+            for worker in workers:
+                await self.watch.admin(worker, "/test/speed", {"speed": speed})
+            return sum([await self.watch.metric(w, "worker_jobs_taken") for w in workers])
+
+        with self.during(Fault("slow fleet", room=False, speed=0.4)):
+            start, before = time.time(), await set_speed(0.4)
+            await asyncio.sleep(12)
+            jobs = await set_speed(1) - before
+        each = jobs / (self.traffic.rate * (time.time() - start))
+        self.audit("service", "a slow fleet makes about one attempt a request", each <= 1.1, each)
+
+    @contextlib.asynccontextmanager
+    async def quiet(self) -> AsyncIterator[None]:
+        rate, self.traffic.rate = self.traffic.rate, 0
+        await self.expect_idle("every request's job ends", 15)
+        yield
+        self.traffic.rate = rate
+
+    async def expect_idle(self, what: str, seconds: float) -> None:
+        """Markers are still planted now and then, so it takes one moment with no job."""
+        workers, deadline = names(self.fleet.of("worker")), time.time() + seconds
+        while workers and time.time() < deadline:
+            workers = [w for w in workers if await self.watch.metric(w, "worker_open_jobs")]
+            await asyncio.sleep(0.05)
+        self.audit("service", what, not workers, workers)
+
+    async def lose_last_event(self) -> None:
+        async with self.quiet(), self.victim("worker") as node:
+            with self.during(Fault("lose the last event", [node.name], "hindered")):
+                await self.watch.admin(node.name, "/test/drop-events", {"batches": 1})
+                await self.evict(node.name)
+                await self.hold()
+
+    async def disconnect(self) -> None:
+        """Clients leave while their prompts, of three seconds each, are queued or computing."""
+        mix, leave = self.traffic.mix, {"seconds": 0.7}
+        markers = [Marker(mix.tenants[0], mix.fresh(44_000)) for _ in self.fleet.of("worker") * 2]
+        async with self.quiet():
+            with self.during(Fault("disconnect", room=False)):
+                asks = (self.watch.ask(m.tenant, m.segment, leave=leave) for m in markers)
+                await asyncio.gather(*asks)
+                await self.expect_idle("a client that leaves frees its worker", 1.5)
+                await asyncio.sleep(2.5)
+            router = self.fleet.of("router")[0].name
+            found = [await self.watch.explain(router, self.watch.question(m)) for m in markers]
+            most = max((end for row in found for _, _, end in row["ranges"] or []), default=0)
+            self.audit("service", "an abandoned prompt is not computed on", most < 2750, most)
+
+    # Audits
+
+    def is_running(self, node: Node) -> bool:
+        return bool(node.process and node.process.returncode is None)
+
+    async def audit_nodes(self) -> None:
+        """No node has died by itself, and none shows a prompt, salt, key or secret."""
+        opening = (self.traffic.mix.system[0], 8)
+        text, ids = (
+            self.watch.client.spell(opening, as_text).decode() for as_text in (True, False)
+        )
+        private = [text.strip(), ids, ids.replace(",", ", "), SALT]
+        private += [*self.fleet.keys.values(), *self.fleet.secrets.values()]
+        for node in self.fleet.nodes.values():
+            shown = self.fleet.log(node).read_text() if node.process else ""
+            self.audit("service", "no node panics", "panicked" not in shown, node.name)
+            if node.process and not node.is_spare:
+                self.audit("service", "every node is alive", self.is_running(node), node.name)
+                shown += Path(f"/proc/{node.process.pid}/cmdline").read_text()
+                shown += await self.watch.admin(node.name, "/metrics")
+            if node.role == "router" and not node.is_spare:
+                shown += json.dumps(json.loads(await self.watch.admin(node.name, "/status")))
+            is_clean = not any(secret in shown for secret in private)
+            self.audit("secrets", "logs, metrics and command lines are clean", is_clean, node.name)

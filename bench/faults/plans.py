@@ -1,0 +1,96 @@
+"""Which faults a run makes, and in what order."""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable
+from functools import partial
+
+from faults import TAP_MODES, Faults
+
+Step = Callable[[], Awaitable[None]]
+ROLES = ["worker", "store", "router"]
+
+
+def catalogue(faults: Faults) -> dict[str, dict[str, Step]]:
+    """Every fault by name, under the role that it is done to. Those of `fleet` run alone."""
+    steps: dict[str, dict[str, Step]] = {role: {} for role in ROLES}
+    for role, of_role in steps.items():
+        for action in (faults.kill, faults.restart, faults.pause, faults.drain, faults.join):
+            of_role[f"{action.__name__}-{role}"] = partial(action, role)
+        for way in ("both", "in", "out"):
+            of_role[f"cut-{role}-{way}"] = partial(faults.partition, role, way)
+        if role != "router":
+            of_role[f"cut-{role}-from-router"] = partial(faults.partition_from_router, role)
+            of_role[f"cut-{role}-from-peers"] = partial(faults.partition_from_peers, role)
+            of_role |= {f"{mode}-{role}": partial(faults.meddle, role, mode) for mode in TAP_MODES}
+    steps["worker"] |= {
+        "mute-worker": partial(faults.meddle, "worker", "lose-answers"),
+        "freeze-load-reports": partial(faults.meddle, "worker", "lose-loads"),
+        "kill-tenth": faults.kill_tenth,
+        "reset": partial(faults.hook, "/reset_prefix_cache"),
+        "spill": partial(faults.hook, "/test/spill"),
+        "corrupt": partial(faults.hook, "/test/corrupt"),
+    }
+    for disk in ("empty", "damaged", "foreign"):
+        steps["store"][f"{disk}-disk"] = partial(faults.change_disk, f"{disk} disk")
+    steps["store"] |= {
+        "old-disk": faults.old_disk,
+        "full-disk": faults.full_disk,
+        "swap-blocks": faults.swap_blocks,
+    }
+    steps["fleet"] = {
+        "overload": partial(faults.overload, 12),
+        "blackout": faults.blackout,
+        "slow-fleet": faults.slow_fleet,
+        "lose-last-event": faults.lose_last_event,
+        "disconnect": faults.disconnect,
+        "kill-all-routers": partial(faults.outage, "router"),
+        "kill-all-stores": partial(faults.outage, "store"),
+        "cold-start": faults.cold_start,
+    }
+    return steps
+
+
+async def one_by_one(faults: Faults, chosen: list[str], rest: float = 0) -> None:
+    steps = {name: step for group in catalogue(faults).values() for name, step in group.items()}
+    if unknown := [name for name in chosen if name not in steps]:
+        raise SystemExit(f"there is no fault {unknown[0]}. There are: {', '.join(steps)}")
+    for name in chosen:
+        print(time.strftime("%T"), name, flush=True)
+        await steps[name]()
+        await asyncio.sleep(rest)
+
+
+async def short(faults: Faults) -> None:
+    """Every kind of fault once, with workers, stores and routers failing side by side."""
+    lanes = [
+        """kill-tenth restart-worker pause-worker drain-worker join-worker cut-worker-in corrupt
+        lose-events-worker repeat-events-worker delay-events-worker mute-worker cut-worker-out""",
+        """swap-blocks pause-store drain-store empty-disk old-disk damaged-disk full-disk
+        foreign-disk join-store cut-store-both""",
+        "kill-router pause-router drain-router join-router cut-router-both restart-router",
+    ]
+    await one_by_one(faults, ["overload"])
+    rests = [0, 0, 6]
+    await asyncio.gather(*map(partial(one_by_one, faults), map(str.split, lanes), rests))
+    await one_by_one(faults, ["blackout", "disconnect", "lose-last-event"])
+
+
+async def long(faults: Faults, end: float) -> None:
+    """Every fault alone, and then at random: one on a worker, a store and a router at a time."""
+    steps = catalogue(faults)
+    for name in (name for group in steps.values() for name in group):
+        if time.time() < end:
+            await one_by_one(faults, [name], rest=1)
+    faults.spread = 7
+
+    async def lane(role: str, until: float) -> None:
+        while time.time() < until:
+            name = faults.rng.choice(list(steps[role]))
+            await one_by_one(faults, [name], rest=faults.rng.uniform(0, 4))
+
+    while time.time() < end:
+        await asyncio.gather(*(lane(role, min(end, time.time() + 150)) for role in ROLES))
+        await faults.audit_nodes()
+        if time.time() < end - 30:
+            await one_by_one(faults, [faults.rng.choice(list(steps["fleet"]))])

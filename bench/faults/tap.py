@@ -1,0 +1,102 @@
+"""A proxy between one node and its routers that loses, repeats and delays single messages.
+
+    tap.py SOURCE_IP LISTEN_PORT=ROUTER_HOST:PORT ...
+
+Each line of standard input names the next mode. It is answered with the number of messages that
+the last mode interfered with.
+"""
+
+import asyncio
+import contextlib
+import random
+import sys
+from collections import deque
+from functools import partial
+
+HANDSHAKE_BYTES = 46 + 32
+# A message's first byte is its place in `wire::ToRouter`.
+REPORT, LOAD, JOB = 2, 3, 4
+ECHO = 2
+
+
+def is_events(frame: bytes) -> bool:
+    """Whether this is a report of events, rather than the heartbeat that proves there were none."""
+    if frame[4] != REPORT:
+        return False
+    # The body's tag follows two varints, each of which ends at a byte below 128.
+    ends = (index for index in range(5, len(frame)) if frame[index] < 128)
+    next(ends)
+    return frame[next(ends) + 1] != ECHO
+
+
+class Tap:
+    mode = "pass"
+    touched = 0
+
+    def meddle(self, frame: bytes, held: deque[bytes], past: deque[bytes]) -> list[bytes]:
+        """The frames to send in place of this one."""
+        frames = [frame]
+        match self.mode:
+            case "lose-events" if is_events(frame):
+                frames = []
+            case "lose-some-events" if is_events(frame) and random.random() < 0.2:
+                frames = []
+            case "repeat-events" if frame[4] == REPORT and past:
+                frames = [frame, frame, random.choice(past)]
+            case "delay-events" if frame[4] == REPORT:
+                held.append(frame)
+                frames = []
+            case "lose-loads" if frame[4] == LOAD:
+                frames = []
+            case "lose-answers" if frame[4] == JOB:
+                frames = []
+        self.touched += frames != [frame]
+        if frame[4] == REPORT:
+            past.append(frame)
+        if self.mode != "delay-events":
+            frames = [*held, *frames]
+            held.clear()
+        return frames
+
+    async def to_router(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        held: deque[bytes] = deque()
+        past: deque[bytes] = deque(maxlen=300)
+        unread, handshake = b"", HANDSHAKE_BYTES
+        while data := await reader.read(1 << 16):
+            frames, unread = [data[:handshake]], unread + data[handshake:]
+            handshake = max(0, handshake - len(data))
+            while len(unread) >= (size := 4 + int.from_bytes(unread[:4], "little")):
+                frames += self.meddle(unread[:size], held, past)
+                unread = unread[size:]
+            writer.write(b"".join(frames))
+
+    async def link(
+        self, source: str, router: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
+        async def to_node() -> None:
+            with contextlib.suppress(OSError):
+                while data := await from_router.read(1 << 16):
+                    writer.write(data)
+            writer.close()
+
+        host, port = router.split(":")
+        with contextlib.closing(writer), contextlib.suppress(OSError):
+            connecting = asyncio.open_connection(host, port, local_addr=(source, 0))
+            from_router, router_writer = await asyncio.wait_for(connecting, 3)
+            copying = asyncio.create_task(to_node())
+            with contextlib.closing(router_writer):
+                await self.to_router(reader, router_writer)
+            await copying
+
+
+async def main(source: str, *routes: str) -> None:
+    tap = Tap()
+    for port, router in (route.split("=") for route in routes):
+        await asyncio.start_server(partial(tap.link, source, router), "127.0.0.1", int(port))
+    while mode := (await asyncio.to_thread(sys.stdin.readline)).strip():
+        print(tap.touched, flush=True)
+        tap.mode, tap.touched = mode, 0
+
+
+if __name__ == "__main__":
+    asyncio.run(main(*sys.argv[1:]))

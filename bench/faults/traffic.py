@@ -1,0 +1,113 @@
+"""Open-loop traffic: a shared system prompt, then often a repository, then a fresh question.
+
+Repositories come and go, and recent ones are the popular ones, so at any moment some are cold, some
+are in fast memory and some are only in the store. Every tenant sends the same repositories.
+"""
+
+import asyncio
+import json
+import random
+import sys
+import time
+from collections.abc import Sequence
+from pathlib import Path
+
+from model import Segment
+from record import Row
+
+COMPUTE_PACE = 15_000
+SUSTAINED = 0.93
+"""The part of its ceiling that a fleet sustains."""
+SYSTEM_TOKENS = 6000
+SALT = "salt-that-must-stay-private"
+
+
+class Mix:
+    def __init__(self, seed: str, tenants: Sequence[str], workers: int, question: int) -> None:
+        self.seed, self.tenants, self.question = seed, list(tenants), question
+        self.random = random.Random(seed)
+        self.system: Segment = (f"{seed}/system", SYSTEM_TOKENS)
+        # Each kind's tokens, its chance of being new, and how many of the latest are in use.
+        self.kinds = {
+            "small": (2048, 0.02, 4 * workers),
+            "large": (30_000, 0.012, 2 + workers // 3),
+        }
+        self.newest = dict.fromkeys(self.kinds, 0)
+        self.count = 0
+
+    def fresh(self, tokens: int) -> Segment:
+        self.count += 1
+        return (f"{self.seed}/{self.count}", tokens)
+
+    def plain(self, tenant: str, segments: list[Segment]) -> Row:
+        request = {"tenant": tenant, "salt": "", "segments": segments, "max_tokens": 1}
+        return request | {"stream": True, "text": False, "spin": self.random.randrange(720)}
+
+    def draw(self, tenant: str | None = None) -> Row:
+        rng = self.random
+        weights = [0.5**rank for rank in range(len(self.tenants))]
+        segments = [self.system]
+        if kind := rng.choices([None, "small", "large"], [36, 60, 4])[0]:
+            tokens, novelty, window = self.kinds[kind]
+            self.newest[kind] += rng.random() < novelty
+            age = int((window + 1) ** rng.random()) - 1
+            segments.append((f"{self.seed}/{kind}/{self.newest[kind] - age}", tokens))
+        segments.append(self.fresh(rng.randint(1, 2 * self.question)))
+        request = self.plain(tenant or rng.choices(self.tenants, weights)[0], segments)
+        request["max_tokens"] = tokens = rng.choice([1, 4, 8, 8, 12, 24])
+        request |= {"stream": rng.random() < 0.6, "text": rng.random() < 0.25}
+        match rng.randrange(100):
+            case 0:
+                request["leave"] = {"seconds": rng.uniform(0.001, 0.3)}
+            case 1 | 2 | 3 if request["stream"]:
+                request["leave"] = {"tokens": rng.randint(1, tokens), "resume": rng.random() < 0.8}
+            case 4:
+                request |= {"fields": {"n": 2}, "invalid": True}
+            case 5 | 6 if kind != "large":
+                request["salt"] = SALT
+            case 7 | 8:
+                request["fields"] = {"tenant": self.tenants[-1], "user": self.tenants[-1]}
+        return request
+
+    def never_seen_mean(self, requests: int = 40_000) -> float:
+        """Uses the mix up. The first quarter warms an imaginary cache."""
+        seen, total = set(), 0
+        for number in range(-requests // 3, requests):
+            request = self.draw()
+            for id, tokens in [] if "invalid" in request else request["segments"]:
+                key = (request["tenant"], request["salt"], id)
+                total += tokens if key not in seen and number >= 0 else 0
+                seen.add(key)
+        return total / requests
+
+
+class Traffic:
+    """Deals requests out to client processes, since one Python process cannot send them all."""
+
+    def __init__(self, mix: Mix, rate: float) -> None:
+        self.mix, self.rate = mix, rate
+        self.flood = 0.0
+        """Requests a second that the first tenant sends on top."""
+
+    async def run(self, settings: Row, processes: int, stop: asyncio.Event) -> None:
+        program, pipe = str(Path(__file__).with_name("client.py")), asyncio.subprocess.PIPE
+        start = asyncio.create_subprocess_exec
+        children = [await start(sys.executable, program, stdin=pipe) for _ in range(processes)]
+        pipes = [child.stdin for child in children if child.stdin]
+        for client in pipes:
+            client.write(json.dumps(settings).encode() + b"\n")
+        await asyncio.sleep(0.5)
+        rng, due = self.mix.random, time.time()
+        while not stop.is_set():
+            await asyncio.sleep(0.004)
+            rate, now = self.rate + self.flood, time.time()
+            due = due if rate else now
+            while due < now:
+                due += rng.expovariate(rate)
+                is_flood = rng.random() * rate < self.flood
+                request = self.mix.draw(self.mix.tenants[0] if is_flood else None)
+                rng.choice(pipes).write(json.dumps(request).encode() + b"\n")
+        for client in pipes:
+            client.close()
+        if any([await child.wait() for child in children]):
+            raise RuntimeError("a client process failed")
