@@ -281,6 +281,8 @@ class Faults:
         """No worker can finish the streams that have begun, so only the deadline ends them."""
         async with self.paused(self.fleet.of("worker"), "pause all workers", room=False):
             await asyncio.sleep(12)
+        # Requests that waited for a worker are placed only once the links are back.
+        await asyncio.sleep(2)
 
     async def outage(self, role: str) -> None:
         async with self.killed(self.fleet.of(role), f"kill all {role}s", room=False):
@@ -331,7 +333,10 @@ class Faults:
         async with self.quiet():
             with self.during(Fault("disconnect", room=False)):
                 asks = (self.watch.ask(m.tenant, m.segment, leave=leave) for m in markers)
-                await asyncio.gather(*asks)
+                left = sum(attempt["end"] == "left" for attempt in await asyncio.gather(*asks))
+                self.audit(
+                    "harness", "clients left before an answer", 2 * left >= len(markers), left
+                )
                 await self.expect_idle("a client that leaves frees its worker", 1.5)
                 await asyncio.sleep(2.5)
             router = self.fleet.of("router")[0].name

@@ -13,9 +13,10 @@ import sys
 from collections import deque
 from functools import partial
 
+GREETING = b"quillpath" + (2).to_bytes(4, "little")
 HANDSHAKE_BYTES = 46 + 32
 # A message's first byte is its place in `wire::ToRouter`.
-REPORT, LOAD, JOB = 2, 3, 4
+REPORT, LOAD, JOB = 3, 4, 5
 ECHO = 2
 
 
@@ -63,6 +64,8 @@ class Tap:
         past: deque[bytes] = deque(maxlen=300)
         unread, handshake = b"", HANDSHAKE_BYTES
         while data := await reader.read(1 << 16):
+            if handshake == HANDSHAKE_BYTES and not data.startswith(GREETING):
+                sys.exit("the wire's version has changed: check the tags in tap.py")
             frames, unread = [data[:handshake]], unread + data[handshake:]
             handshake = max(0, handshake - len(data))
             while len(unread) >= (size := 4 + int.from_bytes(unread[:4], "little")):
