@@ -14,7 +14,7 @@ from collections import deque
 from functools import partial
 
 GREETING = b"quillpath" + (2).to_bytes(4, "little")
-HANDSHAKE_BYTES = 46 + 32
+HANDSHAKE_BYTES = len(GREETING) + 2 + 32 + 32
 # A message's first byte is its place in `wire::ToRouter`.
 REPORT, LOAD, JOB = 3, 4, 5
 ECHO = 2
