@@ -124,7 +124,7 @@ fn print_line(summary: &Summary, setbacks: u64) {
     let tokens = summary.tokens.unwrap_or_default();
     println!(
         "{} {:.0}/s, {:.1}% of ceiling, peak {:.0}% | first token p50 {:.3} | extra p90 {:.2} p99 {:.2} \
-         cold {:.2} | left {:.2}% refused {} setbacks {setbacks} | peer {:.0} store {:.0} computed x{:.3}",
+         cold {:.2} | left {:.2}% answered {:.0}/s refused {} (others {}) setbacks {setbacks} | peer {:.0} store {:.0} computed x{:.3}",
         if summary.sustained { "held  " } else { "missed" },
         offer.rate,
         100.0 * summary.share_of_ceiling,
@@ -134,7 +134,9 @@ fn print_line(summary: &Summary, setbacks: u64) {
         extra_wait.p99,
         cold_extra_wait.p90,
         100.0 * (1.0 - summary.computed_within_run),
+        summary.answered as f64 / offer.seconds,
         summary.refused,
+        summary.bystanders.as_ref().map_or(0, |others| others.refused),
         tokens.peer,
         tokens.store,
         tokens.computed_per_never_seen,

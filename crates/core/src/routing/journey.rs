@@ -72,8 +72,9 @@ pub struct Journey {
     failed: Vec<Slot>,
     /// The workers that refused, with the latest last.
     refused: Vec<Slot>,
-    /// Decided at the first placement.
-    pub(super) over_share: Option<bool>,
+    was_placed: bool,
+    /// As of the latest placement.
+    pub(super) over_share: bool,
 }
 
 impl Journey {
@@ -86,13 +87,14 @@ impl Journey {
             refusals: 0,
             failed: Vec::new(),
             refused: Vec::new(),
-            over_share: None,
+            was_placed: false,
+            over_share: false,
         }
     }
 
     /// Allows for the compute of a large prompt. A worker holds the job to the time that it
-    /// really spends computing, which the router cannot see.
-    pub(super) fn placed(&mut self, prompt_tokens: usize, paces: &Paces) {
+    /// really spends computing, which the router cannot see. Returns whether this is the first placement.
+    pub(super) fn placed(&mut self, prompt_tokens: usize, paces: &Paces) -> bool {
         // `compute` falls when CPU is short, which is no excuse, so the links tell the speed.
         let speed = paces.peer / Paces::stand_in(1.0).peer;
         let pace =
@@ -101,6 +103,7 @@ impl Journey {
             self.own_compute =
                 Duration::from_secs_f32(prompt_tokens as f32 / paces.compute.max(1.0));
         }
+        !std::mem::replace(&mut self.was_placed, true)
     }
 
     pub fn deadline(&self) -> Time {
@@ -119,7 +122,7 @@ impl Journey {
 
     pub fn got_tokens(&mut self, now: Time) {
         (self.waiting_since, self.has_begun, self.refusals) = (now, true, 0);
-        (self.own_compute, self.over_share) = (Duration::ZERO, Some(false));
+        self.own_compute = Duration::ZERO;
         self.failed.clear();
         self.refused.clear();
     }

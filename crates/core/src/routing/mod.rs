@@ -1,5 +1,6 @@
 //! Choosing a worker for a request, and where that worker should get the blocks that it lacks.
 
+mod admission;
 mod claims;
 mod journey;
 mod score;
@@ -14,6 +15,7 @@ pub use journey::{Journey, PATIENCE, Setback, Shortage};
 pub use score::Candidate;
 pub use survey::Holders;
 
+use self::admission::Admission;
 use self::claims::Claims;
 use self::shares::Shares;
 use self::survey::Survey;
@@ -29,13 +31,6 @@ const SOURCES: usize = 8;
 const SAMPLES: [usize; 2] = [4, 96];
 /// Of that sample, so many of the least busy are weighed in full.
 const SHORTLIST: usize = 4;
-/// The longest predicted wait for the lane at which a short and a long job are still taken. The
-/// first is low so that the backlog of a burst is gone two seconds after it.
-const MAX_WAIT_S: [f32; 2] = [2.5, 6.0];
-/// A request that must expect this part of the longest wait is a sign of overload.
-const PRESSURE: f32 = 0.6;
-/// A worker hands a job back if it would wait this much longer than the router predicted.
-const SURPRISE: Duration = Duration::from_millis(400);
 /// How long a worker is avoided after a job fell silent on it. It doubles while that goes on.
 const SUSPICION: Duration = Duration::from_secs(2);
 /// Added to the score of a worker that is to be used only if there is no other.
@@ -176,38 +171,24 @@ impl Pool {
     ) -> Result<Route, Shortage> {
         let mut rng = self.rng.fork();
         let survey = self.survey(query, holders, journey.rank, rng.u64(..));
-        let over_share =
-            *(journey.over_share).get_or_insert_with(|| self.charge(query, &survey, rng.f32()));
+        let over_share = self.is_over_share(query, &survey) && !journey.is_failing_over();
+        journey.over_share = over_share;
         let candidates = self.candidates(query, &survey, journey, &mut rng);
-        let is_long = |candidate: &Candidate| candidate.tokens.computed >= Load::SHORT_TOKENS;
-        // What is left of the patience must also cover the request's own copying and some error.
-        let affordable = 0.75 * journey.patience(query.now).as_secs_f32();
-        let max_wait = |candidate: &Candidate| {
-            let is_patient = is_long(candidate) || journey.is_failing_over();
-            MAX_WAIT_S[usize::from(is_patient)].min(affordable)
-        };
-        let wait = |c: &Candidate| c.time - c.tokens.computed as f32 / self.pace(c.slot);
-        let best = (candidates.iter().filter(|c| !journey.was_refused_by(c.slot)))
-            .filter(|c| c.lane_wait <= max_wait(c) && wait(c) <= affordable.max(1.0))
-            .min_by(|a, b| a.score.total_cmp(&b.score));
-        let Some(best) = best else {
-            let soonest = candidates.iter().map(|c| c.lane_wait - max_wait(c)).reduce(f32::min);
-            let retry_after =
-                Duration::from_secs_f32(soonest.ok_or(Shortage::NoWorker)?.clamp(0.5, 5.0));
+        let admission = Admission::new(query.now, journey);
+        let allowed = candidates.iter().filter(|candidate| admission.allows(candidate));
+        let Some(best) = allowed.min_by(|a, b| a.score.total_cmp(&b.score)) else {
+            let retry_after = admission.retry_after(&candidates).ok_or(Shortage::NoWorker)?;
             self.shares.press(query.now);
             return Err(Shortage::Busy { retry_after });
         };
-        if best.lane_wait > PRESSURE * max_wait(best) {
+        if admission.is_strained(best) {
             self.shares.press(query.now);
         }
-        let mut max_wait = Duration::from_secs_f32(max_wait(best));
-        if journey.is_choosy() {
-            max_wait = max_wait.min(Duration::from_secs_f32(best.lane_wait.max(0.0)) + SURPRISE);
-        }
-        let deadline = journey.patience(query.now);
-        let terms = Terms { rank: journey.rank, max_wait, deadline, over_share };
+        let terms = admission.terms(best);
         let paces = self.seat(best.slot).expect("candidates are seated").load.paces;
-        journey.placed(query.tokens, &paces);
+        if journey.placed(query.tokens, &paces) {
+            self.shares.charge(query.tenant, best.tokens.computed, over_share);
+        }
         Ok(self.commit(query, &survey, best, terms))
     }
 
@@ -248,10 +229,6 @@ impl Pool {
         self.seats.get_mut(slot.0 as usize)?.as_mut()
     }
 
-    fn pace(&self, slot: Slot) -> f32 {
-        self.seat(slot).map_or(0.0, |seat| seat.load.paces.compute)
-    }
-
     fn open_seat(&self, query: &Query<'_>, slot: Slot) -> Option<&Seat> {
         let is_open = |seat: &&Seat| seat.load.paces.compute > 0.0 && !seat.load.draining;
         self.seat(slot).filter(is_open).filter(|_| query.leases.is_responsive(slot, query.now))
@@ -262,14 +239,12 @@ impl Pool {
         Survey::new(query, holders, self.claims.deepest(query.keys, SOURCES, spin, usable))
     }
 
-    /// Adds a new request to its tenant's demand, and returns whether it is part of an excess.
-    fn charge(&mut self, query: &Query<'_>, survey: &Survey, draw: f32) -> bool {
+    fn is_over_share(&mut self, query: &Query<'_>, survey: &Survey) -> bool {
         let seats = self.seats.iter().flatten();
         let share = |seat: &Seat| seat.load.paces.compute / f32::from(seat.load.routers.max(1));
         self.shares.tick(query.now, || seats.map(share).sum());
         let uncached = query.tokens as u32 - survey.store_to * BLOCK_TOKENS as u32;
-        self.shares.offer(query.tenant, uncached);
-        draw < self.shares.excess(query.tenant)
+        self.shares.is_exceeded(query.tenant, uncached)
     }
 
     fn candidates(
@@ -279,7 +254,7 @@ impl Pool {
         journey: &Journey,
         rng: &mut fastrand::Rng,
     ) -> Vec<Candidate> {
-        let over_share = journey.over_share == Some(true);
+        let over_share = journey.over_share;
         let weigh = |slot: Slot, held: Option<u32>| {
             let seat = self.open_seat(query, slot)?;
             let held = held.unwrap_or_else(|| query.held(slot));
@@ -310,7 +285,7 @@ impl Pool {
         journey: &Journey,
         rng: &mut fastrand::Rng,
     ) -> impl Iterator<Item = Slot> + use<> {
-        let (over_share, count) = (journey.over_share == Some(true), self.slots.len());
+        let (over_share, count) = (journey.over_share, self.slots.len());
         let own = survey.holders.first().map_or(0, |&(_, held)| held);
         let is_thorough = query.tokens as u32 - own * BLOCK_TOKENS as u32 >= Load::SHORT_TOKENS
             || !journey.is_choosy();

@@ -26,6 +26,8 @@ pub struct Candidate {
     pub tokens: TokenSources,
     /// Seconds that the request would wait for the compute lane.
     pub lane_wait: f32,
+    /// Seconds that it would then compute.
+    pub compute: f32,
     /// Seconds to the first token.
     pub time: f32,
     /// Lowest wins.
@@ -37,7 +39,8 @@ impl Candidate {
         let copy = load.paces.copy_s(tokens.peer as usize, tokens.store as usize);
         let link_wait = load.inbound.min(copy * COPY_STRETCH);
         let lane_wait = load.wait_s(tokens.computed, over_share);
-        let time = link_wait + copy + lane_wait + tokens.computed as f32 / load.paces.compute;
+        let compute = tokens.computed as f32 / load.paces.compute;
+        let time = link_wait + copy + lane_wait + compute;
         // A copy takes the same time from the link's other users.
         let mut score = time + copy;
         if tokens.computed < Load::SHORT_TOKENS {
@@ -46,6 +49,6 @@ impl Candidate {
             let (short, long) = load.backlog_s();
             score += short + load.short_share * long.min(MOST_HELD_UP_S);
         }
-        Self { slot, held, tokens, lane_wait, time, score }
+        Self { slot, held, tokens, lane_wait, compute, time, score }
     }
 }

@@ -1,4 +1,4 @@
-//! Which tenants ask for more than their share of the fleet's compute.
+//! Which tenants take more than their share of the fleet's compute.
 
 use std::time::Duration;
 
@@ -7,35 +7,61 @@ use foldhash::HashMap;
 use crate::{Tenant, Time};
 
 const TICK: Duration = Duration::from_millis(100);
-/// Demand is averaged over about this long: several cold prompts' worth even for a small tenant.
+/// Use is averaged over about this long: several cold prompts' worth even for a small tenant.
 const MEMORY_S: f32 = 5.0;
 /// Shares apply for this long after the last sign of overload.
 const PRESSURE: Duration = Duration::from_secs(5);
 /// The part of the fleet that is shared out. The rest is the slack that keeps those within their
 /// share from queueing, and goes to the others whenever it is free.
 const SHARED_OUT: f32 = 0.75;
-/// Tenants past this many count as asking for nothing until others fade.
+/// The longest jobs fit in only this part of a share, and shorter ones in more, so a tenant loses
+/// its misses before its hits.
+const FOR_LONGEST_JOBS: f32 = 0.7;
+const LONGEST_JOB_TOKENS: f32 = 32_768.0;
+/// Only tenants that take this part of what the heaviest takes are held to their share. The slack
+/// is then at the cost of whoever causes the overload, and not of every large tenant.
+const HEAVY: f32 = 0.75;
+/// Tenants past this many count as using nothing until others fade.
 const MAX_TENANTS: usize = 65_536;
+
+/// Tokens to compute a second, in jobs that were placed. Refused ones do not count: a cold prefix
+/// that is refused comes back with each of its requests, and would look like a flood.
+#[derive(Default)]
+struct Usage {
+    total: f32,
+    within_share: f32,
+}
 
 /// Max-min fairness: under overload every tenant is due the same rate, and what small ones leave
 /// unused is divided among the rest.
 #[derive(Default)]
 pub struct Shares {
-    /// Tokens to compute that each tenant offers a second, refused ones included.
-    demand: HashMap<Tenant, f32>,
+    usage: HashMap<Tenant, Usage>,
     ticked: Time,
     pressed_until: Time,
     /// The rate that a tenant is due, if there is not enough for all.
     level: Option<f32>,
+    heaviest: f32,
 }
 
 impl Shares {
-    pub fn offer(&mut self, tenant: &Tenant, tokens: u32) {
-        let rate = tokens as f32 / MEMORY_S;
-        if let Some(demand) = self.demand.get_mut(tenant) {
-            *demand += rate;
-        } else if self.demand.len() < MAX_TENANTS {
-            self.demand.insert(tenant.clone(), rate);
+    /// Whether a job with `tokens` to compute would lie above its tenant's share.
+    pub fn is_exceeded(&self, tenant: &Tenant, tokens: u32) -> bool {
+        let Some((level, usage)) = self.level.and_then(|l| Some((l, self.usage.get(tenant)?)))
+        else {
+            return false;
+        };
+        let length = (tokens as f32 / LONGEST_JOB_TOKENS).min(1.0).sqrt();
+        usage.total >= HEAVY * self.heaviest
+            && usage.within_share > level * (1.0 - length * (1.0 - FOR_LONGEST_JOBS))
+    }
+
+    pub fn charge(&mut self, tenant: &Tenant, tokens: u32, over_share: bool) {
+        if self.usage.len() < MAX_TENANTS || self.usage.contains_key(tenant) {
+            let (usage, rate) =
+                (self.usage.entry(tenant.clone()).or_default(), tokens as f32 / MEMORY_S);
+            usage.total += rate;
+            usage.within_share += if over_share { 0.0 } else { rate };
         }
     }
 
@@ -52,27 +78,22 @@ impl Shares {
         }
         let keep = (-(now - self.ticked).as_secs_f32() / MEMORY_S).exp();
         self.ticked = now;
-        self.demand.retain(|_, demand| {
-            *demand *= keep;
-            *demand >= 1.0
+        self.usage.retain(|_, usage| {
+            (usage.total, usage.within_share) = (usage.total * keep, usage.within_share * keep);
+            usage.total >= 1.0
         });
+        self.heaviest = self.usage.values().map(|usage| usage.total).fold(0.0, f32::max);
         self.level = is_pressed.then(|| self.water_level(capacity() * SHARED_OUT)).flatten();
     }
 
     fn water_level(&self, mut capacity: f32) -> Option<f32> {
-        let mut demands: Vec<_> = self.demand.values().copied().collect();
-        demands.sort_unstable_by(f32::total_cmp);
-        demands.iter().zip((1..=demands.len()).rev()).find_map(|(&demand, sharers)| {
+        let mut rates: Vec<_> = self.usage.values().map(|usage| usage.total).collect();
+        rates.sort_unstable_by(f32::total_cmp);
+        rates.iter().zip((1..=rates.len()).rev()).find_map(|(&rate, sharers)| {
             let level = capacity / sharers as f32;
-            capacity -= demand;
-            (demand > level).then_some(level)
+            capacity -= rate;
+            (rate > level).then_some(level)
         })
-    }
-
-    /// The part of a tenant's demand that lies above its share.
-    pub fn excess(&self, tenant: &Tenant) -> f32 {
-        let both = self.level.and_then(|level| Some((level, self.demand.get(tenant)?)));
-        both.map_or(0.0, |(level, demand)| (1.0 - level / demand).max(0.0))
     }
 }
 
@@ -82,22 +103,30 @@ mod tests {
 
     #[test]
     fn only_the_excess_of_a_large_tenant_is_marked_and_only_under_pressure() {
-        let [small, large] = ["small", "large"].map(Tenant::new);
+        let tenants = [(Tenant::new("small"), 1), (Tenant::new("large"), 8)];
         let (mut shares, mut now) = (Shares::default(), Time::ZERO);
+        // The percentage of each tenant's jobs that were marked.
         let mut run = |seconds, is_pressed| {
+            let mut marked = [0, 0];
             for _ in 0..seconds * 10 {
                 now += TICK;
-                shares.offer(&small, 250);
-                shares.offer(&large, 2_000);
                 if is_pressed {
                     shares.press(now);
                 }
                 shares.tick(now, || 10_000.0);
+                for ((tenant, jobs), marked) in tenants.iter().zip(&mut marked) {
+                    for _ in 0..*jobs {
+                        let over_share = shares.is_exceeded(tenant, 250);
+                        shares.charge(tenant, 250, over_share);
+                        *marked += u32::from(over_share);
+                    }
+                }
             }
-            [&small, &large].map(|tenant| (shares.excess(tenant) * 100.0).round())
+            [marked[0] * 10 / seconds, marked[1] * 10 / 8 / seconds]
         };
-        assert_eq!(run(30, false), [0.0, 0.0]);
-        assert_eq!(run(30, true), [0.0, 75.0]);
-        assert_eq!(run(7, false), [0.0, 0.0]);
+        assert_eq!(run(30, false), [0, 0]);
+        assert!(matches!(run(300, true), [0, 74..=76]));
+        run(6, false);
+        assert_eq!(run(30, false), [0, 0]);
     }
 }

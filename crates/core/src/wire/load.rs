@@ -34,8 +34,8 @@ pub struct Load {
     pub paces: Paces,
     /// The tokens that each waiting or running job has yet to compute.
     pub backlog: Vec<u32>,
-    /// The same for the jobs of tenants that are over their share, added up. They go last.
-    pub deferred: u32,
+    /// The same for the jobs of tenants that are over their share. They go last.
+    pub deferred: Vec<u32>,
     /// The share of the compute lane that the short jobs of the last few seconds asked for.
     pub short_share: f32,
     /// Seconds of copying that wait for the inbound link.
@@ -54,11 +54,8 @@ impl Load {
     pub const SHORT_TOKENS: u32 = 2048;
 
     pub fn enqueue(&mut self, tokens: u32, over_share: bool) {
-        if over_share {
-            self.deferred = self.deferred.saturating_add(tokens);
-        } else if tokens > 0 {
-            self.backlog.push(tokens);
-        }
+        let queue = if over_share { &mut self.deferred } else { &mut self.backlog };
+        queue.extend((tokens > 0).then_some(tokens));
     }
 
     /// The seconds of compute that wait in short jobs and in long ones.
@@ -78,12 +75,17 @@ impl Load {
     /// It waits for the jobs that are shorter. A long job also waits for the other long ones,
     /// which have aged, and gets only the time that the short jobs to come leave over.
     pub fn wait_s(&self, tokens: u32, over_share: bool) -> f32 {
-        let goes_last = over_share || tokens >= Self::SHORT_TOKENS;
-        let ahead = self.backlog.iter().filter(|&&other| goes_last || other <= tokens);
-        let deferred = if over_share { self.deferred } else { 0 };
-        let ahead = ahead.map(|&other| other as f32).sum::<f32>() + deferred as f32;
+        let is_long = tokens >= Self::SHORT_TOKENS;
+        let sum = |queue: &[u32], all: bool| -> f32 {
+            queue.iter().filter(|&&other| all || other <= tokens).map(|&other| other as f32).sum()
+        };
+        if over_share {
+            // What is yet to come goes first too, but nothing is promised to these jobs.
+            return (sum(&self.backlog, true) + sum(&self.deferred, is_long)) / self.paces.compute;
+        }
+        let ahead = sum(&self.backlog, is_long);
         // Routers move short jobs away from long ones, so only about half of them stay.
-        let left = if goes_last { 1.0 - self.short_share / 2.0 } else { 1.0 };
+        let left = if is_long { 1.0 - self.short_share / 2.0 } else { 1.0 };
         ((ahead + tokens as f32) / left - tokens as f32) / self.paces.compute
     }
 }

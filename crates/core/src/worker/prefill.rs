@@ -23,6 +23,7 @@ use crate::{BLOCK_TOKENS, BlockKey, Time};
 const SLICE: Duration = Duration::from_millis(8);
 /// Once a job has waited this long, each further second counts as a second of its compute done, so
 /// short jobs cannot hold it back for ever. Ageing from the start would delay many for no gain.
+/// A job above its tenant's share goes last until it has waited twice as long.
 const AGEING_AFTER: Duration = Duration::from_secs(2);
 
 /// A piece of work on the lane or the inbound link.
@@ -114,7 +115,8 @@ impl<K: Kernel> Worker<K> {
             let remaining = job.tokens_to_compute() as f32 / self.paces.compute / count as f32;
             let computing = time_for(job.got.computed as usize, self.paces.compute);
             let overdue = now - (job.arrived + computing + AGEING_AFTER);
-            (job.terms.over_share, remaining - overdue.as_secs_f32(), index)
+            let goes_last = job.terms.over_share && overdue < AGEING_AFTER;
+            (goes_last, remaining - overdue.as_secs_f32(), index)
         };
         let first = ready.map(urgency).min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
         first.map(|(.., index)| index)

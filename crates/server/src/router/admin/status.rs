@@ -62,7 +62,7 @@ pub struct WorkerLoad {
 
 impl WorkerLoad {
     pub(super) fn of(load: &Load) -> Self {
-        let tokens: u64 = load.backlog.iter().chain([&load.deferred]).copied().map(u64::from).sum();
+        let tokens: u64 = load.backlog.iter().chain(&load.deferred).copied().map(u64::from).sum();
         Self {
             jobs: load.backlog.len(),
             queued_seconds: tokens as f32 / load.paces.compute.max(1.0),
