@@ -1,0 +1,79 @@
+"""Ways in which other routers have failed in service, and that need no fault to show."""
+
+import re
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from clients import KEYS, complete, prompt_of, sources
+from cluster import eventually, up
+
+LIGHT = ["--profile", "light", "--stores", 1]
+
+
+def send_all(cluster, prompts, at_once):
+    def send(numbered):
+        number, prompt = numbered
+        router = cluster.routers[number % len(cluster.routers)]
+        return complete(router, prompt, max_tokens=1)
+
+    with ThreadPoolExecutor(at_once) as pool:
+        responses = list(pool.map(send, enumerate(prompts)))
+    assert {response.status for response in responses} == {200}
+    return responses
+
+
+def resident_kib(node):
+    return int(re.search(r"VmRSS:\s+(\d+)", Path(f"/proc/{node.pid}/status").read_text())[1])
+
+
+def test_resident_memory_levels_off_while_unique_prompts_turn_the_caches_over():
+    flags = ["--routers", 1, "--workers", 2, "--speed", 100, "--router-arg=--memo-mib=1"]
+    flags += ["--blocks-per-worker", 2000, "--store-blocks", 16_000]
+    filler = prompt_of(0, 8000)
+    with up(*LIGHT, *flags, tenants=KEYS) as cluster:
+        memory = []
+        # A round is 500,000 blocks, or 25 times all that the fleet and its store can hold.
+        for first in range(0, 5000, 1000):
+            send_all(cluster, ([number, *filler] for number in range(first, first + 1000)), 2)
+            memory.append({node.name: resident_kib(node) for node in cluster.nodes})
+    # A leak of 8 bytes a block would add 11,700 KiB in three rounds.
+    growth = {name: memory[-1][name] - memory[1][name] for name in memory[0]}
+    assert max(growth.values()) < 11_700, memory
+
+
+def test_one_prefix_for_all_traffic_is_served_by_every_worker():
+    with up(*LIGHT, "--routers", 2, "--workers", 8, "--store-blocks", 100_000, tenants=KEYS) as c:
+        shared = prompt_of("shared", 6000)
+        responses = send_all(c, (shared + prompt_of(n, 1500) for n in range(320)), 16)
+    served = Counter(response.headers["x-quillpath-worker"] for response in responses)
+    assert len(served) == 8 and max(served.values()) < 2 * 320 / 8, served
+
+
+def test_a_burst_of_one_cold_prefix_at_many_routers_is_computed_about_once():
+    with up(*LIGHT, "--routers", 4, "--workers", 8, "--store-blocks", 100_000, tenants=KEYS) as c:
+        shared = prompt_of("shared", 30_000)
+        responses = send_all(c, [shared + prompt_of(n, 20) for n in range(16)], 16)
+    assert sum(sources(response)["computed"] for response in responses) < 1.5 * 30_000
+
+
+def test_reported_load_lasts_as_long_as_its_request_and_no_longer():
+    flags = ["--routers", 1, "--workers", 1, "--store-blocks", 100_000]
+    with up(*LIGHT, *flags, tenants=KEYS) as cluster, ThreadPoolExecutor() as pool:
+        router = cluster.routers[0]
+
+        def jobs():
+            nodes = router.call("/status").json()["nodes"]
+            return sum(node["load"]["jobs"] for node in nodes if node["load"])
+
+        # Six seconds of compute span many heartbeats, and more than two leases.
+        prompt = prompt_of("long", 90_000)
+        response = pool.submit(complete, router, prompt)
+        eventually(jobs, "the job to be reported")
+        seen = []
+        while not response.done():
+            count = jobs()
+            held = cluster.workers[0].holders("acme", prompt)
+            seen += [count] if held and held[0]["to_block"] < 90_000 // 16 else []
+        assert response.result().status == 200 and set(seen) == {1}
+        eventually(lambda: jobs() == 0, "the load to end")
