@@ -25,6 +25,12 @@ pub struct Shape {
     pub memory_percent: u32,
 }
 
+impl Shape {
+    pub fn is_mostly_private(&self) -> bool {
+        self.tenants == 0 || self.tail_blocks.0 > PROMPT_BLOCKS / 2
+    }
+}
+
 const FLEET: Shape = Shape {
     name: "fleet",
     tenants: 1,

@@ -18,8 +18,11 @@ use trial::{Figures, Setup};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// The most that a peer has needed for a block on a worker, with some to spare.
-const PEER_BYTES_PER_BLOCK: u64 = 130;
+/// What each index needs for a block on a worker, with some to spare.
+const OUR_BYTES_PER_BLOCK: u64 = 15;
+const PEER_BYTES_PER_BLOCK: u64 = 100;
+/// What Dynamo needs if few blocks are shared.
+const DYNAMO_BYTES_PER_PRIVATE_BLOCK: u64 = 220;
 const GROWTH: [u32; 3] = [240, 1000, 10_000];
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, ValueEnum)]
@@ -93,9 +96,12 @@ fn compare(args: &Args, shape: Shape, workers: u32, blocks: u32, available: u64)
     let mut indexes = Vec::new();
     for &name in &args.indexes {
         let label = format!("{name:?}").to_lowercase();
-        if name != Name::Quillpath
-            && u64::from(workers) * u64::from(blocks) * PEER_BYTES_PER_BLOCK > available
-        {
+        let bytes_per_block = match name {
+            Name::Quillpath => OUR_BYTES_PER_BLOCK,
+            Name::Dynamo if shape.is_mostly_private() => DYNAMO_BYTES_PER_PRIVATE_BLOCK,
+            Name::Smg | Name::Dynamo => PEER_BYTES_PER_BLOCK,
+        };
+        if u64::from(workers) * u64::from(blocks) * bytes_per_block > available {
             println!("  {label:9} not run: it may not fit in {} GB", available >> 30);
             continue;
         }
@@ -177,7 +183,7 @@ fn run_trial(args: &Args) -> Result<Figures> {
     match name {
         Name::Quillpath => trial::run::<contenders::Quillpath>(setup),
         Name::Smg => trial::run::<contenders::Smg>(setup),
-        // It takes seconds to forget one worker, so it cannot resynchronise a tenth of them.
+        // It takes half a second to forget one worker, so it cannot resynchronise a tenth of them.
         Name::Dynamo => trial::run::<contenders::Dynamo>(setup),
     }
 }
@@ -223,6 +229,7 @@ fn main() -> Result<()> {
             .map(|(_, figures)| figures.wrong)
             .sum()
     };
+    ensure!(!rows[0].indexes.is_empty(), "nothing fits in memory: ask for fewer --blocks");
     let Row { cpu_ratio, memory_ratio, lookup_p99_ratio, .. } = rows[0];
     let summary = json!({
         "cpu_ratio": cpu_ratio, "memory_ratio": memory_ratio, "lookup_p99_ratio": lookup_p99_ratio,
