@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 
+use crate::wire::Load;
 use crate::{Tenant, Time};
 
 const TICK: Duration = Duration::from_millis(100);
@@ -21,6 +22,9 @@ const LONGEST_JOB_TOKENS: f32 = 32_768.0;
 /// Only tenants that take this part of what the heaviest takes are held to their share. The slack
 /// is then at the cost of whoever causes the overload, and not of every large tenant.
 const HEAVY: f32 = 0.75;
+/// Short jobs are held back only for a tenant that takes this part of the fleet. When many tenants
+/// overload it together, refusing hits to make room for misses would only answer fewer requests.
+const HOG: f32 = 0.2;
 /// Tenants past this many count as using nothing until others fade.
 const MAX_TENANTS: usize = 65_536;
 
@@ -42,6 +46,7 @@ pub struct Shares {
     /// The rate that a tenant is due, if there is not enough for all.
     level: Option<f32>,
     heaviest: f32,
+    capacity: f32,
 }
 
 impl Shares {
@@ -53,6 +58,7 @@ impl Shares {
         };
         let length = (tokens as f32 / LONGEST_JOB_TOKENS).min(1.0).sqrt();
         usage.total >= HEAVY * self.heaviest
+            && (tokens >= Load::SHORT_TOKENS || usage.total >= HOG * self.capacity)
             && usage.within_share > level * (1.0 - length * (1.0 - FOR_LONGEST_JOBS))
     }
 
@@ -83,7 +89,8 @@ impl Shares {
             usage.total >= 1.0
         });
         self.heaviest = self.usage.values().map(|usage| usage.total).fold(0.0, f32::max);
-        self.level = is_pressed.then(|| self.water_level(capacity() * SHARED_OUT)).flatten();
+        self.capacity = capacity();
+        self.level = is_pressed.then(|| self.water_level(self.capacity * SHARED_OUT)).flatten();
     }
 
     fn water_level(&self, mut capacity: f32) -> Option<f32> {
