@@ -72,7 +72,7 @@ pub struct Journey {
     failed: Vec<Slot>,
     /// The workers that refused, with the latest last.
     refused: Vec<Slot>,
-    was_placed: bool,
+    pub(super) was_placed: bool,
     /// As of the latest placement.
     pub(super) over_share: bool,
 }
@@ -93,8 +93,8 @@ impl Journey {
     }
 
     /// Allows for the compute of a large prompt. A worker holds the job to the time that it
-    /// really spends computing, which the router cannot see. Returns whether this is the first placement.
-    pub(super) fn placed(&mut self, prompt_tokens: usize, paces: &Paces) -> bool {
+    /// really spends computing, which the router cannot see.
+    pub(super) fn placed(&mut self, prompt_tokens: usize, paces: &Paces) {
         // `compute` falls when CPU is short, which is no excuse, so the links tell the speed.
         let speed = paces.peer / Paces::stand_in(1.0).peer;
         let pace =
@@ -103,7 +103,7 @@ impl Journey {
             self.own_compute =
                 Duration::from_secs_f32(prompt_tokens as f32 / paces.compute.max(1.0));
         }
-        !std::mem::replace(&mut self.was_placed, true)
+        self.was_placed = true;
     }
 
     pub fn deadline(&self) -> Time {

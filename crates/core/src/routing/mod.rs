@@ -178,6 +178,9 @@ impl Pool {
         let allowed = candidates.iter().filter(|candidate| admission.allows(candidate));
         let Some(best) = allowed.min_by(|a, b| a.score.total_cmp(&b.score)) else {
             let retry_after = admission.retry_after(&candidates).ok_or(Shortage::NoWorker)?;
+            if !journey.was_placed {
+                self.shares.charge_refused(query.tenant, survey.uncached(query));
+            }
             self.shares.press(query.now);
             return Err(Shortage::Busy { retry_after });
         };
@@ -186,9 +189,10 @@ impl Pool {
         }
         let terms = admission.terms(best);
         let paces = self.seat(best.slot).expect("candidates are seated").load.paces;
-        if journey.placed(query.tokens, &paces) {
+        if !journey.was_placed {
             self.shares.charge(query.tenant, best.tokens.computed, over_share);
         }
+        journey.placed(query.tokens, &paces);
         Ok(self.commit(query, &survey, best, terms))
     }
 
@@ -243,8 +247,7 @@ impl Pool {
         let seats = self.seats.iter().flatten();
         let share = |seat: &Seat| seat.load.paces.compute / f32::from(seat.load.routers.max(1));
         self.shares.tick(query.now, || seats.map(share).sum());
-        let uncached = query.tokens as u32 - survey.store_to * BLOCK_TOKENS as u32;
-        self.shares.is_exceeded(query.tenant, uncached)
+        self.shares.is_exceeded(query.tenant, survey.uncached(query))
     }
 
     fn candidates(

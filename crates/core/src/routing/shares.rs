@@ -19,20 +19,20 @@ const SHARED_OUT: f32 = 0.75;
 /// its misses before its hits.
 const FOR_LONGEST_JOBS: f32 = 0.7;
 const LONGEST_JOB_TOKENS: f32 = 32_768.0;
-/// Only tenants that take this part of what the heaviest takes are held to their share. The slack
-/// is then at the cost of whoever causes the overload, and not of every large tenant.
-const HEAVY: f32 = 0.75;
-/// Short jobs are held back only for a tenant that takes this part of the fleet. When many tenants
+/// A tenant is held to its share only if it asks for this part of what the heaviest does, or for so
+/// many shares. The slack is then at the cost of whoever causes the overload.
+const NEAR_HEAVIEST: f32 = 0.75;
+const MANY_SHARES: f32 = 3.0;
+/// Short jobs are held back only for a tenant that asks for this part of the fleet. When many tenants
 /// overload it together, refusing hits to make room for misses would only answer fewer requests.
 const HOG: f32 = 0.2;
 /// Tenants past this many count as using nothing until others fade.
 const MAX_TENANTS: usize = 65_536;
 
-/// Tokens to compute a second, in jobs that were placed. Refused ones do not count: a cold prefix
-/// that is refused comes back with each of its requests, and would look like a flood.
+/// Tokens to compute a second.
 #[derive(Default)]
 struct Usage {
-    total: f32,
+    asked: f32,
     within_share: f32,
 }
 
@@ -57,8 +57,8 @@ impl Shares {
             return false;
         };
         let length = (tokens as f32 / LONGEST_JOB_TOKENS).min(1.0).sqrt();
-        usage.total >= HEAVY * self.heaviest
-            && (tokens >= Load::SHORT_TOKENS || usage.total >= HOG * self.capacity)
+        usage.asked >= (NEAR_HEAVIEST * self.heaviest).min(MANY_SHARES * level)
+            && (tokens >= Load::SHORT_TOKENS || usage.asked >= HOG * self.capacity)
             && usage.within_share > level * (1.0 - length * (1.0 - FOR_LONGEST_JOBS))
     }
 
@@ -66,9 +66,15 @@ impl Shares {
         if self.usage.len() < MAX_TENANTS || self.usage.contains_key(tenant) {
             let (usage, rate) =
                 (self.usage.entry(tenant.clone()).or_default(), tokens as f32 / MEMORY_S);
-            usage.total += rate;
+            usage.asked += rate;
             usage.within_share += if over_share { 0.0 } else { rate };
         }
+    }
+
+    /// A refused job counts as a short one at most. A cold prefix that is refused comes back with
+    /// each of its requests, and would otherwise look like a flood.
+    pub fn charge_refused(&mut self, tenant: &Tenant, tokens: u32) {
+        self.charge(tenant, tokens.min(Load::SHORT_TOKENS), true);
     }
 
     /// Notes a sign of overload.
@@ -85,16 +91,16 @@ impl Shares {
         let keep = (-(now - self.ticked).as_secs_f32() / MEMORY_S).exp();
         self.ticked = now;
         self.usage.retain(|_, usage| {
-            (usage.total, usage.within_share) = (usage.total * keep, usage.within_share * keep);
-            usage.total >= 1.0
+            (usage.asked, usage.within_share) = (usage.asked * keep, usage.within_share * keep);
+            usage.asked >= 1.0
         });
-        self.heaviest = self.usage.values().map(|usage| usage.total).fold(0.0, f32::max);
+        self.heaviest = self.usage.values().map(|usage| usage.asked).fold(0.0, f32::max);
         self.capacity = capacity();
         self.level = is_pressed.then(|| self.water_level(self.capacity * SHARED_OUT)).flatten();
     }
 
     fn water_level(&self, mut capacity: f32) -> Option<f32> {
-        let mut rates: Vec<_> = self.usage.values().map(|usage| usage.total).collect();
+        let mut rates: Vec<_> = self.usage.values().map(|usage| usage.asked).collect();
         rates.sort_unstable_by(f32::total_cmp);
         rates.iter().zip((1..=rates.len()).rev()).find_map(|(&rate, sharers)| {
             let level = capacity / sharers as f32;

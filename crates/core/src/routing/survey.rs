@@ -37,6 +37,11 @@ impl Survey {
         self.holders.iter().copied().chain(claimants)
     }
 
+    /// The tokens that nobody holds or is getting.
+    pub fn uncached(&self, query: &Query<'_>) -> u32 {
+        query.tokens as u32 - self.store_to * BLOCK_TOKENS as u32
+    }
+
     /// How far a worker that holds `held` blocks will get without this request.
     pub fn coming(&self, slot: Slot, held: u32) -> u32 {
         let claimed = self.claimants.iter().find(|claimant| claimant.slot == slot);
