@@ -1,0 +1,79 @@
+//! How long a request may expect to wait and still be taken.
+
+use std::time::Duration;
+
+use super::{Candidate, Journey};
+use crate::Time;
+use crate::wire::{Load, Terms};
+
+/// The longest predicted wait for the lane at which a short job is taken. It is low so that the
+/// backlog of a burst is gone about two seconds after it.
+const SHORT_WAIT_S: f32 = 2.5;
+const LONG_WAIT_S: f32 = 6.0;
+/// The same above a tenant's share. Such jobs are overtaken, so they really wait longer.
+const OVER_SHARE_WAIT_S: f32 = 1.0;
+/// The part of a request's remaining patience that a prediction may use up. The rest is for error.
+const AFFORDABLE: f32 = 0.75;
+/// A request that must expect this part of its longest wait is a sign of overload.
+const PRESSURE: f32 = 0.7;
+/// A worker hands a job back if it would wait this much longer than the router predicted.
+const SURPRISE_S: f32 = 0.4;
+
+pub struct Admission<'a> {
+    journey: &'a Journey,
+    patience: Duration,
+}
+
+impl<'a> Admission<'a> {
+    pub fn new(now: Time, journey: &'a Journey) -> Self {
+        Self { journey, patience: journey.patience(now) }
+    }
+
+    fn affordable_s(&self) -> f32 {
+        AFFORDABLE * self.patience.as_secs_f32()
+    }
+
+    fn max_wait_s(&self, candidate: &Candidate) -> f32 {
+        let limit = if self.journey.over_share {
+            // The longer a job is, the nearer to idle a lane must be, so misses are shed first.
+            OVER_SHARE_WAIT_S / (1.0 + candidate.compute)
+        } else if candidate.tokens.computed >= Load::SHORT_TOKENS || self.journey.is_failing_over()
+        {
+            LONG_WAIT_S
+        } else {
+            SHORT_WAIT_S
+        };
+        limit.min(self.affordable_s())
+    }
+
+    pub fn allows(&self, candidate: &Candidate) -> bool {
+        !self.journey.was_refused_by(candidate.slot)
+            && candidate.lane_wait <= self.max_wait_s(candidate)
+            && candidate.time - candidate.compute <= self.affordable_s().max(1.0)
+    }
+
+    pub fn is_strained(&self, candidate: &Candidate) -> bool {
+        candidate.lane_wait > PRESSURE * self.max_wait_s(candidate)
+    }
+
+    /// When the first of `candidates` should have room, or `None` if there are none.
+    pub fn retry_after(&self, candidates: &[Candidate]) -> Option<Duration> {
+        let excess = candidates.iter().map(|it| it.lane_wait - self.max_wait_s(it));
+        excess.reduce(f32::min).map(|seconds| Duration::from_secs_f32(seconds.clamp(0.5, 5.0)))
+    }
+
+    pub fn terms(&self, chosen: &Candidate) -> Terms {
+        let expected = chosen.lane_wait + SURPRISE_S;
+        let limit = self.max_wait_s(chosen);
+        Terms {
+            rank: self.journey.rank,
+            max_wait: Duration::from_secs_f32(if self.journey.is_choosy() {
+                expected.min(limit)
+            } else {
+                limit
+            }),
+            deadline: self.patience,
+            over_share: self.journey.over_share,
+        }
+    }
+}
