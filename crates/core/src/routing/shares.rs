@@ -10,7 +10,9 @@ use crate::{Tenant, Time};
 const TICK: Duration = Duration::from_millis(100);
 /// Use is averaged over about this long: several cold prompts' worth even for a small tenant.
 const MEMORY_S: f32 = 5.0;
-/// Shares apply for this long after the last sign of overload.
+/// The same for the total, which must show the end of a burst well within two seconds.
+const RECENT_S: f32 = 0.4;
+/// Shares apply for this long after the last sign of overload, while more is asked than fits.
 const PRESSURE: Duration = Duration::from_secs(5);
 /// The part of the fleet that is shared out. The rest is the slack that keeps those within their
 /// share from queueing, and goes to the others whenever it is free.
@@ -47,6 +49,8 @@ pub struct Shares {
     level: Option<f32>,
     heaviest: f32,
     capacity: f32,
+    /// What all tenants together have asked for just now, in tokens a second.
+    recent: f32,
 }
 
 impl Shares {
@@ -63,6 +67,7 @@ impl Shares {
     }
 
     pub fn charge(&mut self, tenant: &Tenant, tokens: u32, over_share: bool) {
+        self.recent += tokens as f32 / RECENT_S;
         if self.usage.len() < MAX_TENANTS || self.usage.contains_key(tenant) {
             let (usage, rate) =
                 (self.usage.entry(tenant.clone()).or_default(), tokens as f32 / MEMORY_S);
@@ -75,6 +80,7 @@ impl Shares {
     /// each of its requests, and would otherwise look like a flood.
     pub fn charge_refused(&mut self, tenant: &Tenant, tokens: u32) {
         self.charge(tenant, tokens.min(Load::SHORT_TOKENS), true);
+        self.recent += tokens.saturating_sub(Load::SHORT_TOKENS) as f32 / RECENT_S;
     }
 
     /// Notes a sign of overload.
@@ -84,11 +90,11 @@ impl Shares {
 
     /// `capacity` gives the tokens a second that the fleet can compute for this router.
     pub fn tick(&mut self, now: Time, capacity: impl FnOnce() -> f32) {
-        let is_pressed = now < self.pressed_until;
-        if now - self.ticked < if is_pressed { TICK } else { 10 * TICK } {
+        if now - self.ticked < TICK {
             return;
         }
-        let keep = (-(now - self.ticked).as_secs_f32() / MEMORY_S).exp();
+        let elapsed = (now - self.ticked).as_secs_f32();
+        let keep = (-elapsed / MEMORY_S).exp();
         self.ticked = now;
         self.usage.retain(|_, usage| {
             (usage.asked, usage.within_share) = (usage.asked * keep, usage.within_share * keep);
@@ -96,6 +102,8 @@ impl Shares {
         });
         self.heaviest = self.usage.values().map(|usage| usage.asked).fold(0.0, f32::max);
         self.capacity = capacity();
+        let is_pressed = now < self.pressed_until && self.recent > self.capacity;
+        self.recent *= (-elapsed / RECENT_S).exp();
         self.level = is_pressed.then(|| self.water_level(self.capacity * SHARED_OUT)).flatten();
     }
 
