@@ -22,6 +22,8 @@ Even an idle fleet leaves about a third of a second of offered work at the end. 
 
 Short steps are too kind, since a backlog has no time to grow, and noisy: see the table in [workloads.md](workloads.md). So their bounds are thrown away, and whole steps bisect afresh from just below the best. On Mooncake they err the other way. Its first fifth has a ceiling 21% below the whole trace's.
 
+A flash crowd is harsher in a short step too, because it gathers faster. One search for it climbed through three whole steps to 214 a second, failed at 305, and stopped there, because it gave up after three once it had a pass. It now bisects to 3%, for up to six.
+
 The first version always began at 80% of the ceiling. That suits a router that refuses early. Routers that never refuse keep minutes of backlog from one such step, hence `--ramp-from`.
 
 A refused request's tokens count as seen from then on. Left alone, they would be computed in the next step with no allowance, and one overloaded step would fail all later ones. They are sent again between steps, untimed.

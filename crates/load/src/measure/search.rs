@@ -5,9 +5,9 @@ const SHORT_RESOLUTION: f64 = 1.08;
 const MOST_SHORT_STEPS: u32 = 10;
 /// No short step exceeds the best so far by more than this factor.
 const CLIMB: f64 = 1.3;
+/// Chance moves a minute's load by about this much, so closer bounds would say no more.
 const WHOLE_RESOLUTION: f64 = 1.03;
-/// Whole steps end after this many if one held, and after twice as many if none did.
-const WHOLE_STEPS: u32 = 3;
+const MOST_WHOLE_STEPS: u32 = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Trial {
@@ -66,13 +66,9 @@ impl Search {
         }
         let stride = 1.0 + 0.025 * f64::from(1 << self.steps.min(4));
         self.trial.rate = match (self.held, self.failed) {
-            _ if self.steps == 2 * WHOLE_STEPS => return None,
-            (Some(low), Some(high)) => {
-                if high <= low * WHOLE_RESOLUTION || self.steps >= WHOLE_STEPS {
-                    return None;
-                }
-                low.midpoint(high)
-            }
+            _ if self.steps == MOST_WHOLE_STEPS => return None,
+            (Some(low), Some(high)) if high <= low * WHOLE_RESOLUTION => return None,
+            (Some(low), Some(high)) => low.midpoint(high),
             (Some(low), None) => (low * stride).min(self.ceiling.max(low * WHOLE_RESOLUTION)),
             (None, _) => rate / stride,
         };
@@ -98,7 +94,7 @@ mod tests {
                     search = going.after(held);
                     steps += 1;
                 }
-                assert!(best > 0.83 * limit && steps <= 16, "{limit} × {flattery}: {best}");
+                assert!(best > 0.93 * limit && steps <= 16, "{limit} × {flattery}: {best}");
             }
         }
     }
