@@ -67,6 +67,13 @@ groups:
         annotations:
           summary: Router {{ $labels.instance }} applies events so late that leases will lapse.
           action: Give it more CPU.
+      - alert: QuillpathEngineMispredicted
+        expr: quillpath_bridge_mismatch_alarm == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The engine behind {{ $labels.instance }} does not hit where routers expect.
+          action: Check that the routers have the engine's tokeniser and chat template.
 
   - name: quillpath-ten-seconds
     rules:

@@ -33,6 +33,7 @@ tests:
       - {series: quillpath_streams, values: 24x20}
       - {series: quillpath_streams_credited, values: 23x20}
       - {series: quillpath_stream_lag_seconds, values: 2x20}
+      - {series: quillpath_bridge_mismatch_alarm, values: 1x20}
       - {series: quillpath_time_to_first_token_seconds_count, values: 0+100x18 1901 2001}
       - {series: 'quillpath_time_to_first_token_seconds_bucket{le="10.0"}', values: 0+100x20}
     promql_expr_test:
@@ -47,5 +48,6 @@ tests:
           - {labels: '{alertname="QuillpathRequestsRejected"}', value: 1}
           - {labels: '{alertname="QuillpathStreamsUncredited"}', value: 1}
           - {labels: '{alertname="QuillpathIndexLagging"}', value: 1}
+          - {labels: '{alertname="QuillpathEngineMispredicted"}', value: 1}
           - {labels: '{alertname="QuillpathFirstTokenLate"}', value: 1}
           - {labels: '{alertname="QuillpathRefusing"}', value: 1}

@@ -3,11 +3,14 @@
 import contextlib
 import json
 import os
+import shutil
 import signal
 import socket
+import ssl
 import subprocess
 from pathlib import Path
 from urllib.parse import urlsplit
+from urllib.request import urlopen
 
 import pytest
 from clients import complete, expected, prompt_of, sources, text_of
@@ -184,3 +187,21 @@ def test_hosts_join_into_one_cluster():
             assert text_of(complete(routers[0], prompt)) == expected(prompt)
             eventually(lambda: routers[1].holders("acme", prompt), "the other router to hear")
             assert sources(complete(routers[1], prompt))["computed"] <= 16
+
+
+@pytest.mark.skipif(not shutil.which("openssl"), reason="needs openssl")
+def test_tls_reaches_every_node_through_variables(tmp_path, monkeypatch):
+    cert, key = tmp_path / "cert.pem", tmp_path / "key.pem"
+    make = "openssl req -x509 -newkey ed25519 -nodes -subj /CN=quillpath -days 1"
+    make += " -addext subjectAltName=DNS:quillpath,IP:127.0.0.1 -addext basicConstraints=CA:FALSE"
+    subprocess.run([*make.split(), "-out", cert, "-keyout", key], check=True)
+    files = {"TLS_CERT": cert, "TLS_KEY": key}
+    files |= {"CLUSTER_TLS_CERT": cert, "CLUSTER_TLS_KEY": key, "CLUSTER_TLS_CA": cert}
+    for name, file in files.items():
+        monkeypatch.setenv(f"QUILLPATH_{name}", str(file))
+    with up(*SMALL) as cluster:
+        url, body = f"{cluster.routers[0].url}/v1/completions", b'{"prompt": [1, 2, 3]}'
+        with urlopen(url, body, context=ssl.create_default_context(cafile=cert)) as response:
+            assert json.load(response)["choices"][0]["text"] == expected(
+                [1, 2, 3], tenant="default"
+            )

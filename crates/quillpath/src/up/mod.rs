@@ -19,7 +19,7 @@ use quillpath_server::tenants::Tenants;
 pub use args::{Args, EXAMPLES};
 pub use folder::{Node, Role, router_admins};
 
-use crate::cli::Cli;
+use crate::cli::{Cli, Command};
 use crate::client::AdminClient;
 use children::{Children, log_excerpt};
 use folder::Folder;
@@ -29,7 +29,7 @@ use ports::Ports;
 /// stores do.
 const DRAIN_ORDER: [(Role, Duration); 3] = [
     (Role::Router, Duration::from_secs(30)),
-    (Role::Worker, Duration::from_secs(15)),
+    (Role::Worker, Duration::from_secs(25)),
     (Role::Store, Duration::from_secs(10)),
 ];
 
@@ -77,9 +77,16 @@ impl Cluster {
         check(args)?;
         let client = AdminClient::new(args.hosts.admin_token_file.as_deref())?;
         let folder = Folder::open(&args.dir)?;
-        let (nodes, ports) = plan::plan(args, &folder)?;
-        for alike in nodes.chunk_by(|a, b| a.role == b.role) {
-            check_command_line(&alike[0])?;
+        let (mut nodes, ports) = plan::plan(args, &folder)?;
+        for alike in nodes.chunk_by_mut(|a, b| a.role == b.role) {
+            // Only the parsed flags tell whether --router-arg or a variable has asked for TLS.
+            if let Command::Router(router) = parse_command_line(&alike[0])?
+                && router.api.tls_cert.is_some()
+            {
+                for url in alike.iter_mut().filter_map(|router| router.url.as_mut()) {
+                    *url = url.replacen("http:", "https:", 1);
+                }
+            }
         }
 
         let mut cluster = Self { nodes, children: Children::new()?, folder, _ports: ports };
@@ -143,8 +150,8 @@ fn check(args: &Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn check_command_line(node: &Node) -> anyhow::Result<()> {
-    Cli::read(node.argv.iter().map(Into::into)).map(drop).map_err(|error| {
+fn parse_command_line(node: &Node) -> anyhow::Result<Command> {
+    Cli::read(node.argv.iter().map(Into::into)).map(|cli| cli.command).map_err(|error| {
         let text = error.to_string();
         let cause = text.split("\n\n").next().unwrap_or_default().trim_start_matches("error: ");
         anyhow!("a {} would not start: {cause}", node.role.as_str())

@@ -73,7 +73,7 @@ fn take_ports(args: &Args, claim: &mut Ports) -> anyhow::Result<Vec<u16>> {
     let for_routers = 3 * usize::from(args.routers);
     let for_others = 2 * (usize::from(args.workers) + usize::from(args.stores));
     let mut ports = if args.port == 0 { Vec::new() } else { claim.fix(args.port, for_routers)? };
-    let range = args.hosts.port_range.clone().map_or_else(ports::default_range, Ok)?;
+    let range = args.hosts.port_range.clone().unwrap_or_else(ports::default_range);
     ports.extend(claim.pick(range, for_routers + for_others - ports.len())?);
     Ok(ports)
 }

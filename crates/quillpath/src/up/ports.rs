@@ -96,13 +96,18 @@ impl Ports {
 }
 
 /// From 10,000 up to the kernel's ephemeral ports, or to those of Kubernetes' services.
-pub fn default_range() -> anyhow::Result<RangeInclusive<u16>> {
+pub fn default_range() -> RangeInclusive<u16> {
     let text = std::fs::read_to_string(EPHEMERAL_RANGE).unwrap_or_default();
-    let ephemeral = text.split_whitespace().next().and_then(|low| low.parse::<u16>().ok());
-    let end = ephemeral.filter(|&low| low > 10_000).with_context(|| {
-        format!("{EPHEMERAL_RANGE} leaves no ports above 10000 for servers; pass --port-range")
-    })?;
-    Ok(10_000..=end.min(30_000) - 1)
+    match text.split_whitespace().next().and_then(|low| low.parse::<u16>().ok()) {
+        Some(low @ 12_000..) => 10_000..=low.min(30_000) - 1,
+        _ => {
+            tracing::warn!(
+                "{EPHEMERAL_RANGE} leaves too few ports for servers, so an outgoing connection may \
+                 take a node's; reserve some and pass them as --port-range"
+            );
+            10_000..=29_999
+        }
+    }
 }
 
 #[cfg(test)]
@@ -116,7 +121,7 @@ mod tests {
     #[test]
     fn a_port_that_one_launcher_picked_is_not_picked_by_another_while_nothing_listens() {
         let mut first = ports();
-        let port = first.pick(default_range().unwrap(), 1).unwrap()[0];
+        let port = first.pick(default_range(), 1).unwrap()[0];
         let error = ports().pick(port..=port, 1).unwrap_err();
         assert!(error.to_string().contains("--port-range"), "{error}");
     }

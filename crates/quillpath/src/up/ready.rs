@@ -11,10 +11,12 @@ use super::{Node, Role};
 use crate::client::AdminClient;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
+const WARNING_INTERVAL: Duration = Duration::from_secs(15);
 
 /// Returns once every node says that it is ready, and every router credits every other node.
 pub async fn wait(nodes: &[Node], client: &AdminClient, limit: Duration) -> anyhow::Result<()> {
     let deadline = Instant::now() + limit;
+    let mut next_warning = Instant::now() + WARNING_INTERVAL;
     // Routers come last: they can only know of nodes that are up.
     let (routers, holders): (Vec<_>, Vec<_>) = nodes.iter().partition(|n| n.role == Role::Router);
     for node in holders.iter().chain(&routers) {
@@ -22,6 +24,10 @@ pub async fn wait(nodes: &[Node], client: &AdminClient, limit: Duration) -> anyh
             if Instant::now() >= deadline {
                 let excerpt = log_excerpt(&node.log);
                 bail!("{} was not ready within {limit:?}: {cause:#}\n{excerpt}", node.name);
+            }
+            if Instant::now() >= next_warning {
+                next_warning += WARNING_INTERVAL;
+                tracing::warn!("still waiting for {}; {}", node.name, log_excerpt(&node.log));
             }
             sleep(POLL_INTERVAL).await;
         }
