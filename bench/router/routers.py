@@ -114,6 +114,11 @@ def quillpath(rig: Rig, *flags: object) -> None:
     rig.await_router("/ready", bool, ADMIN_PORT)
 
 
+def unbatched(rig: Rig) -> None:
+    """By default a busy router lets a stream's tokens share a write. Peers write each at once."""
+    quillpath(rig, "--token-batch-ms=0")
+
+
 def nginx(rig: Rig) -> None:
     servers = "".join(f"server {url.removeprefix('http://')};" for url in rig.urls)
     uses = ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
@@ -224,6 +229,7 @@ SMG = ("smg", "--disable-tokenizer-autoload")
 NO_RETRIES = "--disable-retries"
 ROUTERS = [
     Router("quillpath", "ours", quillpath, TEXT + IDS),
+    Router("quillpath, no batching", "ours", unbatched, ("stream",)),
     Router("nginx", "floor", nginx, TEXT + IDS),
     Router("sglang-router", "cache-aware", cache_aware("sglang-router"), TEXT),
     Router(
