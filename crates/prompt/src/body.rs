@@ -57,9 +57,9 @@ pub struct StreamOptions {
 #[derive(Clone)]
 pub(crate) enum Input {
     Text(Arc<str>),
-    Ids(Vec<u32>),
+    Ids(Arc<[u32]>),
     UnreadIds(UnreadIds),
-    Chat(Chat),
+    Chat(Arc<Chat>),
 }
 
 #[derive(Deserialize)]
@@ -93,8 +93,8 @@ enum Stop {
 }
 
 impl Body {
-    /// Parsing a body longer than this, or beginning its prompt, would hold up other requests.
-    pub const HEAVY_BYTES: usize = 512 * 1024;
+    /// Parsing a body longer than this would hold up the other requests of an I/O thread.
+    pub const HEAVY_BYTES: usize = 384 * 1024;
 
     /// A fault inside a list of token ids may be found only when the prompt is encoded.
     pub fn parse(kind: Kind, bytes: Bytes) -> Result<Self, BadRequest> {
@@ -124,6 +124,17 @@ impl Body {
             input,
             bytes,
         })
+    }
+
+    /// Whether beginning its prompt would hold up the other requests of an I/O thread.
+    pub fn is_heavy(&self) -> bool {
+        // Rendering a message takes about as long as hashing this many bytes.
+        const MESSAGE_BYTES: usize = 2048;
+        let messages = match &self.input {
+            Input::Chat(chat) => chat.messages.len() + 4 * chat.tools.as_ref().map_or(0, Vec::len),
+            _ => 0,
+        };
+        self.bytes.len() + messages * MESSAGE_BYTES > Self::HEAVY_BYTES
     }
 }
 
@@ -199,7 +210,7 @@ impl Fields {
             let problem = "needs `add_generation_prompt` to be false";
             return Err(BadRequest::field("continue_final_message", problem));
         }
-        Ok(Input::Chat(chat))
+        Ok(Input::Chat(chat.into()))
     }
 
     fn max_tokens(&self) -> Result<Option<u32>, BadRequest> {
@@ -310,6 +321,6 @@ impl<'de> Visitor<'de> for ItemVisitor {
                 }
             }
         }
-        Ok(Item::Prompt(Input::Ids(ids)))
+        Ok(Item::Prompt(Input::Ids(ids.into())))
     }
 }

@@ -7,12 +7,12 @@ use std::fmt;
 use std::sync::Arc;
 
 use minijinja::Value;
-use minijinja::value::Serde;
+use minijinja::value::{Enumerator, Object, Serde};
 use serde::de::{self, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::Map;
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(crate) struct Chat {
     pub messages: Vec<Message>,
     pub tools: Option<Vec<Tool>>,
@@ -79,7 +79,25 @@ impl Message {
             fields.push(("tool_call_id", id.into()));
         }
         fields.extend(self.name.iter().map(|name| ("name", name.into())));
-        Value::from_pairs(fields)
+        Value::from_object(Record(fields))
+    }
+}
+
+/// A map of a few fixed keys. A chat can have hundreds, and a hash table for each is slow.
+#[derive(Debug)]
+struct Record(Vec<(&'static str, Value)>);
+
+impl Object for Record {
+    fn get_value(self: &Arc<Self>, key: &Value) -> Option<Value> {
+        self.get_value_by_str(key.as_str()?)
+    }
+
+    fn get_value_by_str(self: &Arc<Self>, key: &str) -> Option<Value> {
+        self.0.iter().find(|(name, _)| *name == key).map(|(_, value)| value.clone())
+    }
+
+    fn enumerate(self: &Arc<Self>) -> Enumerator {
+        Enumerator::Values(self.0.iter().map(|&(name, _)| name.into()).collect())
     }
 }
 
@@ -90,7 +108,7 @@ pub(crate) struct Content(pub Vec<Arc<str>>);
 impl Content {
     fn to_value(&self, format: ContentFormat) -> Value {
         let part = |text: &Arc<str>| {
-            Value::from_pairs([("type", Value::from("text")), ("text", text.into())])
+            Value::from_object(Record(vec![("type", "text".into()), ("text", text.into())]))
         };
         match (format, &self.0[..]) {
             (ContentFormat::Text, [text]) => text.into(),

@@ -68,7 +68,7 @@ impl Tokenizer {
     pub fn encode(&self, body: &Body) -> Result<Vec<u32>, BadRequest> {
         let tokens = match &body.input {
             Input::Text(text) => self.tokens(text, body.add_special_tokens)?,
-            Input::Ids(ids) => ids.clone(),
+            Input::Ids(ids) => ids.to_vec(),
             Input::UnreadIds(ids) => ids.read(0..ids.bytes().len())?,
             Input::Chat(chat) => self.tokens(&self.render(chat)?, body.add_special_tokens)?,
         };

@@ -114,7 +114,10 @@ pub struct Api {
     limits: Limits,
     tenants: Tenants,
     intake: Intake,
-    offload: Offload,
+    /// For parsing and hashing long bodies, which even a prompt that is remembered needs.
+    readers: Offload,
+    /// For text that is new. It has a line of its own, so that it never delays a hit.
+    tokenisers: Offload,
     batching: Batching,
     default_encoder: Encoder,
     model_encoders: Vec<(String, Encoder)>,
@@ -142,6 +145,8 @@ impl Api {
             args.request_mib.map_or_else(default_request_bytes, |mib| (mib as usize) << 20);
         let listener = http::bind(args.http)
             .with_context(|| format!("cannot listen for clients on {}", args.http))?;
+        // So that cold prompts cannot starve the streams in flight.
+        let half_the_cores = std::thread::available_parallelism()?.get().div_ceil(2);
         Ok(Arc::new(Self {
             address: listener.local_addr()?,
             listener: Mutex::new(Some(listener)),
@@ -154,8 +159,8 @@ impl Api {
             },
             tenants,
             intake: Intake::new(request_bytes, BODY_TIME),
-            // Half the cores, so that cold prompts cannot starve the streams in flight.
-            offload: Offload::new(std::thread::available_parallelism()?.get().div_ceil(2)),
+            readers: Offload::new(half_the_cores),
+            tokenisers: Offload::new(half_the_cores),
             batching: Batching::new(Duration::from_millis(args.token_batch_ms.into())),
             default_encoder,
             model_encoders,

@@ -151,12 +151,12 @@ impl<B: Backend> Service<B> {
             let tokens = tokenizer.encode(&body)?;
             Ok(super::format::token_list(&tokens))
         };
-        self.api.offload.run(tenant, is_heavy, work).await.map(reply::json)
+        self.api.tokenisers.run(tenant, is_heavy, work).await.map(reply::json)
     }
 
     async fn parse(&self, tenant: &Tenant, kind: Kind, bytes: Bytes) -> Result<Body, ApiError> {
         let is_heavy = bytes.len() > Body::HEAVY_BYTES;
-        self.api.offload.run(tenant, is_heavy, move || Body::parse(kind, bytes)).await
+        self.api.readers.run(tenant, is_heavy, move || Body::parse(kind, bytes)).await
     }
 
     fn model(&self, body: &Body) -> Result<Arc<ModelSpec>, ApiError> {
@@ -191,14 +191,15 @@ impl<B: Backend> Service<B> {
         namespace: &Namespace,
     ) -> Result<Prompt, ApiError> {
         let (encoder, tenant) = (self.api.encoder(&model.name), &namespace.tenant);
-        if body.bytes.len() > Body::HEAVY_BYTES {
+        let pending = if body.is_heavy() {
             let (encoder, body) = (encoder.clone(), body.clone());
             let (model, namespace) = (model.clone(), namespace.clone());
-            let work = move || encoder.prompt(&body, &model, &namespace);
-            return self.api.offload.run(tenant, true, work).await;
-        }
-        let pending = encoder.begin(body, model, namespace)?;
-        self.api.offload.run(tenant, pending.is_heavy(), move || pending.finish()).await
+            let work = move || encoder.begin(&body, &model, &namespace);
+            self.api.readers.run(tenant, true, work).await?
+        } else {
+            encoder.begin(body, model, namespace)?
+        };
+        self.api.tokenisers.run(tenant, pending.is_heavy(), move || pending.finish()).await
     }
 
     async fn prepare(
