@@ -12,6 +12,7 @@ from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
+from select import select
 from typing import Any
 
 import cluster
@@ -59,7 +60,7 @@ class Rig(ExitStack):
 
     def start_workers(self, *commands: list[object]) -> None:
         for process in [self.spawn(*argv, stdout=subprocess.PIPE) for argv in commands]:
-            if not process.stdout.readline():
+            if not (select([process.stdout], [], [], 120)[0] and process.stdout.readline()):
                 raise RuntimeError(f"the workers did not start: {self.log_ending()}")
 
     def start_engines(self) -> None:
@@ -224,12 +225,14 @@ class Router:
 
 
 CHAT, IDS = ("own message", "same message", "new chat"), ("ids", "new ids")
+SEEN = ("own message", "same message", "ids")
 TEXT = (*CHAT, "stream")
 SMG = ("smg", "--disable-tokenizer-autoload")
 NO_RETRIES = "--disable-retries"
 ROUTERS = [
     Router("quillpath", "ours", quillpath, TEXT + IDS),
     Router("quillpath, no batching", "ours", unbatched, ("stream",)),
+    Router("quillpath, no memo", "ablation", lambda rig: quillpath(rig, "--memo-mib=0"), SEEN),
     Router("nginx", "floor", nginx, TEXT + IDS),
     Router("sglang-router", "cache-aware", cache_aware("sglang-router"), TEXT),
     Router(
