@@ -87,9 +87,11 @@ class Tap:
             connecting = asyncio.open_connection(host, port, local_addr=(source, 0))
             from_router, router_writer = await asyncio.wait_for(connecting, 3)
             copying = asyncio.create_task(to_node())
-            with contextlib.closing(router_writer):
+            try:
                 await self.to_router(reader, router_writer)
-            await copying
+            finally:
+                copying.cancel()
+                router_writer.close()
 
 
 async def main(source: str, *routes: str) -> None:
