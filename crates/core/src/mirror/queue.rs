@@ -215,8 +215,15 @@ impl Queue {
         self.time_for(self.jobs.values().map(Job::given).sum())
     }
 
-    pub fn leave(&mut self, ticket: Ticket) {
-        self.jobs.remove(&ticket);
+    pub fn leave(&mut self, now: Time, ticket: Ticket) {
+        let Some(job) = self.jobs.remove(&ticket) else { return };
+        let Some(running) = &job.running else { return };
+        // An engine so slow that every long prompt is given up on would otherwise teach nothing.
+        let took = now - running.sent.max(self.free_since);
+        if took > 2 * self.time_for(job.given()) + Duration::from_secs(3) {
+            self.free_since = now;
+            self.learn(job.given(), took);
+        }
     }
 
     fn short_seconds(&self, now: Time) -> f32 {

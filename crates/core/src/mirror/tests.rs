@@ -346,7 +346,7 @@ fn hits_pass_between_the_slices_of_a_cold_prompt() {
     assert_eq!(next(&mut queue, 2), Some((hit, Turn::Whole { cached: 0 })));
     queue.computed(at(100), cold);
     assert_eq!(next(&mut queue, 100), Some((cold, Turn::Slice { cached: 1024, to: 2048 })));
-    queue.leave(cold);
+    queue.leave(at(200), cold);
     assert_eq!(next(&mut queue, 200).unwrap().0, later);
 }
 
@@ -366,10 +366,19 @@ fn the_engines_speed_is_learnt_and_decides_refusals() {
     next(&mut queue, 0);
     let took = queue.computed(at(2000), first).unwrap();
     queue.learn(2000, took);
-    queue.leave(first);
+    queue.leave(at(2000), first);
     assert!((1000.0..1100.0).contains(&queue.load(at(2000)).paces.compute));
     admit(&mut queue, 2000, 4000, 0).unwrap();
     assert_eq!(admit(&mut queue, 2000, 4000, 3000), None);
+}
+
+#[test]
+fn a_prompt_that_was_given_up_on_shows_that_the_engine_is_slow() {
+    let mut queue = Queue::default();
+    let late = admit(&mut queue, 0, 2000, 0).unwrap();
+    next(&mut queue, 0);
+    queue.leave(at(9000), late);
+    assert!(queue.time_for(2000) > Duration::from_secs(8));
 }
 
 #[test]

@@ -22,6 +22,8 @@ use crate::uplink::RouterLink;
 
 /// How long a router may take to send a prompt's tokens before the prompt goes whole.
 const TOKENS_WAIT: Duration = Duration::from_millis(500);
+/// A prompt that needs more compute than this has that time added to its deadline.
+const SMALL_PROMPT: Duration = Duration::from_secs(3);
 /// The longest silence within a stream.
 const STALL: Duration = Duration::from_secs(9);
 /// An unstreamed answer shows nothing until it is complete, so each token extends its deadline.
@@ -40,7 +42,7 @@ pub struct Job {
 impl Drop for Job {
     fn drop(&mut self) {
         self.bridge.change(|state| {
-            state.queue.leave(self.ticket);
+            state.queue.leave(now(), self.ticket);
             state.turns.remove(&self.ticket);
             state.jobs.remove(&(self.router.id(), self.id));
         });
@@ -81,7 +83,9 @@ impl Job {
 
     /// Returns the job's last update.
     async fn serve(&mut self, tokens: oneshot::Receiver<Vec<u32>>) -> anyhow::Result<Update> {
-        let deadline = Instant::now() + self.relay.terms.deadline;
+        let own = self.bridge.state.lock().queue.time_for(self.uncached());
+        let set_aside = if own > SMALL_PROMPT { own } else { Duration::ZERO };
+        let deadline = Instant::now() + self.relay.terms.deadline + set_aside;
         let salt = self.bridge.state.lock().mirror.salt(&self.relay.namespace);
         let request = Outgoing::new(&self.relay.body, salt.as_deref())?;
         let Ok(forecast) = timeout_at(deadline, self.take_turns(tokens, salt.as_deref())).await
@@ -134,13 +138,16 @@ impl Job {
         }
     }
 
+    fn uncached(&self) -> u32 {
+        self.relay.prompt_tokens.saturating_sub(self.relay.expected_cached)
+    }
+
     async fn tokens_to_slice(&self, tokens: oneshot::Receiver<Vec<u32>>) -> Option<Vec<u32>> {
-        let uncached = self.relay.prompt_tokens.saturating_sub(self.relay.expected_cached);
         let is_worthwhile = {
             let state = self.bridge.state.lock();
             // Slices of the wrong tokens would be wasted.
             let agreed = state.alarm.raised() != Some(Cause::PromptLength);
-            agreed && state.queue.is_long(uncached) && state.queue.is_shared(now())
+            agreed && state.queue.is_long(self.uncached()) && state.queue.is_shared(now())
         };
         is_worthwhile.then(|| self.router.send(self.id, Update::NeedTokens))?;
         let tokens = timeout(TOKENS_WAIT, tokens).await.ok()?.ok()?;
@@ -249,7 +256,7 @@ impl Job {
     fn leave_queue(&self) -> Duration {
         self.bridge.change(|state| {
             let took = state.queue.computed(now(), self.ticket);
-            state.queue.leave(self.ticket);
+            state.queue.leave(now(), self.ticket);
             took.unwrap_or_default()
         })
     }

@@ -16,7 +16,7 @@ const INTERVAL: Duration = Duration::from_millis(400);
 /// How long a socket may take to connect, or a replay to bring its next batch.
 const PATIENCE: Duration = Duration::from_secs(1);
 /// A longer reply is applied as far as it has come, and the next probe goes on from there.
-const MAX_REPLY_BYTES: usize = 64 << 20;
+const MAX_REPLY_BYTES: usize = 16 << 20;
 /// How long the engine may go without a scheduler step before it is given one.
 const IDLE: Duration = Duration::from_secs(2);
 
@@ -108,8 +108,11 @@ impl Bridge {
                     self.metrics.losses.inc();
                 }
                 Some(Verdict::Unreadable(error)) => {
-                    tracing::warn!("{error}");
-                    self.metrics.losses.inc();
+                    // If one batch is in an unknown format, so will the rest be.
+                    let losses = self.metrics.losses.inc() + 1;
+                    if losses.is_power_of_two() {
+                        tracing::warn!("{error}");
+                    }
                 }
             }
             self.refresh();
