@@ -1,6 +1,7 @@
 """Starts each router over its fleet. Every fleet has a network namespace, so ports are fixed."""
 
 import os
+import resource
 import secrets
 import subprocess
 from collections.abc import Callable
@@ -28,6 +29,9 @@ class Fleet:
     """Processes that end with the namespace that they were started in."""
 
     def __init__(self, folder: Path, workers: int) -> None:
+        resource.setrlimit(
+            resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2
+        )
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
         self.folder, self.workers = folder, workers
         self.log = (folder / "log").open("w")
@@ -187,7 +191,7 @@ def tuned_smg(fleet: Fleet) -> None:
 
 
 def hashing(fleet: Fleet) -> None:
-    fleet.start_front(f"--hash-bound={2 if fleet.is_improved else 8}")
+    fleet.start_front(f"--hash-slack={4 if fleet.is_improved else 100}")
 
 
 @dataclass

@@ -36,9 +36,10 @@ pub struct Args {
     #[arg(long, value_delimiter = ',', required = true)]
     engines: Vec<String>,
 
-    /// Hash the prompt's opening, and pass over engines with this multiple of the mean load
-    #[arg(long, value_name = "FACTOR", conflicts_with = "dynamo")]
-    hash_bound: Option<f64>,
+    /// Hash the prompt's opening, and pass over engines with so many open requests more than 1.25
+    /// times the mean
+    #[arg(long, value_name = "REQUESTS", conflicts_with = "dynamo")]
+    hash_slack: Option<f64>,
 
     /// Ask this Dynamo selection service, whose worker ids are positions in --engines
     #[arg(long, value_name = "URL")]
@@ -106,14 +107,14 @@ impl Front {
         }
         let Fields { model, prompt } = serde_json::from_slice(&body)?;
         let id = self.requests.fetch_add(1, Relaxed);
-        let engine = match (&self.args.dynamo, self.args.hash_bound) {
+        let engine = match (&self.args.dynamo, self.args.hash_slack) {
             (Some(dynamo), _) => {
                 let question = format!(
                     r#"{{"model_name":{model},"selection_id":"{id}","token_ids":{prompt}}}"#
                 );
                 self.ask_dynamo(dynamo, question).await?
             }
-            (None, Some(factor)) => self.hash(prompt.get().as_bytes(), factor),
+            (None, Some(slack)) => self.hash(prompt.get().as_bytes(), slack),
             (None, None) => id % self.open.len(),
         };
         self.open[engine].fetch_add(1, Relaxed);
@@ -132,11 +133,11 @@ impl Front {
     }
 
     /// Rendezvous hashing with bounded loads.
-    fn hash(&self, prompt: &[u8], factor: f64) -> usize {
+    fn hash(&self, prompt: &[u8], slack: f64) -> usize {
         let key = xxh3_64(&prompt[..prompt.len().min(HASHED_BYTES)]);
         let open: Vec<usize> = self.open.iter().map(|count| count.load(Relaxed)).collect();
         let mean = (open.iter().sum::<usize>() + 1) as f64 / open.len() as f64;
-        let has_room = |&engine: &usize| (open[engine] as f64) < (factor * mean).ceil();
+        let has_room = |&engine: &usize| (open[engine] as f64) < 1.25 * mean + slack;
         let weight = |engine: &usize| xxh3_64_with_seed(&engine.to_le_bytes(), key);
         (0..open.len()).filter(has_room).max_by_key(weight).unwrap_or(0)
     }

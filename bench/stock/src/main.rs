@@ -11,6 +11,7 @@ use std::net::SocketAddr;
 use axum::extract::DefaultBodyLimit;
 use axum::serve::ListenerExt;
 use clap::Parser;
+use tokio::runtime::Builder;
 
 #[derive(Parser)]
 enum Command {
@@ -20,11 +21,15 @@ enum Command {
     Front(front::Args),
 }
 
-#[tokio::main(flavor = "current_thread")]
-async fn main() -> anyhow::Result<()> {
+fn main() -> anyhow::Result<()> {
+    let runtime = |builder: &mut Builder| builder.enable_all().build();
     match Command::parse() {
-        Command::Engine(args) => engine::run(args).await,
-        Command::Front(args) => front::run(args).await,
+        Command::Engine(args) => {
+            runtime(&mut Builder::new_current_thread())?.block_on(engine::run(args))
+        }
+        Command::Front(args) => {
+            runtime(Builder::new_multi_thread().worker_threads(4))?.block_on(front::run(args))
+        }
     }
 }
 
