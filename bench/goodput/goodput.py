@@ -40,14 +40,15 @@ class Trial:
     engines: str
     workload: str
     seed: int
-    # A rate that is known to be close to the answer.
-    near: float = 0
+    # One rate that is known to be close to the answer, or several to try with no search.
+    rates: tuple[float, ...] = ()
 
 
 def search_flags(trial: Trial, args: argparse.Namespace) -> list[str]:
     """Climbs from below, since an engine that never refuses takes long to recover from overload."""
-    if trial.near:
-        return ["--search", f"--rate={trial.near:.1f}"]
+    if any(trial.rates):
+        rates = ",".join(f"{rate:.1f}" for rate in trial.rates)
+        return [f"--rate={rates}", *["--search"] * (len(trial.rates) == 1)]
     share = CONTESTANTS[trial.contestant].first_share[trial.engines == "improved"]
     return ["--search", f"--ramp-from={share * WORKLOADS[trial.workload] * args.workers:.1f}"]
 
@@ -144,7 +145,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--quick", action="store_true", help="4 workers, steps of 10 s, and the best peer alone")
     add("--faults", action="store_true", help="instead, break bridged engines under load")
     add("--routers", type=names, help=f"from {', '.join(CONTESTANTS)}")
-    add("--only", type=names, default=[], help="runs, as WORKLOAD/ENGINES/ROUTER[/RATE TO TRY]")
+    add("--only", type=names, default=[], help="runs, as WORKLOAD/ENGINES/ROUTER[/RATE..]")
     add("--engines", type=names, default=ENGINES, help="stock, improved or both")
     add("--workloads", type=names, default=list(WORKLOADS))
     add("--workers", type=int, default=24)
@@ -196,8 +197,8 @@ def main() -> None:
         for engines in (["own"] if CONTESTANTS[name].has_own_workers else args.engines)
     ]
     if args.only:
-        wanted = [f"{trial}/0".split("/") for trial in args.only]
-        first = [Trial(w[2], w[1], w[0], args.seed, float(w[3])) for w in wanted]
+        wanted = [trial.split("/") for trial in args.only]
+        first = [Trial(w[2], w[1], w[0], args.seed, tuple(map(float, w[3:]))) for w in wanted]
     with ThreadPoolExecutor(args.jobs) as pool:
         results = list(pool.map(lambda trial: run(trial, args), first))
         best = {(*where, name) for where, (_, name) in best_peers(results).items()}
