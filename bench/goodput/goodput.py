@@ -204,7 +204,11 @@ def main() -> None:
         best = {(*where, name) for where, (_, name) in best_peers(results).items()}
         again = [
             Trial(
-                t.contestant, t.engines, t.workload, args.seed + repeat, best_step(r)["base_rate"]
+                t.contestant,
+                t.engines,
+                t.workload,
+                args.seed + repeat,
+                (best_step(r)["base_rate"],),
             )
             for repeat in range(1, args.repeats)
             for t, r in zip(first, results, strict=True)
