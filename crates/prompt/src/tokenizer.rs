@@ -5,6 +5,7 @@ use std::path::Path;
 use std::{fs, io};
 
 use anyhow::{Context, anyhow};
+use quillpath_core::MAX_PROMPT_TOKENS;
 use serde::Deserialize;
 use serde_json::Value;
 use tokenizers::{EncodeOptions, Override};
@@ -104,11 +105,29 @@ impl Tokenizer {
         template.render(chat)
     }
 
+    /// One word of 16 MiB takes seconds to tokenise, so this counts in slices and stops early. A
+    /// slice's end adds a few tokens at most, and the margin allows for over a hundred at each.
+    fn refuse_if_far_too_long(&self, mut text: &str) -> Result<(), BadRequest> {
+        let mut count = 0;
+        while !text.is_empty() {
+            let slice;
+            (slice, text) = text.split_at(text.floor_char_boundary(64 * 1024));
+            count += self.tokens(slice, false)?.len();
+            if count > MAX_PROMPT_TOKENS + MAX_PROMPT_TOKENS / 8 {
+                return Err(BadRequest::too_long());
+            }
+        }
+        Ok(())
+    }
+
     pub(crate) fn tokens(
         &self,
         text: &str,
         add_special_tokens: bool,
     ) -> Result<Vec<u32>, BadRequest> {
+        if text.len() > 6 * MAX_PROMPT_TOKENS {
+            self.refuse_if_far_too_long(text)?;
+        }
         let mut options = EncodeOptions::default().with_add_special_tokens(add_special_tokens);
         (options.padding, options.truncation) = (Override::Off, Override::Off);
         let mut tokens = Vec::with_capacity(text.len() / 3);

@@ -119,10 +119,21 @@ fn a_list_of_one_prompt_is_that_prompt() {
 }
 
 #[test]
+fn a_prompt_of_exactly_the_limit_is_served_however_long_its_tokens() {
+    let encoder = Encoder::new(Arc::new(embedded()), 1 << 20);
+    let body = json!({"prompt": " response".repeat(MAX_PROMPT_TOKENS)}).to_string();
+    let body = Body::parse(Kind::Completion, body.into()).unwrap();
+    let prompt = encoder.prompt(&body, &ModelSpec::light("m"), &Namespace::new("t", "")).unwrap();
+    assert_eq!(prompt.token_count(), MAX_PROMPT_TOKENS);
+    assert_eq!(prompt.all_tokens(), encoder.tokenizer().encode(&body).unwrap());
+}
+
+#[test]
 fn bad_requests_name_their_cause() {
     let encoder = Encoder::new(Arc::new(embedded()), 1 << 20);
     let long_ids = json!({"prompt": vec![1; MAX_PROMPT_TOKENS + 1]}).to_string();
     let long_text = json!({"prompt": " x".repeat(MAX_PROMPT_TOKENS + 1)}).to_string();
+    let long_word = json!({"prompt": "q".repeat(16_000_000)}).to_string();
     let long_value = json!({"prompt": "a", "stream": "é".repeat(9999)}).to_string();
     let image = r#"{"messages": [{"role": "user", "content": [{"type": "image_url"}]}]}"#;
     for (kind, body, cause) in [
@@ -142,6 +153,7 @@ fn bad_requests_name_their_cause() {
         (Kind::Completion, &long_value, "expected a boolean"),
         (Kind::Completion, &long_ids, "262144"),
         (Kind::Completion, &long_text, "262144"),
+        (Kind::Completion, &long_word, "262144"),
         (Kind::Chat, r#"{"messages": []}"#, "empty"),
         (Kind::Chat, r#"{"messages": [{"content": "a"}]}"#, "`messages[0]`: missing field `role`"),
         (Kind::Chat, image, "`image_url`"),

@@ -105,6 +105,11 @@ async fn sample(metrics: Arc<Metrics>) {
 impl Parts {
     fn export(&self, scrape: &mut Scrape) -> fmt::Result {
         self.metrics.export(scrape)?;
+        scrape.gauge(
+            "memo_bytes",
+            "Memory that the prompt memo uses",
+            self.api.memo_bytes() as f64,
+        )?;
         // A series for each worker from each router would number tens of thousands.
         let loads = self.dispatcher.loads();
         let queues =

@@ -176,6 +176,11 @@ impl Api {
         own.map_or(&self.default_encoder, |(_, encoder)| encoder)
     }
 
+    pub fn memo_bytes(&self) -> usize {
+        let own = self.model_encoders.iter().map(|(_, encoder)| encoder);
+        own.chain([&self.default_encoder]).map(Encoder::memo_bytes).sum()
+    }
+
     /// Serves until `stop`, and returns once the requests in flight have ended. Call it once.
     pub async fn serve(
         self: &Arc<Self>,
