@@ -63,7 +63,9 @@ def check_text(record: Record, request: Row, answer: str, verdict: Verdict) -> N
     prompt, where = length(request["segments"]), record.when(request["at"])
     if not answer.startswith(text) or (last["end"] == "whole" and text != answer):
         verdict.count("wrong")
-        verdict.breach("answers", f"a wrong answer {where}: {text[-27:]!r} ends {len(text)} characters")
+        verdict.breach(
+            "answers", f"a wrong answer {where}: {text[-27:]!r} ends {len(text)} characters"
+        )
         # Only the blocks decide an answer's first token, so a wrong one was made of wrong blocks.
         cached = [a["sources"] for a in attempts if a["text"] and a["sources"]["computed"] < prompt]
         if cached and text[:TOKEN_CHARACTERS] != answer[:TOKEN_CHARACTERS]:

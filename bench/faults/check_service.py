@@ -12,6 +12,7 @@ FAIR_SHARE_ANSWERED = 0.9
 RECOVERY_SECONDS = 2
 BACK_IN_SERVICE = 0.95
 WINDOW_SECONDS = 4
+MOST_ATTEMPTS = 1.1
 
 
 def check(record: Record, verdict: Verdict) -> None:
@@ -24,6 +25,8 @@ def check(record: Record, verdict: Verdict) -> None:
             check_back(record, "overload", fault.end + RECOVERY_SECONDS, requests, verdict)
         elif fault.name == "cold start":
             check_back(record, "cold_start", fault.end - WINDOW_SECONDS, requests, verdict)
+    for jobs in record.rows["jobs"]:
+        check_attempts(record, jobs, verdict)
     for audit in record.rows["audit"]:
         verdict.count("audits")
         if not audit["ok"]:
@@ -71,6 +74,17 @@ def check_overload(record: Record, fault: Fault, requests: list[Row], verdict: V
         at_least(record, name, value, least, fault.start, verdict)
 
 
+def check_attempts(record: Record, jobs: Row, verdict: Verdict) -> None:
+    """A slow fleet must not multiply its work. Requests refused at once reached no worker."""
+    attempts = (
+        a for r in between(record.requests, jobs["start"], jobs["end"]) for a in r["attempts"]
+    )
+    taken = sum(a["end"] != "refused" or a["ended"] - a["sent"] > 1 for a in attempts)
+    verdict.worst("slow_fleet_jobs_a_request", each := jobs["taken"] / taken)
+    if each > MOST_ATTEMPTS:
+        verdict.breach("service", f"a slow fleet took {each:.2f} jobs for each request")
+
+
 def check_back(record: Record, name: str, at: float, requests: list[Row], verdict: Verdict) -> None:
     share = answered(between(requests, at, at + WINDOW_SECONDS))
     at_least(record, f"answered_after_{name}", share, BACK_IN_SERVICE, at, verdict)
@@ -79,6 +93,6 @@ def check_back(record: Record, name: str, at: float, requests: list[Row], verdic
 def at_least(
     record: Record, name: str, value: float, least: float, at: float, verdict: Verdict
 ) -> None:
-    verdict.figures[name] = min(verdict.figures.get(name, value), round(value, 3))
+    verdict.figures[name] = round(min(verdict.figures.get(name, value), value), 3)
     if value < least:
         verdict.breach("service", f"{name} was {value:.3f}, under {least}, {record.when(at)}")

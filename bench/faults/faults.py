@@ -118,7 +118,9 @@ class Faults:
                 async with self.paused([node], "pause"):
                     await self.evict(marker.worker) if marker.worker else None
                     await self.hold()
-                await asyncio.sleep(1)
+                # All that its clients sent meanwhile comes at once: seconds of the fleet's work.
+                with self.during(Fault("burst from a woken router", room=False)):
+                    await asyncio.sleep(1)
 
     async def drain(self, role: str) -> None:
         async with self.victim(role) as node:
@@ -301,8 +303,8 @@ class Faults:
             start, before = time.time(), await set_speed(0.4)
             await asyncio.sleep(12)
             jobs = await set_speed(1) - before
-        each = jobs / (self.traffic.rate * (time.time() - start))
-        self.audit("service", "a slow fleet makes about one attempt a request", each <= 1.1, each)
+        self.watch.recorder.write("jobs", start=start, end=time.time(), taken=jobs)
+        await asyncio.sleep(5)
 
     @contextlib.asynccontextmanager
     async def quiet(self) -> AsyncIterator[None]:
