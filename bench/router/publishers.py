@@ -49,6 +49,7 @@ async def serve_vllm(port: int) -> None:
             "token_ids": tokens,
             "block_size": BLOCK_TOKENS,
             "lora_id": None,
+            "lora_name": None,
             "medium": "GPU",
         }
         batch = msgspec.msgpack.encode([time.time(), [event], 0])
