@@ -1,0 +1,72 @@
+# The index
+
+Every router holds all 480 million entries and applies 12 million updates a second, while route decisions read it from several threads. Current figures are in docs/benchmarks/index.md. Those here were taken along the way on 32-core AMD EPYC virtual machines: "quiet" means that nothing else ran, and otherwise the load average was 20 to 70.
+
+## The plain version, and why it had to go
+
+The first index (3eae006, in `baseline`) was a radix tree of runs behind one lock. It worked out credit at lookup, by carrying every holder along the path, which made holes trivially safe. With only 240 workers of 48,000 blocks its lookups took 28 µs at p50, 303 µs at p99 under updates, and 2.5 ms during resynchronisation. The present one takes 2.9, 5.5 and 29 µs there. Memory was already right, since range events do that. The costs were the step per holder, the step per block and the lock.
+
+## Let the writer deal with holes
+
+Holes are rare and lookups are not, so the work moved to the writer, as one rule: **a worker is listed for a block only while it is listed for all before it.** An eviction that cuts below a child first moves the child and its descendants out of the tree, into the worker's private state. They come back when a block with the missing hint is stored, under whatever extent id.
+
+More followed from that rule than we expected:
+
+- A holding is one number, its length from the run's start. Four bytes hold it and the worker, and a sorted list of them gives the deepest workers with no step per holder.
+- Any one run gives a true overlap. So a reader never needs a consistent view of a path, and holds one lock at a time.
+- A child's holders hold its parent too, so parents need no reference counts. Chained keys name their ancestry, so they need no child tables either. The tree is one hash table from first hint to run.
+
+The last point is why one tenant is no slower than many: adding a child to the system prompt touches none of its memory but a counter. It also avoids a limit that we met in SMG's index, which panicked while growing one run's table of children when we gave a prefix 900,000 tails.
+
+Chained keys also mean that if one block matches, all before it do. A writer that follows an existing run compares one hint an event, and a reader searches.
+
+The catch is that a new block could go in two places: at its parent's end, or in a run of its own. Two writers could do one each. They decide under a lock for that hint, which readers never take. Removing that lock makes `threads_that_share_runs_each_see_their_own_worker_exactly` fail at once. There is no `unsafe`.
+
+## Keeping readers clear of writers
+
+All six ways are in ef32419. Quiet, 2,400 workers of 48,000 blocks, 12 million updates a second, three runs each. "Resync" has one more thread forgetting and rebuilding a tenth of the workers as fast as it can.
+
+| Way | CPU, ns an update | GB | p99, µs | p99.9, µs | Resync p99, µs |
+|---|---|---|---|---|---|
+| One lock, held for a batch or a lookup | 3.9 to 5.5 | 0.38 | 13 to 42 | 66 to 110 | 590 to 1,120 |
+| One lock, held for one run at a time | 2.7 to 3.4 | 0.37 | 10 to 93 | 116 to 234 | 181 to 210 |
+| Two copies, readers on the one not being written | 6.8 to 11.1 | 0.70 | 5.4 to 7.5 | 21 to 29 | 7.9 to 14.6 |
+| **16,384 shards, each with a lock** | 3.4 to 4.2 | 0.38 | 5.4 to 6.3 | 8.8 to 10.2 | 5.3 to 11.6 |
+| 1,024 shards | 2.2 to 4.0 | 0.37 | 3.3 to 7.2 | 5.5 to 12.0 | 8.4 to 9.9 |
+| 16,384 shards, spinning before sleep | 2.4 to 4.1 | 0.38 | 4.4 to 22‡ | 6.6 to 44‡ | 7.2 to 7.9 |
+
+‡ Probably the timer tick; see below.
+
+We guessed that one lock might do, since the writer is busy for a twentieth of the time. But a twentieth is well inside a p99, and a reader that sleeps takes tens of microseconds to wake. Two copies bought nothing over shards for twice the memory and CPU. The three sharded ways cannot be told apart, so we kept the one with no code of its own and the smallest tables: a shard of a few hundred runs grows with no pause worth the name.
+
+Locks do have a price. On a machine with two or three runnable threads to a core, the resync p99 swung between 11 and 150 µs, as we read it because a writer is descheduled while it holds a popular run. Optimistic reads, as in SMG, would cure that, but need hand-managed arenas, and the real router resynchronises far more slowly than this loop. We did not build them.
+
+## Lookups are cache misses
+
+The profile showed almost nothing but misses: the lock's line, the table's control bytes, the run, its hints. The hard shape was the one with no sharing, where SMG has no holders to report and streams through 18 KB of hashes quickly. At first we were only 1.5 times better there at p99 (quiet, 3.4 µs against 5.0).
+
+| Change | p99 with no sharing, side by side, µs |
+|---|---|
+| Search back from the end first; copy a few holders into the lookup instead of locking again (c18872c) | 5.2 → 4.4 |
+| A run knows its last branch, so a leaf needs no probe for a child; the first round of the search covers the last nine cache lines (20f8993) | 4.2 → 3.2, and 3.5 → 2.9 |
+
+Quiet, it is now 2.7 µs, and 2.4 to 3.0 times better.
+
+## The store tier
+
+One flat set of chunk marks for all stores: 8 bytes an entry, 0.6 GB for 30 million. Inserting them one lock at a time cost 270 to 380 ns each, or 8 to 11 s of a router's restart. Sorting an event's marks by shard did little by itself at 8,000 marks an event (316 ns). With 1,024 shards it gave 185 ns, and with 256 it gave 154; we kept 1,024, because a table that doubles stops that shard's readers. The scorer asks how far the store reaches once for each candidate, so a lookup remembers its chunks: 7 µs the first time, 0.1 µs after.
+
+## The memory limit
+
+Refusing the stream at the limit, as the plain version did, asks for a snapshot that cannot fit. Now new blocks are dropped and evictions are obeyed. The index then knows a prefix of each extent, so any later event that misses what it knows can be ignored safely. Once use falls below three quarters of the limit, it asks for a snapshot of each holder that lost something.
+
+## Mistakes in the benchmark
+
+- **Our first history flattered us.** Every request left its repository at a different place, which splits SMG's and Dynamo's runs into slivers: p99s of 250 µs and 4 ms, far from the earlier survey's. With a fixed place, SMG's figures match that survey. The first history stays as `ragged`, and is not the headline.
+- **A p99 of 22 to 26 µs came and went**, even with no writer, and once made the headline ratio 2.1 where the runs beside it gave 9.0 and 9.6. We suspected the locks. Counting slow lookups in each 200 ms showed a steady 225 a second on both readers: the kernel's 250 Hz tick. Lookups were due every 50 µs, which divides 4 ms, so in an unlucky phase the tick hit one in 80. Arrivals are now random, for all three indexes (6f9a4fb).
+
+## Left open
+
+- Cost grows with the number of runs on a path: 65 µs for 100. Runs are never merged, since workers' extents point into them.
+- Hints have 64 bits and no secret. A tenant that spends about 2³² hashes can make two of its own blocks collide. A worker that holds both then looks as if it repeats a block, and loses credit until it evicts one. No answer can be wrong. A secret in the root key would close this.
+- 32-bit hints within a run would nearly halve the memory, but would now and then credit one block too many. Not built.
