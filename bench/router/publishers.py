@@ -53,7 +53,8 @@ async def serve_vllm(port: int) -> None:
             "medium": "GPU",
         }
         batch = msgspec.msgpack.encode([time.time(), [event], 0])
-        events.send_multipart([b"", next(sequence).to_bytes(8, "big"), batch])
+        if hashes:
+            events.send_multipart([b"", next(sequence).to_bytes(8, "big"), batch])
         return web.json_response({"choices": [{"text": "0123abcd ", "finish_reason": "length"}]})
 
     async def models(_: Any) -> Any:
