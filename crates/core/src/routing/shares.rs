@@ -10,9 +10,11 @@ use crate::{Tenant, Time};
 const TICK: Duration = Duration::from_millis(100);
 /// Use is averaged over about this long: several cold prompts' worth even for a small tenant.
 const MEMORY_S: f32 = 5.0;
-/// The same for the total, which must show the end of a burst well within two seconds.
+/// A tenant whose rate over this short time has fallen to this part of its average has ended its
+/// burst, and is served as usual at once.
 const RECENT_S: f32 = 0.4;
-/// Shares apply for this long after the last sign of overload, while more is asked than fits.
+const BACKED_OFF: f32 = 0.4;
+/// Shares apply for this long after the last sign of overload.
 const PRESSURE: Duration = Duration::from_secs(5);
 /// The part of the fleet that is shared out. The rest is the slack that keeps those within their
 /// share from queueing, and goes to the others whenever it is free.
@@ -35,6 +37,7 @@ const MAX_TENANTS: usize = 65_536;
 #[derive(Default)]
 struct Usage {
     asked: f32,
+    asked_recently: f32,
     within_share: f32,
 }
 
@@ -49,8 +52,6 @@ pub struct Shares {
     level: Option<f32>,
     heaviest: f32,
     capacity: f32,
-    /// What all tenants together have asked for just now, in tokens a second.
-    recent: f32,
 }
 
 impl Shares {
@@ -62,16 +63,17 @@ impl Shares {
         };
         let length = (tokens as f32 / LONGEST_JOB_TOKENS).min(1.0).sqrt();
         usage.asked >= (NEAR_HEAVIEST * self.heaviest).min(MANY_SHARES * level)
+            && usage.asked_recently >= BACKED_OFF * usage.asked
             && (tokens >= Load::SHORT_TOKENS || usage.asked >= HOG * self.capacity)
             && usage.within_share > level * (1.0 - length * (1.0 - FOR_LONGEST_JOBS))
     }
 
     pub fn charge(&mut self, tenant: &Tenant, tokens: u32, over_share: bool) {
-        self.recent += tokens as f32 / RECENT_S;
         if self.usage.len() < MAX_TENANTS || self.usage.contains_key(tenant) {
             let (usage, rate) =
                 (self.usage.entry(tenant.clone()).or_default(), tokens as f32 / MEMORY_S);
             usage.asked += rate;
+            usage.asked_recently += tokens as f32 / RECENT_S;
             usage.within_share += if over_share { 0.0 } else { rate };
         }
     }
@@ -80,7 +82,6 @@ impl Shares {
     /// each of its requests, and would otherwise look like a flood.
     pub fn charge_refused(&mut self, tenant: &Tenant, tokens: u32) {
         self.charge(tenant, tokens.min(Load::SHORT_TOKENS), true);
-        self.recent += tokens.saturating_sub(Load::SHORT_TOKENS) as f32 / RECENT_S;
     }
 
     /// Notes a sign of overload.
@@ -90,20 +91,20 @@ impl Shares {
 
     /// `capacity` gives the tokens a second that the fleet can compute for this router.
     pub fn tick(&mut self, now: Time, capacity: impl FnOnce() -> f32) {
+        let is_pressed = now < self.pressed_until;
         if now - self.ticked < TICK {
             return;
         }
         let elapsed = (now - self.ticked).as_secs_f32();
-        let keep = (-elapsed / MEMORY_S).exp();
+        let [keep, keep_recent] = [MEMORY_S, RECENT_S].map(|memory| (-elapsed / memory).exp());
         self.ticked = now;
         self.usage.retain(|_, usage| {
             (usage.asked, usage.within_share) = (usage.asked * keep, usage.within_share * keep);
+            usage.asked_recently *= keep_recent;
             usage.asked >= 1.0
         });
         self.heaviest = self.usage.values().map(|usage| usage.asked).fold(0.0, f32::max);
         self.capacity = capacity();
-        let is_pressed = now < self.pressed_until && self.recent > self.capacity;
-        self.recent *= (-elapsed / RECENT_S).exp();
         self.level = is_pressed.then(|| self.water_level(self.capacity * SHARED_OUT)).flatten();
     }
 
