@@ -127,6 +127,13 @@ impl Journey {
         self.refused.clear();
     }
 
+    /// The router stood still until `woke`. That is no reason to break an answer that has begun.
+    pub fn router_woke(&mut self, woke: Time) {
+        if self.has_begun {
+            self.waiting_since = self.waiting_since.max(woke);
+        }
+    }
+
     /// Notes an attempt's end, and returns whether to make another.
     pub fn set_back(&mut self, now: Time, slot: Slot, setback: Setback) -> bool {
         if setback == Setback::Refused {

@@ -5,6 +5,7 @@ mod claims;
 mod journey;
 mod score;
 mod shares;
+mod stalls;
 mod survey;
 
 use std::ops::Range;
@@ -13,6 +14,7 @@ use std::time::Duration;
 pub use claims::Claimant;
 pub use journey::{Journey, PATIENCE, Setback, Shortage};
 pub use score::Candidate;
+pub use stalls::Stalls;
 pub use survey::Holders;
 
 use self::admission::Admission;

@@ -10,7 +10,7 @@ use crate::{Tenant, Time};
 const TICK: Duration = Duration::from_millis(100);
 /// Use is averaged over about this long: several cold prompts' worth even for a small tenant.
 const MEMORY_S: f32 = 5.0;
-/// A tenant whose rate over this short time has fallen to this part of its average has ended its
+/// A tenant whose rate of requests over this short time has fallen to this part of its average has ended its
 /// burst, and is served as usual at once.
 const RECENT_S: f32 = 0.4;
 const BACKED_OFF: f32 = 0.4;
@@ -37,7 +37,9 @@ const MAX_TENANTS: usize = 65_536;
 #[derive(Default)]
 struct Usage {
     asked: f32,
-    asked_recently: f32,
+    /// Requests a second, on average and just now. Unlike tokens, one cold prompt hardly moves them.
+    requests: f32,
+    recent_requests: f32,
     within_share: f32,
 }
 
@@ -63,7 +65,7 @@ impl Shares {
         };
         let length = (tokens as f32 / LONGEST_JOB_TOKENS).min(1.0).sqrt();
         usage.asked >= (NEAR_HEAVIEST * self.heaviest).min(MANY_SHARES * level)
-            && usage.asked_recently >= BACKED_OFF * usage.asked
+            && usage.recent_requests >= BACKED_OFF * usage.requests
             && (tokens >= Load::SHORT_TOKENS || usage.asked >= HOG * self.capacity)
             && usage.within_share > level * (1.0 - length * (1.0 - FOR_LONGEST_JOBS))
     }
@@ -73,7 +75,8 @@ impl Shares {
             let (usage, rate) =
                 (self.usage.entry(tenant.clone()).or_default(), tokens as f32 / MEMORY_S);
             usage.asked += rate;
-            usage.asked_recently += tokens as f32 / RECENT_S;
+            usage.requests += 1.0 / MEMORY_S;
+            usage.recent_requests += 1.0 / RECENT_S;
             usage.within_share += if over_share { 0.0 } else { rate };
         }
     }
@@ -100,7 +103,8 @@ impl Shares {
         self.ticked = now;
         self.usage.retain(|_, usage| {
             (usage.asked, usage.within_share) = (usage.asked * keep, usage.within_share * keep);
-            usage.asked_recently *= keep_recent;
+            usage.requests *= keep;
+            usage.recent_requests *= keep_recent;
             usage.asked >= 1.0
         });
         self.heaviest = self.usage.values().map(|usage| usage.asked).fold(0.0, f32::max);

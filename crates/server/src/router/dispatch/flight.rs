@@ -50,7 +50,7 @@ impl Flight {
         request: Request,
     ) -> Result<Self, Refusal> {
         let rank = Rank(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64);
-        let journey = Journey::new(request.arrived, rank);
+        let journey = Journey::new(shared.stalls.arrival(clock::now(), request.arrived), rank);
         let mut flight =
             Self { shared, model, request, journey, attempt: None, head: None, first: None };
         flight.first = flight.advance().await?;
@@ -70,10 +70,11 @@ impl Flight {
                 }
                 Err(setback) => setback,
             };
+            self.note_stall();
             let now = clock::now();
             self.shared.count(setback);
             if setback == Setback::Silent {
-                self.model.pool.lock().suspect(now, attempt.slot);
+                self.model.pool().suspect(now, attempt.slot);
             }
             // An engine would not repeat its answer exactly, so nobody can finish it.
             if self.relay_head().is_some() || !self.journey.set_back(now, attempt.slot, setback) {
@@ -96,6 +97,7 @@ impl Flight {
                 }
                 Err(shortage) => shortage,
             };
+            self.note_stall();
             let now = clock::now();
             tokio::time::sleep(self.journey.retry_at(now, shortage).ok_or(shortage)? - now).await;
         }
@@ -108,7 +110,7 @@ impl Flight {
         let Request { namespace, prompt, .. } = &self.request;
         self.shared.query(namespace, prompt.keys(), prompt.token_count(), |query| {
             let holders = query.holders(fastrand::u64(..));
-            decide(&mut self.model.pool.lock(), query, &holders, &mut self.journey)
+            decide(&mut self.model.pool(), query, &holders, &mut self.journey)
         })
     }
 
@@ -203,16 +205,29 @@ impl Flight {
     }
 
     async fn next_update(&mut self, attempt: &mut Attempt) -> Result<Update, Setback> {
-        let now = clock::now();
         // An unstreamed engine shows nothing until its last token, so its bridge keeps the time.
         let is_timed = !self.model.spec.is_engine();
-        let deadline = if is_timed { self.journey.deadline() } else { Time::from_nanos(u64::MAX) };
-        let silent_at = Journey::silent_at(now);
-        match tokio::time::timeout(silent_at.min(deadline) - now, attempt.updates.recv()).await {
-            Ok(update) => update.ok_or(Setback::LinkLost),
-            Err(_) if silent_at < deadline => Err(Setback::Silent),
-            Err(_) => Err(Setback::Late),
+        loop {
+            let now = clock::now();
+            let deadline =
+                if is_timed { self.journey.deadline() } else { Time::from_nanos(u64::MAX) };
+            let silent_at = Journey::silent_at(now);
+            match tokio::time::timeout(silent_at.min(deadline) - now, attempt.updates.recv()).await
+            {
+                Ok(update) => return update.ok_or(Setback::LinkLost),
+                // The silence was the router's own, and the worker's updates are yet to be read.
+                Err(_) if self.note_stall() > now => {}
+                Err(_) if silent_at < deadline => return Err(Setback::Silent),
+                Err(_) => return Err(Setback::Late),
+            }
         }
+    }
+
+    /// Returns when the router last woke from a stall.
+    fn note_stall(&mut self) -> Time {
+        let woke = self.shared.stalls.woke(clock::now());
+        self.journey.router_woke(woke);
+        woke
     }
 
     fn head(&self) -> &Head {

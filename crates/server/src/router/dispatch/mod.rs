@@ -11,7 +11,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::registry::Registry;
 use quillpath_core::index::Slot;
 use quillpath_core::model::ModelSpec;
-use quillpath_core::routing::{Query, Setback, Shortage};
+use quillpath_core::routing::{Query, Setback, Shortage, Stalls};
 use quillpath_core::wire::Load;
 use quillpath_core::{BlockKey, Namespace};
 
@@ -27,6 +27,7 @@ pub struct Dispatcher(Arc<Shared>);
 struct Shared {
     directory: Arc<Directory>,
     workers: Arc<Workers>,
+    stalls: Stalls,
     setbacks: Family<[(&'static str, &'static str); 1], Counter>,
     prompts_resent: Counter,
 }
@@ -51,7 +52,13 @@ impl Shared {
 impl Dispatcher {
     pub fn new(directory: Arc<Directory>, registry: &mut Registry) -> Self {
         let (workers, setbacks, prompts_resent) = Default::default();
-        let shared = Shared { directory, workers, setbacks, prompts_resent };
+        let shared = Shared {
+            directory,
+            workers,
+            stalls: Stalls::new(clock::now()),
+            setbacks,
+            prompts_resent,
+        };
         // A series that first appears at 1 shows no increase.
         Setback::ALL
             .iter()
@@ -60,11 +67,20 @@ impl Dispatcher {
         registry.register("setbacks", help, shared.setbacks.clone());
         let help = "Whole prompts sent to workers that lacked a part that was left out";
         registry.register("prompts_resent", help, shared.prompts_resent.clone());
-        Self(shared.into())
+        let shared = Arc::new(shared);
+        tokio::spawn(watch_for_stalls(shared.clone()));
+        Self(shared)
     }
 
     pub fn workers(&self) -> Arc<dyn Watcher> {
         self.0.workers.clone()
+    }
+}
+
+async fn watch_for_stalls(shared: Arc<Shared>) {
+    loop {
+        tokio::time::sleep(Stalls::TICK).await;
+        shared.stalls.woke(clock::now());
     }
 }
 
@@ -97,7 +113,7 @@ impl Inspect for Dispatcher {
     fn loads(&self) -> Vec<(Slot, Load)> {
         let mut loads = Vec::new();
         for model in self.0.workers.models() {
-            loads.extend(model.pool.lock().loads().map(|(slot, load)| (slot, load.clone())));
+            loads.extend(model.pool().loads().map(|(slot, load)| (slot, load.clone())));
         }
         loads
     }
@@ -111,7 +127,7 @@ impl Inspect for Dispatcher {
     ) -> Reasons {
         let Some(model) = self.0.workers.model(model) else { return Reasons::default() };
         let (in_flight, candidates) =
-            self.0.query(namespace, keys, tokens, |query| model.pool.lock().explain(query));
+            self.0.query(namespace, keys, tokens, |query| model.pool().explain(query));
         let candidates = candidates.into_iter().map(|candidate| Candidate {
             slot: candidate.slot,
             tokens: candidate.tokens,

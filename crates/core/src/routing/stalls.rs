@@ -1,0 +1,72 @@
+//! Noticing that the router itself stood still.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use crate::Time;
+
+/// A longer gap between two looks at the clock is a stall.
+const GAP: Duration = Duration::from_secs(1);
+/// Requests that waited in socket buffers through a stall are all read within this long after it.
+const CATCH_UP: Duration = Duration::from_secs(3);
+/// No request is aged by more than this, so a fresh one still has time for an answer.
+const MOST_AGEING: Duration = Duration::from_secs(5);
+
+/// Something must call [`woke`](Self::woke) every [`Self::TICK`].
+pub struct Stalls {
+    seen: AtomicU64,
+    began: AtomicU64,
+    ended: AtomicU64,
+}
+
+impl Stalls {
+    pub const TICK: Duration = Duration::from_millis(200);
+
+    pub fn new(now: Time) -> Self {
+        Self { seen: now.as_nanos().into(), began: 0.into(), ended: 0.into() }
+    }
+
+    /// When the latest stall ended. Whoever runs first after one notices it.
+    pub fn woke(&self, now: Time) -> Time {
+        let seen = Time::from_nanos(self.seen.load(Ordering::Acquire));
+        if now - seen > GAP {
+            self.began.store(seen.as_nanos(), Ordering::Release);
+            self.ended.fetch_max(now.as_nanos(), Ordering::Release);
+        }
+        if now - seen >= Self::TICK {
+            self.seen.fetch_max(now.as_nanos(), Ordering::Release);
+        }
+        Time::from_nanos(self.ended.load(Ordering::Acquire))
+    }
+
+    /// When a request that was `read` at that time may really have arrived.
+    pub fn arrival(&self, now: Time, read: Time) -> Time {
+        let woke = self.woke(now);
+        if read < woke || read - woke > CATCH_UP {
+            return read;
+        }
+        let stall = woke - Time::from_nanos(self.began.load(Ordering::Acquire));
+        woke.min(read - stall.min(MOST_AGEING))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn ms(millis: u64) -> Time {
+        Time::ZERO + Duration::from_millis(millis)
+    }
+
+    #[test]
+    fn only_requests_read_just_after_a_stall_are_aged() {
+        let stalls = Stalls::new(ms(10_000));
+        assert_eq!(stalls.arrival(ms(10_200), ms(10_200)), ms(10_200));
+        assert_eq!(stalls.woke(ms(13_200)), ms(13_200));
+        assert_eq!(stalls.arrival(ms(13_300), ms(13_300)), ms(10_300));
+        for tick in 67..90 {
+            assert_eq!(stalls.woke(ms(tick * 200)), ms(13_200));
+        }
+        assert_eq!(stalls.arrival(ms(18_000), ms(18_000)), ms(18_000));
+    }
+}
