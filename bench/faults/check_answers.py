@@ -19,6 +19,8 @@ def check(record: Record, verdict: Verdict) -> None:
     for request, answer in zip(record.requests, recompute(record), strict=True):
         verdict.count("requests")
         verdict.count(outcome(request))
+        # If this is large, the machine is short of CPU, and the clients' clock readings are late.
+        verdict.worst("client_lag_s", request["at"] - request.get("due", request["at"]))
         verdict.count("resumed_streams", any(a["ids"] for a in request["attempts"][:-1]))
         check_text(record, request, answer, verdict)
         for attempt in request["attempts"]:

@@ -45,7 +45,7 @@ class Faults:
         """A node with no other fault. A worker holds a marker, which is watched closely."""
         fit = [node for node in self.fleet.of(role) if node.tap or not tapped]
         node, marker = self.rng.choice([node for node in fit if node.name not in self.busy]), None
-        for _ in range(30 if role == "worker" else 0):
+        for _ in range(40 if role == "worker" else 0):
             planted = await self.watch.plant(160)
             if planted.worker in set(names(fit)) - self.busy:
                 node, marker = self.fleet.nodes[planted.worker], planted

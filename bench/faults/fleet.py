@@ -20,7 +20,7 @@ from watch import Endpoint
 
 HTTP, ADMIN, LINK = 8000, 8001, 8002
 TENANTS = ["acme", "globex", "initech", "umbrella"]
-DECODE_TOKENS_PER_S = 40
+DECODE_TOKENS_PER_S = 12
 BLOCKS_PER_WORKER = 20_000
 PIPE = asyncio.subprocess.PIPE
 
@@ -118,7 +118,7 @@ class Fleet:
                 self.disk(node).mkdir(parents=True)
                 size = 140 * self.store_blocks + (96 << 20)
                 await shell(f"mount -t tmpfs -o size={size} none '{self.disk(node)}'")
-        for node in [*self.of("worker")[::4], self.of("store")[0]]:
+        for node in [*self.of("worker")[::8], self.of("store")[0]]:
             await self.add_tap(node)
 
     async def add_tap(self, node: Node) -> None:

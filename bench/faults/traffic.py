@@ -54,7 +54,7 @@ class Mix:
             segments.append((f"{self.seed}/{kind}/{self.newest[kind] - age}", tokens))
         segments.append(self.fresh(rng.randint(1, 2 * self.question)))
         request = self.plain(tenant or rng.choices(self.tenants, weights)[0], segments)
-        request["max_tokens"] = tokens = rng.choice([1, 4, 8, 8, 12, 24])
+        request["max_tokens"] = tokens = rng.choice([1, 2, 3, 4, 6, 12])
         request |= {"stream": rng.random() < 0.6, "text": rng.random() < 0.25}
         match rng.randrange(100):
             case 0:
@@ -106,6 +106,7 @@ class Traffic:
                 due += rng.expovariate(rate)
                 is_flood = rng.random() * rate < self.flood
                 request = self.mix.draw(self.mix.tenants[0] if is_flood else None)
+                request["due"] = now
                 rng.choice(pipes).write(json.dumps(request).encode() + b"\n")
         for client in pipes:
             client.close()
