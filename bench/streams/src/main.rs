@@ -12,6 +12,10 @@ use history::{SHAPES, Traffic};
 use quillpath_core::model::{DEFAULT_NAME, ModelSpec};
 use quillpath_core::{BlockKey, Hint};
 
+/// As in the product.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[derive(Parser)]
 enum Command {
     /// Plays many workers and stores, through the product's own uplink

@@ -201,9 +201,12 @@ impl Router {
         Self { directory, log, address: network.advertised(), process }
     }
 
-    /// The thread that reads streams stops too, at the next load that it passes on.
+    /// The thread that reads streams is stopped too, inside the joining of one more worker.
     fn freeze(&self) -> impl Sized {
-        (self.process.freeze(), self.log.load.lock())
+        let (links, linked) = (self.log.links.lock(), self.directory.nodes().len());
+        let plug = Node::start("plug", "plug", &[&self.address]);
+        soon(|| self.directory.nodes().len() > linked);
+        (self.process.freeze(), links, plug)
     }
 
     fn restart(self) -> Self {
@@ -240,6 +243,21 @@ fn events_loads_and_jobs_flow_until_the_worker_dies() {
         assert!(!router.credits(0));
         soon(|| router.directory.index().worker_blocks() == 0);
     }
+}
+
+#[test]
+fn a_watcher_that_is_stuck_on_a_load_costs_no_lease_and_then_gets_the_newest() {
+    let router = Router::start();
+    let worker = Node::ready("worker", &[&router]);
+    let stuck = router.log.load.lock();
+    for prompt in 0..8 {
+        worker.memory.load.lock().backlog = vec![prompt];
+        worker.change(stored(prompt));
+        soon(|| router.credits(prompt));
+        sleep(Duration::from_millis(500));
+    }
+    drop(stuck);
+    soon(|| router.log.load.lock().as_ref().is_some_and(|load| load.backlog == [7]));
 }
 
 #[test]
@@ -332,7 +350,6 @@ fn a_frozen_router_holds_up_nobody_and_credits_nothing_stale_when_it_wakes() {
     worker.change(stored(0));
     soon(|| slow.credits(0));
     let frozen = slow.freeze();
-    worker.memory.load.lock().backlog = vec![1];
     worker.change(Event::Cleared);
     // Far more than the link to the frozen router will hold.
     for prompt in 1..40 {

@@ -1,9 +1,10 @@
 //! A router's view of the workers and stores: their links, their leases and what they hold.
 //!
 //! Job links are read on the runtime that serves clients. Stream links are read on a thread of their
-//! own, which queues their reports for the threads that write the index. So no report, snapshot or
-//! departure holds up a request.
+//! own, which passes reports to the threads that write the index, and loads to a courier. So no
+//! report, snapshot or departure holds up a request, and no request holds up a lease.
 
+mod courier;
 mod indexer;
 mod members;
 mod metrics;
@@ -134,7 +135,7 @@ impl Directory {
         let mut listener = network.listen().await?;
         let (reader, reading) = reader::spawn(self.pace.clone())?;
         listener.serve_patient_links_on(reader.clone());
-        let reception = Reception::new(self.clone(), watcher, network.advertised(), reader);
+        let reception = Reception::new(self.clone(), watcher, network.advertised(), reader)?;
         self.spawn_indexers()?;
         tokio::spawn(self.clone().keep_house());
         for router in &self.join {
