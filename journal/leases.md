@@ -19,7 +19,8 @@ with its sequence number. Once that number is applied, the index shows the node 
 after the reading, and credit lasts until 2.5 s after it. A node reads no clock for this at all.
 
 We checked the first option instead of assuming it. With `self.echoed = Some(now)` in `subscriber.rs`,
-the simulation (`cargo test -p quillpath-core stream::simulation`) MUTATION. As
+the simulation (`cargo test -p quillpath-core stream::simulation`) fails at its second seed, with credit
+6.6 s stale. As
 built, its 3,000 schedules of loss, repeats, reordering, delay, pauses, restarts and 10% clock drift see at
 most 2.6 s, and each ends with an index equal to the nodes' contents.
 

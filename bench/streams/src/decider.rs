@@ -54,6 +54,7 @@ impl Watcher for Router {
     }
 }
 
+#[derive(Clone, Copy)]
 struct Timing {
     from_due: Duration,
     deciding: Duration,
@@ -102,17 +103,22 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
     for seconds in std::io::stdin().lines() {
         let count = seconds?.parse::<u32>()? * args.decisions_per_s;
+        // Filled in advance, because a page fault would stall the pacing for milliseconds.
+        let blank = Timing { from_due: Duration::MAX, deciding: Duration::MAX, held: None };
+        let timings: Arc<[_]> = (0..count).map(|_| Mutex::new(blank)).collect();
         let start = Instant::now();
-        let spawn = |number: u32| {
-            let due = start + Duration::from_secs(1) * number / args.decisions_per_s;
+        for number in 0..count as usize {
+            let due = start + Duration::from_secs(1) * number as u32 / args.decisions_per_s;
             while Instant::now() < due {
                 std::hint::spin_loop();
             }
-            let router = router.clone();
-            runtime.spawn(async move { router.decide(number as usize, due) })
-        };
-        let decisions: Vec<_> = (0..count).map(spawn).collect();
-        let timings = runtime.block_on(futures_util::future::try_join_all(decisions))?;
+            let (router, timings) = (router.clone(), timings.clone());
+            runtime.spawn(async move { *timings[number].lock() = router.decide(number, due) });
+        }
+        while Arc::strong_count(&timings) > 1 {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        let timings: Vec<_> = timings.iter().map(|timing| *timing.lock()).collect();
         let held: Vec<_> = timings.iter().filter_map(|timing| timing.held).collect();
         let result = json!({
             "from_due_us": quantiles(timings.iter().map(|timing| timing.from_due)),

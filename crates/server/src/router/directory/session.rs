@@ -29,7 +29,7 @@ const CLOSING_PROBES: u32 = (STALL_LIMIT.as_millis() / PROBE_INTERVAL.as_millis(
 const PROBE_PHASES: u32 = 30;
 /// Parts of one snapshot that may wait to be applied. A store's parts take far longer.
 const QUEUED_WORKER_PARTS: usize = 48;
-const QUEUED_STORE_PARTS: usize = 2;
+const QUEUED_STORE_PARTS: usize = 16;
 /// Once the stream link has closed, the time for a worker's last updates to be read.
 const LAST_WORDS: Duration = Duration::from_millis(250);
 
@@ -261,7 +261,6 @@ impl Session<'_> {
             ReportBody::Snapshot { .. } => {
                 let place = self.parts.clone().acquire_owned().await.ok();
                 self.lane.push(self.slot, Input::Report(report, place));
-                tokio::task::yield_now().await;
             }
         }
     }
