@@ -30,6 +30,12 @@ ROUTER_CORES = CORES[-min(4, len(CORES) // 2) :]
 OTHER_CORES = CORES[: -len(ROUTER_CORES)]
 
 
+def tokenizer() -> Path:
+    """The folder that $BENCH_TOKENIZER names, or else SmolLM2's."""
+    folder = os.environ.get("BENCH_TOKENIZER")
+    return Path(folder).resolve() if folder else peers.tokenizer(MODEL)
+
+
 class Rig(ExitStack):
     """One router and its workers. Leaving the block ends them."""
 
@@ -94,7 +100,7 @@ class Rig(ExitStack):
         return self.report(self.start_client(*flags, port=port))
 
     def start_client(self, *flags: object, port: int = PORT) -> Any:
-        inputs = ["--corpus", CORPUS, "--tokenizer", peers.tokenizer(MODEL), "--port", port]
+        inputs = ["--corpus", CORPUS, "--tokenizer", tokenizer(), "--port", port]
         pids = [f"--pids={pid}" for pid in self.router_pids()] if self.router_pid else []
         pipes: Any = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
         return self.spawn(DRIVER, "send", *inputs, *pids, *flags, **pipes)
@@ -109,8 +115,8 @@ class Rig(ExitStack):
 def quillpath(rig: Rig, *flags: object) -> None:
     ports = {"--http": PORT, "--admin": ADMIN_PORT, "--listen": LINK_PORT}
     addresses = [f"{flag}=127.0.0.1:{port}" for flag, port in ports.items()]
-    tokenizer = ["--tokenizer", peers.tokenizer(MODEL)]
-    rig.start_router(cluster.binary(), "router", "--name=router", *addresses, *tokenizer, *flags)
+    model = ["--tokenizer", tokenizer()]
+    rig.start_router(cluster.binary(), "router", "--name=router", *addresses, *model, *flags)
     rig.start_workers([DRIVER, "workers", f"--router=127.0.0.1:{LINK_PORT}", *rig.fleet])
     rig.await_router("/ready", bool, ADMIN_PORT)
 
@@ -180,14 +186,19 @@ def vllm_router_with_events(rig: Rig) -> None:
 
 
 def dynamo(rig: Rig, cache: bool) -> None:
-    model = Path(shutil.copytree(peers.tokenizer(MODEL), rig.folder / "model"))
-    edit_json(model / "config.json", lambda config: config.update(max_position_embeddings=2**18))
-    # Its fast tokeniser has no `Digits` step. This split does the same.
-    digits = {"type": "Split", "pattern": {"Regex": r"\p{N}"}, "behavior": "Isolated"}
-    edit_json(
-        model / "tokenizer.json",
-        lambda config: config["pre_tokenizer"]["pretokenizers"][0].update(digits, invert=False),
-    )
+    model = Path(shutil.copytree(tokenizer(), rig.folder / "model"))
+    shape = {"architectures": ["LlamaForCausalLM"], "model_type": "llama", "eos_token_id": 2}
+    (model / "config.json").write_text(json.dumps({**shape, "max_position_embeddings": 2**18}))
+    if not (model / "tokenizer_config.json").exists():
+        (model / "tokenizer_config.json").write_text("{}")
+    vocabulary = json.loads((model / "tokenizer.json").read_text())
+    for step in vocabulary["pre_tokenizer"]["pretokenizers"]:
+        # Its fast tokeniser has no `Digits` step. This split does the same.
+        if step["type"] == "Digits":
+            step.update(
+                type="Split", pattern={"Regex": r"\p{N}"}, behavior="Isolated", invert=False
+            )
+    (model / "tokenizer.json").write_text(json.dumps(vocabulary))
     rig.environment |= {
         "DYN_LOG": "error",
         "DYN_TCP_RPC_HOST": "127.0.0.1",
@@ -207,12 +218,6 @@ def dynamo(rig: Rig, cache: bool) -> None:
     rig.await_router("/v1/models", lambda response: "stand-in" in response.text)
     # It goes on subscribing to workers for a while.
     time.sleep(2 + rig.workers / 50)
-
-
-def edit_json(path: Path, edit: Callable[[Any], None]) -> None:
-    content = json.loads(path.read_text())
-    edit(content)
-    path.write_text(json.dumps(content))
 
 
 @dataclass
