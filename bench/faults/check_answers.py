@@ -100,9 +100,7 @@ def check_ending(record: Record, request: Row, attempt: Row, verdict: Verdict) -
     if end == "broken":
         has_cause = "dead" in own or ("draining" in own and not status)
     else:
-        # A router that slept through most of a stream's ten seconds has to end it.
-        is_late = "frozen" in own and attempt["gap"] > 0.9 * WAIT_LIMIT
-        has_cause = is_late or "cut" in own or any(not f.room and f.effect for f in faults)
+        has_cause = "cut" in own or any(not f.room and f.effect for f in faults)
     if record.knows_faults and not has_cause:
         verdict.breach("answers", f"an attempt ended {end} with no cause {where}")
 

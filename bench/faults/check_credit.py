@@ -68,6 +68,7 @@ def check(record: Record, verdict: Verdict) -> None:
                 where = record.when(row["asked"])
                 verdict.breach("tenants", f"{row['node']} gave a stranger {row['ranges']} {where}")
 
+    first_sampled: dict[str, float] = {}
     for credit in record.rows["credit"]:
         verdict.count("credit_samples")
         holdings = markers.get(credit["marker"], {})
@@ -81,6 +82,11 @@ def check(record: Record, verdict: Verdict) -> None:
                 verdict.breach("staleness", f"{what} {record.when(credit['asked'])}")
         if credit["nature"] == "planted":
             check_given(record, credit, credited, holdings, verdict)
+            # A marker is first sampled once its only request has ended.
+            ended = first_sampled.setdefault(credit["marker"], credit["asked"])
+            if credit["coming"] and credit["asked"] - ended > STALE_LIMIT:
+                what = f"{credit['node']} counted on work that had ended, {credit['coming']}"
+                verdict.breach("staleness", f"{what} {record.when(credit['asked'])}")
 
     due, given = (verdict.figures.get(f"credit_{name}", 0) for name in ("due", "given"))
     if 2 * given <= due:

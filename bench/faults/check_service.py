@@ -23,6 +23,8 @@ def check(record: Record, verdict: Verdict) -> None:
         if fault.name == "overload":
             check_overload(record, fault, requests, verdict)
             check_back(record, "overload", fault.end + RECOVERY_SECONDS, requests, verdict)
+        elif fault.name == "burst":
+            check_back(record, "waking", fault.end + RECOVERY_SECONDS, requests, verdict)
         elif fault.name == "cold start":
             check_back(record, "cold_start", fault.end - WINDOW_SECONDS, requests, verdict)
     for jobs in record.rows["jobs"]:
@@ -48,6 +50,9 @@ def check_refusals(record: Record, requests: list[Row], verdict: Verdict) -> Non
     for request in requests:
         last = request["attempts"][-1]
         faults = record.faults_between(request["at"] - SETTLING, last["ended"])
+        faults = [
+            f for f in faults if f.name != "burst" or request["at"] < f.end + RECOVERY_SECONDS
+        ]
         if all(f.room and not (f.effect and last["router"] in f.nodes) for f in faults):
             verdict.count("requests_with_room")
             refused += [request["at"]] if outcome(request) != "answered" else []

@@ -119,7 +119,7 @@ class Faults:
                     await self.evict(marker.worker) if marker.worker else None
                     await self.hold()
                 # All that its clients sent meanwhile comes at once: seconds of the fleet's work.
-                with self.during(Fault("burst from a woken router", room=False)):
+                with self.during(Fault("burst", room=False)):
                     await asyncio.sleep(1)
 
     async def drain(self, role: str) -> None:
