@@ -113,7 +113,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 
     let card = json!({"id": engine.model.name, "object": "model", "owned_by": "vllm",
         "root": engine.model.name, "max_model_len": MAX_PROMPT_TOKENS});
-    let explain = admin::explain_route(&args.model, move |keys| {
+    let explain = admin::explain_route(args.model.spec(), args.model.tokenizer.clone(), move |keys| {
         let to_block = held.inspect(|worker, _| worker.held(keys));
         vec![Holding { node: "engine".into(), tier: Tier::Fast, from_block: 0, to_block }]
     });

@@ -55,6 +55,7 @@ impl Namespace {
     /// The parent of every first block in this namespace.
     pub fn root(&self, model: &ModelSpec) -> BlockKey {
         let mut hash = Sha256::new_with_prefix(b"quillpath-block-key-1");
+        hash.update(model.key_seed.0);
         hash.update(model.work_per_token.to_le_bytes());
         hash.update(model.block_bytes.to_le_bytes());
         for field in [&model.name, self.tenant.as_str(), &self.salt] {

@@ -17,22 +17,39 @@ pub struct ModelSpec {
     pub name: String,
     pub work_per_token: u32,
     pub block_bytes: u32,
+    pub key_seed: KeySeed,
+}
+
+/// Makes a cluster's block keys unpredictable. Indexes name blocks by parts of keys, so a tenant
+/// who could work out keys could search for prompts whose parts collide, and cost others credit.
+/// Answers do not depend on it.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct KeySeed(pub [u8; 32]);
+
+impl std::fmt::Debug for KeySeed {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("..")
+    }
 }
 
 impl ModelSpec {
+    pub fn new(name: &str, work_per_token: u32, block_bytes: u32) -> Self {
+        Self { name: name.to_owned(), work_per_token, block_bytes, key_seed: KeySeed::default() }
+    }
+
     /// About two seconds of CPU for 30,000 tokens.
     pub fn full(name: &str) -> Self {
-        Self { name: name.to_owned(), work_per_token: 500, block_bytes: 256 }
+        Self::new(name, 500, 256)
     }
 
     /// Cheap enough for many workers on one machine.
     pub fn light(name: &str) -> Self {
-        Self { name: name.to_owned(), work_per_token: 1, block_bytes: 64 }
+        Self::new(name, 1, 64)
     }
 
     /// A model served by a real engine behind a bridge.
     pub fn engine(name: &str) -> Self {
-        Self { name: name.to_owned(), work_per_token: 0, block_bytes: 0 }
+        Self::new(name, 0, 0)
     }
 
     pub fn is_engine(&self) -> bool {

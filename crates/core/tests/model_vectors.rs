@@ -13,11 +13,11 @@ fn every_vector_matches() {
         let request = &vector["request"];
         let text = |field: &str, default| request[field].as_str().unwrap_or(default);
         let number = |field: &str, default| request[field].as_u64().unwrap_or(default) as u32;
-        let model = ModelSpec {
-            name: text("model", DEFAULT_NAME).to_owned(),
-            work_per_token: number("work_per_token", 500),
-            block_bytes: number("block_bytes", 256),
-        };
+        let model = ModelSpec::new(
+            text("model", DEFAULT_NAME),
+            number("work_per_token", 500),
+            number("block_bytes", 256),
+        );
         let namespace = Namespace::new(text("tenant", ""), text("cache_salt", ""));
         let prompt: Vec<u32> = serde_json::from_value(request["prompt"].clone()).unwrap();
         let seed = model.recompute(&namespace, &prompt);

@@ -16,7 +16,6 @@ use serde_json::value::RawValue;
 use tokio::sync::Semaphore;
 
 use super::Failure;
-use crate::args::ModelArgs;
 
 const MAX_BODY_BYTES: usize = 16 << 20;
 /// Questions that are worked on at once. Others wait, so that they cannot crowd out real work.
@@ -96,14 +95,6 @@ pub fn explain_with<A: Serialize + Send + 'static>(
 
 /// The `/explain` of a worker or store. `holds` says which of a prompt's blocks it really has.
 pub fn explain_route(
-    model: &ModelArgs,
-    holds: impl Fn(&[BlockKey]) -> Vec<Holding> + Send + Sync + 'static,
-) -> Router {
-    explain_model(model.spec(), model.tokenizer.clone(), holds)
-}
-
-/// [`explain_route`] for any model, with the tokeniser in `folder`.
-pub fn explain_model(
     spec: ModelSpec,
     folder: Option<std::path::PathBuf>,
     holds: impl Fn(&[BlockKey]) -> Vec<Holding> + Send + Sync + 'static,

@@ -22,7 +22,7 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use tower_service::Service;
 
-pub use explain::{Holding, Question, Tier, explain_model, explain_route, explain_with};
+pub use explain::{Holding, Question, Tier, explain_route, explain_with};
 pub use guard::read_token;
 pub use scrape::{Scrape, on_scrape};
 

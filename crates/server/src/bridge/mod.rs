@@ -92,7 +92,7 @@ async fn serve(args: Args, stop: impl Future<Output = ()>) -> anyhow::Result<()>
     let network = Network::new(&args.node.link)?;
     let events = watch::subscribe(&args.engine_events, args.bind_events).await?;
     let model = tokio::select! {
-        model = find_model(&engine, args.model.clone()) => ModelSpec::engine(&model),
+        model = find_model(&engine, args.model.clone()) => network.keyed(ModelSpec::engine(&model)),
         () = &mut stop => return Ok(()),
     };
     let member = Member { name: args.node.name.as_str().into(), address: network.advertised() };
@@ -299,7 +299,7 @@ impl Bridge {
             let holding = Holding { node: node.clone(), tier: Tier::Fast, from_block: 0, to_block };
             Vec::from_iter((to_block > 0).then_some(holding))
         };
-        let routes = admin::explain_model(self.model.clone(), args.tokenizer.clone(), holds);
+        let routes = admin::explain_route(self.model.clone(), args.tokenizer.clone(), holds);
         let bridge = self.clone();
         let is_ready = move || bridge.takes_jobs(&bridge.state.lock()) && bridge.uplink.is_ready();
         admin::serve(&args.node, registry, is_ready, routes).await

@@ -11,6 +11,7 @@
 
 use anyhow::{Context, Result, ensure};
 use aws_lc_rs::{hmac, rand};
+use quillpath_core::model::KeySeed;
 use quillpath_core::wire::VERSION;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -51,6 +52,12 @@ pub struct Credentials {
 }
 
 impl Credentials {
+    /// No handshake signs this text, so none reveals the seed.
+    pub fn key_seed(&self) -> KeySeed {
+        let tag = hmac::sign(&self.key, b"quillpath-key-seed-1");
+        KeySeed(tag.as_ref().try_into().expect("HMAC-SHA-256 gives 32 bytes"))
+    }
+
     pub fn load(args: &LinkArgs) -> Result<Self> {
         let mut secret = Vec::new();
         if let Some(path) = &args.cluster_secret_file {

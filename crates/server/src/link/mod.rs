@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
+use quillpath_core::model::ModelSpec;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use socket2::{SockRef, TcpKeepalive};
@@ -104,6 +105,11 @@ impl Network {
         socket.bind(listen).with_context(|| format!("cannot bind --listen {listen}"))?;
         let advertised = advertised(args.advertise.as_deref(), socket.local_addr()?).into();
         Ok(Self { credentials, advertised, socket: Arc::new(Mutex::new(Some(socket))) })
+    }
+
+    /// `model` with the block keys of this cluster, which follow from its secret.
+    pub fn keyed(&self, model: ModelSpec) -> ModelSpec {
+        ModelSpec { key_seed: self.credentials.key_seed(), ..model }
     }
 
     /// The `host:port` at which other nodes reach this one.

@@ -66,14 +66,14 @@ pub async fn run(args: Args) -> Result<()> {
     let uplink = Uplink::new(network.clone(), args.routers, member, Role::Store);
 
     let mut registry = admin::registry();
-    let (spec, reporter) = (args.model.spec(), uplink.clone());
+    let (spec, reporter) = (network.keyed(args.model.spec()), uplink.clone());
     let changed = move || reporter.changed();
     let shard = Shard::open(&args.data, args.store_blocks, &spec, &mut registry, changed)?;
     let mut listener = network.listen().await?;
     uplink.start(shard.clone());
 
     let holder = shard.clone();
-    let explain = admin::explain_route(&args.model, move |prompt| {
+    let explain = admin::explain_route(spec, args.model.tokenizer, move |prompt| {
         let holding = |blocks: std::ops::Range<usize>| Holding {
             node: name.clone(),
             tier: Tier::Store,

@@ -117,7 +117,7 @@ struct Node {
 impl Node {
     /// The name's first word gives the role.
     fn start(name: &str, address: &str, routers: &[&str]) -> Self {
-        let model = ModelSpec { name: name.into(), work_per_token: 1, block_bytes: 64 };
+        let model = ModelSpec::light(name);
         let role = if name.starts_with("store") { Role::Store } else { Role::Worker(model) };
         let member = Member { name: name.into(), address: address.into() };
         let routers = routers.iter().map(|&router| router.to_owned()).collect();

@@ -68,11 +68,12 @@ pub async fn run(args: Args) -> Result<()> {
         decode_tokens_per_s: args.decode_tokens_per_s,
         tactics: Tactics::QUILLPATH,
     };
-    let worker = Worker::new(StandIn::new(args.model.spec(), secret), config);
-
     let network = Network::new(&args.node.link)?;
+    let model = network.keyed(args.model.spec());
+    let worker = Worker::new(StandIn::new(model.clone(), secret), config);
+
     let member = Member { name: args.node.name.as_str().into(), address: network.advertised() };
-    let role = Role::Worker(args.model.spec());
+    let role = Role::Worker(model.clone());
     let uplink = Uplink::new(network.clone(), args.routers.clone(), member, role);
     let reporter = uplink.clone();
     let host = Host::start(worker, &network, move |news| match news {
@@ -84,7 +85,7 @@ pub async fn run(args: Args) -> Result<()> {
     tokio::spawn(follow_stores(host.clone(), uplink.clone()));
     uplink.start(host.clone());
 
-    let (routes, reporter) = (routes::routes(&args, &host, &uplink), uplink.clone());
+    let (routes, reporter) = (routes::routes(&args, model, &host, &uplink), uplink.clone());
     admin::serve(&args.node, routes::metrics(&host), move || reporter.is_ready(), routes).await?;
 
     stop.await;

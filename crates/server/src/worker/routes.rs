@@ -6,6 +6,7 @@ use axum::Router;
 use axum::routing::post;
 use bytes::Bytes;
 use prometheus_client::registry::Registry;
+use quillpath_core::model::ModelSpec;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
@@ -27,10 +28,10 @@ fn parse<T: DeserializeOwned>(body: &Bytes) -> Result<T, Failure> {
     serde_json::from_slice(body).map_err(Failure::bad_request)
 }
 
-pub fn routes(args: &Args, host: &Arc<Host>, uplink: &Uplink) -> Router {
+pub fn routes(args: &Args, model: ModelSpec, host: &Arc<Host>, uplink: &Uplink) -> Router {
     let (node, held, reset) =
         (Arc::<str>::from(args.node.name.as_str()), host.clone(), host.clone());
-    let routes = admin::explain_route(&args.model, move |keys| {
+    let routes = admin::explain_route(model, args.model.tokenizer.clone(), move |keys| {
         let to_block = held.inspect(|worker, _| worker.held(keys));
         let holding = Holding { node: node.clone(), tier: Tier::Fast, from_block: 0, to_block };
         Vec::from_iter((to_block > 0).then_some(holding))
