@@ -1,6 +1,7 @@
 //! Which workers are about to hold which chunks.
 
 use foldhash::HashMap;
+use smallvec::SmallVec;
 
 use crate::index::Slot;
 use crate::wire::{Claim, Rank};
@@ -15,7 +16,7 @@ pub struct Claimant {
 }
 
 #[derive(Default)]
-pub struct Claims(HashMap<Hint, Vec<(Slot, Rank)>>);
+pub struct Claims(HashMap<Hint, SmallVec<[(Slot, Rank); 1]>>);
 
 impl Claims {
     pub fn add(&mut self, slot: Slot, claim: &Claim) {

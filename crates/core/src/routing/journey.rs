@@ -65,6 +65,8 @@ pub struct Journey {
     pub rank: Rank,
     /// The request's arrival, or its latest token.
     waiting_since: Time,
+    /// When the router last woke from a stall.
+    woke: Time,
     own_compute: Duration,
     /// Tokens have reached the client, so a refusal would now break its answer.
     has_begun: bool,
@@ -82,6 +84,7 @@ impl Journey {
         Self {
             rank,
             waiting_since: arrived,
+            woke: Time::ZERO,
             own_compute: Duration::ZERO,
             has_begun: false,
             refusals: 0,
@@ -129,6 +132,7 @@ impl Journey {
 
     /// The router stood still until `woke`. That is no reason to break an answer that has begun.
     pub fn router_woke(&mut self, woke: Time) {
+        self.woke = woke;
         if self.has_begun {
             self.waiting_since = self.waiting_since.max(woke);
         }
@@ -153,7 +157,9 @@ impl Journey {
     pub fn retry_at(&mut self, now: Time, shortage: Shortage) -> Option<Time> {
         let until = match shortage {
             _ if self.has_begun => self.deadline(),
-            Shortage::NoWorker => self.waiting_since + WORKER_GRACE,
+            Shortage::NoWorker => {
+                self.deadline().min(self.waiting_since.max(self.woke) + WORKER_GRACE)
+            }
             Shortage::Busy { .. } => now,
         };
         self.refused.clear();

@@ -133,7 +133,8 @@ impl Pool {
         self.seats.resize_with(self.seats.len().max(slot.0 as usize + 1), || None);
         let seat = Seat { member, load: Load::default(), suspect_until: Time::ZERO, silences: 0 };
         self.seats[slot.0 as usize] = Some(seat);
-        self.slots.push(slot);
+        // Samples are runs of this list, and workers that join together tend to fail together.
+        self.slots.insert(self.rng.usize(..=self.slots.len()), slot);
     }
 
     pub fn leave(&mut self, slot: Slot) {
@@ -144,7 +145,9 @@ impl Pool {
     }
 
     pub fn report(&mut self, slot: Slot, load: Load) {
-        if let Some(Some(seat)) = self.seats.get_mut(slot.0 as usize) {
+        if let Some(Some(seat)) = self.seats.get_mut(slot.0 as usize)
+            && load.is_plausible()
+        {
             self.claims.replace(slot, &seat.load.claims, &load.claims);
             seat.load = load;
         }

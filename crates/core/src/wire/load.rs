@@ -53,6 +53,15 @@ impl Load {
     /// Jobs with fewer tokens than this to compute are short.
     pub const SHORT_TOKENS: u32 = 2048;
 
+    /// Whether predictions can be made from these numbers.
+    pub fn is_plausible(&self) -> bool {
+        let Paces { compute, peer, store } = self.paces;
+        [compute, peer, store, self.inbound, self.outbound]
+            .iter()
+            .all(|n| n.is_finite() && *n >= 0.0)
+            && (0.0..=1.0).contains(&self.short_share)
+    }
+
     pub fn enqueue(&mut self, tokens: u32, over_share: bool) {
         let queue = if over_share { &mut self.deferred } else { &mut self.backlog };
         queue.extend((tokens > 0).then_some(tokens));
