@@ -7,6 +7,7 @@ import subprocess
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 import cluster
@@ -177,10 +178,10 @@ def vllm_router(fleet: Fleet) -> None:
     gateway(fleet, "vllm-router", *sources)
 
 
-def tuned_dynamo(fleet: Fleet) -> None:
+def tuned_dynamo(fleet: Fleet, credits: tuple[float, float] = (2.5, 1.1)) -> None:
     # The service counts active requests' blocks even with track_active_blocks off, so that term
     # is drowned out instead. Stock engines make a miss dearer, and so call for more credit.
-    credit = 1.1 if fleet.is_improved else 2.5
+    credit = credits[fleet.is_improved]
     dynamo(fleet, prefill_load_scale=1000, predicted_ttl_secs=5, kv_overlap_score_credit=credit)
 
 
@@ -212,6 +213,7 @@ CONTESTANTS = {
     "bridged": Contestant(bridged, (0.55, 0.7)),
     "dynamo": Contestant(dynamo, (0.1, 0.3), "dynamo"),
     "dynamo-tuned": Contestant(tuned_dynamo, (0.25, 0.7), "dynamo"),
+    "dynamo-eager": Contestant(partial(tuned_dynamo, credits=(1.3, 1)), (0.15, 0.7), "dynamo"),
     "smg": Contestant(smg, (0.04, 0.15), "smg", "chat"),
     "smg-tuned": Contestant(tuned_smg, (0.2, 0.25), "smg", "chat"),
     "vllm-router": Contestant(vllm_router, (0.2, 0.55), "vllm-router"),
