@@ -19,6 +19,7 @@ from rig import FEEDERS, STORES, Fleet, Process, Rig
 
 # Stored and evicted blocks a second, for each worker: 12 million for 2,400.
 RATE = 5000
+SECONDS, QUICK_SECONDS = 24, 8
 Rows = Iterator[tuple[str, dict[str, Any]]]
 
 
@@ -124,10 +125,12 @@ def decisions(fleet: Fleet, seconds: int) -> Rows:
 
 
 def turnovers(fleet: Fleet, seconds: int) -> Rows:
-    """Ten turnovers of prompts that share nothing, hurried to ten times `seconds`."""
-    with contextlib.closing(Rig(replace(fleet, shape="no-sharing"))) as rig:
+    """Ten turnovers of prompts that share nothing. A quick run has a fifth of the blocks."""
+    blocks = fleet.blocks_per_worker // (5 if seconds == QUICK_SECONDS else 1)
+    fleet = replace(fleet, shape="no-sharing", blocks_per_worker=blocks)
+    with contextlib.closing(Rig(fleet)) as rig:
         router, _ = restart(rig)
-        rig.set_rate(2 * fleet.blocks_per_worker // seconds)
+        rig.set_rate(2 * RATE)
         memory = [round(router.memory_gb(), 2)]
         while len(memory) <= 10:
             time.sleep(0.2)
@@ -209,7 +212,7 @@ PARTS = {part.__name__: part for part in (steady, decisions, overload, turnovers
 
 def main() -> None:
     parser = argparse.ArgumentParser(prog="bench/run streams", description=__doc__)
-    parser.add_argument("--quick", action="store_true", help="measure for a third as long")
+    parser.add_argument("--quick", action="store_true", help="take under five minutes")
     parser.add_argument("--only", nargs="+", choices=PARTS, default=list(PARTS))
     parser.add_argument("--workers", type=int, default=2400)
     parser.add_argument("--blocks-per-worker", type=int, default=200_000)
@@ -219,7 +222,7 @@ def main() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     fleet, results = Fleet(args.workers, args.blocks_per_worker, args.shape), {}
     for part in args.only:
-        for name, row in PARTS[part](fleet, 8 if args.quick else 24):
+        for name, row in PARTS[part](fleet, QUICK_SECONDS if args.quick else SECONDS):
             results[name] = row
             print(f"{name:17}", *(f"{key} {value} " for key, value in row.items()), flush=True)
     print(json.dumps(results, separators=(",", ":")))

@@ -32,25 +32,26 @@ pub struct Args {
 
 struct Router {
     directory: Arc<Directory>,
-    pool: Mutex<Pool>,
+    /// The kind of lock that the router has.
+    pool: std::sync::Mutex<Pool>,
     tenant: Tenant,
     prompts: Vec<Vec<BlockKey>>,
 }
 
 impl Watcher for Router {
     fn joined(&self, slot: Slot, who: Member, _: ModelSpec, _: WorkerLink) -> Result<(), String> {
-        self.pool.lock().join(slot, who);
+        self.pool.lock().unwrap().join(slot, who);
         Ok(())
     }
 
     fn load(&self, slot: Slot, load: Load) {
-        self.pool.lock().report(slot, load);
+        self.pool.lock().unwrap().report(slot, load);
     }
 
     fn update(&self, _: Slot, _: JobId, _: Update) {}
 
     fn left(&self, slot: Slot) {
-        self.pool.lock().leave(slot);
+        self.pool.lock().unwrap().leave(slot);
     }
 }
 
@@ -68,7 +69,7 @@ impl Router {
         let tokens = keys.len() * BLOCK_TOKENS;
         let query = Query { now, tenant: &self.tenant, keys, tokens, lookup, leases };
         let holders = query.holders(fastrand::u64(..));
-        let mut pool = self.pool.lock();
+        let mut pool = self.pool.lock().unwrap();
         let route = pool.route(&query, &holders, &mut Journey::new(now, Rank(0))).ok();
         let ended = Instant::now();
         // The job is taken back, or it would pile up in the runs in which workers report nothing.
@@ -87,7 +88,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let prompts = traffic.queries(&served, PROMPTS, &mut fastrand::Rng::with_seed(1));
     let router = Arc::new(Router {
         directory: Directory::new(&DirectoryArgs::default()),
-        pool: Mutex::new(Pool::new(1)),
+        pool: Pool::new(1).into(),
         tenant: Tenant::new("tenant"),
         prompts: prompts
             .iter()

@@ -11,7 +11,7 @@ use crate::index::{Index, Slot};
 use crate::wire::{Incarnation, Repair, Report, ReportBody};
 
 /// Repairs under way at once. Live events queue behind them, so they are few.
-const MAX_REPAIRS: usize = 16;
+const MAX_REPAIRS: usize = 32;
 /// A node that is this slow with its repair gives up its turn, though it may still finish.
 const TURN: Duration = Duration::from_millis(500);
 /// Repairs begin only while reports wait less than this to be applied.

@@ -28,6 +28,8 @@ struct Feed {
     /// While a snapshot is being sent: the reports that must follow it.
     held: Option<Vec<Frame<ToRouter>>>,
     held_bytes: usize,
+    /// Until it has asked for a snapshot a router has no use for batches, and little time for them.
+    following: bool,
 }
 
 impl Feed {
@@ -98,7 +100,7 @@ impl Reporter {
         for feed in state.feeds.values_mut() {
             let probe = feed.probe.take();
             if let Some(load) = &load_frame
-                && (new_load || probe.is_some())
+                && (new_load && feed.following || probe.is_some())
                 && feed.keeps_up()
             {
                 let _ = feed.sender.send_frame(load);
@@ -116,14 +118,14 @@ impl Reporter {
         state.publisher.drop_batches(self.shared.batches_to_drop.swap(0, Ordering::AcqRel));
         state.publisher.publish(events, |batch| {
             let batch = frame(&ToRouter::Report(batch.clone()));
-            for feed in state.feeds.values_mut().filter(|feed| feed.keeps_up()) {
+            for feed in state.feeds.values_mut().filter(|feed| feed.following && feed.keeps_up()) {
                 feed.send_in_order(&batch);
             }
         });
     }
 
     pub fn add(&self, router: RouterId, sender: Sender<ToRouter>) {
-        let feed = Feed { sender, probe: None, held: None, held_bytes: 0 };
+        let feed = Feed { sender, probe: None, held: None, held_bytes: 0, following: false };
         self.state.lock().feeds.insert(router, feed);
     }
 
@@ -157,7 +159,10 @@ impl Reporter {
         let sender = feed.sender.clone();
         let (events, contents) = self.holder.snapshot();
         self.publish(state, events);
-        state.feeds.entry(router).and_modify(|feed| feed.held = Some(Vec::new()));
+        state
+            .feeds
+            .entry(router)
+            .and_modify(|feed| (feed.held, feed.following) = (Some(Vec::new()), true));
         tokio::spawn(self.clone().send_snapshot(
             router,
             sender,
