@@ -20,6 +20,7 @@ use hyper_util::rt::{TokioExecutor, TokioTimer};
 use parking_lot::Mutex;
 use quillpath_core::Tenant;
 use quillpath_core::wire::TokenSources;
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 pub use self::accounts::{Accounts, bearer};
@@ -37,6 +38,9 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(4);
 /// How long a router that broke a connection is passed over.
 const SHUN: Duration = Duration::from_secs(1);
 const ATTEMPTS: u32 = 4;
+/// Past about 14,000 connections to one address, Linux searches so long for a free port that a
+/// generator which once fell behind never catches up. A wait for a turn counts as the router's.
+const CONNECTIONS: usize = 8192;
 
 pub type Http<B> = hyper_util::client::legacy::Client<HttpConnector, B>;
 
@@ -55,6 +59,7 @@ pub struct Client {
 struct Router {
     uri: Uri,
     broke_at: Mutex<Option<Instant>>,
+    turns: Semaphore,
 }
 
 pub struct Exchange {
@@ -99,7 +104,11 @@ impl Client {
             .pool_idle_timeout(IDLE_TIMEOUT)
             .build(connector);
         let router = |url| {
-            Ok(Router { uri: format!("{url}{}", spelling.path()).parse()?, broke_at: None.into() })
+            Ok(Router {
+                uri: format!("{url}{}", spelling.path()).parse()?,
+                broke_at: None.into(),
+                turns: Semaphore::new(CONNECTIONS),
+            })
         };
         let routers = urls.iter().map(router).collect::<anyhow::Result<_>>()?;
         let streaming =
@@ -140,6 +149,7 @@ impl Client {
             let Ok(message) = head.body(Slices(body.clone().into())) else {
                 break Ending::Failed("an event's id cannot be sent back".into());
             };
+            let _turn = router.turns.acquire().await;
             match self.attempt(message, patience, &mut progress).await {
                 Ok(()) => {
                     break Ending::Answered {
