@@ -1,7 +1,7 @@
 //! Answers whose tokens leave at a pace.
 
-use std::collections::BTreeMap;
-use std::ops::Range;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use super::cache::{Cache, Pin};
@@ -40,13 +40,18 @@ impl Answer {
 
 #[derive(Default)]
 pub struct Decoder {
-    /// By the tick at which each is next looked at.
-    answers: BTreeMap<(Time, Ticket), Answer>,
+    /// Each with the tick at which it is next looked at.
+    answers: BTreeMap<Ticket, (Time, Answer)>,
+    ticks: BTreeSet<(Time, Ticket)>,
 }
 
 impl Decoder {
     pub fn len(&self) -> usize {
         self.answers.len()
+    }
+
+    pub fn has(&self, ticket: Ticket) -> bool {
+        self.answers.contains_key(&ticket)
     }
 
     /// Keeps `answer` and its pin until its last token is sent.
@@ -56,7 +61,8 @@ impl Decoder {
         }
         let due = answer.next_at.min(now + PROGRESS_INTERVAL).as_nanos();
         let tick = Time::from_nanos(due.next_multiple_of(TICK.as_nanos() as u64));
-        self.answers.insert((tick, ticket), answer);
+        self.answers.insert(ticket, (tick, answer));
+        self.ticks.insert((tick, ticket));
     }
 
     pub fn poll(
@@ -66,23 +72,25 @@ impl Decoder {
         cache: &mut Cache,
         out: &mut Outbox,
     ) -> Option<Time> {
-        while let Some(entry) = self.answers.first_entry().filter(|entry| entry.key().0 <= now) {
-            let ((_, ticket), mut answer) = entry.remove_entry();
+        while let Some(&(_, ticket)) = self.ticks.first().filter(|&&(tick, _)| tick <= now) {
+            self.ticks.pop_first();
+            let (_, mut answer) = self.answers.remove(&ticket).expect("a tick has its answer");
             let tokens = answer.take_due(now, tokens_per_s);
             let update = if tokens.is_empty() { Update::Progress } else { Update::Tokens(tokens) };
             out.update(ticket, update);
             self.carry_on(now, ticket, answer, cache);
         }
-        self.answers.first_key_value().map(|(&(tick, _), _)| tick)
+        self.ticks.first().map(|&(tick, _)| tick)
     }
 
-    pub fn cancel(&mut self, is_meant: impl Fn(Ticket) -> bool, cache: &mut Cache) {
-        for (_, answer) in self.answers.extract_if(.., |&(_, ticket), _| is_meant(ticket)) {
+    pub fn cancel(&mut self, tickets: RangeInclusive<Ticket>, cache: &mut Cache) {
+        for (ticket, (tick, answer)) in self.answers.extract_if(tickets, |_, _| true) {
+            self.ticks.remove(&(tick, ticket));
             cache.release(answer.pin);
         }
     }
 
     pub fn pins(&mut self) -> impl Iterator<Item = &mut Pin> {
-        self.answers.values_mut().map(|answer| &mut answer.pin)
+        self.answers.values_mut().map(|(_, answer)| &mut answer.pin)
     }
 }

@@ -7,6 +7,7 @@ use super::cache::{Cache, Pin};
 use super::fetch::{Fetch, Source, Wanted};
 use super::kernel::Kernel;
 use super::outbox::{Outbox, Ticket};
+use super::pace::time_for;
 use super::placement::Placement;
 use crate::wire::{self, Claim, Load, Member, Plan, Terms, TokenSources, Update};
 use crate::{BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, Namespace, Span, Time};
@@ -14,6 +15,10 @@ use crate::{BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, Namespace, Span, Time};
 /// The first pause between requests for a new plan. It doubles, since the danger is a twin that
 /// arrived elsewhere at the same moment.
 const FIRST_REPLAN: Duration = Duration::from_millis(10);
+
+/// A job whose router takes longer than this to send its tokens is no longer waited for by others.
+/// That router may be frozen or cut off, and theirs are not.
+const TOKENS_GRACE: Duration = Duration::from_millis(250);
 
 /// What a job needs next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,17 +32,20 @@ pub enum Need {
 
 pub struct Job {
     pub ticket: Ticket,
+    /// Tells this job from an earlier one with the same ticket.
+    pub serial: u64,
     pub namespace: Namespace,
     pub root: BlockKey,
     pub output: Range<u32>,
     pub terms: Terms,
-    pub arrived: Time,
+    arrived: Time,
     /// Every key from the span's start to the prompt's last whole block.
     span: Span,
     /// The tokens from block `tokens_from` to the prompt's end.
     tokens: Vec<u32>,
     tokens_from: usize,
-    asked_for_tokens: bool,
+    /// When the router was asked for the whole prompt, until it comes.
+    asked_for_tokens: Option<Time>,
     pub pin: Pin,
     /// The short last block, which is never cached, has had its time on the lane.
     pub rest_paid: bool,
@@ -65,7 +73,13 @@ pub struct Sources<'a> {
 }
 
 impl Job {
-    pub fn new(now: Time, ticket: Ticket, job: wire::Job, kernel: &impl Kernel) -> Self {
+    pub fn new(
+        now: Time,
+        ticket: Ticket,
+        serial: u64,
+        job: wire::Job,
+        kernel: &impl Kernel,
+    ) -> Self {
         let root = kernel.root(&job.namespace);
         let (mut span, tokens) = (job.prompt.span, job.prompt.tokens);
         let tokens_from = span.end();
@@ -75,6 +89,7 @@ impl Job {
         span.keys.extend(kernel.chain(last, &tokens));
         Self {
             ticket,
+            serial,
             namespace: job.namespace,
             root,
             output: job.output,
@@ -85,7 +100,7 @@ impl Job {
             rest_paid: tokens.len().is_multiple_of(BLOCK_TOKENS),
             tokens,
             tokens_from,
-            asked_for_tokens: false,
+            asked_for_tokens: None,
             need: Need::Others,
             plan: job.plan,
             fetch: None,
@@ -101,12 +116,16 @@ impl Job {
 
     /// Takes the whole prompt, and returns whether it is the one that was outlined.
     pub fn learn_tokens(&mut self, tokens: Vec<u32>, kernel: &impl Kernel) -> bool {
+        if tokens.len() != self.tokens_from * BLOCK_TOKENS + self.tokens.len() {
+            return false;
+        }
         let keys: Vec<_> = kernel.chain(self.root, &tokens).collect();
         if keys.get(self.span.start()..) != Some(&self.span.keys) || !tokens.ends_with(&self.tokens)
         {
             return false;
         }
         (self.span, self.tokens, self.tokens_from) = (Span { chunk: 0, keys }, tokens, 0);
+        self.asked_for_tokens = None;
         if !self.pin.is_rooted() {
             self.pin = Pin::before(0);
         }
@@ -151,6 +170,16 @@ impl Job {
         self.key_at(self.position()).filter(|_| self.pin.is_rooted())
     }
 
+    /// Whether other jobs and peers should get this job's blocks without it.
+    pub fn is_stuck(&self, now: Time) -> bool {
+        self.asked_for_tokens.is_some_and(|asked| asked + TOKENS_GRACE <= now)
+    }
+
+    /// The time since the job arrived, less its own compute at `pace`.
+    pub fn waited(&self, now: Time, pace: f32) -> Duration {
+        now - (self.arrived + time_for(self.got.computed as usize, pace))
+    }
+
     pub fn is_complete(&self) -> bool {
         self.pin.is_rooted() && self.position() == self.end() && self.rest_paid
     }
@@ -177,12 +206,16 @@ impl Job {
 
     /// The position at which this prompt and `other` part.
     pub fn common_blocks(&self, other: &Self) -> usize {
-        let Some(key) = self.next_key().filter(|&key| other.next_key() == Some(key)) else {
+        if self.next_key().is_none_or(|key| other.next_key() != Some(key)) {
             return self.position();
+        }
+        // Prompts that agree on a key agree on all before it, so whole chunks can be passed over.
+        let (ours, theirs) = (self.keys_ahead(), other.keys_ahead());
+        let agree = |step: usize, from: usize| {
+            let pairs = ours[from..].iter().step_by(step).zip(theirs[from..].iter().step_by(step));
+            from + step * (pairs.take_while(|(ours, theirs)| ours == theirs).count() - 1)
         };
-        debug_assert_eq!(Some(key), other.key_at(self.position()));
-        let pairs = self.keys_ahead().iter().zip(other.keys_ahead());
-        self.position() + pairs.take_while(|(ours, theirs)| ours == theirs).count()
+        self.position() + agree(1, agree(CHUNK_BLOCKS, 0)) + 1
     }
 
     /// The blocks that are expected from a peer and from the store, and are not yet held.
@@ -244,8 +277,7 @@ impl Job {
         self.need = Need::Others;
         self.shared_to = 0;
         if !self.is_located() {
-            self.ask_for_tokens(out);
-            return None;
+            return self.ask_for_tokens(now, out);
         }
         while self.position() < self.end() {
             if self.has_records_at_pin() {
@@ -263,8 +295,7 @@ impl Job {
             self.fetch = Some(self.ask_next_source(now, sources, out));
         }
         if self.tokens_ahead().is_none() {
-            self.ask_for_tokens(out);
-            return None;
+            return self.ask_for_tokens(now, out);
         }
         self.need = Need::Lane;
         if self.tokens_to_compute() < Load::SHORT_TOKENS as usize {
@@ -290,9 +321,12 @@ impl Job {
         }
     }
 
-    fn ask_for_tokens(&mut self, out: &mut Outbox) {
-        if !std::mem::replace(&mut self.asked_for_tokens, true) {
+    /// Returns when the job will count as stuck.
+    fn ask_for_tokens(&mut self, now: Time, out: &mut Outbox) -> Option<Time> {
+        let asked = *self.asked_for_tokens.get_or_insert_with(|| {
             out.update(self.ticket, Update::NeedTokens);
-        }
+            now
+        });
+        Some(asked + TOKENS_GRACE).filter(|&stuck_at| now < stuck_at)
     }
 }

@@ -19,7 +19,10 @@ mod prefill;
 mod spill;
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod torture;
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 pub use kernel::{After, Kernel, StandIn};
@@ -37,8 +40,8 @@ use self::placement::Placement;
 use self::prefill::Piece;
 use self::spill::Spill;
 use crate::wire::{
-    self, Event, FetchId, FromPeer, FromStore, Load, Member, Order, PROGRESS_INTERVAL, Paces,
-    ToPeer, Update,
+    self, Event, FetchId, FromPeer, FromStore, JobId, Load, Member, Order, PROGRESS_INTERVAL,
+    Paces, ToPeer, Update,
 };
 use crate::{BLOCK_TOKENS, BlockKey, MAX_OUTPUT_TOKENS, MAX_PROMPT_TOKENS, Time};
 
@@ -146,19 +149,20 @@ impl<K: Kernel> Worker<K> {
     pub fn handle_order(&mut self, now: Time, ticket: Ticket, order: Order) {
         let job = self.jobs.iter_mut().find(|job| job.ticket == ticket);
         match (order, job) {
-            (Order::Run(job), None) => self.take_job(now, ticket, *job),
+            (Order::Run(job), None) if !self.decoder.has(ticket) => {
+                self.take_job(now, ticket, *job)
+            }
             (Order::Tokens(tokens), Some(job)) => {
                 if job.learn_tokens(tokens, &self.kernel) {
                     job.advance(&mut self.cache);
                 } else {
-                    self.out.update(ticket, Update::Failed);
-                    self.abandon(now, |other| other == ticket);
+                    self.fail(now, ticket);
                 }
             }
             (Order::Plan(plan), Some(job)) => job.replan(plan, &mut self.out),
-            (Order::Cancel, _) => self.abandon(now, |other| other == ticket),
-            (Order::Relay(_), _) => self.out.update(ticket, Update::Failed),
-            (Order::Run(_), Some(_)) | (Order::Tokens(_) | Order::Plan(_), None) => {}
+            (Order::Cancel, _) => self.abandon(now, ticket..=ticket),
+            (Order::Relay(_), _) => self.fail(now, ticket),
+            (Order::Run(_), _) | (Order::Tokens(_) | Order::Plan(_), None) => {}
         }
     }
 
@@ -166,9 +170,10 @@ impl<K: Kernel> Worker<K> {
         if job.prompt.token_count() > MAX_PROMPT_TOKENS || job.output.end > MAX_OUTPUT_TOKENS {
             return self.out.update(ticket, Update::Failed);
         }
-        let mut job = Job::new(now, ticket, job, &self.kernel);
+        let mut job = Job::new(now, ticket, self.out.counts.jobs_taken, job, &self.kernel);
         job.advance(&mut self.cache);
-        job.shared_to = self.jobs.iter().map(|other| job.common_blocks(other)).max().unwrap_or(0);
+        let others = self.jobs.iter().filter(|other| !other.is_stuck(now));
+        job.shared_to = others.map(|other| job.common_blocks(other)).max().unwrap_or(0);
         let load = self.load(now);
         let is_full = self.jobs.len() >= MAX_JOBS
             || self.decoder.len() >= MAX_ANSWERS
@@ -195,18 +200,24 @@ impl<K: Kernel> Worker<K> {
         self.jobs.insert(place, job);
     }
 
-    fn abandon(&mut self, now: Time, is_meant: impl Fn(Ticket) -> bool) {
-        for mut job in self.jobs.extract_if(.., |job| is_meant(job.ticket)).collect::<Vec<_>>() {
+    fn fail(&mut self, now: Time, ticket: Ticket) {
+        self.out.update(ticket, Update::Failed);
+        self.abandon(now, ticket..=ticket);
+    }
+
+    fn abandon(&mut self, now: Time, tickets: RangeInclusive<Ticket>) {
+        let is_meant = |job: &mut Job| tickets.contains(&job.ticket);
+        for mut job in self.jobs.extract_if(.., is_meant).collect::<Vec<_>>() {
             self.wind_up(now, &mut job);
             self.cache.release(job.pin);
             self.out.counts.jobs_abandoned += 1;
         }
-        self.decoder.cancel(is_meant, &mut self.cache);
+        self.decoder.cancel(tickets, &mut self.cache);
     }
 
     /// A router's connection closed, so nobody waits for its jobs.
     pub fn router_lost(&mut self, now: Time, router: Caller) {
-        self.abandon(now, |(caller, _)| caller == router);
+        self.abandon(now, (router, JobId(0))..=(router, JobId(u64::MAX)));
     }
 
     pub fn handle_peer_request(&mut self, now: Time, peer: Caller, request: ToPeer) {
@@ -323,14 +334,15 @@ impl<K: Kernel> Worker<K> {
     fn report_progress(&mut self, now: Time) -> Option<Time> {
         if self.progress_at <= now {
             self.progress_at = now + PROGRESS_INTERVAL;
-            let mut late = Vec::new();
+            let (pace, mut late) = (self.compute_pace(now), Vec::new());
             for job in &self.jobs {
-                let is_late = now - job.arrived > job.terms.deadline;
-                late.extend(is_late.then_some(job.ticket));
-                self.out
-                    .update(job.ticket, if is_late { Update::Failed } else { Update::Progress });
+                if job.waited(now, pace) > job.terms.deadline {
+                    late.push(job.ticket);
+                } else {
+                    self.out.update(job.ticket, Update::Progress);
+                }
             }
-            self.abandon(now, |ticket| late.contains(&ticket));
+            late.into_iter().for_each(|ticket| self.fail(now, ticket));
         }
         Some(self.progress_at)
     }
@@ -369,10 +381,14 @@ impl<K: Kernel> Worker<K> {
         self.cache.snapshot()
     }
 
+    /// What the lane achieves on this machine.
+    fn compute_pace(&self, now: Time) -> f32 {
+        self.paces.compute * self.meter.efficiency(now)
+    }
+
     pub fn load(&self, now: Time) -> Load {
-        let compute = self.paces.compute * self.meter.efficiency(now);
         let mut load = Load {
-            paces: Paces { compute, ..self.paces },
+            paces: Paces { compute: self.compute_pace(now), ..self.paces },
             short_share: self.meter.short_share(now),
             outbound: self.outbound.promised_s(&self.paces),
             claims: self.jobs.iter().filter_map(Job::claim).collect(),

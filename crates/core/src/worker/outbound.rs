@@ -66,7 +66,7 @@ impl Outbound {
                 break;
             }
             // Only with the link free, so that a fetch's end follows its last records.
-            self.end_exhausted(cache, jobs, out);
+            self.end_exhausted(now, cache, jobs, out);
             let ready = self.feeds.iter_mut().filter(|feed| feed.ready_blocks() > 0);
             if let Some(feed) = ready.min_by_key(|feed| feed.ready_blocks()) {
                 let (piece, blocks) = feed.take_piece(cache);
@@ -86,11 +86,11 @@ impl Outbound {
         self.feeds.iter().map(|feed| feed.keepalive_at).chain(self.link.due()).min()
     }
 
-    fn end_exhausted(&mut self, cache: &mut Cache, jobs: &[Job], out: &mut Outbox) {
+    fn end_exhausted(&mut self, now: Time, cache: &mut Cache, jobs: &[Job], out: &mut Outbox) {
         let is_exhausted = |feed: &mut Feed| {
             let is_coming = |(position, key)| {
-                jobs.iter()
-                    .any(|job| job.terms.rank < feed.rank && job.key_at(position) == Some(key))
+                let mut earlier = jobs.iter().take_while(|job| job.terms.rank < feed.rank);
+                earlier.any(|job| job.key_at(position) == Some(key) && !job.is_stuck(now))
             };
             feed.ready_blocks() == 0 && !feed.wanted().is_some_and(is_coming)
         };

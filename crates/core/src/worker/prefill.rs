@@ -12,7 +12,6 @@ use super::feed::PIECE_BLOCKS;
 use super::fetch::Source;
 use super::job::{Job, Need, Sources};
 use super::kernel::{After, Kernel, Verified};
-use super::outbox::Ticket;
 use super::pace::time_for;
 use super::{Discipline, Worker};
 use crate::model::Seed;
@@ -28,7 +27,8 @@ const AGEING_AFTER: Duration = Duration::from_secs(2);
 
 /// A piece of work on the lane or the inbound link.
 pub struct Piece {
-    ticket: Ticket,
+    /// The serial number of its job.
+    job: u64,
     blocks: Verified,
     source: Option<Source>,
     pays_rest: bool,
@@ -84,11 +84,17 @@ impl<K: Kernel> Worker<K> {
             record_bytes: self.kernel.record_bytes(),
             compute_pace: self.paces.compute,
         };
-        for (leader, job) in self.jobs.iter_mut().enumerate() {
-            match job.next_key().map(|key| waiters.entry(key)) {
+        for leader in 0..self.jobs.len() {
+            let (earlier, [job, ..]) = self.jobs.split_at_mut(leader) else { break };
+            let key = job.next_key().filter(|_| !job.is_stuck(now));
+            match key.map(|key| waiters.entry(key)) {
                 Some(Entry::Occupied(entry)) => {
-                    let Waiters { count, .. } = entry.into_mut();
+                    let Waiters { leader, count } = entry.into_mut();
                     *count += 1;
+                    // A job of lower rank may have come later, and taken over.
+                    if job.shared_to <= job.position() {
+                        job.shared_to = job.common_blocks(&earlier[*leader]);
+                    }
                     job.need = if job.has_records_at_pin() { Need::Link } else { Need::Others };
                     continue;
                 }
@@ -113,8 +119,7 @@ impl<K: Kernel> Worker<K> {
             let waiting = job.next_key().and_then(|key| waiters.get(&key));
             let count = waiting.filter(|w| w.leader == index).map_or(1, |w| w.count);
             let remaining = job.tokens_to_compute() as f32 / self.paces.compute / count as f32;
-            let computing = time_for(job.got.computed as usize, self.paces.compute);
-            let overdue = now - (job.arrived + computing + AGEING_AFTER);
+            let overdue = job.waited(now, self.paces.compute).saturating_sub(AGEING_AFTER);
             let goes_last = job.terms.over_share && overdue < AGEING_AFTER;
             (goes_last, remaining - overdue.as_secs_f32(), index)
         };
@@ -138,7 +143,7 @@ impl<K: Kernel> Worker<K> {
         let blocks = Verified::compute(&self.kernel, start, after, &ahead[..count], tokens);
         let pays_rest = count == ahead.len() && !job.rest_paid;
         let tokens = count * BLOCK_TOKENS + if pays_rest { job.rest().len() } else { 0 };
-        let piece = Piece { ticket: job.ticket, blocks, source: None, pays_rest };
+        let piece = Piece { job: job.serial, blocks, source: None, pays_rest };
         let unused = self.lane.begin(now, tokens, self.paces.compute, piece);
         let lost = if self.lane_is_eager { unused } else { Duration::ZERO };
         self.meter.slice(now, time_for(tokens, self.paces.compute), lost);
@@ -180,13 +185,13 @@ impl<K: Kernel> Worker<K> {
             self.out.counts.checks_failed += 1;
         }
         let pace = if source == Source::Peer { self.paces.peer } else { self.paces.store };
-        let piece = Piece { ticket: job.ticket, blocks, source: Some(source), pays_rest: false };
+        let piece = Piece { job: job.serial, blocks, source: Some(source), pays_rest: false };
         self.inbound.begin(now, count * BLOCK_TOKENS, pace, piece);
         true
     }
 
     fn deliver(&mut self, now: Time, piece: Piece) {
-        let Some(job) = self.jobs.iter_mut().find(|job| job.ticket == piece.ticket) else { return };
+        let Some(job) = self.jobs.iter_mut().find(|job| job.serial == piece.job) else { return };
         let start = job.position();
         let tokens = (self.cache.append(&mut job.pin, &piece.blocks) * BLOCK_TOKENS) as u32;
         let counts = &mut self.out.counts;

@@ -33,6 +33,8 @@ struct Fleet {
     now: Time,
     workers: Vec<Worker<StandIn>>,
     frozen: Option<usize>,
+    /// The request whose router never sends the tokens that it left out.
+    orphan: Option<usize>,
     store: HashMap<BlockKey, Bytes>,
     mood: StoreMood,
     requests: Vec<Request>,
@@ -67,6 +69,7 @@ impl Fleet {
             now: Time::ZERO + Duration::from_secs(1),
             workers: (0..workers).map(worker).collect(),
             frozen: None,
+            orphan: None,
             store: HashMap::new(),
             mood: StoreMood::Honest,
             requests: Vec::new(),
@@ -127,7 +130,7 @@ impl Fleet {
                         request.first_token = Some((now - request.sent, sources));
                         request.tokens = tokens;
                     }
-                    Update::NeedTokens => {
+                    Update::NeedTokens if self.orphan != Some(ticket.1.0 as usize) => {
                         let tokens = Order::Tokens(request.prompt.clone());
                         self.workers[from].handle_order(now, ticket, tokens);
                     }
@@ -330,6 +333,43 @@ fn workers_that_plan_on_each_other_do_not_deadlock() {
     let (mut fleet, prompt) = (Fleet::new(2, 200_000), prompt(&[(1, 15_000)]));
     let ids = [0, 1].map(|to| fleet.send(to, "acme", &prompt, 0, from_peer(1 - to, 896)));
     assert!(ids.iter().all(|&id| fleet.outcome(id).0 < 1.1));
+}
+
+#[test]
+fn a_job_whose_router_is_frozen_holds_up_no_other() {
+    for (to, plan) in [(0, Plan::default()), (1, from_peer(0, 256))] {
+        let mut fleet = Fleet::warm(2, &prompt(&[(1, 1_100)]));
+        // Its second chunk is named by key, but nobody holds all of it.
+        let longer = prompt(&[(1, 4_096)]);
+        fleet.orphan = Some(fleet.send(0, "acme", &longer, 1, Plan::default()));
+        assert!(fleet.ask(to, &longer, 0, plan).0 < 0.6);
+    }
+}
+
+#[test]
+fn a_twin_of_lower_rank_that_comes_later_is_not_counted_twice() {
+    let (mut fleet, prompt) = (Fleet::new(1, 200_000), prompt(&[(1, 16_000)]));
+    for rank in [2, 1] {
+        let terms = Terms { rank: Rank(rank), max_wait: Duration::MAX, ..Terms::default() };
+        let job = wire::Job {
+            namespace: Namespace::new("acme", ""),
+            prompt: Outline { span: Span::default(), tokens: prompt.clone() },
+            output: 0..4,
+            plan: Plan::default(),
+            terms,
+        };
+        fleet.workers[0].handle_order(fleet.now, (ROUTER, JobId(rank)), Order::Run(job.into()));
+        fleet.workers[0].poll(fleet.now);
+    }
+    assert_eq!(fleet.workers[0].load(fleet.now).backlog, [16_000]);
+}
+
+#[test]
+fn a_jobs_own_compute_does_not_count_against_its_deadline() {
+    let mut fleet = Fleet::new(1, 200_000);
+    let id = fleet.send(0, "acme", &prompt(&[(1, 180_000)]), 0, Plan::default());
+    fleet.run_for(Duration::from_secs(3));
+    assert_near(fleet.outcome(id).0, 12.0);
 }
 
 #[test]

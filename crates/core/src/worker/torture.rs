@@ -1,0 +1,372 @@
+//! One worker against routers, peers and stores that say anything, in any order.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use bytes::Bytes;
+use proptest::prelude::*;
+use proptest::sample::Index as Pick;
+
+use super::*;
+use crate::index::{Index, Slot};
+use crate::model::{ModelSpec, OutputToken, Seed};
+use crate::wire::{Outline, Plan, Rank, Terms, ToStore};
+use crate::{CHUNK_BLOCKS, Namespace, Span};
+
+const RECORD_BYTES: usize = 80;
+const DEADLINE: Duration = Duration::from_secs(2);
+
+struct Prompt {
+    namespace: Namespace,
+    tokens: Vec<u32>,
+    keys: Vec<BlockKey>,
+    records: Bytes,
+    seed: Seed,
+}
+
+fn kernel() -> StandIn {
+    StandIn::new(ModelSpec::light("stand-in"), b"secret")
+}
+
+/// Prompts that part in the middle of a chunk and at its end, in two tenants.
+static PROMPTS: LazyLock<Vec<Prompt>> = LazyLock::new(|| {
+    let shapes = [(0, 7), (3_072, 3_072), (1_500, 3_300), (2_048, 2_500), (1_510, 1_510), (9, 900)];
+    let prompts = ["acme", "globex"].map(|tenant| shapes.map(|shape| (tenant, shape)));
+    let prompt = |&(tenant, (shared, length)): &(&str, (u32, u32))| {
+        let (kernel, namespace) = (kernel(), Namespace::new(tenant, ""));
+        let tokens: Vec<_> = (0..length).map(|i| if i < shared { i } else { length }).collect();
+        let parent = kernel.root(&namespace);
+        let keys: Vec<_> = parent.chain(&tokens).collect();
+        let after = After { namespace: &namespace, parent, previous: None };
+        let records = kernel.compute(after, &keys, &tokens).into();
+        let seed = ModelSpec::light("stand-in").recompute(&namespace, &tokens);
+        Prompt { namespace, tokens, keys, records, seed }
+    };
+    prompts.as_flattened().iter().map(prompt).collect()
+});
+
+/// How a message departs from the truth.
+#[derive(Clone, Copy, Debug)]
+enum Lie {
+    None,
+    /// It is about another prompt, perhaps another tenant's.
+    Foreign(Pick),
+    Shifted,
+    Truncated(Pick),
+}
+
+#[derive(Clone, Debug)]
+enum Step {
+    Run {
+        job: u64,
+        prompt: Pick,
+        held: Pick,
+        named: Pick,
+        plan: Plan,
+        terms: Terms,
+        lie: Lie,
+    },
+    Tokens(u64, Lie),
+    Plan(u64, Plan),
+    Cancel(u64),
+    RouterLost(u64),
+    /// Answers one of the requests that the worker has sent to peers and stores, perhaps again.
+    Reply(Pick, Lie),
+    PeerLost,
+    Fetch {
+        id: u64,
+        prompt: Pick,
+        held: Pick,
+        from: u32,
+        rank: u64,
+        lie: Lie,
+    },
+    CancelFetch(u64),
+    Stores(usize),
+    Upset(usize),
+    Wait(Duration),
+}
+
+fn step() -> impl Strategy<Value = Step> {
+    let (pick, job) = (any::<Pick>, || 0..6_u64);
+    let lie = || {
+        let lies = prop_oneof![
+            pick().prop_map(Lie::Foreign),
+            Just(Lie::Shifted),
+            pick().prop_map(Lie::Truncated)
+        ];
+        prop_oneof![3 => Just(Lie::None), 1 => lies]
+    };
+    let position = || prop_oneof![9 => 0..250_u32, 1 => any::<u32>()];
+    let plan = || {
+        let peer = prop::option::of((0..2_usize).prop_map(member));
+        (peer, position(), position()).prop_map(|(peer, peer_to, store_to)| Plan {
+            peer,
+            peer_to,
+            store_to,
+        })
+    };
+    let terms =
+        (0..4_u64, 0..2_000_u64, any::<bool>()).prop_map(|(rank, wait, over_share)| Terms {
+            rank: Rank(rank),
+            max_wait: Duration::from_millis(wait),
+            deadline: DEADLINE,
+            over_share,
+        });
+    prop_oneof![
+        8 => (job(), pick(), pick(), pick(), plan(), terms, lie()).prop_map(
+            |(job, prompt, held, named, plan, terms, lie)| {
+                Step::Run { job, prompt, held, named, plan, terms, lie }
+            }
+        ),
+        5 => (job(), lie()).prop_map(|(job, lie)| Step::Tokens(job, lie)),
+        1 => (job(), plan()).prop_map(|(job, plan)| Step::Plan(job, plan)),
+        2 => job().prop_map(Step::Cancel),
+        1 => job().prop_map(Step::RouterLost),
+        8 => (pick(), lie()).prop_map(|(request, lie)| Step::Reply(request, lie)),
+        1 => Just(Step::PeerLost),
+        3 => (job(), pick(), pick(), position(), 0..5_u64, lie()).prop_map(
+            |(id, prompt, held, from, rank, lie)| Step::Fetch { id, prompt, held, from, rank, lie }
+        ),
+        1 => job().prop_map(Step::CancelFetch),
+        1 => (0..3_usize).prop_map(Step::Stores),
+        2 => (0..3_usize).prop_map(Step::Upset),
+        8 => (0..20_u32).prop_map(|power| Step::Wait(Duration::from_micros(1 << power))),
+    ]
+}
+
+fn member(number: usize) -> Member {
+    Member { name: number.to_string().into(), address: "".into() }
+}
+
+fn ticket(job: u64) -> Ticket {
+    (Caller(job % 2), JobId(job))
+}
+
+impl Lie {
+    /// `range` of what `part` takes from a prompt, or something else in its place.
+    fn tell<T: Clone>(
+        self,
+        prompt: &Prompt,
+        part: fn(&Prompt) -> &[T],
+        range: Range<usize>,
+    ) -> Vec<T> {
+        let (prompt, range) = match self {
+            Self::None => (prompt, range),
+            Self::Foreign(other) => (other.get(&PROMPTS), range),
+            Self::Shifted => (prompt, range.start + RECORD_BYTES..range.end + 2 * RECORD_BYTES),
+            Self::Truncated(end) => (prompt, range.start..end.index(range.end + 1)),
+        };
+        part(prompt).iter().take(range.end).skip(range.start).cloned().collect()
+    }
+
+    fn records(self, keys: &[BlockKey], skip: usize) -> Bytes {
+        let place = |prompt: &'static Prompt| {
+            let start = prompt.keys.iter().position(|key| Some(key) == keys.get(skip))?;
+            let held = prompt.keys[start..].iter().zip(&keys[skip..]).take_while(|(a, b)| a == b);
+            Some((prompt, start * RECORD_BYTES..(start + held.count()) * RECORD_BYTES))
+        };
+        let longest = PROMPTS.iter().filter_map(place).max_by_key(|(_, bytes)| bytes.len());
+        longest.map_or_else(Bytes::new, |(it, bytes)| self.tell(it, |it| &it.records, bytes).into())
+    }
+}
+
+/// A job that the worker owes an ending.
+struct Owed {
+    prompt: &'static Prompt,
+    /// Its outline was true, so it has one right answer.
+    is_true: bool,
+    output: Range<u32>,
+}
+
+struct Bench {
+    now: Time,
+    worker: Worker<StandIn>,
+    index: Index,
+    owed: BTreeMap<Ticket, Owed>,
+    requests: Vec<Output>,
+    /// The seconds of the outbound link that what has left it must have taken.
+    outbound_s: f32,
+}
+
+impl Bench {
+    fn take(&mut self, step: Step) {
+        let (now, worker) = (self.now, &mut self.worker);
+        match step {
+            Step::Run { job, prompt, held, named, plan, terms, lie } => {
+                let prompt = prompt.get(&PROMPTS);
+                let named = named.index(prompt.keys.len() + 1);
+                let chunk = held.index(named.max(1)) / CHUNK_BLOCKS;
+                let keys = lie.tell(prompt, |it| &it.keys, chunk * CHUNK_BLOCKS..named);
+                let span = Span { chunk: chunk as u32, keys };
+                let outline =
+                    Outline { span, tokens: prompt.tokens[named * BLOCK_TOKENS..].into() };
+                let (output, is_true) = (job as u32..7, matches!(lie, Lie::None));
+                let owed = Owed { prompt, is_true, output: output.clone() };
+                self.owed.entry(ticket(job)).or_insert(owed);
+                let namespace = prompt.namespace.clone();
+                let order = wire::Job { namespace, prompt: outline, output, plan, terms };
+                worker.handle_order(now, ticket(job), Order::Run(order.into()));
+            }
+            Step::Tokens(job, lie) => {
+                let prompt = self.owed.get(&ticket(job)).map_or(&PROMPTS[0], |owed| owed.prompt);
+                let tokens = lie.tell(prompt, |it| &it.tokens, 0..prompt.tokens.len());
+                worker.handle_order(now, ticket(job), Order::Tokens(tokens));
+            }
+            Step::Plan(job, plan) => worker.handle_order(now, ticket(job), Order::Plan(plan)),
+            Step::Cancel(job) => {
+                self.owed.remove(&ticket(job));
+                worker.handle_order(now, ticket(job), Order::Cancel);
+            }
+            Step::RouterLost(job) => {
+                self.owed.retain(|&(router, _), _| router != ticket(job).0);
+                worker.router_lost(now, ticket(job).0);
+            }
+            Step::Reply(request, lie) => self.reply(request, lie),
+            Step::PeerLost => worker.peer_lost(&member(0)),
+            Step::Fetch { id, prompt, held, from, rank, lie } => {
+                let prompt = prompt.get(&PROMPTS);
+                let chunk = held.index(prompt.keys.len() + 1) / CHUNK_BLOCKS;
+                let keys = lie.tell(prompt, |it| &it.keys, chunk * CHUNK_BLOCKS..prompt.keys.len());
+                let span = Span { chunk: chunk as u32, keys };
+                let fetch = ToPeer::Fetch { id: FetchId(id), span, from, rank: Rank(rank) };
+                worker.handle_peer_request(now, Caller(0), fetch);
+            }
+            Step::CancelFetch(0) => worker.caller_lost(Caller(0)),
+            Step::CancelFetch(id) => {
+                worker.handle_peer_request(now, Caller(0), ToPeer::Cancel(FetchId(id)));
+            }
+            Step::Stores(count) => worker.set_stores((0..count).map(member).collect()),
+            Step::Upset(which) => {
+                [Worker::reset, Worker::spill_all, Worker::corrupt][which](worker)
+            }
+            Step::Wait(duration) => self.run_for(duration),
+        }
+        self.collect();
+    }
+
+    fn reply(&mut self, request: Pick, lie: Lie) {
+        let recent = &self.requests[self.requests.len().saturating_sub(3)..];
+        let (now, worker) = (self.now, &mut self.worker);
+        match recent.get(request.index(3)) {
+            Some(&Output::ToPeer(_, ToPeer::Fetch { id, ref span, from, .. })) => {
+                let records = lie.records(&span.keys, from as usize - span.start());
+                worker.handle_peer_reply(now, FromPeer::Records { id, records });
+                if request.index(2) == 0 {
+                    worker.handle_peer_reply(now, FromPeer::End(id));
+                }
+            }
+            Some(&Output::ToStore(_, ToStore::Read { id, ref parts })) => {
+                for part in parts.iter().rev() {
+                    let (chunk, skip) = (part.span.chunk, part.skip.into());
+                    let records = lie.records(&part.span.keys, skip);
+                    worker.handle_store_reply(FromStore::Records { id, chunk, records });
+                }
+            }
+            Some(&Output::ToStore(_, ToStore::Offer { id, .. })) => {
+                let blocks = vec![request.index(80) as u8; request.index(7)];
+                worker.handle_store_reply(FromStore::Held { id, blocks });
+            }
+            _ => {}
+        }
+    }
+
+    fn run_for(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        let mut polls_at_once = 0;
+        while self.now < end {
+            let due = self.worker.poll(self.now).map_or(end, |due| due.clamp(self.now, end));
+            polls_at_once = if due == self.now { polls_at_once + 1 } else { 0 };
+            assert!(polls_at_once < 100, "a busy loop");
+            self.collect();
+            self.now = due;
+        }
+    }
+
+    fn collect(&mut self) {
+        let paces = Paces::stand_in(1.0);
+        let tokens_in = |records: &Bytes| records.len() / RECORD_BYTES * BLOCK_TOKENS;
+        for output in self.worker.take_outputs().collect::<Vec<_>>() {
+            match &output {
+                Output::Update(ticket, update) => self.check_update(*ticket, update),
+                Output::FromPeer(_, FromPeer::Records { records, .. }) => {
+                    self.outbound_s += paces.copy_s(tokens_in(records), 0);
+                }
+                Output::ToStore(_, ToStore::Write(writes)) => {
+                    self.outbound_s +=
+                        paces.copy_s(0, writes.iter().map(|w| tokens_in(&w.1)).sum());
+                }
+                _ => self.requests.push(output),
+            }
+        }
+        self.index.apply(Slot(0), &self.worker.take_events()).unwrap();
+        assert_eq!(self.index.worker_blocks(), self.worker.blocks() as u64);
+
+        let (counts, elapsed) = (self.worker.counts(), (self.now - Time::ZERO).as_secs_f32());
+        let inbound_s = paces.copy_s(counts.tokens_peer as usize, counts.tokens_store as usize);
+        // A slice counts as computed when it begins.
+        let lane_s = counts.tokens_computed as f32 / paces.compute - 0.01;
+        assert!(lane_s.max(inbound_s).max(self.outbound_s) <= elapsed + 1e-4, "a pace is exceeded");
+        self.worker.load(self.now);
+    }
+
+    fn check_update(&mut self, ticket: Ticket, update: &Update) {
+        let owed = self.owed.get_mut(&ticket).expect("no update follows a job's end");
+        let tokens: &[OutputToken] = match update {
+            Update::Began { sources, tokens } => {
+                let total = (sources.cached() + sources.computed) as usize;
+                assert!(!owed.is_true || total == owed.prompt.tokens.len());
+                tokens
+            }
+            Update::Tokens(tokens) => tokens,
+            Update::Refused(_) | Update::Failed => return drop(self.owed.remove(&ticket)),
+            _ => &[],
+        };
+        for &token in tokens {
+            let index = owed.output.next().expect("no more tokens than were asked for");
+            assert!(!owed.is_true || token == owed.prompt.seed.token(index), "a wrong answer");
+            // A false outline may name another prompt, but never another tenant's.
+            let mut others = PROMPTS.iter().filter(|it| it.namespace != owed.prompt.namespace);
+            assert!(others.all(|other| token != other.seed.token(index)), "a stranger's answer");
+        }
+        if owed.output.is_empty() {
+            self.owed.remove(&ticket);
+        }
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { failure_persistence: None, ..ProptestConfig::default() })]
+
+    #[test]
+    fn whatever_it_is_told_a_worker_answers_rightly_keeps_its_paces_and_comes_to_rest(
+        blocks in prop::sample::select(vec![1, 100, 300, 10_000]),
+        decode_tokens_per_s in prop::option::of(Just(40.0)),
+        steps in prop::collection::vec(step(), 1..150),
+    ) {
+        let config = Config { blocks, speed: 1.0, decode_tokens_per_s, tactics: Tactics::QUILLPATH };
+        let mut bench = Bench {
+            now: Time::ZERO,
+            worker: Worker::new(kernel(), config),
+            index: Index::new(1 << 22),
+            owed: BTreeMap::new(),
+            requests: Vec::new(),
+            outbound_s: 0.0,
+        };
+        bench.take(Step::Stores(1));
+        steps.into_iter().for_each(|step| bench.take(step));
+
+        bench.run_for(3 * DEADLINE);
+        prop_assert!(bench.owed.is_empty() && bench.worker.jobs() == 0, "a job never ended");
+        for prompt in PROMPTS.iter() {
+            let credited = bench.index.lookup(&prompt.keys).overlap(Slot(0));
+            prop_assert_eq!(credited as usize, bench.worker.held(&prompt.keys));
+        }
+        bench.worker.spill_all();
+        bench.run_for(2 * DEADLINE);
+        prop_assert_eq!(bench.worker.blocks(), 0, "blocks are still pinned");
+        prop_assert_eq!(bench.worker.poll(bench.now), None);
+    }
+}
