@@ -1,259 +1,287 @@
-//! The nodes, the messages between them, and the runs that can be made.
+//! Lays out a cluster, starts and kills its nodes, and sends it traffic.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use foldhash::HashMap;
+use fastrand::Rng;
 use quillpath_core::Time;
 use quillpath_core::index::Slot;
-use quillpath_core::routing::Pool;
-use quillpath_core::store::Catalog;
-use quillpath_core::stream::{PROBE_INTERVAL, Publisher};
-use quillpath_core::wire::{
-    FromPeer, FromStore, Incarnation, JobId, Load, Member, Order, Repair, Report, ToPeer, ToStore,
-    Update,
-};
-use quillpath_core::worker::{Caller, Config, Tactics, Worker};
+use quillpath_core::stream::PROBE_INTERVAL;
+use quillpath_core::worker::{Config, Tactics, Worker};
 use quillpath_load::measure::Outcome;
-use quillpath_load::{Fleet, Request, mix};
-use slab::Slab;
+use quillpath_load::{Fleet, Request};
 
-use crate::agenda::Agenda;
-use crate::flights::Flight;
-use crate::holders::{Body, Holder, Store};
+use crate::message::{Message, NodeId};
 use crate::model::Free;
-use crate::view::View;
+use crate::nodes::{Body, Client, Exchange, Flights, Holder, Node, Router, Store, Uplink, View};
+use crate::world::World;
 
 /// The paces during a warm-up, which is not measured.
 const WARM_UP_SPEED: f32 = 20.0;
+/// Requests are handed to the clients, and outcomes collected, this often.
+const STRIDE: Duration = Duration::from_millis(10);
+/// Fewer would leave a shard too little to do between two exchanges of messages.
+const WORKERS_PER_SHARD: usize = 300;
+const ROUTER_SHARDS: usize = 8;
+/// Ample for 200,000 blocks a worker. The limit also sizes the index's tables.
+const INDEX_BYTES_PER_BLOCK: usize = 64;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Setup {
     pub fleet: Fleet,
     pub routers: usize,
+    /// The routers read one index, which saves memory, but then none of them can be killed.
+    pub shares_index: bool,
     pub stores: usize,
-    /// One way, for every message but reports.
+    /// One way, for every message.
     pub latency: Duration,
-    /// One way, for events and load.
+    /// On top of that, for events and load.
     pub event_delay: Duration,
     pub decode_tokens_per_s: Option<f32>,
     pub tactics: Tactics,
     pub seed: u64,
 }
 
-/// Nodes are named by their number among the holders, the receiver first.
-pub(crate) enum Event {
-    Wake(usize),
-    ReportDue(usize),
-    Probe(usize),
-    Repair(usize, Repair, Time),
-    Reports(usize, Vec<Report>, Option<Load>),
-    Order(usize, usize, JobId, Order),
-    Update(JobId, Update),
-    ToPeer(usize, usize, ToPeer),
-    FromPeer(usize, FromPeer),
-    ToStore(usize, usize, ToStore),
-    FromStore(usize, Vec<FromStore>),
-    Place(usize),
-    Watch(JobId),
-    Kill(usize),
-}
-
 pub struct Cluster {
     pub(crate) setup: Setup,
-    pub(crate) agenda: Agenda<Event>,
-    /// The workers, and then the stores. Each one's slot is its number.
-    pub(crate) holders: Vec<Holder>,
-    pub(crate) view: View,
-    /// One for each router.
-    pub(crate) pools: Vec<Pool>,
-    pub(crate) flights: Slab<Flight>,
-    pub(crate) jobs: HashMap<JobId, usize>,
-    pub(crate) jobs_begun: u64,
-    pub(crate) outcomes: Vec<Outcome>,
-    /// Attempts that ended without finishing their answer.
-    pub setbacks: u64,
+    pub(crate) world: World,
+    pub(crate) workers: Range<NodeId>,
+    pub(crate) stores: Range<NodeId>,
+    /// The nodes that take requests. With a shared index, the one that writes it comes next.
+    pub(crate) routers: Range<NodeId>,
+    clients: Range<NodeId>,
+    /// The requests sent so far, and how many of them have not ended.
+    sent: usize,
+    open: usize,
+    rng: Rng,
 }
 
 impl Cluster {
+    /// Returns once every router credits every worker and store.
     pub fn new(setup: Setup) -> Self {
-        let mut cluster = Self {
-            setup,
-            agenda: Agenda::new(Time::ZERO + Duration::from_secs(60)),
-            holders: Vec::new(),
-            view: View::new(),
-            pools: (0..setup.routers as u64)
-                .map(|router| Pool::new(mix(setup.seed, router)))
-                .collect(),
-            flights: Slab::new(),
-            jobs: HashMap::default(),
-            jobs_begun: 0,
-            outcomes: Vec::new(),
-            setbacks: 0,
+        let workers = 0..setup.fleet.workers as usize;
+        let stores = workers.end..workers.end + setup.stores;
+        let is_sharded = setup.shares_index && workers.end >= 2 * WORKERS_PER_SHARD;
+        let stations = match (setup.shares_index, is_sharded) {
+            (false, _) => setup.routers,
+            (true, false) => 1,
+            (true, true) => setup.routers.min(ROUTER_SHARDS),
         };
-        let member =
-            |n: usize| Member { name: format!("node-{n}").into(), address: n.to_string().into() };
-        let Fleet { workers, blocks_per_worker, speed } = setup.fleet;
-        let stores = workers as usize..workers as usize + setup.stores;
-        for number in 0..workers as usize {
-            let Setup { decode_tokens_per_s, tactics, .. } = setup;
-            let (blocks, speed) = (blocks_per_worker as usize, speed as f32);
-            let mut worker =
-                Worker::new(Free, Config { blocks, speed, decode_tokens_per_s, tactics });
-            worker.set_stores(stores.clone().map(member).collect());
-            cluster
-                .pools
-                .iter_mut()
-                .for_each(|pool| pool.join(Slot(number as u32), member(number)));
-            cluster.add(member(number), Body::Worker(worker.into()));
-        }
-        for number in stores {
-            let capacity =
-                4 * u64::from(workers) * u64::from(blocks_per_worker) / setup.stores as u64;
-            let store =
-                Store { catalog: Catalog::new(capacity), first_records: HashMap::default() };
-            cluster.add(member(number), Body::Store(store.into()));
-        }
-        while !cluster.is_credited() {
-            cluster.run_until(cluster.agenda.now() + PROBE_INTERVAL);
-        }
+        let routers = stores.end..stores.end + stations;
+        let first_client = routers.end + usize::from(setup.shares_index);
+        let clients = first_client..first_client + stations;
+
+        // Shard 0 writes the index. It has the most to do, so it is begun first.
+        let readers = 1 + workers.end / WORKERS_PER_SHARD;
+        let shards = if is_sharded { readers + stations } else { 1 };
+        let mut world = World::new(setup.latency, shards, readers);
+        let homes = ((0..stores.end).map(|holder| 1 + holder % (readers - 1).max(1)))
+            .chain(readers..readers + stations)
+            .chain(setup.shares_index.then_some(0))
+            .chain(readers..readers + stations);
+        homes.for_each(|shard| world.add(if is_sharded { shard } else { 0 }));
+
+        let rng = Rng::with_seed(setup.seed);
+        let mut cluster =
+            Self { setup, world, workers, stores, routers, clients, sent: 0, open: 0, rng };
+        cluster.start_all();
         cluster
     }
 
-    fn add(&mut self, member: Member, body: Body) {
-        let (number, incarnation) = (self.holders.len(), Incarnation(1));
-        self.holders.push(Holder {
-            member,
-            body: Some(body),
-            publisher: Publisher::new(incarnation),
-            wake: None,
-            reported: Time::ZERO,
-            report_is_due: false,
-        });
-        self.view.intake.join(Slot(number as u32), incarnation);
-        let phase = PROBE_INTERVAL.mul_f64(mix(number as u64, 0) as f64 / u64::MAX as f64);
-        self.agenda.add(self.agenda.now() + phase, Event::Probe(number));
+    fn start_all(&mut self) {
+        if self.setup.shares_index {
+            let view = self.new_view();
+            for (station, id) in self.routers.clone().enumerate() {
+                let pools = (station..self.setup.routers).step_by(self.routers.len()).count();
+                self.start_router_with(id, view.clone(), false, pools);
+            }
+            self.start_router_with(self.routers.end, view, true, 0);
+        } else {
+            self.routers.clone().for_each(|id| self.start_router(id));
+        }
+        (0..self.stores.end).for_each(|id| self.start_holder(id, None));
+        for (id, router) in self.clients.clone().zip(self.routers.clone()) {
+            self.world.start(id, Node::Client(Client::new(self.routers.clone(), router).into()));
+        }
+        while !self.is_credited() {
+            self.run_for(PROBE_INTERVAL);
+        }
+        // Workers hear of a store at its next probe.
+        self.run_for(PROBE_INTERVAL);
     }
 
     fn is_credited(&self) -> bool {
-        let mut slots = (0..self.holders.len() as u32).map(Slot);
-        slots.all(|slot| self.view.leases.is_credited(slot, self.agenda.now()))
+        let credits_all = |router: &Router| {
+            let mut slots = (0..self.stores.end as u32).map(Slot);
+            slots.all(|slot| router.view.leases.is_credited(slot, self.world.now()))
+        };
+        self.routers.clone().all(|id| self.router(id).is_some_and(credits_all))
     }
 
-    /// Sends requests closed-loop, two for each worker at a time, at raised paces.
+    fn new_view(&self) -> View {
+        let blocks = self.workers.len() * self.setup.fleet.blocks_per_worker as usize;
+        View::new((INDEX_BYTES_PER_BLOCK * blocks).max(4 << 20))
+    }
+
+    pub(crate) fn start_router(&mut self, id: NodeId) {
+        self.start_router_with(id, self.new_view(), true, 1);
+        // Nodes have been dialling in vain. This stands for their next try.
+        self.world.close_links(id, 0..self.stores.end);
+    }
+
+    fn start_router_with(&mut self, id: NodeId, view: View, follows: bool, pools: usize) {
+        let router = Router::new(view, follows, pools, self.stores.clone(), self.rng.u64(..));
+        self.world.start(id, Node::Router(router.into()));
+    }
+
+    /// Starts a worker or a store, empty unless it is given what it had.
+    pub(crate) fn start_holder(&mut self, id: NodeId, kept: Option<Body>) {
+        let Setup { fleet, decode_tokens_per_s, tactics, event_delay, .. } = self.setup;
+        let (blocks, speed) = (fleet.blocks_per_worker as usize, fleet.speed as f32);
+        let body = kept.unwrap_or_else(|| {
+            if self.workers.contains(&id) {
+                let config = Config { blocks, speed, decode_tokens_per_s, tactics };
+                return Body::Worker(Worker::new(Free, config).into());
+            }
+            let share = 4 * self.workers.len() * blocks / self.stores.len();
+            Body::Store(Store::new(share as u64).into())
+        });
+        let routers = self.routers.start..self.clients.start;
+        let uplink = Uplink::new(routers, event_delay, self.rng.u64(..));
+        self.world.start(id, Node::Holder(Holder::new(body, uplink).into()));
+    }
+
+    /// Ends a node's process, and returns what a store leaves on its disk.
+    pub(crate) fn kill(&mut self, id: NodeId) -> Option<Body> {
+        match self.world.kill(id)? {
+            Node::Holder(holder) => {
+                self.world.close_links(id, holder.uplink.routers.chain(holder.callers));
+                Some(holder.body).filter(|body| matches!(body, Body::Store(_)))
+            }
+            _ => {
+                self.world.close_links(id, (0..self.stores.end).chain(self.clients.clone()));
+                None
+            }
+        }
+    }
+
+    pub(crate) fn router(&self, id: NodeId) -> Option<&Router> {
+        if let Node::Router(router) = self.world.node(id)? { Some(router) } else { None }
+    }
+
+    pub(crate) fn holder(&self, id: NodeId) -> Option<&Holder> {
+        if let Node::Holder(holder) = self.world.node(id)? { Some(holder) } else { None }
+    }
+
+    /// Does something to a live worker or store, and lets it react.
+    pub(crate) fn change(&mut self, id: NodeId, change: impl FnOnce(&mut Holder)) {
+        if let Some(Node::Holder(holder)) = self.world.node_mut(id) {
+            change(holder);
+            self.world.tell(self.world.now(), id, Message::Wake);
+        }
+    }
+
+    pub(crate) fn change_worker(&mut self, id: NodeId, change: impl FnOnce(&mut Worker<Free>)) {
+        self.change(id, |holder| {
+            if let Body::Worker(worker) = &mut holder.body {
+                change(worker);
+            }
+        });
+    }
+
+    pub(crate) fn run_for(&mut self, duration: Duration) {
+        self.world.run_until(self.world.now() + duration);
+    }
+
+    /// Has a random client send a request at `at`, and perhaps leave. Returns the request's number.
+    pub(crate) fn send(&mut self, at: Time, request: Request, patience: Option<Duration>) -> usize {
+        let (client, number) = (self.rng.usize(self.clients.clone()), self.sent);
+        (self.sent, self.open) = (self.sent + 1, self.open + 1);
+        self.world.tell(at, client, Message::Send(number, request));
+        patience.inspect(|&it| self.world.tell(at + it, client, Message::Abandon(number)));
+        number
+    }
+
+    pub(crate) fn open_requests(&self) -> usize {
+        self.open
+    }
+
+    pub(crate) fn take_ended(&mut self) -> Vec<Exchange> {
+        let mut ended = Vec::new();
+        for id in self.clients.clone() {
+            if let Some(Node::Client(client)) = self.world.node_mut(id) {
+                ended.append(&mut client.ended);
+            }
+        }
+        self.open -= ended.len();
+        ended
+    }
+
+    /// Sends requests closed-loop, two for each worker at a time, at raised paces. Only some
+    /// routers take part, since following so many long jobs would cost more than the run itself.
     pub fn warm_up(&mut self, requests: impl Iterator<Item = Request>) {
-        let workers = self.setup.fleet.workers as usize;
-        (0..workers).for_each(|node| self.touch(node, |worker, _| worker.set_speed(WARM_UP_SPEED)));
-        for request in requests {
-            self.run_while(|cluster| cluster.flights.len() >= 2 * workers);
-            self.launch(&request);
+        let mut requests = requests.peekable();
+        self.change_flights(|flights| flights.pools_in_use = 1);
+        self.set_speed(WARM_UP_SPEED);
+        while requests.peek().is_some() || self.open > 0 {
+            let (now, room) = (self.world.now(), 2 * self.workers.len() - self.open);
+            for (index, request) in requests.by_ref().take(room).enumerate() {
+                self.send(now + STRIDE * index as u32 / room as u32, request, None);
+            }
+            self.run_for(STRIDE);
+            let mut outcomes = self.take_ended().into_iter().map(|exchange| exchange.outcome);
+            assert!(!outcomes.any(|it| matches!(it, Some(Outcome::Wrong))), "a wrong answer");
         }
-        self.settle();
-        let speed = self.setup.fleet.speed as f32;
-        (0..workers).for_each(|node| self.touch(node, |worker, _| worker.set_speed(speed)));
+        self.run_for(Duration::from_secs(2));
+        self.change_flights(|flights| flights.pools_in_use = flights.pools.len());
+        self.set_speed(self.setup.fleet.speed as f32);
+        self.run_for(PROBE_INTERVAL);
+        self.take_setbacks();
     }
 
-    /// Sends requests at their times, and returns what became of each.
-    pub fn play<'a>(&mut self, requests: impl Iterator<Item = &'a Request>) -> Vec<Outcome> {
-        let start = self.agenda.now();
-        for request in requests {
-            self.run_until(start + request.at);
-            self.launch(request);
+    fn set_speed(&mut self, speed: f32) {
+        self.workers.clone().for_each(|id| self.change_worker(id, |it| it.set_speed(speed)));
+    }
+
+    /// Sends requests at their times, and returns what became of each. At `kill`'s time, that many
+    /// workers die at once.
+    pub fn play(
+        &mut self,
+        requests: impl Iterator<Item = Request>,
+        mut kill: Option<(Duration, usize)>,
+    ) -> Vec<Outcome> {
+        let (start, first) = (self.world.now(), self.sent);
+        let (mut requests, mut outcomes) = (requests.peekable(), Vec::new());
+        while requests.peek().is_some() || self.open > 0 {
+            let elapsed = self.world.now() - start;
+            if let Some((_, victims)) = kill.take_if(|(at, _)| *at <= elapsed) {
+                (0..victims).for_each(|id| _ = self.kill(id));
+            }
+            while let Some(request) = requests.next_if(|request| request.at < elapsed + STRIDE) {
+                self.send(start + request.at, request, None);
+                outcomes.push(Outcome::Failed);
+            }
+            self.run_for(STRIDE);
+            for exchange in self.take_ended() {
+                outcomes[exchange.number - first] = exchange.outcome.unwrap_or(Outcome::Failed);
+            }
         }
-        self.settle()
+        self.run_for(Duration::from_secs(2));
+        outcomes
     }
 
-    /// Kills a worker, `after` the start of the next run.
-    pub fn kill(&mut self, worker: usize, after: Duration) {
-        self.agenda.add(self.agenda.now() + after, Event::Kill(worker));
+    /// The attempts since the last call that ended without finishing their answer.
+    pub fn take_setbacks(&mut self) -> u64 {
+        let mut setbacks = 0;
+        self.change_flights(|flights| setbacks += std::mem::take(&mut flights.setbacks));
+        setbacks
     }
 
-    fn settle(&mut self) -> Vec<Outcome> {
-        self.run_while(|cluster| !cluster.flights.is_empty());
-        self.run_until(self.agenda.now() + Duration::from_secs(2));
-        std::mem::take(&mut self.outcomes)
-    }
-
-    fn run_until(&mut self, limit: Time) {
-        while let Some(event) = self.agenda.next(limit) {
-            self.handle(event);
+    fn change_flights(&mut self, mut change: impl FnMut(&mut Flights)) {
+        for id in self.routers.clone() {
+            if let Some(Node::Router(router)) = self.world.node_mut(id) {
+                change(&mut router.flights);
+            }
         }
-    }
-
-    fn run_while(&mut self, goes_on: impl Fn(&Self) -> bool) {
-        while goes_on(self) {
-            let event = self.agenda.next(Time::from_nanos(u64::MAX));
-            self.handle(event.expect("probes never end"));
-        }
-    }
-
-    pub(crate) fn send(&mut self, event: Event) {
-        self.agenda.add(self.agenda.now() + self.setup.latency, event);
-    }
-
-    fn handle(&mut self, event: Event) {
-        let now = self.agenda.now();
-        match event {
-            Event::Wake(node) => {
-                if self.holders[node].wake.take_if(|wake| *wake <= now).is_some() {
-                    self.touch(node, |_, _| {});
-                }
-            }
-            Event::ReportDue(node) => {
-                self.holders[node].report_is_due = false;
-                self.report(node, None);
-            }
-            Event::Probe(node) => {
-                self.report(node, Some(now - self.setup.latency));
-                self.agenda.add(now + PROBE_INTERVAL, Event::Probe(node));
-            }
-            Event::Repair(node, repair, asked) => self.repair(node, repair, asked),
-            Event::Reports(node, reports, load) if self.holders[node].body.is_some() => {
-                self.take_reports(node, &reports);
-                if let Some(load) = load {
-                    self.pools
-                        .iter_mut()
-                        .for_each(|pool| pool.report(Slot(node as u32), load.clone()));
-                }
-            }
-            Event::Reports(..) => {}
-            Event::Order(node, router, job, order) => {
-                let ticket = (Caller(router as u64), job);
-                self.touch(node, |worker, now| worker.handle_order(now, ticket, order));
-            }
-            Event::Update(job, update) => self.take_update(job, update),
-            Event::ToPeer(node, from, _) if self.holders[node].body.is_none() => {
-                let dead = self.holders[node].member.clone();
-                self.touch(from, |worker, _| worker.peer_lost(&dead));
-            }
-            Event::ToPeer(node, from, request) => {
-                let from = Caller(from as u64);
-                self.touch(node, |worker, now| worker.handle_peer_request(now, from, request));
-            }
-            Event::FromPeer(node, reply) => {
-                self.touch(node, |worker, now| worker.handle_peer_reply(now, reply));
-            }
-            Event::ToStore(node, from, request) => self.serve_store(node, from, request),
-            Event::FromStore(node, replies) => self.touch(node, |worker, _| {
-                replies.into_iter().for_each(|reply| worker.handle_store_reply(reply));
-            }),
-            Event::Place(id) => self.place(id),
-            Event::Watch(job) => self.watch(job),
-            Event::Kill(node) => self.bury(node),
-        }
-    }
-
-    fn bury(&mut self, node: usize) {
-        let (slot, dead) = (Slot(node as u32), self.holders[node].member.clone());
-        self.holders[node].body = None;
-        self.view.leases.link_closed(slot);
-        self.view.intake.leave(slot);
-        self.pools.iter_mut().for_each(|pool| pool.leave(slot));
-        for other in 0..self.setup.fleet.workers as usize {
-            self.touch(other, |worker, _| {
-                worker.peer_lost(&dead);
-                worker.caller_lost(Caller(node as u64));
-            });
-        }
-        self.lose_jobs(slot);
     }
 }

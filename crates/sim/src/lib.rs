@@ -1,14 +1,18 @@
-//! A whole cluster in one thread, on a virtual clock.
+//! A whole cluster on a virtual clock.
 //!
-//! The workers, stores' catalogs, streams, index, scoring and failover are the product's own state
-//! machines. What is imitated is the network, the disk and the cost of hashing: messages take a
-//! fixed time, and the model is replaced by one that takes its paces but no CPU.
+//! The workers, stores' catalogs, streams, index, scoring, admission and failover are the product's
+//! own state machines. What is imitated is the code that joins them to sockets, the network, the
+//! disk and the CPU: messages take a fixed time, and the model keeps its paces but hashes nothing.
+//!
+//! [`Cluster`] plays workloads at any size. [`faults`] runs small clusters through seeded faults.
 
 mod agenda;
 mod cluster;
-mod flights;
-mod holders;
+pub mod faults;
+mod message;
 mod model;
-mod view;
+mod network;
+mod nodes;
+mod world;
 
 pub use cluster::{Cluster, Setup};

@@ -1,17 +1,24 @@
-//! Plays a workload on a simulated cluster, and prints the measures of each run.
+//! Plays a workload on a simulated cluster and prints each run's measures, or runs fault schedules.
 
+use std::process::ExitCode;
 use std::time::Duration;
 
-use clap::Parser;
+use clap::{Parser, Subcommand};
 use quillpath_core::worker::{Discipline, Tactics};
 use quillpath_load::Fleet;
-use quillpath_load::measure::{Ledger, Offer, Record, Summary};
+use quillpath_load::measure::{Ledger, Offer, Outcome, Quantiles, Record, Summary};
 use quillpath_load::workload::{Kind, Workload};
-use quillpath_sim::{Cluster, Setup};
+use quillpath_sim::{Cluster, Setup, faults};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Plays a workload on a simulated cluster
 #[derive(Parser)]
+#[command(args_conflicts_with_subcommands = true)]
 struct Args {
+    #[command(subcommand)]
+    command: Option<Command>,
     #[arg(long, value_enum, default_value_t = Kind::Steady)]
     workload: Kind,
     #[arg(long, default_value_t = 24)]
@@ -27,18 +34,18 @@ struct Args {
     /// One run at each of these shares of the ceiling; for a burst, of the pace in the busiest 5 s
     #[arg(long, value_delimiter = ',', default_value = "0.5,0.8,0.9")]
     shares: Vec<f64>,
-    /// One run at this many requests a second, in place of --shares
-    #[arg(long)]
-    rate: Option<f64>,
+    /// One run at each of these rates, in requests a second, in place of --shares
+    #[arg(long, value_delimiter = ',')]
+    rate: Vec<f64>,
     #[arg(long, default_value_t = 60)]
     seconds: u64,
     /// A message's time one way
-    #[arg(long, default_value_t = 250)]
+    #[arg(long, default_value_t = 250, value_parser = clap::value_parser!(u64).range(1..))]
     latency_us: u64,
-    /// The time from a report's sending to its taking effect
+    /// How much longer events and load take
     #[arg(long, default_value_t = 1)]
     event_delay_ms: u64,
-    /// Kill this share of the workers a third of the way into the first run
+    /// Kill this share of the workers a third of the way into the last run
     #[arg(long, default_value_t = 0.0)]
     kill: f64,
     /// Workers compute first come, first served
@@ -54,8 +61,36 @@ struct Args {
     json: bool,
 }
 
-fn main() {
+#[derive(Subcommand)]
+enum Command {
+    /// Checks the promises on small clusters under seeded faults
+    Faults {
+        /// Replay this one schedule, and print it
+        #[arg(long, conflicts_with_all = ["first", "schedules"])]
+        seed: Option<u64>,
+        /// The first seed
+        #[arg(long, default_value_t = 0)]
+        first: u64,
+        #[arg(long, default_value_t = 10_000)]
+        schedules: u64,
+    },
+}
+
+fn main() -> ExitCode {
     let args = Args::parse();
+    let findings = match args.command {
+        None => return play(&args),
+        Some(Command::Faults { seed: Some(seed), .. }) => {
+            print!("{}", faults::Schedule::new(seed));
+            faults::run(seed)
+        }
+        Some(Command::Faults { first, schedules, .. }) => faults::run_all(first..first + schedules),
+    };
+    println!("{findings}");
+    if findings.breaches.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn play(args: &Args) -> ExitCode {
     let fleet = Fleet {
         workers: args.workers,
         blocks_per_worker: args.blocks_per_worker,
@@ -65,6 +100,7 @@ fn main() {
     let mut cluster = Cluster::new(Setup {
         fleet,
         routers: args.routers,
+        shares_index: true,
         stores: args.stores,
         latency: Duration::from_micros(args.latency_us),
         event_delay: Duration::from_millis(args.event_delay_ms),
@@ -77,26 +113,54 @@ fn main() {
     cluster.warm_up((0..workload.fillers()).map(|index| workload.filler(index)));
     cluster.warm_up(workload.warm_up().into_iter().inspect(|request| _ = ledger.enter(request)));
 
+    eprintln!("warmed up");
+
     let duration = Duration::from_secs(args.seconds);
     let victims = (args.kill * f64::from(args.workers)).round() as usize;
-    (0..victims).for_each(|worker| cluster.kill(worker, duration / 3));
-    for &share in &args.shares[..if args.rate.is_some() { 1 } else { args.shares.len() }] {
-        let rate =
-            args.rate.unwrap_or_else(|| rate_for(share, &args, &fleet, (&workload, &ledger)));
-        let requests: Vec<_> = workload.step(rate, duration).collect();
-        let outcomes = cluster.play(requests.iter());
-        let records = requests.into_iter().zip(outcomes).map(|(request, outcome)| {
-            let demand = ledger.enter(&request);
-            Record { at: request.at, tenant: request.tenant, demand, outcome }
+    let runs = if args.rate.is_empty() { args.shares.len() } else { args.rate.len() };
+    for run in 0..runs {
+        let next_rate = || rate_for(args.shares[run], args, &fleet, (&workload, &ledger));
+        let rate = args.rate.get(run).copied().unwrap_or_else(next_rate);
+        let kill = (victims > 0 && run + 1 == runs).then_some((duration / 3, victims));
+        let mut records = Vec::new();
+        let requests = workload.step(rate, duration).inspect(|request| {
+            let (at, tenant, demand) = (request.at, request.tenant.clone(), ledger.enter(request));
+            records.push(Record { at, tenant, demand, outcome: Outcome::Failed });
         });
-        let summary = Summary::of(&records.collect::<Vec<_>>(), duration, &fleet);
-        let setbacks = std::mem::take(&mut cluster.setbacks);
+        let outcomes = cluster.play(requests, kill);
+        records.iter_mut().zip(outcomes).for_each(|(record, outcome)| record.outcome = outcome);
+        let summary = Summary::of(&records, duration, &fleet);
+        let setbacks = cluster.take_setbacks();
+        let recovery = kill.map(|(at, _)| recovery_s(&records, at, &fleet));
         if args.json {
-            println!("{}", serde_json::to_string(&summary).expect("a summary is plain data"));
+            let mut line = serde_json::to_value(&summary).expect("a summary is plain data");
+            (line["setbacks"], line["recovery_s"]) = (setbacks.into(), recovery.into());
+            println!("{line}");
         } else {
             print_line(&summary, setbacks);
+            recovery.inspect(|seconds| println!("back within the limits after {seconds} s"));
+        }
+        if summary.wrong > 0 {
+            eprintln!("{} answers were wrong", summary.wrong);
+            return ExitCode::FAILURE;
         }
     }
+    ExitCode::SUCCESS
+}
+
+/// The seconds from a fault until the requests of every later second keep the limits on extra wait
+/// and refusals.
+fn recovery_s(records: &[Record], fault: Duration, fleet: &Fleet) -> u64 {
+    let later = &records[records.partition_point(|record| record.at < fault)..];
+    let second = |record: &Record| (record.at - fault).as_secs();
+    let is_bad = |records: &&[Record]| {
+        let waits = || records.iter().map(|record| record.extra_wait(fleet));
+        let unanswered = waits().filter(|wait| wait.is_infinite()).count();
+        let Quantiles { p90, p99, .. } = Quantiles::of(waits());
+        p90 > 0.5 || p99 > 3.0 || unanswered * 1000 > records.len()
+    };
+    let last_bad = later.chunk_by(|a, b| second(a) == second(b)).rfind(is_bad);
+    last_bad.map_or(0, |records| second(&records[0]) + 1)
 }
 
 /// The rate at which the next step offers about `share` of what the fleet can do.

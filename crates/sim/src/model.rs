@@ -1,6 +1,8 @@
 //! A model that costs no CPU. Its records are two bytes, which still depend on the block's key and
 //! its parent's, so a damaged or misfiled record fails its check and would change the answer.
 
+use std::ops::Range;
+
 use quillpath_core::model::Seed;
 use quillpath_core::worker::{After, Kernel};
 use quillpath_core::{BLOCK_TOKENS, BlockKey, Namespace};
@@ -14,14 +16,37 @@ fn key(number: u64) -> BlockKey {
     BlockKey((u128::from(number) | u128::from(number) << 64).to_le_bytes())
 }
 
+/// A block's key depends on its parent's, and on one word that stands for its tokens.
+fn child(parent: u64, word: u64) -> u64 {
+    let number = (parent ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    number ^ number >> 32
+}
+
+fn number(key: BlockKey) -> u64 {
+    u128::from_le_bytes(key.0) as u64
+}
+
+fn keys_after(
+    parent: BlockKey,
+    words: impl Iterator<Item = u64>,
+) -> impl Iterator<Item = BlockKey> {
+    let mut last = number(parent);
+    words.map(move |word| {
+        last = child(last, word);
+        key(last)
+    })
+}
+
 fn record(parent: BlockKey, key: BlockKey) -> [u8; RECORD_BYTES] {
-    (((parent.hint().0 >> 7) ^ key.hint().0) as u16).to_le_bytes()
+    (((number(parent) >> 7) ^ number(key)) as u16).to_le_bytes()
 }
 
 /// The records of `keys`, which follow `parent`.
-pub fn records(parent: BlockKey, keys: &[BlockKey]) -> impl Iterator<Item = [u8; RECORD_BYTES]> {
-    let parents = std::iter::once(parent).chain(keys.iter().copied());
-    parents.zip(keys).map(|(parent, &key)| record(parent, key))
+pub fn records(
+    mut parent: BlockKey,
+    keys: &[BlockKey],
+) -> impl Iterator<Item = [u8; RECORD_BYTES]> {
+    keys.iter().map(move |&key| record(std::mem::replace(&mut parent, key), key))
 }
 
 fn seed(records: impl Iterator<Item = [u8; RECORD_BYTES]>, rest: usize) -> Seed {
@@ -44,14 +69,17 @@ impl Kernel for Free {
         key(namespace.tenant.as_str().bytes().fold(0, |hash, byte| mix(hash, byte.into())))
     }
 
-    /// A block's first two tokens spell its key.
-    fn chain(&self, _: BlockKey, tokens: &[u32]) -> impl Iterator<Item = BlockKey> {
+    /// A block's first two tokens spell its word.
+    fn chain(&self, parent: BlockKey, tokens: &[u32]) -> impl Iterator<Item = BlockKey> {
         let blocks = tokens.as_chunks::<BLOCK_TOKENS>().0.iter();
-        blocks.map(|block| key(u64::from(block[0]) | u64::from(block[1]) << 32))
+        keys_after(parent, blocks.map(|block| u64::from(block[0]) | u64::from(block[1]) << 32))
     }
 
-    fn count_genuine(&self, parent: BlockKey, keys: &[BlockKey], held: &[u8]) -> usize {
-        records(parent, keys).zip(held.as_chunks().0).take_while(|(a, b)| a == *b).count()
+    fn count_genuine(&self, mut parent: BlockKey, keys: &[BlockKey], held: &[u8]) -> usize {
+        let held = held.as_chunks().0;
+        let is_damaged = |(&key, held)| record(std::mem::replace(&mut parent, key), key) != held;
+        let mut pairs = keys.iter().zip(held.iter().copied());
+        pairs.position(is_damaged).unwrap_or(keys.len().min(held.len()))
     }
 
     fn compute(&self, after: After<'_>, keys: &[BlockKey], _: &[u32]) -> Vec<u8> {
@@ -67,29 +95,33 @@ pub struct Prompt {
     pub namespace: Namespace,
     pub keys: Vec<BlockKey>,
     pub tokens: usize,
+    /// The words of the blocks that end in each segment. They are the same in every tenant.
+    words: Vec<Range<u64>>,
 }
 
 impl Prompt {
-    /// A block's key follows from the segments before it and its place in the segment that it
-    /// ends in, so equal prefixes get equal keys without their tokens being hashed.
     pub fn new(request: &Request) -> Self {
         let namespace = Namespace { tenant: request.tenant.clone(), salt: String::new() };
+        let (mut context, mut tokens) = (0, 0);
+        let mut words = Vec::with_capacity(request.segments.len());
         let mut keys = Vec::with_capacity(request.prompt_tokens() as usize / BLOCK_TOKENS);
-        let (mut context, mut tokens) = (Free.root(&namespace).hint().0, 0);
         for segment in &request.segments {
-            context = mix(context, segment.id);
+            let first = mix(context, segment.id) >> 1;
             tokens += segment.tokens as usize;
-            let blocks = keys.len() as u64..(tokens / BLOCK_TOKENS) as u64;
-            keys.extend(blocks.map(|block| key(scatter(context.wrapping_add(block)))));
-            context = mix(context, segment.tokens.into());
+            let own = first..first + (tokens / BLOCK_TOKENS - keys.len()) as u64;
+            let parent = keys.last().copied().unwrap_or_else(|| Free.root(&namespace));
+            keys.extend(keys_after(parent, own.clone()));
+            words.push(own);
+            context = mix(first, segment.tokens.into());
         }
-        Self { namespace, keys, tokens }
+        Self { namespace, keys, tokens, words }
     }
 
     pub fn tokens_from(&self, block: usize) -> Vec<u32> {
         let mut tokens = vec![0; self.tokens - block * BLOCK_TOKENS];
-        for (tokens, key) in tokens.chunks_exact_mut(BLOCK_TOKENS).zip(&self.keys[block..]) {
-            (tokens[0], tokens[1]) = (key.hint().0 as u32, (key.hint().0 >> 32) as u32);
+        let words = self.words.iter().cloned().flatten().skip(block);
+        for (tokens, word) in tokens.chunks_exact_mut(BLOCK_TOKENS).zip(words) {
+            (tokens[0], tokens[1]) = (word as u32, (word >> 32) as u32);
         }
         tokens
     }
@@ -97,9 +129,4 @@ impl Prompt {
     pub fn answer(&self) -> Seed {
         seed(records(Free.root(&self.namespace), &self.keys), self.tokens % BLOCK_TOKENS)
     }
-}
-
-fn scatter(number: u64) -> u64 {
-    let number = number.wrapping_mul(0x9e37_79b9_7f4a_7c15);
-    number ^ number >> 32
 }

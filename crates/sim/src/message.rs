@@ -1,0 +1,83 @@
+//! All that nodes say to each other, and to their later selves.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use quillpath_core::Time;
+use quillpath_core::model::OutputToken;
+use quillpath_core::wire::{
+    Fleet, FromPeer, FromStore, Incarnation, JobId, Load, Member, Order, Repair, Report, ToPeer,
+    ToStore, TokenSources, Update,
+};
+use quillpath_load::Request;
+
+use crate::model::Prompt;
+
+/// A node's number. Workers come first and then stores, and the number of each is also its slot.
+pub type NodeId = usize;
+
+/// Names one sending of a request: the request's number, and how often it was sent before.
+pub type AskId = (usize, u32);
+
+pub enum Message {
+    /// The receiver's process starts.
+    Start,
+    /// The sender's process has ended, and all its connections with it.
+    Gone,
+    /// The receiver looks at the time, or at what the simulation has just done to it.
+    Wake,
+
+    // From a worker or store to a router.
+    Hello {
+        member: Member,
+        incarnation: Incarnation,
+        is_store: bool,
+    },
+    Reports(Incarnation, Vec<Report>, Option<Arc<Load>>),
+    Update(JobId, Update),
+
+    // From a router to a worker or store.
+    Welcome {
+        incarnation: Incarnation,
+        pools: usize,
+        follows: bool,
+    },
+    Close,
+    Fleet(Fleet),
+    Probe(Time),
+    Repair(Repair),
+    Order {
+        pool: usize,
+        job: JobId,
+        order: Order,
+    },
+
+    // Between workers and stores.
+    ToPeer(ToPeer),
+    FromPeer(FromPeer),
+    ToStore(ToStore),
+    FromStore(Vec<FromStore>),
+
+    // Between clients and routers.
+    Ask(AskId, Arc<Prompt>, Range<u32>),
+    Leave(AskId),
+    Began {
+        ask: AskId,
+        sources: TokenSources,
+        attempts: u32,
+    },
+    Tokens(AskId, Vec<OutputToken>),
+    /// A refusal, or after the first token an error.
+    Refusal(AskId),
+
+    // From the simulation to a client.
+    Send(usize, Request),
+    Abandon(usize),
+
+    // Timers.
+    ReportDue,
+    ProbeDue(NodeId),
+    Place(AskId),
+    Watch(JobId),
+    Resend(usize),
+}

@@ -1,0 +1,186 @@
+//! A router's links to workers and stores.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use quillpath_core::index::{Index, Slot};
+use quillpath_core::routing::Pool;
+use quillpath_core::stream::{Intake, Leases, PROBE_INTERVAL, report_interval};
+use quillpath_core::wire::{Fleet, Incarnation, Load, Member, Report, ReportBody};
+
+use super::flights::Flights;
+use crate::message::{Message, NodeId};
+use crate::network::Post;
+
+/// As in the server: the unanswered probes after which a store is not listed, and a link is closed.
+const UNLISTING_PROBES: u32 = 3;
+const CLOSING_PROBES: u32 = 13;
+
+/// What routers know from the streams.
+#[derive(Clone)]
+pub struct View {
+    pub index: Arc<Index>,
+    pub leases: Arc<Leases>,
+}
+
+impl View {
+    pub fn new(memory_bytes: usize) -> Self {
+        Self { index: Arc::new(Index::new(memory_bytes)), leases: Arc::default() }
+    }
+}
+
+struct Session {
+    incarnation: Incarnation,
+    /// `None` for a worker.
+    store: Option<Member>,
+    unanswered: u32,
+}
+
+/// One router, or several that hear the same reports at the same moments.
+///
+/// Such routers would all build the same index, so a large cluster has one node that only follows
+/// the streams, and others that only place requests, each with its own [`Pool`] for every router.
+pub struct Router {
+    pub view: View,
+    pub flights: Flights,
+    intake: Option<Intake>,
+    incarnation: Incarnation,
+    sessions: Vec<Option<Session>>,
+    stores: Range<NodeId>,
+    fleet: Fleet,
+    rng: Rng,
+}
+
+impl Router {
+    pub fn new(view: View, follows: bool, pools: usize, stores: Range<NodeId>, seed: u64) -> Self {
+        let mut rng = Rng::with_seed(seed);
+        let pools = (0..pools).map(|_| Pool::new(rng.u64(..))).collect();
+        Self {
+            intake: follows.then(|| Intake::new(view.index.clone(), view.leases.clone())),
+            flights: Flights::new(view.clone(), pools, rng.fork()),
+            view,
+            incarnation: Incarnation(seed),
+            sessions: (0..stores.end).map(|_| None).collect(),
+            fleet: Fleet { report_interval: report_interval(stores.end), ..Fleet::default() },
+            stores,
+            rng,
+        }
+    }
+
+    pub fn handle(&mut self, from: NodeId, message: Message, post: &mut Post<'_>) {
+        match message {
+            Message::Start if self.intake.is_some() => {
+                for node in 0..self.sessions.len() {
+                    let phase = PROBE_INTERVAL.mul_f64(self.rng.f64());
+                    post.remind(post.now + phase, Message::ProbeDue(node));
+                }
+            }
+            Message::ProbeDue(node) => self.probe(node, post),
+            Message::Hello { member, incarnation, is_store } => {
+                self.close(from, post);
+                let store = is_store.then(|| member.clone());
+                self.open(from, member, Session { incarnation, store, unanswered: 0 }, post);
+            }
+            Message::Gone => self.close(from, post),
+            Message::Reports(incarnation, reports, load) => {
+                let session = self.sessions[from].as_mut();
+                if let Some(session) = session.filter(|it| it.incarnation == incarnation) {
+                    session.unanswered = 0;
+                    self.take_reports(from, &reports, load.as_deref(), post);
+                }
+            }
+            message => self.flights.handle(from, message, post),
+        }
+    }
+
+    fn open(&mut self, node: NodeId, member: Member, session: Session, post: &mut Post<'_>) {
+        let (slot, incarnation) = (Slot(node as u32), self.incarnation);
+        let (pools, follows) = (self.flights.pools.len(), self.intake.is_some());
+        post.send(node, Message::Welcome { incarnation, pools, follows });
+        if session.store.is_none() {
+            self.flights.pools.iter_mut().for_each(|pool| pool.join(slot, member.clone()));
+        }
+        if let Some(intake) = &mut self.intake {
+            self.view.leases.answered(slot, post.now);
+            intake.join(slot, session.incarnation);
+            post.send(node, Message::Fleet(self.fleet.clone()));
+            post.send(node, Message::Probe(post.now));
+        }
+        self.sessions[node] = Some(session);
+        self.repair(post);
+    }
+
+    fn close(&mut self, node: NodeId, post: &mut Post<'_>) {
+        let slot = Slot(node as u32);
+        if self.sessions[node].take().is_none() {
+            return;
+        }
+        if let Some(intake) = &mut self.intake {
+            self.view.leases.link_closed(slot);
+            intake.leave(slot);
+        }
+        self.flights.lose(slot, post);
+    }
+
+    fn probe(&mut self, node: NodeId, post: &mut Post<'_>) {
+        post.remind(post.now + PROBE_INTERVAL, Message::ProbeDue(node));
+        match &mut self.sessions[node] {
+            Some(Session { unanswered: CLOSING_PROBES, .. }) => {
+                post.send(node, Message::Close);
+                self.close(node, post);
+            }
+            Some(session) => {
+                session.unanswered += 1;
+                post.send(node, Message::Probe(post.now));
+            }
+            None => {}
+        }
+        if self.stores.contains(&node) {
+            self.list_stores(post);
+        }
+        self.repair(post);
+    }
+
+    fn list_stores(&mut self, post: &mut Post<'_>) {
+        let sessions = self.sessions[self.stores.clone()].iter().flatten();
+        let answering = sessions.filter(|session| session.unanswered <= UNLISTING_PROBES);
+        let stores: Vec<_> = answering.filter_map(|session| session.store.clone()).collect();
+        if stores != self.fleet.stores {
+            self.fleet.stores = stores;
+            for node in (0..self.sessions.len()).filter(|&node| self.sessions[node].is_some()) {
+                post.send(node, Message::Fleet(self.fleet.clone()));
+            }
+        }
+    }
+
+    fn take_reports(
+        &mut self,
+        node: NodeId,
+        reports: &[Report],
+        load: Option<&Load>,
+        post: &mut Post<'_>,
+    ) {
+        let slot = Slot(node as u32);
+        if let Some(load) = load {
+            let pools = &mut self.flights.pools[..self.flights.pools_in_use];
+            pools.iter_mut().for_each(|pool| pool.report(slot, load.clone()));
+        }
+        let Some(intake) = &mut self.intake else { return };
+        for report in reports {
+            if let ReportBody::Echo(sent) = report.body {
+                self.view.leases.answered(slot, sent);
+            }
+            intake.receive(slot, report, Duration::ZERO, post.now);
+        }
+        self.repair(post);
+    }
+
+    fn repair(&mut self, post: &mut Post<'_>) {
+        let Some(intake) = &mut self.intake else { return };
+        for (slot, repair) in intake.repairs(Duration::ZERO, post.now) {
+            post.send(slot.0 as NodeId, Message::Repair(repair));
+        }
+    }
+}
