@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::collections::binary_heap::PeekMut;
 
 use quillpath_core::Time;
 use slab::Slab;
@@ -28,18 +29,24 @@ impl<T> Agenda<T> {
         self.order.push(Reverse((at.max(self.now), self.count, self.items.insert(item) as u32)));
     }
 
-    /// Moves the clock to the next item, or to `limit` if that comes first.
-    pub fn next(&mut self, limit: Time) -> Option<T> {
-        match self.order.peek() {
-            Some(&Reverse((at, _, index))) if at <= limit => {
-                self.order.pop();
-                self.now = at;
-                Some(self.items.remove(index as usize))
+    /// Moves the clock to the next item, or to `limit` if that comes first. An item that is
+    /// `held_until` later keeps its place among the others that are.
+    pub fn next(
+        &mut self,
+        limit: Time,
+        held_until: impl Fn(&T, Time) -> Option<Time>,
+    ) -> Option<T> {
+        while let Some(mut first) = self.order.peek_mut().filter(|first| first.0.0 <= limit) {
+            let Reverse((at, _, index)) = *first;
+            if let Some(later) = held_until(&self.items[index as usize], at) {
+                first.0.0 = later;
+                continue;
             }
-            _ => {
-                self.now = self.now.max(limit);
-                None
-            }
+            PeekMut::pop(first);
+            self.now = at;
+            return Some(self.items.remove(index as usize));
         }
+        self.now = self.now.max(limit);
+        None
     }
 }

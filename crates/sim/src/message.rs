@@ -75,8 +75,10 @@ pub enum Message {
     Abandon(usize),
 
     // Timers.
+    Dial(NodeId),
     ReportDue,
     ProbeDue(NodeId),
+    StallTick,
     Place(AskId),
     Watch(JobId),
     Resend(usize),

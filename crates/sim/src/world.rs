@@ -135,14 +135,10 @@ impl Shard {
     fn run_until(&mut self, limit: Time, network: &Network, homes: &[Home]) {
         self.incoming.drain(..).for_each(|(at, envelope)| self.agenda.add(at, envelope));
         let (mut sent, mut instant) = (Vec::new(), (Time::ZERO, 0));
-        while let Some(envelope) = self.agenda.next(limit) {
+        while let Some(envelope) = self.agenda.next(limit, |it, at| network.held_until(it, at)) {
             let (now, me) = (self.agenda.now(), envelope.to);
             instant = (now, if instant.0 == now { instant.1 + 1 } else { 0 });
             assert!(instant.1 < MOST_AT_ONCE, "node {me} is in a busy loop");
-            if let Some(later) = network.held_until(&envelope, now) {
-                self.agenda.add(later, envelope);
-                continue;
-            }
             let seat = &mut self.seats[homes[me].1];
             let post = &mut Post { now, me, life: seat.life, network, sent: &mut sent };
             match (&mut seat.node, envelope.message) {

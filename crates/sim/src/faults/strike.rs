@@ -55,8 +55,7 @@ impl<'a> Striker<'a> {
                 self.disks.extend(cluster.kill(node).map(|disk| (node, disk)));
             }
             Fault::Pause => {
-                // No message is sent for this odd moment, so none overtakes those that have waited.
-                let pause = cluster.world.now()..end + Duration::from_nanos(1);
+                let pause = cluster.world.now()..end;
                 cluster.world.network.pauses.push((node, pause));
             }
             Fault::Cut { ref others, outward, inward } => {

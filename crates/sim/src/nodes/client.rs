@@ -36,6 +36,8 @@ struct Open {
     expected: Seed,
     output: Range<u32>,
     resends: u32,
+    /// Tokens have come on the present connection, so it can no longer be refused.
+    is_accepted: bool,
     /// `None` between a broken connection and the next.
     waiting_since: Option<Time>,
 }
@@ -48,7 +50,7 @@ impl Open {
     }
 
     fn ask(&mut self, post: &mut Post<'_>) {
-        self.waiting_since = Some(post.now);
+        (self.waiting_since, self.is_accepted) = (Some(post.now), false);
         let ask = (self.exchange.number, self.resends);
         let message = Message::Ask(ask, self.prompt.clone(), self.output.clone());
         post.send(self.exchange.router, message);
@@ -86,11 +88,11 @@ impl Client {
             }
             Message::Tokens(ask, tokens) => self.take_tokens(ask, &tokens, post),
             Message::Refusal(ask) => {
-                let Some(Open { exchange, .. }) = self.current(ask) else { return };
+                let Some(Open { exchange, is_accepted, .. }) = self.current(ask) else { return };
                 exchange.outcome = Some(match exchange.outcome {
-                    None => Outcome::Refused,
                     Some(Outcome::Wrong) => Outcome::Wrong,
-                    Some(_) => Outcome::Failed,
+                    _ if *is_accepted => Outcome::Failed,
+                    _ => Outcome::Refused,
                 });
                 self.end(ask.0, post);
             }
@@ -122,6 +124,7 @@ impl Client {
             prompt,
             output: 0..request.output_tokens,
             resends: 0,
+            is_accepted: false,
             waiting_since: None,
         };
         open.ask(post);
@@ -135,6 +138,7 @@ impl Client {
     fn take_tokens(&mut self, ask: AskId, tokens: &[OutputToken], post: &Post<'_>) {
         let Some(open) = self.current(ask) else { return };
         open.note_wait(post);
+        open.is_accepted = true;
         for &token in tokens {
             if open.output.next().map(|index| open.expected.token(index)) != Some(token) {
                 open.exchange.outcome = Some(Outcome::Wrong);

@@ -8,7 +8,7 @@ use foldhash::HashMap;
 use quillpath_core::Time;
 use quillpath_core::index::{Lookup, Slot};
 use quillpath_core::model::OutputToken;
-use quillpath_core::routing::{Holders, Journey, Pool, Query, Setback};
+use quillpath_core::routing::{Holders, Journey, Pool, Query, Setback, Stalls};
 use quillpath_core::wire::{Job, JobId, Order, Rank, Update};
 
 use super::View;
@@ -50,6 +50,7 @@ pub struct Flights {
     /// Attempts that ended without finishing their answer.
     pub setbacks: u64,
     view: View,
+    stalls: Stalls,
     flights: HashMap<AskId, Flight>,
     jobs: HashMap<JobId, AskId>,
     rng: Rng,
@@ -67,7 +68,17 @@ impl View {
 impl Flights {
     pub fn new(view: View, pools: Vec<Pool>, rng: Rng) -> Self {
         let (flights, jobs) = Default::default();
-        Self { pools_in_use: pools.len(), pools, skew: 0, setbacks: 0, view, flights, jobs, rng }
+        Self {
+            pools_in_use: pools.len(),
+            pools,
+            skew: 0,
+            setbacks: 0,
+            view,
+            stalls: Stalls::new(Time::ZERO),
+            flights,
+            jobs,
+            rng,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -76,10 +87,19 @@ impl Flights {
 
     pub fn handle(&mut self, from: NodeId, message: Message, post: &mut Post<'_>) {
         match message {
+            Message::Start => {
+                self.stalls = Stalls::new(post.now);
+                post.remind(post.now, Message::StallTick);
+            }
+            Message::StallTick => {
+                self.stalls.woke(post.now);
+                post.remind(post.now + Stalls::TICK, Message::StallTick);
+            }
             Message::Ask(ask, prompt, output) => {
+                let arrived = self.stalls.arrival(post.now, post.now);
                 let rank = Rank(post.now.as_nanos().saturating_add_signed(self.skew));
                 let (journey, pool) =
-                    (Journey::new(post.now, rank), self.rng.usize(..self.pools_in_use));
+                    (Journey::new(arrived, rank), self.rng.usize(..self.pools_in_use));
                 let (client, attempt, attempts) = (from, None, 0);
                 let flight = Flight { client, pool, prompt, output, journey, attempt, attempts };
                 self.flights.insert(ask, flight);
@@ -111,6 +131,13 @@ impl Flights {
         self.flights.get_mut(&ask).expect("every caller has seen the flight")
     }
 
+    /// Returns when the router last woke from a stall.
+    fn note_stall(&mut self, ask: AskId, now: Time) -> Time {
+        let woke = self.stalls.woke(now);
+        self.flight(ask).journey.router_woke(woke);
+        woke
+    }
+
     fn with_pool<T>(
         &mut self,
         ask: AskId,
@@ -127,6 +154,7 @@ impl Flights {
     fn place(&mut self, ask: AskId, post: &mut Post<'_>) {
         let (now, job) = (post.now, JobId(self.rng.u64(..)));
         let route = self.with_pool(ask, now, Pool::route);
+        self.note_stall(ask, now);
         let flight = self.flight(ask);
         let route = match route.map_err(|shortage| flight.journey.retry_at(now, shortage)) {
             Ok(route) => route,
@@ -188,9 +216,11 @@ impl Flights {
 
     /// Checks an attempt's deadlines.
     fn watch(&mut self, ask: AskId, post: &mut Post<'_>) {
+        let woke = self.note_stall(ask, post.now);
         let Flight { attempt, journey, pool, .. } = self.flight(ask);
         let (attempt, pool) = (attempt.expect("a job belongs to an attempt"), *pool);
-        let (silent_at, deadline) = (Journey::silent_at(attempt.heard), journey.deadline());
+        let (silent_at, deadline) =
+            (Journey::silent_at(attempt.heard.max(woke)), journey.deadline());
         if post.now < silent_at.min(deadline) {
             post.remind(silent_at.min(deadline), Message::Watch(attempt.job));
         } else if silent_at < deadline {
@@ -203,6 +233,7 @@ impl Flights {
 
     fn set_back(&mut self, ask: AskId, setback: Setback, post: &mut Post<'_>) {
         self.setbacks += 1;
+        self.note_stall(ask, post.now);
         let flight = self.flight(ask);
         if setback != Setback::Refused {
             flight.order(Order::Cancel, post);

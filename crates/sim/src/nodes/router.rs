@@ -71,8 +71,9 @@ impl Router {
 
     pub fn handle(&mut self, from: NodeId, message: Message, post: &mut Post<'_>) {
         match message {
-            Message::Start if self.intake.is_some() => {
-                for node in 0..self.sessions.len() {
+            Message::Start => {
+                self.flights.handle(from, message, post);
+                for node in (0..self.sessions.len()).filter(|_| self.intake.is_some()) {
                     let phase = PROBE_INTERVAL.mul_f64(self.rng.f64());
                     post.remind(post.now + phase, Message::ProbeDue(node));
                 }

@@ -84,7 +84,14 @@ impl Uplink {
         let now = post.now;
         match (message, self.links.get_mut(&from)) {
             (Message::Start, _) => {
-                self.routers.clone().for_each(|it| self.dial(it, Duration::ZERO, body, post));
+                self.routers.clone().for_each(|it| post.remind(now, Message::Dial(it)));
+            }
+            (Message::Dial(router), _) => {
+                let (member, is_store) = (Holder::member(post.me), matches!(body, Body::Store(_)));
+                post.send(
+                    router,
+                    Message::Hello { member, incarnation: self.incarnation, is_store },
+                );
             }
             (Message::ReportDue, _) => {
                 self.report_is_due = false;
@@ -97,7 +104,7 @@ impl Uplink {
             (Message::Gone, _) | (Message::Close, Some(_)) => {
                 self.unlink(from, body, now);
                 let pause = Duration::from_millis(self.rng.u64(REDIAL_MS));
-                self.dial(from, pause, body, post);
+                post.remind(now + pause, Message::Dial(from));
             }
             (Message::Fleet(fleet), Some(link)) => self.roster.told(link.router, fleet, now),
             (Message::Probe(sent), Some(link)) => {
@@ -111,12 +118,6 @@ impl Uplink {
         if let (Body::Worker(worker), Some(stores)) = (body, self.roster.changed_stores(now)) {
             worker.set_stores(stores.to_vec());
         }
-    }
-
-    fn dial(&self, router: NodeId, pause: Duration, body: &Body, post: &mut Post<'_>) {
-        let (member, is_store) = (Holder::member(post.me), matches!(body, Body::Store(_)));
-        let hello = Message::Hello { member, incarnation: self.incarnation, is_store };
-        post.send_late(router, pause, hello);
     }
 
     fn unlink(&mut self, router: NodeId, body: &mut Body, now: Time) {
