@@ -321,7 +321,10 @@ impl Bench {
                 tokens
             }
             Update::Tokens(tokens) => tokens,
-            Update::Refused(_) | Update::Failed => return drop(self.owed.remove(&ticket)),
+            Update::Refused(_) | Update::Failed => {
+                self.owed.remove(&ticket);
+                return;
+            }
             _ => &[],
         };
         for &token in tokens {

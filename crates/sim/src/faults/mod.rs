@@ -74,7 +74,7 @@ mod tests {
 
     #[test]
     fn the_promises_hold_through_thousands_of_fault_schedules() {
-        let findings = run_all(0..2000);
+        let findings = run_all(0..5000);
         assert!(findings.breaches.is_empty(), "{findings}");
         // Otherwise the faults have become too mild to prove anything.
         assert!(findings.longest_wait > Duration::from_secs(9), "{findings}");
