@@ -330,7 +330,8 @@ impl<K: Kernel> Worker<K> {
             .min()
     }
 
-    /// Shows routers that waiting jobs are alive, and drops those that they have given up on.
+    /// Shows routers that waiting jobs are alive, and drops those that they have given up on. A
+    /// stuck job falls silent, so that its router takes it elsewhere.
     fn report_progress(&mut self, now: Time) -> Option<Time> {
         if self.progress_at <= now {
             self.progress_at = now + PROGRESS_INTERVAL;
@@ -338,7 +339,7 @@ impl<K: Kernel> Worker<K> {
             for job in &self.jobs {
                 if job.waited(now, pace) > job.terms.deadline {
                     late.push(job.ticket);
-                } else {
+                } else if !job.is_stuck(now) {
                     self.out.update(job.ticket, Update::Progress);
                 }
             }
