@@ -9,15 +9,26 @@ the last mode interfered with.
 import asyncio
 import contextlib
 import random
+import re
 import sys
 from collections import deque
+from collections.abc import Iterator
 from functools import partial
+from pathlib import Path
 
-GREETING = b"quillpath" + (2).to_bytes(4, "little")
-HANDSHAKE_BYTES = len(GREETING) + 2 + 32 + 32
-# A message's first byte is its place in `wire::ToRouter`.
-REPORT, LOAD, JOB = 3, 4, 5
-ECHO = 2
+# The magic, the version, two flags, the challenge and the proof.
+HANDSHAKE_BYTES = 9 + 4 + 2 + 32 + 32
+WIRE = Path(__file__).resolve().parents[2] / "crates/core/src/wire/stream.rs"
+
+
+def tags(enum: str, *variants: str) -> Iterator[int]:
+    """A variant travels as its place in its enum, so the source says which is which."""
+    body = WIRE.read_text().split(f"pub enum {enum} {{")[1].split("\n}")[0]
+    return map(re.findall(r"^    (\w+)", body, re.MULTILINE).index, variants)
+
+
+REPORT, LOAD, JOB = tags("ToRouter", "Report", "Load", "Job")
+[ECHO] = tags("ReportBody", "Echo")
 
 
 def is_events(frame: bytes) -> bool:
@@ -64,8 +75,6 @@ class Tap:
         past: deque[bytes] = deque(maxlen=300)
         unread, handshake = b"", HANDSHAKE_BYTES
         while data := await reader.read(1 << 16):
-            if handshake == HANDSHAKE_BYTES and not data.startswith(GREETING):
-                sys.exit("the wire's version has changed: check the tags in tap.py")
             frames, unread = [data[:handshake]], unread + data[handshake:]
             handshake = max(0, handshake - len(data))
             while len(unread) >= (size := 4 + int.from_bytes(unread[:4], "little")):
