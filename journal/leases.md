@@ -58,6 +58,6 @@ A batch that has waited 1 s shows that the router cannot follow every stream, an
 that batch's stream. The reasoning was that each one dropped shortens the queue, so only the excess would go.
 But the batches behind it arrived in the same moment, and are just as late. In `bench/run streams` one stall
 gave up 2,394 of 2,400 streams within a second, their snapshots caused the next stall, and the router had
-not caught up after two minutes (5de9f6a). Now streams are given up at a pace that would take 4 s for all,
+not caught up after two minutes (before 7f956bc). Now streams are given up at a pace that would take 4 s for all,
 repairs begin only while the queue is under 25 ms long, and a node whose snapshots recur waits twice as long
 each time.
