@@ -13,8 +13,6 @@ RECOVERY_SECONDS = 2
 BACK_IN_SERVICE = 0.95
 WINDOW_SECONDS = 4
 MOST_ATTEMPTS = 1.1
-# After an overload there is no room until under a second of work is owed, or for this long at most.
-MOST_DRAINING = 20
 
 
 def check(record: Record, verdict: Verdict) -> None:
@@ -46,31 +44,16 @@ def answered(requests: list[Row]) -> float:
     return sum(outcome(request) == "answered" for request in requests) / max(1, len(requests))
 
 
-def without_room(record: Record) -> list[tuple[float, float]]:
-    """When the fleet could not carry its load, or was still working off what piled up then."""
-    owed: Counter[int] = Counter()
-    for attempt in (a for r in record.requests for a in r["attempts"] if "sources" in a):
-        for second in range(int(attempt["sent"]) + 1, int(attempt["head"]) + 1):
-            owed[second] += attempt["sources"]["computed"]
-    spans = []
-    for fault in (fault for fault in record.faults if not fault.room):
-        end = fault.end + (RECOVERY_SECONDS if fault.name == "burst" else SETTLING)
-        drained = int(fault.end) + 1
-        while owed[drained] > record.setup["compute_pace"] and drained < fault.end + MOST_DRAINING:
-            drained += 1
-        spans.append((fault.start, max(end, drained) if fault.name == "overload" else end))
-    return spans
-
-
 def check_refusals(record: Record, requests: list[Row], verdict: Verdict) -> None:
     """While the fleet has room, failures cause no more refusals than a healthy fleet may make."""
-    refused, tight = [], without_room(record)
+    refused = []
     for request in requests:
         last = request["attempts"][-1]
-        if any(start <= last["ended"] and request["at"] <= end for start, end in tight):
-            continue
         faults = record.faults_between(request["at"] - SETTLING, last["ended"])
-        if not any(fault.effect and last["router"] in fault.nodes for fault in faults):
+        faults = [
+            f for f in faults if f.name != "burst" or request["at"] < f.end + RECOVERY_SECONDS
+        ]
+        if all(f.room and not (f.effect and last["router"] in f.nodes) for f in faults):
             verdict.count("requests_with_room")
             refused += [request["at"]] if outcome(request) != "answered" else []
     verdict.count("refused_with_room", len(refused))
