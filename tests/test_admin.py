@@ -59,6 +59,11 @@ def test_a_bad_question_is_refused_with_its_cause(cluster, body, cause):
         assert response.status == 400 and cause in response.json()["error"]["message"]
 
 
+def test_an_oversized_question_is_told_the_limit(cluster):
+    response = request(f"{cluster.workers[0].admin}/explain", b" " * (2**24 + 1))
+    assert response.status == 413 and "16 MiB" in response.json()["error"]["message"]
+
+
 def test_with_a_token_only_probes_and_the_empty_page_are_open(tmp_path):
     token = tmp_path / "token"
     token.write_text(f"{TOKEN}\r\n")

@@ -111,6 +111,7 @@ def test_a_node_that_cannot_start_is_quoted_and_takes_the_others_with_it(tmp_pat
     ("flags", "cause"),
     [
         (["--speed", "0"], "--speed"),
+        (["--speed", "1e38"], "--speed"),
         (["--profile", "heavy"], "--profile"),
         (["--tenants", "broken.toml"], "line 2"),
         (["--tenants", "missing.toml"], "missing.toml"),

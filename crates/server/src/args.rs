@@ -82,8 +82,8 @@ pub fn node_name(text: &str) -> Result<String, &'static str> {
     }
 }
 
-/// Parses a speed or a pace.
+/// Parses a speed or a pace. Beyond this range, the paces that follow from it overflow or stand still.
 pub fn positive(text: &str) -> Result<f32, &'static str> {
-    let number = text.parse().ok().filter(|number: &f32| number.is_normal() && *number > 0.0);
-    number.ok_or("expected a number above zero")
+    let number = text.parse().ok().filter(|number| (1e-4..=1e9).contains(number));
+    number.ok_or("expected a number above zero, from 0.0001 to 1000000000")
 }

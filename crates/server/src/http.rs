@@ -28,6 +28,8 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+/// The longest request body, for clients and the admin API alike.
+pub const MAX_BODY_BYTES: usize = 16 << 20;
 /// The most that is buffered for one connection in each direction, and so the longest head.
 const BUFFER_BYTES: usize = 32 * 1024;
 /// Connections past the limit that are kept for long enough to be told so.

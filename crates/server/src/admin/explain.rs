@@ -4,6 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use axum::body::Bytes;
 use axum::extract::DefaultBodyLimit;
+use axum::extract::rejection::BytesRejection;
 use axum::http::StatusCode;
 use axum::routing::{MethodRouter, post};
 use axum::{Json, Router};
@@ -16,8 +17,8 @@ use serde_json::value::RawValue;
 use tokio::sync::Semaphore;
 
 use super::Failure;
+use crate::http::MAX_BODY_BYTES;
 
-const MAX_BODY_BYTES: usize = 16 << 20;
 /// Questions that are worked on at once. Others wait, so that they cannot crowd out real work.
 const MAX_QUESTIONS: usize = 2;
 
@@ -82,7 +83,11 @@ pub fn explain_with<A: Serialize + Send + 'static>(
     answer: impl Fn(Question) -> Result<A, Failure> + Send + Sync + 'static,
 ) -> MethodRouter {
     let (answer, turns) = (Arc::new(answer), Arc::new(Semaphore::new(MAX_QUESTIONS)));
-    let explain = async move |bytes: Bytes| {
+    let explain = async move |body: Result<Bytes, BytesRejection>| {
+        let bytes = body.map_err(|rejection| {
+            let message = format!("send a whole body of at most {} MiB", MAX_BODY_BYTES >> 20);
+            Failure(rejection.status(), message)
+        })?;
         let turn = turns.acquire_owned().await;
         let work = tokio::task::spawn_blocking(move || {
             let _turn = turn;

@@ -11,8 +11,7 @@ use quillpath_core::Tenant;
 
 use super::error::ApiError;
 use super::share::{Budget, Room};
-
-const MAX_BODY_BYTES: usize = 16 << 20;
+use crate::http::MAX_BODY_BYTES;
 
 pub struct Intake {
     budget: Arc<Budget>,
