@@ -15,7 +15,7 @@ const OVER_SHARE_WAIT_S: f32 = 1.0;
 /// The part of a request's remaining patience that a prediction may use up. The rest is for error.
 const AFFORDABLE: f32 = 0.75;
 /// A request that must expect this part of its longest wait is a sign of overload.
-const PRESSURE: f32 = 0.7;
+const PRESSURE: f32 = 0.6;
 /// A worker hands a job back if it would wait this much longer than the router predicted.
 const SURPRISE_S: f32 = 0.4;
 

@@ -1,5 +1,6 @@
 //! One request's attempts: when to try again, where not to, and when to give up.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use crate::Time;
@@ -130,11 +131,10 @@ impl Journey {
         self.refused.clear();
     }
 
-    /// The router stood still until `woke`. That is no reason to break an answer that has begun.
-    pub fn router_woke(&mut self, woke: Time) {
-        self.woke = woke;
-        if self.has_begun {
-            self.waiting_since = self.waiting_since.max(woke);
+    /// The router stood still. An answer that has begun is not broken for that time.
+    pub fn router_woke(&mut self, stall: &Range<Time>) {
+        if stall.end > std::mem::replace(&mut self.woke, stall.end) && self.has_begun {
+            self.waiting_since += stall.end - stall.start.max(self.waiting_since);
         }
     }
 

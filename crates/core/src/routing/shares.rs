@@ -101,14 +101,17 @@ impl Shares {
         let elapsed = (now - self.ticked).as_secs_f32();
         let [keep, keep_recent] = [MEMORY_S, RECENT_S].map(|memory| (-elapsed / memory).exp());
         self.ticked = now;
+        // When the fleet's speed changes, past use keeps its size as a part of the fleet.
+        let before = std::mem::replace(&mut self.capacity, capacity());
+        let keep_tokens = if before > 0.0 { keep * self.capacity / before } else { keep };
         self.usage.retain(|_, usage| {
-            (usage.asked, usage.within_share) = (usage.asked * keep, usage.within_share * keep);
+            (usage.asked, usage.within_share) =
+                (usage.asked * keep_tokens, usage.within_share * keep_tokens);
             usage.requests *= keep;
             usage.recent_requests *= keep_recent;
             usage.asked >= 1.0
         });
         self.heaviest = self.usage.values().map(|usage| usage.asked).fold(0.0, f32::max);
-        self.capacity = capacity();
         self.level = is_pressed.then(|| self.water_level(self.capacity * SHARED_OUT)).flatten();
     }
 

@@ -1,5 +1,6 @@
 //! Noticing that the router itself stood still.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -26,8 +27,8 @@ impl Stalls {
         Self { seen: now.as_nanos().into(), began: 0.into(), ended: 0.into() }
     }
 
-    /// When the latest stall ended. Whoever runs first after one notices it.
-    pub fn woke(&self, now: Time) -> Time {
+    /// The latest stall. Whoever runs first after one notices it.
+    pub fn woke(&self, now: Time) -> Range<Time> {
         let seen = Time::from_nanos(self.seen.load(Ordering::Acquire));
         if now - seen > GAP {
             self.began.store(seen.as_nanos(), Ordering::Release);
@@ -36,16 +37,17 @@ impl Stalls {
         if now - seen >= Self::TICK {
             self.seen.fetch_max(now.as_nanos(), Ordering::Release);
         }
-        Time::from_nanos(self.ended.load(Ordering::Acquire))
+        let ended = Time::from_nanos(self.ended.load(Ordering::Acquire));
+        Time::from_nanos(self.began.load(Ordering::Acquire))..ended
     }
 
     /// When a request that was `read` at that time may really have arrived.
     pub fn arrival(&self, now: Time, read: Time) -> Time {
-        let woke = self.woke(now);
+        let Range { start: began, end: woke } = self.woke(now);
         if read < woke || read - woke > CATCH_UP {
             return read;
         }
-        let stall = woke - Time::from_nanos(self.began.load(Ordering::Acquire));
+        let stall = woke - began;
         woke.min(read - stall.min(MOST_AGEING))
     }
 }
@@ -62,10 +64,10 @@ mod tests {
     fn only_requests_read_just_after_a_stall_are_aged() {
         let stalls = Stalls::new(ms(10_000));
         assert_eq!(stalls.arrival(ms(10_200), ms(10_200)), ms(10_200));
-        assert_eq!(stalls.woke(ms(13_200)), ms(13_200));
+        assert_eq!(stalls.woke(ms(13_200)), ms(10_200)..ms(13_200));
         assert_eq!(stalls.arrival(ms(13_300), ms(13_300)), ms(10_300));
         for tick in 67..90 {
-            assert_eq!(stalls.woke(ms(tick * 200)), ms(13_200));
+            assert_eq!(stalls.woke(ms(tick * 200)).end, ms(13_200));
         }
         assert_eq!(stalls.arrival(ms(18_000), ms(18_000)), ms(18_000));
     }

@@ -102,6 +102,8 @@ pub struct Worker<K> {
     lane: Paced<Piece>,
     /// The lane has had work ever since its last slice ended, so any gap is for want of CPU.
     lane_is_eager: bool,
+    /// The count of computed tokens when age last decided who got the lane.
+    overdue_turn_at: u64,
     meter: Meter,
     inbound: Paced<Piece>,
     outbound: Outbound,
@@ -129,6 +131,7 @@ impl<K: Kernel> Worker<K> {
             decoder: Decoder::default(),
             lane: Paced::default(),
             lane_is_eager: false,
+            overdue_turn_at: 0,
             meter: Meter::default(),
             inbound: Paced::default(),
             outbound: Outbound::default(),

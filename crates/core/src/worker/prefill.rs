@@ -24,6 +24,8 @@ const SLICE: Duration = Duration::from_millis(8);
 /// short jobs cannot hold it back for ever. Ageing from the start would delay many for no gain.
 /// A job above its tenant's share goes last until it has waited twice as long.
 const AGEING_AFTER: Duration = Duration::from_secs(2);
+/// Age counts for one slice in this many, and length alone for the others.
+const OVERDUE_TURN: u32 = 2;
 
 /// A piece of work on the lane or the inbound link.
 pub struct Piece {
@@ -110,16 +112,26 @@ impl<K: Kernel> Worker<K> {
     }
 
     /// Shortest remaining first, where work that several wait for counts as shorter in proportion.
-    fn next_for_lane(&self, now: Time, waiters: &HashMap<BlockKey, Waiters>) -> Option<usize> {
+    /// Overdue jobs get a part of the lane, and not all of it, or in a flood of long jobs every
+    /// short one would wait for seconds.
+    fn next_for_lane(&mut self, now: Time, waiters: &HashMap<BlockKey, Waiters>) -> Option<usize> {
         let mut ready = self.jobs.iter().enumerate().filter(|(_, job)| job.need == Need::Lane);
         if self.tactics.discipline == Discipline::FirstCome {
             return ready.next().map(|(index, _)| index);
+        }
+        let computed = self.out.counts.tokens_computed;
+        let round = (OVERDUE_TURN * SLICE).as_secs_f32() * self.paces.compute;
+        let counts_age = (computed - self.overdue_turn_at) as f32 >= round;
+        if counts_age {
+            self.overdue_turn_at = computed;
         }
         let urgency = |(index, job): (usize, &Job)| {
             let waiting = job.next_key().and_then(|key| waiters.get(&key));
             let count = waiting.filter(|w| w.leader == index).map_or(1, |w| w.count);
             let remaining = job.tokens_to_compute() as f32 / self.paces.compute / count as f32;
-            let overdue = job.waited(now, self.paces.compute).saturating_sub(AGEING_AFTER);
+            let waited =
+                if counts_age { job.waited(now, self.paces.compute) } else { Duration::ZERO };
+            let overdue = waited.saturating_sub(AGEING_AFTER);
             let goes_last = job.terms.over_share && overdue < AGEING_AFTER;
             (goes_last, remaining - overdue.as_secs_f32(), index)
         };

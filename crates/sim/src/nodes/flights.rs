@@ -133,9 +133,9 @@ impl Flights {
 
     /// Returns when the router last woke from a stall.
     fn note_stall(&mut self, ask: AskId, now: Time) -> Time {
-        let woke = self.stalls.woke(now);
-        self.flight(ask).journey.router_woke(woke);
-        woke
+        let stall = self.stalls.woke(now);
+        self.flight(ask).journey.router_woke(&stall);
+        stall.end
     }
 
     fn with_pool<T>(

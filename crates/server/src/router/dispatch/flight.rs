@@ -225,9 +225,9 @@ impl Flight {
 
     /// Returns when the router last woke from a stall.
     fn note_stall(&mut self) -> Time {
-        let woke = self.shared.stalls.woke(clock::now());
-        self.journey.router_woke(woke);
-        woke
+        let stall = self.shared.stalls.woke(clock::now());
+        self.journey.router_woke(&stall);
+        stall.end
     }
 
     fn head(&self) -> &Head {
