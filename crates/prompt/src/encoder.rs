@@ -7,7 +7,7 @@ use quillpath_core::model::ModelSpec;
 use quillpath_core::{BLOCK_TOKENS, BlockKey, MAX_PROMPT_TOKENS, Namespace};
 
 use crate::body::Input;
-use crate::memo::{Checkpoint, LARGE_PAGE_BYTES, Lookup, Memo, Page};
+use crate::memo::{Checkpoint, Lookup, Memo, Page};
 use crate::prompt::Head;
 use crate::source::Source;
 use crate::{BadRequest, Body, Prompt, Tokenizer};
@@ -113,7 +113,6 @@ impl Reading {
     }
 
     fn finish(self) -> Result<Prompt, BadRequest> {
-        let is_heavy = self.new_bytes() > LIGHT_BYTES;
         let Self { root, source, pages, memo } = self;
         let mut prompt = Prompt::from_tokens(root, Vec::new());
         let mut checkpoints = Vec::with_capacity(pages.len() + 1);
@@ -134,10 +133,6 @@ impl Reading {
                     [checkpoints[1..].partition_point(|point| point.offset < range.start)];
                 let keys = prompt.keys[from.blocks..].into();
                 memo.insert(name, Page { bytes: at.offset - from.offset, keys, end: at });
-                // An I/O thread that wakes on this core would else wait out a slice of about 3 ms.
-                if is_heavy && range.len() == LARGE_PAGE_BYTES {
-                    std::thread::yield_now();
-                }
             }
             checkpoints.push(at);
         }

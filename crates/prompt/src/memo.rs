@@ -18,7 +18,7 @@ use quillpath_core::{BLOCK_TOKENS, BlockKey};
 
 use crate::source::Source;
 
-pub(crate) const LARGE_PAGE_BYTES: usize = 16 * 1024;
+const LARGE_PAGE_BYTES: usize = 16 * 1024;
 const SMALL_PAGE_BYTES: usize = 2 * 1024;
 
 /// A cut, and what is needed to go on from it.
