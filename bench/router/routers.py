@@ -80,7 +80,7 @@ class Rig(ExitStack):
             return False
 
         try:
-            cluster.eventually(attempt, "the router to be ready", seconds=180)
+            cluster.eventually(attempt, "the router to be ready", seconds=90)
         except Exception as error:
             raise RuntimeError(f"{error}: {self.log_ending()}") from None
 
@@ -154,6 +154,7 @@ def gateway(peer: str, *flags: object, rig: Rig) -> None:
     """sglang-router, and SMG and vllm-router, which descend from it."""
     module = f"{peer.replace('-', '_')}.launch_router"
     listen = ["--host=127.0.0.1", f"--port={PORT}", "--prometheus-host=127.0.0.1"]
+    listen.append(f"--prometheus-port={ADMIN_PORT}")
     quiet = ["--log-level", "warning" if peer == "vllm-router" else "warn"]
     workers = ["--worker-startup-check-interval=1", "--worker-urls", *rig.urls]
     rig.start_router(peers.python(peer), "-m", module, *listen, *quiet, *flags, *workers)

@@ -183,7 +183,7 @@ impl Prompts {
     fn passage(&self, seed: u64, tokens: usize) -> Vec<Bytes> {
         let mut random = fastrand::Rng::with_seed(seed);
         let heading = match self.form {
-            Form::Ids => (0..4).map(|_| format!(",{}", random.u16(100..40_000))).collect(),
+            Form::Ids => (0..4).map(|_| format!(",{}", random.u16(100..8000))).collect(),
             _ => format!(r"\n// {:x}", random.u64(..)),
         };
         let unit_at = |token| self.units.partition_point(|unit| unit.1 <= token) - 1;
