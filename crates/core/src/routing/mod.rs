@@ -186,11 +186,11 @@ impl Pool {
             if !journey.was_placed {
                 self.shares.charge_refused(query.tenant, survey.uncached(query));
             }
-            self.shares.press(query.now);
+            self.shares.press(query.now, over_share);
             return Err(Shortage::Busy { retry_after });
         };
         if admission.is_strained(best) {
-            self.shares.press(query.now);
+            self.shares.press(query.now, over_share);
         }
         let terms = admission.terms(best);
         let paces = self.seat(best.slot).expect("candidates are seated").load.paces;

@@ -30,6 +30,10 @@ const MANY_SHARES: f32 = 3.0;
 /// Short jobs are held back only for a tenant that asks for this part of the fleet. When many tenants
 /// overload it together, refusing hits to make room for misses would only answer fewer requests.
 const HOG: f32 = 0.2;
+/// Asking for this many times the fleet is an overload beyond doubt. Below it, short jobs are never
+/// held back, and what held-back jobs suffer does not keep shares in force: at an ordinary high
+/// load they would never end.
+const OVERLOAD: f32 = 1.15;
 /// Tenants past this many count as using nothing until others fade.
 const MAX_TENANTS: usize = 65_536;
 
@@ -54,6 +58,7 @@ pub struct Shares {
     level: Option<f32>,
     heaviest: f32,
     capacity: f32,
+    is_overloaded: bool,
 }
 
 impl Shares {
@@ -66,7 +71,8 @@ impl Shares {
         let length = (tokens as f32 / LONGEST_JOB_TOKENS).min(1.0).sqrt();
         usage.asked >= (NEAR_HEAVIEST * self.heaviest).min(MANY_SHARES * level)
             && usage.recent_requests >= BACKED_OFF * usage.requests
-            && (tokens >= Load::SHORT_TOKENS || usage.asked >= HOG * self.capacity)
+            && (tokens >= Load::SHORT_TOKENS
+                || (self.is_overloaded && usage.asked >= HOG * self.capacity))
             && usage.within_share > level * (1.0 - length * (1.0 - FOR_LONGEST_JOBS))
     }
 
@@ -87,9 +93,11 @@ impl Shares {
         self.charge(tenant, tokens.min(Load::SHORT_TOKENS), true);
     }
 
-    /// Notes a sign of overload.
-    pub fn press(&mut self, now: Time) {
-        self.pressed_until = now + PRESSURE;
+    /// Notes that a job was refused, or must wait long.
+    pub fn press(&mut self, now: Time, over_share: bool) {
+        if self.is_overloaded || !over_share {
+            self.pressed_until = now + PRESSURE;
+        }
     }
 
     /// `capacity` gives the tokens a second that the fleet can compute for this router.
@@ -111,6 +119,8 @@ impl Shares {
             usage.recent_requests *= keep_recent;
             usage.asked >= 1.0
         });
+        self.is_overloaded =
+            self.usage.values().map(|usage| usage.asked).sum::<f32>() > OVERLOAD * self.capacity;
         self.heaviest = self.usage.values().map(|usage| usage.asked).fold(0.0, f32::max);
         self.level = is_pressed.then(|| self.water_level(self.capacity * SHARED_OUT)).flatten();
     }
@@ -140,7 +150,7 @@ mod tests {
             for _ in 0..seconds * 10 {
                 now += TICK;
                 if is_pressed {
-                    shares.press(now);
+                    shares.press(now, false);
                 }
                 shares.tick(now, || 10_000.0);
                 for ((tenant, jobs), marked) in tenants.iter().zip(&mut marked) {
