@@ -113,10 +113,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 
     let card = json!({"id": engine.model.name, "object": "model", "owned_by": "vllm",
         "root": engine.model.name, "max_model_len": MAX_PROMPT_TOKENS});
-    let explain = admin::explain_route(args.model.spec(), args.model.tokenizer.clone(), move |keys| {
-        let to_block = held.inspect(|worker, _| worker.held(keys));
-        vec![Holding { node: "engine".into(), tier: Tier::Fast, from_block: 0, to_block }]
-    });
+    let explain =
+        admin::explain_route(args.model.spec(), args.model.tokenizer.clone(), move |keys| {
+            let to_block = held.inspect(|worker, _| worker.held(keys));
+            vec![Holding { node: "engine".into(), tier: Tier::Fast, from_block: 0, to_block }]
+        });
     let routes = Router::new()
         .route("/health", get(async || ()))
         .route("/version", get(async || Json(json!({"version": "0.33.0"}))))
