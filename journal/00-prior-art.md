@@ -4,7 +4,7 @@ Five systems route requests by cached prefix, or pool the cache behind such rout
 how each works, where it breaks at our size, and what Quillpath took from it.
 
 There are two kinds of evidence here. **Read** means that we opened the linked file, at that commit;
-of the long ones we read the first 16,000 characters. **Survey** means the trials and reading notes
+of the long ones we read only the opening. **Survey** means the trials and reading notes
 that the project began with (January 2027, a shared 32-core AMD EPYC machine, short runs that varied
 by up to 30%). Survey figures chose the design. They are not our results, which are in
 `docs/benchmarks/`.

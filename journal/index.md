@@ -62,11 +62,11 @@ Refusing the stream at the limit, as the plain version did, asks for a snapshot 
 
 ## Mistakes in the benchmark
 
-- **Our first history flattered us.** Every request left its repository at a different place, which splits SMG's and Dynamo's runs into slivers: p99s of 250 µs and 4 ms, far from the earlier survey's. With a fixed place, SMG's figures match that survey. The first history stays as `ragged`, and is not the headline.
-- **A p99 of 22 to 26 µs came and went**, even with no writer, and once made the headline ratio 2.1 where the runs beside it gave 9.0 and 9.6. We suspected the locks. Counting slow lookups in each 200 ms showed a steady 225 a second on both readers: the kernel's 250 Hz tick. Lookups were due every 50 µs, which divides 4 ms, so in an unlucky phase the tick hit one in 80. Arrivals are now random, for all three indexes (6f9a4fb).
+- **Our first history flattered us.** Every request left its repository at a different place, which splits SMG's and Dynamo's runs into slivers: p99s of 250 µs and 4 ms, far from those of [our first trials of them](00-prior-art.md). With a fixed place, SMG's figures match those trials. The first history stays as `ragged`, and is not the headline.
+- **A p99 of 22 to 26 µs came and went**, even with no writer, and once made the headline ratio 2.1 where the runs beside it gave 9.0 and 9.6. We suspected the locks. Counting slow lookups in each 200 ms showed a steady 225 a second on both readers: the kernel's 250 Hz tick. Lookups were due every 50 µs, which divides 4 ms, so in an unlucky phase the tick hit one in 80. Arrivals are now random, for all three indexes (6f9a4fb). Only ours gains from that, as only its p99 is shorter than a tick's work. But the ratios since, 7.8 and 6.9, are below those of the two undisturbed runs.
 
 ## Left open
 
 - Cost grows with the number of runs on a path: 65 µs for 100. Runs are never merged, since workers' extents point into them.
-- Hints have 64 bits and no secret. A tenant that spends about 2³² hashes can make two of its own blocks collide. A worker that holds both then looks as if it repeats a block, and loses credit until it evicts one. No answer can be wrong. A secret in the root key would close this.
+- Hints have 64 bits. A worker that holds two blocks whose hints collide looks as if it repeats a block, and loses credit until it evicts one. No answer can be wrong. At first a tenant could force that with about 2³² hashes, so keys now start from the cluster secret (0bfe32e).
 - 32-bit hints within a run would nearly halve the memory, but would now and then credit one block too many. Not built.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-At the brief's load one store gets about 5,000 one-chunk reads a second. Most miss, and each sits on a request's critical path. It also takes 5,000 runs a second of about 28 blocks, and far more during warm-up. It must stay within its disk through endless turnovers, be warm after a crash, and start on a damaged disk. So memory decides everything, and the library only has to map a run's id to its bytes.
+At 40,000 requests a second one store gets about 5,000 one-chunk reads a second. Most miss, and each sits on a request's critical path. It also takes 5,000 runs a second of about 28 blocks, and far more during warm-up. It must stay within its disk through endless turnovers, be warm after a crash, and start on a damaged disk. So memory decides everything, and the library only has to map a run's id to its bytes.
 
 ## Which library
 
