@@ -1,0 +1,108 @@
+# Choosing a worker, and the order of work
+
+## The problem
+
+The fleet is full when its lanes are. Editor traffic is half short jobs (about 15 ms each) and half cold
+prompts (about 1.6 s each, 0.7% of requests). A sustained rate needs the short ones within 0.5 s at p90
+and the cold ones within 3 s, while every lane stays busy.
+
+The first whole version is tagged `baseline` (218da957a262aa6714d45ed5419f4a9db77784a2). It scores
+4 × (uncached time) + backlog, its workers are first come, first served, and the store gets only evicted
+blocks. On real processes it sustained 32% of the ceiling on steady traffic and 8% in a flash crowd. The
+code for peer copies, shortest-first and early writes was already in that commit, unused, so that each
+could be turned on and measured alone. It already credits work in flight, and sends only outlines.
+
+Figures below are simulated unless they say otherwise: 24 workers, 2 routers, minutes of 60 s. "Margin" is
+a minute's worst condition over its limit, capped at 2 and averaged, so under 1 is a pass.
+
+## One change at a time
+
+ABLATION
+
+## The score
+
+Commit cc990bf reads every weight from the variable `KNOBS`; about 110 settings were run on five
+workloads, with one seed. Real runs with fresh seeds came afterwards.
+
+**Wrong guess: spread short jobs evenly.** I expected the best fleet to give every lane the same share of
+short jobs, and cold prompts the rest. Every term that pushed that way lost.
+
+| Steady at 94% of the ceiling | Margin |
+|---|--:|
+| Cold jobs avoid lanes by their full share of short jobs | 1.11 |
+| The same, and short jobs pay 0.4 s × the share | 1.71 |
+| Short jobs ignore long work, and are only balanced | 1.72 to 1.97 |
+| Short jobs *prefer* crowded lanes, by 0.1 s × the share | 0.81 |
+| Cold jobs count half of the share, and short jobs avoid long work | **0.63** |
+
+With even shares a cold prompt takes twice its compute, which uses up most of its 3 s before any queueing,
+and leaves a half-done prompt on every worker when the minute ends. It is better for short jobs to crowd
+onto some lanes, where they have slack, and leave the others to cold prompts. That costs about 300 copied
+tokens a request, a fifteenth of what the link can carry. Cold jobs count half of the share because the
+rest moves away once they arrive.
+
+| What a short job pays for long work L | Steady at 98% | Working set at 93% | Flash crowd, peak 110% |
+|---|--:|--:|--:|
+| 0.3 × L | 0.93 | 1.12 | 1.14 |
+| 1.0 × L | 1.47 | 1.39 | 2.00 |
+| share × L | 0.92 | 1.01 | 2.00 |
+| share × min(L, 1 s), with late ageing (working set at 95%) | 0.88 | 1.10 | 0.96 |
+
+Share × L is the delay that the lane's short jobs really cause, and it stops needless copying where lanes
+are idle and links are the limit. Without the cap, a burst of cold prompts drove all short jobs onto a few
+lanes. Charging a copy twice was the best of 1, 1.5, 2, 3 and 4 times: at 1 agents copied 4,800 tokens a
+request, and at 4 a hot prefix never spread (margin 2.00). The size of the sample (2 to 24 for short jobs)
+made no difference that I could tell from noise.
+
+Stale load does not cause herding, for three reasons: a router adds its own placements to the last report,
+a worker reports a long job at once, and it hands a job back if the wait is 0.4 s worse than predicted.
+On real processes, 16 routers and 1 both sustained 789 requests/s on the same seed.
+
+Left out: hashing the prefix when no worker has credit. A worker without a plan asks the store anyway.
+
+## Ageing
+
+| Ageing | Steady at 98% | Flash crowd, peak 110% |
+|---|--:|--:|
+| 0.3 s a second from the start | 0.90 | 1.34 |
+| 0.1 s a second from the start | 0.93 | 1.14 |
+| None | 0.87 | 0.91, with refusals |
+| 1 s a second after 2.5 s | 0.89 | 0.88 |
+
+I shipped the last, starting at 2 s. Then a real flood showed what those workloads had not: while its first
+backlog drained, every lane had an aged long job, and the other tenants' p90 was 4 s.
+
+| Age decides | Others' p90 and p99 in a flood | Cold p90 in the three hardest of six steady minutes at 97% |
+|---|---|---|
+| Every slice (4be3bb6) | up to 4.1 s and 5.1 s (real) | 2.3, 3.3, 2.7 s |
+| One slice in three | 0.03 s and 0.25 s | 2.6, 4.5, 3.4 s |
+| **One in two** | 0.03 s and 0.23 s | 2.4, 4.2, 3.1 s |
+
+This is a real trade-off. It loses an occasional minute at 97% of the ceiling, and it keeps hits fast
+whatever else the fleet is doing.
+
+## Eviction
+
+A run's worth is its last use plus β turnovers for each doubling of its uses, up to a cap.
+
+| β, cap in doublings | Working set at 95%: margin, tokens copied | Agents at 96% | Steady at 98% |
+|---|---|--:|--:|
+| LRU | 1.10, 12,660 | 0.83 | 0.88 |
+| 0.25, 4 | 0.89, 11,987 | 0.88 | 0.87 |
+| 0.5, 4 | 0.82, 11,486 | 1.10 | 1.00 |
+| 1, 4 | 0.80, 11,151 | 1.48 | 1.32 |
+| 2, 4 | 0.80, 11,171 | 1.73 | 1.61 |
+
+Frequency helps where the working set does not fit, and hurts as soon as the reward reaches a whole
+turnover, because ended and moved sessions stay. The product uses 0.25 and a cap of 2.
+
+## Copying from peers, or writing early
+
+Both stay. A peer is twice as fast on the inbound link, and is the only source for a prefix still being
+computed. An early write costs at most a fifth of the outbound link, at the lowest priority, and is why a
+dead worker costs a read and not a recompute.
+
+## A fault in the simulator
+
+Its first runs computed 0.78 times the never-seen tokens, which is impossible. The free model filled only
+half of each key, and the store's catalog matches on the other half. Keep that ratio in every report.
