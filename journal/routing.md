@@ -17,7 +17,25 @@ a minute's worst condition over its limit, capped at 2 and averaged, so under 1 
 
 ## One change at a time
 
-ABLATION
+The highest of a rising series of minutes that held, one seed. The first three rows use the `baseline`
+commit, the next three a4abb11, and the last three the product.
+
+| Score | Peer copies | Order | Store written | Steady: requests/s, share of ceiling | Flash crowd: busiest 5 s |
+|---|---|---|---|--:|--:|
+| Overlap against load | no | first come | on eviction | 255, 30% | 10% |
+| | no | shortest | on eviction | 492, 61% | 10% |
+| | no | first come | early | 731, 89% | 20% |
+| | yes | first come | on eviction | 731, 89% | 100% |
+| | yes | shortest | on eviction | 675, 80% | 93% |
+| | yes | shortest | early | 710, 86% | 93% |
+| Predicted time | yes | shortest | on eviction | 787, 95% | 100% |
+| | yes | first come | early | 787, 95% | 100% |
+| | yes | shortest | early | 787, 95% | 100% |
+
+Being able to move blocks is most of the gain, by either route, and only peers save a flash crowd. The score
+adds about 8%. Shortest-first doubles the rate alone, but to my surprise adds nothing measurable once short
+jobs can leave: they seldom meet a long one. It stays because it is what protects hits when they cannot
+leave, in a flood or on a small fleet. Steps of the series are 3 to 10 points apart, so smaller gaps are noise.
 
 ## The score
 
