@@ -131,14 +131,22 @@ pub fn stored(hash: u32, salt: Option<&str>) -> Bytes {
 #[derive(Default)]
 struct Seen {
     worker: Option<(Slot, WorkerLink)>,
+    model: Option<ModelSpec>,
     load: Option<Load>,
 }
 
 struct Spy(Mutex<Seen>, mpsc::UnboundedSender<Update>);
 
 impl Watcher for Spy {
-    fn joined(&self, slot: Slot, _: Member, _: ModelSpec, link: WorkerLink) -> Result<(), String> {
-        self.0.lock().worker = Some((slot, link));
+    fn joined(
+        &self,
+        slot: Slot,
+        _: Member,
+        model: ModelSpec,
+        link: WorkerLink,
+    ) -> Result<(), String> {
+        let seen = &mut *self.0.lock();
+        (seen.worker, seen.model) = (Some((slot, link)), Some(model));
         Ok(())
     }
 
@@ -236,7 +244,8 @@ impl Rig {
     /// The tokens of a prompt that the router credits.
     pub fn credit(&self, namespace: &Namespace, tokens: &[u32]) -> usize {
         let slot = self.spy.0.lock().worker.as_ref().unwrap().0;
-        let keys: Vec<BlockKey> = namespace.root(&ModelSpec::engine("m")).chain(tokens).collect();
+        let root = namespace.root(self.spy.0.lock().model.as_ref().unwrap());
+        let keys: Vec<BlockKey> = root.chain(tokens).collect();
         let blocks = self.directory.index().lookup(&keys).overlap(slot) as usize;
         if self.directory.leases().is_credited(slot, now()) { blocks * BLOCK_TOKENS } else { 0 }
     }
