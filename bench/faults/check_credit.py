@@ -107,7 +107,10 @@ def staleness(
             else:
                 is_this_router = router in fault.routers or not fault.routers
                 lost = [node for node in fault.nodes if node in named and is_this_router]
-            yield from ((node, LOSSES[fault.effect], asked - fault.start) for node in lost)
+            # To a router that is cut off, a crash is as silent as any other failure.
+            is_deaf = any(f.effect == "cut" and router in f.nodes for f in faults)
+            cause = "silence" if is_deaf else LOSSES[fault.effect]
+            yield from ((node, cause, asked - fault.start) for node in lost)
     for node in credited.keys() & holdings.keys():
         if since := holdings[node].lacking_since(credited[node], credit):
             is_hindered = any(f.effect and {node, router} & set(f.nodes) for f in faults)

@@ -1,6 +1,7 @@
 """Whether the fleet kept serving. One that refused everything would keep every promise."""
 
 from collections import Counter
+from statistics import median
 
 from check_answers import SETTLING, outcome
 from record import Fault, Record, Row, Verdict
@@ -17,6 +18,7 @@ MOST_ATTEMPTS = 1.1
 
 def check(record: Record, verdict: Verdict) -> None:
     requests = [r for r in record.requests if outcome(r) not in ("invalid", "abandoned")]
+    note_load(record, verdict)
     if record.knows_faults:
         check_refusals(record, requests, verdict)
     for fault in record.faults:
@@ -42,6 +44,24 @@ def between(requests: list[Row], start: float, end: float) -> list[Row]:
 
 def answered(requests: list[Row]) -> float:
     return sum(outcome(request) == "answered" for request in requests) / max(1, len(requests))
+
+
+def note_load(record: Record, verdict: Verdict) -> None:
+    """Never-seen tokens offered, over the fleet's pace: "room" rests on this being under 1."""
+    seen, offered = set(), Counter[int]()
+    for request in (request for request in record.requests if "invalid" not in request):
+        for id, tokens in request["segments"]:
+            key = (request["tenant"], request["salt"], id)
+            offered[int(request["at"] // 10) * 10] += 0 if key in seen else tokens
+            seen.add(key)
+    shares = [
+        tokens / 10 / record.setup["compute_pace"]
+        for start, tokens in offered.items()
+        if all(fault.room for fault in record.faults_between(start, start + 10))
+    ]
+    if shares:
+        verdict.figures["offered_of_ceiling_median"] = round(median(shares), 2)
+        verdict.figures["offered_of_ceiling_busiest_10_s"] = round(max(shares), 2)
 
 
 def check_refusals(record: Record, requests: list[Row], verdict: Verdict) -> None:

@@ -9,6 +9,7 @@ import json
 import random
 import sys
 import time
+from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -32,7 +33,7 @@ class Mix:
             "small": (2048, 0.02, 4 * workers),
             "large": (30_000, 0.012, 2 + workers // 3),
         }
-        self.newest = dict.fromkeys(self.kinds, 0)
+        self.newest: Counter[str] = Counter()
         self.count = 0
 
     def fresh(self, tokens: int) -> Segment:
@@ -43,17 +44,20 @@ class Mix:
         request = {"tenant": tenant, "salt": "", "segments": segments, "max_tokens": 1}
         return request | {"stream": True, "text": False, "spin": self.random.randrange(720)}
 
-    def draw(self, tenant: str | None = None) -> Row:
+    def draw(self, is_flood: bool = False) -> Row:
+        """A flood has its own repositories. If it aged the others, they would be cold after it."""
         rng = self.random
         weights = [0.5**rank for rank in range(len(self.tenants))]
         segments = [self.system]
         if kind := rng.choices([None, "small", "large"], [36, 60, 4])[0]:
             tokens, novelty, window = self.kinds[kind]
-            self.newest[kind] += rng.random() < novelty
+            family = f"flood/{kind}" if is_flood else kind
+            self.newest[family] += rng.random() < novelty
             age = int((window + 1) ** rng.random()) - 1
-            segments.append((f"{self.seed}/{kind}/{self.newest[kind] - age}", tokens))
+            segments.append((f"{self.seed}/{family}/{self.newest[family] - age}", tokens))
         segments.append(self.fresh(rng.randint(1, 2 * self.question)))
-        request = self.plain(tenant or rng.choices(self.tenants, weights)[0], segments)
+        tenant = self.tenants[0] if is_flood else rng.choices(self.tenants, weights)[0]
+        request = self.plain(tenant, segments)
         request["max_tokens"] = tokens = rng.choice([1, 2, 3, 4, 6, 12])
         request |= {"stream": rng.random() < 0.6, "text": rng.random() < 0.25}
         match rng.randrange(100):
@@ -104,8 +108,7 @@ class Traffic:
             due = due if rate else now
             while due < now:
                 due += rng.expovariate(rate)
-                is_flood = rng.random() * rate < self.flood
-                request = self.mix.draw(self.mix.tenants[0] if is_flood else None)
+                request = self.mix.draw(is_flood=rng.random() * rate < self.flood)
                 request["due"] = now
                 rng.choice(pipes).write(json.dumps(request).encode() + b"\n")
         for client in pipes:
