@@ -63,7 +63,7 @@ Refusing the stream at the limit, as the plain version did, asks for a snapshot 
 ## Mistakes in the benchmark
 
 - **Our first history flattered us.** Every request left its repository at a different place, which splits SMG's and Dynamo's runs into slivers: p99s of 250 µs and 4 ms, far from those of [our first trials of them](00-prior-art.md). With a fixed place, SMG's figures match those trials. The first history stays as `ragged`, and is not the headline.
-- **A p99 of 22 to 26 µs came and went**, even with no writer, and once made the headline ratio 2.1 where the runs beside it gave 9.0 and 9.6. We suspected the locks. Counting slow lookups in each 200 ms showed a steady 225 a second on both readers: the kernel's 250 Hz tick. Lookups were due every 50 µs, which divides 4 ms, so in an unlucky phase the tick hit one in 80. Arrivals are now random, for all three indexes (6f9a4fb). Only ours gains from that, as only its p99 is shorter than a tick's work. But the ratios since, 7.8 and 6.9, are below those of the two undisturbed runs.
+- **A p99 of 22 to 26 µs came and went**, even with no writer, and once made the headline ratio 2.1 where the runs beside it gave 9.0 and 9.6. We suspected the locks. Counting slow lookups in each 200 ms showed a steady 225 a second on both readers: the kernel's 250 Hz tick. Lookups were due every 50 µs, which divides 4 ms, so in an unlucky phase the tick hit one in 80. Arrivals are now random, for all three indexes (6f9a4fb). On `fleet` only ours gains from that, as only its p99 is shorter than a tick's work. But the ratios since, 7.8 and 6.9, are below those of the two undisturbed runs.
 
 ## Left open
 
