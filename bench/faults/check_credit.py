@@ -1,13 +1,14 @@
 """Promise 4, and promise 3 as far as /explain shows it.
 
 Credit is stale by the time from when its holder is known to have lost the blocks until the router
-was asked. Both ends are taken in the router's favour, so a breach is certain, and a figure may be
-too low by two sampling periods. A fault's start is known exactly.
+was asked. Both ends are taken in the router's favour, so a figure may be too low by two sampling
+periods. A fault's start is known exactly.
 """
 
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
+from itertools import pairwise
 
 from check_answers import SETTLING
 from record import Record, Row, Verdict
@@ -45,6 +46,11 @@ class Holding:
                 break
             earliest = self.rows[index]
         return earliest
+
+    def spills(self, wanted: int, at: float) -> bool:
+        """Whether this is a worker that lost some of these blocks within a second of `at`."""
+        near = self.blocks[bisect_left(self.asked, at - 1) : bisect_right(self.asked, at + 1)]
+        return self.rows[0]["role"] == "worker" and any(a & ~b & wanted for a, b in pairwise(near))
 
     def held_throughout(self, start: float, end: float) -> int:
         first, last = bisect_right(self.asked, start) - 1, bisect_left(self.asked, end)
@@ -113,6 +119,11 @@ def staleness(
             yield from ((node, cause, asked - fault.start) for node in lost)
     for node in credited.keys() & holdings.keys():
         if since := holdings[node].lacking_since(credited[node], credit):
+            # A full store may take a spill and drop it between two samples. Its credit is then new.
+            if since["role"] == "store" and any(
+                h.spills(credited[node], asked) for h in holdings.values()
+            ):
+                continue
             is_hindered = any(f.effect and {node, router} & set(f.nodes) for f in faults)
             cause = "unreported_eviction" if is_hindered else "eviction"
             yield node, "silence" if since["ranges"] is None else cause, asked - since["answered"]
