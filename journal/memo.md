@@ -1,6 +1,6 @@
 # Not tokenising the same prefix again
 
-Without a memo a 36,000-token chat cost a router 2.2 CPU-ms, of which moving the bytes (nginx) is 0.15.
+Without a memo a 36,000-token chat costs a router 2.2 CPU-ms, of which moving the bytes (nginx) is 0.15.
 The rest was tokenising and chaining keys for text that it had seen a moment before.
 
 Figures are router CPU-ms a request from `bench/run router`, on a machine shared with heavy work (load
