@@ -38,7 +38,7 @@ class Case:
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="bench/run sustained", description=__doc__)
     add = parser.add_argument
-    add("--quick", action="store_true", help="8 small workers, and whole steps only")
+    add("--quick", action="store_true", help="8 small workers, and three steps with no search")
     add("--workload", nargs="+", default=["steady"], choices=[*WORKLOADS, "flood", "all"])
     add("--trace", type=Path, help="replay this file instead of a workload")
     add("--seed", type=int, nargs="+", help="one run each (default: fresh ones)")
@@ -61,7 +61,9 @@ def parse_options() -> argparse.Namespace:
     options.blocks_per_worker = options.blocks_per_worker or (50_000 if small else 200_000)
     options.workers = options.workers or (8 if options.quick else 24)
     if options.quick and not options.rate and not options.trace:
-        options.rate = str(28 * options.workers * options.speed)
+        # A search can take six minutes. These are about 81, 87 and 93% of steady's ceiling.
+        rates = (rate * options.workers * options.speed for rate in (28, 30, 32))
+        options.rate, options.no_search = ",".join(map(str, rates)), True
     return options
 
 
