@@ -126,7 +126,10 @@ def staleness(
                 continue
             is_hindered = any(f.effect and {node, router} & set(f.nodes) for f in faults)
             cause = "unreported_eviction" if is_hindered else "eviction"
-            yield node, "silence" if since["ranges"] is None else cause, asked - since["answered"]
+            if since["ranges"] is None:
+                yield node, "silence", asked - since["asked"]
+            else:
+                yield node, cause, asked - since["answered"]
 
 
 def check_given(
