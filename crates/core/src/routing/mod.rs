@@ -94,11 +94,13 @@ struct Seat {
     load: Load,
     suspect_until: Time,
     silences: u32,
+    /// It has taken a job since its last silence, so peers may copy from it even while it is avoided.
+    took_job: bool,
 }
 
 impl Seat {
     fn is_good_source(&self, now: Time) -> bool {
-        self.load.paces.peer > 0.0 && self.suspect_until <= now
+        self.load.paces.peer > 0.0 && (self.suspect_until <= now || self.took_job)
     }
 }
 
@@ -131,7 +133,8 @@ impl Pool {
     pub fn join(&mut self, slot: Slot, member: Member) {
         self.leave(slot);
         self.seats.resize_with(self.seats.len().max(slot.0 as usize + 1), || None);
-        let seat = Seat { member, load: Load::default(), suspect_until: Time::ZERO, silences: 0 };
+        let load = Load::default();
+        let seat = Seat { member, load, suspect_until: Time::ZERO, silences: 0, took_job: false };
         self.seats[slot.0 as usize] = Some(seat);
         // Samples are runs of this list, and workers that join together tend to fail together.
         self.slots.insert(self.rng.usize(..=self.slots.len()), slot);
@@ -149,6 +152,7 @@ impl Pool {
             && load.is_plausible()
         {
             self.claims.replace(slot, &seat.load.claims, &load.claims);
+            seat.took_job |= load.short_share > seat.load.short_share;
             seat.load = load;
         }
     }
@@ -160,6 +164,7 @@ impl Pool {
             let is_again = now - seat.suspect_until < 2 * SUSPICION + SUSPICION;
             seat.silences = if is_again { (seat.silences + 1).min(3) } else { 0 };
             seat.suspect_until = now + SUSPICION * (1 << seat.silences);
+            seat.took_job = false;
         }
     }
 
