@@ -78,7 +78,7 @@ spec:
           lifecycle:
             preStop: {sleep: {seconds: 5}}
           resources:
-            requests: {cpu: "2", memory: 4Gi}
+            requests: {cpu: "2", memory: 6Gi}
           volumeMounts:
             - {name: nodes, mountPath: /secrets/nodes, readOnly: true}
             - {name: tenants, mountPath: /secrets/tenants, readOnly: true}

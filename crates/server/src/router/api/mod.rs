@@ -77,7 +77,7 @@ pub struct ApiArgs {
     pub tls_key: Option<PathBuf>,
 
     /// Memory for remembering what prompts' openings tokenised to
-    #[arg(long, value_name = "MIB", default_value_t = 1024)]
+    #[arg(long, value_name = "MIB", default_value_t = 1900)]
     pub memo_mib: u32,
 
     /// Total size of the requests in flight. More get a 429 [default: a quarter of the host's
