@@ -81,7 +81,7 @@ def check(record: Record, verdict: Verdict) -> None:
         credited: dict[str, int] = defaultdict(int)
         for range in credit["ranges"]:
             credited[range[0]] |= blocks([range])
-        for node, cause, age in staleness(record, credit, credited, holdings):
+        for node, cause, age in staleness(record, credit, credited, holdings, verdict):
             verdict.worst(f"stale_after_{cause}_s", age)
             if age > STALE_LIMIT:
                 what = f"{credit['node']} credited {node} {age:.2f} s after its {cause}"
@@ -100,7 +100,11 @@ def check(record: Record, verdict: Verdict) -> None:
 
 
 def staleness(
-    record: Record, credit: Row, credited: dict[str, int], holdings: dict[str, Holding]
+    record: Record,
+    credit: Row,
+    credited: dict[str, int],
+    holdings: dict[str, Holding],
+    verdict: Verdict,
 ) -> Iterator[tuple[str, str, float]]:
     router, asked = credit["node"], credit["asked"]
     faults = record.faults_between(asked - STALE_LIMIT, asked)
@@ -123,6 +127,7 @@ def staleness(
             if since["role"] == "store" and any(
                 h.spills(credited[node], asked) for h in holdings.values()
             ):
+                verdict.count("credit_samples_passed_over")
                 continue
             is_hindered = any(f.effect and {node, router} & set(f.nodes) for f in faults)
             cause = "unreported_eviction" if is_hindered else "eviction"
