@@ -23,7 +23,7 @@ Simulated: 24 workers that sustain about 780 requests/s. Harness: real processes
 | 6. End shares when recent demand falls: the fleet's tokens, then the tenant's tokens, then its requests | 85 to 95%, then 93 to 95%, then 99%. One cold prompt is a large spike in tokens |
 | 7. What held-back jobs suffer keeps shares in force only above 1.15× the fleet | Before this, shares latched at 90% load: the largest tenant's own deferrals renewed the pressure |
 
-With the last ageing rule (routing.md) the simulator gives 888/s at 2× and 948/s at 5×. That is more than
+With the last ageing rule (routing.md) the simulator gives 884/s at 2× and 943/s at 5×. That is more than
 the sustained rate because cheap requests are preferred.
 
 ## Wrong guesses

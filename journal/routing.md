@@ -94,10 +94,13 @@ backlog drained, every lane had an aged long job, and the other tenants' p90 was
 |---|---|---|
 | Every slice (4be3bb6) | up to 4.1 s and 5.1 s (real) | 2.3, 3.3, 2.7 s |
 | One slice in three | 0.03 s and 0.25 s | 2.6, 4.5, 3.4 s |
-| **One in two** | 0.03 s and 0.23 s | 2.4, 4.2, 3.1 s |
+| One in two (cccde31) | 0.08 s and 2.2 s at worst | 2.4, 4.2, 3.1 s |
+| **One in two under overload, else every slice** | 0.08 s and 2.3 s at worst | 2.3, 3.5, 2.8 s |
 
-This is a real trade-off. It loses an occasional minute at 97% of the ceiling, and it keeps hits fast
-whatever else the fleet is doing.
+I first took this for a plain trade-off and shipped one in two. Real runs on 7 workers then missed on cold
+requests at 82% of the ceiling, where they had held 86 to 90%. The two cases differ in something that the
+router already knows, so it now tells the worker. The last two rows were run after overload.md's seventh rule,
+which lets shares lapse now and then in a flood.
 
 ## Eviction
 

@@ -154,7 +154,7 @@ impl Engine {
         self.listeners.lock().insert(id, listener);
         let forever = Duration::from_secs(3600);
         let terms =
-            Terms { rank: Rank(id.0), max_wait: forever, deadline: forever, over_share: false };
+            Terms { rank: Rank(id.0), max_wait: forever, deadline: forever, ..Terms::default() };
         // Naming the held blocks by key saves the worker from hashing them a second time.
         let held = self.host.inspect(|worker, _| worker.held(&keys));
         let span = Span { chunk: 0, keys: keys[..held].to_vec() };

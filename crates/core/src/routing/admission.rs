@@ -62,7 +62,7 @@ impl<'a> Admission<'a> {
         excess.reduce(f32::min).map(|seconds| Duration::from_secs_f32(seconds.clamp(0.5, 5.0)))
     }
 
-    pub fn terms(&self, chosen: &Candidate) -> Terms {
+    pub fn terms(&self, chosen: &Candidate, overload: bool) -> Terms {
         let expected = chosen.lane_wait + SURPRISE_S;
         let limit = self.max_wait_s(chosen);
         Terms {
@@ -74,6 +74,7 @@ impl<'a> Admission<'a> {
             }),
             deadline: self.patience,
             over_share: self.journey.over_share,
+            overload,
         }
     }
 }

@@ -197,7 +197,7 @@ impl Pool {
         if admission.is_strained(best) {
             self.shares.press(query.now, over_share);
         }
-        let terms = admission.terms(best);
+        let terms = admission.terms(best, self.shares.is_short_of_compute());
         let paces = self.seat(best.slot).expect("candidates are seated").load.paces;
         if !journey.was_placed {
             self.shares.charge(query.tenant, best.tokens.computed, over_share);

@@ -76,6 +76,10 @@ impl Shares {
             && usage.within_share > level * (1.0 - length * (1.0 - FOR_LONGEST_JOBS))
     }
 
+    pub fn is_short_of_compute(&self) -> bool {
+        self.is_overloaded || self.level.is_some()
+    }
+
     pub fn charge(&mut self, tenant: &Tenant, tokens: u32, over_share: bool) {
         if self.usage.len() < MAX_TENANTS || self.usage.contains_key(tenant) {
             let (usage, rate) =

@@ -117,6 +117,8 @@ pub struct Terms {
     pub deadline: Duration,
     /// The tenant is asking for more than its share of the fleet, so others go first.
     pub over_share: bool,
+    /// The fleet is overloaded, so overdue jobs will keep coming and must not take the whole lane.
+    pub overload: bool,
 }
 
 /// A client's request, whole, for a real engine.

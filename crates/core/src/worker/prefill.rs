@@ -24,7 +24,7 @@ const SLICE: Duration = Duration::from_millis(8);
 /// short jobs cannot hold it back for ever. Ageing from the start would delay many for no gain.
 /// A job above its tenant's share goes last until it has waited twice as long.
 const AGEING_AFTER: Duration = Duration::from_secs(2);
-/// Age counts for one slice in this many, and length alone for the others.
+/// Under overload, age counts for one slice in this many, and length alone for the others.
 const OVERDUE_TURN: u32 = 2;
 
 /// A piece of work on the lane or the inbound link.
@@ -112,7 +112,7 @@ impl<K: Kernel> Worker<K> {
     }
 
     /// Shortest remaining first, where work that several wait for counts as shorter in proportion.
-    /// Overdue jobs get a part of the lane, and not all of it, or in a flood of long jobs every
+    /// Under overload, overdue jobs get only a part of the lane, or in a flood of long jobs every
     /// short one would wait for seconds.
     fn next_for_lane(&mut self, now: Time, waiters: &HashMap<BlockKey, Waiters>) -> Option<usize> {
         let mut ready = self.jobs.iter().enumerate().filter(|(_, job)| job.need == Need::Lane);
@@ -121,7 +121,8 @@ impl<K: Kernel> Worker<K> {
         }
         let computed = self.out.counts.tokens_computed;
         let round = (OVERDUE_TURN * SLICE).as_secs_f32() * self.paces.compute;
-        let counts_age = (computed - self.overdue_turn_at) as f32 >= round;
+        let counts_age = (computed - self.overdue_turn_at) as f32 >= round
+            || !self.jobs.iter().any(|job| job.terms.overload);
         if counts_age {
             self.overdue_turn_at = computed;
         }

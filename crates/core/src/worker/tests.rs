@@ -94,6 +94,7 @@ impl Fleet {
                 max_wait: long / 2,
                 deadline: long,
                 over_share: false,
+                overload: false,
             },
         };
         self.workers[to].handle_order(self.now, (ROUTER, JobId(id as u64)), Order::Run(job.into()));
