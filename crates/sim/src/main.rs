@@ -1,14 +1,18 @@
 //! Plays a workload on a simulated cluster and prints each run's measures, or runs fault schedules.
 
+use std::num::NonZeroUsize;
 use std::process::ExitCode;
 use std::time::Duration;
 
 use clap::{Parser, Subcommand};
 use quillpath_core::worker::{Discipline, Tactics};
 use quillpath_load::Fleet;
-use quillpath_load::measure::{Ledger, Offer, Outcome, Quantiles, Record, Summary};
+use quillpath_load::measure::{Ledger, Offer, Outcome, Quantiles, Record, Search, Summary};
 use quillpath_load::workload::{Kind, Workload};
 use quillpath_sim::{Cluster, Setup, faults};
+
+/// Requests a second for each worker in the product's target, at which a search finds its ceiling.
+const DESIGN_RATE: f64 = 16.7;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -21,14 +25,14 @@ struct Args {
     command: Option<Command>,
     #[arg(long, value_enum, default_value_t = Kind::Steady)]
     workload: Kind,
-    #[arg(long, default_value_t = 24)]
+    #[arg(long, default_value_t = 24, value_parser = clap::value_parser!(u32).range(1..=30_000))]
     workers: u32,
     #[arg(long, default_value_t = 200_000)]
     blocks_per_worker: u32,
     #[arg(long, default_value_t = 1.0)]
     speed: f64,
-    #[arg(long, default_value_t = 2)]
-    routers: usize,
+    #[arg(long, default_value = "2")]
+    routers: NonZeroUsize,
     #[arg(long, default_value_t = 2)]
     stores: usize,
     /// One run at each of these shares of the ceiling; for a burst, of the pace in the busiest 5 s
@@ -37,7 +41,10 @@ struct Args {
     /// One run at each of these rates, in requests a second, in place of --shares
     #[arg(long, value_delimiter = ',')]
     rate: Vec<f64>,
-    #[arg(long, default_value_t = 60)]
+    /// Find the sustained rate, in the same steps as `quillpath load --search`
+    #[arg(long, conflicts_with_all = ["shares", "rate", "kill"])]
+    search: bool,
+    #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u64).range(1..))]
     seconds: u64,
     /// A message's time one way
     #[arg(long, default_value_t = 250, value_parser = clap::value_parser!(u64).range(1..))]
@@ -91,48 +98,86 @@ fn main() -> ExitCode {
 }
 
 fn play(args: &Args) -> ExitCode {
-    let fleet = Fleet {
-        workers: args.workers,
-        blocks_per_worker: args.blocks_per_worker,
-        speed: args.speed,
-    };
-    let discipline = if args.first_come { Discipline::FirstCome } else { Discipline::Shortest };
-    let mut cluster = Cluster::new(Setup {
-        fleet,
-        routers: args.routers,
-        shares_index: true,
-        stores: args.stores,
-        latency: Duration::from_micros(args.latency_us),
-        event_delay: Duration::from_millis(args.event_delay_ms),
-        decode_tokens_per_s: (args.workload == Kind::LongAnswers).then_some(50.0),
-        tactics: Tactics { discipline, write_early: !args.write_late },
-        seed: args.seed,
-    });
-    let (mut workload, mut ledger) =
-        (Workload::new(args.workload, fleet, args.seed), Ledger::new(&fleet));
-    cluster.warm_up((0..workload.fillers()).map(|index| workload.filler(index)));
-    cluster.warm_up(workload.warm_up().into_iter().inspect(|request| _ = ledger.enter(request)));
-
-    eprintln!("warmed up");
-
+    let mut session = Session::warm(args);
     let duration = Duration::from_secs(args.seconds);
     let victims = (args.kill * f64::from(args.workers)).round() as usize;
     let runs = if args.rate.is_empty() { args.shares.len() } else { args.rate.len() };
-    for run in 0..runs {
-        let next_rate = || rate_for(args.shares[run], args, &fleet, (&workload, &ledger));
+    if args.search {
+        session.search(duration);
+    }
+    for run in (0..runs).filter(|_| !args.search) {
+        let next_rate = || session.rate_for(args.shares[run], duration);
         let rate = args.rate.get(run).copied().unwrap_or_else(next_rate);
         let kill = (victims > 0 && run + 1 == runs).then_some((duration / 3, victims));
+        session.step(rate, duration, kill);
+    }
+    if session.wrong > 0 {
+        eprintln!("{} answers were wrong", session.wrong);
+        return ExitCode::FAILURE;
+    }
+    ExitCode::SUCCESS
+}
+
+/// One cluster, and the traffic that it has seen.
+struct Session<'a> {
+    args: &'a Args,
+    fleet: Fleet,
+    cluster: Cluster,
+    workload: Workload,
+    ledger: Ledger,
+    wrong: usize,
+}
+
+impl<'a> Session<'a> {
+    fn warm(args: &'a Args) -> Self {
+        let Args { workers, blocks_per_worker, speed, .. } = *args;
+        let fleet = Fleet { workers, blocks_per_worker, speed };
+        let discipline = if args.first_come { Discipline::FirstCome } else { Discipline::Shortest };
+        let mut cluster = Cluster::new(Setup {
+            fleet,
+            routers: args.routers.get(),
+            shares_index: true,
+            stores: args.stores,
+            latency: Duration::from_micros(args.latency_us),
+            event_delay: Duration::from_millis(args.event_delay_ms),
+            decode_tokens_per_s: (args.workload == Kind::LongAnswers).then_some(50.0),
+            tactics: Tactics { discipline, write_early: !args.write_late },
+            seed: args.seed,
+        });
+        let mut workload = Workload::new(args.workload, fleet, args.seed);
+        let mut ledger = Ledger::new(&fleet);
+        cluster.warm_up((0..workload.fillers()).map(|index| workload.filler(index)));
+        cluster.warm_up(workload.warm_up().into_iter().inspect(|it| _ = ledger.enter(it)));
+        eprintln!("warmed up");
+        Self { args, fleet, cluster, workload, ledger, wrong: 0 }
+    }
+
+    fn search(&mut self, whole: Duration) {
+        let ceiling = self
+            .offer(DESIGN_RATE * f64::from(self.fleet.workers) * self.fleet.speed, whole)
+            .ceiling;
+        let short = whole.mul_f64(if self.args.workload.has_burst() { 0.4 } else { 0.2 });
+        let mut search = Some(Search::below(ceiling));
+        while let Some(going) = search {
+            let trial = going.trial();
+            let summary = self.step(trial.rate, if trial.is_whole { whole } else { short }, None);
+            search = going.after(summary.is_promising());
+        }
+    }
+
+    fn step(&mut self, rate: f64, duration: Duration, kill: Option<(Duration, usize)>) -> Summary {
         let mut records = Vec::new();
-        let requests = workload.step(rate, duration).inspect(|request| {
-            let (at, tenant, demand) = (request.at, request.tenant.clone(), ledger.enter(request));
+        let requests = self.workload.step(rate, duration).inspect(|request| {
+            let (at, tenant) = (request.at, request.tenant.clone());
+            let demand = self.ledger.enter(request);
             records.push(Record { at, tenant, demand, outcome: Outcome::Failed });
         });
-        let outcomes = cluster.play(requests, kill);
+        let outcomes = self.cluster.play(requests, kill);
         records.iter_mut().zip(outcomes).for_each(|(record, outcome)| record.outcome = outcome);
-        let summary = Summary::of(&records, duration, &fleet);
-        let setbacks = cluster.take_setbacks();
-        let recovery = kill.map(|(at, _)| recovery_s(&records, at, &fleet));
-        if args.json {
+        let summary = Summary::of(&records, duration, &self.fleet);
+        let setbacks = self.cluster.take_setbacks();
+        let recovery = kill.map(|(at, _)| recovery_s(&records, at, &self.fleet));
+        if self.args.json {
             let mut line = serde_json::to_value(&summary).expect("a summary is plain data");
             (line["setbacks"], line["recovery_s"]) = (setbacks.into(), recovery.into());
             println!("{line}");
@@ -140,12 +185,33 @@ fn play(args: &Args) -> ExitCode {
             print_line(&summary, setbacks);
             recovery.inspect(|seconds| println!("back within the limits after {seconds} s"));
         }
-        if summary.wrong > 0 {
-            eprintln!("{} answers were wrong", summary.wrong);
-            return ExitCode::FAILURE;
-        }
+        self.wrong += summary.wrong;
+        summary
     }
-    ExitCode::SUCCESS
+
+    /// What the next step would offer at this rate.
+    fn offer(&self, rate: f64, duration: Duration) -> Offer {
+        let (mut workload, mut ledger) = (self.workload.clone(), self.ledger.clone());
+        let demands: Vec<_> =
+            workload.step(rate, duration).map(|r| (r.at, ledger.enter(&r))).collect();
+        Offer::of(demands.into_iter(), duration, &self.fleet)
+    }
+
+    /// The rate at which the next step offers about `share` of what the fleet can do.
+    fn rate_for(&self, share: f64, duration: Duration) -> f64 {
+        let mut rate = 20.0 * share * f64::from(self.fleet.workers) * self.fleet.speed;
+        let mut best = (f64::INFINITY, rate);
+        for _ in 0..5 {
+            let offer = self.offer(rate, duration);
+            let has_burst = self.args.workload.has_burst();
+            let got = if has_burst { offer.busiest_share } else { offer.share_of_ceiling() };
+            if (got - share).abs() < best.0 {
+                best = ((got - share).abs(), rate);
+            }
+            rate *= share / got;
+        }
+        best.1
+    }
 }
 
 /// The seconds from a fault until the requests of every later second keep the limits on extra wait
@@ -161,26 +227,6 @@ fn recovery_s(records: &[Record], fault: Duration, fleet: &Fleet) -> u64 {
     };
     let last_bad = later.chunk_by(|a, b| second(a) == second(b)).rfind(is_bad);
     last_bad.map_or(0, |records| second(&records[0]) + 1)
-}
-
-/// The rate at which the next step offers about `share` of what the fleet can do.
-fn rate_for(share: f64, args: &Args, fleet: &Fleet, next: (&Workload, &Ledger)) -> f64 {
-    let duration = Duration::from_secs(args.seconds);
-    let mut rate = 20.0 * share * f64::from(fleet.workers) * fleet.speed;
-    let mut best = (f64::INFINITY, rate);
-    for _ in 0..5 {
-        let (mut workload, mut ledger) = (next.0.clone(), next.1.clone());
-        let demands: Vec<_> =
-            workload.step(rate, duration).map(|r| (r.at, ledger.enter(&r))).collect();
-        let offer = Offer::of(demands.into_iter(), duration, fleet);
-        let got =
-            if args.workload.has_burst() { offer.busiest_share } else { offer.share_of_ceiling() };
-        if (got - share).abs() < best.0 {
-            best = ((got - share).abs(), rate);
-        }
-        rate *= share / got;
-    }
-    best.1
 }
 
 fn print_line(summary: &Summary, setbacks: u64) {
