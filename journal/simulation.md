@@ -24,7 +24,7 @@ rest. Real and simulated searches of three seeds gave the same verdict on all 13
 | 2 schedules in 30,000 | A router that woke from a pause restarted a stream's patience, so the stream waited 10.8 s besides the pause | The deadline moves by the length of the pause |
 | 1 in 5,000 | A job whose tokens never came reported progress until its deadline, and was refused beside idle workers | It falls silent, and is taken elsewhere |
 | Reading, then refusals rising from 18,600 to 22,000 in 10,000 schedules | A woken router aged its requests past the grace for leases to return, and refused them all | The grace counts from the waking |
-| 8 in 200,000 | A worker that had once been silent was not copied from for up to 16 s, though it was answering | @SUSPECT@ |
+| 8 in 200,000 | A worker that had once been silent was not copied from for up to 16 s, though it was answering | It is a source again once it has taken a job |
 | Reading | A job that waited for a frozen router's tokens held up every job and peer that shared its next block | After 250 ms nobody waits for it |
 | Reading | A prompt over 140,000 tokens was failed for its own compute time | Compute is set aside |
 
