@@ -118,6 +118,17 @@ impl Queue {
         tokens > 2 * self.slice_tokens()
     }
 
+    /// Each job, and the tokens that it has yet to compute and that no earlier job will.
+    fn owed(&self) -> impl Iterator<Item = (&Job, u32)> {
+        let mut coming = foldhash::HashSet::default();
+        self.jobs.values().map(move |job| {
+            let Entry { marks, prompt_tokens, cached, .. } = &job.entry;
+            let shared = marks.partition_point(|mark| coming.contains(mark));
+            coming.extend(marks[shared..].iter().copied());
+            (job, prompt_tokens.saturating_sub((*cached).max(shared as u32 * CHUNK_TOKENS)))
+        })
+    }
+
     /// Takes a job, unless it would wait longer than its terms allow or the queue is full.
     pub fn admit(&mut self, now: Time, entry: Entry) -> Option<Ticket> {
         let terms = entry.terms;
@@ -128,8 +139,8 @@ impl Queue {
             job.due += Duration::from_secs(2);
         }
         let ahead =
-            |other: &Job| if other.due > job.due { other.given() } else { other.remaining() };
-        let wait = self.time_for(self.jobs.values().map(ahead).sum());
+            |(other, owed): (&Job, u32)| if other.due > job.due { other.given() } else { owed };
+        let wait = self.time_for(self.owed().map(ahead).sum());
         let bytes: usize = self.jobs.values().map(|job| job.entry.body_bytes).sum();
         if wait > terms.max_wait || self.jobs.len() >= MAX_JOBS || bytes >= MAX_WAITING_BYTES {
             return None;
@@ -253,8 +264,8 @@ impl Queue {
             claims: self.jobs.values().filter_map(claim).collect(),
             ..Load::default()
         };
-        for job in self.jobs.values() {
-            load.enqueue(job.remaining(), job.entry.terms.over_share);
+        for (job, owed) in self.owed() {
+            load.enqueue(owed, job.entry.terms.over_share);
         }
         load
     }

@@ -351,6 +351,18 @@ fn hits_pass_between_the_slices_of_a_cold_prompt() {
 }
 
 #[test]
+fn a_crowd_on_one_cold_prefix_counts_as_one_cold_prompt() {
+    let mut queue = Queue::default();
+    let terms = Terms { max_wait: Duration::from_secs(6), ..Terms::default() };
+    for _ in 0..20 {
+        let marks = (0..30).map(Hint).collect();
+        let entry = Entry { prompt_tokens: 30_820, cached: 0, marks, body_bytes: 0, terms };
+        queue.admit(at(0), entry).unwrap();
+    }
+    assert_eq!(queue.load(at(0)).backlog.iter().sum::<u32>(), 30_720 + 20 * 100);
+}
+
+#[test]
 fn a_cold_prompt_that_has_waited_is_passed_no_more() {
     let mut queue = Queue::default();
     let cold = admit(&mut queue, 0, 10_000, 9000).unwrap();
