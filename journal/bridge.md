@@ -81,6 +81,13 @@ so it got no long prompt and its estimate was never corrected. The advertised sp
 unmeasured, and drifts up to four times the measurement while that is old and no long job is queued. The
 same warm-up then filled every engine.
 
+## A crowd is one cold prompt
+
+In a flash crowd, bridges refused 21 to 90 requests at every rate tried, even at 14% of the ceiling. Each
+request that waited on the crowd's one cold prefix added all 30,000 tokens to the backlog. The queue now
+counts a chunk only for the first job that needs it. The runs before and after are in
+[the comparison](../docs/benchmarks/peers.md).
+
 ## Not done
 
 - No live engine was run. A CPU build of vLLM takes too long.
