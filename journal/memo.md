@@ -63,7 +63,7 @@ now at least 4 MiB.
 
 ## Parsing was the next largest cost
 
-The design notes gave 30 to 47 µs for parsing. On our corpus, with an escape every 25 bytes or so,
+Our first trials gave 30 to 47 µs for parsing. On our corpus, with an escape every 25 bytes or so,
 serde_json was 18% of the router. Parsing 116 KB, best of 15:
 
 | serde_json | sonic-rs, default build | simd-json | Ours (`texts.rs`) |
