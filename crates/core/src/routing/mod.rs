@@ -191,11 +191,11 @@ impl Pool {
             if !journey.was_placed {
                 self.shares.charge_refused(query.tenant, survey.uncached(query));
             }
-            self.shares.press(query.now, over_share);
+            self.shares.press(query.now);
             return Err(Shortage::Busy { retry_after });
         };
         if admission.is_strained(best) {
-            self.shares.press(query.now, over_share);
+            self.shares.press(query.now);
         }
         let terms = admission.terms(best, self.shares.is_short_of_compute());
         let paces = self.seat(best.slot).expect("candidates are seated").load.paces;

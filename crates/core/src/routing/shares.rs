@@ -30,10 +30,12 @@ const MANY_SHARES: f32 = 3.0;
 /// Short jobs are held back only for a tenant that asks for this part of the fleet. When many tenants
 /// overload it together, refusing hits to make room for misses would only answer fewer requests.
 const HOG: f32 = 0.2;
-/// Asking for this many times the fleet is an overload beyond doubt. Below it, short jobs are never
-/// held back, and what held-back jobs suffer does not keep shares in force: at an ordinary high
-/// load they would never end.
+/// Asking for this many times the fleet is an overload beyond doubt. Below it nobody is held to a
+/// share: queues then drain by themselves, and a refusal would only make its prefix come back cold.
 const OVERLOAD: f32 = 1.15;
+/// The most that a refused job counts for. A cold prefix that is refused comes back with each of
+/// its requests, and at its full size would look like a flood.
+const REFUSED_TOKENS: u32 = 8192;
 /// Tenants past this many count as using nothing until others fade.
 const MAX_TENANTS: usize = 65_536;
 
@@ -71,13 +73,12 @@ impl Shares {
         let length = (tokens as f32 / LONGEST_JOB_TOKENS).min(1.0).sqrt();
         usage.asked >= (NEAR_HEAVIEST * self.heaviest).min(MANY_SHARES * level)
             && usage.recent_requests >= BACKED_OFF * usage.requests
-            && (tokens >= Load::SHORT_TOKENS
-                || (self.is_overloaded && usage.asked >= HOG * self.capacity))
+            && (tokens >= Load::SHORT_TOKENS || usage.asked >= HOG * self.capacity)
             && usage.within_share > level * (1.0 - length * (1.0 - FOR_LONGEST_JOBS))
     }
 
     pub fn is_short_of_compute(&self) -> bool {
-        self.is_overloaded || self.level.is_some()
+        self.is_overloaded
     }
 
     pub fn charge(&mut self, tenant: &Tenant, tokens: u32, over_share: bool) {
@@ -91,22 +92,18 @@ impl Shares {
         }
     }
 
-    /// A refused job counts as a short one at most. A cold prefix that is refused comes back with
-    /// each of its requests, and would otherwise look like a flood.
+    /// Notes a job that was refused.
     pub fn charge_refused(&mut self, tenant: &Tenant, tokens: u32) {
-        self.charge(tenant, tokens.min(Load::SHORT_TOKENS), true);
+        self.charge(tenant, tokens.min(REFUSED_TOKENS), true);
     }
 
     /// Notes that a job was refused, or must wait long.
-    pub fn press(&mut self, now: Time, over_share: bool) {
-        if self.is_overloaded || !over_share {
-            self.pressed_until = now + PRESSURE;
-        }
+    pub fn press(&mut self, now: Time) {
+        self.pressed_until = now + PRESSURE;
     }
 
     /// `capacity` gives the tokens a second that the fleet can compute for this router.
     pub fn tick(&mut self, now: Time, capacity: impl FnOnce() -> f32) {
-        let is_pressed = now < self.pressed_until;
         if now - self.ticked < TICK {
             return;
         }
@@ -126,6 +123,7 @@ impl Shares {
         self.is_overloaded =
             self.usage.values().map(|usage| usage.asked).sum::<f32>() > OVERLOAD * self.capacity;
         self.heaviest = self.usage.values().map(|usage| usage.asked).fold(0.0, f32::max);
+        let is_pressed = self.is_overloaded && now < self.pressed_until;
         self.level = is_pressed.then(|| self.water_level(self.capacity * SHARED_OUT)).flatten();
     }
 
@@ -154,7 +152,7 @@ mod tests {
             for _ in 0..seconds * 10 {
                 now += TICK;
                 if is_pressed {
-                    shares.press(now, false);
+                    shares.press(now);
                 }
                 shares.tick(now, || 10_000.0);
                 for ((tenant, jobs), marked) in tenants.iter().zip(&mut marked) {
