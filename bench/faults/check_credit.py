@@ -31,7 +31,9 @@ def blocks(ranges: list[list[int]] | None, slack: int = 0) -> int:
 class Holding:
     """What one node was seen to hold of one marker, in order of time."""
 
-    def __init__(self, rows: list[Row]) -> None:
+    def __init__(self, rows: list[Row], answers: list[float]) -> None:
+        """`answers` are the times, in order, at which the node was asked anything and answered."""
+        self.answers = answers
         self.rows = sorted(rows, key=lambda row: row["asked"])
         self.asked = [row["asked"] for row in self.rows]
         self.blocks = [blocks(row["ranges"]) for row in self.rows]
@@ -42,10 +44,16 @@ class Holding:
         earliest = None
         for index in range(after, -1, -1) if after < len(self.rows) else ():
             credited &= ~self.blocks[index]
-            if not credited:
+            if not credited or self.spoke_again(self.rows[index], credit["asked"]):
                 break
             earliest = self.rows[index]
         return earliest
+
+    def spoke_again(self, row: Row, before: float) -> bool:
+        """Whether `row` went unanswered in a silence that was over by `before`. A marker that is
+        seldom sampled can meet two silences, and nothing between them."""
+        spoke = bisect_right(self.answers, row["answered"]) < bisect_left(self.answers, before)
+        return row["ranges"] is None and spoke
 
     def spills(self, wanted: int, at: float) -> bool:
         """Whether this is a worker that lost some of these blocks within a second of `at`."""
@@ -63,9 +71,15 @@ class Holding:
 
 def check(record: Record, verdict: Verdict) -> None:
     grouped: dict[str, dict[str, list[Row]]] = defaultdict(lambda: defaultdict(list))
-    for row in record.rows["holding"]:
+    answers: dict[str, list[float]] = defaultdict(list)
+    for row in sorted(record.rows["holding"], key=lambda row: row["asked"]):
         grouped[row["marker"]][row["node"]].append(row)
-    markers = {m: {node: Holding(rows) for node, rows in by.items()} for m, by in grouped.items()}
+        if row["ranges"] is not None:
+            answers[row["node"]].append(row["asked"])
+    markers = {
+        marker: {node: Holding(rows, answers[node]) for node, rows in by.items()}
+        for marker, by in grouped.items()
+    }
 
     for row in record.rows["holding"] + record.rows["credit"]:
         if row["nature"] == "stranger":
