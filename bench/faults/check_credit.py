@@ -8,7 +8,9 @@ periods. A fault's start is known exactly.
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
+from functools import reduce
 from itertools import pairwise
+from operator import or_
 
 from check_answers import SETTLING
 from record import Record, Row, Verdict
@@ -34,6 +36,8 @@ class Holding:
     def __init__(self, rows: list[Row], answers: list[float]) -> None:
         """`answers` are the times, in order, at which the node was asked anything and answered."""
         self.answers = answers
+        self.credits: list[tuple[float, int]] = []
+        """When a router credited the node with which blocks."""
         self.rows = sorted(rows, key=lambda row: row["asked"])
         self.asked = [row["asked"] for row in self.rows]
         self.blocks = [blocks(row["ranges"]) for row in self.rows]
@@ -44,10 +48,17 @@ class Holding:
         earliest = None
         for index in range(after, -1, -1) if after < len(self.rows) else ():
             credited &= ~self.blocks[index]
+            if earliest and earliest["ranges"] is None and self.rows[index]["ranges"] is not None:
+                # It may have got blocks between its last answer and its silence, unless they were
+                # credited before that answer.
+                credited &= self.credited_before(self.rows[index]["answered"])
             if not credited or self.spoke_again(self.rows[index], credit["asked"]):
                 break
             earliest = self.rows[index]
         return earliest
+
+    def credited_before(self, at: float) -> int:
+        return reduce(or_, (bits for when, bits in self.credits if when <= at), 0)
 
     def spoke_again(self, row: Row, before: float) -> bool:
         """Whether `row` went unanswered in a silence that was over by `before`. A marker that is
@@ -80,6 +91,11 @@ def check(record: Record, verdict: Verdict) -> None:
         marker: {node: Holding(rows, answers[node]) for node, rows in by.items()}
         for marker, by in grouped.items()
     }
+
+    for row in record.rows["credit"]:
+        for range in row["ranges"]:
+            if holding := markers.get(row["marker"], {}).get(range[0]):
+                holding.credits.append((row["asked"], blocks([range])))
 
     for row in record.rows["holding"] + record.rows["credit"]:
         if row["nature"] == "stranger":
