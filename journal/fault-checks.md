@@ -39,6 +39,10 @@ side by side on a machine at load 65 still were, by 3 s, and failed; one had two
 | A woken router ended a stream that workers could have finished | Its own pause had used up the stream's patience |
 | The largest tenant was refused at 90% load, 20 s after a burst | Its own deferrals kept fair shares in force |
 
+There were two runs of 20 minutes. The first, of c6b7a6e, kept the five promises through 478,573 requests, but
+failed its overload checks with its clients 8 s behind. The second is in docs/benchmarks/faults.md. Its narrowest
+margin was service 2 s after a flood: 95.3% answered, against 95%.
+
 No run of the unbroken product gave a wrong answer or a block across tenants.
 
 ## Checks that were wrong, and excuses that were
