@@ -3,7 +3,7 @@
 ## The problem
 
 Offered five times its rate, the fleet should still answer 90% of it, spare the tenants who did not cause
-the overload, and be back within 2 s. This took seven attempts. Each failure was found by the simulator or
+the overload, and be back within 2 s. This took eight attempts. Each failure was found by the simulator or
 by the independent fault harness, and none by reasoning.
 
 What makes it hard is that a refusal has a future. A refused cold prefix comes back with every later
@@ -22,8 +22,9 @@ Simulated: 24 workers that sustain about 780 requests/s. Harness: real processes
 | 5. Judge heaviness by what is asked, a refusal counting as a short job at most | 765/s at 2× and 912/s at 5×; quiet tenants 98 to 100%. But only 92% were answered 2 s after the burst |
 | 6. End shares when recent demand falls: the fleet's tokens, then the tenant's tokens, then its requests | 85 to 95%, then 93 to 95%, then 99%. One cold prompt is a large spike in tokens |
 | 7. What held-back jobs suffer keeps shares in force only above 1.15× the fleet | Before this, shares latched at 90% load: the largest tenant's own deferrals renewed the pressure |
+| 8. No shares at all below 1.15×; a refusal counts for up to 8,192 tokens | Under 7, one long wait after a worker's death still put shares in force, and the harness saw 15 refusals with room. Now 0 or 1 in three runs. Shares no longer lapse in a flood: the others' p99 fell from 2.3 s to 0.3 s |
 
-With the last ageing rule (routing.md) the simulator gives 884/s at 2× and 943/s at 5×. That is more than
+The simulator now gives 925/s at 2× and 980/s at 5×. That is more than
 the sustained rate because cheap requests are preferred.
 
 ## Wrong guesses
@@ -37,6 +38,7 @@ the sustained rate because cheap requests are preferred.
 
 - An open-loop trace that goes on as if refused turns had been answered leaves a debt. After a minute at 5×,
   steady traffic at 90% needed over two minutes to rebuild its working set, with refusals throughout.
+- A flood of only 1.2× hovers at the threshold. The others are hardly refused, but wait about 3 s at p90.
 - Each router sees only its own traffic, and assumes that routers share the fleet equally.
 
 ## A router that stood still

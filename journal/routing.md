@@ -100,7 +100,8 @@ backlog drained, every lane had an aged long job, and the other tenants' p90 was
 I first took this for a plain trade-off and shipped one in two. Real runs on 7 workers then missed on cold
 requests at 82% of the ceiling, where they had held 86 to 90%. The two cases differ in something that the
 router already knows, so it now tells the worker. The last two rows were run after overload.md's seventh rule,
-which lets shares lapse now and then in a flood.
+which let shares lapse now and then in a flood. Repeating the 7-worker runs gave 77 to 81%, so that miss was not
+due to ageing alone, if at all: a minute on so few workers varies by ten points.
 
 ## Eviction
 
