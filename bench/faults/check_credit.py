@@ -38,6 +38,7 @@ class Holding:
         self.answers = answers
         self.credits: list[tuple[float, int]] = []
         """When a router credited the node with which blocks."""
+        self.by_router: dict[str, list[tuple[float, int]]] = defaultdict(list)
         self.rows = sorted(rows, key=lambda row: row["asked"])
         self.asked = [row["asked"] for row in self.rows]
         self.blocks = [blocks(row["ranges"]) for row in self.rows]
@@ -52,7 +53,12 @@ class Holding:
                 # It may have got blocks between its last answer and its silence, unless they were
                 # credited before that answer.
                 credited &= self.credited_before(self.rows[index]["answered"])
-            if not credited or self.spoke_again(self.rows[index], credit["asked"]):
+            if self.spoke_again(self.rows[index], credit["asked"]):
+                # Credit that was never withdrawn is as old as the loss.
+                for when, bits in self.by_router[credit["node"]]:
+                    if self.asked[index] <= when <= credit["asked"]:
+                        credited &= bits
+            if not credited:
                 break
             earliest = self.rows[index]
         return earliest
@@ -93,6 +99,9 @@ def check(record: Record, verdict: Verdict) -> None:
     }
 
     for row in record.rows["credit"]:
+        for node, holding in markers.get(row["marker"], {}).items():
+            bits = blocks([range for range in row["ranges"] if range[0] == node])
+            holding.by_router[row["node"]].append((row["asked"], bits))
         for range in row["ranges"]:
             if holding := markers.get(row["marker"], {}).get(range[0]):
                 holding.credits.append((row["asked"], blocks([range])))
