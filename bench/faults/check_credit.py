@@ -9,7 +9,7 @@ from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
 from functools import reduce
-from itertools import pairwise
+from itertools import chain, pairwise
 from operator import or_
 
 from check_answers import SETTLING
@@ -36,9 +36,8 @@ class Holding:
     def __init__(self, rows: list[Row], answers: list[float]) -> None:
         """`answers` are the times, in order, at which the node was asked anything and answered."""
         self.answers = answers
-        self.credits: list[tuple[float, int]] = []
-        """When a router credited the node with which blocks."""
         self.by_router: dict[str, list[tuple[float, int]]] = defaultdict(list)
+        """When each router credited the node with which blocks."""
         self.rows = sorted(rows, key=lambda row: row["asked"])
         self.asked = [row["asked"] for row in self.rows]
         self.blocks = [blocks(row["ranges"]) for row in self.rows]
@@ -64,7 +63,8 @@ class Holding:
         return earliest
 
     def credited_before(self, at: float) -> int:
-        return reduce(or_, (bits for when, bits in self.credits if when <= at), 0)
+        credits = chain.from_iterable(self.by_router.values())
+        return reduce(or_, (bits for when, bits in credits if when <= at), 0)
 
     def spoke_again(self, row: Row, before: float) -> bool:
         """Whether `row` went unanswered in a silence that was over by `before`. A marker that is
@@ -102,9 +102,6 @@ def check(record: Record, verdict: Verdict) -> None:
         for node, holding in markers.get(row["marker"], {}).items():
             bits = blocks([range for range in row["ranges"] if range[0] == node])
             holding.by_router[row["node"]].append((row["asked"], bits))
-        for range in row["ranges"]:
-            if holding := markers.get(row["marker"], {}).get(range[0]):
-                holding.credits.append((row["asked"], blocks([range])))
 
     for row in record.rows["holding"] + record.rows["credit"]:
         if row["nature"] == "stranger":
