@@ -104,3 +104,11 @@ These are 26 reports from the trackers of other routers and caches. A name with 
 
 Bridges and real engines, TLS, the full profile, chat requests and `stop` strings under faults, clocks that
 jump, and slow or lossy links short of a partition.
+
+## Two false alarms about staleness
+
+One quick run in six reported credit 6.7 to 9.7 s stale. Both cases were the check's. It joined two separate
+silences of one worker, and it read a store's unanswered samples as proof that it still lacked a spill which it had
+taken 60 ms before being paused. The first correction was too lax: an independent reader injected stale credit that
+lasted through a short silence, and it went unreported. Credit that is never withdrawn now dates from the first loss.
+Credit that is withdrawn and then wrongly restored after a restart would still get a fresh 5 s.
