@@ -39,7 +39,9 @@ the sustained rate because cheap requests are preferred.
 - An open-loop trace that goes on as if refused turns had been answered leaves a debt. After a minute at 5×,
   steady traffic at 90% needed over two minutes to rebuild its working set, with refusals throughout.
 - A flood of only 1.2× hovers at the threshold. The others are hardly refused, but wait about 3 s at p90.
-- Each router sees only its own traffic, and assumes that routers share the fleet equally.
+- Each router sees only its own traffic, and assumes that routers share the fleet equally. Workers at first counted
+  a dead router for ten more seconds, so the survivor took its clients for an overload: 68 refusals in one quick
+  fault run of six. They now forget it when its link closes. A lopsided load balancer would still have that effect.
 
 ## A router that stood still
 

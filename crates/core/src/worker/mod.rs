@@ -220,6 +220,9 @@ impl<K: Kernel> Worker<K> {
 
     /// A router's connection closed, so nobody waits for its jobs.
     pub fn router_lost(&mut self, now: Time, router: Caller) {
+        // Its clients go to the other routers, which must not take that for an overload.
+        self.routers.retain(|&(other, _)| other != router);
+        self.load_changed = true;
         self.abandon(now, (router, JobId(0))..=(router, JobId(u64::MAX)));
     }
 

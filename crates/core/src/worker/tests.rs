@@ -400,7 +400,8 @@ fn a_cancelled_job_stops_computing() {
     fleet.workers[0].router_lost(fleet.now, ROUTER);
     fleet.run_for(Duration::from_secs(3));
     assert!(fleet.workers[0].counts().tokens_computed < 2_000);
-    assert_eq!(fleet.workers[0].load(fleet.now).backlog, []);
+    let load = fleet.workers[0].load(fleet.now);
+    assert_eq!((load.backlog, load.routers), (Vec::new(), 0));
 }
 
 #[test]
