@@ -112,3 +112,9 @@ silences of one worker, and it read a store's unanswered samples as proof that i
 taken 60 ms before being paused. The first correction was too lax: an independent reader injected stale credit that
 lasted through a short silence, and it went unreported. Credit that is never withdrawn now dates from the first loss.
 Credit that is withdrawn and then wrongly restored after a restart would still get a fresh 5 s.
+
+## An alarm that is still open
+
+One quick run in about thirty reported five hits beyond what their tenant had sent, around a router's partition. In
+each the excess was the request's own fresh ending, which nobody else ever sends, so it can only have found the
+blocks of its own first attempt. The record was not kept, and the check is unchanged.

@@ -41,7 +41,9 @@ the sustained rate because cheap requests are preferred.
 - A flood of only 1.2× hovers at the threshold. The others are hardly refused, but wait about 3 s at p90.
 - Each router sees only its own traffic, and assumes that routers share the fleet equally. Workers at first counted
   a dead router for ten more seconds, so the survivor took its clients for an overload: 68 refusals in one quick
-  fault run of six. They now forget it when its link closes. A lopsided load balancer would still have that effect.
+  fault run of six. They now forget it when its link closes. That was not enough: three runs of ten still refused
+  about 40 hits, as the resent requests pushed a busy router just past 1.15×. Short jobs now need 1.75×, so a smaller
+  flood of short prompts is not held to its share. A lopsided load balancer would still have that effect.
 
 ## A router that stood still
 

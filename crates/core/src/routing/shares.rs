@@ -33,6 +33,9 @@ const HOG: f32 = 0.2;
 /// Asking for this many times the fleet is an overload beyond doubt. Below it nobody is held to a
 /// share: queues then drain by themselves, and a refusal would only make its prefix come back cold.
 const OVERLOAD: f32 = 1.15;
+/// Short jobs are held back only above this many times the fleet. A few cold prompts, or the
+/// requests that a dead router's clients send again, can pass for a small overload.
+const GROSS_OVERLOAD: f32 = 1.75;
 /// The most that a refused job counts for. A cold prefix that is refused comes back with each of
 /// its requests, and at its full size would look like a flood.
 const REFUSED_TOKENS: u32 = 8192;
@@ -61,6 +64,7 @@ pub struct Shares {
     heaviest: f32,
     capacity: f32,
     is_overloaded: bool,
+    is_gross: bool,
 }
 
 impl Shares {
@@ -73,7 +77,8 @@ impl Shares {
         let length = (tokens as f32 / LONGEST_JOB_TOKENS).min(1.0).sqrt();
         usage.asked >= (NEAR_HEAVIEST * self.heaviest).min(MANY_SHARES * level)
             && usage.recent_requests >= BACKED_OFF * usage.requests
-            && (tokens >= Load::SHORT_TOKENS || usage.asked >= HOG * self.capacity)
+            && (tokens >= Load::SHORT_TOKENS
+                || (self.is_gross && usage.asked >= HOG * self.capacity))
             && usage.within_share > level * (1.0 - length * (1.0 - FOR_LONGEST_JOBS))
     }
 
@@ -120,8 +125,9 @@ impl Shares {
             usage.recent_requests *= keep_recent;
             usage.asked >= 1.0
         });
-        self.is_overloaded =
-            self.usage.values().map(|usage| usage.asked).sum::<f32>() > OVERLOAD * self.capacity;
+        let asked: f32 = self.usage.values().map(|usage| usage.asked).sum();
+        self.is_overloaded = asked > OVERLOAD * self.capacity;
+        self.is_gross = asked > GROSS_OVERLOAD * self.capacity;
         self.heaviest = self.usage.values().map(|usage| usage.asked).fold(0.0, f32::max);
         let is_pressed = self.is_overloaded && now < self.pressed_until;
         self.level = is_pressed.then(|| self.water_level(self.capacity * SHARED_OUT)).flatten();
