@@ -51,3 +51,8 @@ A woken router dated buffered requests from when it read them, so one was refuse
 also blamed its workers for the silence. `Stalls` ages those requests by the stall, up to 5 s. My first fix
 restarted a begun stream's patience, and the fault simulation found 2 schedules in 30,000 where that made a
 wait of 10.8 s. The deadline now moves by the stall's length.
+
+## Still open
+
+With ten quick fault runs side by side, one still refused 20 requests in the two seconds after a router died while a
+worker was down. The other nine refused 0 or 1. The likely cause is the tight limit on long jobs above 1.15×.
