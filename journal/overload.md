@@ -24,7 +24,7 @@ Simulated: 24 workers that sustain about 780 requests/s. Harness: real processes
 | 7. What held-back jobs suffer keeps shares in force only above 1.15× the fleet | Before this, shares latched at 90% load: the largest tenant's own deferrals renewed the pressure |
 | 8. No shares at all below 1.15×; a refusal counts for up to 8,192 tokens | Under 7, one long wait after a worker's death still put shares in force, and the harness saw 15 refusals with room. Now 0 or 1 in three runs. Shares no longer lapse in a flood: the others' p99 fell from 2.3 s to 0.3 s |
 
-The simulator now gives 925/s at 2× and 980/s at 5×. That is more than
+At 503c230 the simulator gives 925/s at 2× and 980/s at 5×. That is more than
 the sustained rate because cheap requests are preferred.
 
 ## Wrong guesses
