@@ -1,14 +1,15 @@
 //! Plays a workload on a simulated cluster and prints each run's measures, or runs fault schedules.
 
 use std::num::NonZeroUsize;
+use std::path::Path;
 use std::process::ExitCode;
 use std::time::Duration;
 
 use clap::{Parser, Subcommand};
 use quillpath_core::worker::{Discipline, Tactics};
-use quillpath_load::Fleet;
 use quillpath_load::measure::{Ledger, Offer, Outcome, Quantiles, Record, Search, Summary};
 use quillpath_load::workload::{Kind, Workload};
+use quillpath_load::{Fleet, Request, Trace};
 use quillpath_sim::{Cluster, Setup, faults};
 
 /// Requests a second for each worker in the product's target, at which a search finds its ceiling.
@@ -25,6 +26,9 @@ struct Args {
     command: Option<Command>,
     #[arg(long, value_enum, default_value_t = Kind::Steady)]
     workload: Kind,
+    /// Replay this file once in place of a workload, at its own pace or at the first --rate
+    #[arg(long, value_parser = open_trace, conflicts_with_all = ["workload", "shares", "search"])]
+    trace: Option<Trace>,
     #[arg(long, default_value_t = 24, value_parser = clap::value_parser!(u32).range(1..=30_000))]
     workers: u32,
     #[arg(long, default_value_t = 200_000)]
@@ -83,6 +87,10 @@ enum Command {
     },
 }
 
+fn open_trace(path: &str) -> Result<Trace, String> {
+    Trace::open(Path::new(path)).map_err(|error| format!("{error:#}"))
+}
+
 fn main() -> ExitCode {
     let args = Args::parse();
     let findings = match args.command {
@@ -102,14 +110,16 @@ fn play(args: &Args) -> ExitCode {
     let duration = Duration::from_secs(args.seconds);
     let victims = (args.kill * f64::from(args.workers)).round() as usize;
     let runs = if args.rate.is_empty() { args.shares.len() } else { args.rate.len() };
-    if args.search {
+    if let Some(trace) = &args.trace {
+        session.replay(trace, victims);
+    } else if args.search {
         session.search(duration);
-    }
-    for run in (0..runs).filter(|_| !args.search) {
-        let next_rate = || session.rate_for(args.shares[run], duration);
-        let rate = args.rate.get(run).copied().unwrap_or_else(next_rate);
-        let kill = (victims > 0 && run + 1 == runs).then_some((duration / 3, victims));
-        session.step(rate, duration, kill);
+    } else {
+        for run in 0..runs {
+            let next_rate = || session.rate_for(args.shares[run], duration);
+            let rate = args.rate.get(run).copied().unwrap_or_else(next_rate);
+            session.step(rate, duration, if run + 1 == runs { victims } else { 0 });
+        }
     }
     if session.wrong > 0 {
         eprintln!("{} answers were wrong", session.wrong);
@@ -146,8 +156,14 @@ impl<'a> Session<'a> {
         });
         let mut workload = Workload::new(args.workload, fleet, args.seed);
         let mut ledger = Ledger::new(&fleet);
-        cluster.warm_up((0..workload.fillers()).map(|index| workload.filler(index)));
-        cluster.warm_up(workload.warm_up().into_iter().inspect(|it| _ = ledger.enter(it)));
+        let warm_up = match &args.trace {
+            Some(trace) => trace.warm_up.clone(),
+            None => {
+                cluster.warm_up((0..workload.fillers()).map(|index| workload.filler(index)));
+                workload.warm_up()
+            }
+        };
+        cluster.warm_up(warm_up.into_iter().inspect(|it| _ = ledger.enter(it)));
         eprintln!("warmed up");
         Self { args, fleet, cluster, workload, ledger, wrong: 0 }
     }
@@ -160,14 +176,36 @@ impl<'a> Session<'a> {
         let mut search = Some(Search::below(ceiling));
         while let Some(going) = search {
             let trial = going.trial();
-            let summary = self.step(trial.rate, if trial.is_whole { whole } else { short }, None);
+            let summary = self.step(trial.rate, if trial.is_whole { whole } else { short }, 0);
             search = going.after(summary.is_promising());
         }
     }
 
-    fn step(&mut self, rate: f64, duration: Duration, kill: Option<(Duration, usize)>) -> Summary {
+    fn step(&mut self, rate: f64, duration: Duration, victims: usize) -> Summary {
+        let mut workload = self.workload.clone();
+        let summary = self.measure(workload.step(rate, duration), duration, victims);
+        self.workload = workload;
+        summary
+    }
+
+    fn replay(&mut self, trace: &Trace, victims: usize) {
+        let own_rate = trace.timed.len() as f64 / trace.duration().as_secs_f64();
+        let stretch = self.args.rate.first().map_or(1.0, |rate| own_rate / rate);
+        let stretched =
+            |request: &Request| Request { at: request.at.mul_f64(stretch), ..request.clone() };
+        self.measure(trace.timed.iter().map(stretched), trace.duration().mul_f64(stretch), victims);
+    }
+
+    /// Plays one run, a third of the way into which so many workers die.
+    fn measure(
+        &mut self,
+        requests: impl Iterator<Item = Request>,
+        duration: Duration,
+        victims: usize,
+    ) -> Summary {
+        let kill = (victims > 0).then_some((duration / 3, victims));
         let mut records = Vec::new();
-        let requests = self.workload.step(rate, duration).inspect(|request| {
+        let requests = requests.inspect(|request| {
             let (at, tenant) = (request.at, request.tenant.clone());
             let demand = self.ledger.enter(request);
             records.push(Record { at, tenant, demand, outcome: Outcome::Failed });
