@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use axum::extract::State;
@@ -74,6 +74,9 @@ pub struct Engine {
     capacity: usize,
     host: Arc<Host>,
     publisher: Publisher,
+    news: Arc<Notify>,
+    /// Like vLLM, an idle engine tells of a reset only with its next request.
+    withholds: AtomicBool,
     ids: AtomicU64,
     listeners: Arc<Mutex<HashMap<JobId, mpsc::UnboundedSender<Update>>>>,
     /// The prompts whose blocks may be among the events not yet published.
@@ -105,11 +108,13 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         capacity: args.blocks_per_worker,
         host,
         publisher: Publisher::bind(&args.events, &args.replay)?,
+        news,
+        withholds: AtomicBool::new(false),
         ids: AtomicU64::new(0),
         listeners: Arc::default(),
         prompts: Mutex::default(),
     });
-    tokio::spawn(engine.clone().publish(news));
+    tokio::spawn(engine.clone().publish());
 
     let card = json!({"id": engine.model.name, "object": "model", "owned_by": "vllm",
         "root": engine.model.name, "max_model_len": MAX_PROMPT_TOKENS});
@@ -148,6 +153,9 @@ impl Engine {
     /// Like an engine, it takes every request however long the queue.
     pub fn start(self: &Arc<Self>, salt: &str, tokens: Vec<u32>, output: u32) -> Job {
         let id = JobId(self.ids.fetch_add(1, Relaxed));
+        if self.withholds.swap(false, Relaxed) {
+            self.news.notify_one();
+        }
         let namespace = Namespace::new("default", salt);
         let keys: Vec<BlockKey> = namespace.root(&self.model).chain(&tokens).collect();
         let (listener, updates) = mpsc::unbounded_channel();
@@ -174,10 +182,13 @@ impl Engine {
         self.host.order(Caller(0), reply, id, order);
     }
 
-    async fn publish(self: Arc<Self>, news: Arc<Notify>) {
+    async fn publish(self: Arc<Self>) {
         let mut translator = Translator::default();
         loop {
-            news.notified().await;
+            self.news.notified().await;
+            if self.withholds.load(Relaxed) {
+                continue;
+            }
             let batch = {
                 let events = self.host.inspect(|worker, _| worker.take_events());
                 let (mut prompts, listeners) = (self.prompts.lock(), self.listeners.lock());
@@ -202,6 +213,7 @@ impl Job {
 }
 
 async fn reset(State(engine): State<Arc<Engine>>) {
+    engine.withholds.store(engine.listeners.lock().is_empty(), Relaxed);
     engine.host.change(|worker, _| worker.reset());
 }
 

@@ -44,6 +44,7 @@ async fn complete(engine: Arc<Engine>, kind: Kind, bytes: Bytes) -> Result<Respo
     let mut answer = Answer {
         job: engine.start(&body.cache_salt, tokens, wanted),
         model: engine.model.name.clone(),
+        salt: body.cache_salt.clone(),
         is_chat: kind == Kind::Chat,
         prompt,
         cached: 0,
@@ -74,6 +75,8 @@ async fn complete(engine: Arc<Engine>, kind: Kind, bytes: Bytes) -> Result<Respo
 struct Answer {
     job: Job,
     model: String,
+    /// Shown as `system_fingerprint`, because the answer depends on it and a bridge chooses it.
+    salt: String,
     is_chat: bool,
     prompt: usize,
     cached: u32,
@@ -130,7 +133,8 @@ impl Answer {
             "text_completion".into()
         };
         let choices = Vec::from_iter(choice);
-        json!({"id": "cmpl-0", "object": object, "created": 0, "model": self.model, "choices": choices})
+        json!({"id": "cmpl-0", "object": object, "created": 0, "model": self.model,
+            "system_fingerprint": self.salt, "choices": choices})
     }
 
     fn usage(&self) -> Value {
