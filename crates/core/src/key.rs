@@ -32,7 +32,15 @@ impl Tenant {
     pub fn as_str(&self) -> &str {
         &self.0
     }
+
+    pub fn tag(&self) -> TenantTag {
+        TenantTag(xxhash_rust::xxh3::xxh3_64(self.0.as_bytes()))
+    }
 }
+
+/// A short hash of a tenant's name. It may decide an order of work, and never what is shared.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TenantTag(u64);
 
 impl fmt::Display for Tenant {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

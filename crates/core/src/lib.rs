@@ -14,7 +14,7 @@ mod time;
 pub mod wire;
 pub mod worker;
 
-pub use key::{BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, Hint, Namespace, Span, Tenant};
+pub use key::{BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, Hint, Namespace, Span, Tenant, TenantTag};
 pub use time::Time;
 
 /// The longest prompt that is served, in tokens.

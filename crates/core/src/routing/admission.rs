@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use super::{Candidate, Journey};
-use crate::Time;
 use crate::wire::{Load, Terms};
+use crate::{TenantTag, Time};
 
 /// The longest predicted wait for the lane at which a short job is taken. It is low so that the
 /// backlog of a burst is gone about two seconds after it.
@@ -14,8 +14,8 @@ const LONG_WAIT_S: f32 = 6.0;
 const OVER_SHARE_WAIT_S: f32 = 1.0;
 /// The part of a request's remaining patience that a prediction may use up. The rest is for error.
 const AFFORDABLE: f32 = 0.75;
-/// A request that must expect this part of its longest wait is a sign of overload.
-const PRESSURE: f32 = 0.6;
+/// A request that must expect this part of its longest wait shows that queues are real.
+const PRESSURE: f32 = 0.3;
 /// A worker hands a job back if it would wait this much longer than the router predicted.
 const SURPRISE_S: f32 = 0.4;
 
@@ -62,7 +62,7 @@ impl<'a> Admission<'a> {
         excess.reduce(f32::min).map(|seconds| Duration::from_secs_f32(seconds.clamp(0.5, 5.0)))
     }
 
-    pub fn terms(&self, chosen: &Candidate, overload: bool) -> Terms {
+    pub fn terms(&self, chosen: &Candidate, overload: Option<TenantTag>) -> Terms {
         let expected = chosen.lane_wait + SURPRISE_S;
         let limit = self.max_wait_s(chosen);
         Terms {

@@ -3,6 +3,7 @@
 mod admission;
 mod claims;
 mod journey;
+mod overload;
 mod score;
 mod shares;
 mod stalls;
@@ -189,7 +190,7 @@ impl Pool {
         let Some(best) = allowed.min_by(|a, b| a.score.total_cmp(&b.score)) else {
             let retry_after = admission.retry_after(&candidates).ok_or(Shortage::NoWorker)?;
             if !journey.was_placed {
-                self.shares.charge_refused(query.tenant, survey.uncached(query));
+                self.shares.charge_refused(query.tenant, query.keys, survey.uncached(query));
             }
             self.shares.press(query.now);
             return Err(Shortage::Busy { retry_after });
@@ -197,7 +198,7 @@ impl Pool {
         if admission.is_strained(best) {
             self.shares.press(query.now);
         }
-        let terms = admission.terms(best, self.shares.is_short_of_compute());
+        let terms = admission.terms(best, self.shares.culprit());
         let paces = self.seat(best.slot).expect("candidates are seated").load.paces;
         if !journey.was_placed {
             self.shares.charge(query.tenant, best.tokens.computed, over_share);
@@ -254,9 +255,9 @@ impl Pool {
     }
 
     fn is_over_share(&mut self, query: &Query<'_>, survey: &Survey) -> bool {
-        let seats = self.seats.iter().flatten();
-        let share = |seat: &Seat| seat.load.paces.compute / f32::from(seat.load.routers.max(1));
-        self.shares.tick(query.now, || seats.map(share).sum());
+        let seats = self.slots.iter().filter(|&&slot| query.leases.is_responsive(slot, query.now));
+        let seats = seats.filter_map(|slot| self.seats[slot.0 as usize].as_ref());
+        self.shares.tick(query.now, || seats.map(|seat| &seat.load).collect());
         self.shares.is_exceeded(query.tenant, survey.uncached(query))
     }
 

@@ -1,170 +1,187 @@
-//! Which tenants take more than their share of the fleet's compute.
+//! Which tenants take more than their share of an overloaded fleet.
 
 use std::time::Duration;
 
 use foldhash::HashMap;
 
+use super::overload::{Fleet, Overload};
 use crate::wire::Load;
-use crate::{Tenant, Time};
+use crate::{BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, Hint, Tenant, TenantTag, Time};
 
 const TICK: Duration = Duration::from_millis(100);
 /// Use is averaged over about this long: several cold prompts' worth even for a small tenant.
 const MEMORY_S: f32 = 5.0;
-/// A tenant whose rate of requests over this short time has fallen to this part of its average has ended its
-/// burst, and is served as usual at once.
-const RECENT_S: f32 = 0.4;
-const BACKED_OFF: f32 = 0.4;
-/// Shares apply for this long after the last sign of overload.
-const PRESSURE: Duration = Duration::from_secs(5);
 /// The part of the fleet that is shared out. The rest is the slack that keeps those within their
 /// share from queueing, and goes to the others whenever it is free.
-const SHARED_OUT: f32 = 0.75;
+const SHARED_OUT: f32 = 0.5;
 /// The longest jobs fit in only this part of a share, and shorter ones in more, so a tenant loses
 /// its misses before its hits.
 const FOR_LONGEST_JOBS: f32 = 0.7;
 const LONGEST_JOB_TOKENS: f32 = 32_768.0;
-/// A tenant is held to its share only if it asks for this part of what the heaviest does, or for so
-/// many shares. The slack is then at the cost of whoever causes the overload.
+/// A tenant is held to its share only if it asks for this part of what the heaviest does, so the
+/// slack is at the cost of whoever causes the overload. If the others would still overload the
+/// fleet, so are those that ask for so many shares.
 const NEAR_HEAVIEST: f32 = 0.75;
 const MANY_SHARES: f32 = 3.0;
 /// Short jobs are held back only for a tenant that asks for this part of the fleet. When many tenants
 /// overload it together, refusing hits to make room for misses would only answer fewer requests.
 const HOG: f32 = 0.2;
-/// Asking for this many times the fleet is an overload beyond doubt. Below it nobody is held to a
-/// share: queues then drain by themselves, and a refusal would only make its prefix come back cold.
-const OVERLOAD: f32 = 1.15;
-/// Short jobs are held back only above this many times the fleet. A few cold prompts, or the
-/// requests that a dead router's clients send again, can pass for a small overload.
-const GROSS_OVERLOAD: f32 = 1.75;
-/// The most that a refused job counts for. A cold prefix that is refused comes back with each of
-/// its requests, and at its full size would look like a flood.
-const REFUSED_TOKENS: u32 = 8192;
 /// Tenants past this many count as using nothing until others fade.
 const MAX_TENANTS: usize = 65_536;
+/// About so many refused chunks are remembered.
+const REFUSED_CHUNKS: usize = 1 << 16;
 
-/// Tokens to compute a second.
+/// In parts of the fleet's compute.
 #[derive(Default)]
 struct Usage {
     asked: f32,
-    /// Requests a second, on average and just now. Unlike tokens, one cold prompt hardly moves them.
-    requests: f32,
-    recent_requests: f32,
     within_share: f32,
+}
+
+/// What applies while there is not enough for all.
+#[derive(Clone, Copy)]
+struct Rationing {
+    /// The rate that a tenant is due.
+    level: f32,
+    /// Only tenants that ask for this much are held to it.
+    heavy: f32,
+    culprit: TenantTag,
 }
 
 /// Max-min fairness: under overload every tenant is due the same rate, and what small ones leave
 /// unused is divided among the rest.
 #[derive(Default)]
 pub struct Shares {
+    overload: Overload,
     usage: HashMap<Tenant, Usage>,
+    /// A hash table in which the newest mark wins. It is empty until the first refusal.
+    refused: Vec<Option<Hint>>,
     ticked: Time,
-    pressed_until: Time,
-    /// The rate that a tenant is due, if there is not enough for all.
-    level: Option<f32>,
-    heaviest: f32,
-    capacity: f32,
-    is_overloaded: bool,
-    is_gross: bool,
+    /// The fleet's, in tokens a second.
+    pace: f32,
+    rationing: Option<Rationing>,
 }
 
 impl Shares {
     /// Whether a job with `tokens` to compute would lie above its tenant's share.
     pub fn is_exceeded(&self, tenant: &Tenant, tokens: u32) -> bool {
-        let Some((level, usage)) = self.level.and_then(|l| Some((l, self.usage.get(tenant)?)))
-        else {
-            return false;
-        };
+        let Some(Rationing { level, heavy, .. }) = self.rationing else { return false };
+        let Some(usage) = self.usage.get(tenant) else { return false };
         let length = (tokens as f32 / LONGEST_JOB_TOKENS).min(1.0).sqrt();
-        usage.asked >= (NEAR_HEAVIEST * self.heaviest).min(MANY_SHARES * level)
-            && usage.recent_requests >= BACKED_OFF * usage.requests
-            && (tokens >= Load::SHORT_TOKENS
-                || (self.is_gross && usage.asked >= HOG * self.capacity))
+        usage.asked >= heavy
+            && (tokens >= Load::SHORT_TOKENS || usage.asked >= HOG * self.overload.part())
             && usage.within_share > level * (1.0 - length * (1.0 - FOR_LONGEST_JOBS))
     }
 
-    pub fn is_short_of_compute(&self) -> bool {
-        self.is_overloaded
+    /// The tenant that asks for the most, while the fleet is overloaded.
+    pub fn culprit(&self) -> Option<TenantTag> {
+        self.rationing.map(|rationing| rationing.culprit)
     }
 
+    /// Notes a job that was placed.
     pub fn charge(&mut self, tenant: &Tenant, tokens: u32, over_share: bool) {
-        if self.usage.len() < MAX_TENANTS || self.usage.contains_key(tenant) {
-            let (usage, rate) =
-                (self.usage.entry(tenant.clone()).or_default(), tokens as f32 / MEMORY_S);
-            usage.asked += rate;
-            usage.requests += 1.0 / MEMORY_S;
-            usage.recent_requests += 1.0 / RECENT_S;
-            usage.within_share += if over_share { 0.0 } else { rate };
-        }
+        self.note(tenant, tokens, true, over_share);
     }
 
-    /// Notes a job that was refused.
-    pub fn charge_refused(&mut self, tenant: &Tenant, tokens: u32) {
-        self.charge(tenant, tokens.min(REFUSED_TOKENS), true);
+    /// Notes a refused job, which has `tokens` to compute at the end of `keys`. A cold prefix that
+    /// is refused comes back with each of its requests, so it counts only the first time.
+    pub fn charge_refused(&mut self, tenant: &Tenant, keys: &[BlockKey], mut tokens: u32) {
+        self.refused.resize(REFUSED_CHUNKS, None);
+        let first = keys.len().saturating_sub(tokens as usize / BLOCK_TOKENS) / CHUNK_BLOCKS;
+        for mark in BlockKey::marks(keys).skip(first) {
+            if self.refused[mark.0 as usize % REFUSED_CHUNKS].replace(mark) == Some(mark) {
+                tokens = tokens.saturating_sub((CHUNK_BLOCKS * BLOCK_TOKENS) as u32);
+            }
+        }
+        self.note(tenant, tokens, false, true);
+    }
+
+    fn note(&mut self, tenant: &Tenant, tokens: u32, is_placed: bool, over_share: bool) {
+        if self.pace == 0.0 {
+            return;
+        }
+        let work = tokens as f32 / self.pace;
+        self.overload.ask(work, is_placed);
+        if self.usage.len() < MAX_TENANTS || self.usage.contains_key(tenant) {
+            let usage = self.usage.entry(tenant.clone()).or_default();
+            usage.asked += work / MEMORY_S;
+            usage.within_share += if over_share { 0.0 } else { work / MEMORY_S };
+        }
     }
 
     /// Notes that a job was refused, or must wait long.
     pub fn press(&mut self, now: Time) {
-        self.pressed_until = now + PRESSURE;
+        self.overload.press(now);
     }
 
-    /// `capacity` gives the tokens a second that the fleet can compute for this router.
-    pub fn tick(&mut self, now: Time, capacity: impl FnOnce() -> f32) {
+    pub fn tick(&mut self, now: Time, fleet: impl FnOnce() -> Fleet) {
         if now - self.ticked < TICK {
             return;
         }
-        let elapsed = (now - self.ticked).as_secs_f32();
-        let [keep, keep_recent] = [MEMORY_S, RECENT_S].map(|memory| (-elapsed / memory).exp());
-        self.ticked = now;
-        // When the fleet's speed changes, past use keeps its size as a part of the fleet.
-        let before = std::mem::replace(&mut self.capacity, capacity());
-        let keep_tokens = if before > 0.0 { keep * self.capacity / before } else { keep };
+        let (elapsed, fleet) = ((now - self.ticked).as_secs_f32(), fleet());
+        (self.ticked, self.pace) = (now, fleet.pace);
+        if fleet.pace == 0.0 {
+            return;
+        }
+        let was_overloaded = self.overload.is_on();
+        self.overload.tick(now, elapsed, fleet);
+        let is_over = was_overloaded && !self.overload.is_on();
+        let keep = if is_over { 0.0 } else { (-elapsed / MEMORY_S).exp() };
         self.usage.retain(|_, usage| {
-            (usage.asked, usage.within_share) =
-                (usage.asked * keep_tokens, usage.within_share * keep_tokens);
-            usage.requests *= keep;
-            usage.recent_requests *= keep_recent;
-            usage.asked >= 1.0
+            (usage.asked, usage.within_share) = (usage.asked * keep, usage.within_share * keep);
+            usage.asked * fleet.pace >= 1.0
         });
-        let asked: f32 = self.usage.values().map(|usage| usage.asked).sum();
-        self.is_overloaded = asked > OVERLOAD * self.capacity;
-        self.is_gross = asked > GROSS_OVERLOAD * self.capacity;
-        self.heaviest = self.usage.values().map(|usage| usage.asked).fold(0.0, f32::max);
-        let is_pressed = self.is_overloaded && now < self.pressed_until;
-        self.level = is_pressed.then(|| self.water_level(self.capacity * SHARED_OUT)).flatten();
+        self.rationing = self.overload.is_on().then(|| self.ration()).flatten();
     }
 
-    fn water_level(&self, mut capacity: f32) -> Option<f32> {
-        let mut rates: Vec<_> = self.usage.values().map(|usage| usage.asked).collect();
-        rates.sort_unstable_by(f32::total_cmp);
-        rates.iter().zip((1..=rates.len()).rev()).find_map(|(&rate, sharers)| {
-            let level = capacity / sharers as f32;
-            capacity -= rate;
-            (rate > level).then_some(level)
-        })
+    fn ration(&self) -> Option<Rationing> {
+        let mut rates: Vec<_> = self.usage.iter().map(|(tenant, it)| (it.asked, tenant)).collect();
+        rates.sort_unstable_by(|a, b| a.0.total_cmp(&b.0).then(a.1.cmp(b.1)));
+        let mut left = SHARED_OUT * self.overload.part();
+        let level =
+            rates.iter().zip((1..=rates.len()).rev()).find_map(|(&(rate, _), sharers)| {
+                let level = left / sharers as f32;
+                left -= rate;
+                (rate > level).then_some(level)
+            })?;
+        let &(heaviest, culprit) = rates.last()?;
+        let heavy = NEAR_HEAVIEST * heaviest;
+        let rest: f32 = rates.iter().map(|&(rate, _)| rate).filter(|&rate| rate < heavy).sum();
+        let rest_fits = rest <= self.overload.part();
+        let heavy = if rest_fits { heavy } else { heavy.min(MANY_SHARES * level) };
+        Some(Rationing { level, heavy, culprit: culprit.tag() })
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::wire::Paces;
+
+    const PACE: f32 = 15_000.0;
+
+    fn tick(shares: &mut Shares, now: &mut Time, is_pressed: bool) {
+        *now += TICK;
+        if is_pressed {
+            shares.press(*now);
+        }
+        let load = Load { paces: Paces::stand_in(1.0), ..Load::default() };
+        shares.tick(*now, || [&load].into_iter().collect());
+    }
 
     #[test]
     fn only_the_excess_of_a_large_tenant_is_marked_and_only_under_pressure() {
         let tenants = [(Tenant::new("small"), 1), (Tenant::new("large"), 8)];
         let (mut shares, mut now) = (Shares::default(), Time::ZERO);
-        // The percentage of each tenant's jobs that were marked.
+        // The percentage of each tenant's jobs that were marked. They ask for 0.25 and 2 fleets.
         let mut run = |seconds, is_pressed| {
             let mut marked = [0, 0];
             for _ in 0..seconds * 10 {
-                now += TICK;
-                if is_pressed {
-                    shares.press(now);
-                }
-                shares.tick(now, || 10_000.0);
+                tick(&mut shares, &mut now, is_pressed);
                 for ((tenant, jobs), marked) in tenants.iter().zip(&mut marked) {
                     for _ in 0..*jobs {
-                        let over_share = shares.is_exceeded(tenant, 250);
-                        shares.charge(tenant, 250, over_share);
+                        let over_share = shares.is_exceeded(tenant, PACE as u32 / 40);
+                        shares.charge(tenant, PACE as u32 / 40, over_share);
                         *marked += u32::from(over_share);
                     }
                 }
@@ -172,8 +189,22 @@ mod tests {
             [marked[0] * 10 / seconds, marked[1] * 10 / 8 / seconds]
         };
         assert_eq!(run(30, false), [0, 0]);
-        assert!(matches!(run(300, true), [0, 74..=76]));
+        assert!(matches!(run(300, true), [0, 86..=89]));
         run(6, false);
         assert_eq!(run(30, false), [0, 0]);
+    }
+
+    #[test]
+    fn refusals_of_one_cold_prefix_are_no_flood_but_those_of_many_are() {
+        for is_repeated in [true, false] {
+            let (mut shares, mut now, tenant) = (Shares::default(), Time::ZERO, Tenant::new("a"));
+            for request in 0..100 {
+                tick(&mut shares, &mut now, true);
+                let first = if is_repeated { 0 } else { request * 1024 };
+                let keys = (first..first + 1024_u128).map(|it| BlockKey(it.to_le_bytes()));
+                shares.charge_refused(&tenant, &keys.collect::<Vec<_>>(), 16_384);
+            }
+            assert_eq!(shares.culprit(), (!is_repeated).then(|| tenant.tag()));
+        }
     }
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Load, Member, packed};
 use crate::model::OutputToken;
-use crate::{BLOCK_TOKENS, Hint, Namespace, Span};
+use crate::{BLOCK_TOKENS, Hint, Namespace, Span, TenantTag};
 
 /// Names one attempt at a request, among those of one router.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -117,8 +117,8 @@ pub struct Terms {
     pub deadline: Duration,
     /// The tenant is asking for more than its share of the fleet, so others go first.
     pub over_share: bool,
-    /// The fleet is overloaded, so overdue jobs will keep coming and must not take the whole lane.
-    pub overload: bool,
+    /// The fleet is overloaded, and this tenant asks for the most.
+    pub overload: Option<TenantTag>,
 }
 
 /// A client's request, whole, for a real engine.

@@ -38,6 +38,8 @@ pub struct Load {
     pub deferred: Vec<u32>,
     /// The share of the compute lane that the short jobs of the last few seconds asked for.
     pub short_share: f32,
+    /// The same for all the jobs that it took. It passes 1 while the backlog grows.
+    pub taken_share: f32,
     /// Seconds of copying that wait for the inbound link.
     pub inbound: f32,
     /// Seconds of copying that wait for the outbound link.
@@ -52,11 +54,14 @@ pub struct Load {
 impl Load {
     /// Jobs with fewer tokens than this to compute are short.
     pub const SHORT_TOKENS: u32 = 2048;
+    /// Shares of the lane forget with this time constant: long enough to span many short jobs, and
+    /// short enough to follow a change in routing.
+    pub const MEMORY_S: f32 = 2.0;
 
     /// Whether predictions can be made from these numbers.
     pub fn is_plausible(&self) -> bool {
         let Paces { compute, peer, store } = self.paces;
-        [compute, peer, store, self.inbound, self.outbound]
+        [compute, peer, store, self.taken_share, self.inbound, self.outbound]
             .iter()
             .all(|n| n.is_finite() && *n >= 0.0)
             && (0.0..=1.0).contains(&self.short_share)

@@ -3,15 +3,13 @@
 use std::time::Duration;
 
 use crate::Time;
-
-/// Averages forget with this time constant: long enough to span many short jobs, and short enough
-/// to follow a change in routing.
-const MEMORY_S: f32 = 2.0;
+use crate::wire::Load;
 
 /// Decaying sums of the lane's seconds.
 #[derive(Clone, Copy, Default)]
 pub struct Meter {
     at: Time,
+    taken: f32,
     short: f32,
     paid: f32,
     /// Time that the lane had work but no CPU.
@@ -20,8 +18,8 @@ pub struct Meter {
 
 impl Meter {
     fn decayed(mut self, now: Time) -> Self {
-        let keep = (-(now - self.at).as_secs_f32() / MEMORY_S).exp();
-        (self.at, self.short) = (now, self.short * keep);
+        let keep = (-(now - self.at).as_secs_f32() / Load::MEMORY_S).exp();
+        (self.at, self.taken, self.short) = (now, self.taken * keep, self.short * keep);
         (self.paid, self.lost) = (self.paid * keep, self.lost * keep);
         self
     }
@@ -32,14 +30,19 @@ impl Meter {
         self.lost += lost.as_secs_f32();
     }
 
-    /// Short jobs count as they arrive, so the share falls as soon as a burst ends.
-    pub fn short_job(&mut self, now: Time, seconds: f32) {
+    /// Jobs count as they arrive, so the shares fall as soon as a burst ends.
+    pub fn job(&mut self, now: Time, seconds: f32, is_short: bool) {
         *self = self.decayed(now);
-        self.short += seconds;
+        self.taken += seconds;
+        self.short += if is_short { seconds } else { 0.0 };
+    }
+
+    pub fn taken_share(&self, now: Time) -> f32 {
+        self.decayed(now).taken / Load::MEMORY_S
     }
 
     pub fn short_share(&self, now: Time) -> f32 {
-        (self.decayed(now).short / MEMORY_S).min(1.0)
+        (self.decayed(now).short / Load::MEMORY_S).min(1.0)
     }
 
     /// The share of its pace that the lane achieves on this machine. It drifts back to 1 while

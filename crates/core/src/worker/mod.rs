@@ -43,7 +43,7 @@ use crate::wire::{
     self, Event, FetchId, FromPeer, FromStore, JobId, Load, Member, Order, PROGRESS_INTERVAL,
     Paces, ToPeer, Update,
 };
-use crate::{BLOCK_TOKENS, BlockKey, MAX_OUTPUT_TOKENS, MAX_PROMPT_TOKENS, Time};
+use crate::{BLOCK_TOKENS, BlockKey, MAX_OUTPUT_TOKENS, MAX_PROMPT_TOKENS, TenantTag, Time};
 
 /// The most jobs that may wait for their first token, and the most answers in progress.
 const MAX_JOBS: usize = 1024;
@@ -173,6 +173,11 @@ impl<K: Kernel> Worker<K> {
         if job.prompt.token_count() > MAX_PROMPT_TOKENS || job.output.end > MAX_OUTPUT_TOKENS {
             return self.out.update(ticket, Update::Failed);
         }
+        self.routers.retain(|&(router, heard)| router != ticket.0 && now - heard < ROUTER_MEMORY);
+        self.routers.push((ticket.0, now));
+        if let Some(culprit) = job.terms.overload {
+            self.defer_earlier_jobs_of(culprit);
+        }
         let mut job = Job::new(now, ticket, self.out.counts.jobs_taken, job, &self.kernel);
         job.advance(&mut self.cache);
         let others = self.jobs.iter().filter(|other| !other.is_stuck(now));
@@ -188,11 +193,8 @@ impl<K: Kernel> Worker<K> {
             self.out.counts.jobs_refused += 1;
             return self.out.update(ticket, Update::Refused(Box::new(load)));
         }
-        if tokens < Load::SHORT_TOKENS && !job.terms.over_share {
-            self.meter.short_job(now, tokens as f32 / load.paces.compute);
-        }
-        self.routers.retain(|&(router, heard)| router != ticket.0 && now - heard < ROUTER_MEMORY);
-        self.routers.push((ticket.0, now));
+        let is_short = tokens < Load::SHORT_TOKENS && !job.terms.over_share;
+        self.meter.job(now, tokens as f32 / load.paces.compute, is_short);
         self.out.counts.jobs_taken += 1;
         self.load_changed = true;
         self.took_long_job |= job.claim().is_some();
@@ -201,6 +203,14 @@ impl<K: Kernel> Worker<K> {
         }
         let place = self.jobs.partition_point(|other| other.terms.rank <= job.terms.rank);
         self.jobs.insert(place, job);
+    }
+
+    /// Routers need a moment to notice an overload. What its cause got in meanwhile would keep
+    /// everyone else waiting, or have them refused.
+    fn defer_earlier_jobs_of(&mut self, culprit: TenantTag) {
+        for job in self.jobs.iter_mut().filter(|job| job.terms.overload.is_none()) {
+            job.terms.over_share |= job.namespace.tenant.tag() == culprit;
+        }
     }
 
     fn fail(&mut self, now: Time, ticket: Ticket) {
@@ -397,6 +407,7 @@ impl<K: Kernel> Worker<K> {
         let mut load = Load {
             paces: Paces { compute: self.compute_pace(now), ..self.paces },
             short_share: self.meter.short_share(now),
+            taken_share: self.meter.taken_share(now),
             outbound: self.outbound.promised_s(&self.paces),
             claims: self.jobs.iter().filter_map(Job::claim).collect(),
             routers: self.routers.len() as u16,

@@ -22,7 +22,8 @@ use crate::{BLOCK_TOKENS, BlockKey, Time};
 const SLICE: Duration = Duration::from_millis(8);
 /// Once a job has waited this long, each further second counts as a second of its compute done, so
 /// short jobs cannot hold it back for ever. Ageing from the start would delay many for no gain.
-/// A job above its tenant's share goes last until it has waited twice as long.
+/// A job above its tenant's share goes last while the overload lasts, and after it until it has
+/// waited twice as long.
 const AGEING_AFTER: Duration = Duration::from_secs(2);
 /// Under overload, age counts for one slice in this many, and length alone for the others.
 const OVERDUE_TURN: u32 = 2;
@@ -121,8 +122,9 @@ impl<K: Kernel> Worker<K> {
         }
         let computed = self.out.counts.tokens_computed;
         let round = (OVERDUE_TURN * SLICE).as_secs_f32() * self.paces.compute;
-        let counts_age = (computed - self.overdue_turn_at) as f32 >= round
-            || !self.jobs.iter().any(|job| job.terms.overload);
+        let is_overloaded =
+            self.jobs.iter().any(|job| job.terms.overload.is_some() && !job.terms.over_share);
+        let counts_age = !is_overloaded || (computed - self.overdue_turn_at) as f32 >= round;
         if counts_age {
             self.overdue_turn_at = computed;
         }
@@ -133,7 +135,7 @@ impl<K: Kernel> Worker<K> {
             let waited =
                 if counts_age { job.waited(now, self.paces.compute) } else { Duration::ZERO };
             let overdue = waited.saturating_sub(AGEING_AFTER);
-            let goes_last = job.terms.over_share && overdue < AGEING_AFTER;
+            let goes_last = job.terms.over_share && (is_overloaded || overdue < AGEING_AFTER);
             (goes_last, remaining - overdue.as_secs_f32(), index)
         };
         let first = ready.map(urgency).min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));

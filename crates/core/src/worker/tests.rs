@@ -35,6 +35,7 @@ struct Fleet {
     frozen: Option<usize>,
     /// The request whose router never sends the tokens that it left out.
     orphan: Option<usize>,
+    overload: Option<TenantTag>,
     store: HashMap<BlockKey, Bytes>,
     mood: StoreMood,
     requests: Vec<Request>,
@@ -70,6 +71,7 @@ impl Fleet {
             workers: (0..workers).map(worker).collect(),
             frozen: None,
             orphan: None,
+            overload: None,
             store: HashMap::new(),
             mood: StoreMood::Honest,
             requests: Vec::new(),
@@ -94,7 +96,7 @@ impl Fleet {
                 max_wait: long / 2,
                 deadline: long,
                 over_share: false,
-                overload: false,
+                overload: self.overload,
             },
         };
         self.workers[to].handle_order(self.now, (ROUTER, JobId(id as u64)), Order::Run(job.into()));
@@ -390,6 +392,17 @@ fn a_job_that_would_wait_too_long_is_refused_at_once() {
     fleet.run_for(Duration::from_millis(1));
     let refused: Vec<_> = fleet.requests.iter().map(|request| request.was_refused).collect();
     assert_eq!(refused, [false, false, false, true]);
+}
+
+#[test]
+fn what_a_flood_got_in_before_it_was_noticed_holds_up_nobody() {
+    let mut fleet = Fleet::new(1, 200_000);
+    for id in 1..=3 {
+        fleet.send(0, "noisy", &prompt(&[(id, 30_000)]), 0, Plan::default());
+    }
+    fleet.run_for(Duration::from_secs(1));
+    fleet.overload = Some(Namespace::new("noisy", "").tenant.tag());
+    assert_near(fleet.ask(0, &prompt(&[(4, 60_000)]), 0, Plan::default()).0, 4.0);
 }
 
 #[test]

@@ -110,7 +110,7 @@ fn step() -> impl Strategy<Value = Step> {
     };
     let terms =
         (0..4_u64, 0..2_000_u64, any::<bool>()).prop_map(|(rank, wait, over_share)| Terms {
-            overload: wait % 2 == 0,
+            overload: (wait % 2 == 0).then(|| crate::Tenant::new("a").tag()),
             rank: Rank(rank),
             max_wait: Duration::from_millis(wait),
             deadline: DEADLINE,
