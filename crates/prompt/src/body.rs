@@ -13,6 +13,7 @@ use serde_json::Map;
 use crate::BadRequest;
 use crate::chat::{Chat, Message, Tool};
 use crate::ids::UnreadIds;
+use crate::text::Text;
 use crate::texts::Texts;
 
 const MAX_STOP_STRINGS: usize = 64;
@@ -56,7 +57,7 @@ pub struct StreamOptions {
 
 #[derive(Clone)]
 pub(crate) enum Input {
-    Text(Arc<str>),
+    Text(Text),
     Ids(Arc<[u32]>),
     UnreadIds(UnreadIds),
     Chat(Arc<Chat>),
@@ -94,7 +95,7 @@ enum Stop {
 
 impl Body {
     /// Parsing a body longer than this would hold up the other requests of an I/O thread.
-    pub const HEAVY_BYTES: usize = 384 * 1024;
+    pub const HEAVY_BYTES: usize = 640 * 1024;
 
     /// A fault inside a list of token ids may be found only when the prompt is encoded.
     pub fn parse(kind: Kind, bytes: Bytes) -> Result<Self, BadRequest> {
@@ -129,7 +130,7 @@ impl Body {
     /// Whether beginning its prompt would hold up the other requests of an I/O thread.
     pub fn is_heavy(&self) -> bool {
         // Rendering a message takes about as long as hashing this many bytes.
-        const MESSAGE_BYTES: usize = 2048;
+        const MESSAGE_BYTES: usize = 1024;
         let messages = match &self.input {
             Input::Chat(chat) => chat.messages.len() + 4 * chat.tools.as_ref().map_or(0, Vec::len),
             _ => 0,

@@ -11,6 +11,9 @@ use minijinja::value::{Enumerator, Object, Serde};
 use serde::de::{self, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::Map;
+use smallvec::{SmallVec, smallvec};
+
+use crate::text::Text;
 
 #[derive(Default)]
 pub(crate) struct Chat {
@@ -34,14 +37,14 @@ pub(crate) enum ContentFormat {
 #[derive(Clone, Deserialize)]
 #[serde(expecting = "a message with `role` and `content`")]
 pub(crate) struct Message {
-    role: Arc<str>,
+    role: Text,
     #[serde(default)]
     pub content: Content,
-    name: Option<Arc<str>>,
+    name: Option<Text>,
     tool_calls: Option<Vec<ToolCall>>,
-    tool_call_id: Option<Arc<str>>,
-    reasoning: Option<Arc<str>>,
-    reasoning_content: Option<Arc<str>>,
+    tool_call_id: Option<Text>,
+    reasoning: Option<Text>,
+    reasoning_content: Option<Text>,
 }
 
 impl Chat {
@@ -57,7 +60,7 @@ impl Chat {
         if self.messages[1..].iter().any(instructs) {
             let texts = system.iter().map(|message| message.content.0.join("\n"));
             let texts: Vec<_> = texts.filter(|text| !text.is_empty()).collect();
-            first.content = Content(vec![texts.join("\n\n").into()]);
+            first.content = Content(smallvec![texts.join("\n\n").as_str().into()]);
         }
         std::iter::once(first).chain(others).collect()
     }
@@ -65,8 +68,8 @@ impl Chat {
 
 impl Message {
     pub fn to_value(&self, format: ContentFormat) -> Value {
-        let mut fields =
-            vec![("role", (&self.role).into()), ("content", self.content.to_value(format))];
+        let mut fields: SmallVec<_> =
+            smallvec![("role", (&self.role).into()), ("content", self.content.to_value(format))];
         if &*self.role == "assistant" {
             if let Some(calls) = self.tool_calls.as_ref().filter(|calls| !calls.is_empty()) {
                 fields.push(("tool_calls", calls.iter().map(|call| &call.0).collect()));
@@ -85,7 +88,7 @@ impl Message {
 
 /// A map of a few fixed keys. A chat can have hundreds, and a hash table for each is slow.
 #[derive(Debug)]
-struct Record(Vec<(&'static str, Value)>);
+struct Record(SmallVec<[(&'static str, Value); 3]>);
 
 impl Object for Record {
     fn get_value(self: &Arc<Self>, key: &Value) -> Option<Value> {
@@ -103,12 +106,12 @@ impl Object for Record {
 
 /// The text parts of a message. A string is one part, and null is none.
 #[derive(Clone, Default)]
-pub(crate) struct Content(pub Vec<Arc<str>>);
+pub(crate) struct Content(pub SmallVec<[Text; 1]>);
 
 impl Content {
     fn to_value(&self, format: ContentFormat) -> Value {
-        let part = |text: &Arc<str>| {
-            Value::from_object(Record(vec![("type", "text".into()), ("text", text.into())]))
+        let part = |text: &Text| {
+            Value::from_object(Record(smallvec![("type", "text".into()), ("text", text.into())]))
         };
         match (format, &self.0[..]) {
             (ContentFormat::Text, [text]) => text.into(),
@@ -122,9 +125,9 @@ impl Content {
 #[serde(expecting = "a content part with `type` and `text`")]
 struct Part {
     #[serde(rename = "type")]
-    kind: String,
+    kind: Text,
     #[serde(alias = "refusal", alias = "thinking")]
-    text: Option<Arc<str>>,
+    text: Option<Text>,
 }
 
 impl<'de> Deserialize<'de> for Content {
@@ -147,14 +150,14 @@ impl<'de> Visitor<'de> for ContentVisitor {
     }
 
     fn visit_str<E>(self, text: &str) -> Result<Content, E> {
-        Ok(Content(vec![text.into()]))
+        Ok(Content(smallvec![text.into()]))
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Content, A::Error> {
-        let mut texts = Vec::new();
+        let mut texts = SmallVec::new();
         while let Some(Part { kind, text }) = parts.next_element()? {
             if !matches!(&*kind, "text" | "input_text" | "output_text" | "refusal" | "thinking") {
-                let problem = format!("only text is supported, not a part of type `{kind}`");
+                let problem = format!("only text is supported, not a part of type `{}`", &*kind);
                 return Err(de::Error::custom(problem));
             }
             texts.push(text.ok_or_else(|| de::Error::missing_field("text"))?);
@@ -196,18 +199,18 @@ pub(crate) struct Tool {
 #[derive(Clone, Deserialize)]
 #[serde(expecting = "a function with a `name`")]
 struct Function {
-    name: Arc<str>,
-    description: Option<Arc<str>>,
+    name: Text,
+    description: Option<Text>,
     parameters: Option<Value>,
 }
 
 impl Tool {
     pub fn to_value(&self) -> Value {
-        let Function { name, description, parameters } = self.function.clone();
+        let Function { name, description, parameters } = &self.function;
         let function = Value::from_pairs([
             ("name", Value::from(name)),
-            ("description", description.into()),
-            ("parameters", parameters.into()),
+            ("description", description.as_ref().into()),
+            ("parameters", parameters.clone().into()),
         ]);
         Value::from_pairs([("type", "function".into()), ("function", function)])
     }

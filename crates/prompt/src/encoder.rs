@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use quillpath_core::model::ModelSpec;
 use quillpath_core::{BLOCK_TOKENS, BlockKey, MAX_PROMPT_TOKENS, Namespace};
 
@@ -63,9 +64,9 @@ impl Encoder {
         let source = match &body.input {
             Input::Ids(ids) => return Ok(Pending(Work::Chain(root, ids.to_vec()))),
             Input::UnreadIds(ids) => Source::Ids(ids.clone()),
-            Input::Text(prompt) => text(prompt.clone()),
+            Input::Text(prompt) => text(Bytes::from_owner(prompt.clone())),
             // Always rendered afresh: a template may let any message change the text of any other.
-            Input::Chat(chat) => text(self.tokenizer.render(chat)?.into()),
+            Input::Chat(chat) => text(self.tokenizer.render(chat, body.bytes.len())?.into()),
         };
         let pages = self.memo.recall(root, &source);
         Ok(Pending(Work::Read(Reading { root, source, pages, memo: self.memo.clone() })))
@@ -113,13 +114,22 @@ impl Reading {
     }
 
     fn finish(self) -> Result<Prompt, BadRequest> {
+        let new_bytes = self.new_bytes();
         let Self { root, source, pages, memo } = self;
         let mut prompt = Prompt::from_tokens(root, Vec::new());
+        let known_keys: usize = pages.iter().flat_map(|it| &it.known).map(|it| it.keys.len()).sum();
+        // A token has two bytes or more, in all but odd text.
+        prompt.keys.reserve(known_keys + new_bytes / (2 * BLOCK_TOKENS) + 1);
         let mut checkpoints = Vec::with_capacity(pages.len() + 1);
         let mut at = Checkpoint::default();
         checkpoints.push(at);
         for Lookup { name, range, known } in pages {
-            if let Some(page) = known {
+            // Heavy work waits in line and then takes a while, so others may have done it since.
+            if let Some(page) =
+                known.or_else(|| (new_bytes > LIGHT_BYTES).then(|| memo.get(&name))?)
+            {
+                // Smaller pages inside it may have given some of its keys already.
+                prompt.keys.truncate(page.end.blocks - page.keys.len());
                 prompt.keys.extend_from_slice(&page.keys);
                 prompt.tail.clear();
                 prompt.tail.extend_from_slice(page.end.spare_tokens());

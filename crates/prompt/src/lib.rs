@@ -14,9 +14,12 @@ mod memo;
 mod prompt;
 mod python;
 mod source;
+mod sums;
 mod template;
+mod text;
 mod texts;
 mod tokenizer;
+mod unescape;
 
 pub use body::{Body, Kind, StreamOptions};
 pub use encoder::{Encoder, Pending};

@@ -6,8 +6,8 @@
 //! name covers, and serves every prompt that opens with those bytes.
 //!
 //! Large pages hash ten times faster than small ones, as BLAKE3 works on 16 KiB side by side, but
-//! they leave more of a known prefix to be tokenised again. So small pages cover the two places
-//! where prompts part ways: the first large page that is new, and what follows the last.
+//! they leave more of a known prefix to be tokenised again. So pages of the next size cover the two
+//! places where prompts part ways: the first page that is new, and what follows the last.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -18,8 +18,7 @@ use quillpath_core::{BLOCK_TOKENS, BlockKey};
 
 use crate::source::Source;
 
-const LARGE_PAGE_BYTES: usize = 16 * 1024;
-const SMALL_PAGE_BYTES: usize = 2 * 1024;
+const PAGE_BYTES: [usize; 3] = [16 * 1024, 2 * 1024, 512];
 
 /// A cut, and what is needed to go on from it.
 #[derive(Clone, Copy, Default)]
@@ -83,33 +82,39 @@ impl Memo {
     /// inside it.
     pub fn recall(&self, root: BlockKey, source: &Source) -> Vec<Lookup> {
         let Some(reading) = source.reading() else { return Vec::new() };
-        let look_up = |before: PageName, range: Range<usize>| {
-            let name =
-                PageName(blake3::keyed_hash(before.0.as_bytes(), &source.bytes()[range.clone()]));
-            Lookup { name, range, known: self.0.get(&name) }
-        };
-        let small_pages = |mut before, range: Range<usize>| {
-            let starts = range.clone().step_by(SMALL_PAGE_BYTES);
-            starts.take_while(move |start| start + SMALL_PAGE_BYTES < range.end).map(move |start| {
-                let page = look_up(before, start..start + SMALL_PAGE_BYTES);
-                before = page.name;
-                page
-            })
-        };
-        let mut before =
-            PageName(blake3::Hasher::new().update(&root.0).update(&[reading]).finalize());
-        let (mut pages, mut start, mut all_known) = (Vec::new(), 0, true);
-        while start + LARGE_PAGE_BYTES <= source.bytes().len() {
-            let page = look_up(before, start..start + LARGE_PAGE_BYTES);
-            if all_known && page.known.is_none() {
-                all_known = false;
-                pages.extend(small_pages(before, page.range.clone()));
-            }
-            (before, start) = (page.name, page.range.end);
-            pages.push(page);
-        }
-        pages.extend(small_pages(before, start..source.bytes().len()));
+        let start = PageName(blake3::Hasher::new().update(&root.0).update(&[reading]).finalize());
+        let mut pages = Vec::with_capacity(source.bytes().len() / PAGE_BYTES[0] + 16);
+        self.divide(&PAGE_BYTES, start, source.bytes(), 0, &mut pages);
         pages
+    }
+
+    /// Adds the pages from `start` on that end short of the end of `bytes`.
+    fn divide(
+        &self,
+        sizes: &[usize],
+        mut before: PageName,
+        bytes: &[u8],
+        mut start: usize,
+        pages: &mut Vec<Lookup>,
+    ) {
+        let [size, smaller @ ..] = sizes else { return };
+        let mut all_known = true;
+        while start + size < bytes.len() {
+            let range = start..start + size;
+            let name = PageName(blake3::keyed_hash(before.0.as_bytes(), &bytes[range.clone()]));
+            let known = self.get(&name);
+            if all_known && known.is_none() {
+                all_known = false;
+                self.divide(smaller, before, &bytes[..range.end], start, pages);
+            }
+            (before, start) = (name, range.end);
+            pages.push(Lookup { name, range, known });
+        }
+        self.divide(smaller, before, bytes, start, pages);
+    }
+
+    pub fn get(&self, name: &PageName) -> Option<Arc<Page>> {
+        self.0.get(name)
     }
 
     pub fn insert(&self, name: PageName, page: Page) {

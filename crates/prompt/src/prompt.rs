@@ -47,9 +47,13 @@ impl Prompt {
             return tail[(block - first) * BLOCK_TOKENS..].to_vec();
         };
         let from = &checkpoints[checkpoints.partition_point(|point| point.blocks <= block) - 1];
+        // The tail begins with the spare tokens of the last checkpoint that was remembered.
+        let to = &checkpoints[checkpoints.partition_point(|point| point.blocks < first)];
         let mut tokens = from.spare_tokens().to_vec();
-        (source.read(from.offset..source.bytes().len(), &mut tokens))
+        (source.read(from.offset..to.offset, &mut tokens))
             .expect("every piece of the source has been read before");
+        tokens.truncate((first - from.blocks) * BLOCK_TOKENS);
+        tokens.extend_from_slice(tail);
         tokens.drain(..(block - from.blocks) * BLOCK_TOKENS);
         tokens
     }

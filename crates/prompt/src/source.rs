@@ -3,13 +3,16 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
+
 use crate::ids::UnreadIds;
+use crate::text::utf8;
 use crate::{BadRequest, Tokenizer};
 
 pub(crate) enum Source {
     /// A completion's prompt, or a chat as its template rendered it.
     Text {
-        text: Arc<str>,
+        text: Bytes,
         add_special_tokens: bool,
         tokenizer: Arc<Tokenizer>,
     },
@@ -19,7 +22,7 @@ pub(crate) enum Source {
 impl Source {
     pub fn bytes(&self) -> &[u8] {
         match self {
-            Self::Text { text, .. } => text.as_bytes(),
+            Self::Text { text, .. } => text,
             Self::Ids(ids) => ids.bytes(),
         }
     }
@@ -38,9 +41,7 @@ impl Source {
     /// The last cut in `range`. Neither it nor the tokens before it depend on bytes past the range.
     pub fn last_cut(&self, range: Range<usize>) -> Option<usize> {
         match self {
-            Self::Text { text, tokenizer, .. } => {
-                tokenizer.cuts.as_ref()?.last(text.as_bytes(), range)
-            }
+            Self::Text { text, tokenizer, .. } => tokenizer.cuts.as_ref()?.last(text, range),
             Self::Ids(ids) => ids.last_cut(range),
         }
     }
@@ -54,7 +55,7 @@ impl Source {
                 if range.start == 0 {
                     tokens.extend(before);
                 }
-                tokens.extend(tokenizer.tokens(&text[range.clone()], false)?);
+                tokens.extend(tokenizer.tokens(utf8(&text[range.clone()]), false)?);
                 if range.end == text.len() {
                     tokens.extend(after);
                 }

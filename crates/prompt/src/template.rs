@@ -10,7 +10,7 @@ use regex_lite::Regex;
 
 use crate::BadRequest;
 use crate::chat::{Chat, ContentFormat};
-use crate::python;
+use crate::{python, sums};
 
 const NAME: &str = "chat";
 
@@ -25,13 +25,17 @@ impl Template {
     pub fn new(source: &str, special_tokens: &[(String, String)]) -> anyhow::Result<Self> {
         let mut environment = Environment::new();
         environment.set_debug(false);
-        environment
-            .set_syntax(SyntaxConfig::builder().trim_blocks(true).lstrip_blocks(true).build()?);
+        let syntax = SyntaxConfig::builder().trim_blocks(true).lstrip_blocks(true).build()?;
+        environment.set_syntax(syntax.clone());
         environment
             .set_unknown_method_callback(minijinja_contrib::pycompat::unknown_method_callback);
         environment.add_filter("tojson", python::tojson);
         environment.add_filter("string", python::str);
-        environment.set_formatter(|out, _, value| Ok(write!(out, "{}", python::str(value)?)?));
+        environment.add_filter(sums::TERM, sums::term);
+        environment.set_formatter(|out, _, value| match value.as_str() {
+            Some(text) => Ok(out.write_str(text)?),
+            None => Ok(write!(out, "{}", python::str(value)?)?),
+        });
         // Unlike Python, minijinja can iterate over none, which templates ask of absent tools.
         environment
             .add_test("iterable", |value: &Value| !value.is_none() && value.try_iter().is_ok());
@@ -46,12 +50,17 @@ impl Template {
         let format = content_format(&source)?;
         let knows_developer_role = Regex::new(r#"["']developer["']"#)?.is_match(&source);
         environment
-            .add_template_owned(NAME, source.into_owned())
+            .add_template_owned(NAME, source.to_string())
             .context("the chat template is not valid")?;
+        // Where text is escaped, `+` does more than join.
+        if !source.contains("autoescape") {
+            environment.add_template_owned(NAME, sums::split(&source, syntax)?)?;
+        }
         Ok(Self { environment, format, knows_developer_role })
     }
 
-    pub fn render(&self, chat: &Chat) -> Result<String, BadRequest> {
+    /// The text is UTF-8. It is copied only once if it fits in `expected_bytes`.
+    pub fn render(&self, chat: &Chat, expected_bytes: usize) -> Result<Vec<u8>, BadRequest> {
         let mut variables = vec![
             ("add_generation_prompt", chat.add_generation_prompt.into()),
             ("documents", chat.documents.clone().into()),
@@ -71,8 +80,11 @@ impl Template {
         let messages = messages.iter().map(|message| message.to_value(self.format));
         variables.push(("messages", messages.collect()));
 
-        let mut text = (self.environment.get_template(NAME))
-            .and_then(|template| template.render(Value::from_pairs(variables)))
+        let mut text = Vec::with_capacity(expected_bytes);
+        (self.environment.get_template(NAME))
+            .and_then(|template| {
+                template.render_captured_to(Value::from_pairs(variables), &mut text)
+            })
             .map_err(|error| {
                 BadRequest::field(
                     "messages",
@@ -95,7 +107,8 @@ fn content_format(source: &str) -> anyhow::Result<ContentFormat> {
     Ok(if loops.is_match(source) { ContentFormat::Parts } else { ContentFormat::Text })
 }
 
-fn end_of_final_message(chat: &Chat, text: &str) -> Option<usize> {
+fn end_of_final_message(chat: &Chat, text: &[u8]) -> Option<usize> {
+    let text = crate::text::utf8(text);
     let message = chat.messages.last()?.content.0.last()?.trim_start();
     let start = text.rfind(message.trim_end())?;
     // The template may have trimmed it.

@@ -14,6 +14,7 @@ use crate::body::Input;
 use crate::chat::Chat;
 use crate::cuts::Cuts;
 use crate::template::Template;
+use crate::text::utf8;
 use crate::{BadRequest, Body};
 
 pub struct Tokenizer {
@@ -71,7 +72,9 @@ impl Tokenizer {
             Input::Text(text) => self.tokens(text, body.add_special_tokens)?,
             Input::Ids(ids) => ids.to_vec(),
             Input::UnreadIds(ids) => ids.read(0..ids.bytes().len())?,
-            Input::Chat(chat) => self.tokens(&self.render(chat)?, body.add_special_tokens)?,
+            Input::Chat(chat) => {
+                self.tokens(utf8(&self.render(chat, body.bytes.len())?), body.add_special_tokens)?
+            }
         };
         BadRequest::check_length(tokens.len().max(1))?;
         Ok(tokens)
@@ -87,7 +90,7 @@ impl Tokenizer {
         let messages =
             Vec::deserialize(messages).map_err(|error| BadRequest::field("messages", error))?;
         let chat = Chat { messages, add_generation_prompt: true, ..Chat::default() };
-        self.tokens(&self.render(&chat)?, false)
+        self.tokens(utf8(&self.render(&chat, 0)?), false)
     }
 
     /// What `add_special_tokens` puts before a text, and after it.
@@ -97,12 +100,13 @@ impl Tokenizer {
             .map(|side| side.iter().map(|(token, _)| token.id()).collect())
     }
 
-    pub(crate) fn render(&self, chat: &Chat) -> Result<String, BadRequest> {
+    pub(crate) fn render(&self, chat: &Chat, body_bytes: usize) -> Result<Vec<u8>, BadRequest> {
         let for_tools = chat.tools.as_ref().and_then(|_| self.templates.get("tool_use"));
         let template = for_tools.or(self.templates.get("default")).ok_or_else(|| {
             BadRequest::field("messages", "the model has no chat template: send a `prompt`")
         })?;
-        template.render(chat)
+        // A template adds about as much as JSON does, and some instructions of its own.
+        template.render(chat, body_bytes + 2048)
     }
 
     /// One word of 16 MiB takes seconds to tokenise, so this counts in slices and stops early. A

@@ -12,8 +12,8 @@ use quillpath_core::{BLOCK_TOKENS, Namespace};
 use quillpath_prompt::{Body, Encoder, Kind, Prompt, Tokenizer};
 use serde_json::{Value, json};
 
-/// The smaller size of the memo's pages.
-const PAGE_BYTES: usize = 2 * 1024;
+/// The smallest size of the memo's pages.
+const PAGE_BYTES: usize = 512;
 #[rustfmt::skip]
 const FRAGMENTS: &[&str] = &[
     "a", "return", "Value", "HTTP", "x1", "7", "12345", "it's", "'", "'ll", "'S", ".", ");", "/", "_",
@@ -47,14 +47,23 @@ struct Step {
     later_turns: Vec<String>,
     spelling: u8,
     wanted_block: Index,
+    /// It is begun, but finished only after the next request.
+    waits: bool,
 }
 
 fn step() -> impl Strategy<Value = Step> {
     let place = (any::<Index>(), prop::option::of(prop_oneof![0..8_usize, 0..200_usize]));
     let removed = prop_oneof![4 => 0..4_usize, 1 => Just(1 << 20)];
     let turns = prop::collection::vec(fragments(0..30), 0..4);
-    (place, removed, fragments(0..4), turns, any::<u8>(), any::<Index>()).prop_map(
-        |((at, before_page_end), removed, inserted, later_turns, spelling, wanted_block)| Step {
+    (place, removed, fragments(0..4), turns, any::<u8>(), any::<(Index, bool)>()).prop_map(
+        |(
+            (at, before_page_end),
+            removed,
+            inserted,
+            later_turns,
+            spelling,
+            (wanted_block, waits),
+        )| Step {
             at,
             before_page_end,
             removed,
@@ -62,6 +71,7 @@ fn step() -> impl Strategy<Value = Step> {
             later_turns,
             spelling,
             wanted_block,
+            waits,
         },
     )
 }
@@ -139,7 +149,9 @@ pub fn check_against_whole_path(tokenizer: Tokenizer, cases: u32) -> usize {
         Config { cases, max_shrink_time: 20_000, source_file: Some(file!()), ..Config::default() };
     let result = TestRunner::new(config).run(&series, |(mut text, form, memo_bytes, steps)| {
         let encoder = Encoder::new(tokenizer.clone(), memo_bytes);
-        for step in steps {
+        let mut waiting = Vec::new();
+        let last = steps.len() - 1;
+        for (number, step) in steps.into_iter().enumerate() {
             step.edit(&mut text);
             let (kind, request) = step.request(form, &text);
             let plain = Body::parse(Kind::Tokenize, request.to_string().into()).unwrap();
@@ -147,18 +159,24 @@ pub fn check_against_whole_path(tokenizer: Tokenizer, cases: u32) -> usize {
                 .encode(&plain)
                 .ok()
                 .filter(|tokens| !tokens.is_empty() && !text.is_empty());
-            let prompt = Body::parse(kind, step.spell(request).into())
-                .and_then(|body| encoder.prompt(&body, &model, &namespace));
-            let Some(tokens) = expected else { continue };
-            let prompt = prompt.unwrap();
-            prop_assert!(namespace.root(&model).chain(&tokens).eq(prompt.keys().iter().copied()));
-            prop_assert_eq!(prompt.token_count(), tokens.len());
-            let (first, tail) = prompt.tail();
-            prop_assert!(tail == &tokens[first * BLOCK_TOKENS..]);
-            let block = step.wanted_block.index(prompt.keys().len() + 1);
-            prop_assert!(prompt.tokens_from(block) == tokens[block * BLOCK_TOKENS..]);
-            prop_assert!(prompt.all_tokens() == tokens);
-            hits.set(hits.get() + usize::from(first > 0 && !matches!(form, Form::Ids)));
+            let pending = Body::parse(kind, step.spell(request).into())
+                .and_then(|body| encoder.begin(&body, &model, &namespace));
+            waiting.extend(expected.map(|tokens| (pending.unwrap(), tokens, step.wanted_block)));
+            if step.waits && number < last {
+                continue;
+            }
+            for (pending, tokens, wanted_block) in waiting.drain(..).rev() {
+                let prompt = pending.finish().unwrap();
+                let keys = prompt.keys().iter().copied();
+                prop_assert!(namespace.root(&model).chain(&tokens).eq(keys));
+                prop_assert_eq!(prompt.token_count(), tokens.len());
+                let (first, tail) = prompt.tail();
+                prop_assert!(tail == &tokens[first * BLOCK_TOKENS..]);
+                let block = wanted_block.index(prompt.keys().len() + 1);
+                prop_assert!(prompt.tokens_from(block) == tokens[block * BLOCK_TOKENS..]);
+                prop_assert!(prompt.all_tokens() == tokens);
+                hits.set(hits.get() + usize::from(first > 0 && !matches!(form, Form::Ids)));
+            }
         }
         Ok(())
     });
@@ -255,11 +273,21 @@ fn only_the_end_of_a_known_prefix_is_tokenised_again() {
     let send = |tail: &str| {
         complete(&encoder, "m", &namespace, json!(prefix.clone() + &tail.repeat(5000)))
     };
-    for tail in [" one", " two"] {
+    // Each visit narrows the place where they part by one size of page.
+    for tail in [" one", " two", " four"] {
         send(tail);
     }
     let known_tokens = send(" three").tail().0 * BLOCK_TOKENS;
     assert!((12_000 - PAGE_BYTES / " word".len() - BLOCK_TOKENS..=12_000).contains(&known_tokens));
+}
+
+#[test]
+fn a_prompt_that_waited_uses_what_was_remembered_meanwhile() {
+    let (encoder, namespace) = (embedded_encoder(1 << 24), Namespace::new("t", ""));
+    let body = json!({"prompt": document("")}).to_string();
+    let body = Body::parse(Kind::Completion, body.into()).unwrap();
+    let pending = [(); 2].map(|()| encoder.begin(&body, &ModelSpec::light("m"), &namespace));
+    assert_eq!(pending.map(|it| was_remembered(&it.unwrap().finish().unwrap())), [false, true]);
 }
 
 #[test]
@@ -298,4 +326,32 @@ proptest! {
             .and_then(|body| ENCODER.prompt(&body, &ModelSpec::light("m"), &Namespace::new("t", "")));
         prop_assert_eq!(found.map(|prompt| prompt.all_tokens()), expected);
     }
+
+    /// `/tokenize` reads texts with the ordinary parser too.
+    #[test]
+    fn chats_with_odd_or_repeated_fields_are_read_and_refused_as_a_parser_would(
+        fields in prop::collection::vec((select(&["", "role", "content", "c\\u006fntent", "text", "name"][..]), json_value()), 0..3),
+        content in json_value(),
+        after in select(&["", r#","messages":[]"#, r#","x":{"content":"TEXT"}"#, r#","stop":"TEXT""#][..]),
+    ) {
+        static ENCODER: std::sync::LazyLock<Encoder> = std::sync::LazyLock::new(|| embedded_encoder(1 << 24));
+        let fields: String = fields.iter().map(|(key, value)| format!(r#","{key}" : {value}"#)).collect();
+        let json = format!(r#"{{"messages":[{{"role":"user","content":{content}{fields}}}]{after}}}"#);
+        let json = json.replace("TEXT", &r#"fn \"a\\\" b\n"#.repeat(9));
+        let expected = Body::parse(Kind::Tokenize, json.clone().into())
+            .and_then(|body| ENCODER.tokenizer().encode(&body));
+        let found = Body::parse(Kind::Chat, json.into())
+            .and_then(|body| ENCODER.prompt(&body, &ModelSpec::light("m"), &Namespace::new("t", "")));
+        prop_assert_eq!(found.map(|prompt| prompt.all_tokens()), expected);
+    }
+}
+
+fn json_value() -> impl Strategy<Value = String> {
+    let string = r#""(\\u00000|TEXT|TEXT|TEXT|a|\\u00e9|\\/|\\b){0,3}(|||||||\\ud800|\\q|\t)""#;
+    prop_oneof![
+        4 => string,
+        2 => string.prop_map(|text| format!(r#"[{{"type":"text","text":{text}}}]"#)),
+        1 => string.prop_map(|text| format!(r#"[{{"text":{text},"type":"text","text":"b"}}]"#)),
+        1 => Just("null".to_owned()),
+    ]
 }
