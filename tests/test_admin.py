@@ -6,16 +6,11 @@ import shutil
 import subprocess
 
 import pytest
-from clients import KEYS, complete, prompt_of, tokenize
-from cluster import ROOT, binary, eventually, request, up
+from clients import KEYS, complete, prompt_of, quillpath, tokenize
+from cluster import ROOT, eventually, request, up
 
 TOKEN = "an-admin-token-for-tests"
 needs_promtool = pytest.mark.skipif(not shutil.which("promtool"), reason="needs promtool")
-
-
-def quillpath(*arguments):
-    argv = [binary(), *map(str, arguments)]
-    return subprocess.run(argv, capture_output=True, text=True, timeout=60)
 
 
 def test_routers_explain_what_the_holders_really_have(cluster):
@@ -99,6 +94,11 @@ def test_status_reports_each_router_as_text_and_as_json(cluster, router):
     assert "router-0: ready" in text and "3 of 3 credited" in text and "acme" in text
 
 
+def test_status_says_when_it_has_reached_another_role(cluster):
+    ended = quillpath("status", "--admin", cluster.workers[0].admin)
+    assert ended.returncode == 1 and "only routers have /status" in ended.stderr
+
+
 def test_no_prompt_or_key_reaches_a_metric_log_or_command_line(cluster, router):
     complete(router, "a confidential prompt " * 100)
     complete(router, "a confidential prompt", n=2)
@@ -121,7 +121,22 @@ def test_every_metric_that_is_referred_to_exists(cluster, file):
     families = set(re.findall(r"^# TYPE (\w+)", served, re.MULTILINE))
     # The cluster has no engine to bridge.
     used = set(re.findall(r"\bquillpath_(?!bridge_)\w+", (ROOT / file).read_text()))
-    assert used and {re.sub("_(total|bucket|sum|count)$", "", name) for name in used} <= families
+    assert used and {re.sub("_(bucket|sum|count)$", "", name) for name in used} <= families
+
+
+def test_metrics_are_openmetrics_only_for_those_who_ask(router):
+    asking = {"accept": "application/openmetrics-text;version=1.0.0,text/plain;q=0.5"}
+    asked, plain = (request(f"{router.admin}/metrics", headers=h) for h in (asking, {}))
+    assert "openmetrics" in asked.headers["content-type"] and asked.text.endswith("# EOF\n")
+    assert plain.headers["content-type"].startswith("text/plain; version=0.0.4")
+
+
+@needs_promtool
+def test_promtool_finds_no_fault_with_any_role(cluster):
+    complete(cluster.routers[0], prompt_of("promtool", 100))
+    for node in (cluster.routers[0], cluster.workers[0], cluster.stores[0]):
+        metrics = node.call("/metrics").text
+        subprocess.run(["promtool", "check", "metrics"], input=metrics, text=True, check=True)
 
 
 @needs_promtool

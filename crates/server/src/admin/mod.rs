@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use axum::Router;
-use axum::http::{StatusCode, header};
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::from_fn_with_state;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
@@ -17,7 +17,7 @@ use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::Request;
 use hyper::body::Incoming;
-use prometheus_client::encoding::text::encode;
+use prometheus_client::encoding::{prometheus_text, text};
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use tower_service::Service;
@@ -40,7 +40,10 @@ const LIMITS: Limits = Limits {
 };
 /// For a request's body to arrive and be answered.
 const REQUEST_TIME: Duration = Duration::from_secs(30);
+const NO_SUCH_PATH: &str = "no such path here; only routers have /status and the live page, only \
+                            workers /reset_prefix_cache, and /test/ needs --test-hooks";
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const PROMETHEUS_TEXT: &str = "text/plain; version=0.0.4; charset=utf-8";
 
 /// Binds the node's admin address and serves it in the background.
 ///
@@ -59,9 +62,10 @@ pub async fn serve(
 
     let (registry, ready) = (Arc::new(registry), Arc::new(ready));
     let app = routes
-        .route("/metrics", get(async move || metrics(&registry)))
+        .route("/metrics", get(async move |headers| metrics(&registry, &headers)))
         .route("/live", get("live\n"))
         .route("/ready", get(async move || readiness(ready())))
+        .fallback(async || Failure(StatusCode::NOT_FOUND, NO_SUCH_PATH.into()))
         .layer(from_fn_with_state(guard, guard::check));
     tokio::spawn(http::serve(listener, None, LIMITS, Routes(app), std::future::pending::<()>()));
     Ok(())
@@ -106,10 +110,18 @@ pub fn registry() -> Registry {
     registry
 }
 
-fn metrics(registry: &Registry) -> Response {
-    let mut text = String::new();
-    encode(&mut text, registry).expect("writing to a string cannot fail");
-    ([(header::CONTENT_TYPE, OPEN_METRICS)], text).into_response()
+/// OpenMetrics goes only to those who ask. Other parsers, `promtool` among them, would take its
+/// counters for series without a type.
+fn metrics(registry: &Registry, headers: &HeaderMap) -> Response {
+    let accepted = headers.get(header::ACCEPT).and_then(|value| value.to_str().ok());
+    let mut body = String::new();
+    let (format, written) = if accepted.is_some_and(|types| types.contains("openmetrics-text")) {
+        (OPEN_METRICS, text::encode(&mut body, registry))
+    } else {
+        (PROMETHEUS_TEXT, prometheus_text::encode(&mut body, registry))
+    };
+    written.expect("writing to a string cannot fail");
+    ([(header::CONTENT_TYPE, format)], body).into_response()
 }
 
 fn readiness(is_ready: bool) -> (StatusCode, &'static str) {
