@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import json
 import os
+import shutil
 import subprocess
 import tempfile
 import time
@@ -104,11 +105,19 @@ class Cluster:
 
 @contextlib.contextmanager
 def up(
-    *flags: object, tenants: Mapping[str, str] | None = None, program: str | None = None
+    *flags: object,
+    tenants: Mapping[str, str] | None = None,
+    program: str | None = None,
+    unpack: Path | None = None,
 ) -> Iterator[Cluster]:
-    """Runs a cluster on free ports in a temporary folder. `tenants` maps names to keys."""
+    """Runs a cluster on free ports in a temporary folder, which starts as the archive `unpack`.
+
+    `tenants` maps names to keys.
+    """
     with tempfile.TemporaryDirectory(prefix="quillpath-") as name:
         folder = Path(name)
+        if unpack:
+            shutil.unpack_archive(unpack, folder)
         argv = [program or binary(), "up", "--dir", name, "--port", "0", *map(str, flags)]
         if tenants:
             entries = (f'[tenants.{name}]\nkeys = ["{key}"]\n' for name, key in tenants.items())

@@ -1,0 +1,65 @@
+"""A cluster's folder from an earlier release opens with every block.
+
+To add one to RELEASES, run this with its binary as QUILLPATH_BIN:
+
+    PYTHONPATH=bench .venv/bin/python tests/test_upgrade.py tests/releases/VERSION.tar.gz
+"""
+
+import os
+import signal
+import sys
+import tarfile
+import time
+from pathlib import Path
+
+import pytest
+from clients import KEYS, complete, expected, sources, text_of
+from cluster import up
+
+RELEASES = ["0.1.0"]
+FLAGS = ["--workers", 1, "--stores", 2, "--store-blocks", 10_000, "--profile", "light"]
+# A slow worker leaves the stores time to win their race against it, even on a busy machine.
+SLOW = ["--speed", 0.1]
+TRUNK = list(range(6 * 1024))
+# Whole chunks on both stores, a branch within a chunk, and another tenant with a salt.
+REQUESTS = [
+    (TRUNK, {}),
+    (TRUNK[:1504] + [7] * 320, {}),
+    (TRUNK[:480], {"tenant": "globex", "cache_salt": "pepper"}),
+]
+
+
+@pytest.mark.parametrize("release", RELEASES)
+def test_every_block_that_a_release_stored_is_held_and_passes_its_check(release):
+    archive = Path(__file__).parent / f"releases/{release}.tar.gz"
+    with up(*FLAGS, *SLOW, tenants=KEYS, unpack=archive) as cluster:
+        for store in cluster.stores:
+            assert "quillpath_store_disk_failures_total 0\n" in store.call("/metrics").text
+        for prompt, fields in REQUESTS:
+            tenant, salt = fields.get("tenant", "acme"), fields.get("cache_salt")
+            ranges = [r for s in cluster.stores for r in s.holders(tenant, prompt, cache_salt=salt)]
+            assert sum(r["to_block"] - r["from_block"] for r in ranges) == len(prompt) // 16
+            response = complete(cluster.routers[0], prompt, **fields)
+            assert text_of(response) == expected(prompt, **fields)
+            assert sources(response)["store"] > 0
+        assert (
+            "quillpath_worker_failed_checks_total 0\n" in cluster.workers[0].call("/metrics").text
+        )
+
+
+def record(archive):
+    """One store ends cleanly. The other is killed, which leaves its blocks in its log."""
+    with up(*FLAGS, tenants=KEYS) as cluster:
+        for prompt, fields in REQUESTS:
+            text_of(complete(cluster.routers[0], prompt, **fields))
+        time.sleep(2)
+        for store, ending in zip(cluster.stores, [signal.SIGTERM, signal.SIGKILL], strict=True):
+            os.kill(store.pid, ending)
+        time.sleep(2)
+        with tarfile.open(archive, "w:gz") as tar:
+            for name in ["cluster.secret", "block.secret", "stores"]:
+                tar.add(cluster.folder / name, name)
+
+
+if __name__ == "__main__":
+    record(sys.argv[1])
