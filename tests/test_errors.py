@@ -1,10 +1,8 @@
 """Mistakes get an error that names their cause."""
 
-import subprocess
-
 import pytest
-from clients import KEYS, bearer, complete
-from cluster import binary, eventually, request
+from clients import KEYS, bearer, complete, quillpath
+from cluster import eventually, request, up
 
 
 @pytest.mark.parametrize(
@@ -27,15 +25,24 @@ def test_a_bad_request_is_told_its_cause(router, body, headers, status, cause):
     assert cause in response.json()["error"]["message"]
 
 
-def failure(*argv):
-    run = subprocess.run([binary(), *map(str, argv)], capture_output=True, text=True, timeout=60)
+def failure(*argv, **variables):
+    run = quillpath(*argv, **variables)
     assert run.returncode != 0
     return run.stderr
 
 
-@pytest.mark.parametrize("flag", ["--wrokers=2", "--workers=many", "--speed=0", "--profile=huge"])
+@pytest.mark.parametrize("flag", ["--wrokers=2", "--workers=many", "--profile=huge", "--model="])
 def test_a_bad_flag_is_named(tmp_path, flag):
     assert flag.split("=")[0] in failure("up", "--dir", tmp_path, flag)
+
+
+def test_a_bad_variable_is_named(tmp_path):
+    assert "QUILLPATH_WORKERS" in failure("up", "--dir", tmp_path, WORKERS="many")
+
+
+@pytest.mark.parametrize("address", ["127.0.0.1", "http://127.0.0.1:8002"])
+def test_a_store_refuses_a_router_address_that_could_never_be_dialled(tmp_path, address):
+    assert "HOST:PORT" in failure("store", "--name", "s", "--data", tmp_path, "--routers", address)
 
 
 def test_a_bad_tenants_file_is_named_with_its_line_and_without_its_keys(tmp_path):
@@ -48,11 +55,19 @@ def test_a_bad_tenants_file_is_named_with_its_line_and_without_its_keys(tmp_path
     assert "sk-secret" not in message
 
 
-def test_a_new_tenant_is_served_without_a_restart_and_no_key_is_logged(cluster, router):
-    with (cluster.folder / "tenants.toml").open("a") as tenants:
-        tenants.write('[tenants.initech]\nkeys = ["sk-initech-1"]\n')
-    newcomer = {"authorization": "Bearer sk-initech-1"}
-    eventually(lambda: complete(router, "a", headers=newcomer).status == 200, "the reload")
-    logs = "".join(log.read_text() for log in cluster.folder.rglob("*.log"))
-    assert "reloaded the tenants file" in logs
-    assert not any(key in logs for key in [*KEYS.values(), "sk-initech-1"])
+def test_tenants_change_without_a_restart_and_a_bad_file_changes_nothing():
+    with up("--workers", 1, "--stores", 0, "--profile", "light", tenants=KEYS) as cluster:
+        tenants, log = cluster.folder / "tenants.toml", cluster.folder / "logs/router-0.log"
+
+        def status(key):
+            headers = {"authorization": f"Bearer {key}"}
+            return complete(cluster.routers[0], "a", headers=headers).status
+
+        tenants.write_text('[tenants.initech]\nkeys = "sk-initech-1"\n')
+        eventually(lambda: "line 2" in log.read_text(), "the complaint")
+        assert (status(KEYS["acme"]), status("sk-initech-1")) == (200, 401)
+        tenants.write_text('[tenants.initech]\nkeys = ["sk-initech-1"]\n')
+        eventually(lambda: status("sk-initech-1") == 200, "the reload")
+        assert status(KEYS["acme"]) == 401
+        assert "reloaded the tenants file" in log.read_text()
+        assert not any(key in log.read_text() for key in [*KEYS.values(), "sk-initech-1"])

@@ -7,6 +7,7 @@ import subprocess
 import time
 
 import pytest
+from clients import quillpath
 from cluster import binary, eventually, up
 
 SMALL = ["--routers", 2, "--workers", 2, "--profile", "light", "--blocks-per-worker", 20_000]
@@ -85,8 +86,16 @@ def test_an_interrupted_warm_up_gives_the_workers_their_own_speed_back(small):
     assert step["extra_wait"]["p50"] > -0.011
 
 
-def test_the_demo_ends_by_itself_and_shows_a_saving():
-    text = subprocess.check_output([binary(), "demo"], stdin=subprocess.DEVNULL, text=True)
-    assert "live page is at http://" in text
-    assert " 0 wrong" in text
-    assert "Routing saved" in text
+def test_a_run_that_fails_keeps_the_earlier_report(tmp_path):
+    report = tmp_path / "report.html"
+    report.write_text("earlier")
+    assert quillpath("load", "--cluster", tmp_path, "--report", report).returncode == 1
+    assert report.read_text() == "earlier"
+
+
+def test_the_demo_ends_by_itself_and_shows_a_saving_whatever_variables_are_set():
+    demo = quillpath("demo", TENANTS="meant-for-another-cluster.toml")
+    assert demo.returncode == 0, demo.stderr
+    assert "live page is at http://" in demo.stdout
+    assert " 0 wrong" in demo.stdout
+    assert "Routing saved" in demo.stdout

@@ -13,7 +13,7 @@ from urllib.parse import urlsplit
 from urllib.request import urlopen
 
 import pytest
-from clients import complete, expected, prompt_of, sources, text_of
+from clients import complete, expected, prompt_of, quillpath, sources, text_of
 from cluster import binary, eventually, request, up
 
 SMALL = ["--profile", "light", "--workers", 2, "--store-blocks", 10_000]
@@ -147,12 +147,21 @@ def test_the_limit_on_open_files_is_raised_or_else_named(tmp_path):
 
 def test_variables_stand_in_for_flags_and_flags_win(tmp_path):
     variables = {"QUILLPATH_STORES": "0", "QUILLPATH_WORKERS": "9", "QUILLPATH_TEST_HOOKS": "1"}
+    variables["QUILLPATH_TENANTS"] = ""
     with launched(command(tmp_path), env=os.environ | variables | {"QUILLPATH_LOG_FORMAT": "json"}):
         nodes = nodes_in(tmp_path)
     assert [node["role"] for node in nodes] == ["router", "worker", "worker"]
     assert "--test-hooks" in nodes[1]["argv"]
     lines = Path(nodes[0]["log"]).read_text().splitlines()
     assert lines and all("level" in json.loads(line) for line in lines)
+
+
+def test_a_flag_wins_over_the_variable_of_a_flag_that_it_excludes(cluster):
+    admin = cluster.routers[1].admin
+    one = quillpath("status", "--json", "--admin", admin, DIR=cluster.folder)
+    both = quillpath("status", "--json", "--dir", cluster.folder, ADMIN=admin)
+    names = [[json.loads(line)["name"] for line in run.stdout.splitlines()] for run in (one, both)]
+    assert names == [["router-1"], ["router-0", "router-1"]]
 
 
 def test_clusters_started_at_once_share_no_port_and_use_no_ephemeral_one(tmp_path):
@@ -206,3 +215,4 @@ def test_tls_reaches_every_node_through_variables(tmp_path, monkeypatch):
             assert json.load(response)["choices"][0]["text"] == expected(
                 [1, 2, 3], tenant="default"
             )
+        assert "TLS" in quillpath("load", "--cluster", cluster.folder).stderr

@@ -1,46 +1,86 @@
-//! What a warm-up asks of the workers' admin API.
+//! A client of the nodes' admin API, and what a warm-up asks of the workers.
 
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use http_body_util::{BodyExt, Full, Limited};
-use hyper::Method;
-use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
+use hyper::header::{AUTHORIZATION, HeaderValue};
+use hyper::{Method, Request};
 use hyper_util::client::legacy::Client;
 use hyper_util::rt::TokioExecutor;
 
-use crate::client::{Http, bearer};
+use crate::client::{Http, bearer, error_message};
 use crate::target::Target;
 
 const TIMEOUT: Duration = Duration::from_secs(10);
+const LARGEST_REPLY: usize = 64 << 20;
 const AT_ONCE: usize = 64;
 const BLOCKS_GAUGE: &str = "quillpath_worker_blocks ";
 
-pub struct Workers {
+pub struct AdminClient {
     http: Http<Full<Bytes>>,
-    admins: Vec<String>,
     authorization: Option<HeaderValue>,
+}
+
+impl AdminClient {
+    pub fn new(token_file: Option<&Path>) -> anyhow::Result<Self> {
+        let authorization = token_file.map(|path| {
+            let cause = || format!("cannot use --admin-token-file {}", path.display());
+            bearer(std::fs::read_to_string(path).with_context(cause)?.trim()).with_context(cause)
+        });
+        // Idle connections to a thousand nodes would only use up files.
+        let http = Client::builder(TokioExecutor::new()).pool_max_idle_per_host(0).build_http();
+        Ok(Self { http, authorization: authorization.transpose()? })
+    }
+
+    /// The body of a successful `GET` of `path` from the admin API at the URL `admin`.
+    pub async fn get(&self, admin: &str, path: &str) -> anyhow::Result<Bytes> {
+        self.call(Method::GET, admin, path, "").await
+    }
+
+    async fn call(
+        &self,
+        method: Method,
+        admin: &str,
+        path: &str,
+        body: &str,
+    ) -> anyhow::Result<Bytes> {
+        let url = format!("{}{path}", admin.trim_end_matches('/'));
+        let mut request = Request::builder().method(&method).uri(&url);
+        if let Some(authorization) = &self.authorization {
+            request = request.header(AUTHORIZATION, authorization);
+        }
+        let exchange = async {
+            let response = self.http.request(request.body(body.to_owned().into())?).await?;
+            let (head, body) = response.into_parts();
+            let body = Limited::new(body, LARGEST_REPLY).collect().await;
+            let body = body.map_err(anyhow::Error::from_boxed)?.to_bytes();
+            ensure!(head.status.is_success(), "{}: {}", head.status, error_message(&body));
+            Ok(body)
+        };
+        let reply = tokio::time::timeout(TIMEOUT, exchange).await;
+        reply.context("no answer in time").flatten().with_context(|| format!("{method} {url}"))
+    }
+}
+
+pub struct Workers {
+    client: AdminClient,
+    admins: Vec<String>,
 }
 
 impl Workers {
     pub fn new(target: &Target) -> anyhow::Result<Self> {
-        let authorization = target.admin_token_file.as_ref().map(|path| {
-            let token = std::fs::read_to_string(path);
-            bearer(token.with_context(|| format!("cannot read {}", path.display()))?.trim())
-        });
-        Ok(Self {
-            http: Client::builder(TokioExecutor::new()).pool_max_idle_per_host(0).build_http(),
-            admins: target.worker_admins.clone(),
-            authorization: authorization.transpose()?,
-        })
+        let client = AdminClient::new(target.admin_token_file.as_deref())?;
+        Ok(Self { client, admins: target.worker_admins.clone() })
     }
 
     /// Returns how many workers took it. Those without `--test-hooks` do not.
     pub async fn set_speed(&self, speed: f64) -> usize {
         let body = serde_json::json!({ "speed": speed }).to_string();
-        self.ask_all(Method::POST, "/test/speed", body).await.iter().flatten().count()
+        self.ask_all(Method::POST, "/test/speed", &body).await.iter().flatten().count()
     }
 
     /// The blocks in the emptiest fast tier, if every worker says how many it holds.
@@ -50,29 +90,13 @@ impl Workers {
             let mut lines = str::from_utf8(&metrics).ok()?.lines();
             lines.find_map(|line| line.strip_prefix(BLOCKS_GAUGE)?.parse::<f64>().ok())
         };
-        let replies = self.ask_all(Method::GET, "/metrics", String::new()).await;
+        let replies = self.ask_all(Method::GET, "/metrics", "").await;
         replies.into_iter().map(blocks).collect::<Option<Vec<_>>>()?.into_iter().reduce(f64::min)
     }
 
-    async fn ask_all(
-        &self,
-        method: Method,
-        path: &str,
-        body: String,
-    ) -> Vec<anyhow::Result<Bytes>> {
-        let ask = async |admin: &String| {
-            let mut head = hyper::Request::builder().method(&method).uri(format!("{admin}{path}"));
-            if let Some(authorization) = &self.authorization {
-                head = head.header(AUTHORIZATION, authorization);
-            }
-            let message =
-                head.header(CONTENT_TYPE, "application/json").body(body.clone().into())?;
-            let response = self.http.request(message).await?;
-            ensure!(response.status().is_success(), "{}", response.status());
-            let body = Limited::new(response.into_body(), 16 << 20).collect().await;
-            Ok(body.map_err(anyhow::Error::from_boxed)?.to_bytes())
-        };
-        let in_time = async |admin| tokio::time::timeout(TIMEOUT, ask(admin)).await?;
-        stream::iter(&self.admins).map(in_time).buffer_unordered(AT_ONCE).collect().await
+    async fn ask_all(&self, method: Method, path: &str, body: &str) -> Vec<anyhow::Result<Bytes>> {
+        let calls =
+            self.admins.iter().map(|admin| self.client.call(method.clone(), admin, path, body));
+        stream::iter(calls).buffer_unordered(AT_ONCE).collect().await
     }
 }

@@ -17,14 +17,15 @@ mod trace;
 mod traffic;
 pub mod workload;
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::Write;
-use std::path::PathBuf;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Context, ensure};
 
+pub use crate::admin::AdminClient;
 pub use crate::args::{Args, EXAMPLES};
 pub use crate::report::Report;
 use crate::report::Run;
@@ -33,23 +34,22 @@ pub use crate::trace::Trace;
 
 /// `quillpath load`. It fails on a wrong answer, and outside a search on a failed request.
 pub async fn run(args: Args, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
-    // Made first, so that a bad path does not cost a whole run.
-    let create = |path: &PathBuf| {
-        File::create(path).with_context(|| format!("cannot write {}", path.display()))
-    };
-    let records = args.records.as_ref().map(create).transpose()?;
-    let html = args.report.as_ref().map(create).transpose()?;
+    // Tried first, so that a bad path does not cost a whole run. A run that fails keeps old files.
+    let cannot_write = |path: &Path| format!("cannot write {}", path.display());
+    for path in args.records.iter().chain(&args.report) {
+        File::options().create(true).append(true).open(path).with_context(|| cannot_write(path))?;
+    }
 
     let run = record(args.clone(), stop).await?;
-    if let Some(mut file) = records {
-        file.write_all(&run.to_bytes()).context("cannot write --records")?;
+    if let Some(path) = &args.records {
+        fs::write(path, run.to_bytes()).with_context(|| cannot_write(path))?;
     }
     let report = Report::of(run);
+    if let Some(path) = &args.report {
+        fs::write(path, report.html()?).with_context(|| cannot_write(path))?;
+    }
     let text = if args.json { serde_json::to_string(&report)? } else { report.to_string() };
     writeln!(std::io::stdout(), "{text}")?;
-    if let Some(mut file) = html {
-        file.write_all(report.html()?.as_bytes()).context("cannot write --report")?;
-    }
     ensure!(report.wrong == 0, "{} answers were wrong", report.wrong);
     ensure!(args.search || report.failures.is_empty(), "some requests failed");
     Ok(())

@@ -51,6 +51,11 @@ impl Fleet {
         75_000.0 * self.speed
     }
 
+    /// Requests a second, at the intended fleet's 40,000 for 2,400 workers.
+    pub fn design_rate(&self) -> f64 {
+        16.7 * f64::from(self.workers) * self.speed
+    }
+
     /// Tokens that fit in the fast memory of all workers together.
     pub fn fast_tokens(&self) -> u64 {
         u64::from(self.workers) * u64::from(self.blocks_per_worker) * BLOCK_TOKENS as u64

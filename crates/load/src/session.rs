@@ -164,11 +164,9 @@ impl<'a> Session<'a> {
             (None, Some(rate)) => Search::climbing(rate, self.traffic.expected_ceiling()),
             (None, None) => Search::below(self.traffic.expected_ceiling()),
         });
-        // A burst takes a third of a step, and needs longer to show its effect.
-        let short_share = if self.args.workload.has_burst() { 0.4 } else { 0.2 };
         while let Some(going) = search {
             let trial = going.trial();
-            let share = if trial.is_whole { 1.0 } else { short_share };
+            let share = if trial.is_whole { 1.0 } else { self.args.workload.short_step_share() };
             let duration = self.traffic.duration(trial.rate).mul_f64(share);
             let summary = self.step(trial.rate, duration, true)?;
             search = going.after(summary.is_promising());

@@ -47,6 +47,8 @@ impl Target {
 
         let urls = or_found(args.url, nodes.iter().filter_map(|node| node.url.clone()).collect());
         ensure!(!urls.is_empty(), "name the routers with --cluster DIR or --url URL");
+        let is_plain = urls.iter().all(|url| url.starts_with("http://"));
+        ensure!(is_plain, "the cluster's routers serve HTTPS, and load does not speak TLS");
         let worker_admins =
             or_found(args.worker_admin, with_role("worker").map(|n| n.admin.clone()).collect());
         let workers = args.workers.unwrap_or(worker_admins.len() as u32);

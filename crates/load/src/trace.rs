@@ -9,12 +9,14 @@ use anyhow::{Context, anyhow, bail, ensure};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use quillpath_core::{MAX_OUTPUT_TOKENS, MAX_PROMPT_TOKENS, Tenant};
 use serde::Deserialize;
-use serde_json::Number;
+use serde_json::{Number, Value};
 
 use crate::{Request, Segment, mix};
 
 /// Tokens that one of Mooncake's hash ids stands for.
 const HASH_TOKENS: u32 = 512;
+/// The length of a trace whose requests all have the same time.
+const SHORTEST: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Trace {
@@ -26,7 +28,7 @@ pub struct Trace {
 #[derive(Deserialize)]
 #[serde(expecting = "one request as a JSON object")]
 struct Line {
-    timestamp: Option<f64>,
+    timestamp: Option<Milliseconds>,
     tenant: Option<String>,
     segments: Option<Vec<(Id, Count)>>,
     input_length: Option<Count>,
@@ -37,34 +39,53 @@ struct Line {
 
 /// Any 64-bit integer, signed or not.
 #[derive(Clone, Copy, Deserialize)]
-#[serde(try_from = "Number")]
+#[serde(try_from = "Value")]
 struct Id(u64);
 
 #[derive(Deserialize)]
-#[serde(try_from = "Number")]
+#[serde(try_from = "Value")]
 struct Count(u32);
 
-impl TryFrom<Number> for Id {
+#[derive(Deserialize)]
+#[serde(try_from = "Value")]
+struct Milliseconds(Duration);
+
+impl TryFrom<Value> for Id {
     type Error = String;
 
-    fn try_from(number: Number) -> Result<Self, String> {
-        whole(&number)
-            .map(|id| Self(id as u64))
-            .ok_or_else(|| format!("the id {number} is not an integer"))
+    fn try_from(value: Value) -> Result<Self, String> {
+        let id = whole(&value).map(|id| Self(id as u64));
+        id.ok_or_else(|| format!("the id {value} is not an integer"))
     }
 }
 
-impl TryFrom<Number> for Count {
+impl TryFrom<Value> for Count {
     type Error = String;
 
-    fn try_from(number: Number) -> Result<Self, String> {
-        let count = whole(&number).and_then(|count| count.try_into().ok());
-        count.map(Self).ok_or_else(|| format!("{number} is not a count of tokens"))
+    fn try_from(value: Value) -> Result<Self, String> {
+        let count = whole(&value).and_then(|count| count.try_into().ok());
+        count.map(Self).ok_or_else(|| format!("{value} is not a count of tokens"))
     }
+}
+
+impl TryFrom<Value> for Milliseconds {
+    type Error = String;
+
+    fn try_from(value: Value) -> Result<Self, String> {
+        let time = number(&value).and_then(|ms| ms.as_f64()).filter(|ms| (0.0..1e19).contains(ms));
+        time.map(|ms| Self(Duration::from_secs_f64(ms / 1e3)))
+            .ok_or_else(|| format!("`timestamp` must be milliseconds from 0 to 1e19, not {value}"))
+    }
+}
+
+/// Databases and JavaScript write 64-bit integers as strings.
+fn number(value: &Value) -> Option<Number> {
+    value.as_str().map_or_else(|| value.as_number().cloned(), |text| text.parse().ok())
 }
 
 /// Data frames write 6000 as 6000.0. Past 2^53, such a number has lost digits.
-fn whole(number: &Number) -> Option<i128> {
+fn whole(value: &Value) -> Option<i128> {
+    let number = number(value)?;
     let exact = number.as_f64().filter(|x| x.fract() == 0.0 && x.abs() < 2f64.powi(53));
     number.as_i128().or(exact.map(|x| x as i128))
 }
@@ -102,6 +123,11 @@ impl Trace {
         timed.sort_by_key(|request| request.at);
         let first = timed.first().context("it has no timed requests")?.at;
         timed.iter_mut().for_each(|request| request.at -= first);
+        // Without gaps to stretch, --rate would send all at once and report the rate that it was given.
+        if timed.iter().all(|request| request.at.is_zero()) {
+            let gap = SHORTEST.div_f64(timed.len() as f64);
+            timed.iter_mut().zip(0..).for_each(|(request, index)| request.at = index * gap);
+        }
         Ok(Self { warm_up, timed })
     }
 
@@ -109,7 +135,7 @@ impl Trace {
     pub fn duration(&self) -> Duration {
         let count = self.timed.len() as f64;
         let last = self.timed[self.timed.len() - 1].at.as_secs_f64();
-        let seconds = (last * count / (count - 1.0).max(1.0)).max(0.001);
+        let seconds = (last * count / (count - 1.0).max(1.0)).max(SHORTEST.as_secs_f64());
         // A minute's recording ends just short of 60 s, and is still a minute's.
         let whole = seconds.ceil();
         Duration::from_secs_f64(if whole <= seconds * 1.01 { whole } else { seconds })
@@ -120,9 +146,7 @@ impl Line {
     fn into_request(self, number: u64, is_warm_up: bool) -> anyhow::Result<Request> {
         let at = match self.timestamp {
             _ if is_warm_up => Duration::ZERO,
-            Some(milliseconds) => Duration::try_from_secs_f64(milliseconds / 1e3)
-                .ok()
-                .context("`timestamp` must be milliseconds from zero up")?,
+            Some(Milliseconds(at)) => at,
             None => bail!("missing field `timestamp`"),
         };
         let mut segments = match (self.segments, self.hash_ids, self.input_length) {
@@ -197,11 +221,29 @@ mod tests {
     }
 
     #[test]
+    fn numbers_may_be_quoted() {
+        let line =
+            r#"{"timestamp": 1.5, "segments": [[18446744073709551615, 9]], "output_length": 2}"#;
+        let quoted = r#"{"timestamp": "1.5", "segments": [["18446744073709551615", "9"]], "output_length": "2"}"#;
+        assert_eq!(open(quoted).unwrap(), open(line).unwrap());
+    }
+
+    #[test]
+    fn requests_that_all_have_one_time_are_spread_so_that_a_rate_can_stretch_them() {
+        let trace = open(format!("{OURS}\n").repeat(4)).unwrap();
+        let shares =
+            trace.timed.iter().map(|request| request.at.div_duration_f64(trace.duration()));
+        assert_eq!(shares.collect::<Vec<_>>(), [0.0, 0.25, 0.5, 0.75]);
+    }
+
+    #[test]
     fn a_mistake_is_named_with_its_line() {
         for (from, to, cause) in [
             ("600", "6000", "needs 12 `hash_ids`"),
             ("600", "600.5", "not a count"),
             ("10", "-1", "`timestamp`"),
+            ("10", "1.7e22", "`timestamp`"),
+            ("10", r#""n/a""#, "`timestamp`"),
             ("5", "0", "`output_length`"),
             ("hash_ids", "hashes", "expected either"),
             ("}", "", "column"),

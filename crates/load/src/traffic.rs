@@ -10,9 +10,6 @@ use crate::trace::Trace;
 use crate::workload::Workload;
 use crate::{Fleet, Request, mix};
 
-/// The requests a second that a worker of the intended fleet serves: 40,000 over 2,400.
-const DESIGN_RATE: f64 = 16.7;
-
 #[derive(Clone)]
 enum Source {
     Workload(Box<Workload>),
@@ -57,7 +54,7 @@ impl Traffic {
 
     pub fn default_rate(&self) -> f64 {
         match &self.source {
-            Source::Workload(_) => DESIGN_RATE * f64::from(self.fleet.workers) * self.fleet.speed,
+            Source::Workload(_) => self.fleet.design_rate(),
             Source::Trace { trace, .. } => {
                 trace.timed.len() as f64 / trace.duration().as_secs_f64()
             }

@@ -5,10 +5,11 @@ use std::io::{ErrorKind, Write};
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
+use quillpath_load::AdminClient;
 use quillpath_server::router::admin::{NodeStatus, Status};
 use quillpath_server::router::metrics::Traffic;
 
-use crate::client::AdminClient;
+use crate::client::router_status;
 use crate::up;
 
 pub const EXAMPLES: &str = "\
@@ -28,7 +29,7 @@ pub struct Args {
     admin: String,
 
     /// Ask every router that `quillpath up` started in this folder instead
-    #[arg(long)]
+    #[arg(long, conflicts_with = "admin")]
     dir: Option<PathBuf>,
 
     /// File with the admin API's bearer token
@@ -49,7 +50,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     };
     let mut problems = Vec::new();
     for admin in &routers {
-        let status = match client.status(admin).await {
+        let status = match router_status(&client, admin).await {
             Ok(status) => status,
             Err(error) => {
                 problems.push(format!("{error:#}"));

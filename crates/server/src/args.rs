@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
+use clap::builder::NonEmptyStringValueParser;
 use quillpath_core::model::{DEFAULT_NAME, ModelSpec};
 
 use crate::link::LinkArgs;
@@ -28,7 +29,7 @@ pub struct NodeArgs {
 #[derive(Clone, Debug, clap::Args)]
 pub struct ModelArgs {
     /// The name by which clients ask for the model
-    #[arg(long, default_value = DEFAULT_NAME)]
+    #[arg(long, default_value = DEFAULT_NAME, value_parser = NonEmptyStringValueParser::new())]
     pub model: String,
 
     /// What the stand-in model costs
@@ -79,6 +80,18 @@ pub fn node_name(text: &str) -> Result<String, &'static str> {
         Ok(text.to_owned())
     } else {
         Err("a name is 1 to 128 letters, digits, hyphens, underscores and dots")
+    }
+}
+
+/// Parses another node's address. A name is resolved when it is dialled.
+pub fn host_and_port(text: &str) -> Result<String, &'static str> {
+    match text.rsplit_once(':') {
+        Some((host, port))
+            if !host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok() =>
+        {
+            Ok(text.into())
+        }
+        _ => Err("expected HOST:PORT, such as router.example:8002"),
     }
 }
 

@@ -25,7 +25,7 @@ impl Tenants {
     /// Without a file, every key is its own tenant.
     pub fn open(path: Option<&Path>) -> anyhow::Result<Self> {
         let Some(path) = path else { return Ok(Self { file: None }) };
-        let keys = parse_file(path, std::fs::read_to_string(path).map_err(|e| e.to_string()))?;
+        let keys = parse_file(path, std::fs::read(path).map_err(|e| e.to_string()))?;
         Ok(Self { file: Some((path.to_owned(), RwLock::new(keys))) })
     }
 
@@ -47,12 +47,12 @@ impl Tenants {
         let mut last_read = None;
         loop {
             tokio::time::sleep(RELOAD_INTERVAL).await;
-            let text = tokio::fs::read_to_string(path).await.map_err(|e| e.to_string());
-            if last_read.as_ref() == Some(&text) {
+            let bytes = tokio::fs::read(path).await.map_err(|e| e.to_string());
+            if last_read.as_ref() == Some(&bytes) {
                 continue;
             }
-            last_read = Some(text.clone());
-            match parse_file(path, text) {
+            last_read = Some(bytes.clone());
+            match parse_file(path, bytes) {
                 Ok(new) if new == *keys.read() => {}
                 Ok(new) => {
                     tracing::info!(keys = new.len(), "reloaded the tenants file");
@@ -68,11 +68,11 @@ fn hash(key: &[u8]) -> KeyHash {
     Sha256::digest(key).into()
 }
 
-fn parse_file(path: &Path, text: Result<String, String>) -> anyhow::Result<Keys> {
-    text.map_err(|error| anyhow!(error))
-        .and_then(|text| {
-            parse(&text).map_err(|Fault { offset, problem }| {
-                let line = 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
+fn parse_file(path: &Path, read: Result<Vec<u8>, String>) -> anyhow::Result<Keys> {
+    read.map_err(|error| anyhow!(error))
+        .and_then(|bytes| {
+            parse(&bytes).map_err(|Fault { offset, problem }| {
+                let line = 1 + bytes.iter().take(offset).filter(|&&byte| byte == b'\n').count();
                 anyhow!("line {line}: {problem}")
             })
         })
@@ -89,7 +89,11 @@ fn fault<T>(at: &Spanned<T>, problem: &str) -> Fault {
     Fault { offset: at.span().start, problem: problem.to_owned() }
 }
 
-fn parse(text: &str) -> Result<Keys, Fault> {
+fn parse(bytes: &[u8]) -> Result<Keys, Fault> {
+    let text = str::from_utf8(bytes).map_err(|error| Fault {
+        offset: error.valid_up_to(),
+        problem: "TOML must be saved as UTF-8, and this is not".to_owned(),
+    })?;
     let file = DeTable::parse(text).map_err(|error| Fault {
         offset: error.span().map_or(0, |span| span.start),
         problem: error.message().to_owned(),
@@ -142,7 +146,7 @@ fn is_sendable(key: &str) -> bool {
 mod tests {
     use super::*;
 
-    fn open(text: &str) -> anyhow::Result<Tenants> {
+    fn open(text: impl AsRef<[u8]>) -> anyhow::Result<Tenants> {
         let file = tempfile::NamedTempFile::new()?;
         std::fs::write(&file, text)?;
         Tenants::open(Some(file.path()))
@@ -162,6 +166,12 @@ mod tests {
         let tenants = Tenants::open(None).unwrap();
         assert_eq!(tenants.identify(Some(b"abc")), Some(Tenant::new("ba7816bf8f01cfea")));
         assert_eq!(tenants.identify(None), Some(Tenant::new("default")));
+    }
+
+    #[test]
+    fn another_encoding_is_named_with_its_line() {
+        let error = open(b"[tenants.a]\nkeys = []\n# M\xfcnchen").err().unwrap();
+        assert!(format!("{error:#}").contains("line 3: TOML must be saved as UTF-8"), "{error:#}");
     }
 
     #[test]

@@ -25,6 +25,7 @@ use tokio::time::timeout;
 
 pub use self::accounts::{Accounts, bearer};
 use self::reply::Reply;
+pub use self::reply::error_message;
 use crate::check::Answer;
 use crate::spelling::Spelling;
 use crate::{Request, mix};
@@ -253,7 +254,7 @@ async fn rejection(response: Response<Incoming>) -> Ending {
         return Ending::Refused { retry_after: Duration::from_millis(retry_after.unwrap_or(500)) };
     }
     let body = body.map(|body| body.to_bytes()).unwrap_or_default();
-    Ending::Failed(format!("{status}: {}", reply::error_message(&body)))
+    Ending::Failed(format!("{status}: {}", error_message(&body)))
 }
 
 /// A body of known length that is written from its slices, with no copy.

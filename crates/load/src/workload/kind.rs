@@ -73,6 +73,12 @@ impl Kind {
         matches!(self, Self::FlashCrowd | Self::Invalidation | Self::NoisyTenant)
     }
 
+    /// The length of a search's short steps, as a share of a whole one. A burst takes a third of a
+    /// step, and needs longer to show its effect.
+    pub fn short_step_share(self) -> f64 {
+        if self.has_burst() { 0.4 } else { 0.2 }
+    }
+
     pub(super) fn shape(self) -> Shape {
         match self {
             Self::Agents => Shape {

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
 use clap::value_parser;
-use quillpath_server::args::{ModelArgs, node_name, positive};
+use quillpath_server::args::{ModelArgs, host_and_port, node_name, positive};
 
 pub const EXAMPLES: &str = "\
 Examples:
@@ -130,13 +130,6 @@ fn host(text: &str) -> Result<String, &'static str> {
         return Ok(text.to_owned());
     }
     node_name(text).or(Err("expected a host name or IP address, with no port"))
-}
-
-fn host_and_port(text: &str) -> Result<String, &'static str> {
-    match text.rsplit_once(':') {
-        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(text.into()),
-        _ => Err("expected HOST:PORT, such as router.example:8002"),
-    }
 }
 
 fn port_range(text: &str) -> Result<RangeInclusive<u16>, &'static str> {

@@ -12,15 +12,15 @@ use std::io::Write;
 use std::time::{Duration, Instant};
 
 use anyhow::{anyhow, bail, ensure};
+use quillpath_load::AdminClient;
 use quillpath_prompt::Tokenizer;
-use quillpath_server::shutdown;
 use quillpath_server::tenants::Tenants;
+use quillpath_server::{admin, shutdown};
 
 pub use args::{Args, EXAMPLES};
 pub use folder::{Node, Role, router_admins};
 
 use crate::cli::{Cli, Command};
-use crate::client::AdminClient;
 use children::{Children, log_excerpt};
 use folder::Folder;
 use ports::Ports;
@@ -144,6 +144,7 @@ fn check(args: &Args) -> anyhow::Result<()> {
         args.workers == 0 || hosts.join.is_empty() || hosts.block_secret_file.is_some(),
         "workers that --join need the --block-secret-file of the cluster's other workers"
     );
+    hosts.admin_token_file.as_deref().map(admin::read_token).transpose()?;
     Tenants::open(args.tenants.as_deref())?;
     Tokenizer::load(args.model.tokenizer.as_deref())?;
     capacity::check_open_files(args)?;

@@ -4,11 +4,12 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use anyhow::bail;
+use quillpath_load::AdminClient;
 use tokio::time::{Instant, sleep};
 
 use super::children::log_excerpt;
 use super::{Node, Role};
-use crate::client::AdminClient;
+use crate::client::router_status;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 const WARNING_INTERVAL: Duration = Duration::from_secs(15);
@@ -38,7 +39,7 @@ pub async fn wait(nodes: &[Node], client: &AdminClient, limit: Duration) -> anyh
 async fn check(node: &Node, holders: &[&Node], client: &AdminClient) -> anyhow::Result<()> {
     client.get(&node.admin, "/ready").await?;
     if node.role == Role::Router {
-        let status = client.status(&node.admin).await?;
+        let status = router_status(client, &node.admin).await?;
         let credited: HashSet<&str> =
             status.nodes.iter().filter(|known| known.credited).map(|known| &*known.name).collect();
         if let Some(missing) = holders.iter().find(|holder| !credited.contains(&*holder.name)) {

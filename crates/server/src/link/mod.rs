@@ -23,7 +23,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
-use tracing::warn;
+use tracing::{info, warn};
 
 pub use self::channel::{Closed, Frame, MAX_BACKLOG_BYTES, Receiver, STALL_LIMIT, Sender};
 use self::handshake::{Credentials, Proved, Side};
@@ -145,10 +145,11 @@ impl Network {
     pub async fn listen<Out, In>(&self) -> Result<Listener<Out, In>> {
         let socket = self.socket.lock().take().context("this node already listens")?;
         let address = socket.local_addr()?;
+        let tcp =
+            socket.listen(ACCEPT_QUEUE).with_context(|| format!("cannot listen on {address}"))?;
+        info!(%address, advertised = %self.advertised, "listening for other nodes");
         Ok(Listener {
-            tcp: socket
-                .listen(ACCEPT_QUEUE)
-                .with_context(|| format!("cannot listen on {address}"))?,
+            tcp,
             credentials: self.credentials.clone(),
             patient: Handle::current(),
             handshakes: JoinSet::new(),

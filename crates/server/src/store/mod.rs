@@ -26,7 +26,7 @@ pub use self::folder::disk_bytes;
 pub use self::reader::Reply;
 pub use self::shard::Shard;
 use crate::admin::{self, Holding, Tier};
-use crate::args::{ModelArgs, NodeArgs};
+use crate::args::{ModelArgs, NodeArgs, host_and_port};
 use crate::link::{Network, Receiver, Sender};
 use crate::shutdown;
 use crate::uplink::Uplink;
@@ -45,6 +45,7 @@ pub struct Args {
 
     /// The routers' node addresses
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', required = true)]
+    #[arg(value_parser = host_and_port)]
     pub routers: Vec<String>,
 
     /// The folder that holds the blocks
@@ -52,7 +53,8 @@ pub struct Args {
     pub data: PathBuf,
 
     /// The most blocks that this node holds
-    #[arg(long, default_value_t = 10_000_000, value_parser = clap::value_parser!(u64).range(1..1 << 32))]
+    #[arg(long, value_name = "B", default_value_t = 10_000_000)]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..1 << 32))]
     pub store_blocks: u64,
 }
 

@@ -1,9 +1,10 @@
-//! The subcommands, and the variables that stand in for their flags.
+//! The subcommands.
+
+mod variables;
 
 use std::ffi::OsString;
 
-use clap::builder::BoolishValueParser;
-use clap::{Arg, ArgAction, CommandFactory, FromArgMatches, Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
 use crate::process::{self, LogArgs};
 use crate::{demo, status, up};
@@ -37,7 +38,7 @@ pub enum Command {
 Example:
   quillpath bridge --name gpu-0 --engine http://127.0.0.1:8000 \\
       --engine-events tcp://127.0.0.1:5557 --engine-replay tcp://127.0.0.1:5558 \\
-      --routers 127.0.0.1:7000")]
+      --routers 127.0.0.1:9002")]
     Bridge(Box<quillpath_server::bridge::Args>),
     /// Send traffic at a set rate, check every answer, and report the waits
     #[command(after_help = quillpath_load::EXAMPLES)]
@@ -48,11 +49,12 @@ Example:
     /// Run a router, which serves clients and picks a worker for each request
     #[command(after_help = "\
 Example:
-  quillpath router --name router-0 --http 127.0.0.1:8000 --listen 127.0.0.1:8002")]
+  quillpath router --name router-0 --admin 127.0.0.1:8001 --listen 127.0.0.1:8002")]
     Router(Box<quillpath_server::router::Args>),
     /// Run a stand-in worker
     #[command(after_help = "\
 Example:
+  openssl rand -hex 32 > block.secret
   quillpath worker --name worker-0 --routers 127.0.0.1:8002 --block-secret-file block.secret")]
     Worker(Box<quillpath_server::worker::Args>),
     /// Run one node of the shared store, which keeps blocks on disk
@@ -68,7 +70,9 @@ impl Command {
         match self {
             Self::Bridge(args) => process::on_one_thread(quillpath_server::bridge::run(*args)),
             Self::Up(args) => process::on_one_thread(up::run(*args)),
-            Self::Demo => process::on_every_core(demo::run()),
+            Self::Demo => {
+                variables::shed_variables().and_then(|()| process::on_every_core(demo::run()))
+            }
             Self::Load(args) => process::on_every_core(async {
                 quillpath_load::run(*args, quillpath_server::shutdown::requested()).await
             }),
@@ -83,21 +87,7 @@ impl Command {
 impl Cli {
     /// Parses a command line, taking the flags that it lacks from the environment.
     pub fn read(argv: impl IntoIterator<Item = OsString>) -> Result<Self, clap::Error> {
-        let command = Self::command()
-            .mut_args(with_variable)
-            .mut_subcommands(|subcommand| subcommand.mut_args(with_variable));
-        Self::from_arg_matches(&command.try_get_matches_from(argv)?)
-    }
-}
-
-fn with_variable(arg: Arg) -> Arg {
-    let Some(flag) = arg.get_long() else { return arg };
-    let variable = format!("QUILLPATH_{}", flag.replace('-', "_").to_uppercase());
-    // A variable may hold a key, which --help must not print.
-    let arg = arg.env(variable).hide_env(true);
-    match arg.get_action() {
-        ArgAction::SetTrue => arg.value_parser(BoolishValueParser::new()),
-        _ => arg,
+        Self::from_arg_matches(&variables::parse(Self::command(), &Vec::from_iter(argv))?)
     }
 }
 

@@ -1,0 +1,81 @@
+//! The `QUILLPATH_*` variables that stand in for flags.
+
+use std::env;
+use std::ffi::OsString;
+use std::os::unix::process::CommandExt;
+
+use anyhow::Context;
+use clap::builder::BoolishValueParser;
+use clap::error::{ContextKind, ContextValue};
+use clap::parser::ValueSource;
+use clap::{Arg, ArgAction, ArgMatches, Command};
+
+const PREFIX: &str = "QUILLPATH_";
+
+/// Parses a command line, taking the flags that it lacks from the environment.
+pub fn parse(command: Command, argv: &[OsString]) -> Result<ArgMatches, clap::Error> {
+    let typed = command.clone().ignore_errors(true).try_get_matches_from(argv).unwrap_or_default();
+    let mut command = command.mut_args(with_variable);
+    if let Some((name, typed)) = typed.subcommand() {
+        command = command.mut_subcommand(name, |subcommand| with_variables(subcommand, typed));
+    }
+    command.try_get_matches_from(argv).map_err(name_variable)
+}
+
+/// A flag wins over its own variable, and over those of the flags that it excludes.
+fn with_variables(command: Command, typed: &ArgMatches) -> Command {
+    let is_typed =
+        |arg: &Arg| typed.value_source(arg.get_id().as_str()) == Some(ValueSource::CommandLine);
+    let mut excluded = Vec::new();
+    for arg in command.get_arguments() {
+        for other in command.get_arg_conflicts_with(arg) {
+            excluded.extend(is_typed(arg).then(|| other.get_id().clone()));
+            excluded.extend(is_typed(other).then(|| arg.get_id().clone()));
+        }
+    }
+    command.mut_args(|arg| if excluded.contains(arg.get_id()) { arg } else { with_variable(arg) })
+}
+
+fn with_variable(arg: Arg) -> Arg {
+    let Some(variable) = arg.get_long().and_then(variable_set_for) else { return arg };
+    // A variable may hold a key, which --help must not print.
+    let arg = arg.env(variable).hide_env(true);
+    match arg.get_action() {
+        ArgAction::SetTrue => arg.value_parser(BoolishValueParser::new()),
+        _ => arg,
+    }
+}
+
+/// Templates of services and containers leave a variable empty to mean that it is not set.
+fn variable_set_for(flag: &str) -> Option<String> {
+    let variable = format!("{PREFIX}{}", flag.replace('-', "_").to_uppercase());
+    env::var_os(&variable).is_some_and(|value| !value.is_empty()).then_some(variable)
+}
+
+/// Otherwise an error would blame a flag that nobody typed.
+fn name_variable(mut error: clap::Error) -> clap::Error {
+    if let Some(ContextValue::String(usage)) = error.get(ContextKind::InvalidArg)
+        && let Some(flag) = usage.split(' ').next().and_then(|flag| flag.strip_prefix("--"))
+        && let Some(variable) = variable_set_for(flag)
+        && error.kind() != clap::error::ErrorKind::UnknownArgument
+    {
+        let tip = format!("the variable {variable} also sets --{flag}");
+        error.insert(ContextKind::Suggested, ContextValue::StyledStrs(vec![tip.into()]));
+    }
+    error
+}
+
+/// Starts this program again without the variables that would reconfigure its nodes, if any is set.
+pub fn shed_variables() -> anyhow::Result<()> {
+    let is_setting = |name: &str| name.starts_with(PREFIX) && !name.starts_with("QUILLPATH_LOG");
+    let names = env::vars_os().map(|(name, _)| name);
+    let settings: Vec<_> = names.filter(|name| name.to_str().is_some_and(is_setting)).collect();
+    if settings.is_empty() {
+        return Ok(());
+    }
+    let mut again = std::process::Command::new(env::current_exe()?);
+    for name in settings {
+        again.env_remove(name);
+    }
+    Err(again.args(env::args_os().skip(1)).exec()).context("cannot start this program again")
+}
