@@ -10,6 +10,8 @@ use crate::wire::{PROGRESS_INTERVAL, Paces, Rank};
 /// The longest wait for a token, its own compute aside. The promise is ten seconds, and the rest is
 /// slack for a busy router and the way back to the client.
 pub const PATIENCE: Duration = Duration::from_millis(9_300);
+/// However much of its patience an unstreamed answer has used, its next token gets this long.
+const LEAST_PATIENCE: Duration = Duration::from_millis(500);
 /// A prompt with no more compute than this gets none of it set aside.
 const SMALL_PROMPT_S: f32 = 3.0;
 /// A job that shows no sign of life for this long is taken elsewhere.
@@ -66,6 +68,11 @@ pub struct Journey {
     pub rank: Rank,
     /// The request's arrival, or its latest token.
     waiting_since: Time,
+    /// The longest wait from then on.
+    allowance: Duration,
+    is_streamed: bool,
+    /// The latest attempt has sent tokens.
+    is_decoding: bool,
     /// When the router last woke from a stall.
     woke: Time,
     own_compute: Duration,
@@ -85,6 +92,9 @@ impl Journey {
         Self {
             rank,
             waiting_since: arrived,
+            allowance: PATIENCE,
+            is_streamed: true,
+            is_decoding: false,
             woke: Time::ZERO,
             own_compute: Duration::ZERO,
             has_begun: false,
@@ -94,6 +104,12 @@ impl Journey {
             was_placed: false,
             over_share: false,
         }
+    }
+
+    /// A client that sees nothing until the end cannot tell one wait from the next, so all the waits
+    /// of an unstreamed answer share one patience. Decoding does not count.
+    pub fn streamed(self, is_streamed: bool) -> Self {
+        Self { is_streamed, ..self }
     }
 
     /// Allows for the compute of a large prompt. A worker holds the job to the time that it
@@ -107,11 +123,11 @@ impl Journey {
             self.own_compute =
                 Duration::from_secs_f32(prompt_tokens as f32 / paces.compute.max(1.0));
         }
-        self.was_placed = true;
+        (self.was_placed, self.is_decoding) = (true, false);
     }
 
     pub fn deadline(&self) -> Time {
-        self.waiting_since + PATIENCE + self.own_compute
+        self.waiting_since + self.allowance + self.own_compute
     }
 
     /// How much longer the request may wait, its own compute aside.
@@ -125,6 +141,9 @@ impl Journey {
     }
 
     pub fn got_tokens(&mut self, now: Time) {
+        if !std::mem::replace(&mut self.is_decoding, true) && !self.is_streamed {
+            self.allowance = (self.deadline() - now).clamp(LEAST_PATIENCE, self.allowance);
+        }
         (self.waiting_since, self.has_begun, self.refusals) = (now, true, 0);
         self.own_compute = Duration::ZERO;
         self.failed.clear();
@@ -182,5 +201,27 @@ impl Journey {
 
     pub(super) fn was_refused_by(&self, slot: Slot) -> bool {
         self.refused.contains(&slot)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn s(seconds: u64) -> Time {
+        Time::ZERO + Duration::from_secs(seconds)
+    }
+
+    #[test]
+    fn the_waits_of_an_unstreamed_answer_add_up_but_its_decoding_does_not() {
+        for (is_streamed, waited) in [(true, 0), (false, 4 + 3)] {
+            let mut journey = Journey::new(s(0), Rank(0)).streamed(is_streamed);
+            journey.placed(1_000, &Paces::stand_in(1.0));
+            (4..=20).for_each(|second| journey.got_tokens(s(second)));
+            assert!(journey.set_back(s(22), Slot(0), Setback::Silent));
+            journey.placed(1_000, &Paces::stand_in(1.0));
+            journey.got_tokens(s(23));
+            assert_eq!(journey.deadline(), s(23 - waited) + PATIENCE);
+        }
     }
 }
