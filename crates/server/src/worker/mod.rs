@@ -13,7 +13,7 @@ use quillpath_core::wire::{Event, JobId, Load, Member, Order, Role};
 use quillpath_core::worker::{Caller, Config, News, StandIn, Tactics, Worker};
 
 pub use self::host::{Host, Reply};
-use crate::args::{ModelArgs, NodeArgs, positive};
+use crate::args::{ModelArgs, NodeArgs, host_and_port, positive};
 use crate::link::Network;
 use crate::uplink::{Holder, RouterId, RouterLink, Uplink};
 use crate::{admin, shutdown};
@@ -31,7 +31,7 @@ pub struct Args {
     pub model: ModelArgs,
 
     /// The routers' node addresses
-    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', required = true)]
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', required = true, value_parser = host_and_port)]
     pub routers: Vec<String>,
 
     /// File with the lasting secret that seals blocks. All workers share it; stores never get it

@@ -12,6 +12,7 @@ use serde::de::DeserializeOwned;
 
 use super::{Args, Host};
 use crate::admin::{self, Failure, Holding, Tier};
+use crate::args::positive;
 use crate::uplink::Uplink;
 
 #[derive(Deserialize)]
@@ -49,12 +50,11 @@ fn test_hooks(host: &Arc<Host>, uplink: Uplink) -> Router {
     let drop_events = async move |body: Bytes| {
         parse(&body).map(|DropEvents { batches }| uplink.drop_batches(batches))
     };
-    let speed = async move |body: Bytes| match parse(&body)? {
-        Speed { speed } if speed.is_normal() && speed > 0.0 => {
-            paced.change(|worker, _| worker.set_speed(speed));
-            Ok(())
-        }
-        _ => Err(Failure::bad_request("speed must be a number above zero")),
+    let speed = async move |body: Bytes| {
+        let Speed { speed } = parse(&body)?;
+        let speed = positive(&speed.to_string()).map_err(Failure::bad_request)?;
+        paced.change(|worker, _| worker.set_speed(speed));
+        Ok::<_, Failure>(())
     };
     Router::new()
         .route("/test/spill", post(spill))
