@@ -1,6 +1,7 @@
 //! Plays a workload on a simulated cluster and prints each run's measures, or runs fault schedules.
 
 use std::num::NonZeroUsize;
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -11,9 +12,6 @@ use quillpath_load::measure::{Ledger, Offer, Outcome, Quantiles, Record, Search,
 use quillpath_load::workload::{Kind, Workload};
 use quillpath_load::{Fleet, Request, Trace};
 use quillpath_sim::{Cluster, Setup, faults};
-
-/// Requests a second for each worker in the product's target, at which a search finds its ceiling.
-const DESIGN_RATE: f64 = 16.7;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -31,9 +29,9 @@ struct Args {
     trace: Option<Trace>,
     #[arg(long, default_value_t = 24, value_parser = clap::value_parser!(u32).range(1..=30_000))]
     workers: u32,
-    #[arg(long, default_value_t = 200_000)]
+    #[arg(long, default_value_t = 200_000, value_parser = clap::value_parser!(u32).range(1..))]
     blocks_per_worker: u32,
-    #[arg(long, default_value_t = 1.0)]
+    #[arg(long, default_value_t = 1.0, value_parser = within(0.001..=1_000.0))]
     speed: f64,
     #[arg(long, default_value = "2")]
     routers: NonZeroUsize,
@@ -57,7 +55,7 @@ struct Args {
     #[arg(long, default_value_t = 1)]
     event_delay_ms: u64,
     /// Kill this share of the workers a third of the way into the last run
-    #[arg(long, default_value_t = 0.0)]
+    #[arg(long, default_value_t = 0.0, value_parser = within(0.0..=1.0))]
     kill: f64,
     /// Workers compute first come, first served
     #[arg(long)]
@@ -85,6 +83,13 @@ enum Command {
         #[arg(long, default_value_t = 10_000)]
         schedules: u64,
     },
+}
+
+fn within(range: RangeInclusive<f64>) -> impl Fn(&str) -> Result<f64, String> + Clone {
+    move |text| {
+        let number = text.parse().ok().filter(|number| range.contains(number));
+        number.ok_or_else(|| format!("expected {} to {}", range.start(), range.end()))
+    }
 }
 
 fn open_trace(path: &str) -> Result<Trace, String> {
@@ -169,10 +174,8 @@ impl<'a> Session<'a> {
     }
 
     fn search(&mut self, whole: Duration) {
-        let ceiling = self
-            .offer(DESIGN_RATE * f64::from(self.fleet.workers) * self.fleet.speed, whole)
-            .ceiling;
-        let short = whole.mul_f64(if self.args.workload.has_burst() { 0.4 } else { 0.2 });
+        let ceiling = self.offer(self.fleet.design_rate(), whole).ceiling;
+        let short = whole.mul_f64(self.args.workload.short_step_share());
         let mut search = Some(Search::below(ceiling));
         while let Some(going) = search {
             let trial = going.trial();

@@ -138,6 +138,17 @@ impl<'a> Checker<'a> {
                     stalest = stalest.max((now - *ends.min().unwrap_or(&now), node as NodeId));
                 }
             }
+            let claims = self.markers.iter().map(|prompt| in_flight(router, prompt, now));
+            for (marker, claims) in claims.enumerate() {
+                for (Slot(node), _) in claims {
+                    let is_leased = router.view.leases.is_credited(Slot(node), now);
+                    if !is_leased || marker + 1 == self.markers.len() {
+                        let what =
+                            format!("router {id} credited node {node} with work on {marker}");
+                        self.findings.breaches.push(what);
+                    }
+                }
+            }
             for node in 0..cluster.stores.end {
                 let ways = [(id, node), (node, id)].map(|way| cluster.world.network.cuts.get(&way));
                 for cut in ways.into_iter().flatten().filter(|cut| cut.contains(&now)) {
