@@ -1,9 +1,9 @@
 //! The stand-in model: blocks are chained hashes of the tokens, paid for in CPU work.
 
-use std::num::NonZeroU32;
+use std::array::from_fn;
 
-use aws_lc_rs::pbkdf2;
 use serde::{Deserialize, Serialize};
+use sha2::block_api::compress256;
 use sha2::{Digest, Sha256};
 
 use crate::{BLOCK_TOKENS, Namespace};
@@ -69,11 +69,8 @@ impl ModelSpec {
     /// Computes the block of up to 16 `tokens` that follows `link`, appends it to `out`, and
     /// returns the next link.
     pub fn block(&self, link: Link, tokens: &[u32], out: &mut Vec<u8>) -> Link {
-        let rounds = NonZeroU32::new(self.work_per_token * tokens.len() as u32)
-            .expect("a stand-in's block has tokens, and work for each");
-        let mut state = [0; 32];
-        let salt = bytemuck::cast_slice(tokens);
-        pbkdf2::derive(pbkdf2::PBKDF2_HMAC_SHA256, rounds, salt, &link.0, &mut state);
+        let rounds = self.work_per_token * tokens.len() as u32;
+        let state = pbkdf2(&link.0, bytemuck::cast_slice(tokens), rounds);
         let start = out.len();
         for i in 0..self.block_bytes / 32 {
             out.extend_from_slice(&expand(&state, i));
@@ -93,6 +90,36 @@ impl ModelSpec {
         }
         reader.seed()
     }
+}
+
+/// PBKDF2-HMAC-SHA-256. Libraries set a hash up for each round, which takes a fifth longer, and
+/// that decides whether a core can keep the compute pace.
+fn pbkdf2(password: &[u8; 32], salt: &[u8], rounds: u32) -> [u8; 32] {
+    const INITIAL: [u32; 8] = [
+        0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab,
+        0x5be0cd19,
+    ];
+    let pads = [0x36, 0x5c].map(|pad| from_fn(|i| pad ^ password.get(i).unwrap_or(&0)));
+    let inner = Sha256::new_with_prefix(pads[0]).chain_update(salt).chain_update([0, 0, 0, 1]);
+    let first = Sha256::new_with_prefix(pads[1]).chain_update(inner.finalize());
+    let mut sum: [u8; 32] = first.finalize().into();
+    let keyed = pads.map(|pad: [u8; 64]| {
+        let mut state = INITIAL;
+        compress256(&mut state, &[pad]);
+        state
+    });
+    // Each later hash is of a pad and 32 bytes, so it ends in a block with this padding: 768 bits.
+    let mut block = [[0; 64]];
+    block[0][..32].copy_from_slice(&sum);
+    (block[0][32], block[0][62]) = (0x80, 3);
+    for _ in 1..rounds {
+        for mut state in keyed {
+            compress256(&mut state, &block);
+            block[0][..32].copy_from_slice(state.map(u32::to_be_bytes).as_flattened());
+        }
+        sum = from_fn(|i| sum[i] ^ block[0][i]);
+    }
+    sum
 }
 
 fn expand(state: &[u8; 32], index: u32) -> [u8; 32] {

@@ -8,7 +8,7 @@ use crate::{BLOCK_TOKENS, BlockKey, Namespace};
 
 const DIGEST_BYTES: usize = 16;
 
-/// PBKDF2 rounds that take about 7 ms. The worker attends to nothing else during a slice.
+/// PBKDF2 rounds that take about 6 ms. The worker attends to nothing else during a slice.
 const ROUNDS_PER_SLICE: usize = 64_000;
 
 /// The stand-in model, or the simulator's free imitation of it.
