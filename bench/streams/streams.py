@@ -15,7 +15,7 @@ from dataclasses import replace
 from typing import Any
 
 from cluster import eventually, request, up
-from rig import FEEDERS, STORES, Fleet, Process, Rig
+from rig import FEEDERS, STORES, Fleet, Process, Rig, on_cores
 
 # Stored and evicted blocks a second, for each worker: 12 million for 2,400.
 RATE = 5000
@@ -101,10 +101,15 @@ def steady(fleet: Fleet, seconds: int) -> Rows:
 
 
 def decisions(fleet: Fleet, seconds: int) -> Rows:
-    with contextlib.closing(Rig(fleet)) as rig:
+    """The feeders and the pacing thread stand for other machines, so each has its own cores."""
+    pacing, *cores = sorted(os.sched_getaffinity(0))
+    feeding, routing = cores[: len(cores) // 2], cores[len(cores) // 2 :]
+    with on_cores(feeding), contextlib.closing(Rig(fleet)) as rig:
         rate = f"--decisions-per-s={40_000 * fleet.workers // 2400}"
-        decider = rig.start_helper("decide", f"--listen={rig.address}", rate)
+        with on_cores(routing):
+            decider = rig.start_helper("decide", f"--listen={rig.address}", rate)
         decider.read()
+        os.sched_setaffinity(decider.child.pid, [pacing])
 
         def measure(meanwhile: Callable[[], None] = lambda: None) -> dict[str, Any]:
             decider.tell(str(seconds))

@@ -58,12 +58,14 @@ impl Watcher for Router {
 #[derive(Clone, Copy)]
 struct Timing {
     from_due: Duration,
+    /// How late the pacing thread itself was.
+    pacing: Duration,
     deciding: Duration,
     held: Option<u32>,
 }
 
 impl Router {
-    fn decide(&self, number: usize, due: Instant) -> Timing {
+    fn decide(&self, number: usize, due: Instant, pacing: Duration) -> Timing {
         let (began, now, keys) = (Instant::now(), clock::now(), &self.prompts[number % PROMPTS]);
         let (lookup, leases) = (&self.directory.index().lookup(keys), self.directory.leases());
         let tokens = keys.len() * BLOCK_TOKENS;
@@ -76,6 +78,7 @@ impl Router {
         route.iter().for_each(|route| pool.report(route.slot, feeder::idle_load()));
         Timing {
             from_due: ended - due,
+            pacing,
             deciding: ended - began,
             held: route.map(|route| route.held),
         }
@@ -105,7 +108,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     for seconds in std::io::stdin().lines() {
         let count = seconds?.parse::<u32>()? * args.decisions_per_s;
         // Filled in advance, because a page fault would stall the pacing for milliseconds.
-        let blank = Timing { from_due: Duration::MAX, deciding: Duration::MAX, held: None };
+        let never = Duration::MAX;
+        let blank = Timing { from_due: never, pacing: never, deciding: never, held: None };
         let timings: Arc<[_]> = (0..count).map(|_| Mutex::new(blank)).collect();
         let start = Instant::now();
         for number in 0..count as usize {
@@ -114,7 +118,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 std::hint::spin_loop();
             }
             let (router, timings) = (router.clone(), timings.clone());
-            runtime.spawn(async move { *timings[number].lock() = router.decide(number, due) });
+            let pacing = due.elapsed();
+            runtime.spawn(async move { *timings[number].lock() = router.decide(number, due, pacing) });
         }
         while Arc::strong_count(&timings) > 1 {
             std::thread::sleep(Duration::from_millis(10));
@@ -123,6 +128,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let held: Vec<_> = timings.iter().filter_map(|timing| timing.held).collect();
         let result = json!({
             "from_due_us": quantiles(timings.iter().map(|timing| timing.from_due)),
+            "pacing_us": quantiles(timings.iter().map(|timing| timing.pacing)),
+            "waking_us": quantiles(timings.iter().map(|t| t.from_due - t.deciding - t.pacing)),
             "deciding_us": quantiles(timings.iter().map(|timing| timing.deciding)),
             "unplaced": timings.len() - held.len(),
             "mean_held": held.iter().map(|&held| held as usize).sum::<usize>() / held.len().max(1),
@@ -132,9 +139,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// The median and the 99th percentile.
-fn quantiles(times: impl Iterator<Item = Duration>) -> [u128; 2] {
+/// The median, p90, p99 and p99.9.
+fn quantiles(times: impl Iterator<Item = Duration>) -> [u128; 4] {
     let mut times: Vec<_> = times.collect();
     times.sort_unstable();
-    [50, 99].map(|percent| times[times.len() * percent / 100].as_micros())
+    [500, 900, 990, 999].map(|per_mille| times[times.len() * per_mille / 1000].as_micros())
 }
