@@ -32,26 +32,25 @@ pub struct Args {
 
 struct Router {
     directory: Arc<Directory>,
-    /// The kind of lock that the router has.
-    pool: std::sync::Mutex<Pool>,
+    pool: Pool,
     tenant: Tenant,
     prompts: Vec<Vec<BlockKey>>,
 }
 
 impl Watcher for Router {
     fn joined(&self, slot: Slot, who: Member, _: ModelSpec, _: WorkerLink) -> Result<(), String> {
-        self.pool.lock().unwrap().join(slot, who);
+        self.pool.join(slot, who);
         Ok(())
     }
 
     fn load(&self, slot: Slot, load: Load) {
-        self.pool.lock().unwrap().report(slot, load);
+        self.pool.report(slot, load);
     }
 
     fn update(&self, _: Slot, _: JobId, _: Update) {}
 
     fn left(&self, slot: Slot) {
-        self.pool.lock().unwrap().leave(slot);
+        self.pool.leave(slot);
     }
 }
 
@@ -71,7 +70,7 @@ impl Router {
         let tokens = keys.len() * BLOCK_TOKENS;
         let query = Query { now, tenant: &self.tenant, keys, tokens, lookup, leases };
         let holders = query.holders(fastrand::u64(..));
-        let mut pool = self.pool.lock().unwrap();
+        let pool = &self.pool;
         let route = pool.route(&query, &holders, &mut Journey::new(now, Rank(0))).ok();
         let ended = Instant::now();
         // The job is taken back, or it would pile up in the runs in which workers report nothing.
@@ -91,7 +90,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let prompts = traffic.queries(&served, PROMPTS, &mut fastrand::Rng::with_seed(1));
     let router = Arc::new(Router {
         directory: Directory::new(&DirectoryArgs::default()),
-        pool: Pool::new(1).into(),
+        pool: Pool::new(1),
         tenant: Tenant::new("tenant"),
         prompts: prompts
             .iter()
@@ -119,7 +118,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             }
             let (router, timings) = (router.clone(), timings.clone());
             let pacing = due.elapsed();
-            runtime.spawn(async move { *timings[number].lock() = router.decide(number, due, pacing) });
+            runtime
+                .spawn(async move { *timings[number].lock() = router.decide(number, due, pacing) });
         }
         while Arc::strong_count(&timings) > 1 {
             std::thread::sleep(Duration::from_millis(10));

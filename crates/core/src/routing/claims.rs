@@ -1,11 +1,17 @@
 //! Which workers are about to hold which chunks.
 
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
 use foldhash::HashMap;
+use parking_lot::Mutex;
 use smallvec::SmallVec;
 
 use crate::index::Slot;
 use crate::wire::{Claim, Rank};
 use crate::{BlockKey, CHUNK_BLOCKS, Hint};
+
+const SHARDS: usize = 256;
+const COUNTERS: usize = 1 << 16;
 
 /// A worker that is getting a prompt's blocks up to position `to`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -16,17 +22,53 @@ pub struct Claimant {
 }
 
 #[derive(Default)]
-pub struct Claims(HashMap<Hint, SmallVec<[(Slot, Rank); 1]>>);
+#[repr(align(64))]
+struct Shard(Mutex<HashMap<Hint, SmallVec<[(Slot, Rank); 1]>>>);
+
+/// One worker's claims must be changed by one thread at a time.
+pub struct Claims {
+    shards: Box<[Shard]>,
+    /// The claims on the marks that end in the same bits. Nobody claims most of a prompt's chunks,
+    /// and a zero here says so without a lock.
+    counters: Box<[AtomicU32]>,
+}
+
+impl Default for Claims {
+    fn default() -> Self {
+        Self {
+            shards: (0..SHARDS).map(|_| Shard::default()).collect(),
+            counters: (0..COUNTERS).map(|_| AtomicU32::new(0)).collect(),
+        }
+    }
+}
 
 impl Claims {
-    pub fn add(&mut self, slot: Slot, claim: &Claim) {
+    fn place(&self, mark: Hint) -> (&AtomicU32, &Shard) {
+        (&self.counters[mark.0 as usize % COUNTERS], &self.shards[mark.0 as usize % SHARDS])
+    }
+
+    pub fn add(&self, slot: Slot, claim: &Claim) {
         for &mark in &claim.marks {
-            self.0.entry(mark).or_default().push((slot, claim.rank));
+            let (counter, shard) = self.place(mark);
+            counter.fetch_add(1, Relaxed);
+            shard.0.lock().entry(mark).or_default().push((slot, claim.rank));
+        }
+    }
+
+    fn remove(&self, mark: Hint, claimant: (Slot, Rank)) {
+        let (counter, shard) = self.place(mark);
+        counter.fetch_sub(1, Relaxed);
+        let mut shard = shard.0.lock();
+        let claimants = shard.get_mut(&mark).expect("every old claim was added");
+        let index = claimants.iter().position(|&other| other == claimant);
+        claimants.swap_remove(index.expect("as above"));
+        if claimants.is_empty() {
+            shard.remove(&mark);
         }
     }
 
     /// Follows a worker from one report to the next.
-    pub fn replace(&mut self, slot: Slot, old: &[Claim], new: &[Claim]) {
+    pub fn replace(&self, slot: Slot, old: &[Claim], new: &[Claim]) {
         // A claim usually just loses its first chunks, as they are done.
         let goes_on =
             |old: &Claim, new: &Claim| old.rank == new.rank && old.marks.ends_with(&new.marks);
@@ -34,13 +76,8 @@ impl Claims {
         for claim in old {
             let next = fresh.iter().position(|new| goes_on(claim, new));
             let kept = next.map_or(0, |index| fresh.swap_remove(index).marks.len());
-            for mark in &claim.marks[..claim.marks.len() - kept] {
-                let claimants = self.0.get_mut(mark).expect("every old claim was added");
-                let index = claimants.iter().position(|&other| other == (slot, claim.rank));
-                claimants.swap_remove(index.expect("as above"));
-                if claimants.is_empty() {
-                    self.0.remove(mark);
-                }
+            for &mark in &claim.marks[..claim.marks.len() - kept] {
+                self.remove(mark, (slot, claim.rank));
             }
         }
         fresh.into_iter().for_each(|claim| self.add(slot, claim));
@@ -56,7 +93,12 @@ impl Claims {
     ) -> Vec<Claimant> {
         let mut found: Vec<Claimant> = Vec::new();
         for (chunk, mark) in BlockKey::marks(keys).enumerate().rev() {
-            let Some(claimants) = self.0.get(&mark) else { continue };
+            let (counter, shard) = self.place(mark);
+            if counter.load(Relaxed) == 0 {
+                continue;
+            }
+            let shard = shard.0.lock();
+            let Some(claimants) = shard.get(&mark) else { continue };
             let (first, last) = claimants.split_at(spin as usize % claimants.len());
             for &(slot, rank) in last.iter().chain(first) {
                 if found.len() == limit {

@@ -5,12 +5,16 @@ mod claims;
 mod journey;
 mod overload;
 mod score;
+mod seats;
 mod shares;
 mod stalls;
 mod survey;
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
+
+use parking_lot::Mutex;
 
 pub use claims::Claimant;
 pub use journey::{Journey, PATIENCE, Setback, Shortage};
@@ -20,11 +24,12 @@ pub use survey::Holders;
 
 use self::admission::Admission;
 use self::claims::Claims;
+use self::seats::{Seat, Seats};
 use self::shares::Shares;
 use self::survey::Survey;
 use crate::index::{Lookup, Slot};
 use crate::stream::Leases;
-use crate::wire::{Claim, Load, Member, Outline, Plan, Rank, Terms};
+use crate::wire::{Claim, Load, Member, Outline, Paces, Plan, Rank, Terms};
 use crate::{BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, Span, Tenant, Time};
 
 /// The most holders, and the most claimants, that are weighed for one request.
@@ -38,6 +43,8 @@ const SHORTLIST: usize = 4;
 const SUSPICION: Duration = Duration::from_secs(2);
 /// Added to the score of a worker that is to be used only if there is no other.
 const LAST_RESORT: f32 = 1000.0;
+/// How often the fleet's loads are added up for the shares.
+const TALLY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// One prompt, and the router's knowledge at one moment.
 pub struct Query<'a> {
@@ -89,137 +96,148 @@ impl Route {
     }
 }
 
-struct Seat {
-    member: Member,
-    /// The last report, plus what this router has sent since.
-    load: Load,
-    suspect_until: Time,
-    silences: u32,
-    /// It has taken a job since its last silence, so peers may copy from it even while it is avoided.
-    took_job: bool,
-}
-
-impl Seat {
-    fn is_good_source(&self, now: Time) -> bool {
-        self.load.paces.peer > 0.0 && (self.suspect_until <= now || self.took_job)
-    }
-}
-
 /// One router's view of the workers that serve one model.
+///
+/// Any number of threads may route and report at once. Two decisions that overlap do not see each
+/// other, like those of two routers, and workers settle that in the same way. One worker's `join`
+/// and `leave` must not overlap.
 pub struct Pool {
-    seats: Vec<Option<Seat>>,
-    slots: Vec<Slot>,
+    seats: Seats,
     claims: Claims,
+    /// Every decision takes this lock, so no seat, claim or index is searched under it.
+    common: Mutex<Common>,
+}
+
+struct Common {
+    /// Copied on change, so that a decision can go on sampling the old list.
+    slots: Arc<Vec<Slot>>,
     shares: Shares,
+    tallied: Time,
     rng: fastrand::Rng,
 }
 
 impl Pool {
     pub fn new(seed: u64) -> Self {
-        let (claims, shares) = Default::default();
-        Self {
-            seats: Vec::new(),
-            slots: Vec::new(),
-            claims,
-            shares,
-            rng: fastrand::Rng::with_seed(seed),
-        }
+        let (seats, claims, slots, shares, tallied) = Default::default();
+        let common =
+            Mutex::new(Common { slots, shares, tallied, rng: fastrand::Rng::with_seed(seed) });
+        Self { seats, claims, common }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.slots.is_empty()
+        self.common.lock().slots.is_empty()
     }
 
     /// The worker gets no requests until it has reported its load.
-    pub fn join(&mut self, slot: Slot, member: Member) {
+    pub fn join(&self, slot: Slot, member: Member) {
         self.leave(slot);
-        self.seats.resize_with(self.seats.len().max(slot.0 as usize + 1), || None);
-        let load = Load::default();
-        let seat = Seat { member, load, suspect_until: Time::ZERO, silences: 0, took_job: false };
-        self.seats[slot.0 as usize] = Some(seat);
+        self.seats.fill(slot, Seat::new(member));
+        let Common { slots, rng, .. } = &mut *self.common.lock();
         // Samples are runs of this list, and workers that join together tend to fail together.
-        self.slots.insert(self.rng.usize(..=self.slots.len()), slot);
+        let at = rng.usize(..=slots.len());
+        Arc::make_mut(slots).insert(at, slot);
     }
 
-    pub fn leave(&mut self, slot: Slot) {
-        if let Some(seat) = self.seats.get_mut(slot.0 as usize).and_then(Option::take) {
+    pub fn leave(&self, slot: Slot) {
+        if let Some(seat) = self.seats.empty(slot) {
             self.claims.replace(slot, &seat.load.claims, &[]);
-            self.slots.retain(|&other| other != slot);
+            Arc::make_mut(&mut self.common.lock().slots).retain(|&other| other != slot);
         }
     }
 
-    pub fn report(&mut self, slot: Slot, load: Load) {
-        if let Some(Some(seat)) = self.seats.get_mut(slot.0 as usize)
-            && load.is_plausible()
-        {
-            self.claims.replace(slot, &seat.load.claims, &load.claims);
-            seat.took_job |= load.short_share > seat.load.short_share;
-            seat.load = load;
+    pub fn report(&self, slot: Slot, load: Load) {
+        if load.is_plausible() {
+            let _freed_outside_the_lock = self.seats.write(slot, |seat| {
+                self.claims.replace(slot, &seat.load.claims, &load.claims);
+                seat.took_job |= load.short_share > seat.load.short_share;
+                Some(std::mem::replace(&mut seat.load, load))
+            });
         }
     }
 
     /// A job fell silent. A worker that answers probes but not jobs looks idle, and would draw
     /// every request if it were not avoided.
-    pub fn suspect(&mut self, now: Time, slot: Slot) {
-        if let Some(seat) = self.seat_mut(slot).filter(|seat| seat.suspect_until <= now) {
-            let is_again = now - seat.suspect_until < 2 * SUSPICION + SUSPICION;
-            seat.silences = if is_again { (seat.silences + 1).min(3) } else { 0 };
-            seat.suspect_until = now + SUSPICION * (1 << seat.silences);
-            seat.took_job = false;
-        }
+    pub fn suspect(&self, now: Time, slot: Slot) {
+        self.seats.write(slot, |seat| {
+            (seat.suspect_until <= now).then(|| {
+                let is_again = now - seat.suspect_until < 2 * SUSPICION + SUSPICION;
+                seat.silences = if is_again { (seat.silences + 1).min(3) } else { 0 };
+                seat.suspect_until = now + SUSPICION * (1 << seat.silences);
+                seat.took_job = false;
+            })
+        });
     }
 
-    pub fn loads(&self) -> impl Iterator<Item = (Slot, &Load)> {
-        self.slots.iter().filter_map(|&slot| Some((slot, &self.seat(slot)?.load)))
+    pub fn loads(&self) -> impl Iterator<Item = (Slot, Load)> {
+        let slots = Arc::clone(&self.common.lock().slots);
+        let load = |slot| self.seats.read(slot, |seat| Some((slot, seat.load.clone())));
+        (0..slots.len()).filter_map(move |at| load(slots[at]))
     }
 
     /// Places a request, and counts it against its worker until that reports again.
     pub fn route(
-        &mut self,
+        &self,
         query: &Query<'_>,
         holders: &Holders,
         journey: &mut Journey,
     ) -> Result<Route, Shortage> {
-        let mut rng = self.rng.fork();
+        let (mut rng, slots, is_tally_due) = {
+            let Common { slots, tallied, rng, .. } = &mut *self.common.lock();
+            let is_due = query.now - *tallied >= TALLY_INTERVAL;
+            *tallied = if is_due { query.now } else { *tallied };
+            (rng.fork(), Arc::clone(slots), is_due)
+        };
+        if is_tally_due {
+            self.tally(query, &slots);
+        }
         let survey = self.survey(query, holders, journey.rank, rng.u64(..));
-        let over_share = self.is_over_share(query, &survey) && !journey.is_failing_over();
-        journey.over_share = over_share;
-        let candidates = self.candidates(query, &survey, journey, &mut rng);
+        let culprit = {
+            let shares = &self.common.lock().shares;
+            journey.over_share = shares.is_exceeded(query.tenant, survey.uncached(query))
+                && !journey.is_failing_over();
+            shares.culprit()
+        };
+        let candidates = self.candidates(query, &survey, journey, &slots, &mut rng);
         let admission = Admission::new(query.now, journey);
         let allowed = candidates.iter().filter(|candidate| admission.allows(candidate));
         let Some(best) = allowed.min_by(|a, b| a.score.total_cmp(&b.score)) else {
             let retry_after = admission.retry_after(&candidates).ok_or(Shortage::NoWorker)?;
+            let shares = &mut self.common.lock().shares;
             if !journey.was_placed {
-                self.shares.charge_refused(query.tenant, query.keys, survey.uncached(query));
+                shares.charge_refused(query.tenant, query.keys, survey.uncached(query));
             }
-            self.shares.press(query.now);
+            shares.press(query.now);
             return Err(Shortage::Busy { retry_after });
         };
+        let terms = admission.terms(best, culprit);
+        let Some((route, paces)) = self.commit(query, &survey, best, terms) else {
+            // The worker has left since it was weighed.
+            return self.route(query, holders, journey);
+        };
+        let shares = &mut self.common.lock().shares;
         if admission.is_strained(best) {
-            self.shares.press(query.now);
+            shares.press(query.now);
         }
-        let terms = admission.terms(best, self.shares.culprit());
-        let paces = self.seat(best.slot).expect("candidates are seated").load.paces;
         if !journey.was_placed {
-            self.shares.charge(query.tenant, best.tokens.computed, over_share);
+            shares.charge(query.tenant, best.tokens.computed, journey.over_share);
         }
         journey.placed(query.tokens, &paces);
-        Ok(self.commit(query, &survey, best, terms))
+        Ok(route)
     }
 
     /// A new plan for a job that has `held` blocks, if a job of lower rank has begun on the rest.
     pub fn replan(
-        &mut self,
+        &self,
         query: &Query<'_>,
         holders: &Holders,
         (slot, held): (Slot, u32),
         rank: Rank,
     ) -> Option<Plan> {
-        let spin = self.rng.u64(..);
+        let spin = self.common.lock().rng.u64(..);
         let survey = self.survey(query, holders, rank, spin);
         let is_worth_it = survey.peer_to as usize >= held as usize + CHUNK_BLOCKS;
-        let paces = self.seat(slot).filter(|_| is_worth_it)?.load.paces;
-        let (plan, source) = survey.plan(query, (slot, held), &paces, |slot| self.seat(slot));
+        let paces = self.seats.read(slot, |seat| is_worth_it.then_some(seat.load.paces))?;
+        let (plan, source) = survey.plan(query, (slot, held), &paces, &self.seats);
         self.book_copy(source?, plan.peer_to - held);
         Some(plan)
     }
@@ -228,7 +246,10 @@ impl Pool {
     pub fn explain(&self, query: &Query<'_>) -> (Vec<(Slot, Range<u32>)>, Vec<Candidate>) {
         let journey = Journey::new(query.now, Rank(u64::MAX));
         let survey = self.survey(query, &query.holders(0), journey.rank, 0);
-        let mut candidates = self.candidates(query, &survey, &journey, &mut self.rng.clone());
+        let common = self.common.lock();
+        let (slots, mut rng) = (Arc::clone(&common.slots), common.rng.clone());
+        drop(common);
+        let mut candidates = self.candidates(query, &survey, &journey, &slots, &mut rng);
         candidates.sort_by(|a, b| a.score.total_cmp(&b.score));
         let claimants =
             self.claims.deepest(query.keys, usize::MAX, 0, |slot, _| query.is_credited(slot));
@@ -236,17 +257,28 @@ impl Pool {
         (in_flight.filter(|(_, blocks)| !blocks.is_empty()).collect(), candidates)
     }
 
-    fn seat(&self, slot: Slot) -> Option<&Seat> {
-        self.seats.get(slot.0 as usize)?.as_ref()
+    /// Shows `read` the worker's seat, if it takes requests.
+    fn if_open<R>(
+        &self,
+        query: &Query<'_>,
+        slot: Slot,
+        read: impl FnOnce(&Seat) -> R,
+    ) -> Option<R> {
+        if !query.leases.is_responsive(slot, query.now) {
+            return None;
+        }
+        self.seats.read(slot, |seat| seat.is_open().then(|| read(seat)))
     }
 
-    fn seat_mut(&mut self, slot: Slot) -> Option<&mut Seat> {
-        self.seats.get_mut(slot.0 as usize)?.as_mut()
-    }
-
-    fn open_seat(&self, query: &Query<'_>, slot: Slot) -> Option<&Seat> {
-        let is_open = |seat: &&Seat| seat.load.paces.compute > 0.0 && !seat.load.draining;
-        self.seat(slot).filter(is_open).filter(|_| query.leases.is_responsive(slot, query.now))
+    fn tally(&self, query: &Query<'_>, slots: &[Slot]) {
+        let without_lists = |seat: &Seat| {
+            let (backlog, deferred, claims) = Default::default();
+            Some(Load { backlog, deferred, claims, ..seat.load })
+        };
+        let live = slots.iter().filter(|&&slot| query.leases.is_responsive(slot, query.now));
+        let loads: Vec<_> = live.filter_map(|&slot| self.seats.read(slot, without_lists)).collect();
+        let fleet = loads.iter().collect();
+        self.common.lock().shares.tick(query.now, || fleet);
     }
 
     fn survey(&self, query: &Query<'_>, holders: &Holders, rank: Rank, spin: u64) -> Survey {
@@ -254,35 +286,30 @@ impl Pool {
         Survey::new(query, holders, self.claims.deepest(query.keys, SOURCES, spin, usable))
     }
 
-    fn is_over_share(&mut self, query: &Query<'_>, survey: &Survey) -> bool {
-        let seats = self.slots.iter().filter(|&&slot| query.leases.is_responsive(slot, query.now));
-        let seats = seats.filter_map(|slot| self.seats[slot.0 as usize].as_ref());
-        self.shares.tick(query.now, || seats.map(|seat| &seat.load).collect());
-        self.shares.is_exceeded(query.tenant, survey.uncached(query))
-    }
-
     fn candidates(
         &self,
         query: &Query<'_>,
         survey: &Survey,
         journey: &Journey,
+        slots: &[Slot],
         rng: &mut fastrand::Rng,
     ) -> Vec<Candidate> {
         let over_share = journey.over_share;
         let weigh = |slot: Slot, held: Option<u32>| {
-            let seat = self.open_seat(query, slot)?;
             let held = held.unwrap_or_else(|| query.held(slot));
-            let tokens = survey.tokens(query, survey.coming(slot, held), &seat.load.paces);
-            let mut candidate = Candidate::new(slot, held, tokens, &seat.load, over_share);
-            if query.now < seat.suspect_until || journey.was_failed_by(slot) {
-                candidate.score += LAST_RESORT;
-            }
-            Some(candidate)
+            self.if_open(query, slot, |seat| {
+                let tokens = survey.tokens(query, survey.coming(slot, held), &seat.load.paces);
+                let mut candidate = Candidate::new(slot, held, tokens, &seat.load, over_share);
+                if query.now < seat.suspect_until || journey.was_failed_by(slot) {
+                    candidate.score += LAST_RESORT;
+                }
+                candidate
+            })
         };
         let mut candidates = Vec::with_capacity(2 * SOURCES + SHORTLIST);
         candidates
             .extend(survey.holders.iter().filter_map(|&(slot, held)| weigh(slot, Some(held))));
-        let others = self.least_busy(query, survey, journey, rng);
+        let others = self.least_busy(query, survey, journey, slots, rng);
         for slot in survey.claimants.iter().map(|claimant| claimant.slot).chain(others) {
             if candidates.iter().all(|other: &Candidate| other.slot != slot) {
                 candidates.extend(weigh(slot, None));
@@ -297,20 +324,23 @@ impl Pool {
         query: &Query<'_>,
         survey: &Survey,
         journey: &Journey,
+        slots: &[Slot],
         rng: &mut fastrand::Rng,
     ) -> impl Iterator<Item = Slot> + use<> {
-        let (over_share, count) = (journey.over_share, self.slots.len());
+        let (over_share, count) = (journey.over_share, slots.len());
         let own = survey.holders.first().map_or(0, |&(_, held)| held);
         let is_thorough = query.tokens as u32 - own * BLOCK_TOKENS as u32 >= Load::SHORT_TOKENS
             || !journey.is_choosy();
-        let (first, last) = self.slots.split_at(rng.usize(..count.max(1)));
+        let (first, last) = slots.split_at(rng.usize(..count.max(1)));
         let mut tokens = None;
         let busyness = |&slot: &Slot| {
-            let seat = self.open_seat(query, slot)?;
-            let is_avoided = query.now < seat.suspect_until || journey.was_failed_by(slot);
-            let tokens = *tokens.get_or_insert_with(|| survey.tokens(query, 0, &seat.load.paces));
-            let score = Candidate::new(slot, 0, tokens, &seat.load, over_share).score;
-            Some((score + if is_avoided { LAST_RESORT } else { 0.0 }, slot))
+            self.if_open(query, slot, |seat| {
+                let is_avoided = query.now < seat.suspect_until || journey.was_failed_by(slot);
+                let tokens =
+                    *tokens.get_or_insert_with(|| survey.tokens(query, 0, &seat.load.paces));
+                let score = Candidate::new(slot, 0, tokens, &seat.load, over_share).score;
+                (score + if is_avoided { LAST_RESORT } else { 0.0 }, slot)
+            })
         };
         let sample = last.iter().chain(first).filter_map(busyness);
         let mut sample: Vec<_> = sample.take(SAMPLES[usize::from(is_thorough)]).collect();
@@ -318,39 +348,45 @@ impl Pool {
         sample.into_iter().take(SHORTLIST).map(|(_, slot)| slot)
     }
 
+    /// Returns `None`, and changes nothing, if the worker no longer takes requests.
     fn commit(
-        &mut self,
+        &self,
         query: &Query<'_>,
         survey: &Survey,
         best: &Candidate,
         terms: Terms,
-    ) -> Route {
+    ) -> Option<(Route, Paces)> {
         let Candidate { slot, held, tokens, .. } = *best;
         let own = tokens.fast / BLOCK_TOKENS as u32;
-        let paces = self.seat(slot).expect("candidates are seated").load.paces;
+        let claim =
+            Claim::of(terms.rank, &query.keys[own as usize / CHUNK_BLOCKS * CHUNK_BLOCKS..]);
+        let paces = self.seats.write(slot, |seat| {
+            let load = seat.is_open().then_some(&mut seat.load)?;
+            load.inbound += load.paces.copy_s(tokens.peer as usize, tokens.store as usize);
+            load.enqueue(tokens.computed, terms.over_share);
+            if let Some(claim) = claim {
+                self.claims.add(slot, &claim);
+                load.claims.push(claim);
+            }
+            Some(load.paces)
+        })?;
         let (plan, source) = match tokens.peer + tokens.store {
             0 => (Plan::default(), None),
-            _ => survey.plan(query, (slot, own), &paces, |slot| self.seat(slot)),
+            _ => survey.plan(query, (slot, own), &paces, &self.seats),
         };
         if let Some(source) = source {
             self.book_copy(source, plan.peer_to - own);
         }
-        let load = &mut self.seats[slot.0 as usize].as_mut().expect("as above").load;
-        load.inbound += paces.copy_s(tokens.peer as usize, tokens.store as usize);
-        load.enqueue(tokens.computed, terms.over_share);
-        if let Some(claim) =
-            Claim::of(terms.rank, &query.keys[own as usize / CHUNK_BLOCKS * CHUNK_BLOCKS..])
-        {
-            self.claims.add(slot, &claim);
-            load.claims.push(claim);
-        }
         let compute_from = own.max(plan.peer_to).max(plan.store_to);
-        Route { slot, held, plan, terms, compute_from }
+        Some((Route { slot, held, plan, terms, compute_from }, paces))
     }
 
-    fn book_copy(&mut self, source: Slot, blocks: u32) {
-        if let Some(Seat { load, .. }) = self.seat_mut(source) {
+    fn book_copy(&self, source: Slot, blocks: u32) {
+        self.seats.write(source, |seat| {
+            // Another worker, that cannot copy, may have taken the seat since the plan was made.
+            let load = (seat.load.paces.peer > 0.0).then_some(&mut seat.load)?;
             load.outbound += load.paces.copy_s(blocks as usize * BLOCK_TOKENS, 0);
-        }
+            Some(())
+        });
     }
 }

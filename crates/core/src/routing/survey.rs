@@ -1,13 +1,13 @@
 //! Where in the fleet one prompt's blocks are, or are about to be.
 
+use super::Query;
 use super::claims::Claimant;
-use super::{Query, Seat};
+use super::seats::Seats;
 use crate::BLOCK_TOKENS;
 use crate::index::Slot;
 use crate::wire::{Paces, Plan, TokenSources};
 
-/// What the index says of one prompt. It is gathered first, so that the pool is not locked while
-/// the index is searched.
+/// What the index says of one prompt.
 pub struct Holders {
     /// Credited workers by the blocks that they hold, deepest first.
     pub(super) deepest: Vec<(Slot, u32)>,
@@ -58,12 +58,12 @@ impl Survey {
     }
 
     /// The quickest way for the worker in `to` to get the blocks after its first `own`.
-    pub fn plan<'a>(
+    pub fn plan(
         &self,
         query: &Query<'_>,
         (to, own): (Slot, u32),
         paces: &Paces,
-        seat: impl Fn(Slot) -> Option<&'a Seat>,
+        seats: &Seats,
     ) -> (Plan, Option<Slot>) {
         let tokens = |from: u32, to: u32| to.saturating_sub(from) as usize * BLOCK_TOKENS;
         // What a peer leaves over comes from the store as far as that reaches, and is then computed.
@@ -74,10 +74,12 @@ impl Survey {
         };
         let mut best = (f32::INFINITY, None);
         for (slot, reach) in self.sources().filter(|&(slot, reach)| slot != to && reach > own) {
-            let Some(source) = seat(slot).filter(|seat| seat.is_good_source(query.now)) else {
+            let Some((outbound, source)) = seats.read(slot, |seat| {
+                seat.is_good_source(query.now).then(|| (seat.load.outbound, seat.member.clone()))
+            }) else {
                 continue;
             };
-            let copy = source.load.outbound + paces.copy_s(tokens(own, reach), 0);
+            let copy = outbound + paces.copy_s(tokens(own, reach), 0);
             let seconds = if copy < best.0 { copy + rest_s(reach) } else { copy };
             if seconds < best.0 {
                 best = (seconds, Some((slot, source, reach)));
@@ -87,7 +89,7 @@ impl Survey {
             (seconds, Some((slot, source, peer_to)))
                 if paces.peer > 0.0 && seconds < rest_s(own) =>
             {
-                let peer = Some(source.member.clone());
+                let peer = Some(source);
                 (Plan { peer, peer_to, store_to: query.stored_to(peer_to) }, Some(slot))
             }
             _ => (Plan { peer: None, peer_to: 0, store_to: query.stored_to(own) }, None),

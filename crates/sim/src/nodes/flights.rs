@@ -142,12 +142,12 @@ impl Flights {
         &mut self,
         ask: AskId,
         now: Time,
-        decide: impl FnOnce(&mut Pool, &Query<'_>, &Holders, &mut Journey) -> T,
+        decide: impl FnOnce(&Pool, &Query<'_>, &Holders, &mut Journey) -> T,
     ) -> T {
         let flight = self.flights.get_mut(&ask).expect("every caller has seen the flight");
         self.view.query(now, &flight.prompt, |query| {
             let holders = query.holders(self.rng.u64(..));
-            decide(&mut self.pools[flight.pool], query, &holders, &mut flight.journey)
+            decide(&self.pools[flight.pool], query, &holders, &mut flight.journey)
         })
     }
 

@@ -13,7 +13,6 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 use tracing::{debug, info};
 
-use super::courier::Courier;
 use super::indexer::{Input, Lane};
 use super::members::Node;
 use super::{Directory, Watcher, WorkerLink};
@@ -39,7 +38,6 @@ type Link = (Sender<FromRouter>, Receiver<ToRouter>);
 pub struct Reception {
     directory: Arc<Directory>,
     watcher: Arc<dyn Watcher>,
-    courier: Arc<Courier>,
     address: Arc<str>,
     /// Stream links that wait for their job link.
     tickets: Mutex<HashMap<Ticket, oneshot::Sender<Link>>>,
@@ -54,9 +52,8 @@ impl Reception {
         watcher: Arc<dyn Watcher>,
         address: Arc<str>,
         stream_runtime: Handle,
-    ) -> std::io::Result<Arc<Self>> {
-        Ok(Arc::new(Self {
-            courier: Courier::spawn(watcher.clone(), directory.pace.clone())?,
+    ) -> Arc<Self> {
+        Arc::new(Self {
             directory,
             watcher,
             address,
@@ -64,7 +61,7 @@ impl Reception {
             job_runtime: Handle::current(),
             stream_runtime,
             opened: Instant::now(),
-        }))
+        })
     }
 
     pub fn receive(self: &Arc<Self>, link: Link) {
@@ -137,8 +134,7 @@ impl Reception {
                 let parts =
                     if watcher.is_some() { QUEUED_WORKER_PARTS } else { QUEUED_STORE_PARTS };
                 let parts = Arc::new(Semaphore::new(parts));
-                let courier = watcher.map(|_| &*self.courier);
-                let session = Session { directory, lane, courier, slot, parts };
+                let session = Session { directory, lane, watcher, slot, parts };
                 session.serve(&sender, receiver, self.opened).await;
 
                 directory.leases.link_closed(slot);
@@ -148,8 +144,8 @@ impl Reception {
                 if unfinished {
                     let _ = passing.await;
                 }
-                if let Some(courier) = courier {
-                    courier.left(slot).await;
+                if let Some(watcher) = watcher {
+                    watcher.left(slot);
                 }
                 info!("{name} has left");
             }
@@ -203,7 +199,7 @@ struct Session<'a> {
     directory: &'a Directory,
     lane: &'a Lane,
     /// A store has none.
-    courier: Option<&'a Courier>,
+    watcher: Option<&'a Arc<dyn Watcher>>,
     slot: Slot,
     parts: Arc<Semaphore>,
 }
@@ -222,24 +218,24 @@ impl Session<'_> {
         let mut unanswered = 0;
         loop {
             let message = tokio::select! {
-                            biased;
-                            _ = probes.tick() => {
-                                match unanswered {
-                                    CLOSING_PROBES => return,
-                                    UNLISTING_PROBES => members.lock().set_answering(slot, false),
-                                    _ => {}
-                                }
-                                unanswered += 1;
-            let _ = sender.send(&FromRouter::Probe(clock::now()));
-                                continue;
-                            }
-                            message = receiver.recv() => message,
-                        };
+                biased;
+                _ = probes.tick() => {
+                    match unanswered {
+                        CLOSING_PROBES => return,
+                        UNLISTING_PROBES => members.lock().set_answering(slot, false),
+                        _ => {}
+                    }
+                    unanswered += 1;
+                    let _ = sender.send(&FromRouter::Probe(clock::now()));
+                    continue;
+                }
+                message = receiver.recv() => message,
+            };
             if std::mem::take(&mut unanswered) > UNLISTING_PROBES {
                 members.lock().set_answering(slot, true);
             }
-            match (message, self.courier) {
-                (Some(ToRouter::Load(load)), Some(courier)) => courier.load(slot, load),
+            match (message, self.watcher) {
+                (Some(ToRouter::Load(load)), Some(watcher)) => watcher.load(slot, load),
                 (Some(ToRouter::Load(_)), None) => {}
                 (Some(ToRouter::Report(report)), _) => self.queue(report).await,
                 (Some(ToRouter::Routers(routers)), _) => {

@@ -74,7 +74,7 @@ impl Flight {
             let now = clock::now();
             self.shared.count(setback);
             if setback == Setback::Silent {
-                self.model.pool().suspect(now, attempt.slot);
+                self.model.pool.suspect(now, attempt.slot);
             }
             // An engine would not repeat its answer exactly, so nobody can finish it.
             if self.relay_head().is_some() || !self.journey.set_back(now, attempt.slot, setback) {
@@ -92,7 +92,8 @@ impl Flight {
                     let order = self.order(route).await;
                     match self.shared.workers.begin(slot, &self.model, order) {
                         Some(attempt) => return Ok(attempt),
-                        None => Shortage::NoWorker,
+                        // The worker has just left the pool too, so another will be chosen.
+                        None => continue,
                     }
                 }
                 Err(shortage) => shortage,
@@ -105,12 +106,12 @@ impl Flight {
 
     fn with_pool<T>(
         &mut self,
-        decide: impl FnOnce(&mut Pool, &Query<'_>, &Holders, &mut Journey) -> T,
+        decide: impl FnOnce(&Pool, &Query<'_>, &Holders, &mut Journey) -> T,
     ) -> T {
         let Request { namespace, prompt, .. } = &self.request;
         self.shared.query(namespace, prompt.keys(), prompt.token_count(), |query| {
             let holders = query.holders(fastrand::u64(..));
-            decide(&mut self.model.pool(), query, &holders, &mut self.journey)
+            decide(&self.model.pool, query, &holders, &mut self.journey)
         })
     }
 

@@ -113,7 +113,7 @@ impl Inspect for Dispatcher {
     fn loads(&self) -> Vec<(Slot, Load)> {
         let mut loads = Vec::new();
         for model in self.0.workers.models() {
-            loads.extend(model.pool().loads().map(|(slot, load)| (slot, load.clone())));
+            loads.extend(model.pool.loads());
         }
         loads
     }
@@ -127,7 +127,7 @@ impl Inspect for Dispatcher {
     ) -> Reasons {
         let Some(model) = self.0.workers.model(model) else { return Reasons::default() };
         let (in_flight, candidates) =
-            self.0.query(namespace, keys, tokens, |query| model.pool().explain(query));
+            self.0.query(namespace, keys, tokens, |query| model.pool.explain(query));
         let candidates = candidates.into_iter().map(|candidate| Candidate {
             slot: candidate.slot,
             tokens: candidate.tokens,

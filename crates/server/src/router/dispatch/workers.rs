@@ -1,7 +1,7 @@
 //! The workers that are linked to this router, and the jobs that it has on each.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, MutexGuard};
 
 use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
@@ -19,15 +19,7 @@ const MAX_MODELS: usize = 256;
 
 pub struct Model {
     pub spec: Arc<ModelSpec>,
-    /// Not parking_lot's: its fair hand-off forms a convoy under tens of thousands of decisions a
-    /// second, and never recovers.
-    pool: std::sync::Mutex<Pool>,
-}
-
-impl Model {
-    pub fn pool(&self) -> MutexGuard<'_, Pool> {
-        self.pool.lock().expect("a panic ends the process")
-    }
+    pub pool: Pool,
 }
 
 pub struct Worker {
@@ -82,7 +74,7 @@ impl Watcher for Workers {
         let mut models = self.models.write();
         let is_full = models.len() >= MAX_MODELS;
         let is_rival = |model: &Model| model.spec.name == spec.name && *model.spec != spec;
-        models.retain(|model| !((is_full || is_rival(model)) && model.pool().is_empty()));
+        models.retain(|model| !((is_full || is_rival(model)) && model.pool.is_empty()));
         if let Some(rival) = models.iter().find(|model| is_rival(model)) {
             return Err(format!(
                 "other workers serve this model as {:?}, which gives other answers: check --profile",
@@ -95,12 +87,12 @@ impl Watcher for Workers {
                 return Err(format!("a cluster serves at most {MAX_MODELS} models"));
             }
             None => {
-                let pool = Pool::new(fastrand::u64(..)).into();
+                let pool = Pool::new(fastrand::u64(..));
                 models.push_mut(Arc::new(Model { spec: spec.into(), pool })).clone()
             }
         };
         let name = member.name.clone();
-        model.pool().join(slot, member);
+        model.pool.join(slot, member);
         let worker = Worker { name, model, link, jobs: Mutex::new(Some(HashMap::default())) };
         self.by_slot.write().insert(slot, worker.into());
         Ok(())
@@ -108,14 +100,14 @@ impl Watcher for Workers {
 
     fn load(&self, slot: Slot, load: Load) {
         if let Some(worker) = self.get(slot) {
-            worker.model.pool().report(slot, load);
+            worker.model.pool.report(slot, load);
         }
     }
 
     fn update(&self, slot: Slot, id: JobId, update: Update) {
         let Some(worker) = self.get(slot) else { return };
         if let Update::Refused(load) = &update {
-            worker.model.pool().report(slot, Load::clone(load));
+            worker.model.pool.report(slot, Load::clone(load));
         }
         if let Some(jobs) = &mut *worker.jobs.lock()
             && jobs.get(&id).is_some_and(|job| job.try_send(update).is_err())
@@ -125,9 +117,10 @@ impl Watcher for Workers {
     }
 
     fn left(&self, slot: Slot) {
-        let worker = self.by_slot.write().remove(&slot);
-        if let Some(worker) = worker {
-            worker.model.pool().leave(slot);
+        if let Some(worker) = self.get(slot) {
+            // First, so that a request which finds the worker gone is not routed to it again.
+            worker.model.pool.leave(slot);
+            self.by_slot.write().remove(&slot);
             *worker.jobs.lock() = None;
         }
     }
