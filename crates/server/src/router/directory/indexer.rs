@@ -13,7 +13,7 @@ use quillpath_core::stream::{Intake, Progress};
 use quillpath_core::wire::{FromRouter, Incarnation, Report, Role};
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::Directory;
+use super::{Directory, pace};
 use crate::clock;
 use crate::link::Sender;
 
@@ -139,6 +139,7 @@ impl Indexer {
             for queued in round.drain(..) {
                 lane.bytes.fetch_sub(queued.bytes, Ordering::Relaxed);
                 self.take(queued, &directory);
+                pace::give_way();
             }
             let now = clock::now();
             for (slot, repair) in self.intake.repairs(lane.lag(now), now) {

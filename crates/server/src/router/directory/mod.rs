@@ -7,6 +7,7 @@
 mod indexer;
 mod members;
 mod metrics;
+mod pace;
 mod reader;
 mod session;
 
@@ -28,7 +29,7 @@ use tracing::warn;
 
 use self::indexer::{LANES, Lane};
 use self::members::Members;
-use self::reader::Pace;
+use self::pace::Pace;
 use self::session::Reception;
 use crate::admin::on_scrape;
 use crate::clock;

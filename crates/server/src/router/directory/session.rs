@@ -15,7 +15,7 @@ use tracing::{debug, info};
 
 use super::indexer::{Input, Lane};
 use super::members::Node;
-use super::{Directory, Watcher, WorkerLink};
+use super::{Directory, Watcher, WorkerLink, pace};
 use crate::clock;
 use crate::link::{Receiver, STALL_LIMIT, Sender, Urgency};
 
@@ -243,6 +243,7 @@ impl Session<'_> {
                 }
                 _ => return,
             }
+            pace::give_way();
         }
     }
 
