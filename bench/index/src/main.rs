@@ -1,6 +1,7 @@
 //! Feeds one cache history to our index, SMG's and Dynamo's, and checks each against brute force.
 
 mod contenders;
+mod conversations;
 mod history;
 mod trial;
 
@@ -56,6 +57,9 @@ struct Args {
     /// The length of each timed phase of lookups
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u64).range(1..))]
     seconds: u64,
+    /// Instead, look up conversations that branch at each of 100 turns
+    #[arg(long)]
+    conversations: bool,
     /// Run one trial in this process, and print its figures
     #[arg(long, hide = true)]
     trial: bool,
@@ -192,6 +196,17 @@ fn main() -> Result<()> {
     let args = Args::parse();
     if args.trial {
         println!("{}", serde_json::to_string(&run_trial(&args)?)?);
+        return Ok(());
+    }
+    if args.conversations {
+        for (name, stay) in args.indexes.iter().flat_map(|name| [100, 10].map(|stay| (name, stay)))
+        {
+            match name {
+                Name::Quillpath => conversations::run::<contenders::Quillpath>("quillpath", stay),
+                Name::Smg => conversations::run::<contenders::Smg>("smg", stay),
+                Name::Dynamo => conversations::run::<contenders::Dynamo>("dynamo", stay),
+            }
+        }
         return Ok(());
     }
     let is_whole = !args.quick && args.shapes.is_empty() && args.workers.is_empty();

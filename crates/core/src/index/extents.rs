@@ -8,6 +8,7 @@ use smallvec::SmallVec;
 use super::ApplyError::{self, Duplicate, Misplaced, UnknownExtent};
 use super::holders::WorkerId;
 use super::memory::{Meter, heap_bytes};
+use super::print::Print;
 use super::stranded::{Strand, Stranded};
 use super::tree::{Segment, Tree};
 use crate::Hint;
@@ -17,6 +18,8 @@ use crate::wire::ExtentId;
 const MAX_EXTENTS: usize = 1 << 22;
 /// Far beyond any prompt, and far from overflow.
 const MAX_POSITION: usize = 1 << 30;
+/// A longer end than this is as likely to be the main line as the blocks that branch off before it.
+const MAX_DEAD_END: u32 = 64;
 
 #[derive(Default)]
 struct Extent {
@@ -107,7 +110,7 @@ impl Editor<'_, '_> {
             return Ok(false);
         }
         if let Some(strand) = parent.and_then(|parent| extents.stranded.get(parent)) {
-            let after = strand.hint_at(start - 1).ok_or(Misplaced(id))?;
+            let after = Print::of(strand.hint_at(start - 1).ok_or(Misplaced(id))?);
             let stranded = &mut self.extents.stranded;
             let mut strand = stranded.remove(id, self.meter).unwrap_or(Strand {
                 after,
@@ -118,6 +121,7 @@ impl Editor<'_, '_> {
             stranded.insert(id, strand, self.meter);
             return Ok(true);
         }
+        parent.into_iter().for_each(|parent| self.make_way(parent, start));
         self.list(id, parent, start, hints)?;
         if !self.extents.stranded.is_empty() {
             self.rescue(id, start, hints)?;
@@ -157,6 +161,25 @@ impl Editor<'_, '_> {
         }
         let Extents { by_id, stranded, .. } = std::mem::take(self.extents);
         self.meter.change(by_id.capacity() * size_of::<Extent>() + stranded.bytes(), 0);
+    }
+
+    /// A conversation's next turn often leaves the last one a few blocks before its end. Those then
+    /// get a run of their own, so that the turns stay in one and a lookup need not visit each.
+    fn make_way(&mut self, parent: ExtentId, start: u32) {
+        let Some(&last) = self.extents.listed(parent).and_then(|extent| extent.segments.last())
+        else {
+            return;
+        };
+        let extent_start = self.extents.by_id[parent.0 as usize].start;
+        if (last.base.max(extent_start) + 1..last.end).contains(&start)
+            && last.end - start <= MAX_DEAD_END
+            && let Some(aside) = self.tree.set_aside(self.worker, last, start, self.meter)
+        {
+            self.edit(parent, |Extent { segments, .. }| {
+                segments.pop();
+                segments.extend([Segment { end: start, ..last }, aside]);
+            });
+        }
     }
 
     /// Puts blocks in the tree. If `id` is listed, they are known to follow its last block.
@@ -254,9 +277,11 @@ impl Editor<'_, '_> {
             for segment in before.iter().chain(&extent.segments) {
                 let wanted =
                     segment.offset(start - 1 + hints.len() as u32)..segment.offset(segment.end);
-                self.tree.read(segment.run, |run| hints.extend_from_slice(&run.hints()[wanted]));
+                self.tree.read(segment.run, |run| {
+                    hints.extend(run.prints()[wanted].iter().map(|print| print.hint()))
+                });
             }
-            let after = hints.remove(0);
+            let after = Print::of(hints.remove(0));
             self.extents.stranded.insert(id, Strand { after, start, hints }, self.meter);
         }
         self.cut(id, start);

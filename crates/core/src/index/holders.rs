@@ -46,9 +46,15 @@ impl Holders {
         heap_bytes(&self.longest_first) + table
     }
 
-    /// A copy, if making one needs no allocation.
-    pub fn cheap_copy(&self) -> Option<Self> {
-        (self.bytes() == 0).then(|| self.clone())
+    /// Whether a copy needs no allocation.
+    pub fn is_few(&self) -> bool {
+        !self.longest_first.spilled() && self.by_worker.is_none()
+    }
+
+    /// The one worker that holds more than `blocks`, if there is just one.
+    pub fn alone_beyond(&self, blocks: usize) -> Option<WorkerId> {
+        let mut beyond = self.longest_first.iter().take_while(|held| held.blocks() > blocks);
+        beyond.next().filter(|_| beyond.next().is_none()).map(|held| held.worker())
     }
 
     pub fn longest(&self) -> usize {

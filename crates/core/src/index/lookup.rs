@@ -8,6 +8,7 @@ use hashbrown::HashSet;
 use smallvec::SmallVec;
 
 use super::holders::{Holders, WorkerId};
+use super::print::{Name, Print};
 use super::{Index, Slot};
 use crate::{BlockKey, CHUNK_BLOCKS, Hint};
 
@@ -26,6 +27,7 @@ pub struct Lookup<'a> {
 
 /// One run on the prompt's path.
 struct Step {
+    run: Name,
     /// The positions that it matched.
     start: u32,
     end: u32,
@@ -45,10 +47,14 @@ impl<'a> Lookup<'a> {
     pub(super) fn new(index: &'a Index, keys: &'a [BlockKey]) -> Self {
         let (mut path, mut start) = (SmallVec::new(), 0);
         while let Some((first, rest)) = keys[start as usize..].split_first() {
-            let may_go_on = index.tree.read(first.hint(), |run| {
+            let before = keys[..start as usize].last().map(|key| Print::of(key.hint()));
+            let may_go_on = index.tree.read(Name::new(before, first.hint()), |run| {
+                // Asked for now, the holders arrive in the cache during the search.
+                std::hint::black_box(run.holders.longest());
                 let matched = 1 + run.search(1, rest, |key| key.hint());
                 let end = start + matched as u32;
-                path.push(Step { start, end, holders: run.holders.cheap_copy() });
+                let holders = run.holders.is_few().then(|| run.holders.clone());
+                path.push(Step { run: run.name, start, end, holders });
                 start = end;
                 run.may_branch(matched)
             });
@@ -59,6 +65,11 @@ impl<'a> Lookup<'a> {
         Self { index, keys, path, stores: OnceCell::new() }
     }
 
+    #[cfg(test)]
+    pub(super) fn runs(&self) -> usize {
+        self.path.len()
+    }
+
     /// Shows `read` the holders of a step's run, and how many of the step's blocks match it. These
     /// are counted afresh, since the run may have been cut and regrown with other blocks.
     fn visit<R>(&self, step: &Step, read: impl FnOnce(&Holders, usize) -> R) -> Option<R> {
@@ -66,9 +77,8 @@ impl<'a> Lookup<'a> {
         if let Some(holders) = &step.holders {
             return Some(read(holders, keys.len()));
         }
-        let (first, rest) = keys.split_first()?;
-        self.index.tree.read(first.hint(), |run| {
-            read(&run.holders, 1 + run.confirm(1, rest, |key| key.hint()))
+        self.index.tree.read(step.run, |run| {
+            read(&run.holders, 1 + run.confirm(1, &keys[1..], |key| key.hint()))
         })
     }
 

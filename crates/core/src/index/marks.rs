@@ -44,7 +44,8 @@ impl Marks {
         let (mut added, mut had_room) = (0, true);
         self.by_shard(store, marks, |table, entries| {
             for &(_, entry) in entries {
-                had_room &= meter.has_room(size_of::<Entry>());
+                let is_full = table.len() == table.capacity();
+                had_room &= meter.has_room(if is_full { table.allocation_size() } else { 0 });
                 if had_room && table.find(entry.hash(), |&other| other == entry).is_none() {
                     shards::insert(table, entry, meter);
                     added += 1;

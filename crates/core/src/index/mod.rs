@@ -9,6 +9,7 @@ mod holders;
 mod lookup;
 mod marks;
 mod memory;
+mod print;
 mod run;
 mod shards;
 mod stranded;
@@ -27,7 +28,7 @@ use crate::{BlockKey, CHUNK_BLOCKS};
 use extents::{Editor, Extents};
 pub use lookup::Lookup;
 use marks::Marks;
-use memory::{Memory, Meter};
+use memory::{Memory, Meter, Tier};
 use tree::Tree;
 
 /// A full index has about this much in each shard, of which the table is a small part.
@@ -52,6 +53,8 @@ pub enum ApplyError {
     NoSuchSlot,
     #[error("the index dropped blocks at its memory limit, and now has room for them")]
     Incomplete,
+    #[error("the index needs a store's room for workers' fast memory")]
+    Crowded,
 }
 
 /// What is known of the holder in one slot.
@@ -59,6 +62,7 @@ pub enum ApplyError {
 struct Holder {
     extents: Extents,
     chunks: u64,
+    is_store: bool,
     /// Blocks were dropped for lack of memory, so later events may name what the index never saw.
     is_partial: bool,
 }
@@ -100,7 +104,7 @@ impl Index {
     }
 
     /// Applies one holder's events in order. After an error, forget the holder and ask it for a
-    /// snapshot.
+    /// snapshot. An idle holder should be given no events now and then, since room comes and goes.
     pub fn apply(&self, slot: Slot, events: &[Event]) -> Result<(), ApplyError> {
         let id = u16::try_from(slot.0).map_err(|_| ApplyError::NoSuchSlot)?;
         let [page, entry] = id.to_be_bytes().map(usize::from);
@@ -109,7 +113,8 @@ impl Index {
         let holder = &mut *page[entry].lock();
 
         let before = [holder.extents.blocks, holder.chunks];
-        let mut meter = self.totals.memory.meter();
+        let memory = &self.totals.memory;
+        let mut meter = memory.meter(Tier::Fast);
         let was_partial = holder.is_partial;
         let result =
             events.iter().try_for_each(|event| self.apply_one(id, holder, event, &mut meter));
@@ -118,8 +123,13 @@ impl Index {
         if holder.chunks != before[1] {
             self.totals.chunks.fetch_add(holder.chunks.wrapping_sub(before[1]), Relaxed);
         }
-        if was_partial && holder.is_partial && self.totals.memory.is_roomy() {
+        let is_roomy =
+            if holder.is_store { memory.is_roomy_for_stores() } else { memory.is_roomy() };
+        if was_partial && holder.is_partial && is_roomy {
             return Err(ApplyError::Incomplete);
+        }
+        if before[1] > 0 && holder.chunks > 0 && memory.is_crowded_by_stores() {
+            return Err(ApplyError::Crowded);
         }
         result
     }
@@ -131,6 +141,7 @@ impl Index {
         event: &Event,
         meter: &mut Meter,
     ) -> Result<(), ApplyError> {
+        let store_meter = || self.totals.memory.meter(Tier::Store);
         let mut editor =
             Editor { worker: id, extents: &mut holder.extents, tree: &self.tree, meter };
         let had_room = match event {
@@ -139,18 +150,19 @@ impl Index {
             }
             Event::Evicted { extent, from } => editor.evict(*extent, *from),
             Event::ChunksStored(marks) => {
-                let (added, had_room) = self.marks.insert(id, marks, meter);
+                let (added, had_room) = self.marks.insert(id, marks, &mut store_meter());
+                holder.is_store = true;
                 holder.chunks += added;
                 Ok(had_room)
             }
             Event::ChunksEvicted(marks) => {
-                holder.chunks -= self.marks.remove(id, marks, meter);
+                holder.chunks -= self.marks.remove(id, marks, &mut store_meter());
                 Ok(true)
             }
             Event::Cleared => {
                 editor.clear();
                 if holder.chunks > 0 {
-                    self.marks.clear(id, meter);
+                    self.marks.clear(id, &mut store_meter());
                 }
                 *holder = Holder::default();
                 Ok(true)

@@ -1,7 +1,8 @@
 //! One node of the tree: consecutive blocks of a prompt, and their holders.
 
 use super::holders::{Holders, WorkerId};
-use super::shards::{Hashed, spread};
+use super::print::{Name, Print};
+use super::shards::Hashed;
 use crate::Hint;
 
 /// Bounds what is copied under a lock when a run outgrows its allocation.
@@ -9,15 +10,14 @@ const MAX_BLOCKS: usize = 4096;
 
 /// The first round of a search, counted back from the last block. Prompts mostly part near their
 /// ends, so it touches each of the last cache lines.
-const LOOK_BACK: [usize; 12] = [0, 8, 16, 24, 32, 40, 48, 56, 64, 128, 256, 512];
+const LOOK_BACK: [usize; 10] = [0, 10, 20, 30, 40, 50, 60, 128, 256, 512];
 /// Probes in each later round.
-const PROBES: usize = 8;
+const PROBES: usize = 10;
 
 pub(super) struct Run {
-    /// The first hint, which names the run.
-    pub name: Hint,
+    pub name: Name,
     /// As long as the longest holding.
-    hints: Vec<Hint>,
+    prints: Vec<Print>,
     pub holders: Holders,
     /// No child branches off after more of the run's blocks than this.
     last_branch: usize,
@@ -25,21 +25,38 @@ pub(super) struct Run {
 
 impl Hashed for Run {
     fn hash(&self) -> u64 {
-        spread(self.name.0)
+        self.name.hash()
     }
 }
 
 impl Run {
-    pub fn new(name: Hint) -> Self {
-        Self { name, hints: Vec::new(), holders: Holders::default(), last_branch: 0 }
+    pub fn new(name: Name) -> Self {
+        Self { name, prints: Vec::new(), holders: Holders::default(), last_branch: 0 }
     }
 
     pub fn bytes(&self) -> usize {
-        self.hints.capacity() * size_of::<Hint>() + self.holders.bytes()
+        self.prints.capacity() * size_of::<Print>() + self.holders.bytes()
     }
 
-    pub fn hints(&self) -> &[Hint] {
-        &self.hints
+    pub fn prints(&self) -> &[Print] {
+        &self.prints
+    }
+
+    /// Whether the block at `offset` has this hint. For the first block, the run's name has said so.
+    pub fn has(&self, offset: usize, hint: Hint) -> bool {
+        self.prints.get(offset).is_some_and(|&own| offset == 0 || own == Print::of(hint))
+    }
+
+    /// The blocks from `offset` to the run's end, if only `worker` holds any, and nothing follows them.
+    pub fn dead_end(&self, worker: WorkerId, offset: usize) -> Option<&[Print]> {
+        // Lookups copy the holders of such a run, so none will come back to find it changed.
+        let is_alone = self.holders.is_few() && self.holders.alone_beyond(offset) == Some(worker);
+        (is_alone && !self.may_branch(offset + 1)).then(|| &self.prints[offset..])
+    }
+
+    /// Notes that a child branches off after `blocks` of the run's blocks.
+    pub fn branch(&mut self, blocks: usize) {
+        self.last_branch = self.last_branch.max(blocks);
     }
 
     /// Whether a child might branch off after `blocks` of the run's blocks.
@@ -49,8 +66,9 @@ impl Run {
 
     /// How many of `blocks` equal the run's own from `offset` on, if probably all do.
     pub fn confirm<T>(&self, offset: usize, blocks: &[T], hint: impl Fn(&T) -> Hint) -> usize {
-        let count = blocks.len().min(self.hints.len() - offset);
-        let all_match = count == 0 || self.hints[offset + count - 1] == hint(&blocks[count - 1]);
+        let count = blocks.len().min(self.prints.len() - offset);
+        let all_match =
+            count == 0 || self.prints[offset + count - 1] == Print::of(hint(&blocks[count - 1]));
         if all_match { count } else { self.search(offset, blocks, hint) }
     }
 
@@ -59,11 +77,16 @@ impl Run {
     /// Keys are chained: if one matches, so do all before it. That allows a search, not a scan.
     /// The probes of a round do not depend on each other, so their cache misses overlap.
     pub fn search<T>(&self, offset: usize, blocks: &[T], hint: impl Fn(&T) -> Hint) -> usize {
-        let own = &self.hints[offset..];
+        let own = &self.prints[offset..];
         let Some(last) = own.len().min(blocks.len()).checked_sub(1) else { return 0 };
-        let matches = |at: usize| usize::from(own[at] == hint(&blocks[at]));
+        let matches = |at: usize| usize::from(own[at] == Print::of(hint(&blocks[at])));
         let probes = LOOK_BACK.map(|back| last.saturating_sub(back));
         let misses = probes.len() - probes.into_iter().map(matches).sum::<usize>();
+        // A prompt often leaves where another has.
+        let branch = self.last_branch.saturating_sub(offset).min(last);
+        if matches(branch.saturating_sub(1)) > matches(branch) {
+            return branch;
+        }
         if misses == 0 {
             return last + 1;
         }
@@ -83,35 +106,35 @@ impl Run {
     /// `is_new` says that no child begins with the first hint, and that the caller will make one
     /// if this returns 0.
     pub fn hold(&mut self, worker: WorkerId, offset: usize, hints: &[Hint], is_new: bool) -> usize {
-        let has_first = self.hints.get(offset) == Some(&hints[0]);
+        let has_first = self.has(offset, hints[0]);
         let mut count =
             if has_first { 1 + self.confirm(offset + 1, &hints[1..], |&hint| hint) } else { 0 };
-        let end = self.hints.len();
+        let end = self.prints.len();
         if offset + count == end && (!self.may_branch(end) || is_new && count == 0) {
             let new = &hints[count..hints.len().min(MAX_BLOCKS - offset)];
-            if end + new.len() > self.hints.capacity() {
-                self.hints.reserve_exact(new.len().max(end / 2));
+            if end + new.len() > self.prints.capacity() {
+                self.prints.reserve_exact(new.len().max(end / 4));
             }
-            self.hints.extend_from_slice(new);
+            self.prints.extend(new.iter().map(|&hint| Print::of(hint)));
             count += new.len();
         }
         if count > 0 {
             self.holders.change(worker, offset, offset + count);
         } else if is_new {
-            self.last_branch = self.last_branch.max(offset);
+            self.branch(offset);
         }
         count
     }
 
-    /// Shortens a holding, and drops the hints that nobody holds any longer.
+    /// Shortens a holding, and drops the prints that nobody holds any longer.
     pub fn release(&mut self, worker: WorkerId, old: usize, new: usize) {
         self.holders.change(worker, old, new);
         let end = self.holders.longest();
-        if end < self.hints.len() {
-            self.hints.truncate(end);
+        if end < self.prints.len() {
+            self.prints.truncate(end);
             self.last_branch = self.last_branch.min(end);
-            if end * 3 < self.hints.capacity() {
-                self.hints.shrink_to_fit();
+            if end * 3 < self.prints.capacity() {
+                self.prints.shrink_to_fit();
             }
         }
     }

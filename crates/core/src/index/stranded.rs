@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::memory::Meter;
+use super::print::Print;
 use crate::Hint;
 use crate::wire::ExtentId;
 
@@ -10,8 +11,8 @@ use crate::wire::ExtentId;
 const OVERHEAD_BYTES: usize = 128;
 
 pub(super) struct Strand {
-    /// The hint of the block at `start - 1`.
-    pub after: Hint,
+    /// The block at `start - 1`.
+    pub after: Print,
     pub start: u32,
     pub hints: Vec<Hint>,
 }
@@ -33,7 +34,7 @@ impl Strand {
 #[derive(Default)]
 pub(super) struct Stranded {
     strands: BTreeMap<ExtentId, Strand>,
-    by_missing_block: BTreeSet<(Hint, u32, ExtentId)>,
+    by_missing_block: BTreeSet<(Print, u32, ExtentId)>,
 }
 
 impl Stranded {
@@ -65,8 +66,9 @@ impl Stranded {
     /// The extents that directly follow one of `hints`, of which the first is at position `start`.
     pub fn following(&self, start: u32, hints: &[Hint]) -> impl Iterator<Item = ExtentId> {
         let waiting = |(&hint, next)| {
+            let print = Print::of(hint);
             self.by_missing_block
-                .range((hint, next, ExtentId(0))..=(hint, next, ExtentId(u32::MAX)))
+                .range((print, next, ExtentId(0))..=(print, next, ExtentId(u32::MAX)))
         };
         hints.iter().zip(start + 1..).flat_map(waiting).map(|&(_, _, id)| id)
     }

@@ -1,11 +1,15 @@
 //! Random histories, checked against an index that keeps a set of keys for each worker.
 
 use std::collections::BTreeMap;
+use std::sync::Barrier;
+use std::sync::atomic::Ordering::{Acquire, Release};
 
 use fastrand::Rng;
 use foldhash::HashSet;
 
+use super::shards::spread;
 use super::*;
+use crate::Hint;
 
 const UNLIMITED: usize = usize::MAX;
 
@@ -308,6 +312,89 @@ fn a_store_past_the_memory_limit_loses_credit_for_what_it_evicts() {
     assert!((64..64 * 200).contains(&index.lookup(&keys).stored_to(0, |_| true)));
     assert_eq!(index.apply(Slot(0), &[Event::ChunksEvicted(marks)]), Err(ApplyError::Incomplete));
     assert_eq!((index.store_blocks(), index.memory_bytes()), (0, 0));
+}
+
+#[test]
+fn stores_give_up_their_room_when_workers_need_it() {
+    const LIMIT: usize = 4 << 20;
+    let (index, store) = (Index::new(LIMIT), Slot(0));
+    let chunks = [Event::ChunksStored((0..400_000).map(|n| Hint(spread(n))).collect())];
+    index.apply(store, &chunks).unwrap();
+    assert!(index.memory_bytes() > LIMIT / 2);
+
+    let mut yields = 0;
+    for extent in 0..500 {
+        let keys = chain([u64::from(extent); 1000]);
+        index.apply(Slot(1), &[stored(extent, None, 0, &keys)]).unwrap();
+        if let Err(error) = index.apply(store, &[]) {
+            assert_eq!(error, ApplyError::Crowded);
+            index.forget(store);
+            index.apply(store, &chunks).unwrap();
+            yields += 1;
+        }
+    }
+    assert_eq!(index.worker_blocks(), 500_000);
+    assert!((1..=4).contains(&yields), "{yields}");
+    assert!(index.store_blocks() > 0 && index.memory_bytes() <= LIMIT);
+}
+
+/// Each turn drops the last three blocks of the one before, and adds thirteen.
+fn conversation(seed: u64, turns: usize) -> Vec<Vec<BlockKey>> {
+    let turn = |turn| chain(std::iter::repeat_n(seed, 10 * turn).chain([seed, !seed, 0, 0]));
+    (1..=turns).map(turn).collect()
+}
+
+fn next_turn(turns: &[Vec<BlockKey>], turn: usize) -> Event {
+    let start = if turn == 0 { 0 } else { 10 * turn + 1 };
+    stored(turn as u32, (turn as u32).checked_sub(1), start, &turns[turn][start..])
+}
+
+#[test]
+fn a_conversation_that_branches_at_every_turn_stays_in_one_run() {
+    let (index, turns) = (Index::new(UNLIMITED), conversation(1, 100));
+    (0..100).for_each(|turn| index.apply(Slot(0), &[next_turn(&turns, turn)]).unwrap());
+    assert_eq!(index.lookup(&turns[99]).runs(), 1);
+    for keys in &turns {
+        assert_eq!(index.lookup(keys).overlap(Slot(0)) as usize, keys.len());
+    }
+}
+
+/// One worker's turns set its earlier ends aside, while another takes up and drops those very ends.
+#[test]
+fn blocks_keep_their_credit_while_they_are_set_aside() {
+    let index = &Index::new(UNLIMITED);
+    for seed in 0..300 {
+        let (turns, done) = (&conversation(seed, 60), &AtomicU64::new(0));
+        index.apply(Slot(0), &[next_turn(turns, 0)]).unwrap();
+        let latest = || Some(done.load(Acquire) as usize).filter(|&turn| turn < turns.len() - 1);
+        let is_held =
+            |slot, keys: &[BlockKey]| index.lookup(keys).overlap(slot) == keys.len() as u32;
+        let start = &Barrier::new(3);
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                start.wait();
+                while let Some(turn) = latest() {
+                    assert!(is_held(Slot(0), &turns[turn]));
+                }
+            });
+            scope.spawn(|| {
+                start.wait();
+                while let Some(turn) = latest() {
+                    index.apply(Slot(1), &[stored(0, None, 0, &turns[turn])]).unwrap();
+                    assert!(is_held(Slot(1), &turns[turn]));
+                    index.forget(Slot(1));
+                }
+            });
+            start.wait();
+            for turn in 1..turns.len() {
+                index.apply(Slot(0), &[next_turn(turns, turn)]).unwrap();
+                done.store(turn as u64, Release);
+            }
+        });
+        assert!(turns.iter().all(|keys| is_held(Slot(0), keys)));
+        index.forget(Slot(0));
+        assert_eq!(index.memory_bytes(), 0);
+    }
 }
 
 /// Each thread owns a worker, so it knows that worker's right answers while the others cut and

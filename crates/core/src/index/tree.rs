@@ -1,19 +1,22 @@
 //! The radix tree that all workers share.
 //!
-//! Its nodes are [runs](Run), and a child may branch off after any block, so runs never split. There
-//! are no edges: a chained key already names its whole ancestry, so a child is found in one table
-//! by its first hint. Two rules make that enough.
+//! Its nodes are [runs](Run), and a child may branch off after any block, so shared runs never split.
+//! There are no edges: a chained key already names its whole ancestry, so a child is found in one table
+//! by its [name](Name). Two rules make that enough.
 //!
 //! 1. A worker is listed for a block only while it is listed for every block before it. So any one
 //!    run gives a true overlap by itself, and a run that has children always has holders.
 //! 2. A block is in one run only.
 
-use parking_lot::Mutex;
+use std::cell::Cell;
+
+use parking_lot::{Mutex, MutexGuard};
 
 use super::holders::WorkerId;
 use super::memory::Meter;
+use super::print::Name;
 use super::run::Run;
-use super::shards::{self, Shards, spread};
+use super::shards::{self, Shards};
 use crate::Hint;
 
 const PLACEMENT_LOCKS: usize = 256;
@@ -21,7 +24,7 @@ const PLACEMENT_LOCKS: usize = 256;
 /// A worker's holding in one run.
 #[derive(Clone, Copy)]
 pub(super) struct Segment {
-    pub run: Hint,
+    pub run: Name,
     /// The position of the run's first block.
     pub base: u32,
     /// The position after the holding's last block.
@@ -40,7 +43,7 @@ pub(super) struct AlreadyHeld;
 pub(super) struct Tree {
     runs: Shards<Run>,
     /// A block that may be new goes either at its parent's end or into a run of its own. Writers
-    /// decide under the lock for its hint, which keeps rule 2. Readers never take these.
+    /// decide under the lock for that run's name, which keeps rule 2. Readers never take these.
     placing: [Mutex<()>; PLACEMENT_LOCKS],
 }
 
@@ -49,24 +52,24 @@ impl Tree {
         Self { runs: Shards::new(shards), placing: [const { Mutex::new(()) }; PLACEMENT_LOCKS] }
     }
 
-    pub fn read<R>(&self, name: Hint, read: impl FnOnce(&Run) -> R) -> Option<R> {
-        let hash = spread(name.0);
+    pub fn read<R>(&self, name: Name, read: impl FnOnce(&Run) -> R) -> Option<R> {
+        let hash = name.hash();
         self.runs.of(hash).read().find(hash, |run| run.name == name).map(read)
     }
 
     /// Changes a run, and removes it if that leaves it empty.
     fn write<R>(
         &self,
-        name: Hint,
+        name: Name,
         meter: &mut Meter,
         write: impl FnOnce(&mut Run) -> R,
     ) -> Option<R> {
-        let hash = spread(name.0);
+        let hash = name.hash();
         let table = &mut *self.runs.of(hash).write();
         let mut entry = table.find_entry(hash, |run| run.name == name).ok()?;
         let before = entry.get().bytes();
         let result = write(entry.get_mut());
-        if entry.get().hints().is_empty() {
+        if entry.get().prints().is_empty() {
             entry.remove();
             meter.change(before, 0);
             shards::shrink(table, meter);
@@ -85,11 +88,12 @@ impl Tree {
         hints: &[Hint],
         meter: &mut Meter,
     ) -> Result<Segment, AlreadyHeld> {
+        let before = Cell::new(None);
         let hold_in = |place: Segment, is_new: bool, meter: &mut Meter| {
             let offset = place.offset(place.end);
             let held = self.write(place.run, meter, |run| {
-                let has_block = run.hints().get(offset) == Some(&hints[0]);
-                if has_block && run.holders.blocks_of(worker) != offset {
+                before.set(run.prints()[..offset].last().copied());
+                if run.has(offset, hints[0]) && run.holders.blocks_of(worker) != offset {
                     return Some(Err(AlreadyHeld));
                 }
                 let count = run.hold(worker, offset, hints, is_new) as u32;
@@ -101,18 +105,68 @@ impl Tree {
             return held;
         }
 
-        let (name, base) = (hints[0], after.map_or(0, |parent| parent.end));
-        let hash = spread(name.0);
-        let _placing = self.placing[hash as usize % PLACEMENT_LOCKS].lock();
+        let (name, base) =
+            (Name::new(before.get(), hints[0]), after.map_or(0, |parent| parent.end));
+        let _placing = self.placing(name);
         let child = Segment { run: name, base, end: base };
         if let Some(held) = hold_in(child, false, meter).or_else(|| hold_in(after?, true, meter)) {
             return held;
         }
-        let mut run = Run::new(name);
+        Ok(self.insert(worker, child, hints, meter))
+    }
+
+    fn placing(&self, name: Name) -> MutexGuard<'_, ()> {
+        self.placing[name.hash() as usize % PLACEMENT_LOCKS].lock()
+    }
+
+    /// Makes the run that `empty` names, with as many of `hints` as a run can take.
+    fn insert(
+        &self,
+        worker: WorkerId,
+        empty: Segment,
+        hints: &[Hint],
+        meter: &mut Meter,
+    ) -> Segment {
+        let mut run = Run::new(empty.run);
         let count = run.hold(worker, 0, hints, true) as u32;
         meter.change(0, run.bytes());
-        shards::insert(&mut self.runs.of(hash).write(), run, meter);
-        Ok(Segment { end: base + count, ..child })
+        shards::insert(&mut self.runs.of(empty.run.hash()).write(), run, meter);
+        Segment { end: empty.base + count, ..empty }
+    }
+
+    /// Moves the blocks of `segment` from position `from` on, which lies within it, into a run of
+    /// their own, if they are a [dead end](Run::dead_end). Returns the worker's holding there.
+    pub fn set_aside(
+        &self,
+        worker: WorkerId,
+        segment: Segment,
+        from: u32,
+        meter: &mut Meter,
+    ) -> Option<Segment> {
+        let (offset, end) = (segment.offset(from), segment.offset(segment.end));
+        let (name, hints) = self.read(segment.run, |run| {
+            let prints = run.dead_end(worker, offset).filter(|_| run.prints().len() == end)?;
+            let hints: Vec<_> = prints.iter().map(|print| print.hint()).collect();
+            Some((Name::new(Some(run.prints()[offset - 1]), hints[0]), hints))
+        })??;
+        // The copy comes first, so that a reader always finds the blocks in one place or the other.
+        // No writer can reach it while this lock is held.
+        let _placing = self.placing(name);
+        if self.read(name, |_| ()).is_some() {
+            return None;
+        }
+        let aside =
+            self.insert(worker, Segment { run: name, base: from, end: from }, &hints, meter);
+        let moved = self.write(segment.run, meter, |run| {
+            run.dead_end(worker, offset)?;
+            run.release(worker, end, offset);
+            run.branch(offset);
+            Some(aside)
+        });
+        if moved.flatten().is_none() {
+            self.release(worker, aside, from, meter);
+        }
+        moved.flatten()
     }
 
     /// Takes `worker` off the blocks of `segment` from position `from` on. It must not be listed

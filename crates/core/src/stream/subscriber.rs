@@ -132,6 +132,9 @@ impl Subscriber {
             ReportBody::Echo(sent) if sent > now => {}
             ReportBody::Echo(sent) => {
                 self.echoed = self.echoed.max(Some(sent));
+                if self.contents == Contents::Known {
+                    self.apply(&[], index);
+                }
                 // A node answers in order, so a repair asked for before this probe has all been
                 // sent. If it has not put things right, it is lost. No timeout has to guess that.
                 self.asked = self.asked.filter(|&asked| sent <= asked);
