@@ -22,6 +22,8 @@ pub struct Answer {
     pub deepest: Vec<(u32, u32)>,
     /// By worker. Valid for those that were asked about.
     pub overlaps: Vec<u32>,
+    /// Room for our index to work in.
+    pub asked: Vec<(Slot, u32)>,
 }
 
 impl Answer {
@@ -103,9 +105,10 @@ impl Contender for Quillpath {
         let deepest = lookup.deepest(CANDIDATES, spin, |_| true);
         answer.deepest.clear();
         answer.deepest.extend(deepest.iter().map(|&(slot, overlap)| (slot.0, overlap)));
-        asked
-            .iter()
-            .for_each(|&worker| answer.overlaps[worker as usize] = lookup.overlap(Slot(worker)));
+        answer.asked.clear();
+        answer.asked.extend(asked.iter().map(|&worker| (Slot(worker), 0)));
+        lookup.overlaps(&mut answer.asked);
+        answer.asked.iter().for_each(|&(slot, overlap)| answer.overlaps[slot.0 as usize] = overlap);
     }
 }
 

@@ -109,21 +109,25 @@ impl<'a> Lookup<'a> {
 
     /// How many blocks the worker holds with no gap from the start of the prompt.
     pub fn overlap(&self, slot: Slot) -> u32 {
-        let Ok(worker) = WorkerId::try_from(slot.0) else { return 0 };
-        let (mut overlap, mut path) = (0, &self.path[..]);
-        // A worker is listed in the path's first few runs and in no others, so bisect.
-        while !path.is_empty() {
-            let middle = (path.len() - 1) / 2;
-            let step = &path[middle];
-            let held =
-                self.visit(step, |holders, matched| holders.blocks_of(worker).min(matched) as u32);
-            match held.unwrap_or(0) {
-                0 => path = &path[..middle],
-                held if step.start + held < step.end => return step.start + held,
-                _ => (overlap, path) = (step.end, &path[middle + 1..]),
+        let mut worker = [(slot, 0)];
+        self.overlaps(&mut worker);
+        worker[0].1
+    }
+
+    /// Sets the [`overlap`](Self::overlap) of each of `workers`, with one visit to each run.
+    pub fn overlaps(&self, workers: &mut [(Slot, u32)]) {
+        workers.iter_mut().for_each(|(_, overlap)| *overlap = 0);
+        for step in &self.path {
+            if workers.iter().all(|&(_, overlap)| overlap < step.start) {
+                break;
             }
+            self.visit(step, |holders, matched| {
+                for (slot, overlap) in workers.iter_mut().filter(|(_, to)| *to == step.start) {
+                    let held = WorkerId::try_from(slot.0).map_or(0, |id| holders.blocks_of(id));
+                    *overlap += held.min(matched) as u32;
+                }
+            });
         }
-        overlap
     }
 
     /// How far whole chunks in usable stores reach on from block `from`, or `from` if not at all.

@@ -98,9 +98,9 @@ impl Worker {
 fn check(index: &Index, workers: &[Worker], keys: &[BlockKey], rng: &mut Rng) {
     let lookup = index.lookup(keys);
     let truth: Vec<_> = workers.iter().map(|worker| worker.overlap(keys)).collect();
-    let answers: Vec<_> =
-        (0..workers.len()).map(|slot| lookup.overlap(Slot(slot as u32))).collect();
-    assert_eq!(answers, truth);
+    let mut answers: Vec<_> = (0..workers.len()).map(|slot| (Slot(slot as u32), 7)).collect();
+    lookup.overlaps(&mut answers);
+    assert_eq!(answers.iter().map(|&(_, overlap)| overlap).collect::<Vec<_>>(), truth);
 
     let (limit, banned) = (rng.usize(..=workers.len()), rng.u32(..5));
     let usable = |slot: Slot| slot.0 % 4 != banned;

@@ -10,6 +10,9 @@ mod shares;
 mod stalls;
 mod survey;
 
+#[cfg(test)]
+mod tests;
+
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -66,8 +69,10 @@ impl Query<'_> {
         self.leases.is_credited(slot, self.now)
     }
 
-    fn held(&self, slot: Slot) -> u32 {
-        if self.is_credited(slot) { self.lookup.overlap(slot) } else { 0 }
+    /// Sets the blocks that each of `workers` is credited with.
+    fn find_held(&self, workers: &mut [(Slot, u32)]) {
+        self.lookup.overlaps(workers);
+        workers.iter_mut().filter(|it| !self.is_credited(it.0)).for_each(|it| it.1 = 0);
     }
 
     fn stored_to(&self, from: u32) -> u32 {
@@ -253,7 +258,7 @@ impl Pool {
         candidates.sort_by(|a, b| a.score.total_cmp(&b.score));
         let claimants =
             self.claims.deepest(query.keys, usize::MAX, 0, |slot, _| query.is_credited(slot));
-        let in_flight = claimants.iter().map(|c| (c.slot, query.held(c.slot)..c.to));
+        let in_flight = claimants.iter().map(|c| (c.slot, query.lookup.overlap(c.slot)..c.to));
         (in_flight.filter(|(_, blocks)| !blocks.is_empty()).collect(), candidates)
     }
 
@@ -295,8 +300,7 @@ impl Pool {
         rng: &mut fastrand::Rng,
     ) -> Vec<Candidate> {
         let over_share = journey.over_share;
-        let weigh = |slot: Slot, held: Option<u32>| {
-            let held = held.unwrap_or_else(|| query.held(slot));
+        let weigh = |(slot, held): (Slot, u32)| {
             self.if_open(query, slot, |seat| {
                 let tokens = survey.tokens(query, survey.coming(slot, held), &seat.load.paces);
                 let mut candidate = Candidate::new(slot, held, tokens, &seat.load, over_share);
@@ -306,16 +310,15 @@ impl Pool {
                 candidate
             })
         };
-        let mut candidates = Vec::with_capacity(2 * SOURCES + SHORTLIST);
-        candidates
-            .extend(survey.holders.iter().filter_map(|&(slot, held)| weigh(slot, Some(held))));
-        let others = self.least_busy(query, survey, journey, slots, rng);
-        for slot in survey.claimants.iter().map(|claimant| claimant.slot).chain(others) {
-            if candidates.iter().all(|other: &Candidate| other.slot != slot) {
-                candidates.extend(weigh(slot, None));
+        let idle = self.least_busy(query, survey, journey, slots, rng);
+        let mut others = Vec::with_capacity(SOURCES + SHORTLIST);
+        for slot in survey.claimants.iter().map(|claimant| claimant.slot).chain(idle) {
+            if survey.holders.iter().chain(&others).all(|&(other, _)| other != slot) {
+                others.push((slot, 0));
             }
         }
-        candidates
+        query.find_held(&mut others);
+        survey.holders.iter().copied().chain(others).filter_map(weigh).collect()
     }
 
     /// The least busy of a random sample of the workers that take requests.

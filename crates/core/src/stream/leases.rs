@@ -55,7 +55,7 @@ impl Leases {
         self.ends(slot).responsive.store(0, Ordering::Release);
     }
 
-    pub(super) fn credit_until(&self, slot: Slot, end: Time) {
+    pub(crate) fn credit_until(&self, slot: Slot, end: Time) {
         let credited = &self.ends(slot).credited;
         // Most batches leave the lease as it is, and a store would cost every reader a cache miss.
         if credited.load(Ordering::Relaxed) != end.as_nanos() {

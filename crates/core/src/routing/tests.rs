@@ -1,0 +1,59 @@
+//! The pool under threads. The simulator tests its decisions.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use super::*;
+use crate::index::Index;
+
+const WORKERS: u32 = 6;
+
+fn member(slot: Slot) -> Member {
+    Member { name: slot.0.to_string().into(), address: "nowhere".into() }
+}
+
+fn idle() -> Load {
+    Load { paces: Paces::stand_in(1e6), ..Load::default() }
+}
+
+#[test]
+fn requests_are_placed_and_no_claim_is_left_while_workers_report_come_and_go() {
+    let (pool, index, leases) = (&Pool::new(1), &Index::new(usize::MAX), &Leases::default());
+    let (tenant, done) = (&Tenant::new("tenant"), &AtomicBool::new(false));
+    let prompts: &[Vec<_>] = &[1, 2, 3].map(|n| BlockKey([n; 16]).chain(&[0; 4096]).collect());
+    for slot in (0..WORKERS).map(Slot) {
+        leases.answered(slot, Time::ZERO);
+        leases.credit_until(slot, Time::ZERO + crate::stream::LEASE);
+        pool.join(slot, member(slot));
+        pool.report(slot, idle());
+    }
+    let decide = move |seed| {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        for _ in 0..20_000 {
+            let keys = &prompts[rng.usize(..prompts.len())];
+            let lookup = &index.lookup(keys);
+            let query = Query { now: Time::ZERO, tenant, keys, tokens: 4096, lookup, leases };
+            let journey = &mut Journey::new(Time::ZERO, Rank(rng.u64(..)));
+            let route = pool.route(&query, &query.holders(0), journey).expect("worker 0 stays");
+            assert!(route.plan.peer.is_none_or(|peer| peer != member(route.slot)));
+            pool.report(Slot(rng.u32(..WORKERS)), idle());
+        }
+    };
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            for slot in (1..WORKERS).map(Slot).cycle().take_while(|_| !done.load(Relaxed)) {
+                pool.leave(slot);
+                pool.join(slot, member(slot));
+                pool.report(slot, idle());
+            }
+        });
+        let deciders = [1, 2, 3].map(|seed| scope.spawn(move || decide(seed)));
+        let outcomes = deciders.map(|decider| decider.join());
+        done.store(true, Relaxed);
+        assert!(outcomes.iter().all(Result::is_ok));
+    });
+    assert_eq!(pool.loads().count(), WORKERS as usize);
+    (0..WORKERS).for_each(|slot| pool.report(Slot(slot), idle()));
+    for keys in prompts {
+        assert_eq!(pool.claims.deepest(keys, usize::MAX, 0, |_, _| true), []);
+    }
+}
