@@ -21,9 +21,11 @@ pub struct Claimant {
     pub to: u32,
 }
 
+type Claimants = SmallVec<[(Slot, Rank); 1]>;
+
 #[derive(Default)]
 #[repr(align(64))]
-struct Shard(Mutex<HashMap<Hint, SmallVec<[(Slot, Rank); 1]>>>);
+struct Shard(Mutex<HashMap<Hint, Claimants>>);
 
 /// One worker's claims must be changed by one thread at a time.
 pub struct Claims {

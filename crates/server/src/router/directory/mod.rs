@@ -1,9 +1,10 @@
 //! A router's view of the workers and stores: their links, their leases and what they hold.
 //!
 //! Job links are read on the runtime that serves clients. Stream links are read on a thread of their
-//! own, which passes loads to routing, and reports to the threads that write the index. So no
+//! own, which passes reports to the threads that write the index, and loads to a courier. So no
 //! report, snapshot or departure holds up a request, and no request holds up a lease.
 
+mod courier;
 mod indexer;
 mod members;
 mod metrics;
@@ -59,8 +60,7 @@ impl Default for DirectoryArgs {
 }
 
 /// Is told of workers, and not of stores. Loads come in order, and so do updates, but from
-/// different threads. Both come only between `joined` and `left`. Every lease waits while `joined`,
-/// `load` or `left` runs, so they must be quick.
+/// different threads. Both come only between `joined` and `left`.
 pub trait Watcher: Send + Sync + 'static {
     /// An error turns the worker away with that reason.
     fn joined(
@@ -136,7 +136,7 @@ impl Directory {
         let mut listener = network.listen().await?;
         let (reader, reading) = reader::spawn(self.pace.clone())?;
         listener.serve_patient_links_on(reader.clone());
-        let reception = Reception::new(self.clone(), watcher, network.advertised(), reader);
+        let reception = Reception::new(self.clone(), watcher, network.advertised(), reader)?;
         self.spawn_indexers()?;
         tokio::spawn(self.clone().keep_house());
         for router in &self.join {

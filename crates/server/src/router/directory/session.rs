@@ -13,6 +13,7 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 use tracing::{debug, info};
 
+use super::courier::Courier;
 use super::indexer::{Input, Lane};
 use super::members::Node;
 use super::{Directory, Watcher, WorkerLink, pace};
@@ -38,6 +39,7 @@ type Link = (Sender<FromRouter>, Receiver<ToRouter>);
 pub struct Reception {
     directory: Arc<Directory>,
     watcher: Arc<dyn Watcher>,
+    courier: Arc<Courier>,
     address: Arc<str>,
     /// Stream links that wait for their job link.
     tickets: Mutex<HashMap<Ticket, oneshot::Sender<Link>>>,
@@ -52,8 +54,9 @@ impl Reception {
         watcher: Arc<dyn Watcher>,
         address: Arc<str>,
         stream_runtime: Handle,
-    ) -> Arc<Self> {
-        Arc::new(Self {
+    ) -> std::io::Result<Arc<Self>> {
+        Ok(Arc::new(Self {
+            courier: Courier::spawn(watcher.clone(), directory.pace.clone())?,
             directory,
             watcher,
             address,
@@ -61,7 +64,7 @@ impl Reception {
             job_runtime: Handle::current(),
             stream_runtime,
             opened: Instant::now(),
-        })
+        }))
     }
 
     pub fn receive(self: &Arc<Self>, link: Link) {
@@ -134,7 +137,8 @@ impl Reception {
                 let parts =
                     if watcher.is_some() { QUEUED_WORKER_PARTS } else { QUEUED_STORE_PARTS };
                 let parts = Arc::new(Semaphore::new(parts));
-                let session = Session { directory, lane, watcher, slot, parts };
+                let courier = watcher.map(|_| &*self.courier);
+                let session = Session { directory, lane, courier, slot, parts };
                 session.serve(&sender, receiver, self.opened).await;
 
                 directory.leases.link_closed(slot);
@@ -144,8 +148,8 @@ impl Reception {
                 if unfinished {
                     let _ = passing.await;
                 }
-                if let Some(watcher) = watcher {
-                    watcher.left(slot);
+                if let Some(courier) = courier {
+                    courier.left(slot).await;
                 }
                 info!("{name} has left");
             }
@@ -199,7 +203,7 @@ struct Session<'a> {
     directory: &'a Directory,
     lane: &'a Lane,
     /// A store has none.
-    watcher: Option<&'a Arc<dyn Watcher>>,
+    courier: Option<&'a Courier>,
     slot: Slot,
     parts: Arc<Semaphore>,
 }
@@ -234,8 +238,8 @@ impl Session<'_> {
             if std::mem::take(&mut unanswered) > UNLISTING_PROBES {
                 members.lock().set_answering(slot, true);
             }
-            match (message, self.watcher) {
-                (Some(ToRouter::Load(load)), Some(watcher)) => watcher.load(slot, load),
+            match (message, self.courier) {
+                (Some(ToRouter::Load(load)), Some(courier)) => courier.load(slot, load),
                 (Some(ToRouter::Load(_)), None) => {}
                 (Some(ToRouter::Report(report)), _) => self.queue(report).await,
                 (Some(ToRouter::Routers(routers)), _) => {
