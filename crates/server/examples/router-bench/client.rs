@@ -11,9 +11,9 @@ use futures_util::future::try_join_all;
 use futures_util::stream;
 use http_body_util::combinators::BoxBody;
 use http_body_util::{BodyExt, StreamBody};
-use hyper::Request;
 use hyper::body::Frame;
 use hyper::client::conn::http1::{SendRequest, handshake};
+use hyper::{Request, StatusCode};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use serde_json::json;
@@ -50,6 +50,9 @@ pub struct Args {
     /// Spread the connections' first requests over this many seconds
     #[arg(long, default_value_t = 0.0)]
     ramp: f64,
+    /// Count 429s, which otherwise end the run. Arrivals are then good only to a millisecond
+    #[arg(long)]
+    count_refusals: bool,
     #[command(flatten)]
     prompts: prompts::Args,
 }
@@ -58,6 +61,7 @@ struct Run {
     args: Args,
     prompts: Prompts,
     body_bytes: AtomicUsize,
+    refusals: AtomicUsize,
     open: AtomicUsize,
     most_open: AtomicUsize,
 }
@@ -66,8 +70,9 @@ type Connection = SendRequest<BoxBody<Bytes, std::convert::Infallible>>;
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let prompts = Prompts::new(&args.prompts)?;
-    let [body_bytes, open, most_open] = Default::default();
-    let run: &'static Run = Box::leak(Box::new(Run { args, prompts, body_bytes, open, most_open }));
+    let [body_bytes, refusals, open, most_open] = Default::default();
+    let run: &'static Run =
+        Box::leak(Box::new(Run { args, prompts, body_bytes, refusals, open, most_open }));
     run.warm_up().await?;
     run.body_bytes.store(0, Relaxed);
     let (start, cpu_before) = (Instant::now(), run.router_cpu_ms()?);
@@ -75,6 +80,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let next_arrival = Arc::new(Mutex::new(start + Duration::from_millis(100)));
     let tasks = (0..run.args.connections).map(|number| match run.args.rate {
         None => tokio::spawn(run.closed_loop(number, end)),
+        Some(rate) if run.args.count_refusals => {
+            tokio::spawn(run.wide_open_loop(rate, next_arrival.clone(), end))
+        }
         Some(rate) => {
             let next_arrival = next_arrival.clone();
             tokio::task::spawn_blocking(move || run.open_loop(rate, &next_arrival, end))
@@ -94,7 +102,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         "cpu_ms": (run.router_cpu_ms()? - cpu_before) / requests as f64,
         "p50_ms": quantile_ms(0.5),
         "p99_ms": quantile_ms(0.99),
+        "p999_ms": quantile_ms(0.999),
         "body_bytes": run.body_bytes.load(Relaxed) / requests,
+        "refusals": run.refusals.load(Relaxed),
         "most_open": run.most_open.load(Relaxed),
     });
     println!("{report}");
@@ -162,11 +172,7 @@ impl Run {
         let (mut connection, mut latencies) = (runtime.block_on(self.connect())?, Vec::new());
         loop {
             let body = self.prompts.body(self.prompts.draw_repository());
-            let due = {
-                let mut next = next_arrival.lock();
-                *next += Duration::from_secs_f64(-(1.0 - fastrand::f64()).ln() / rate);
-                *next
-            };
+            let due = claim_arrival(next_arrival, rate);
             if due > end {
                 return Ok(latencies);
             }
@@ -174,6 +180,23 @@ impl Run {
             runtime.block_on(self.exchange(&mut connection, body))?;
             latencies.push(due.elapsed());
         }
+    }
+
+    /// The same for thousands of connections, which a router needs to have a backlog to refuse.
+    async fn wide_open_loop(
+        &self,
+        rate: f64,
+        next_arrival: Arc<Mutex<Instant>>,
+        end: Instant,
+    ) -> anyhow::Result<Vec<Duration>> {
+        let (mut connection, mut latencies) = (self.connect().await?, Vec::new());
+        while let Some(due) = Some(claim_arrival(&next_arrival, rate)).filter(|&due| due <= end) {
+            tokio::time::sleep_until(due.into()).await;
+            let body = self.prompts.body(self.prompts.draw_repository());
+            self.exchange(&mut connection, body).await?;
+            latencies.push(due.elapsed());
+        }
+        Ok(latencies)
     }
 
     async fn connect(&self) -> anyhow::Result<Connection> {
@@ -217,6 +240,11 @@ impl Run {
             answer.extend_from_slice(frame?.data_ref().map_or(&[], |data| data));
         }
         self.open.fetch_sub(1, Relaxed);
+        if self.args.count_refusals && status == StatusCode::TOO_MANY_REQUESTS {
+            self.refusals.fetch_add(1, Relaxed);
+            *connection = self.connect().await?;
+            return Ok(());
+        }
         let is_whole = self.args.prompts.form != Form::Stream
             || (answer.trim_ascii_end().ends_with(b"[DONE]")
                 && memchr::memmem::find_iter(&answer, br#""content":"#).count()
@@ -225,6 +253,12 @@ impl Run {
         ensure!(status.is_success() && is_whole, "{status}: {ending}");
         Ok(())
     }
+}
+
+fn claim_arrival(next: &Mutex<Instant>, rate: f64) -> Instant {
+    let mut next = next.lock();
+    *next += Duration::from_secs_f64(-(1.0 - fastrand::f64()).ln() / rate);
+    *next
 }
 
 async fn speak_http(

@@ -1,5 +1,8 @@
 //! Workers that compute nothing. They publish the blocks of every prompt that they are sent, so
 //! the router keeps a real index and makes real choices. They never evict.
+//!
+//! They answer first and keep their books on another thread. Otherwise, as they share a process, one
+//! worker's long prompt would delay the others' answers, and that would count against the router.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -18,16 +21,20 @@ use crate::{Fleet, MODEL};
 
 /// Fast enough that no request is refused for want of compute.
 const SPEED: f32 = 1000.0;
+const BOOKKEEPERS: usize = 4;
 
 pub async fn start(router: &str, fleet: Fleet) -> anyhow::Result<()> {
     let network = Network::new(&LinkArgs::default())?;
     let mut uplinks = Vec::new();
+    let bookkeepers: Vec<_> = (0..BOOKKEEPERS).map(|_| bookkeeper()).collect();
     for number in 0..fleet.count {
         let member =
             Member { name: format!("worker-{number}").into(), address: network.advertised() };
         let role = Role::Worker(ModelSpec::light(MODEL));
         let uplink = Uplink::new(network.clone(), vec![router.to_owned()], member, role);
-        uplink.start(Arc::new(Worker { uplink: uplink.clone(), fleet, held: Mutex::default() }));
+        let bookkeeper = bookkeepers[usize::from(number) % BOOKKEEPERS].clone();
+        let books = Arc::new(Books { uplink: uplink.clone(), held: Mutex::default() });
+        uplink.start(Arc::new(Worker { books, bookkeeper, fleet }));
         uplinks.push(uplink);
     }
     while !uplinks.iter().all(Uplink::is_ready) {
@@ -37,9 +44,36 @@ pub async fn start(router: &str, fleet: Fleet) -> anyhow::Result<()> {
 }
 
 struct Worker {
-    uplink: Uplink,
+    books: Arc<Books>,
+    bookkeeper: Bookkeeper,
     fleet: Fleet,
+}
+
+struct Books {
+    uplink: Uplink,
     held: Mutex<Held>,
+}
+
+type Bookkeeper = flume::Sender<(Arc<Books>, Box<Job>)>;
+
+fn bookkeeper() -> Bookkeeper {
+    let (bookkeeper, jobs): (Bookkeeper, _) = flume::bounded(1024);
+    std::thread::spawn(move || {
+        for (books, job) in jobs {
+            let hints = hints(&job);
+            books.held.lock().store(job.prompt.span.start(), &hints);
+            books.uplink.changed();
+        }
+    });
+    bookkeeper
+}
+
+/// Those of a job's blocks from the start of its span on.
+fn hints(job: &Job) -> Vec<Hint> {
+    let keys = &job.prompt.span.keys;
+    let root = || job.namespace.root(&ModelSpec::light(MODEL));
+    let computed = keys.last().copied().unwrap_or_else(root).chain(&job.prompt.tokens);
+    keys.iter().copied().chain(computed).map(BlockKey::hint).collect()
 }
 
 #[derive(Default)]
@@ -51,18 +85,13 @@ struct Held {
 }
 
 impl Held {
-    /// Takes in a job's prompt, and returns how many of its blocks were held before.
-    fn store(&mut self, job: &Job) -> usize {
-        let span = &job.prompt.span;
-        let root = || job.namespace.root(&ModelSpec::light(MODEL));
-        let computed = span.keys.last().copied().unwrap_or_else(root).chain(&job.prompt.tokens);
-        let hints: Vec<_> = span.keys.iter().copied().chain(computed).map(BlockKey::hint).collect();
+    fn store(&mut self, first_block: usize, hints: &[Hint]) {
         let (mut known, mut parent) = (0, None);
         while let Some((extent, run)) = hints.get(known).and_then(|hint| self.runs.get(hint)) {
             known += run.iter().zip(&hints[known..]).take_while(|(a, b)| a == b).count();
             parent = Some(*extent);
         }
-        let start = span.start() + known;
+        let start = first_block + known;
         assert!(parent.is_some() || start == 0, "the router left out blocks that are not held");
         if known < hints.len() {
             let extent = ExtentId(self.extents);
@@ -78,17 +107,16 @@ impl Held {
                 hints: hints[known..].to_vec(),
             });
         }
-        start
     }
 }
 
 impl Holder for Worker {
     fn take_events(&self) -> Vec<Event> {
-        std::mem::take(&mut self.held.lock().events)
+        std::mem::take(&mut self.books.held.lock().events)
     }
 
     fn snapshot(&self) -> (Vec<Event>, Vec<Event>) {
-        let mut held = self.held.lock();
+        let mut held = self.books.held.lock();
         assert!(held.extents == 0, "the router lost this worker's stream");
         (std::mem::take(&mut held.events), Vec::new())
     }
@@ -99,17 +127,18 @@ impl Holder for Worker {
 
     fn order(&self, router: &RouterLink, id: JobId, order: Order) {
         let Order::Run(job) = order else { return };
-        let fast = (self.held.lock().store(&job) * BLOCK_TOKENS) as u32;
+        let fast = (job.prompt.span.end() * BLOCK_TOKENS) as u32;
         let computed = job.prompt.token_count() as u32 - fast;
         let sources = TokenSources { fast, computed, ..TokenSources::default() };
         let token = Seed([0; 32]).token(0);
         router.send(id, Update::Began { sources, tokens: vec![token] });
-        self.uplink.changed();
-        if job.output.len() > 1 {
+        let output = job.output.clone();
+        _ = self.bookkeeper.send((self.books.clone(), job));
+        if output.len() > 1 {
             let (router, mut pace) = (router.clone(), self.fleet.pace());
             tokio::spawn(async move {
                 pace.tick().await;
-                for _ in job.output.skip(1) {
+                for _ in output.skip(1) {
                     pace.tick().await;
                     router.send(id, Update::Tokens(vec![token]));
                 }
