@@ -1,5 +1,6 @@
 //! From a request to its block keys, working only on what the memo lacks.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -15,6 +16,8 @@ use crate::{BadRequest, Body, Prompt, Tokenizer};
 
 /// Tokenising more bytes than this takes over about 0.2 ms.
 const LIGHT_BYTES: usize = 24 * 1024;
+/// A step ends once it has tokenised this many bytes.
+const STEP_BYTES: usize = 8 * 1024;
 
 /// Makes [`Prompt`]s with one tokeniser. Clones share a memo.
 #[derive(Clone)]
@@ -68,8 +71,7 @@ impl Encoder {
             // Always rendered afresh: a template may let any message change the text of any other.
             Input::Chat(chat) => text(self.tokenizer.render(chat, body.bytes.len())?.into()),
         };
-        let pages = self.memo.recall(root, &source);
-        Ok(Pending(Work::Read(Reading { root, source, pages, memo: self.memo.clone() })))
+        Ok(Pending(Work::Read(Reading::new(root, source, self.memo.clone()).into())))
     }
 }
 
@@ -78,7 +80,7 @@ pub struct Pending(Work);
 
 enum Work {
     Chain(BlockKey, Vec<u32>),
-    Read(Reading),
+    Read(Box<Reading>),
 }
 
 impl Pending {
@@ -87,6 +89,15 @@ impl Pending {
         match &self.0 {
             Work::Chain(_, tokens) => tokens.len() > LIGHT_BYTES,
             Work::Read(reading) => reading.new_bytes() > LIGHT_BYTES,
+        }
+    }
+
+    /// Does a part of the work that is small enough for an I/O thread, and says whether there may be
+    /// another. Text that has no cuts cannot be divided, and is left for [`Pending::finish`].
+    pub fn step(&mut self) -> Result<bool, BadRequest> {
+        match &mut self.0 {
+            Work::Chain(..) => Ok(false),
+            Work::Read(reading) => reading.step(),
         }
     }
 
@@ -103,50 +114,89 @@ impl Pending {
 struct Reading {
     root: BlockKey,
     source: Source,
-    pages: Vec<Lookup>,
     memo: Arc<Memo>,
+    /// Those that are yet to be taken.
+    pages: VecDeque<Lookup>,
+    /// The start, and the end of each page that has been taken.
+    checkpoints: Vec<Checkpoint>,
+    prompt: Prompt,
 }
 
 impl Reading {
-    fn new_bytes(&self) -> usize {
-        let known = self.pages.iter().filter_map(|page| page.known.as_ref());
-        self.source.bytes().len() - known.map(|page| page.bytes).sum::<usize>()
+    fn new(root: BlockKey, source: Source, memo: Arc<Memo>) -> Self {
+        let pages = VecDeque::from(memo.recall(root, &source));
+        let mut checkpoints = Vec::with_capacity(pages.len() + 1);
+        checkpoints.push(Checkpoint::default());
+        let prompt = Prompt::from_tokens(root, Vec::new());
+        let mut reading = Self { root, source, memo, pages, checkpoints, prompt };
+        let known_keys: usize = reading.known().map(|page| page.keys.len()).sum();
+        // A token has two bytes or more, in all but odd text.
+        reading.prompt.keys.reserve(known_keys + reading.new_bytes() / (2 * BLOCK_TOKENS) + 1);
+        reading
     }
 
-    fn finish(self) -> Result<Prompt, BadRequest> {
-        let new_bytes = self.new_bytes();
-        let Self { root, source, pages, memo } = self;
-        let mut prompt = Prompt::from_tokens(root, Vec::new());
-        let known_keys: usize = pages.iter().flat_map(|it| &it.known).map(|it| it.keys.len()).sum();
-        // A token has two bytes or more, in all but odd text.
-        prompt.keys.reserve(known_keys + new_bytes / (2 * BLOCK_TOKENS) + 1);
-        let mut checkpoints = Vec::with_capacity(pages.len() + 1);
-        let mut at = Checkpoint::default();
-        checkpoints.push(at);
-        for Lookup { name, range, known } in pages {
-            // Heavy work waits in line and then takes a while, so others may have done it since.
-            if let Some(page) =
-                known.or_else(|| (new_bytes > LIGHT_BYTES).then(|| memo.get(&name))?)
-            {
-                // Smaller pages inside it may have given some of its keys already.
-                prompt.keys.truncate(page.end.blocks - page.keys.len());
-                prompt.keys.extend_from_slice(&page.keys);
-                prompt.tail.clear();
-                prompt.tail.extend_from_slice(page.end.spare_tokens());
-                at = page.end;
-            } else {
-                if let Some(cut) = source.last_cut(range.clone()).filter(|&cut| cut > at.offset) {
-                    at = extend(&mut prompt, root, &source, at.offset..cut)?;
-                }
-                // The last checkpoint that no byte of this page had a part in.
-                let from = checkpoints
-                    [checkpoints[1..].partition_point(|point| point.offset < range.start)];
-                let keys = prompt.keys[from.blocks..].into();
-                memo.insert(name, Page { bytes: at.offset - from.offset, keys, end: at });
+    fn at(&self) -> Checkpoint {
+        self.checkpoints[self.checkpoints.len() - 1]
+    }
+
+    fn known(&self) -> impl Iterator<Item = &Arc<Page>> {
+        self.pages.iter().flat_map(|page| &page.known)
+    }
+
+    fn new_bytes(&self) -> usize {
+        let known: usize = self.known().map(|page| page.bytes).sum();
+        // A page may have been found after some of the smaller ones inside it were taken.
+        (self.source.bytes().len() - self.at().offset).saturating_sub(known)
+    }
+
+    fn step(&mut self) -> Result<bool, BadRequest> {
+        let (mut done, mut at) = (0, self.at().offset);
+        while let Some(page) = self.pages.front_mut() {
+            // Other requests run between steps, and one of them may have done this page.
+            page.known = page.known.take().or_else(|| self.memo.get(&page.name));
+            let is_new = page.known.is_none();
+            if is_new && (done >= STEP_BYTES || page.range.end - at > LIGHT_BYTES) {
+                return Ok(done >= STEP_BYTES);
             }
-            checkpoints.push(at);
+            self.take_page()?;
+            let before = std::mem::replace(&mut at, self.at().offset);
+            done += if is_new { at - before } else { 0 };
         }
-        extend(&mut prompt, root, &source, at.offset..source.bytes().len())?;
+        Ok(false)
+    }
+
+    fn take_page(&mut self) -> Result<(), BadRequest> {
+        let mut at = self.at();
+        let Self { root, source, memo, pages, checkpoints, prompt } = self;
+        let Lookup { name, range, known } = pages.pop_front().expect("a page is left");
+        if let Some(page) = known {
+            // Smaller pages inside it may have given some of its keys already.
+            prompt.keys.truncate(page.end.blocks - page.keys.len());
+            prompt.keys.extend_from_slice(&page.keys);
+            prompt.tail.clear();
+            prompt.tail.extend_from_slice(page.end.spare_tokens());
+            at = page.end;
+        } else {
+            if let Some(cut) = source.last_cut(range.clone()).filter(|&cut| cut > at.offset) {
+                at = extend(prompt, *root, source, at.offset..cut)?;
+            }
+            // The last checkpoint that no byte of this page had a part in.
+            let from =
+                checkpoints[checkpoints[1..].partition_point(|point| point.offset < range.start)];
+            let keys = prompt.keys[from.blocks..].into();
+            memo.insert(name, Page { bytes: at.offset - from.offset, keys, end: at });
+        }
+        checkpoints.push(at);
+        Ok(())
+    }
+
+    fn finish(mut self) -> Result<Prompt, BadRequest> {
+        while !self.pages.is_empty() {
+            self.take_page()?;
+        }
+        let rest = self.at().offset..self.source.bytes().len();
+        let Self { root, source, checkpoints, mut prompt, .. } = self;
+        extend(&mut prompt, root, &source, rest)?;
         prompt.head = (prompt.tail().0 > 0).then_some(Head { source, checkpoints });
         Ok(prompt)
     }

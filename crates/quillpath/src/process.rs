@@ -1,11 +1,14 @@
 //! What every subcommand's process sets up: logs, limits and a runtime.
 
+use std::cell::OnceCell;
 use std::io::{IsTerminal, stderr};
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::{Context, ensure};
 use rustix::process::{self, Pid, Resource, Rlimit, Signal};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tokio::runtime::Builder;
-use tracing_subscriber::filter::Targets;
+use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
 /// Holds the pid of the `up` that started this node. It is not a flag, so that a node started
@@ -17,6 +20,7 @@ pub const LAUNCHER_VARIABLE: &str = "QUILLPATH_LAUNCHER_PID";
 pub struct LogArgs {
     /// What to log to standard error: a level, or a list such as warn,quillpath_server=debug
     #[arg(long, global = true, value_name = "FILTER", default_value = "warn,quillpath=info")]
+    #[arg(value_parser = log_filter)]
     log: Targets,
 
     /// How to write each event
@@ -28,6 +32,15 @@ pub struct LogArgs {
 enum LogFormat {
     Text,
     Json,
+}
+
+/// A misspelt level would pass for the name of a module, and silence every other.
+fn log_filter(text: &str) -> anyhow::Result<Targets> {
+    for word in text.split(',').filter(|word| !word.contains('=')) {
+        let is_known = word.starts_with("quillpath") || word.parse::<LevelFilter>().is_ok();
+        ensure!(is_known, "the levels are off, error, warn, info, debug and trace");
+    }
+    Ok(text.parse()?)
 }
 
 pub fn prepare(args: &LogArgs) -> anyhow::Result<()> {
@@ -57,7 +70,7 @@ fn die_with_launcher() -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Huge pages save a router about 7% of its CPU, and cost each of a thousand workers 8 MB.
+/// Huge pages save a busy process a few percent of its CPU, and cost each of a thousand workers 8 MB.
 pub fn allow_huge_pages(allow: bool) {
     // It is only advice, which some sandboxes refuse.
     rustix::thread::disable_transparent_huge_pages(!allow).ok();
@@ -70,6 +83,36 @@ pub fn on_one_thread(main: impl Future<Output = anyhow::Result<()>>) -> anyhow::
 pub fn on_every_core(main: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
     allow_huge_pages(true);
     block_on(&mut Builder::new_multi_thread(), main)
+}
+
+/// A router has no huge pages: in a virtual machine the first touch of one can take 10 ms.
+pub fn as_router(pin: bool, main: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    let mut builder = Builder::new_multi_thread();
+    if pin {
+        pin_threads(&mut builder)?;
+    }
+    block_on(&mut builder, main)
+}
+
+/// Gives each I/O thread a core. Otherwise the kernel at times wakes one on the core of another, where
+/// it waits for milliseconds, and the runtime wakes no third meanwhile.
+fn pin_threads(builder: &mut Builder) -> anyhow::Result<()> {
+    thread_local!(static PINNED: OnceCell<()> = const { OnceCell::new() });
+    let allowed = sched_getaffinity(None).context("cannot tell which cores are allowed")?;
+    let cores: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
+    let next = AtomicUsize::new(0);
+    // A thread for blocking work inherits its maker's core. Only I/O threads park.
+    builder.on_thread_start(move || _ = sched_setaffinity(None, &allowed)).on_thread_park(
+        move || {
+            let pin = || {
+                let mut own = CpuSet::new();
+                own.set(cores[next.fetch_add(1, Ordering::Relaxed) % cores.len()]);
+                _ = sched_setaffinity(None, &own);
+            };
+            PINNED.with(|pinned| *pinned.get_or_init(pin));
+        },
+    );
+    Ok(())
 }
 
 fn block_on(

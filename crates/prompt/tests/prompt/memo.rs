@@ -9,7 +9,7 @@ use proptest::sample::{Index, select};
 use proptest::test_runner::{Config, TestRunner};
 use quillpath_core::model::ModelSpec;
 use quillpath_core::{BLOCK_TOKENS, Namespace};
-use quillpath_prompt::{Body, Encoder, Kind, Prompt, Tokenizer};
+use quillpath_prompt::{Body, Encoder, Kind, Pending, Prompt, Tokenizer};
 use serde_json::{Value, json};
 
 /// The smallest size of the memo's pages.
@@ -47,7 +47,7 @@ struct Step {
     later_turns: Vec<String>,
     spelling: u8,
     wanted_block: Index,
-    /// It is begun, but finished only after the next request.
+    /// It is finished only after the next request is begun, and their steps alternate.
     waits: bool,
 }
 
@@ -149,7 +149,7 @@ pub fn check_against_whole_path(tokenizer: Tokenizer, cases: u32) -> usize {
         Config { cases, max_shrink_time: 20_000, source_file: Some(file!()), ..Config::default() };
     let result = TestRunner::new(config).run(&series, |(mut text, form, memo_bytes, steps)| {
         let encoder = Encoder::new(tokenizer.clone(), memo_bytes);
-        let mut waiting = Vec::new();
+        let mut waiting: Vec<(Pending, _, _)> = Vec::new();
         let last = steps.len() - 1;
         for (number, step) in steps.into_iter().enumerate() {
             step.edit(&mut text);
@@ -162,6 +162,11 @@ pub fn check_against_whole_path(tokenizer: Tokenizer, cases: u32) -> usize {
             let pending = Body::parse(kind, step.spell(request).into())
                 .and_then(|body| encoder.begin(&body, &model, &namespace));
             waiting.extend(expected.map(|tokens| (pending.unwrap(), tokens, step.wanted_block)));
+            for (pending, ..) in &mut waiting {
+                for _ in 0..step.spelling % 3 {
+                    pending.step().unwrap();
+                }
+            }
             if step.waits && number < last {
                 continue;
             }
@@ -287,7 +292,24 @@ fn a_prompt_that_waited_uses_what_was_remembered_meanwhile() {
     let body = json!({"prompt": document("")}).to_string();
     let body = Body::parse(Kind::Completion, body.into()).unwrap();
     let pending = [(); 2].map(|()| encoder.begin(&body, &ModelSpec::light("m"), &namespace));
-    assert_eq!(pending.map(|it| was_remembered(&it.unwrap().finish().unwrap())), [false, true]);
+    let remembered = pending.map(|pending| {
+        let mut pending = pending.unwrap();
+        while pending.step().unwrap() {}
+        assert!(!pending.is_heavy());
+        was_remembered(&pending.finish().unwrap())
+    });
+    assert_eq!(remembered, [false, true]);
+}
+
+#[test]
+fn steps_leave_a_long_stretch_with_no_cut_for_another_thread() {
+    let body = json!({"prompt": "a b ".repeat(10_000) + &"x".repeat(100_000) + " c"}).to_string();
+    let body = Body::parse(Kind::Completion, body.into()).unwrap();
+    let (model, namespace) = (ModelSpec::light("m"), Namespace::new("t", ""));
+    let mut pending = embedded_encoder(1 << 24).begin(&body, &model, &namespace).unwrap();
+    assert!(pending.step().unwrap());
+    while pending.step().unwrap() {}
+    assert!(pending.is_heavy());
 }
 
 #[test]

@@ -29,6 +29,11 @@ pub struct Args {
 
     #[command(flatten)]
     pub directory: DirectoryArgs,
+
+    /// Keep each I/O thread on one core. This shortens the slowest requests if the router has its
+    /// cores to itself, and lengthens them if it does not
+    #[arg(long)]
+    pub pin_threads: bool,
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -47,6 +52,7 @@ pub async fn run(args: Args) -> Result<()> {
         dispatcher: dispatcher.clone(),
     };
     admin::serve(&args.node, parts, registry).await?;
+    tracing::info!("serving clients on {}", api.address());
     api.serve(dispatcher, metrics, stop).await;
     Ok(())
 }

@@ -29,6 +29,8 @@ pub struct Request {
     pub prompt: Arc<Prompt>,
     /// The answer's tokens that are wanted. Never empty.
     pub output: Range<u32>,
+    /// Whether the client sees tokens as they come.
+    pub is_streamed: bool,
     /// When the body's last byte was read.
     pub arrived: Time,
     pub path: &'static str,

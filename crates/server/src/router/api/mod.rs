@@ -117,6 +117,8 @@ pub struct Api {
     /// For parsing and hashing long bodies, which even a prompt that is remembered needs.
     readers: Offload,
     /// For text that is new. It has a line of its own, so that it never delays a hit.
+    steppers: Offload,
+    /// For new text that cannot be taken in steps.
     tokenisers: Offload,
     batching: Batching,
     default_encoder: Encoder,
@@ -145,8 +147,9 @@ impl Api {
             args.request_mib.map_or_else(default_request_bytes, |mib| (mib as usize) << 20);
         let listener = http::bind(args.http)
             .with_context(|| format!("cannot listen for clients on {}", args.http))?;
+        let cores = std::thread::available_parallelism()?.get();
         // So that cold prompts cannot starve the streams in flight.
-        let half_the_cores = std::thread::available_parallelism()?.get().div_ceil(2);
+        let half_the_cores = cores.div_ceil(2);
         Ok(Arc::new(Self {
             address: listener.local_addr()?,
             listener: Mutex::new(Some(listener)),
@@ -160,6 +163,7 @@ impl Api {
             tenants,
             intake: Intake::new(request_bytes, BODY_TIME),
             readers: Offload::new(half_the_cores),
+            steppers: Offload::new(2 * cores),
             tokenisers: Offload::new(half_the_cores),
             batching: Batching::new(Duration::from_millis(args.token_batch_ms.into())),
             default_encoder,

@@ -1,11 +1,12 @@
-//! Keeps long computations off the threads that serve sockets.
+//! Keeps long computations from holding up the threads that serve sockets.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use quillpath_core::Tenant;
 use quillpath_prompt::BadRequest;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
 
 use super::error::ApiError;
 use super::share::PerTenant;
@@ -13,41 +14,69 @@ use super::share::PerTenant;
 /// Leaves most of the ten seconds to the worker.
 const MAX_WAIT: Duration = Duration::from_secs(3);
 
+/// A line for computations, of which a few have their turn at once.
 pub struct Offload {
-    threads: Arc<Semaphore>,
-    /// Places in the line for a thread. A tenant with more work waits behind only itself.
+    turns: Arc<Semaphore>,
+    /// Places in the line. A tenant with more work waits behind only itself.
     places: PerTenant<Semaphore>,
 }
 
 impl Offload {
-    pub fn new(threads: usize) -> Self {
+    pub fn new(turns: usize) -> Self {
         Self {
-            threads: Arc::new(Semaphore::new(threads)),
-            places: PerTenant::new(|| Semaphore::new(threads)),
+            turns: Arc::new(Semaphore::new(turns)),
+            places: PerTenant::new(|| Semaphore::new(turns)),
         }
     }
 
-    /// Light work runs in place, since a change of threads would cost more.
+    async fn turn(
+        &self,
+        tenant: &Tenant,
+        since: Instant,
+    ) -> Result<OwnedSemaphorePermit, ApiError> {
+        let turn = tokio::time::timeout_at(since + MAX_WAIT, async {
+            let _place = self.places.of(tenant).acquire().await;
+            self.turns.clone().acquire_owned().await.ok()
+        });
+        let turn = turn.await.ok().flatten();
+        turn.ok_or_else(|| ApiError::busy("the router is too busy to tokenise in time"))
+    }
+
+    /// Runs heavy work on another thread. Light work runs in place, since a change of threads would
+    /// cost more. `since` is when the request began to wait, in this line or an earlier one.
     pub async fn run<T: Send + 'static>(
         &self,
         tenant: &Tenant,
+        since: Instant,
         is_heavy: bool,
         work: impl FnOnce() -> Result<T, BadRequest> + Send + 'static,
     ) -> Result<T, ApiError> {
         if !is_heavy {
             return Ok(work()?);
         }
-        let turn = tokio::time::timeout(MAX_WAIT, async {
-            let _place = self.places.of(tenant).acquire().await;
-            self.threads.clone().acquire_owned().await
-        });
-        let turn =
-            turn.await.map_err(|_| ApiError::busy("the router is too busy to tokenise in time"))?;
+        let turn = self.turn(tenant, since).await?;
         let done = tokio::task::spawn_blocking(move || {
             let _turn = turn;
             work()
         });
         Ok(done.await.map_err(|_| ApiError::unavailable("the router is stopping"))??)
+    }
+
+    /// Repeats `step` in place until it returns false, and serves the sockets in between.
+    ///
+    /// Another thread would have to share a core with an I/O thread, and the kernel would then let
+    /// it run for milliseconds at a time.
+    pub async fn in_steps(
+        &self,
+        tenant: &Tenant,
+        since: Instant,
+        mut step: impl FnMut() -> Result<bool, BadRequest>,
+    ) -> Result<(), ApiError> {
+        let _turn = self.turn(tenant, since).await?;
+        while step()? {
+            tokio::task::yield_now().await;
+        }
+        Ok(())
     }
 }
 
@@ -69,7 +98,7 @@ mod tests {
                 order.lock().push(name);
                 Ok(())
             };
-            offload.run(&Tenant::new(name), true, work).await.unwrap();
+            offload.run(&Tenant::new(name), Instant::now(), true, work).await.unwrap();
         };
         join_all(tenants.into_iter().map(job)).await;
         assert!(order.lock()[..10].contains(&"quiet"), "{order:?}");

@@ -7,11 +7,13 @@ use bytes::Bytes;
 use hyper::body::{Body as _, Incoming};
 use hyper::header::{ALLOW, CONNECTION, HeaderName, HeaderValue};
 use hyper::{Method, Response, StatusCode};
+use percent_encoding::percent_decode_str;
 use quillpath_core::model::ModelSpec;
 use quillpath_core::wire::TokenSources;
 use quillpath_core::{MAX_PROMPT_TOKENS, Namespace, Tenant};
 use quillpath_prompt::{Body, Kind, Prompt, StreamOptions};
 use serde_json::json;
+use tokio::time::Instant;
 
 use super::error::ApiError;
 use super::format::{Envelope, Shape, Usage, UsageEvents};
@@ -26,6 +28,8 @@ use crate::{clock, http};
 const DEFAULT_MAX_TOKENS: u32 = 16;
 /// Tokenising more bytes than this would hold up the other requests of an I/O thread.
 const LIGHT_TOKENIZE_BYTES: usize = 16 * 1024;
+/// A model's name follows it.
+const MODEL_PATH: &str = "/v1/models/";
 const WORKER: HeaderName = HeaderName::from_static("x-quillpath-worker");
 const TOKENS: HeaderName = HeaderName::from_static("x-quillpath-tokens");
 
@@ -51,6 +55,7 @@ impl Endpoint {
             "/tokenize" => (Self::Tokenize, Method::POST),
             "/v1/models" => (Self::Models, Method::GET),
             "/health" => (Self::Health, Method::GET),
+            _ if path.starts_with(MODEL_PATH) => (Self::Models, Method::GET),
             _ => return None,
         })
     }
@@ -68,6 +73,11 @@ impl<B: Backend> http::Handler for Service<B> {
         let (parts, body) = request.into_parts();
         let head = Head::read(&parts.headers, &self.api.tenants);
         let endpoint = Endpoint::at(parts.uri.path());
+        let model = parts
+            .uri
+            .path()
+            .strip_prefix(MODEL_PATH)
+            .map(|name| percent_decode_str(name).decode_utf8_lossy().into_owned());
         let method = if parts.method == Method::HEAD { Method::GET } else { parts.method };
         Box::pin(async move {
             let has_body = !body.is_end_stream();
@@ -76,7 +86,7 @@ impl<B: Backend> http::Handler for Service<B> {
                 Some((_, allowed)) if allowed != method => wrong_method(&allowed),
                 Some((Endpoint::Generate(shape), _)) => self.generate(shape, &head, body).await,
                 Some((Endpoint::Tokenize, _)) => or_error(self.tokenize(&head, body).await),
-                Some((Endpoint::Models, _)) => or_error(self.models(&head)),
+                Some((Endpoint::Models, _)) => or_error(self.models(&head, model.as_deref())),
                 Some((Endpoint::Health, _)) => or_error(self.health()),
             };
             // The body may be unread, which ends the connection. Say so, or the client might
@@ -131,12 +141,15 @@ impl<B: Backend> Service<B> {
         }
     }
 
-    fn models(&self, head: &Head) -> Result<Response<Reply>, ApiError> {
+    fn models(&self, head: &Head, only: Option<&str>) -> Result<Response<Reply>, ApiError> {
         head.tenant()?;
         let describe = |model: &Arc<ModelSpec>| {
             json!({"id": model.name, "object": "model", "created": 0, "owned_by": "quillpath",
                    "max_model_len": MAX_PROMPT_TOKENS})
         };
+        if only.is_some() {
+            return Ok(reply::json(describe(&self.model(only)?).to_string()));
+        }
         let data: Vec<_> = self.backend.models().iter().map(describe).collect();
         Ok(reply::json(json!({"object": "list", "data": data}).to_string()))
     }
@@ -144,25 +157,33 @@ impl<B: Backend> Service<B> {
     async fn tokenize(&self, head: &Head, body: Incoming) -> Result<Response<Reply>, ApiError> {
         let tenant = head.tenant()?;
         let (bytes, _room) = self.api.intake.read(tenant, body).await?;
-        let body = self.parse(tenant, Kind::Tokenize, bytes).await?;
-        let tokenizer = self.api.encoder(&self.model(&body)?.name).tokenizer().clone();
+        let since = Instant::now();
+        let body = self.parse(tenant, since, Kind::Tokenize, bytes).await?;
+        let tokenizer =
+            self.api.encoder(&self.model(body.model.as_deref())?.name).tokenizer().clone();
         let is_heavy = body.bytes.len() > LIGHT_TOKENIZE_BYTES;
         let work = move || {
             let tokens = tokenizer.encode(&body)?;
             Ok(super::format::token_list(&tokens))
         };
-        self.api.tokenisers.run(tenant, is_heavy, work).await.map(reply::json)
+        self.api.tokenisers.run(tenant, since, is_heavy, work).await.map(reply::json)
     }
 
-    async fn parse(&self, tenant: &Tenant, kind: Kind, bytes: Bytes) -> Result<Body, ApiError> {
+    async fn parse(
+        &self,
+        tenant: &Tenant,
+        since: Instant,
+        kind: Kind,
+        bytes: Bytes,
+    ) -> Result<Body, ApiError> {
         let is_heavy = bytes.len() > Body::HEAVY_BYTES;
-        self.api.readers.run(tenant, is_heavy, move || Body::parse(kind, bytes)).await
+        self.api.readers.run(tenant, since, is_heavy, move || Body::parse(kind, bytes)).await
     }
 
-    fn model(&self, body: &Body) -> Result<Arc<ModelSpec>, ApiError> {
+    fn model(&self, name: Option<&str>) -> Result<Arc<ModelSpec>, ApiError> {
         let models = self.backend.models();
-        let found = match &body.model {
-            Some(name) => models.iter().find(|model| model.name == *name),
+        let found = match name {
+            Some(name) => models.iter().find(|model| model.name == name),
             None => models.first().filter(|_| models.len() == 1),
         };
         found.cloned().ok_or_else(|| {
@@ -171,7 +192,7 @@ impl<B: Backend> Service<B> {
                 return ApiError::unavailable("no worker for this model has joined the router");
             }
             let served = models.iter().map(|model| &model.name[..]).collect::<Vec<_>>().join(", ");
-            match &body.model {
+            match name {
                 None => {
                     ApiError::bad_request(format!("`model` is required; choose from: {served}"))
                 }
@@ -186,20 +207,21 @@ impl<B: Backend> Service<B> {
 
     async fn prompt(
         &self,
-        body: &Body,
+        body: Body,
         model: &Arc<ModelSpec>,
         namespace: &Namespace,
+        since: Instant,
     ) -> Result<Prompt, ApiError> {
         let (encoder, tenant) = (self.api.encoder(&model.name), &namespace.tenant);
-        let pending = if body.is_heavy() {
-            let (encoder, body) = (encoder.clone(), body.clone());
-            let (model, namespace) = (model.clone(), namespace.clone());
-            let work = move || encoder.begin(&body, &model, &namespace);
-            self.api.readers.run(tenant, true, work).await?
-        } else {
-            encoder.begin(body, model, namespace)?
-        };
-        self.api.tokenisers.run(tenant, pending.is_heavy(), move || pending.finish()).await
+        let is_heavy = body.is_heavy();
+        let (encoder, model, namespace) = (encoder.clone(), model.clone(), namespace.clone());
+        // This drops the body, so that a prompt which has to wait is held only once.
+        let begin = move || encoder.begin(&body, &model, &namespace);
+        let mut pending = self.api.readers.run(tenant, since, is_heavy, begin).await?;
+        if pending.is_heavy() {
+            self.api.steppers.in_steps(tenant, since, || pending.step()).await?;
+        }
+        self.api.tokenisers.run(tenant, since, pending.is_heavy(), move || pending.finish()).await
     }
 
     async fn prepare(
@@ -210,9 +232,9 @@ impl<B: Backend> Service<B> {
     ) -> Result<Prepared, ApiError> {
         let tenant = head.tenant()?.clone();
         let (bytes, room) = self.api.intake.read(&tenant, body).await?;
-        let arrived = clock::now();
-        let body = self.parse(&tenant, shape.kind(), bytes).await?;
-        let model = self.model(&body)?;
+        let (arrived, since) = (clock::now(), Instant::now());
+        let mut body = self.parse(&tenant, since, shape.kind(), bytes).await?;
+        let model = self.model(body.model.as_deref())?;
         if head.last_event_id.is_some() && (model.is_engine() || !body.stream) {
             return Err(ApiError::bad_request(match body.stream {
                 true => "Last-Event-ID cannot resume a real engine's answer, which does not repeat",
@@ -220,25 +242,35 @@ impl<B: Backend> Service<B> {
             }));
         }
         let namespace = Namespace { tenant, salt: body.cache_salt.clone() };
-        let prompt = Arc::new(self.prompt(&body, &model, &namespace).await?);
         let max_tokens = body.max_tokens.unwrap_or(DEFAULT_MAX_TOKENS);
-        let stream = body.stream.then(|| {
+        let stop = std::mem::take(&mut body.stop);
+        let stream_options = body.stream.then_some(body.stream_options);
+        let (headers, relayed_body) = match model.is_engine() {
+            true => (head.engine_headers(), body.bytes.clone()),
+            false => Default::default(),
+        };
+        let prompt = Arc::new(self.prompt(body, &model, &namespace, since).await?);
+        let stream = stream_options.map(|options| {
             let root = || namespace.root(&model);
-            let digest = Digest::new(shape, root, &prompt, max_tokens, &body.stop);
-            (digest, usage_events(body.stream_options))
+            (Digest::new(shape, root, &prompt, max_tokens, &stop), usage_events(options))
         });
         let resumed_at = match (&stream, &head.last_event_id) {
             (Some((digest, _)), Some(id)) => digest.position(id, max_tokens)?,
             _ => 0,
         };
-        let output = Output::new(max_tokens, body.stop, resumed_at);
-        let (headers, body) = match model.is_engine() {
-            true => (head.engine_headers(), body.bytes),
-            false => Default::default(),
-        };
+        let output = Output::new(max_tokens, stop, resumed_at);
         let (wanted, path) = (output.wanted(), shape.path());
-        let request =
-            Request { model, namespace, prompt, output: wanted, arrived, path, headers, body };
+        let request = Request {
+            model,
+            namespace,
+            prompt,
+            output: wanted,
+            is_streamed: stream.is_some(),
+            arrived,
+            path,
+            headers,
+            body: relayed_body,
+        };
         Ok(Prepared { request, room, output, stream })
     }
 

@@ -40,6 +40,8 @@ async fn a_router_without_workers_is_unavailable_and_denies_no_model() {
     let router = Router::start(Script::Whole);
     assert_eq!(router.get("/health").await.status, 200);
     assert_eq!(router.get("/v1/models").await.json()["data"][0]["id"], "stand-in");
+    assert_eq!(router.get("/v1/models/stand%2Din").await.json()["id"], "stand-in");
+    router.get("/v1/models/other").await.assert_error(404, "does not exist");
     *router.fleet.is_empty.lock() = true;
     assert_eq!(router.get("/health").await.status, 503);
     router.complete(json!({})).await.assert_error(503, "no worker");
