@@ -21,3 +21,11 @@ pub use time::Time;
 pub const MAX_PROMPT_TOKENS: usize = 262_144;
 /// The longest answer that is served, in tokens.
 pub const MAX_OUTPUT_TOKENS: u32 = 131_072;
+#[macro_export]
+macro_rules! knob {
+    ($n:literal, $d:expr) => {{
+        static V: std::sync::LazyLock<f32> =
+            std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |v| v.parse().unwrap()));
+        *V
+    }};
+}

@@ -83,6 +83,7 @@ pub struct Journey {
     /// The workers that refused, with the latest last.
     refused: Vec<Slot>,
     pub(super) was_placed: bool,
+    pub left: Option<Slot>,
     /// As of the latest placement.
     pub(super) over_share: bool,
 }
@@ -102,6 +103,7 @@ impl Journey {
             failed: Vec::new(),
             refused: Vec::new(),
             was_placed: false,
+            left: None,
             over_share: false,
         }
     }

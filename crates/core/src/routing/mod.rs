@@ -224,6 +224,36 @@ impl Pool {
         Some(plan)
     }
 
+    pub fn should_move(
+        &mut self,
+        query: &Query<'_>,
+        holders: &Holders,
+        (slot, held): (Slot, u32),
+        behind: u32,
+        journey: &mut Journey,
+    ) -> bool {
+        let gain = crate::knob!("MOVE", 99.0);
+        if gain > 50.0 || journey.over_share {
+            return false;
+        }
+        let mut rng = self.rng.fork();
+        let survey = self.survey(query, holders, journey.rank, rng.u64(..));
+        let Some(seat) = self.seat(slot) else { return false };
+        let own = (query.tokens as u32 - held * 16) as f32;
+        let here = (behind as f32 + own)
+            / (1.0 - seat.load.short_share * crate::knob!("HALF", 0.5))
+            / seat.load.paces.compute;
+        let candidates = self.candidates(query, &survey, journey, &mut rng);
+        let w = crate::knob!("VICT", 1.0);
+        let moves = candidates
+            .iter()
+            .any(|c| c.slot != slot && c.score + (w - 1.0) * c.lane_wait + gain < here);
+        if moves {
+            journey.left = Some(slot);
+        }
+        moves
+    }
+
     /// The work in flight that routing would credit, and the candidates, best first.
     pub fn explain(&self, query: &Query<'_>) -> (Vec<(Slot, Range<u32>)>, Vec<Candidate>) {
         let journey = Journey::new(query.now, Rank(u64::MAX));
@@ -274,7 +304,9 @@ impl Pool {
             let held = held.unwrap_or_else(|| query.held(slot));
             let tokens = survey.tokens(query, survey.coming(slot, held), &seat.load.paces);
             let mut candidate = Candidate::new(slot, held, tokens, &seat.load, over_share);
-            if query.now < seat.suspect_until || journey.was_failed_by(slot) {
+            if query.now < seat.suspect_until
+                || (journey.was_failed_by(slot) || journey.left == Some(slot))
+            {
                 candidate.score += LAST_RESORT;
             }
             Some(candidate)

@@ -42,12 +42,13 @@ impl Candidate {
         let compute = tokens.computed as f32 / load.paces.compute;
         let time = link_wait + copy + lane_wait + compute;
         // A copy takes the same time from the link's other users.
-        let mut score = time + copy;
+        let mut score = time + crate::knob!("CW", 1.0) * copy;
         if tokens.computed < Load::SHORT_TOKENS {
             // One short job delays others little, but the rest of its session follows it here. So
             // it answers for the delay that this worker's short jobs cause together.
             let (short, long) = load.backlog_s();
-            score += short + load.short_share * long.min(MOST_HELD_UP_S);
+            score += crate::knob!("SW", 1.0) * short
+                + crate::knob!("LW", 1.0) * load.short_share * long.min(crate::knob!("HELD", 1.0));
         }
         Self { slot, held, tokens, lane_wait, compute, time, score }
     }

@@ -44,6 +44,7 @@ pub enum Update {
     /// The job has much to compute after its first `held` blocks. Has anyone else begun on it?
     NeedPlan {
         held: u32,
+        behind: Option<u32>,
     },
     /// The job is alive. Sent at least every [`PROGRESS_INTERVAL`] while nothing else is.
     Progress,

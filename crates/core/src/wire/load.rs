@@ -99,7 +99,7 @@ impl Load {
         }
         let ahead = sum(&self.backlog, is_long);
         // Routers move short jobs away from long ones, so only about half of them stay.
-        let left = if is_long { 1.0 - self.short_share / 2.0 } else { 1.0 };
+        let left = if is_long { 1.0 - self.short_share * crate::knob!("HALF", 0.5) } else { 1.0 };
         ((ahead + tokens as f32) / left - tokens as f32) / self.paces.compute
     }
 }

@@ -55,6 +55,7 @@ pub struct Job {
     tried_peers: Vec<Member>,
     /// Another job here is getting the blocks before this position.
     pub shared_to: usize,
+    pub behind: Option<u32>,
     replan_at: Time,
     replan_pause: Duration,
     /// `fast` is left at zero: it is whatever remains at the end.
@@ -106,6 +107,7 @@ impl Job {
             fetch: None,
             tried_peers: Vec::new(),
             shared_to: 0,
+            behind: None,
             replan_at: now + FIRST_REPLAN,
             replan_pause: FIRST_REPLAN,
             got: TokenSources::default(),
@@ -302,8 +304,12 @@ impl Job {
             return None;
         }
         if self.replan_at <= now {
-            out.update(self.ticket, Update::NeedPlan { held: self.position() as u32 });
-            self.replan_pause *= 2;
+            out.update(
+                self.ticket,
+                Update::NeedPlan { held: self.position() as u32, behind: self.behind },
+            );
+            self.replan_pause =
+                (self.replan_pause * 2).min(Duration::from_secs_f32(crate::knob!("PAUSE", 0.16)));
             self.replan_at = now + self.replan_pause;
         }
         Some(self.replan_at)

@@ -134,12 +134,21 @@ impl<K: Kernel> Worker<K> {
             let remaining = job.tokens_to_compute() as f32 / self.paces.compute / count as f32;
             let waited =
                 if counts_age { job.waited(now, self.paces.compute) } else { Duration::ZERO };
-            let overdue = waited.saturating_sub(AGEING_AFTER);
+            let overdue = waited.saturating_sub(Duration::from_secs_f32(crate::knob!("AGE", 2.0)));
             let goes_last = job.terms.over_share && (is_overloaded || overdue < AGEING_AFTER);
-            (goes_last, remaining - overdue.as_secs_f32(), index)
+            (goes_last, remaining - crate::knob!("AGER", 1.0) * overdue.as_secs_f32(), index)
         };
-        let first = ready.map(urgency).min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
-        first.map(|(.., index)| index)
+        let mut order: Vec<_> = ready.map(urgency).collect();
+        order.sort_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
+        let mut ahead = 0;
+        for &(.., index) in &order {
+            let job = &mut self.jobs[index];
+            let alone =
+                job.next_key().and_then(|key| waiters.get(&key)).is_none_or(|w| w.count == 1);
+            job.behind = alone.then_some(ahead);
+            ahead += job.tokens_to_compute() as u32;
+        }
+        order.first().map(|&(.., index)| index)
     }
 
     fn begin_compute(&mut self, now: Time, index: usize) {

@@ -190,7 +190,19 @@ impl Flights {
             Update::Tokens(tokens) => self.take_tokens(ask, tokens, post),
             Update::Progress => {}
             Update::NeedTokens => flight.order(Order::Tokens(flight.prompt.tokens_from(0)), post),
-            Update::NeedPlan { held } => {
+            Update::NeedPlan { held, behind } => {
+                if let Some(behind) = behind
+                    && self.with_pool(ask, post.now, |pool, query, holders, journey| {
+                        pool.should_move(query, holders, (slot, held), behind, journey)
+                    })
+                {
+                    let flight = self.flight(ask);
+                    flight.order(Order::Cancel, post);
+                    let attempt = flight.attempt.take().unwrap();
+                    self.jobs.remove(&attempt.job);
+                    self.setbacks += 1;
+                    return self.place(ask, post);
+                }
                 let plan = self.with_pool(ask, post.now, |pool, query, holders, journey| {
                     pool.replan(query, holders, (slot, held), journey.rank)
                 });

@@ -182,7 +182,7 @@ impl Flight {
                     attempt.send(Order::Tokens(self.tokens_from(0).await));
                     continue;
                 }
-                Update::NeedPlan { held } => {
+                Update::NeedPlan { held, .. } => {
                     let plan = self.with_pool(|pool, query, holders, journey| {
                         pool.replan(query, holders, (attempt.slot, held), journey.rank)
                     });
