@@ -6,10 +6,11 @@ use serde::{Deserialize, Serialize};
 use crate::router::api::Outcome;
 
 /// The upper bounds of the buckets for the time to first token, in seconds. The limits that are
-/// promised and measured (0.5, 3 and 10) are among them.
-const BOUNDS: [f64; 21] = [
+/// promised and measured (0.5, 3 and 10) are among them. They lie close together below 10, or a
+/// quantile would show waits of 6 s as nearly breaking the promise.
+const BOUNDS: [f64; 26] = [
     0.001, 0.002, 0.005, 0.01, 0.02, 0.035, 0.05, 0.075, 0.1, 0.15, 0.2, 0.3, 0.5, 0.75, 1.0, 1.5,
-    2.0, 3.0, 5.0, 10.0, 20.0,
+    2.0, 3.0, 4.0, 5.0, 6.0, 7.0, 8.0, 9.0, 10.0, 20.0,
 ];
 
 /// Requests that have ended, by outcome.

@@ -34,11 +34,7 @@ impl Metrics {
         let mut tenants = self.tenants();
         tenants.sort_unstable_by_key(|tenant| Reverse(tenant.counts.requests.total()));
         tenants.truncate(LABELLED_TENANTS);
-        // The library writes label values as they are, so whatever needs escaping is replaced.
-        let names: Vec<String> = (tenants.iter())
-            .map(|tenant| tenant.name.as_str().replace(['"', '\\', '\n'], "_"))
-            .collect();
-        let tenants = || names.iter().map(String::as_str).zip(tenants.iter().map(|t| &t.counts));
+        let tenants = || tenants.iter().map(|tenant| (tenant.name.as_str(), &tenant.counts));
         scrape.counters(
             "tenant_requests",
             "Ended requests of the tenants that sent the most",

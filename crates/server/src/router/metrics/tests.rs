@@ -1,4 +1,4 @@
-use prometheus_client::encoding::text::encode;
+use prometheus_client::encoding::prometheus_text::encode;
 
 use super::*;
 use crate::admin;
@@ -13,6 +13,29 @@ fn answer(metrics: &Metrics, tenant: &str, wait_ms: u64) {
 
 fn at(metrics: &Metrics, seconds: u64) -> Time {
     metrics.started + Duration::from_secs(seconds)
+}
+
+fn scrape(metrics: &Arc<Metrics>) -> String {
+    let (mut registry, exported) = (admin::registry(), metrics.clone());
+    admin::on_scrape(&mut registry, move |scrape| exported.export(scrape));
+    let mut text = String::new();
+    encode(&mut text, &registry).unwrap();
+    text
+}
+
+#[test]
+fn a_tenant_is_labelled_with_its_exact_name() {
+    let metrics = Metrics::new();
+    answer(&metrics, "a\"b\\c\n", 1);
+    assert!(scrape(&metrics).contains(r#"{tenant="a\"b\\c\n",outcome="answered"} 1"#));
+}
+
+#[test]
+fn a_long_wait_is_shown_to_within_a_second() {
+    let metrics = Metrics::new();
+    answer(&metrics, "slow", 5200);
+    let waits = metrics.traffic(at(&metrics, 1), 0).since_start.first_token_seconds.unwrap();
+    assert!((5.0..6.0).contains(&waits.p99));
 }
 
 #[test]
@@ -41,10 +64,7 @@ fn any_number_of_tenants_takes_bounded_memory_and_series() {
     (0..10_000).for_each(|number| answer(&metrics, &format!("tenant-{number}"), 1));
     assert_eq!(metrics.traffic(at(&metrics, 1), 0).tenant_count, MAX_TENANTS);
 
-    let (mut registry, exported) = (admin::registry(), metrics.clone());
-    admin::on_scrape(&mut registry, move |scrape| exported.export(scrape));
-    let mut text = String::new();
-    encode(&mut text, &registry).unwrap();
+    let text = scrape(&metrics);
     assert!(text.contains("quillpath_requests_total{outcome=\"answered\"} 10000\n"), "{text}");
     assert_eq!(text.matches("{tenant=").count(), 1000);
     assert!(text.contains("first_token_seconds_bucket{le=\"+Inf\"} 10000\n"), "{text}");
