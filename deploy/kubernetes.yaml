@@ -51,17 +51,21 @@ spec:
     spec:
       # Service links would set variables that begin with QUILLPATH_.
       enableServiceLinks: false
-      securityContext: {runAsNonRoot: true, fsGroup: 10001}
+      securityContext: {runAsNonRoot: true, fsGroup: 10001, seccompProfile: {type: RuntimeDefault}}
       # 5 s to leave the Service, then up to 25 s to finish answers.
       terminationGracePeriodSeconds: 35
       containers:
         - name: router
           image: quillpath:0.1.0
+          securityContext:
+            {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
           args:
             - router
             - --http=0.0.0.0:8000
             - --tenants=/secrets/tenants/tenants.toml
+            # These keep it within its memory request. The defaults assume a host of its own.
             - --index-memory-mib=1024
+            - --request-mib=1024
             # A new router introduces itself to the running ones, which tell their nodes.
             - --join=quillpath-routers:8002
           envFrom:
@@ -101,12 +105,14 @@ spec:
       labels: {app: quillpath, role: worker}
     spec:
       enableServiceLinks: false
-      securityContext: {runAsNonRoot: true, fsGroup: 10001}
+      securityContext: {runAsNonRoot: true, fsGroup: 10001, seccompProfile: {type: RuntimeDefault}}
       # On SIGTERM a worker tells the routers itself, so it needs no preStop hook.
       terminationGracePeriodSeconds: 35
       containers:
         - name: worker
           image: quillpath:0.1.0
+          securityContext:
+            {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
           args: [worker, --block-secret-file=/secrets/blocks/block.secret]
           envFrom:
             - configMapRef: {name: quillpath}
@@ -143,11 +149,13 @@ spec:
       labels: {app: quillpath, role: store}
     spec:
       enableServiceLinks: false
-      securityContext: {runAsNonRoot: true, fsGroup: 10001}
+      securityContext: {runAsNonRoot: true, fsGroup: 10001, seccompProfile: {type: RuntimeDefault}}
       terminationGracePeriodSeconds: 15
       containers:
         - name: store
           image: quillpath:0.1.0
+          securityContext:
+            {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
           args: [store, --data=/data/blocks, --store-blocks=3200000]
           envFrom:
             - configMapRef: {name: quillpath}

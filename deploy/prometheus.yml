@@ -1,4 +1,5 @@
-# Scrapes every node's admin address. Replace the targets with your own service discovery.
+# Scrapes the nodes that targets.json, beside this file, lists. docs/monitoring.md makes that from a
+# cluster.json. Elsewhere, use your own service discovery, and keep the job's name.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s
@@ -7,5 +8,5 @@ scrape_configs:
   - job_name: quillpath
     # Nodes that listen beyond loopback ask for the admin token:
     # authorization: {credentials_file: /etc/quillpath/admin.token}
-    static_configs:
-      - targets: ["127.0.0.1:8001"]
+    file_sd_configs:
+      - files: [targets.json]
