@@ -70,9 +70,10 @@ def test_with_a_token_only_probes_and_the_empty_page_are_open(tmp_path):
             shown = {"authorization": f"Bearer {TOKEN}"}
             assert request(f"{node.admin}/metrics", headers=shown).status == 200
         assert request(f"{cluster.workers[0].admin}/reset_prefix_cache", {}).status == 401
-        assert "401" in quillpath("status", "--dir", cluster.folder).stderr
-        ended = quillpath("status", "--dir", cluster.folder, "--admin-token-file", token)
-        assert ended.returncode == 0
+        asking = ["status", "--admin", cluster.routers[0].admin]
+        assert "401" in quillpath(*asking).stderr
+        assert quillpath(*asking, "--admin-token-file", token).returncode == 0
+        assert quillpath("status", "--dir", cluster.folder).returncode == 0
 
 
 def test_the_admin_api_will_not_listen_beyond_loopback_without_a_token():

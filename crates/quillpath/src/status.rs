@@ -32,7 +32,7 @@ pub struct Args {
     #[arg(long, conflicts_with = "admin")]
     dir: Option<PathBuf>,
 
-    /// File with the admin API's bearer token
+    /// File with the admin API's bearer token [default: with --dir, the routers' own]
     #[arg(long, value_name = "FILE")]
     admin_token_file: Option<PathBuf>,
 
@@ -42,10 +42,12 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let client = AdminClient::new(args.admin_token_file.as_deref())?;
-    let routers = match &args.dir {
-        Some(dir) => up::router_admins(dir)?,
-        None if args.admin.contains("://") => vec![args.admin.clone()],
+    let listed = args.dir.as_deref().map(up::routers_in).transpose()?.unwrap_or_default();
+    let their_token = listed.first().and_then(up::Node::admin_token_file);
+    let client = AdminClient::new(args.admin_token_file.as_deref().or(their_token))?;
+    let routers = match args.dir {
+        Some(_) => listed.into_iter().map(|router| router.admin).collect(),
+        None if args.admin.contains("://") => vec![args.admin],
         None => vec![format!("http://{}", args.admin)],
     };
     let mut problems = Vec::new();

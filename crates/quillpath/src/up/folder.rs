@@ -46,21 +46,26 @@ pub struct Node {
     pub log: PathBuf,
 }
 
+impl Node {
+    pub fn admin_token_file(&self) -> Option<&Path> {
+        self.argv.iter().skip_while(|word| *word != "--admin-token-file").nth(1).map(Path::new)
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 struct Manifest {
     nodes: Vec<Node>,
 }
 
-/// The admin URLs of the routers that run in the folder `dir`.
-pub fn router_admins(dir: &Path) -> anyhow::Result<Vec<String>> {
+/// The routers that run in the folder `dir`. There is at least one.
+pub fn routers_in(dir: &Path) -> anyhow::Result<Vec<Node>> {
     let path = dir.join(MANIFEST);
     let read = || -> anyhow::Result<Manifest> { Ok(serde_json::from_slice(&fs::read(&path)?)?) };
-    let manifest = read()
+    let Manifest { mut nodes } = read()
         .with_context(|| format!("cannot read {}; is `quillpath up` running?", path.display()))?;
-    let routers = manifest.nodes.into_iter().filter(|node| node.role == Role::Router);
-    let admins: Vec<String> = routers.map(|router| router.admin).collect();
-    ensure!(!admins.is_empty(), "{} lists no router; pass one with --admin", path.display());
-    Ok(admins)
+    nodes.retain(|node| node.role == Role::Router);
+    ensure!(!nodes.is_empty(), "{} lists no router; pass one with --admin", path.display());
+    Ok(nodes)
 }
 
 /// A folder that no other `up` uses. Its `cluster.json` exists only while the cluster runs.

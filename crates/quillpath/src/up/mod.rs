@@ -18,7 +18,7 @@ use quillpath_server::tenants::Tenants;
 use quillpath_server::{admin, shutdown};
 
 pub use args::{Args, EXAMPLES};
-pub use folder::{Node, Role, router_admins};
+pub use folder::{Node, Role, routers_in};
 
 use crate::cli::{Cli, Command};
 use children::{Children, log_excerpt};
