@@ -3,11 +3,15 @@
 import argparse
 import itertools
 import json
+import math
 import os
 import random
 import shlex
+import signal
 import subprocess
 import sys
+import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -25,6 +29,7 @@ WORKLOADS = [
     "noisy-tenant",
     "hot-prefix",
 ]
+KILL_AT_SECOND = 20
 
 
 @dataclass
@@ -51,12 +56,15 @@ def parse_options() -> argparse.Namespace:
     add("--blocks-per-worker", type=int, help="default: 200000 light, 50000 full")
     add("--rate", help="start the search with a whole step at this rate")
     add("--no-search", action="store_true", help="only run --rate, which may be a list: 400,700")
+    add("--kill", type=float, metavar="SHARE", help="kill so many workers, 20 s into one --rate")
     add("--binary", nargs="+", help="the programs under test (default: this checkout's)")
     add("--parallel", type=int, default=1, help="how many clusters to run side by side")
     add("--up", default="", help="more flags for `quillpath up`, as in --up='--store-blocks 9'")
     add("--load", default="", help="more flags for `quillpath load`, as in --load='--format chat'")
     add("--out", type=Path, help="keep each run's JSON and HTML reports in this folder")
     options = parser.parse_args()
+    if options.kill and not (options.no_search and options.rate and "," not in options.rate):
+        parser.error("--kill needs --no-search and one --rate")
     small = options.quick or options.profile == "full"
     options.blocks_per_worker = options.blocks_per_worker or (50_000 if small else 200_000)
     options.workers = options.workers or (8 if options.quick else 24)
@@ -65,6 +73,30 @@ def parse_options() -> argparse.Namespace:
         rates = (rate * options.workers * options.speed for rate in (28, 30, 32))
         options.rate, options.no_search = ",".join(map(str, rates)), True
     return options
+
+
+def prepare_kill(argv: list[str], victims: list[cluster.Node]) -> list[str]:
+    """Warms up apart, so that the step's start is known. Returns the flags that run the step."""
+    subprocess.run([*argv, "--only-step=0"], check=True, capture_output=True)
+    start = int(time.time()) + 15
+    for victim in victims:
+        timer = threading.Timer(
+            start + KILL_AT_SECOND - time.time(), os.kill, [victim.pid, signal.SIGKILL]
+        )
+        timer.daemon = True
+        timer.start()
+    return ["--only-step=1", f"--start-at={start}"]
+
+
+def recovery_seconds(timeline: list[dict[str, Any]]) -> int:
+    """From the kill until the requests of every later second keep the limits on waits."""
+
+    def is_bad(moment: dict[str, Any]) -> bool:
+        wait = moment["extra_wait"]
+        return bool(moment["unanswered"] or wait["p90"] > 0.5 or wait["p99"] > 3)
+
+    ends = (moment["second"] + 1 - KILL_AT_SECOND for moment in filter(is_bad, timeline))
+    return max([0, *ends])
 
 
 def measure(case: Case, options: argparse.Namespace) -> dict[str, Any]:
@@ -82,6 +114,8 @@ def measure(case: Case, options: argparse.Namespace) -> dict[str, Any]:
 
     with cluster.up(*up, program=case.program) as running:
         argv = [*load, "--cluster", str(running.folder), *shlex.split(options.load)]
+        if options.kill:
+            argv += prepare_kill(argv, running.workers[: math.ceil(options.kill * options.workers)])
         pipe = subprocess.PIPE
         with subprocess.Popen(argv, stdout=pipe, stderr=subprocess.STDOUT, text=True) as client:
             report, last_line = None, ""
@@ -97,7 +131,9 @@ def measure(case: Case, options: argparse.Namespace) -> dict[str, Any]:
     if options.out:
         (options.out / f"{case.label}.json").write_text(json.dumps(report))
     for step in report["steps"]:
-        del step["timeline"]
+        timeline = step.pop("timeline")
+        if options.kill:
+            step["recovery_s"] = recovery_seconds(timeline)
     return {**result, **report}
 
 
@@ -115,6 +151,8 @@ def rows(label: str, result: dict[str, Any], every_step: bool) -> list[list[str]
     for step in steps:
         tokens = step["tokens"] or {}
         notes = [*step["breaches"], *result["warnings"]]
+        if "recovery_s" in step:
+            notes += [f"{step['refused']} refused, within the limits after {step['recovery_s']} s"]
         table.append(
             [
                 label,
