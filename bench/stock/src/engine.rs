@@ -168,8 +168,14 @@ impl Engine {
         let span = Span { chunk: 0, keys: keys[..held].to_vec() };
         let prompt = Outline { span, tokens: tokens[held * BLOCK_TOKENS..].to_vec() };
         self.prompts.lock().insert(id, Prompt { keys, tokens, salt: salt.to_owned() });
-        let job =
-            wire::Job { namespace, prompt, output: 0..output, plan: Default::default(), terms };
+        let job = wire::Job {
+            namespace,
+            prompt,
+            output: 0..output,
+            batch: Duration::ZERO,
+            plan: Default::default(),
+            terms,
+        };
         self.order(id, Order::Run(Box::new(job)));
         Job { engine: self.clone(), id, updates }
     }

@@ -18,23 +18,57 @@ pub struct Answer {
     pub seed: Seed,
     pub unsent: Range<u32>,
     pub pin: Pin,
-    pub next_at: Time,
+    pub timing: Timing,
+}
+
+/// When one answer's tokens leave.
+pub struct Timing {
+    /// When the next token is made.
+    next_at: Time,
+    gap: Duration,
+    batch: Duration,
+    /// How long the next token waits for its batch.
+    held: Duration,
+}
+
+impl Timing {
+    pub fn new(now: Time, tokens_per_s: Option<f32>, batch: Duration) -> Self {
+        let gap = tokens_per_s.map_or(Duration::ZERO, |pace| time_for(1, pace));
+        Self { next_at: now, gap, batch: batch.min(PROGRESS_INTERVAL), held: Duration::ZERO }
+    }
+
+    /// How many of `unsent` tokens are due. Without a pace, that is all of them.
+    pub fn take_due(&mut self, now: Time, unsent: usize) -> usize {
+        // A worker that was held up does not make up for it with a burst.
+        self.next_at = self.next_at.max(now - 2 * TICK - self.held);
+        let mut due = 0;
+        while self.next_at <= now && due < unsent {
+            due += 1;
+            self.next_at += self.gap;
+        }
+        due
+    }
+
+    /// When to send next. Batches leave at multiples of their length after `epoch`, so that one
+    /// worker's answers share a write.
+    pub fn next_tick(&mut self, now: Time, unsent: u32, epoch: Time) -> Time {
+        let mut due = self.next_at;
+        if self.gap < self.batch {
+            due = round_up(due, self.batch, epoch).min(due + self.gap * (unsent - 1));
+        }
+        self.held = due - self.next_at;
+        round_up(due.min(now + PROGRESS_INTERVAL), TICK, epoch)
+    }
+}
+
+fn round_up(time: Time, step: Duration, epoch: Time) -> Time {
+    epoch + Duration::from_nanos_u128((time - epoch).as_nanos().next_multiple_of(step.as_nanos()))
 }
 
 impl Answer {
-    /// The tokens that are due. Without a pace, that is all of them.
-    pub fn take_due(&mut self, now: Time, tokens_per_s: Option<f32>) -> Vec<OutputToken> {
-        let gap = tokens_per_s.map_or(Duration::ZERO, |pace| time_for(1, pace));
-        // A worker that was held up does not make up for it with a burst.
-        self.next_at = self.next_at.max(now - 2 * TICK);
-        let mut tokens = Vec::new();
-        while self.next_at <= now
-            && let Some(index) = self.unsent.next()
-        {
-            tokens.push(self.seed.token(index));
-            self.next_at += gap;
-        }
-        tokens
+    pub fn take_due(&mut self, now: Time) -> Vec<OutputToken> {
+        let due = self.timing.take_due(now, self.unsent.len());
+        self.unsent.by_ref().take(due).map(|index| self.seed.token(index)).collect()
     }
 }
 
@@ -43,6 +77,8 @@ pub struct Decoder {
     /// Each with the tick at which it is next looked at.
     answers: BTreeMap<Ticket, (Time, Answer)>,
     ticks: BTreeSet<(Time, Ticket)>,
+    /// When it was first used. Workers that share a clock would otherwise all send at once.
+    epoch: Option<Time>,
 }
 
 impl Decoder {
@@ -55,27 +91,21 @@ impl Decoder {
     }
 
     /// Keeps `answer` and its pin until its last token is sent.
-    pub fn carry_on(&mut self, now: Time, ticket: Ticket, answer: Answer, cache: &mut Cache) {
+    pub fn carry_on(&mut self, now: Time, ticket: Ticket, mut answer: Answer, cache: &mut Cache) {
         if answer.unsent.is_empty() {
             return cache.release(answer.pin);
         }
-        let due = answer.next_at.min(now + PROGRESS_INTERVAL).as_nanos();
-        let tick = Time::from_nanos(due.next_multiple_of(TICK.as_nanos() as u64));
+        let epoch = *self.epoch.get_or_insert(now);
+        let tick = answer.timing.next_tick(now, answer.unsent.len() as u32, epoch);
         self.answers.insert(ticket, (tick, answer));
         self.ticks.insert((tick, ticket));
     }
 
-    pub fn poll(
-        &mut self,
-        now: Time,
-        tokens_per_s: Option<f32>,
-        cache: &mut Cache,
-        out: &mut Outbox,
-    ) -> Option<Time> {
+    pub fn poll(&mut self, now: Time, cache: &mut Cache, out: &mut Outbox) -> Option<Time> {
         while let Some(&(_, ticket)) = self.ticks.first().filter(|&&(tick, _)| tick <= now) {
             self.ticks.pop_first();
             let (_, mut answer) = self.answers.remove(&ticket).expect("a tick has its answer");
-            let tokens = answer.take_due(now, tokens_per_s);
+            let tokens = answer.take_due(now);
             let update = if tokens.is_empty() { Update::Progress } else { Update::Tokens(tokens) };
             out.update(ticket, update);
             self.carry_on(now, ticket, answer, cache);
@@ -92,5 +122,48 @@ impl Decoder {
 
     pub fn pins(&mut self) -> impl Iterator<Item = &mut Pin> {
         self.answers.values_mut().map(|(_, answer)| &mut answer.pin)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn a_token_is_never_early_and_waits_at_most_for_its_batch(
+            start_us in 1_000_000..2_000_000_u64,
+            pace in 1.0..2000_f32,
+            batch_ms in prop_oneof![Just(0), 1..1000_u64],
+            count in 1..300_usize,
+        ) {
+            let (start, batch) = (Time::from_nanos(start_us * 1000), Duration::from_millis(batch_ms));
+            let (mut timing, mut now, mut times) = (Timing::new(start, Some(pace), batch), start, vec![]);
+            loop {
+                times.resize(times.len() + timing.take_due(now, count - times.len()), now);
+                if times.len() == count {
+                    break;
+                }
+                now = timing.next_tick(now, (count - times.len()) as u32, Time::ZERO);
+            }
+            for (index, &sent) in times.iter().enumerate() {
+                let made = start + time_for(1, pace) * index as u32;
+                let allowed = if index == 0 || index == count - 1 { TICK } else { batch + TICK };
+                prop_assert!(made <= sent && sent - made <= allowed, "token {index}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_batch_has_the_tokens_of_its_time_even_after_a_stall() {
+        let at = |ms| Time::ZERO + Duration::from_millis(ms);
+        let mut timing = Timing::new(at(1000), Some(100.0), Duration::from_millis(50));
+        assert_eq!(timing.take_due(at(1000), 99), 1);
+        assert_eq!(timing.next_tick(at(1000), 98, at(0)), at(1050));
+        assert_eq!(timing.take_due(at(1051), 98), 5);
+        assert_eq!(timing.next_tick(at(1051), 93, at(0)), at(1100));
+        assert!(timing.take_due(at(3000), 93) <= 6);
     }
 }

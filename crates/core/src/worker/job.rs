@@ -37,6 +37,7 @@ pub struct Job {
     pub namespace: Namespace,
     pub root: BlockKey,
     pub output: Range<u32>,
+    pub batch: Duration,
     pub terms: Terms,
     arrived: Time,
     /// Every key from the span's start to the prompt's last whole block.
@@ -93,6 +94,7 @@ impl Job {
             namespace: job.namespace,
             root,
             output: job.output,
+            batch: job.batch,
             terms: job.terms,
             arrived: now,
             pin: Pin::before(span.start()),

@@ -25,6 +25,7 @@ mod torture;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+pub use decode::Timing;
 pub use kernel::{After, Kernel, StandIn};
 pub use outbox::{Caller, Counts, Output, Ticket};
 
@@ -333,7 +334,7 @@ impl<K: Kernel> Worker<K> {
     pub fn poll(&mut self, now: Time) -> Option<Time> {
         let progress = self.report_progress(now);
         let prefill = self.poll_prefill(now);
-        let decode = self.decoder.poll(now, self.decode_pace, &mut self.cache, &mut self.out);
+        let decode = self.decoder.poll(now, &mut self.cache, &mut self.out);
         self.make_room(now);
         self.spill.poll(now, &self.placement, &mut self.out);
         let held = (&mut self.cache, &mut self.spill);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 
 use super::cache::Doomed;
-use super::decode::Answer;
+use super::decode::{Answer, Timing};
 use super::feed::PIECE_BLOCKS;
 use super::fetch::Source;
 use super::job::{Job, Need, Sources};
@@ -265,8 +265,9 @@ impl<K: Kernel> Worker<K> {
         self.out.counts.tokens_fast += u64::from(fast);
         let sources =
             TokenSources { fast, computed: computed + job.rest().len() as u32, ..job.got };
-        let mut answer = Answer { seed, unsent: job.output, pin: job.pin, next_at: now };
-        let tokens = answer.take_due(now, self.decode_pace);
+        let timing = Timing::new(now, self.decode_pace, job.batch);
+        let mut answer = Answer { seed, unsent: job.output, pin: job.pin, timing };
+        let tokens = answer.take_due(now);
         self.out.update(job.ticket, Update::Began { sources, tokens });
         self.decoder.carry_on(now, job.ticket, answer, &mut self.cache);
     }

@@ -90,6 +90,7 @@ impl Fleet {
             namespace: namespace.clone(),
             prompt: Outline { span, tokens: prompt[named * BLOCK_TOKENS..].to_vec() },
             output: 0..4,
+            batch: Duration::ZERO,
             plan,
             terms: Terms {
                 rank: Rank(id as u64),
@@ -259,6 +260,7 @@ fn an_outline_of_another_tenants_blocks_gets_no_answer_from_them() {
         namespace: Namespace::new("globex", ""),
         prompt: Outline { span: Span { chunk: 1, keys }, tokens: Vec::new() },
         output: 0..4,
+        batch: Duration::ZERO,
         plan: Plan::default(),
         terms: Terms { deadline: Duration::from_secs(9), ..Terms::default() },
     };
@@ -358,6 +360,7 @@ fn a_twin_of_lower_rank_that_comes_later_is_not_counted_twice() {
             namespace: Namespace::new("acme", ""),
             prompt: Outline { span: Span::default(), tokens: prompt.clone() },
             output: 0..4,
+            batch: Duration::ZERO,
             plan: Plan::default(),
             terms,
         };

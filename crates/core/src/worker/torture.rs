@@ -208,7 +208,14 @@ impl Bench {
                 let owed = Owed { prompt, is_true, output: output.clone() };
                 self.owed.entry(ticket(job)).or_insert(owed);
                 let namespace = prompt.namespace.clone();
-                let order = wire::Job { namespace, prompt: outline, output, plan, terms };
+                let order = wire::Job {
+                    namespace,
+                    prompt: outline,
+                    output,
+                    batch: Duration::ZERO,
+                    plan,
+                    terms,
+                };
                 worker.handle_order(now, ticket(job), Order::Run(order.into()));
             }
             Step::Tokens(job, lie) => {

@@ -1,6 +1,7 @@
 //! The client and the instant workers of `bench/run router`.
 
 mod client;
+mod decoder;
 mod engines;
 mod prompts;
 mod workers;

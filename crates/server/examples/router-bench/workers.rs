@@ -17,6 +17,7 @@ use quillpath_core::{BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, Hint};
 use quillpath_server::link::{LinkArgs, Network};
 use quillpath_server::uplink::{Holder, RouterLink, Uplink};
 
+use crate::decoder::Decoder;
 use crate::{Fleet, MODEL};
 
 /// Fast enough that no request is refused for want of compute.
@@ -34,7 +35,7 @@ pub async fn start(router: &str, fleet: Fleet) -> anyhow::Result<()> {
         let uplink = Uplink::new(network.clone(), vec![router.to_owned()], member, role);
         let bookkeeper = bookkeepers[usize::from(number) % BOOKKEEPERS].clone();
         let books = Arc::new(Books { uplink: uplink.clone(), held: Mutex::default() });
-        uplink.start(Arc::new(Worker { books, bookkeeper, fleet }));
+        uplink.start(Arc::new(Worker { books, bookkeeper, decoder: Decoder::new(fleet) }));
         uplinks.push(uplink);
     }
     while !uplinks.iter().all(Uplink::is_ready) {
@@ -46,7 +47,7 @@ pub async fn start(router: &str, fleet: Fleet) -> anyhow::Result<()> {
 struct Worker {
     books: Arc<Books>,
     bookkeeper: Bookkeeper,
-    fleet: Fleet,
+    decoder: Decoder,
 }
 
 struct Books {
@@ -132,17 +133,7 @@ impl Holder for Worker {
         let sources = TokenSources { fast, computed, ..TokenSources::default() };
         let token = Seed([0; 32]).token(0);
         router.send(id, Update::Began { sources, tokens: vec![token] });
-        let output = job.output.clone();
+        self.decoder.carry_on(router, id, &job, token);
         _ = self.bookkeeper.send((self.books.clone(), job));
-        if output.len() > 1 {
-            let (router, mut pace) = (router.clone(), self.fleet.pace());
-            tokio::spawn(async move {
-                pace.tick().await;
-                for _ in output.skip(1) {
-                    pace.tick().await;
-                    router.send(id, Update::Tokens(vec![token]));
-                }
-            });
-        }
     }
 }

@@ -168,6 +168,7 @@ impl Flights {
             namespace: flight.prompt.namespace.clone(),
             prompt: route.outline(&flight.prompt.keys, tokens),
             output: flight.output.clone(),
+            batch: Default::default(),
             plan: route.plan,
             terms: route.terms,
         }));

@@ -31,6 +31,8 @@ pub struct Request {
     pub output: Range<u32>,
     /// Whether the client sees tokens as they come.
     pub is_streamed: bool,
+    /// How long a stand-in may hold a token back, to send it with others.
+    pub batch: Duration,
     /// When the body's last byte was read.
     pub arrived: Time,
     pub path: &'static str,

@@ -2,6 +2,9 @@
 //!
 //! A write and its wake-up cost several times what the rest of a token does, and a fleet's answers
 //! have far more tokens than it has requests. A stream's first token is never held back.
+//!
+//! A stand-in worker is asked to do the batching, which saves the packets on its link as well. An
+//! engine's events are batched here.
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -33,7 +36,7 @@ impl Batching {
         }
     }
 
-    fn interval(&self) -> Option<Duration> {
+    pub fn interval(&self) -> Option<Duration> {
         (Arc::strong_count(&self.0) > MANY_STREAMS && !self.0.is_zero()).then_some(*self.0)
     }
 }

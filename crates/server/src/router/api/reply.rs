@@ -36,11 +36,8 @@ pub fn json(body: impl Into<Bytes>) -> Response<Reply> {
     response
 }
 
-fn event_stream(
-    body: impl Stream<Item = Bytes> + Send + 'static,
-    batching: &Batching,
-) -> Response<Reply> {
-    let body = StreamBody::new(batching.apply(body).map(|bytes| Ok(Frame::data(bytes))));
+fn event_stream(body: impl Stream<Item = Bytes> + Send + 'static) -> Response<Reply> {
+    let body = StreamBody::new(body.map(|bytes| Ok(Frame::data(bytes))));
     let mut response = Response::new(body.boxed_unsync());
     let headers = response.headers_mut();
     headers.insert(CONTENT_TYPE, HeaderValue::from_static(EVENT_STREAM));
@@ -96,13 +93,21 @@ pub fn streamed(
     tally: Tally,
     batching: &Batching,
 ) -> Response<Reply> {
-    let state = Streaming { answer, output, events, tally, tokens: Vec::new(), taken: 0 };
+    let state = Streaming {
+        answer,
+        output,
+        events,
+        tally,
+        _counted: batching.clone(),
+        tokens: Vec::new(),
+        taken: 0,
+    };
     let body = stream::unfold(Some(Box::new(state)), |state| async {
         let mut state = state?;
         let (bytes, is_last) = state.next_write().await;
         Some((bytes.into(), (!is_last).then_some(state)))
     });
-    event_stream(body, batching)
+    event_stream(body)
 }
 
 struct Streaming<A> {
@@ -110,6 +115,7 @@ struct Streaming<A> {
     output: Output,
     events: Events,
     tally: Tally,
+    _counted: Batching,
     /// The latest piece, of which the first `taken` tokens are dealt with.
     tokens: Vec<OutputToken>,
     taken: usize,
@@ -203,5 +209,5 @@ fn relayed_stream(answer: impl Answer, tally: Tally, batching: &Batching) -> Res
             }
         }
     });
-    event_stream(body, batching)
+    event_stream(batching.apply(body))
 }

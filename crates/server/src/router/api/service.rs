@@ -266,6 +266,7 @@ impl<B: Backend> Service<B> {
             prompt,
             output: wanted,
             is_streamed: stream.is_some(),
+            batch: self.api.batching.interval().unwrap_or_default(),
             arrived,
             path,
             headers,

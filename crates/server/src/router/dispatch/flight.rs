@@ -136,6 +136,7 @@ impl Flight {
             namespace,
             prompt,
             output: output.clone(),
+            batch: self.request.batch,
             plan: route.plan,
             terms,
         }))
