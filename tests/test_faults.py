@@ -12,6 +12,7 @@ def harness(*arguments):
     argv = [sys.executable, ROOT / "bench/faults/run", *arguments]
     environment = os.environ | {"QUILLPATH_BIN": binary()}
     run = subprocess.run(argv, env=environment, capture_output=True, text=True, timeout=900)
+    # The last line of a failure's output says where its record is kept.
     assert run.returncode == 0, run.stdout + run.stderr
     return json.loads(run.stdout.splitlines()[-1])
 
@@ -19,8 +20,14 @@ def harness(*arguments):
 def test_every_promise_holds_through_every_kind_of_fault():
     figures = harness("--quick")
     # A run that never resumed a stream, used a tier or saw credit lapse would prove nothing of it.
-    for figure in ["resumed_streams", "tokens_peer", "tokens_store", "stale_after_silence_s"]:
+    proofs = ["resumed_streams", "tokens_peer", "tokens_store", "stale_after_silence_s"]
+    for figure in [*proofs, "answered_as_chat", "stopped_answers", "credit_due_on_return"]:
         assert figures[figure] > 0, figure
+
+
+def test_the_promises_hold_when_links_between_nodes_are_encrypted():
+    figures = harness("--quick", "--tls", "--only", "cut-worker-both,restart-store,restart-router")
+    assert figures["stale_after_silence_s"] > 0 and figures["tokens_peer"] > 0
 
 
 def test_a_cluster_that_the_harness_did_not_start_can_be_watched(cluster):

@@ -1,10 +1,11 @@
-"""Ways in which other routers have failed in service, and that need no fault to show."""
+"""Ways in which other routers have failed in service. bench/faults has the others."""
 
 import re
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import pytest
 from clients import KEYS, complete, prompt_of, sources
 from cluster import eventually, up
 
@@ -25,6 +26,16 @@ def send_all(cluster, prompts, at_once):
 
 def resident_kib(node):
     return int(re.search(r"VmRSS:\s+(\d+)", Path(f"/proc/{node.pid}/status").read_text())[1])
+
+
+def metric(node, name):
+    return float(re.search(rf"^quillpath_{name} (\S+)", node.call("/metrics").text, re.M)[1])
+
+
+def churn(cluster, numbers):
+    """Stores 500 new blocks for each number."""
+    filler = prompt_of(0, 8000)
+    send_all(cluster, ([number, *filler] for number in numbers), 4)
 
 
 def test_resident_memory_levels_off_while_unique_prompts_turn_the_caches_over():
@@ -77,3 +88,42 @@ def test_reported_load_lasts_as_long_as_its_request_and_no_longer():
             seen += [count] if held and held[0]["to_block"] < 90_000 // 16 else []
         assert response.result().status == 200 and set(seen) == {1}
         eventually(lambda: jobs() == 0, "the load to end")
+
+
+def test_every_router_applies_every_event_of_a_churning_fleet():
+    flags = ["--routers", 2, "--workers", 16, "--speed", 100, "--blocks-per-worker", 2000]
+    with up("--profile", "light", "--stores", 0, *flags, tenants=KEYS) as cluster:
+        markers = [prompt_of(f"marker {n}", 160) for n in range(64)]
+        send_all(cluster, markers, 4)
+        # Fifty times all that the fleet can hold.
+        churn(cluster, range(3200))
+        # Requests would succeed even if no event arrived, so the index is set against the truth.
+        prompts = markers + [[number, *prompt_of(0, 8000)] for number in range(3170, 3200)]
+        held = [
+            {(h["node"], h["to_block"]) for w in cluster.workers for h in w.holders("acme", prompt)}
+            for prompt in prompts
+        ]
+        assert not all(held[: len(markers)]) and any(held[len(markers) :])
+        blocks = sum(metric(worker, "worker_blocks") for worker in cluster.workers)
+        for router in cluster.routers:
+            eventually(lambda r=router: metric(r, "index_fast_blocks") == blocks, "the index", 5)
+            for prompt, truth in zip(prompts, held, strict=True):
+                assert {(h["node"], h["to_block"]) for h in router.holders("acme", prompt)} == truth
+            assert metric(router, "stream_gaps_total") == 0
+
+
+@pytest.mark.parametrize("workers", [4, 64])
+def test_one_limit_on_the_index_holds_for_a_small_fleet_and_a_large_one(workers):
+    flags = ["--routers", 1, "--workers", workers, "--speed", 100]
+    flags += ["--router-arg=--index-memory-mib=2", "--router-arg=--memo-mib=1"]
+    with up("--profile", "light", "--stores", 0, *flags, tenants=KEYS) as cluster:
+        router, reported, resident = cluster.routers[0], [], []
+        for first in range(0, 6000, 1000):
+            churn(cluster, range(first, first + 1000))
+            reported.append(metric(router, "index_memory_bytes"))
+            resident.append(resident_kib(router))
+        held = sum(metric(worker, "worker_blocks") for worker in cluster.workers)
+        assert 0 < metric(router, "index_fast_blocks") < held, "the limit was never reached"
+    assert max(reported) < 1.1 * (2 << 20), reported
+    # With no limit, the large fleet's index would add 15,600 KiB in the last four rounds.
+    assert resident[-1] - resident[1] < 11_700, resident

@@ -1,10 +1,13 @@
-"""Promises 1, 2, 3 and 5, as far as clients can see them."""
+"""Promises 1, 2 and 5, as far as clients can see them."""
 
+import math
 import os
 from concurrent.futures import ProcessPoolExecutor
 from itertools import repeat
+from typing import NamedTuple
 
-from model import BLOCK, Model, length
+from model import Model, cut
+from prompts import Segment, length
 from record import Record, Row, Verdict
 
 WAIT_LIMIT = 10
@@ -13,20 +16,39 @@ COMPUTE_PACE = 15_000
 SETTLING = 10
 """How long a fault's effects may outlast it: links notice a healed network only on a retry."""
 TOKEN_CHARACTERS = 9
+REFUSALS = {429: "overloaded", 503: "no_worker"}
+BRIDGED_SECONDS_PER_TOKEN = 0.2
+"""What a bridge allows an unstreamed answer on top, since it cannot see the first token."""
+
+
+class Question(NamedTuple):
+    tenant: str
+    salt: str
+    segments: list[Segment]
+    max_tokens: int
 
 
 def check(record: Record, verdict: Verdict) -> None:
-    for request, answer in zip(record.requests, recompute(record), strict=True):
+    hints = []
+    for request in record.requests:
         verdict.count("requests")
         verdict.count(outcome(request))
+        if outcome(request) == "answered":
+            verdict.count(f"answered_as_{request['form']}")
         # If this is large, the machine is short of CPU, and the clients' clock readings are late.
         verdict.worst("client_lag_s", request["at"] - request.get("due", request["at"]))
         verdict.count("resumed_streams", any(a["ids"] for a in request["attempts"][:-1]))
-        check_text(record, request, answer, verdict)
         for attempt in request["attempts"]:
             check_ending(record, request, attempt, verdict)
             check_wait(record, request, attempt, verdict)
-    check_hits(record, verdict)
+            hints += [attempt["retry"][1]] if attempt.get("status") in REFUSALS else []
+    if len(hints) > 50 and len(set(hints)) < 10:
+        verdict.breach("waits", f"{len(hints)} hints of when to retry had no jitter: {set(hints)}")
+
+    answers = [(r, attempts) for r in record.requests for attempts in split_answers(record, r)]
+    truths = recompute(record.setup, [question(record, *answer) for answer in answers])
+    for (request, attempts), tokens in zip(answers, truths, strict=True):
+        check_text(record, request, attempts, tokens, verdict)
     if not verdict.figures.get("answered"):
         verdict.breach("service", "no request was answered")
 
@@ -37,49 +59,81 @@ def outcome(request: Row) -> str:
     return "invalid" if "invalid" in request else names.get(end, "unfinished")
 
 
-def recompute(record: Record) -> list[str]:
-    """Each request's true answer, if its client saw any of it."""
-    asked = [
-        (r["tenant"], r["salt"], r["segments"], r["max_tokens"])
-        if any(attempt["text"] for attempt in r["attempts"])
-        else ()
-        for r in record.requests
-    ]
+def split_answers(record: Record, request: Row) -> list[list[Row]]:
+    """The attempts that make up each answer that was begun. An engine's cannot be resumed."""
+    attempts = request["attempts"]
+    answers = [[attempt] for attempt in attempts] if record.setup["bridged"] else [attempts]
+    return [answer for answer in answers if any(a["events"] or a["end"] == "whole" for a in answer)]
+
+
+def question(record: Record, request: Row, attempts: list[Row]) -> Question:
+    tenant, salt = request["tenant"], request["salt"]
+    if record.setup["bridged"]:
+        tenant, salt = "default", attempts[0].get("engine_salt", "")
+    return Question(tenant, salt, request["segments"], request["max_tokens"])
+
+
+def recompute(setup: Row, asked: list[Question]) -> list[list[str]]:
+    """Each question's true tokens. Those with the same opening go to the same process."""
+    order = sorted(range(len(asked)), key=asked.__getitem__)
     processes = min(8, len(os.sched_getaffinity(0)))
-    size = len(asked) // processes + 1
-    parts = [asked[start : start + size] for start in range(0, len(asked), size)]
+    size = len(asked) // (3 * processes) + 1
+    parts = [
+        [asked[i] for i in order[start : start + size]] for start in range(0, len(asked), size)
+    ]
     with ProcessPoolExecutor(processes) as pool:
-        return [text for part in pool.map(answers, repeat(record.setup), parts) for text in part]
+        found = [tokens for part in pool.map(answer_all, repeat(setup), parts) for tokens in part]
+    return [tokens for _, tokens in sorted(zip(order, found, strict=True))]
 
 
-def answers(setup: Row, asked: list[tuple[str, str, list[tuple[str, int]], int]]) -> list[str]:
-    model = Model(setup["model"], setup["profile"], setup["alphabet"])
-    return ["".join(model.answer(*request)) if request else "" for request in asked]
+def answer_all(setup: Row, asked: list[Question]) -> list[list[str]]:
+    model = Model(setup)
+    return [model.answer(*question) for question in asked]
 
 
-def check_text(record: Record, request: Row, answer: str, verdict: Verdict) -> None:
+def check_text(
+    record: Record, request: Row, attempts: list[Row], tokens: list[str], verdict: Verdict
+) -> None:
     """What the attempts got, joined, is the answer: no token wrong, lost or repeated."""
-    attempts, last = request["attempts"], request["attempts"][-1]
+    answer, finish, count = cut(tokens, request.get("stop", []))
+    last, is_bridged = attempts[-1], record.setup["bridged"]
     text = "".join(attempt["text"] for attempt in attempts)
     ids = [sent for attempt in attempts for sent in attempt["ids"]]
     prompt, where = length(request["segments"]), record.when(request["at"])
     if not answer.startswith(text) or (last["end"] == "whole" and text != answer):
+        # The check of tenants excuses no hit that came with a wrong answer.
+        request["is_wrong"] = True
         verdict.count("wrong")
-        verdict.breach(
-            "answers", f"a wrong answer {where}: {text[-27:]!r} ends {len(text)} characters"
-        )
+        what = f"{text[-27:]!r} ends {len(text)} characters, asked as {request['form']}"
+        verdict.breach("answers", f"a wrong answer {where}: {what}")
         # Only the blocks decide an answer's first token, so a wrong one was made of wrong blocks.
         cached = [a["sources"] for a in attempts if a["text"] and a["sources"]["computed"] < prompt]
-        if cached and text[:TOKEN_CHARACTERS] != answer[:TOKEN_CHARACTERS]:
+        if cached and not tokens[0].startswith(text[:TOKEN_CHARACTERS]):
             verdict.breach("blocks", f"an answer was made of wrong blocks {where}: {cached[0]}")
-    if request["stream"] and ids != list(range(1, len(text) // TOKEN_CHARACTERS + 1)):
-        verdict.breach("answers", f"a stream's event ids were {ids} {where}")
+    if request["stream"] and not is_bridged:
+        events = count if last["end"] == "whole" else sum(a["events"] for a in attempts)
+        has_all_text = len(text) == min(len(answer), events * TOKEN_CHARACTERS)
+        if ids != list(range(1, events + 1)) or events > count or not has_all_text:
+            verdict.breach("answers", f"a stream of {text!r} had the event ids {ids} {where}")
+        if len({attempt["digest"] for attempt in attempts if attempt["ids"]}) > 1:
+            verdict.breach("answers", f"a request's digest changed between attempts {where}")
     if last["end"] == "whole":
-        sources = last["sources"]
-        usage = [prompt, request["max_tokens"], prompt - sources["computed"]]
-        got = (last.get("finish"), last.get("usage"), sum(sources.values()))
-        if got != (["length"], usage, prompt):
-            verdict.breach("answers", f"finish, usage and sources were {got}, not {usage} {where}")
+        verdict.count("stopped_answers", finish == "stop")
+        sources, usage = last["sources"], last.get("usage", [])
+        expected = [prompt, count, prompt - sources["computed"]]
+        if is_bridged and request["stream"]:
+            # The header is only a prediction.
+            expected[2:] = usage[2:]
+        got = (last.get("finish"), usage, sum(sources.values()))
+        if got != ([finish], expected, prompt):
+            what = f"{got}, not {finish} and {expected}"
+            verdict.breach("answers", f"finish, usage and sources were {what} {where}")
+
+
+def is_explicit(refusal: Row) -> bool:
+    seconds, ms = (int(hint) if hint and hint.isdigit() else -1 for hint in refusal["retry"])
+    is_named = refusal["error"] == REFUSALS[refusal["status"]]
+    return is_named and ms >= 0 and seconds == math.ceil(ms / 1000)
 
 
 def check_ending(record: Record, request: Row, attempt: Row, verdict: Verdict) -> None:
@@ -87,9 +141,10 @@ def check_ending(record: Record, request: Row, attempt: Row, verdict: Verdict) -
     where = f"from {attempt['router']} {record.when(attempt['ended'])}"
     if end in ("short", "garbled", "hung"):
         verdict.breach("answers", f"a response was {end} {where} {attempt.get('error', '')}")
-    elif status in (429, 503):
-        if end == "refused" and not all(hint and hint.isdigit() for hint in attempt["retry"]):
-            verdict.breach("waits", f"a {status} had no hint of when to retry {where}")
+    elif status in REFUSALS:
+        if end == "refused" and not is_explicit(attempt):
+            what = f"{attempt['error']} had the hints {attempt['retry']}"
+            verdict.breach("waits", f"a {status} {what} {where}")
     elif status and status != (400 if "invalid" in request else 200):
         verdict.breach("answers", f"status {status} {attempt.get('error')} {where}")
     if end not in ("broken", "error"):
@@ -101,6 +156,14 @@ def check_ending(record: Record, request: Row, attempt: Row, verdict: Verdict) -
         has_cause = "dead" in own or ("draining" in own and not status)
     else:
         has_cause = "cut" in own or any(not f.room and f.effect for f in faults)
+        # Nobody else can finish an engine's stream.
+        has_cause |= record.setup["bridged"] and any(
+            attempt["worker"] in fault.nodes
+            and (fault.effect in ("dead", "frozen", "cut") or fault.name == "lose-answers")
+            for fault in faults
+        )
+        if attempt is request["attempts"][0] and not attempt["events"] and "stop" not in request:
+            verdict.breach("answers", f"a request was accepted with no token ready {where}")
     if record.knows_faults and not has_cause:
         verdict.breach("answers", f"an attempt ended {end} with no cause {where}")
 
@@ -115,7 +178,10 @@ def check_wait(record: Record, request: Row, attempt: Row, verdict: Verdict) -> 
     if not request["stream"]:
         # Nothing shows until the last token, so one wait cannot be told from two.
         decoding = request["max_tokens"] / record.setup["decode"] if record.setup["decode"] else 0
-        waits = {"unstreamed": first - sent - decoding}
+        if record.setup["bridged"]:
+            decoding = request["max_tokens"] * BRIDGED_SECONDS_PER_TOKEN
+        name = "unstreamed_refusal" if attempt["end"] == "refused" else "unstreamed"
+        waits = {name: first - sent - decoding}
     frozen = [f for f in faults if attempt["router"] in f.nodes and f.effect == "frozen"]
     aside = sum(min(fault.end, ended) - max(fault.start, sent) for fault in frozen)
     speed = record.setup["speed"] * min([1, *(fault.speed for fault in faults)])
@@ -123,43 +189,8 @@ def check_wait(record: Record, request: Row, attempt: Row, verdict: Verdict) -> 
         aside += length(request["segments"]) / (COMPUTE_PACE * speed)
     for name, wait in waits.items():
         verdict.worst(f"wait_{name}_s", wait - aside)
-        could_be_two = name == "unstreamed" and request["max_tokens"] > 1 and record.setup["decode"]
+        could_be_two = not request["stream"] and request["max_tokens"] > 1
+        could_be_two &= bool(record.setup["decode"]) and not record.setup["bridged"]
         has_failed = not record.knows_faults or any(fault.effect for fault in faults)
         if wait - aside > WAIT_LIMIT * (2 if could_be_two and has_failed else 1):
             verdict.breach("waits", f"{name} took {wait:.2f} s, sent {record.when(sent)}")
-
-
-def check_hits(record: Record, verdict: Verdict) -> None:
-    """No request finds more in a cache than its own tenant and salt had sent, and owners do hit."""
-    senders: dict[tuple[str, str, str], list[Row]] = {}
-    for request in record.requests:
-        for id, _ in request["segments"]:
-            earliest = senders.setdefault((request["tenant"], request["salt"], id), [])
-            earliest += [request] if len(earliest) < 2 else []
-    for request in record.requests:
-        attempt = request["attempts"][0]
-        if "sources" not in attempt:
-            continue
-        for source, tokens in attempt["sources"].items():
-            verdict.count(f"tokens_{source}", tokens)
-        cached = length(request["segments"]) - attempt["sources"]["computed"]
-        # A request that lost a worker may find the blocks of its own first try.
-        faults = record.faults_between(attempt["sent"] - 1, attempt["head"])
-        may_have_moved = not record.knows_faults or any(
-            fault.effect and not all("store" in node for node in fault.nodes) for fault in faults
-        )
-        if "repeat" in request:
-            verdict.count("owner_repeats")
-            verdict.count("owner_hits", cached > length(request["segments"]) - BLOCK)
-        own = 0
-        for id, tokens in request["segments"]:
-            earliest = senders[request["tenant"], request["salt"], id]
-            if not any(r is not request and r["at"] < attempt["head"] for r in earliest):
-                break
-            own += tokens
-        # Two fresh segments share no block, but for a chance of 50 to the power of -16.
-        if cached > own and not may_have_moved:
-            where = record.when(attempt["sent"])
-            verdict.breach("tenants", f"{cached} tokens hit, of which {own} were its own, {where}")
-    if 2 * verdict.figures.get("owner_hits", 0) < verdict.figures.get("owner_repeats", 0):
-        verdict.breach("tenants", "most owners missed, so it proves nothing that strangers did")

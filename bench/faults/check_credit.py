@@ -5,6 +5,7 @@ was asked. Both ends are taken in the router's favour, so a figure may be too lo
 periods. A fault's start is known exactly.
 """
 
+import math
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
@@ -13,12 +14,13 @@ from itertools import chain, pairwise
 from operator import or_
 
 from check_answers import SETTLING
-from record import Record, Row, Verdict
+from record import Fault, Record, Row, Verdict
 
 STALE_LIMIT = 5
 CREDIT_DELAY = 1
 STORE_SLACK = 64
 LOSSES = {"dead": "crash", "frozen": "silence", "cut": "silence"}
+ABSENCES = ("dead", "draining", "starting")
 
 
 def blocks(ranges: list[list[int]] | None, slack: int = 0) -> int:
@@ -33,14 +35,16 @@ def blocks(ranges: list[list[int]] | None, slack: int = 0) -> int:
 class Holding:
     """What one node was seen to hold of one marker, in order of time."""
 
-    def __init__(self, rows: list[Row], answers: list[float]) -> None:
+    def __init__(self, rows: list[Row], answers: list[float], evictions: list[Fault]) -> None:
         """`answers` are the times, in order, at which the node was asked anything and answered."""
-        self.answers = answers
+        self.answers, self.evictions = answers, evictions
         self.by_router: dict[str, list[tuple[float, int]]] = defaultdict(list)
         """When each router credited the node with which blocks."""
         self.rows = sorted(rows, key=lambda row: row["asked"])
         self.asked = [row["asked"] for row in self.rows]
         self.blocks = [blocks(row["ranges"]) for row in self.rows]
+        self.salt_retired = math.inf
+        """When a bridge had changed its salts, so that no request could hit these blocks again."""
 
     def lacking_since(self, credited: int, credit: Row) -> Row | None:
         """The first of the samples that all lack one of these blocks, up to one after `credit`."""
@@ -52,6 +56,10 @@ class Holding:
                 # It may have got blocks between its last answer and its silence, unless they were
                 # credited before that answer.
                 credited &= self.credited_before(self.rows[index]["answered"])
+            if earliest and self.was_emptied(self.rows[index], earliest):
+                # It may have got blocks and lost them again between the two samples, unless this
+                # router's credit for them is older.
+                credited &= self.last_credit(credit["node"], self.rows[index]["answered"])
             if self.spoke_again(self.rows[index], credit["asked"]):
                 # Credit that was never withdrawn is as old as the loss.
                 for when, bits in self.by_router[credit["node"]]:
@@ -65,6 +73,13 @@ class Holding:
     def credited_before(self, at: float) -> int:
         credits = chain.from_iterable(self.by_router.values())
         return reduce(or_, (bits for when, bits in credits if when <= at), 0)
+
+    def last_credit(self, router: str, at: float) -> int:
+        earlier = [(when, bits) for when, bits in self.by_router[router] if when <= at]
+        return max(earlier)[1] if earlier else -1
+
+    def was_emptied(self, before: Row, after: Row) -> bool:
+        return any(before["asked"] < f.end and f.start < after["answered"] for f in self.evictions)
 
     def spoke_again(self, row: Row, before: float) -> bool:
         """Whether `row` went unanswered in a silence that was over by `before`. A marker that is
@@ -93,10 +108,16 @@ def check(record: Record, verdict: Verdict) -> None:
         grouped[row["marker"]][row["node"]].append(row)
         if row["ranges"] is not None:
             answers[row["node"]].append(row["asked"])
+    evictions: dict[str, list[Fault]] = defaultdict(list)
+    for fault in (fault for fault in record.faults if fault.name == "evict"):
+        evictions[fault.nodes[0]].append(fault)
     markers = {
-        marker: {node: Holding(rows, answers[node]) for node, rows in by.items()}
+        marker: {node: Holding(rows, answers[node], evictions[node]) for node, rows in by.items()}
         for marker, by in grouped.items()
     }
+
+    if record.setup["bridged"]:
+        retire_salts(record, markers)
 
     for row in record.rows["credit"]:
         for node, holding in markers.get(row["marker"], {}).items():
@@ -133,6 +154,19 @@ def check(record: Record, verdict: Verdict) -> None:
     due, given = (verdict.figures.get(f"credit_{name}", 0) for name in ("due", "given"))
     if 2 * given <= due:
         verdict.breach("staleness", f"only {given} of {due} samples credited what was held")
+
+
+def retire_salts(record: Record, markers: dict[str, dict[str, Holding]]) -> None:
+    """A bridge that starts after its engine's replay buffer has wrapped gives out a new era's."""
+    last_used: dict[tuple[str, str], float] = {}
+    for attempt in (a for r in record.requests for a in r["attempts"] if "engine_salt" in a):
+        era = (attempt["worker"], attempt["engine_salt"].rpartition(":")[0])
+        last_used[era] = max(last_used.get(era, 0), attempt["head"])
+    for node, holding in (item for holdings in markers.values() for item in holdings.items()):
+        if salt := holding.rows[0].get("engine_salt"):
+            used = last_used[node, salt.rpartition(":")[0]]
+            starts = (f.start for f in record.faults if f.effect == "starting" and node in f.nodes)
+            holding.salt_retired = next((start for start in starts if start > used), math.inf)
 
 
 def staleness(
@@ -180,14 +214,17 @@ def check_given(
     holdings: dict[str, Holding],
     verdict: Verdict,
 ) -> None:
-    """Crediting nothing is no way out: without faults, what is held for a second is credited."""
+    """Crediting nothing is no way out: without faults, what is held for a second is credited.
+    A router that has started again owes that credit from the moment that it is ready."""
     router, asked, answered = credit["node"], credit["asked"], credit["answered"]
     faults = record.faults_between(asked - SETTLING, answered + 0.5)
-    troubled = {node for fault in faults if fault.effect for node in fault.nodes}
+    over = [f for f in faults if f.effect in ABSENCES and f.nodes == [router] and f.end < asked]
+    troubled = {node for f in faults if f.effect and f not in over for node in f.nodes}
     for node, holding in holdings.items():
         held = holding.held_throughout(asked - CREDIT_DELAY, answered)
-        if held and not {node, router} & troubled:
+        if held and not {node, router} & troubled and asked < holding.salt_retired:
             verdict.count("credit_due")
+            verdict.count("credit_due_on_return", any(asked < fault.end + 1 for fault in over))
             verdict.count("credit_given", not held & ~credited.get(node, 0))
             if held & ~credited.get(node, 0) and record.knows_faults:
                 what = f"{router} did not credit all that {node} had held for a second"

@@ -23,7 +23,7 @@ TAP_MODES = ["lose-events", "lose-some-events", "repeat-events", "delay-events"]
 
 
 def names(nodes: list[Node]) -> list[str]:
-    return [node.name for node in nodes]
+    return [node.seat for node in nodes]
 
 
 class Faults:
@@ -43,6 +43,7 @@ class Faults:
     @contextlib.asynccontextmanager
     async def victim(self, role: str, tapped: bool = False) -> AsyncIterator[Node]:
         """A node with no other fault. A worker holds a marker, which is watched closely."""
+        is_engine, role = role == "engine", role.replace("engine", "worker")
         fit = [node for node in self.fleet.of(role) if node.tap or not tapped]
         node, marker = self.rng.choice([node for node in fit if node.name not in self.busy]), None
         for _ in range(40 if role == "worker" else 0):
@@ -53,12 +54,12 @@ class Faults:
         self.busy.add(node.name)
         async with self.watch.following(marker or await self.watch.plant(), 0.04):
             await asyncio.sleep(0.3)
-            yield node
+            yield self.fleet.engines([node])[0] if is_engine else node
         self.busy.remove(node.name)
 
     async def evict(self, worker: str, path: str = "/reset_prefix_cache") -> None:
         with self.during(Fault("evict", [worker])), contextlib.suppress(*web.BROKEN):
-            await self.watch.admin(worker, path, b"", seconds=2)
+            await self.watch.hook(worker, path, seconds=2)
 
     # Processes
 
@@ -129,23 +130,25 @@ class Faults:
 
     async def join(self, role: str) -> None:
         node = self.fleet.spare(role)
-        await self.start([node])
+        await self.start([node, *self.fleet.engines([node])])
         via = {node.name: self.watch.nodes[node.name].url} if role == "router" else None
         for _ in range(8):
             await self.watch.client.send(self.traffic.mix.draw() | {"via": via})
             await asyncio.sleep(0.2)
-        work = {
-            "worker": "worker_jobs_taken",
-            "store": "store_blocks",
-            "router": "streams_credited",
-        }
-        amount = await self.watch.metric(node.name, work[role])
+        if role == "worker":
+            amount = await self.watch.jobs_taken(node.name)
+        else:
+            work = {"store": "store_blocks", "router": "streams_credited"}
+            amount = await self.watch.metric(node.name, work[role])
         self.audit("service", f"a {role} that joins is used", amount > 0)
         await self.stop(node)
+        for engine in self.fleet.engines([node]):
+            await engine.kill()
 
     async def kill_tenth(self) -> None:
         workers = [node for node in self.fleet.of("worker") if node.name not in self.busy]
-        async with self.killed(self.rng.sample(workers, -(-len(workers) // 10)), "kill a tenth"):
+        workers = self.rng.sample(workers, -(-len(workers) // 10))
+        async with self.killed(workers + self.fleet.engines(workers), "kill a tenth"):
             await self.hold()
 
     # The network
@@ -153,7 +156,15 @@ class Faults:
     async def partition(self, role: str, way: str) -> None:
         """Cuts a node off `both` ways, or drops only what goes `out` of it or `in` to it."""
         async with self.victim(role) as node:
-            await self.cut(node, list(self.fleet.nodes.values()), way, [])
+            await self.cut(node, self.fleet.hosts, way, [])
+
+    async def flap(self, role: str) -> None:
+        """Partitions that end around the time at which leases and silent jobs do."""
+        async with self.victim(role) as node:
+            for _ in range(4):
+                way, seconds = self.rng.choice(["both", "in", "out"]), self.rng.uniform(0.3, 3)
+                await self.cut(node, self.fleet.hosts, way, [], seconds)
+                await asyncio.sleep(self.rng.uniform(0.2, 1.5))
 
     async def partition_from_router(self, role: str) -> None:
         async with self.victim(role) as node:
@@ -168,12 +179,14 @@ class Faults:
                 with self.during(Fault("cut from peers", [node.name], "hindered")):
                     await self.hold()
 
-    async def cut(self, node: Node, others: list[Node], way: str, routers: list[str]) -> None:
+    async def cut(
+        self, node: Node, others: list[Node], way: str, routers: list[str], seconds: float = 0
+    ) -> None:
         directions = list(product([node], others)) if way != "in" else []
         directions += product(others, [node]) if way != "out" else []
         async with self.fleet.cut(directions):
             with self.during(Fault(f"partition {way}", [node.name], "cut", routers)):
-                await self.hold()
+                await (asyncio.sleep(seconds) if seconds else self.hold())
 
     async def meddle(self, role: str, mode: str) -> None:
         async with self.victim(role, tapped=True) as node:
@@ -191,6 +204,14 @@ class Faults:
         async with self.victim("worker") as node:
             await self.evict(node.name, path)
             await asyncio.sleep(2)
+
+    async def lose_engine_events(self) -> None:
+        """The batches around a reset reach only the engine's replay buffer."""
+        async with self.victim("worker") as node:
+            with self.during(Fault("lose an engine's events", [node.name], "hindered")):
+                await self.watch.hook(node.name, "/test/drop-events", {"batches": 200})
+                await self.evict(node.name)
+                await self.hold()
 
     # Stores' disks
 
@@ -272,6 +293,9 @@ class Faults:
                 disks.replace(self.fleet.disk(store) / "data")
         await self.warm_up()
 
+    async def calm(self) -> None:
+        await asyncio.sleep(60)
+
     async def overload(self, seconds: float) -> None:
         self.traffic.flood = 5 * self.sustained_rate - self.traffic.rate
         with self.during(Fault("overload", room=False)):
@@ -279,9 +303,9 @@ class Faults:
         self.traffic.flood = 0
         await asyncio.sleep(7)
 
-    async def blackout(self) -> None:
+    async def blackout(self, role: str) -> None:
         """No worker can finish the streams that have begun, so only the deadline ends them."""
-        async with self.paused(self.fleet.of("worker"), "pause all workers", room=False):
+        async with self.paused(self.fleet.of(role), f"pause all {role}s", room=False):
             await asyncio.sleep(12)
         # Requests that waited for a worker are placed only once the links are back.
         await asyncio.sleep(2)
@@ -296,8 +320,8 @@ class Faults:
 
         async def set_speed(speed: float) -> float:
             for worker in workers:
-                await self.watch.admin(worker, "/test/speed", {"speed": speed})
-            return sum([await self.watch.metric(w, "worker_jobs_taken") for w in workers])
+                await self.watch.hook(worker, "/test/speed", {"speed": speed})
+            return sum([await self.watch.jobs_taken(w) for w in workers])
 
         with self.during(Fault("slow fleet", room=False, speed=0.4)):
             start, before = time.time(), await set_speed(0.4)
@@ -317,14 +341,14 @@ class Faults:
         """Markers are still planted now and then, so it takes one moment with no job."""
         workers, deadline = names(self.fleet.of("worker")), time.time() + seconds
         while workers and time.time() < deadline:
-            workers = [w for w in workers if await self.watch.metric(w, "worker_open_jobs")]
+            workers = [w for w in workers if await self.watch.open_jobs(w)]
             await asyncio.sleep(0.05)
         self.audit("service", what, not workers, workers)
 
     async def lose_last_event(self) -> None:
         async with self.quiet(), self.victim("worker") as node:
             with self.during(Fault("lose the last event", [node.name], "hindered")):
-                await self.watch.admin(node.name, "/test/drop-events", {"batches": 1})
+                await self.watch.hook(node.name, "/test/drop-events", {"batches": 1})
                 await self.evict(node.name)
                 await self.hold()
 
@@ -353,10 +377,8 @@ class Faults:
 
     async def audit_nodes(self) -> None:
         """No node has died by itself, and none shows a prompt, salt, key or secret."""
-        opening = (self.traffic.mix.system[0], 8)
-        text, ids = (
-            self.watch.client.spell(opening, as_text).decode() for as_text in (True, False)
-        )
+        opening = (self.traffic.mix.system[0].removeprefix("open<"), 8)
+        text, ids = (self.watch.client.spell(opening, form).decode() for form in ("text", "ids"))
         private = [text.strip(), ids, ids.replace(",", ", "), SALT]
         private += [*self.fleet.keys.values(), *self.fleet.secrets.values()]
         for node in self.fleet.nodes.values():
@@ -365,7 +387,7 @@ class Faults:
             if node.process and not node.is_spare:
                 self.audit("service", "every node is alive", self.is_running(node), node.name)
                 shown += Path(f"/proc/{node.process.pid}/cmdline").read_text()
-                shown += await self.watch.admin(node.name, "/metrics")
+                shown += await self.watch.admin(node.seat, "/metrics")
             if node.role == "router" and not node.is_spare:
                 shown += json.dumps(json.loads(await self.watch.admin(node.name, "/status")))
             is_clean = not any(secret in shown for secret in private)

@@ -1,12 +1,14 @@
 """Real nodes, each in a network namespace of its own, joined by the harness's as their router.
 
 So a partition drops real packets, acknowledgements included, while clients and the admin API still
-reach every node. Each store has a small file system of its own, which can really be filled.
+reach every node. Each store has a small file system of its own, which can really be filled. Each
+process has a clock of its own, days away from the others and from the one before its restart.
 """
 
 import asyncio
 import contextlib
 import os
+import random
 import signal
 import subprocess
 import sys
@@ -22,6 +24,9 @@ HTTP, ADMIN, LINK = 8000, 8001, 8002
 TENANTS = ["acme", "globex", "initech", "umbrella"]
 DECODE_TOKENS_PER_S = 12
 BLOCKS_PER_WORKER = 20_000
+STORED_PER_WORKER = 40_000
+DISK_BYTES_PER_BLOCK = {"light": 140, "full": 430}
+ENGINE_EVENTS, ENGINE_REPLAY = "tcp://127.0.0.1:5557", "tcp://127.0.0.1:5558"
 PIPE = asyncio.subprocess.PIPE
 
 
@@ -53,26 +58,67 @@ class Node:
         return f"{self.net}.2"
 
     @property
+    def seat(self) -> str:
+        """The name that routers know it by. An engine shares its bridge's name and namespace."""
+        return self.name.replace("engine", "worker")
+
+    @property
     def enter(self) -> list[str]:
-        return ["nsenter", f"--net=/run/netns/{self.name}"]
+        return ["nsenter", f"--net=/run/netns/{self.seat}"]
+
+    @property
+    def has_https(self) -> bool:
+        return self.role == "router" and int(self.name.split("-")[1]) % 2 == 1
 
     def signal(self, number: signal.Signals) -> None:
         assert self.process
+        if self.process.returncode is not None:
+            raise RuntimeError(f"{self.name} has ended by itself, with {self.process.returncode}")
         self.process.send_signal(number)
+
+    async def kill(self) -> None:
+        for process in filter(None, (self.process, self.tap)):
+            if process.returncode is None:
+                process.kill()
+                await process.wait()
+
+
+@dataclass
+class Design:
+    counts: dict[str, int]
+    profile: str
+    is_bridged: bool
+    """Each worker is a bridge and a stock engine, and there are no stores."""
+    has_tls_links: bool
+    """A tap cannot read such links, so there is none."""
 
 
 class Fleet:
-    def __init__(self, program: str, folder: Path, counts: dict[str, int]) -> None:
-        self.program, self.folder = program, folder
-        self.store_blocks = 2 * BLOCKS_PER_WORKER * counts["worker"] // counts["store"]
+    def __init__(self, program: str, folder: Path, design: Design) -> None:
+        self.program, self.folder, self.design = program, folder, design
+        counts = design.counts
+        self.store_blocks = STORED_PER_WORKER * counts["worker"] // max(1, counts["store"])
         self.keys = {tenant: f"sk-{os.urandom(12).hex()}" for tenant in TENANTS}
         self.secrets = {name: os.urandom(16).hex() for name in ("cluster", "block", "admin")}
         # Each role has one node more, which joins later.
         self.nodes = {
             f"{role}-{n}": Node(role, f"{role}-{n}", f"10.{kind}.{n}", n == count)
             for kind, (role, count) in enumerate(counts.items())
-            for n in range(count + 1)
+            for n in range(count + 1 if count else 0)
         }
+        for node in list(self.nodes.values()):
+            if design.is_bridged and node.role == "worker":
+                name = node.name.replace("worker", "engine")
+                self.nodes[name] = Node("engine", name, node.net, node.is_spare)
+
+    def engines(self, workers: Iterable[Node]) -> list[Node]:
+        seats = {worker.name for worker in workers}
+        return [n for n in self.nodes.values() if n.role == "engine" and n.seat in seats]
+
+    @property
+    def hosts(self) -> list[Node]:
+        """One node for each namespace."""
+        return [node for node in self.nodes.values() if node.role != "engine"]
 
     def of(self, role: str) -> list[Node]:
         return [node for node in self.members if node.role == role]
@@ -86,8 +132,13 @@ class Fleet:
 
     def endpoints(self) -> dict[str, Endpoint]:
         return {
-            name: Endpoint(node.role, f"http://{node.ip}:{ADMIN}", f"http://{node.ip}:{HTTP}")
-            for name, node in self.nodes.items()
+            node.name: Endpoint(
+                node.role,
+                admin=f"http://{node.ip}:{ADMIN}",
+                url=f"{'https' if node.has_https else 'http'}://{node.ip}:{HTTP}",
+                engine=f"http://{node.ip}:{HTTP}" if self.engines([node]) else "",
+            )
+            for node in self.hosts
         }
 
     def disk(self, store: Node) -> Path:
@@ -102,10 +153,11 @@ class Fleet:
             (self.folder / f"{name}.secret").write_text(secret)
         entries = (f'[tenants.{name}]\nkeys = ["{key}"]\n' for name, key in self.keys.items())
         (self.folder / "tenants.toml").write_text("".join(entries))
+        await self.certify()
         await shell(
             "mount -t tmpfs none /run; ip link set lo up; echo 1 >/proc/sys/net/ipv4/ip_forward"
         )
-        for node in self.nodes.values():
+        for node in self.hosts:
             name, net = node.name, node.net
             await shell(f"""
                 ip netns add {name}
@@ -116,10 +168,20 @@ class Fleet:
                     ip route add default via {net}.1'""")
             if node.role == "store":
                 self.disk(node).mkdir(parents=True)
-                size = 140 * self.store_blocks + (96 << 20)
+                size = DISK_BYTES_PER_BLOCK[self.design.profile] * self.store_blocks + (96 << 20)
                 await shell(f"mount -t tmpfs -o size={size} none '{self.disk(node)}'")
-        for node in [*self.of("worker")[::8], self.of("store")[0]]:
-            await self.add_tap(node)
+        if not self.design.has_tls_links:
+            for node in self.of("worker")[::8] + self.of("store")[:1]:
+                await self.add_tap(node)
+
+    async def certify(self) -> None:
+        """Makes one certificate for links and routers, and has the clients trust it."""
+        names = ",".join(f"IP:{node.ip}" for node in self.hosts if node.has_https)
+        await shell(f"""cd '{self.folder}'
+            openssl req -x509 -newkey ed25519 -nodes -subj /CN=quillpath -days 1 \
+                -addext subjectAltName=DNS:quillpath,{names} -addext basicConstraints=CA:FALSE \
+                -out cert.pem -keyout key.pem 2>logs/openssl.log""")
+        os.environ["SSL_CERT_FILE"] = str(self.folder / "cert.pem")
 
     async def add_tap(self, node: Node) -> None:
         routers = self.of("router")
@@ -137,10 +199,34 @@ class Fleet:
         node.tap.stdin.write(f"{mode}\n".encode())
         return int(await node.tap.stdout.readline())
 
+    def command(self, node: Node) -> list[str]:
+        stand_in: dict[str, object] = {
+            "profile": self.design.profile,
+            "block-secret-file": self.folder / "block.secret",
+            "blocks-per-worker": BLOCKS_PER_WORKER,
+            "decode-tokens-per-s": DECODE_TOKENS_PER_S,
+        }
+        argv = [self.program, node.role]
+        if node.role == "engine":
+            argv[0] += "-stock"
+            flags = stand_in | {"blocks-per-worker": BLOCKS_PER_WORKER + STORED_PER_WORKER}
+            flags |= {"http": f"{node.ip}:{HTTP}", "events": ENGINE_EVENTS, "replay": ENGINE_REPLAY}
+        elif node.role == "worker" and self.design.is_bridged:
+            argv[1] = "bridge"
+            flags = self.flags(node) | {"engine": f"http://{node.ip}:{HTTP}"}
+            flags |= {"engine-events": ENGINE_EVENTS, "engine-replay": ENGINE_REPLAY}
+        elif node.role == "worker":
+            argv.append("--test-hooks")
+            flags = self.flags(node) | stand_in
+        else:
+            flags = self.flags(node)
+        return argv + [f"--{name}={value}" for name, value in flags.items()]
+
     def flags(self, node: Node) -> dict[str, object]:
         routers = [f"{router.ip}:{LINK}" for router in self.of("router")]
         if node.tap:
             routers = [f"127.0.0.1:{9000 + n}" for n in range(len(routers))]
+        cert, key = self.folder / "cert.pem", self.folder / "key.pem"
         flags: dict[str, object] = {
             "name": node.name,
             "listen": f"{node.ip}:{LINK}",
@@ -148,23 +234,23 @@ class Fleet:
             "admin-token-file": self.folder / "admin.secret",
             "cluster-secret-file": self.folder / "cluster.secret",
         }
+        if self.design.has_tls_links:
+            flags |= {"cluster-tls-cert": cert, "cluster-tls-key": key, "cluster-tls-ca": cert}
+        if node.has_https:
+            flags |= {"tls-cert": cert, "tls-key": key}
         if node.role == "router":
             flags |= {"http": f"{node.ip}:{HTTP}", "tenants": self.folder / "tenants.toml"}
             return flags | {"memo-mib": 32} | ({"join": ",".join(routers)} if node.is_spare else {})
-        flags |= {"routers": ",".join(routers), "profile": "light"}
         if node.role == "store":
-            return flags | {"data": self.disk(node) / "data", "store-blocks": self.store_blocks}
-        return flags | {
-            "block-secret-file": self.folder / "block.secret",
-            "blocks-per-worker": BLOCKS_PER_WORKER,
-            "decode-tokens-per-s": DECODE_TOKENS_PER_S,
-        }
+            flags |= {"data": self.disk(node) / "data", "store-blocks": self.store_blocks}
+            flags["profile"] = self.design.profile
+        return flags | {"routers": ",".join(routers)}
 
     async def start(self, node: Node) -> float:
-        """Returns how long the node took to be ready."""
-        argv = [*node.enter, self.program, node.role]
-        argv += [f"--{name}={value}" for name, value in self.flags(node).items()]
-        argv += ["--test-hooks"] if node.role == "worker" else []
+        """Returns how long the node took to be ready. An engine is ready once its bridge is."""
+        ahead = random.randrange(1_000_000)
+        clock = ["unshare", "--time", f"--monotonic={ahead}", f"--boottime={ahead}"]
+        argv = [*node.enter, *clock, *self.command(node)]
         environment = os.environ | {"TOKIO_WORKER_THREADS": "2"}
         with self.log(node).open("a") as log:
             node.process = await asyncio.create_subprocess_exec(
@@ -173,6 +259,8 @@ class Fleet:
         start = time.time()
         while node.process.returncode is None and time.time() < start + 30:
             with contextlib.suppress(*web.BROKEN):
+                if node.role == "engine":
+                    await web.call(f"http://{node.ip}:{HTTP}/health", "", seconds=1)
                 await web.call(f"http://{node.ip}:{ADMIN}/ready", "", seconds=1)
                 return time.time() - start
             await asyncio.sleep(0.05)

@@ -1,7 +1,6 @@
-"""The stand-in model and the prompts, written for this harness and sharing no code with the nodes.
+"""The stand-in model, written for this harness and sharing no code with the nodes.
 
-A prompt is a list of segments `[id, tokens]`. One id always stands for the same tokens, in any
-tenant. All but the last segment are whole blocks, so the model's state after them can be kept.
+It keeps its state after each of a prompt's segments but the last, which are whole blocks.
 """
 
 import hashlib
@@ -10,26 +9,28 @@ from collections.abc import Sequence
 from functools import lru_cache
 from typing import Any
 
-BLOCK = 16
+from prompts import BLOCK, Segment, Spelling
+from record import Row
+
 PROFILES = {"light": (1, 64), "full": (500, 256)}
-Segment = tuple[str, int]
 
 
-def letters(segment: Segment) -> bytes:
-    """A segment's tokens, as positions in an alphabet of 256."""
-    return hashlib.shake_128(segment[0].encode()).digest(segment[1])
-
-
-def length(segments: Sequence[Segment]) -> int:
-    return sum(tokens for _, tokens in segments)
+def cut(tokens: list[str], stops: list[str]) -> tuple[str, str, int]:
+    """An answer's text, finish reason and count of tokens, given its `stop` strings."""
+    text = ""
+    for count, token in enumerate(tokens, 1):
+        text += token
+        if found := [text.find(stop) for stop in stops if stop in text]:
+            return text[: min(found)], "stop", count
+    return text, "length", len(tokens)
 
 
 class Model:
-    def __init__(self, name: str, profile: str, alphabet: Sequence[int]) -> None:
-        self.name = name
-        self.work, block_bytes = PROFILES[profile]
+    def __init__(self, setup: Row) -> None:
+        self.name = setup["model"]
+        self.work, block_bytes = PROFILES[setup["profile"]]
         self.counters = [struct.pack("<I", i) for i in range(block_bytes // 32)]
-        self.packed = [struct.pack("<I", token) for token in alphabet]
+        self.pack = Spelling.of_ids(setup, struct.Struct("<I").pack)
         self.after = lru_cache(maxsize=50_000)(self._after)
 
     def answer(self, tenant: str, salt: str, segments: Sequence[Segment], tokens: int) -> list[str]:
@@ -46,7 +47,7 @@ class Model:
             return sha256(b"quillpath-stand-in-1" + named).digest(), sha256()
         link, reader = self.after(tenant, salt, segments[:-1])
         reader = reader.copy()
-        packed = b"".join(map(self.packed.__getitem__, letters(segments[-1])))
+        packed = self.pack(segments[-1])
         for start in range(0, len(packed), 4 * BLOCK):
             tokens = packed[start : start + 4 * BLOCK]
             state = hashlib.pbkdf2_hmac("sha256", link, tokens, self.work * len(tokens) // 4)

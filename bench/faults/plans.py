@@ -12,22 +12,49 @@ ROLES = ["worker", "store", "router"]
 
 
 def catalogue(faults: Faults) -> dict[str, dict[str, Step]]:
-    """Every fault by name, under the role that it is done to. Those of `fleet` run alone."""
-    steps: dict[str, dict[str, Step]] = {role: {} for role in ROLES}
+    """This fleet's faults by name, under the role that each is done to.
+
+    Those of `fleet` run alone.
+    """
+    design = faults.fleet.design
+    steps: dict[str, dict[str, Step]] = {role: {} for role in ROLES if design.counts[role]}
     for role, of_role in steps.items():
         for action in (faults.kill, faults.restart, faults.pause, faults.drain, faults.join):
             of_role[f"{action.__name__}-{role}"] = partial(action, role)
         for way in ("both", "in", "out"):
             of_role[f"cut-{role}-{way}"] = partial(faults.partition, role, way)
+        of_role[f"flap-{role}"] = partial(faults.flap, role)
         if role != "router":
             of_role[f"cut-{role}-from-router"] = partial(faults.partition_from_router, role)
+        if role != "router" and not design.is_bridged:
             of_role[f"cut-{role}-from-peers"] = partial(faults.partition_from_peers, role)
+        if role != "router" and not design.has_tls_links:
             of_role |= {f"{mode}-{role}": partial(faults.meddle, role, mode) for mode in TAP_MODES}
+    if not design.has_tls_links:
+        steps["worker"] |= {
+            "mute-worker": partial(faults.meddle, "worker", "lose-answers"),
+            "freeze-load-reports": partial(faults.meddle, "worker", "lose-loads"),
+        }
     steps["worker"] |= {
-        "mute-worker": partial(faults.meddle, "worker", "lose-answers"),
-        "freeze-load-reports": partial(faults.meddle, "worker", "lose-loads"),
         "kill-tenth": faults.kill_tenth,
         "reset": partial(faults.hook, "/reset_prefix_cache"),
+    }
+    steps["fleet"] = {
+        "overload": partial(faults.overload, 12),
+        "blackout": partial(faults.blackout, "worker"),
+        "slow-fleet": faults.slow_fleet,
+        "lose-last-event": faults.lose_last_event,
+        "disconnect": faults.disconnect,
+        "kill-all-routers": partial(faults.outage, "router"),
+        "cold-start": faults.cold_start,
+    }
+    if design.is_bridged:
+        for action in (faults.kill, faults.restart, faults.pause):
+            steps["worker"][f"{action.__name__}-engine"] = partial(action, "engine")
+        steps["worker"]["lose-events-engine"] = faults.lose_engine_events
+        steps["fleet"]["pause-all-engines"] = partial(faults.blackout, "engine")
+        return steps
+    steps["worker"] |= {
         "spill": partial(faults.hook, "/test/spill"),
         "corrupt": partial(faults.hook, "/test/corrupt"),
     }
@@ -38,21 +65,17 @@ def catalogue(faults: Faults) -> dict[str, dict[str, Step]]:
         "full-disk": faults.full_disk,
         "swap-blocks": faults.swap_blocks,
     }
-    steps["fleet"] = {
-        "overload": partial(faults.overload, 12),
-        "blackout": faults.blackout,
-        "slow-fleet": faults.slow_fleet,
-        "lose-last-event": faults.lose_last_event,
-        "disconnect": faults.disconnect,
-        "kill-all-routers": partial(faults.outage, "router"),
-        "kill-all-stores": partial(faults.outage, "store"),
-        "cold-start": faults.cold_start,
-    }
+    steps["fleet"]["kill-all-stores"] = partial(faults.outage, "store")
     return steps
 
 
-async def one_by_one(faults: Faults, chosen: list[str], rest: float = 0) -> None:
+def by_name(faults: Faults) -> dict[str, Step]:
     steps = {name: step for group in catalogue(faults).values() for name, step in group.items()}
+    return steps | {"calm": faults.calm}
+
+
+async def one_by_one(faults: Faults, chosen: list[str], rest: float = 0) -> None:
+    steps = by_name(faults)
     if unknown := [name for name in chosen if name not in steps]:
         raise SystemExit(f"there is no fault {unknown[0]}. There are: {', '.join(steps)}")
     for name in chosen:
@@ -65,15 +88,19 @@ async def short(faults: Faults) -> None:
     """Every kind of fault once, with workers, stores and routers failing side by side."""
     lanes = [
         """kill-tenth restart-worker pause-worker drain-worker join-worker cut-worker-in corrupt
-        lose-events-worker repeat-events-worker delay-events-worker mute-worker cut-worker-out""",
+        lose-events-worker repeat-events-worker delay-events-worker mute-worker cut-worker-out
+        kill-engine restart-engine pause-engine lose-events-engine""",
         """swap-blocks pause-store drain-store empty-disk old-disk damaged-disk full-disk
         foreign-disk join-store cut-store-both""",
         "kill-router pause-router drain-router join-router cut-router-both restart-router",
     ]
+
+    async def those_that_apply(names: str, rest: float = 0) -> None:
+        await one_by_one(faults, [name for name in names.split() if name in by_name(faults)], rest)
+
     await one_by_one(faults, ["overload"])
-    rests = [0, 0, 6]
-    await asyncio.gather(*map(partial(one_by_one, faults), map(str.split, lanes), rests))
-    await one_by_one(faults, ["blackout", "disconnect", "lose-last-event"])
+    await asyncio.gather(*map(those_that_apply, lanes, [0, 0, 6]))
+    await those_that_apply("blackout pause-all-engines disconnect lose-last-event")
 
 
 async def long(faults: Faults, end: float) -> None:
@@ -90,7 +117,8 @@ async def long(faults: Faults, end: float) -> None:
             await one_by_one(faults, [name], rest=faults.rng.uniform(0, 4))
 
     while time.time() < end:
-        await asyncio.gather(*(lane(role, min(end, time.time() + 150)) for role in ROLES))
+        until = min(end, time.time() + 150)
+        await asyncio.gather(*(lane(role, until) for role in ROLES if role in steps))
         await faults.audit_nodes()
         if time.time() < end - 30:
             await one_by_one(faults, [faults.rng.choice(list(steps["fleet"]))])

@@ -4,6 +4,7 @@ setup    the fleet's model and paces, and the token ids that prompts are made of
 request  one prompt, and every attempt that its client made
 credit   a router's /explain for a marker prompt
 holding  a worker's or store's /explain for it; `ranges` is null if the node did not answer
+losses   how many attempts a router has lost to a failed or silent worker, so far
 fault    something that was done to the fleet, as `Fault` describes
 jobs     how many jobs the workers took while they were slow
 audit    a check that only the harness can make, such as a search of the logs

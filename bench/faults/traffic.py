@@ -13,12 +13,12 @@ from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
 
-from model import Segment
+from prompts import FRAMED_TOKENS, Segment
 from record import Row
 
 COMPUTE_PACE = 15_000
-SUSTAINED = 0.93
-"""The part of its ceiling that a fleet sustains."""
+SUSTAINED = {"light": 0.93, "full": 0.77, "bridged": 0.7}
+"""The part of its ceiling that each kind of fleet sustains."""
 SYSTEM_TOKENS = 6000
 SALT = "salt-that-must-stay-private"
 
@@ -27,7 +27,10 @@ class Mix:
     def __init__(self, seed: str, tenants: Sequence[str], workers: int, question: int) -> None:
         self.seed, self.tenants, self.question = seed, list(tenants), question
         self.random = random.Random(seed)
-        self.system: Segment = (f"{seed}/system", SYSTEM_TOKENS)
+        # How requests are worded has its own draws, so that it has no effect on the load.
+        self.wording = random.Random(f"{seed}/wording")
+        self.has_chats = self.has_stops = False
+        self.system: Segment = (f"open<{seed}/system", SYSTEM_TOKENS)
         # Each kind's tokens, its chance of being new, and how many of the latest are in use.
         self.kinds = {
             "small": (2048, 0.02, 4 * workers),
@@ -36,13 +39,20 @@ class Mix:
         self.newest: Counter[str] = Counter()
         self.count = 0
 
-    def fresh(self, tokens: int) -> Segment:
+    def fresh(self, tokens: int, head: str = "open") -> Segment:
+        """A whole prompt, or with another `head` the end of one."""
         self.count += 1
-        return (f"{self.seed}/{self.count}", tokens)
+        name = f"{self.seed}/{self.count}"
+        return (f"{head}<{name}>close" if tokens >= FRAMED_TOKENS else name, tokens)
+
+    def stops(self) -> list[str]:
+        """Most tokens could begin one of these, and so are held back. One in eight ends it."""
+        pairs = (self.wording.choices("0123456789abcdef", k=2) for _ in range(24))
+        return [(" " if number else "").join(pair) for number, pair in enumerate(pairs)]
 
     def plain(self, tenant: str, segments: list[Segment]) -> Row:
         request = {"tenant": tenant, "salt": "", "segments": segments, "max_tokens": 1}
-        return request | {"stream": True, "text": False, "spin": self.random.randrange(720)}
+        return request | {"stream": True, "form": "ids", "spin": self.random.randrange(720)}
 
     def draw(self, is_flood: bool = False) -> Row:
         """A flood has its own repositories. If it aged the others, they would be cold after it."""
@@ -54,12 +64,19 @@ class Mix:
             family = f"flood/{kind}" if is_flood else kind
             self.newest[family] += rng.random() < novelty
             age = int((window + 1) ** rng.random()) - 1
-            segments.append((f"{self.seed}/{family}/{self.newest[family] - age}", tokens))
-        segments.append(self.fresh(rng.randint(1, 2 * self.question)))
+            segments.append((f"turn<{self.seed}/{family}/{self.newest[family] - age}", tokens))
+        # A question is a message of its own, or goes on from the last.
+        head = self.wording.choice(["turn", ""])
+        segments.append(self.fresh(rng.randint(1, 2 * self.question), head))
         tenant = self.tenants[0] if is_flood else rng.choices(self.tenants, weights)[0]
         request = self.plain(tenant, segments)
         request["max_tokens"] = tokens = rng.choice([1, 2, 3, 4, 6, 12])
-        request |= {"stream": rng.random() < 0.6, "text": rng.random() < 0.25}
+        request["stream"] = rng.random() < 0.6
+        if rng.random() < 0.25:
+            can_chat = self.has_chats and segments[-1][1] >= FRAMED_TOKENS
+            request["form"] = "chat" if can_chat and self.wording.random() < 0.6 else "text"
+        if self.has_stops and self.wording.random() < 0.15:
+            request["stop"] = self.stops()
         match rng.randrange(100):
             case 0:
                 request["leave"] = {"seconds": rng.uniform(0.001, 0.3)}

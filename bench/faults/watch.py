@@ -11,17 +11,16 @@ from typing import Any
 
 import web
 from client import Client
-from model import Segment
+from prompts import Segment
 from record import Recorder, Row
 from traffic import SALT, Mix
 
-WORDS = """the of to and in is for that if it with as be this not on or by an are from at we can
-will you all self return let use else true false type class import new value name data key error
-result list index size file path line text read write open close start end next time"""
 # Two whole chunks, which is the least that a router must credit a store with, and a bit.
 MARKER_TOKENS = 2100
 # A node that takes longer than this over /explain is noted as not answering.
 ANSWER_SECONDS = 1.5
+# The ends of attempts after which a worker may have computed some of the prompt.
+LOSSES = [f'setbacks_total{{cause="{cause}"}}' for cause in ("silent", "failed", "link_lost")]
 
 
 @dataclass
@@ -29,6 +28,8 @@ class Endpoint:
     role: str
     admin: str
     url: str = ""
+    engine: str = ""
+    """The URL of a bridge's engine."""
 
 
 @dataclass
@@ -39,20 +40,15 @@ class Marker:
     salt: str = ""
     nature: str = "planted"
     """`planted` once, `hot` in most requests, or a `stranger`'s that is not yet sent."""
+    manner: Row = field(default_factory=dict)
+    """The form and the router in which it was sent."""
+    engine_salt: str = ""
     name: str = field(default_factory=lambda: os.urandom(6).hex())
     last_credited: float = field(default_factory=time.time)
 
 
-async def alphabet(url: str, key: str) -> Row:
-    """256 words of one token each, so that a prompt can be sent as text or as ids."""
-
-    async def tokenize(text: str) -> list[int]:
-        body = {"prompt": text, "add_special_tokens": False}
-        return list(json.loads(await web.call(url + "/tokenize", key, body))["tokens"])
-
-    found = {f" {word}": await tokenize(f" {word}") for word in WORDS.split()}
-    words = ([word for word, tokens in found.items() if len(tokens) == 1] * 256)[:256]
-    return {"words": words, "alphabet": [found[word][0] for word in words]}
+def total(metrics: str, *starts: str) -> float:
+    return sum(float(line.split()[-1]) for line in metrics.splitlines() if line.startswith(starts))
 
 
 class Watch:
@@ -66,9 +62,24 @@ class Watch:
     async def admin(self, node: str, path: str, body: Any = None, seconds: float = 10) -> str:
         return await web.call(self.nodes[node].admin + path, self.token, body, seconds)
 
-    async def metric(self, node: str, name: str) -> float:
-        lines = (await self.admin(node, "/metrics")).splitlines()
-        return sum(float(x.split()[-1]) for x in lines if x.startswith(f"quillpath_{name}"))
+    async def hook(self, worker: str, path: str, body: Any = b"", seconds: float = 10) -> str:
+        """Calls whatever has the worker's cache."""
+        node = self.nodes[worker]
+        return await web.call((node.engine or node.admin) + path, self.token, body, seconds)
+
+    async def metric(self, node: str, *names: str, seconds: float = 10) -> float:
+        text = await self.admin(node, "/metrics", seconds=seconds)
+        return total(text, *(f"quillpath_{name}" for name in names))
+
+    async def jobs_taken(self, worker: str) -> float:
+        ended = (f'bridge_requests_total{{outcome="{how}"}}' for how in ("relayed", "failed"))
+        return await self.metric(worker, "worker_jobs_taken", *ended)
+
+    async def open_jobs(self, worker: str) -> float:
+        jobs = await self.metric(worker, "worker_open_jobs", "bridge_requests_open")
+        if self.nodes[worker].engine:
+            jobs += total(await self.hook(worker, "/metrics", None), "vllm:num_requests")
+        return jobs
 
     async def ask(self, tenant: str, segment: Segment, **extra: Any) -> Row:
         """The last attempt at a one-token request."""
@@ -78,16 +89,23 @@ class Watch:
     async def plant(self, tokens: int = MARKER_TOKENS) -> Marker:
         """If the request is refused, the marker has no worker."""
         tenant, segment = self.mix.random.choice(self.mix.tenants), self.mix.fresh(tokens)
-        return Marker(tenant, segment, (await self.ask(tenant, segment)).get("worker", ""))
+        forms, wording = ["ids", "text", *["chat"] * 2 * self.mix.has_chats], self.mix.wording
+        manner = {"form": wording.choice(forms), "spin": wording.randrange(720)}
+        attempt = await self.ask(tenant, segment, **manner)
+        worker, salt = attempt.get("worker", ""), attempt.get("engine_salt", "")
+        return Marker(tenant, segment, worker, manner=manner, engine_salt=salt)
 
-    def question(self, marker: Marker) -> bytes:
-        fields = {"tenant": marker.tenant, "cache_salt": marker.salt}
-        return self.client.body([marker.segment], False, fields)
+    def question(self, marker: Marker, of_engine: bool = False) -> bytes:
+        tenant, salt = (
+            ("default", marker.engine_salt) if of_engine else (marker.tenant, marker.salt)
+        )
+        return self.client.body([marker.segment], "ids", {"tenant": tenant, "cache_salt": salt})
 
-    async def explain(self, node: str, question: bytes) -> Row:
+    async def explain(self, node: str, question: bytes, of_engine: bool = False) -> Row:
         """The `ranges` that are held, and those `coming` from work in flight."""
         try:
-            answer = json.loads(await self.admin(node, "/explain", question, ANSWER_SECONDS))
+            call = self.hook if of_engine else self.admin
+            answer = json.loads(await call(node, "/explain", question, ANSWER_SECONDS))
         except web.BROKEN:
             return {"ranges": None, "coming": []}
         return {
@@ -98,7 +116,6 @@ class Watch:
     @contextlib.asynccontextmanager
     async def following(self, marker: Marker, period: float) -> AsyncIterator[None]:
         """Samples every router, and each holder from when it is first named."""
-        question = self.question(marker)
         polls: dict[str, asyncio.Task[None]] = {}
 
         def include(node: str) -> None:
@@ -106,10 +123,14 @@ class Watch:
                 polls[node] = asyncio.create_task(poll(node))
 
         async def poll(node: str) -> None:
+            # A bridge knows only its mirror, so the engine is asked wherever its salt is known.
+            of_engine = node == marker.worker and bool(marker.engine_salt)
+            question = self.question(marker, of_engine)
             while True:
                 row: Row = {"marker": marker.name, "nature": marker.nature, "node": node}
                 row["asked"] = time.time()
-                row |= await self.explain(node, question) | {"answered": time.time()}
+                row |= await self.explain(node, question, of_engine) | {"answered": time.time()}
+                row |= {"engine_salt": marker.engine_salt} if of_engine else {}
                 if self.nodes[node].role != "router":
                     self.recorder.write("holding", role=self.nodes[node].role, **row)
                     # A prefix that the whole fleet holds must not cost more than one on a few.
@@ -140,7 +161,7 @@ class Watch:
                 await asyncio.sleep(3)
                 if evict and marker.worker in self.nodes:
                     with contextlib.suppress(*web.BROKEN):
-                        await self.admin(marker.worker, "/reset_prefix_cache", b"")
+                        await self.hook(marker.worker, "/reset_prefix_cache")
                     await asyncio.sleep(7)
                 while not evict and time.time() < min(start + 90, marker.last_credited + 1):
                     await asyncio.sleep(0.5)
@@ -151,7 +172,8 @@ class Watch:
             await asyncio.Event().wait()
 
     async def send_twins(self) -> None:
-        """One prompt from its owner, another tenant, another salt, and then its owner again."""
+        """One body, at one router, from its owner, a stranger, and then its owner again. A chat
+        is also sent with tools, which change its first token and none of its messages."""
         while True:
             marker = await self.plant()
             other = self.mix.random.choice([t for t in self.mix.tenants if t != marker.tenant])
@@ -160,12 +182,27 @@ class Watch:
             await asyncio.sleep(1)
             async with self.following(twin, 1):
                 await asyncio.sleep(0.5)
-            await self.ask(twin.tenant, twin.segment, salt=twin.salt)
+            await self.ask(twin.tenant, twin.segment, salt=twin.salt, **marker.manner)
+            if marker.manner["form"] == "chat":
+                settings = self.client.settings
+                segments = [("tools<", len(settings["frames"]["tools"])), marker.segment]
+                extra = {"segments": segments, "fields": {"tools": settings["tools"]}}
+                await self.ask(marker.tenant, marker.segment, **marker.manner, **extra)
             if marker.worker:
                 await self.ask(marker.tenant, marker.segment, repeat=True)
             await asyncio.sleep(1)
 
+    async def count_losses(self, router: str) -> None:
+        while True:
+            with contextlib.suppress(*web.BROKEN):
+                asked = time.time()
+                count = await self.metric(router, *LOSSES, seconds=ANSWER_SECONDS)
+                row = {"node": router, "asked": asked, "answered": time.time(), "count": count}
+                self.recorder.write("losses", **row)
+            await asyncio.sleep(0.25)
+
     def chores(self, evict: bool = False) -> list[Coroutine[None, None, None]]:
         """What runs beside the traffic for the whole of a run."""
         followers = [self.follow_to_eviction(evict and number == 0) for number in range(3)]
-        return [self.follow_system_prompt(), self.send_twins(), *followers]
+        counters = map(self.count_losses, self.named("router"))
+        return [self.follow_system_prompt(), self.send_twins(), *followers, *counters]

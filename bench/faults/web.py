@@ -2,13 +2,15 @@
 
 import asyncio
 import contextlib
+import functools
 import json
+import ssl
 import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Mapping
 from dataclasses import dataclass
 from typing import Any
-from urllib.parse import urlsplit
+from urllib.parse import SplitResult, urlsplit
 
 BROKEN = (OSError, EOFError)
 """What a refused, reset or cut connection raises. It includes `TimeoutError`."""
@@ -38,21 +40,24 @@ class Response:
         return b"".join([chunk async for chunk in self.chunks()])
 
 
-async def _connect(host: str) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
-    while _idle[host]:
-        since, reader, writer = _idle[host].pop()
+_trust = functools.cache(ssl.create_default_context)
+
+
+async def _connect(url: SplitResult) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
+    while _idle[url.netloc]:
+        since, reader, writer = _idle[url.netloc].pop()
         if time.time() - since < IDLE_SECONDS and not (reader.at_eof() or writer.is_closing()):
             return reader, writer
         writer.transport.abort()
-    address = urlsplit("//" + host)
-    return await asyncio.open_connection(address.hostname, address.port)
+    tls = _trust() if url.scheme == "https" else None
+    return await asyncio.open_connection(url.hostname, url.port, ssl=tls)
 
 
 @contextlib.asynccontextmanager
 async def send(url: str, body: bytes | None, headers: Mapping[str, str]) -> AsyncIterator[Response]:
     """Hangs up unless the response was read to its end."""
     parts = urlsplit(url)
-    reader, writer = await _connect(parts.netloc)
+    reader, writer = await _connect(parts)
     response = None
     try:
         fields = {"host": parts.netloc, "content-type": "application/json", **headers}
