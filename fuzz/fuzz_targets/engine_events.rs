@@ -1,0 +1,31 @@
+//! A bridge reads any bytes as a batch, and credits no more blocks than it can list.
+//!
+//! Each line is a batch. One that is JSON is sent as the same value in MessagePack, which lets
+//! mutations change a batch's shape without breaking its lengths.
+#![no_main]
+
+use quillpath_core::Time;
+use quillpath_core::mirror::{Batch, Mirror};
+use quillpath_core::model::ModelSpec;
+use quillpath_core::wire::Event;
+
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+    let mut mirror = Mirror::new(ModelSpec::engine("model"), 1);
+    mirror.replayed(mirror.probe(Time::ZERO), &[], true);
+    mirror.expire(Time::ZERO, true);
+    let mut sequence = 0;
+    for line in bytes.split(|&byte| byte == b'\n') {
+        let payload = match serde_json::from_slice::<serde_json::Value>(line) {
+            Ok(value) => rmp_serde::to_vec(&value).unwrap(),
+            Err(_) => line.to_vec(),
+        };
+        sequence += u64::from(mirror.receive(&Batch { sequence, payload: payload.into() }));
+    }
+    let mut listed = 0;
+    for event in mirror.contents() {
+        let Event::Stored { hints, .. } = event else { panic!("contents hold {event:?}") };
+        assert!(hints.iter().all(|&hint| mirror.credits(hint)));
+        listed += hints.len();
+    }
+    assert_eq!(listed, mirror.credited_blocks());
+});
