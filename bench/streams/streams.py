@@ -123,6 +123,9 @@ def decisions(fleet: Fleet, seconds: int) -> Rows:
                 rig.feeders[part % FEEDERS] = rig.start_feeder(part % FEEDERS)
                 time.sleep(2)
 
+        # The first moments still belong to the start, and would make the idle figure look slow.
+        decider.tell("2")
+        decider.read()
         yield "decide_idle", measure()
         rig.set_rate(RATE)
         yield "decide_1x", measure()

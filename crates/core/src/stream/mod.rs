@@ -35,7 +35,10 @@ pub const PROBE_INTERVAL: Duration = Duration::from_millis(750);
 /// The least time between a node's reports in a fleet of this size.
 ///
 /// A report costs a router far more than the events in it, so it takes about 48,000 a second at
-/// most, until the interval reaches half of the 100 ms within which an event should take effect.
+/// most. Up to 2,400 workers, events then take effect within 100 ms. The longest interval, 250 ms,
+/// leaves a late echo room in its lease, and a new block time to be credited within a second.
 pub fn report_interval(nodes: usize) -> Duration {
-    Duration::from_millis(5) * nodes.div_ceil(240).clamp(1, 10) as u32
+    // Rounded down in a large fleet, so that its few stores do not add a step.
+    let steps = if nodes < 2400 { nodes.div_ceil(240) } else { nodes / 240 };
+    Duration::from_millis(5) * steps.clamp(1, 50) as u32
 }

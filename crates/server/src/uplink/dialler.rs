@@ -87,7 +87,7 @@ impl Dialler {
     async fn keep_linked(self: Arc<Self>, address: Arc<str>) {
         let (mut pause, mut last_error) = (SHORTEST_REDIAL, String::new());
         while self.is_wanted(&address) {
-            match self.link(&address).await {
+            match self.link(&address, !last_error.is_empty()).await {
                 Ok(()) => {
                     self.targets.lock().insert(address.clone(), clock::now());
                     (pause, last_error) = (SHORTEST_REDIAL, String::new());
@@ -119,7 +119,7 @@ impl Dialler {
     }
 
     /// Runs one link to its end. It is an error if the router never caught up with this node.
-    async fn link(self: &Arc<Self>, dialled: &Arc<str>) -> Result<()> {
+    async fn link(self: &Arc<Self>, dialled: &Arc<str>, had_failed: bool) -> Result<()> {
         let shared = &self.shared;
         let (sender, mut receiver) = shared.network.dial_with(dialled, Urgency::Patient).await?;
         let Ok(Some(FromRouter::Welcome { incarnation, address, ticket })) =
@@ -151,7 +151,16 @@ impl Dialler {
         let id = RouterId(self.next_id.fetch_add(1, Ordering::Relaxed));
         let router = RouterLink { id, sender: jobs };
         self.reporter.add(id, sender.clone());
+        let log_recovery = async {
+            let is_back = |link: &LinkedRouter| is_this(link) && link.caught_up;
+            if had_failed {
+                let _ = shared.links.subscribe().wait_for(|links| links.iter().any(is_back)).await;
+                info!("linked to the router at {dialled}");
+            }
+            std::future::pending().await
+        };
         let outcome = tokio::select! {
+            never = log_recovery => never,
             outcome = self.take_orders(&router, orders) => outcome,
             outcome = self.serve(id, incarnation, &sender, receiver) => outcome,
         };

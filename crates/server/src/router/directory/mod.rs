@@ -49,7 +49,7 @@ pub struct DirectoryArgs {
     #[arg(long, value_name = "MIB", default_value_t = Self::default().index_memory_mib)]
     pub index_memory_mib: usize,
     /// Running routers' --listen addresses. Their workers and stores then dial this router too
-    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = crate::args::host_and_port)]
     pub join: Vec<String>,
 }
 
