@@ -50,7 +50,8 @@ impl Flight {
         request: Request,
     ) -> Result<Self, Refusal> {
         let rank = Rank(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64);
-        let journey = Journey::new(shared.stalls.arrival(clock::now(), request.arrived), rank);
+        let arrived = shared.stalls.arrival(clock::now(), request.arrived);
+        let journey = Journey::new(arrived, rank).streamed(request.is_streamed);
         let mut flight =
             Self { shared, model, request, journey, attempt: None, head: None, first: None };
         flight.first = flight.advance().await?;
