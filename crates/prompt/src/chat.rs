@@ -4,15 +4,15 @@
 
 use std::borrow::Cow;
 use std::fmt;
-use std::sync::Arc;
 
 use minijinja::Value;
-use minijinja::value::{Enumerator, Object, Serde};
+use minijinja::value::ValueKind;
 use serde::de::{self, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::Map;
 use smallvec::{SmallVec, smallvec};
 
+use crate::json::{Json, Record, with_field};
 use crate::text::Text;
 
 #[derive(Default)]
@@ -86,24 +86,6 @@ impl Message {
     }
 }
 
-/// A map of a few fixed keys. A chat can have hundreds, and a hash table for each is slow.
-#[derive(Debug)]
-struct Record(SmallVec<[(&'static str, Value); 3]>);
-
-impl Object for Record {
-    fn get_value(self: &Arc<Self>, key: &Value) -> Option<Value> {
-        self.get_value_by_str(key.as_str()?)
-    }
-
-    fn get_value_by_str(self: &Arc<Self>, key: &str) -> Option<Value> {
-        self.0.iter().find(|(name, _)| *name == key).map(|(_, value)| value.clone())
-    }
-
-    fn enumerate(self: &Arc<Self>) -> Enumerator {
-        Enumerator::Values(self.0.iter().map(|&(name, _)| name.into()).collect())
-    }
-}
-
 /// The text parts of a message. A string is one part, and null is none.
 #[derive(Clone, Default)]
 pub(crate) struct Content(pub SmallVec<[Text; 1]>);
@@ -169,23 +151,25 @@ impl<'de> Visitor<'de> for ContentVisitor {
 /// A call that the assistant made. Its arguments arrive as a string of JSON, and templates expect
 /// them parsed.
 #[derive(Clone, Deserialize)]
-#[serde(try_from = "Map<String, serde_json::Value>")]
+#[serde(try_from = "Json")]
 struct ToolCall(Value);
 
-impl TryFrom<Map<String, serde_json::Value>> for ToolCall {
+impl TryFrom<Json> for ToolCall {
     type Error = String;
 
-    fn try_from(mut call: Map<String, serde_json::Value>) -> Result<Self, String> {
-        let function = call.get_mut("function").and_then(|function| function.as_object_mut());
+    fn try_from(Json(call): Json) -> Result<Self, String> {
+        let function = call.get_attr("function").ok().filter(|it| it.kind() == ValueKind::Map);
         let function = function.ok_or("a tool call needs a `function` object")?;
-        let arguments = function.entry("arguments").or_insert(serde_json::Value::Null);
-        if arguments.is_null() || arguments == "" {
-            *arguments = Map::new().into();
-        } else if let Some(json) = arguments.as_str() {
-            *arguments = serde_json::from_str(json)
-                .map_err(|error| format!("`function.arguments` is not valid JSON ({error})"))?;
-        }
-        Ok(Self(Serde(call).into()))
+        let given = function.get_attr("arguments").unwrap_or_default();
+        let json = match given.as_str() {
+            Some("") => "{}",
+            Some(json) => json,
+            None if given.is_none() || given.is_undefined() => "{}",
+            None => return Ok(Self(call)),
+        };
+        let Json(arguments) = serde_json::from_str(json)
+            .map_err(|error| format!("`function.arguments` is not valid JSON ({error})"))?;
+        Ok(Self(with_field(&call, "function", with_field(&function, "arguments", arguments))))
     }
 }
 
@@ -201,17 +185,17 @@ pub(crate) struct Tool {
 struct Function {
     name: Text,
     description: Option<Text>,
-    parameters: Option<Value>,
+    parameters: Option<Json>,
 }
 
 impl Tool {
     pub fn to_value(&self) -> Value {
         let Function { name, description, parameters } = &self.function;
-        let function = Value::from_pairs([
-            ("name", Value::from(name)),
+        let function = Value::from_object(Record(smallvec![
+            ("name", name.into()),
             ("description", description.as_ref().into()),
-            ("parameters", parameters.clone().into()),
-        ]);
-        Value::from_pairs([("type", "function".into()), ("function", function)])
+            ("parameters", parameters.clone().map(|json| json.0).into()),
+        ]));
+        Value::from_object(Record(smallvec![("type", "function".into()), ("function", function)]))
     }
 }

@@ -13,6 +13,10 @@
 //! - **Splitting off digits or CJK** takes runs that hold no whitespace, with no look around.
 //! - **BPE** sees one word at a time.
 //!
+//! Chinese and Japanese have no spaces, so a cut also lies between an ideograph or hiragana and a
+//! full-width stop or comma. NFC leaves those alone too, and no pattern or run goes on from a letter
+//! to such a mark.
+//!
 //! A tokeniser with any other stage has no cuts.
 
 use std::ops::Range;
@@ -38,6 +42,8 @@ const RUN_PATTERNS: [&str; 2] = [regexes::DEEPSEEK_NUM, regexes::DEEPSEEK_CJK];
 pub(crate) struct Cuts {
     /// Characters that must not come just before a cut.
     barred: Vec<u8>,
+    /// No added token spans the end of a Chinese or Japanese clause.
+    cuts_clauses: bool,
 }
 
 impl Cuts {
@@ -47,7 +53,7 @@ impl Cuts {
             && tokenizer.get_piece_normalizer().is_none()
             && splits_words(tokenizer.get_pre_tokenizer())?
             && matches!(tokenizer.get_model(), Model::BPE(_));
-        let mut barred = Vec::new();
+        let (mut barred, mut cuts_clauses) = (Vec::new(), true);
         for (_, token) in tokenizer.get_added_vocabulary().get_added_tokens_decoder() {
             let text = token.content.as_bytes();
             // NFC turns a few other characters into ASCII ones.
@@ -56,20 +62,32 @@ impl Cuts {
                 return None;
             }
             barred.extend(text.windows(2).filter(|pair| is_cut(pair)).map(|pair| pair[0]));
+            cuts_clauses &= !text.windows(CLAUSE_END_BYTES).any(is_clause_end);
             barred.extend(text.last().filter(|_| token.rstrip));
         }
         barred.sort_unstable();
         barred.dedup();
-        stages_are_local.then_some(Self { barred })
+        stages_are_local.then_some(Self { barred, cuts_clauses })
     }
 
     /// The last cut in `range`. It depends on no byte of `text` past the range.
     pub fn last(&self, text: &[u8], range: Range<usize>) -> Option<usize> {
-        let start = range.start.saturating_sub(1);
-        let mut pairs = text[start..range.end].windows(2);
-        let left = pairs.rposition(|pair| is_cut(pair) && !self.barred.contains(&pair[0]))?;
-        Some(start + left + 1)
+        range.clone().rev().find(|&cut| {
+            let around = |reach| text[..range.end].get(cut.checked_sub(reach)?..cut + reach);
+            around(1).is_some_and(|pair| is_cut(pair) && !self.barred.contains(&pair[0]))
+                || self.cuts_clauses && around(CLAUSE_END_BYTES / 2).is_some_and(is_clause_end)
+        })
     }
+}
+
+/// A letter and a mark, of three bytes each.
+const CLAUSE_END_BYTES: usize = 6;
+
+fn is_clause_end(bytes: &[u8]) -> bool {
+    let (letter, mark) = bytes.split_at(CLAUSE_END_BYTES / 2);
+    let is_letter = |text: &str| text.starts_with(|c| matches!(c, '一'..='龥' | 'ぁ'..='ゖ'));
+    ["。", "，", "、"].iter().any(|known| known.as_bytes() == mark)
+        && str::from_utf8(letter).is_ok_and(is_letter)
 }
 
 fn is_cut(pair: &[u8]) -> bool {

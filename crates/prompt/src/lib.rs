@@ -10,6 +10,7 @@ mod cuts;
 mod encoder;
 mod error;
 mod ids;
+mod json;
 mod memo;
 mod prompt;
 mod python;

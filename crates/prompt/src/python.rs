@@ -1,9 +1,12 @@
 //! Values spelt as Python spells them, where minijinja's spelling differs.
 
-use std::fmt::Write;
+use std::io::{self, Write};
 
 use minijinja::value::{Kwargs, ValueKind};
 use minijinja::{Error, ErrorKind, Value};
+
+use crate::json::Record;
+use crate::text::{Text, utf8};
 
 /// Python's `str`, which is how a template prints a value.
 pub(crate) fn str(value: &Value) -> Result<Value, Error> {
@@ -12,21 +15,21 @@ pub(crate) fn str(value: &Value) -> Result<Value, Error> {
         ValueKind::Number | ValueKind::Seq | ValueKind::Map => {
             let mut writer = Writer { comma: ", ".into(), colon: ": ".into(), ..Writer::default() };
             writer.value(value, 0)?;
-            Ok(writer.text.into())
+            Ok(utf8(&writer.text).into())
         }
         _ => Ok(value.to_string().into()),
     }
 }
 
 /// Python's `json.dumps`, which Hugging Face puts in place of the filter that escapes HTML.
-pub(crate) fn tojson(value: &Value, options: Kwargs) -> Result<String, Error> {
+pub(crate) fn tojson(value: &Value, options: Kwargs) -> Result<Value, Error> {
     let indent: Option<usize> = options.get("indent")?;
     let (comma, colon) = match options.get::<Option<Vec<String>>>("separators")?.as_deref() {
         Some([comma, colon]) => (comma.clone(), colon.clone()),
         _ => (if indent.is_some() { "," } else { ", " }.to_owned(), ": ".to_owned()),
     };
     let mut writer = Writer {
-        text: String::new(),
+        text: Vec::with_capacity(1024),
         is_json: true,
         indent,
         comma,
@@ -36,12 +39,12 @@ pub(crate) fn tojson(value: &Value, options: Kwargs) -> Result<String, Error> {
     };
     options.assert_all_used()?;
     writer.value(value, 0)?;
-    Ok(writer.text)
+    Ok(utf8(&writer.text).into())
 }
 
 #[derive(Default)]
 struct Writer {
-    text: String,
+    text: Vec<u8>,
     is_json: bool,
     indent: Option<usize>,
     comma: String,
@@ -52,73 +55,94 @@ struct Writer {
 
 impl Writer {
     fn value(&mut self, value: &Value, depth: usize) -> Result<(), Error> {
-        match value.kind() {
-            ValueKind::Number if value.is_integer() => write!(self.text, "{value}")?,
-            ValueKind::Number => self.float(f64::try_from(value.clone())?)?,
-            ValueKind::Seq | ValueKind::Iterable | ValueKind::Map => self.items(value, depth)?,
-            _ if !self.is_json => write!(self.text, "{value:?}")?,
-            ValueKind::None => self.text.push_str("null"),
-            ValueKind::Bool => write!(self.text, "{}", value.is_true())?,
-            ValueKind::String => self.string(value.as_str().unwrap_or_default())?,
+        let written = match value.kind() {
+            ValueKind::Number if value.is_integer() => write!(self.text, "{value}"),
+            ValueKind::Number => self.float(f64::try_from(value.clone())?),
+            ValueKind::Seq | ValueKind::Iterable => {
+                return self.items(*b"[]", value.try_iter()?, depth, |writer, item| {
+                    writer.value(&item, depth + 1)
+                });
+            }
+            ValueKind::Map => return self.map(value, depth),
+            _ if !self.is_json => write!(self.text, "{value:?}"),
+            ValueKind::None => self.text.write_all(b"null"),
+            ValueKind::Bool => write!(self.text, "{}", value.is_true()),
+            ValueKind::String => self.string(value.as_str().unwrap_or_default()),
             kind => {
                 let problem = format!("cannot write a value of kind `{kind}` as JSON");
                 return Err(Error::new(ErrorKind::InvalidOperation, problem));
             }
-        }
+        };
+        written.expect("writing to memory cannot fail");
         Ok(())
     }
 
-    fn items(&mut self, container: &Value, depth: usize) -> Result<(), Error> {
-        let is_map = container.kind() == ValueKind::Map;
-        let mut items: Vec<Value> = container.try_iter()?.collect();
-        if is_map && self.sort_keys {
-            items.sort();
+    fn map(&mut self, map: &Value, depth: usize) -> Result<(), Error> {
+        let field = |writer: &mut Self, key: &Value, value: &Value| {
+            writer.value(key, depth + 1)?;
+            writer.text.extend(writer.colon.bytes());
+            writer.value(value, depth + 1)
+        };
+        // Tools' schemas are most of what is printed, and need no look-ups.
+        if let Some(record) = map.downcast_object_ref::<Record<Text>>().filter(|_| !self.sort_keys)
+        {
+            return self.items(*b"{}", &record.0, depth, |writer, (key, value)| {
+                field(writer, &key.into(), value)
+            });
         }
-        self.text.push(if is_map { '{' } else { '[' });
-        for (position, item) in items.iter().enumerate() {
-            if position > 0 {
-                self.text.push_str(&self.comma);
+        let mut keys: Vec<Value> = map.try_iter()?.collect();
+        if self.sort_keys {
+            keys.sort();
+        }
+        self.items(*b"{}", keys, depth, |writer, key| field(writer, &key, &map.get_item(&key)?))
+    }
+
+    fn items<T>(
+        &mut self,
+        [opening, closing]: [u8; 2],
+        items: impl IntoIterator<Item = T>,
+        depth: usize,
+        write: impl Fn(&mut Self, T) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        self.text.push(opening);
+        let mut is_empty = true;
+        for item in items {
+            if !std::mem::take(&mut is_empty) {
+                self.text.extend(self.comma.bytes());
             }
             self.new_line(depth + 1);
-            if is_map {
-                self.value(item, depth + 1)?;
-                self.text.push_str(&self.colon);
-                self.value(&container.get_item(item)?, depth + 1)?;
-            } else {
-                self.value(item, depth + 1)?;
-            }
+            write(self, item)?;
         }
-        if !items.is_empty() {
+        if !is_empty {
             self.new_line(depth);
         }
-        self.text.push(if is_map { '}' } else { ']' });
+        self.text.push(closing);
         Ok(())
     }
 
     fn new_line(&mut self, depth: usize) {
         if let Some(indent) = self.indent {
-            self.text.push('\n');
-            self.text.extend(std::iter::repeat_n(' ', indent * depth));
+            self.text.push(b'\n');
+            self.text.extend(std::iter::repeat_n(b' ', indent * depth));
         }
     }
 
-    fn string(&mut self, text: &str) -> std::fmt::Result {
-        let quoted = serde_json::to_string(text).expect("every string has a JSON form");
+    fn string(&mut self, text: &str) -> io::Result<()> {
         if !self.ensure_ascii {
-            return self.text.write_str(&quoted);
+            return Ok(serde_json::to_writer(&mut self.text, text)?);
         }
-        quoted.encode_utf16().try_for_each(|unit| match u8::try_from(unit) {
-            Ok(byte @ ..0x7f) => self.text.write_char(byte.into()),
+        serde_json::to_string(text)?.encode_utf16().try_for_each(|unit| match u8::try_from(unit) {
+            Ok(byte @ ..0x7f) => self.text.write_all(&[byte]),
             _ => write!(self.text, "\\u{unit:04x}"),
         })
     }
 
     /// Rust and Python switch to an exponent at the same sizes, but Python signs and pads it.
-    fn float(&mut self, number: f64) -> std::fmt::Result {
+    fn float(&mut self, number: f64) -> io::Result<()> {
         let text = format!("{number:?}");
         match text.split_once('e').and_then(|(digits, e)| Some((digits, e.parse::<i32>().ok()?))) {
             Some((digits, exponent)) => write!(self.text, "{digits}e{exponent:+03}"),
-            None => self.text.write_str(&text),
+            None => self.text.write_all(text.as_bytes()),
         }
     }
 }

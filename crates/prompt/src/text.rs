@@ -11,10 +11,10 @@ use serde::{Deserialize, Deserializer};
 
 /// Rendered text is kept as bytes, so that only the parts that are tokenised are checked again.
 pub(crate) fn utf8(text: &[u8]) -> &str {
-    simdutf8::basic::from_utf8(text).expect("text is UTF-8, and is cut only at ASCII")
+    simdutf8::basic::from_utf8(text).expect("text is UTF-8, and is cut only between characters")
 }
 
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub(crate) struct Text(Value);
 
 impl Text {

@@ -84,13 +84,32 @@ fn rare_escapes(json: &[u8], out: &mut Vec<u8>) -> Option<usize> {
 
 /// The character of the `\uXXXX`, or surrogate pair of them, that `json` opens with, and its length.
 fn unicode_escape(json: &[u8]) -> Option<(char, usize)> {
-    let units = json.chunks_exact(6).map_while(|escape| {
-        let mut digits = escape.strip_prefix(br"\u")?.iter();
-        digits.try_fold(0, |unit, &digit| Some(unit << 4 | char::from(digit).to_digit(16)? as u16))
-    });
-    let character = char::decode_utf16(units).next()?.ok()?;
-    Some((character, 6 * character.len_utf16()))
+    let unit_at = |at: usize| {
+        let &[b'\\', b'u', ref digits @ ..] = json.get(at..)?.first_chunk::<6>()? else {
+            return None;
+        };
+        let values = digits.map(|digit| HEX_VALUES[usize::from(digit)]);
+        let unit = values.iter().fold(0, |unit, &value| unit << 4 | u16::from(value));
+        (values.iter().fold(0, |all, value| all | value) < 16).then_some(unit)
+    };
+    let first = unit_at(0)?;
+    match char::from_u32(first.into()) {
+        Some(character) => Some((character, 6)),
+        None => Some((char::decode_utf16([first, unit_at(6)?]).next()?.ok()?, 12)),
+    }
 }
+
+/// What each byte is worth as a hexadecimal digit, or 16. Comparisons would be mispredicted.
+const HEX_VALUES: [u8; 256] = {
+    let (mut table, mut byte) = ([16; 256], 0);
+    while byte < 256 {
+        if let Some(value) = (byte as u8 as char).to_digit(16) {
+            table[byte] = value as u8;
+        }
+        byte += 1;
+    }
+    table
+};
 
 #[cfg(test)]
 mod tests {

@@ -21,6 +21,7 @@ const FRAGMENTS: &[&str] = &[
     "\u{a0}", "\u{2000}", "\u{2028}", "\u{3000}", "\u{85}", "\u{b}", "\0", "é", "e\u{301}", "\u{301}",
     "\u{212a}", "日本語", "한", "٣", "🦀", "👩\u{200d}💻", "<|start|>", "<|end|>", "<|end", "|>",
     "<|im_start|>", "<|im_end|>", "<|endoftext|>", "<mask>", "</s>", "<think>", "</think>",
+    "語。", "字，", "す、", "か\u{3099}。", "。", "，",
 ];
 
 fn fragments(count: std::ops::Range<usize>) -> impl Strategy<Value = String> {
@@ -230,6 +231,8 @@ fn added_tokens_that_hold_or_swallow_whitespace_are_not_cut() {
         tokens[2]["content"] = "a ".into();
     });
     assert!(check_against_whole_path(tokenizer, 100) > 0);
+    let tokenizer = variant(|config| config["added_tokens"][2]["content"] = "語。".into());
+    assert!(check_against_whole_path(tokenizer, 100) > 0);
 }
 
 #[test]
@@ -257,7 +260,7 @@ fn was_remembered(prompt: &Prompt) -> bool {
 #[test]
 fn the_owner_hits_and_other_tenants_salts_and_models_miss() {
     let encoder = embedded_encoder(1 << 24);
-    for prompt in [document(""), json!(vec![12345; 5000])] {
+    for prompt in [document(""), "汉字，".repeat(1000).into(), json!(vec![12345; 5000])] {
         let hits = |model, tenant, salt| {
             was_remembered(&complete(
                 &encoder,
