@@ -10,13 +10,14 @@ use std::time::Duration;
 use axum::extract::State;
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use bytes::Bytes;
 use parking_lot::Mutex;
 use quillpath_core::model::ModelSpec;
 use quillpath_core::wire::{self, JobId, Member, Order, Outline, Rank, Terms, Update};
 use quillpath_core::worker::{Caller, Config, News, StandIn, Tactics, Worker};
 use quillpath_core::{BLOCK_TOKENS, BlockKey, MAX_PROMPT_TOKENS, Namespace, Span};
 use quillpath_prompt::Tokenizer;
-use quillpath_server::admin::{self, Holding, Tier};
+use quillpath_server::admin::{self, Failure, Holding, Tier};
 use quillpath_server::args::{ModelArgs, positive};
 use quillpath_server::link::{LinkArgs, Network};
 use quillpath_server::worker::{Host, Reply};
@@ -223,12 +224,21 @@ async fn reset(State(engine): State<Arc<Engine>>) {
     engine.host.change(|worker, _| worker.reset());
 }
 
-async fn set_speed(State(engine): State<Arc<Engine>>, Json(body): Json<Value>) {
-    engine.host.change(|worker, _| worker.set_speed(body["speed"].as_f64().unwrap_or(1.0) as f32));
+/// A test hook's argument. Like a worker's hooks, these take any content type.
+fn number(body: &[u8], name: &str) -> Result<f64, Failure> {
+    let body: Value = serde_json::from_slice(body).map_err(Failure::bad_request)?;
+    body[name].as_f64().ok_or_else(|| Failure::bad_request(format!("`{name}` must be a number")))
 }
 
-async fn drop_events(State(engine): State<Arc<Engine>>, Json(body): Json<Value>) {
-    engine.publisher.to_drop.store(body["batches"].as_u64().unwrap_or(0), Relaxed);
+async fn set_speed(State(engine): State<Arc<Engine>>, body: Bytes) -> Result<(), Failure> {
+    let speed = number(&body, "speed")? as f32;
+    engine.host.change(|worker, _| worker.set_speed(speed));
+    Ok(())
+}
+
+async fn drop_events(State(engine): State<Arc<Engine>>, body: Bytes) -> Result<(), Failure> {
+    engine.publisher.to_drop.store(number(&body, "batches")? as u64, Relaxed);
+    Ok(())
 }
 
 /// The gauges that other routers read from vLLM, and the worker's own counts.

@@ -16,7 +16,7 @@ use tokio::runtime::Builder;
 #[derive(Parser)]
 enum Command {
     /// A stand-in worker with vLLM's HTTP API and cache events
-    Engine(engine::Args),
+    Engine(Box<engine::Args>),
     /// A proxy that places requests by a simple rule, or as Dynamo's selection service says
     Front(front::Args),
 }
@@ -25,7 +25,7 @@ fn main() -> anyhow::Result<()> {
     let runtime = |builder: &mut Builder| builder.enable_all().build();
     match Command::parse() {
         Command::Engine(args) => {
-            runtime(&mut Builder::new_current_thread())?.block_on(engine::run(args))
+            runtime(&mut Builder::new_current_thread())?.block_on(engine::run(*args))
         }
         Command::Front(args) => {
             runtime(Builder::new_multi_thread().worker_threads(4))?.block_on(front::run(args))
