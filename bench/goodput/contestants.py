@@ -14,6 +14,7 @@ import cluster
 import peers
 
 FRONT = "http://127.0.0.1:8000"
+ROUTER_ADMIN = "http://127.0.0.1:17000"
 STORES = 2
 BLOCKS = 200_000
 

@@ -16,9 +16,10 @@ from pathlib import Path
 from typing import Any
 
 import cluster
-from contestants import CONTESTANTS, FRONT, Fleet
+from contestants import CONTESTANTS, FRONT, ROUTER_ADMIN, Fleet
 
 TOKENS = re.compile(r'^quillpath_worker_tokens_total\{source="(\w+)"\} (\d+)', re.MULTILINE)
+SETBACKS = re.compile(r'^quillpath_\w*setbacks_total\{cause="(\w+)"\} (\d+)', re.MULTILINE)
 
 
 def cpu_seconds(pid: int) -> float:
@@ -32,6 +33,9 @@ def totals(fleet: Fleet) -> Counter[str]:
     for url in fleet.engines:
         for source, tokens in TOKENS.findall(cluster.request(f"{url}/metrics").text):
             counts[source] += int(tokens)
+    if fleet.bridge_pids:
+        for cause, count in SETBACKS.findall(cluster.request(f"{ROUTER_ADMIN}/metrics").text):
+            counts[f"setbacks_{cause}"] = int(count)
     everyone = [int(name) for name in os.listdir("/proc") if name.isdigit()]
     for name, pids in [("router_cpu_ms", fleet.router_pids), ("cpu_ms", everyone)]:
         counts[name] = int(1000 * sum(map(cpu_seconds, pids)))
