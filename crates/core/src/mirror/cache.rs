@@ -1,5 +1,7 @@
 //! An engine's blocks, whatever their size, and which of our 16-token blocks each stands for.
 
+use std::collections::hash_map::Entry;
+
 use foldhash::HashMap;
 
 use super::event::{EngineEvent, EngineHash, Medium, Stored};
@@ -11,6 +13,9 @@ use crate::{BLOCK_TOKENS, BlockKey, Hint};
 #[derive(Default)]
 pub struct Cache {
     blocks: HashMap<EngineHash, Block>,
+    /// Blocks whose sure copies have all gone, but not their doubtful ones. They earn no credit
+    /// until the engine builds on them.
+    doubted: HashMap<EngineHash, Block>,
     /// The cache group that is followed. A hybrid model has several, which evict separately.
     group: Option<u64>,
     pub tree: Tree,
@@ -37,6 +42,8 @@ struct Block {
     end: Chain,
     /// By [`Medium`].
     copies: [u32; 2],
+    /// Stores on the device that may have been further copies, or only hits announced again.
+    doubtful: u32,
 }
 
 impl Cache {
@@ -57,24 +64,30 @@ impl Cache {
     }
 
     pub fn clear(&mut self) {
-        self.blocks = HashMap::default();
+        (self.blocks, self.doubted) = Default::default();
         self.group = None;
         self.tree.clear();
     }
 
     fn store(&mut self, event: &Stored, salts: &Salts) {
-        // An engine hits a chain's first block rather than computing it again. So a known chain
-        // stored from its root is a hit being announced again, and adds no second copy.
-        let announces = event.parent.is_none() && !event.tokens.is_empty();
+        let on_device = event.medium == Medium::Device;
         let mut parent = event.parent;
         if let Some(parent) = parent {
-            self.restore(parent);
+            self.restore(parent, on_device);
         }
         for (index, &hash) in event.hashes.iter().enumerate() {
+            self.blocks.extend(self.doubted.remove_entry(&hash));
             if let Some(block) = self.blocks.get_mut(&hash) {
-                let copies = &mut block.copies[event.medium as usize];
-                *copies = if announces { (*copies).max(1) } else { *copies + 1 };
-                self.restore(hash);
+                match &mut block.copies[event.medium as usize] {
+                    copies @ 0 => *copies = 1,
+                    // Only the device holds a block twice.
+                    _ if !on_device => {}
+                    // vLLM announces a hit again from its root. But so it stores a prompt that it
+                    // computed again on purpose, as for `prompt_logprobs`.
+                    _ if event.parent.is_none() => block.doubtful += 1,
+                    copies => *copies += 1,
+                }
+                self.restore(hash, false);
             } else if let Some(mut block) = self.derive(event, index, parent, salts) {
                 block.copies[event.medium as usize] = 1;
                 self.blocks.insert(hash, block);
@@ -101,15 +114,19 @@ impl Cache {
         let hints: Vec<_> = key.chain(&rest).inspect(|&k| key = k).map(BlockKey::hint).collect();
         let rest = rest[hints.len() * BLOCK_TOKENS..].to_vec();
         let end = Chain { key, last: hints.last().copied().or(after), rest };
-        Some(Block { parent, after, hints, feeds: Vec::new(), end, copies: [0; 2] })
+        Some(Block { parent, after, hints, feeds: Vec::new(), end, copies: [0; 2], doubtful: 0 })
     }
 
     /// Credits a block and its ancestors again, if they lost credit when an earlier block left
-    /// ahead of them and that block is back.
-    fn restore(&mut self, hash: EngineHash) {
+    /// ahead of them and that block is back. A block that `is_in_use` proves them all to be there.
+    fn restore(&mut self, hash: EngineHash, is_in_use: bool) {
         let mut lost = Vec::new();
         let mut next = Some(hash);
         while let Some(hash) = next {
+            if is_in_use && let Some(mut block) = self.doubted.remove(&hash) {
+                (block.copies[Medium::Device as usize], block.doubtful) = (1, block.doubtful - 1);
+                self.blocks.insert(hash, block);
+            }
             // The length rules out a cycle, which only colliding hashes could make.
             let Some(block) = self.blocks.get(&hash).filter(|_| lost.len() <= self.blocks.len())
             else {
@@ -149,13 +166,25 @@ impl Cache {
     }
 
     fn remove(&mut self, hash: EngineHash, medium: Medium) {
-        let Some(block) = self.blocks.get_mut(&hash) else { return };
-        let copies = &mut block.copies[medium as usize];
-        *copies = copies.saturating_sub(1);
-        if block.copies == [0; 2] {
+        let Some(block) = self.blocks.get_mut(&hash).or(self.doubted.get_mut(&hash)) else {
+            return;
+        };
+        match &mut block.copies[medium as usize] {
+            0 if medium == Medium::Device => block.doubtful = block.doubtful.saturating_sub(1),
+            copies => *copies = copies.saturating_sub(1),
+        }
+        if block.doubtful == 0 {
+            self.doubted.remove(&hash);
+        }
+        if let Entry::Occupied(entry) = self.blocks.entry(hash)
+            && entry.get().copies == [0; 2]
+        {
+            let block = entry.remove();
             block.feeds.iter().for_each(|&hint| self.tree.remove(hint));
             block.hints.iter().rev().for_each(|&hint| self.tree.release(hint));
-            self.blocks.remove(&hash);
+            if block.doubtful > 0 {
+                self.doubted.insert(hash, block);
+            }
         }
     }
 }

@@ -154,7 +154,8 @@ impl<'a> Fields<'a> {
         }
         match self.text("medium") {
             None | Some("GPU") => Some(Medium::Device),
-            Some("CPU" | "CPU_PINNED" | "cpu") => Some(Medium::Host),
+            // Not `cpu`: vLLM's connectors that say so report stores and never removals.
+            Some("CPU" | "CPU_PINNED") => Some(Medium::Host),
             Some(_) => None,
         }
     }

@@ -8,8 +8,10 @@
 mod alarm;
 mod cache;
 mod event;
+mod pulse;
 mod queue;
 mod salt;
+mod speed;
 #[cfg(test)]
 mod tests;
 mod tree;
@@ -23,6 +25,7 @@ use sha2::{Digest, Sha256};
 pub use self::alarm::{Alarm, Cause, Counts};
 use self::cache::Cache;
 pub use self::event::BadBatch;
+pub use self::pulse::Pulse;
 pub use self::queue::{Entry, Queue, Ticket, Turn};
 use self::salt::Salts;
 use crate::model::ModelSpec;
@@ -134,7 +137,10 @@ impl Mirror {
         };
         let is_calm = self.last_loss.is_none_or(|loss| probe.sent - loss > CALM);
         match verdict {
-            Verdict::Current { .. } => self.proven = Some(probe.sent),
+            Verdict::Current { .. } => {
+                self.proven = Some(probe.sent);
+                self.salts.end_history();
+            }
             Verdict::Incomplete => {}
             Verdict::Restarted => self.start_at(0),
             Verdict::Lost | Verdict::Unreadable(_) => {
@@ -240,7 +246,12 @@ impl Mirror {
 
     /// Whether a block is credited. If it is, so is every earlier block of its prompt.
     pub fn credits(&self, hint: Hint) -> bool {
-        self.shown && self.cache.tree.contains(hint)
+        self.shown && self.holds(hint)
+    }
+
+    /// Whether the engine held a block when it was last heard from, however long ago.
+    pub fn holds(&self, hint: Hint) -> bool {
+        self.cache.tree.contains(hint)
     }
 }
 

@@ -1,23 +1,36 @@
 //! The queue that a bridge keeps in front of its engine.
 //!
 //! Engines compute prompts first come first served, so whatever they are given can no longer be
-//! passed. The bridge gives them just enough to stay busy and chooses the order itself. While
-//! other requests are about, it has a cold prompt computed in *slices*, each a longer prefix that
-//! the engine's cache keeps, so that hits pass between them.
+//! passed. The bridge gives them just enough to stay busy and chooses the order itself, which is
+//! the one that routers predict in [`Load::wait_s`]. It has a cold prompt computed in *slices*, each
+//! a longer prefix that the engine's cache keeps, so that hits pass between them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use foldhash::{HashMap, HashSet};
+
+use super::speed::Speed;
 use crate::wire::{Claim, Load, Paces, Terms};
-use crate::{BLOCK_TOKENS, CHUNK_BLOCKS, Hint, Time};
+use crate::worker::meter::Meter;
+use crate::{BLOCK_TOKENS, CHUNK_BLOCKS, Hint, TenantTag, Time};
 
 const CHUNK_TOKENS: u32 = (CHUNK_BLOCKS * BLOCK_TOKENS) as u32;
-/// The compute time that an engine may hold before it is given more, and the length of a slice.
-const WINDOW: Duration = Duration::from_millis(100);
-/// An engine that has had no other request for this long is given a cold prompt whole.
-const QUIET: Duration = Duration::from_secs(2);
-/// The seconds over which the share of short jobs is averaged.
-const SHORT_MEMORY: f32 = 3.0;
+/// Tokens a second, until the first measurement.
+const GUESSED_SPEED: f32 = 10_000.0;
+/// The compute time of a slice.
+const SLICE_S: f32 = 0.1;
+/// Every slice resends the prefix, so tiny ones would cost more than they save. The upper bound
+/// limits the harm of a speed that is no longer true.
+const SLICE_TOKENS: [u32; 2] = [512, 4096];
+/// Engines' usual block sizes divide this, so that no part of a slice is computed twice.
+const ALIGNMENT: u32 = 256;
+/// A job that has had the engine to itself for this long gets slices so many times longer.
+const QUIET: (Duration, u32) = (Duration::from_secs(2), 4);
+/// An engine that has had no job for this long is timed, and again after ever longer pauses.
+const FIRST_TRIAL: Duration = Duration::from_secs(3);
+/// Once a job has waited this long, each further second counts as a second of its compute done.
+const AGEING_AFTER_S: f32 = 2.0;
 const MAX_JOBS: usize = 1024;
 const MAX_WAITING_BYTES: usize = 256 << 20;
 
@@ -26,12 +39,39 @@ pub struct Ticket(u64);
 
 /// What the queue needs to know of a request.
 pub struct Entry {
+    pub tenant: TenantTag,
     pub prompt_tokens: u32,
     /// The tokens that are expected to be in the engine's cache.
     pub cached: u32,
     pub marks: Vec<Hint>,
     pub body_bytes: usize,
     pub terms: Terms,
+}
+
+impl Entry {
+    /// Corrects a router's expectation by the blocks that the engine `holds` now.
+    pub fn correct(&mut self, holds: impl Fn(Hint) -> bool) {
+        let chunks = self.marks.partition_point(|&mark| holds(mark));
+        if chunks < self.marks.len() && self.cached / CHUNK_TOKENS > chunks as u32 {
+            self.cached = 0;
+        }
+        self.catch_up(holds);
+    }
+
+    /// Counts the blocks that other jobs have brought meanwhile.
+    fn catch_up(&mut self, holds: impl Fn(Hint) -> bool) {
+        let chunks = self.marks.partition_point(|&mark| holds(mark)) as u32;
+        self.cached = self.cached.max(chunks * CHUNK_TOKENS);
+    }
+
+    pub fn remaining(&self) -> u32 {
+        self.prompt_tokens.saturating_sub(self.cached)
+    }
+
+    /// The marks of the chunks that are not yet cached.
+    fn ahead(&self) -> &[Hint] {
+        self.marks.get((self.cached / CHUNK_TOKENS) as usize..).unwrap_or_default()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,64 +84,47 @@ pub enum Turn {
 
 struct Job {
     entry: Entry,
-    /// Jobs run in this order. A long job is passed by short ones for a while, then by none.
-    due: Time,
+    /// Its arrival, moved on by the time of its own slices.
+    waiting_since: Time,
     /// Whether it may be computed in slices. It takes no turn until that is known.
     sliceable: Option<bool>,
+    had_slice: bool,
     running: Option<Running>,
 }
 
+#[derive(Clone, Copy)]
 struct Running {
     sent: Time,
     to: u32,
 }
 
 impl Job {
-    fn remaining(&self) -> u32 {
-        self.entry.prompt_tokens.saturating_sub(self.entry.cached)
-    }
-
     /// The uncached tokens of its turn in the engine, if it has one.
     fn given(&self) -> u32 {
-        self.running.as_ref().map_or(0, |running| running.to.saturating_sub(self.entry.cached))
+        self.running.map_or(0, |running| running.to.saturating_sub(self.entry.cached))
     }
 }
 
-/// A job is [admitted](Queue::admit), gets [turns](Queue::next_turn), reports each as
-/// [computed](Queue::computed), and [leaves](Queue::leave) at its first token or failure.
+/// A job is [admitted](Queue::admit), made [ready](Queue::ready), gets [turns](Queue::next_turn),
+/// reports each as [computed](Queue::computed), and [leaves](Queue::leave) at its first token or
+/// failure.
+#[derive(Default)]
 pub struct Queue {
     jobs: BTreeMap<Ticket, Job>,
     tickets: u64,
-    /// The last two arrivals, the later first.
-    arrivals: [Option<Time>; 2],
-    /// When the engine last finished a turn.
-    free_since: Time,
-    /// Decaying sums of tokens computed and of the seconds that they took.
-    work: (f32, f32),
-    measured: Option<Time>,
-    /// A decaying sum of the seconds spent on short jobs, and its date.
-    short: (f32, Time),
-}
-
-impl Default for Queue {
-    fn default() -> Self {
-        Self {
-            jobs: BTreeMap::new(),
-            tickets: 0,
-            arrivals: [None; 2],
-            free_since: Time::ZERO,
-            // A guess of 10,000 tokens a second, so light that the first measurement outweighs it.
-            work: (100.0, 0.01),
-            measured: None,
-            short: (0.0, Time::ZERO),
-        }
-    }
+    speed: Speed,
+    /// When the engine last finished its oldest turn, and the tokens of later turns since.
+    finished: (Time, u32),
+    last_left: Option<Time>,
+    /// When the engine is next to be timed if no job comes, and the pause that led up to that.
+    trial: (Time, Duration),
+    meter: Meter,
 }
 
 impl Queue {
     /// The engine's speed in uncached tokens a second, as measured so far.
     pub fn speed(&self) -> f32 {
-        self.work.0 / self.work.1
+        self.speed.tokens_per_s().unwrap_or(GUESSED_SPEED)
     }
 
     pub fn time_for(&self, tokens: u32) -> Duration {
@@ -109,8 +132,8 @@ impl Queue {
     }
 
     fn slice_tokens(&self) -> u32 {
-        // Every slice resends the prefix, so tiny ones would cost more than they save.
-        ((self.speed() * WINDOW.as_secs_f32()) as u32).max(512).next_multiple_of(256)
+        let [fewest, most] = SLICE_TOKENS;
+        ((self.speed() * SLICE_S) as u32).clamp(fewest, most).next_multiple_of(ALIGNMENT)
     }
 
     /// Whether so many uncached tokens are enough to be worth slicing.
@@ -120,105 +143,154 @@ impl Queue {
 
     /// Each job, and the tokens that it has yet to compute and that no earlier job will.
     fn owed(&self) -> impl Iterator<Item = (&Job, u32)> {
-        let mut coming = foldhash::HashSet::default();
+        let mut coming = HashSet::default();
         self.jobs.values().map(move |job| {
-            let Entry { marks, prompt_tokens, cached, .. } = &job.entry;
-            let shared = marks.partition_point(|mark| coming.contains(mark));
-            coming.extend(marks[shared..].iter().copied());
-            (job, prompt_tokens.saturating_sub((*cached).max(shared as u32 * CHUNK_TOKENS)))
+            let (entry, ahead) = (&job.entry, job.entry.ahead());
+            let shared = ahead.iter().rposition(|mark| coming.contains(mark));
+            coming.extend(ahead.iter().copied());
+            let to = |last| (entry.cached / CHUNK_TOKENS + last as u32 + 1) * CHUNK_TOKENS;
+            (job, entry.prompt_tokens.saturating_sub(shared.map_or(entry.cached, to)))
         })
     }
 
     /// Takes a job, unless it would wait longer than its terms allow or the queue is full.
     pub fn admit(&mut self, now: Time, entry: Entry) -> Option<Ticket> {
-        let terms = entry.terms;
-        let mut job = Job { entry, due: now, sliceable: None, running: None };
-        let cost = self.time_for(job.remaining());
-        job.due += (8 * cost).min(cost + Duration::from_secs(3));
-        if terms.over_share {
-            job.due += Duration::from_secs(2);
-        }
-        let ahead =
-            |(other, owed): (&Job, u32)| if other.due > job.due { other.given() } else { owed };
-        let wait = self.time_for(self.owed().map(ahead).sum());
         let bytes: usize = self.jobs.values().map(|job| job.entry.body_bytes).sum();
-        if wait > terms.max_wait || self.jobs.len() >= MAX_JOBS || bytes >= MAX_WAITING_BYTES {
+        if self.jobs.len() >= MAX_JOBS || bytes >= MAX_WAITING_BYTES {
             return None;
         }
-        self.arrivals = [Some(now), self.arrivals[0]];
+        // Routers need a moment to notice an overload. What its cause got in meanwhile goes last too.
+        for Job { entry: other, .. } in self.jobs.values_mut() {
+            let is_culprit = entry.terms.overload == Some(other.tenant);
+            other.terms.over_share |= is_culprit && other.terms.overload.is_none();
+        }
+        let (terms, before) = (entry.terms, self.backlog(now));
         self.tickets += 1;
-        self.jobs.insert(Ticket(self.tickets), job);
-        Some(Ticket(self.tickets))
-    }
-
-    /// Whether a long job that has just been admitted is likely to hold up others.
-    pub fn is_shared(&self, now: Time) -> bool {
-        self.jobs.len() > 1 || self.arrivals[1].is_some_and(|arrival| now - arrival < QUIET)
+        let ticket = Ticket(self.tickets);
+        let job =
+            Job { entry, waiting_since: now, sliceable: None, had_slice: false, running: None };
+        self.jobs.insert(ticket, job);
+        let owed = self.owed().last().map_or(0, |(_, owed)| owed);
+        // A long turn is a prompt that could not be sliced, and nothing passes it.
+        let turns = self.jobs.values().map(Job::given).filter(|&given| self.is_long(given));
+        let blocked = self.time_for(turns.sum()).as_secs_f32();
+        if before.wait_s(owed, terms.over_share).max(blocked) > terms.max_wait.as_secs_f32() {
+            self.jobs.remove(&ticket);
+            return None;
+        }
+        let is_short = owed < Load::SHORT_TOKENS && !terms.over_share;
+        self.meter.job(now, self.time_for(owed).as_secs_f32(), is_short);
+        Some(ticket)
     }
 
     /// Lets a job take turns. It is sliceable if its tokens are at hand.
     pub fn ready(&mut self, ticket: Ticket, sliceable: bool) {
         if let Some(job) = self.jobs.get_mut(&ticket) {
-            job.sliceable = Some(sliceable);
+            (job.sliceable, job.running) = (Some(sliceable), None);
         }
     }
 
-    /// The next job to send, if the engine has room. `credits` says which blocks it holds now.
-    pub fn next_turn(
-        &mut self,
-        now: Time,
-        credits: impl Fn(Hint) -> bool,
-    ) -> Option<(Ticket, Turn)> {
-        let given: u32 = self.jobs.values().map(Job::given).sum();
-        let slice = self.slice_tokens();
+    /// The next job to send, if the engine has room. `holds` says which blocks it has now.
+    pub fn next_turn(&mut self, now: Time, holds: impl Fn(Hint) -> bool) -> Option<(Ticket, Turn)> {
         for job in self.jobs.values_mut().filter(|job| job.running.is_none()) {
-            // Another job may have computed the same prefix meanwhile.
-            let chunks = job.entry.marks.partition_point(|&mark| credits(mark)) as u32;
-            job.entry.cached = job.entry.cached.max(chunks * CHUNK_TOKENS);
+            job.entry.catch_up(&holds);
         }
+        let ticket = self.most_urgent(now)?;
+        let given: u32 = self.jobs.values().map(Job::given).sum();
+        let is_quiet = self.jobs.len() == 1
+            && self.speed.tokens_per_s().is_some()
+            && self.last_left.is_none_or(|left| now - left > QUIET.0);
+        let slice = self.slice_tokens() * if is_quiet { QUIET.1 } else { 1 };
+        let job = self.jobs.get_mut(&ticket)?;
+        let (cached, remaining) = (job.entry.cached, job.entry.remaining());
         // A short job may join a slice in the engine, where it is next in any case. A long one
         // waits until the engine has nearly run dry.
-        let fits = |job: &Job| given < slice / 4 || given + job.remaining() <= 2 * slice;
-        let waiting = self
-            .jobs
-            .iter_mut()
-            .filter(|(_, job)| job.running.is_none() && job.sliceable.is_some());
-        let (&ticket, job) = waiting.min_by_key(|(_, job)| job.due).filter(|(_, job)| fits(job))?;
-        let (cached, mut to) = (job.entry.cached, job.entry.prompt_tokens);
-        let turn = if job.sliceable == Some(true) && job.remaining() > 2 * slice {
-            // Engines' block sizes divide 256, so that no part of a slice is computed twice.
-            to = (cached + slice) / 256 * 256;
-            Turn::Slice { cached, to }
+        if given >= slice / 4 && given + remaining > 2 * slice {
+            return None;
+        }
+        let (to, turn) = if job.sliceable == Some(true) && remaining > 2 * slice {
+            let to = (cached + slice) / ALIGNMENT * ALIGNMENT;
+            (to, Turn::Slice { cached, to })
         } else {
-            Turn::Whole { cached }
+            (job.entry.prompt_tokens, Turn::Whole { cached })
         };
         job.running = Some(Running { sent: now, to });
         Some((ticket, turn))
     }
 
-    /// Ends a job's turn. Returns the time that the engine spent on it.
-    pub fn computed(&mut self, now: Time, ticket: Ticket) -> Option<Duration> {
-        let job = self.jobs.get_mut(&ticket)?;
-        let running = job.running.take()?;
-        let is_short = job.remaining() < Load::SHORT_TOKENS && job.sliceable == Some(false);
-        job.entry.cached = running.to;
-        let took = now - running.sent.max(self.free_since);
-        self.free_since = now;
-        if is_short {
-            self.short = (self.short_seconds(now) + took.as_secs_f32(), now);
+    /// Shortest remaining first, with ageing. Of the jobs that need the same chunk next, only the
+    /// earliest takes turns, and it counts as shorter in proportion.
+    fn most_urgent(&self, now: Time) -> Option<Ticket> {
+        let mut crowds: HashMap<Hint, (Ticket, u32)> = HashMap::default();
+        for (&ticket, job) in &self.jobs {
+            if let Some(&mark) = job.entry.ahead().first() {
+                crowds.entry(mark).or_insert((ticket, 0)).1 += 1;
+            }
         }
-        Some(took)
+        let mut terms = self.jobs.values().map(|job| job.entry.terms);
+        let is_overloaded = terms.any(|terms| terms.overload.is_some() && !terms.over_share);
+        let urgency = |(&ticket, job): (&Ticket, &Job)| {
+            let entry = &job.entry;
+            let (first, count) = entry.ahead().first().map_or((ticket, 1), |mark| crowds[mark]);
+            let overdue = ((now - job.waiting_since).as_secs_f32() - AGEING_AFTER_S).max(0.0);
+            let goes_last = entry.terms.over_share && (is_overloaded || overdue < AGEING_AFTER_S);
+            // Overdue long jobs would otherwise follow one another, and no hit would get through.
+            let yields = is_overloaded && entry.remaining() >= Load::SHORT_TOKENS;
+            let left = entry.remaining() as f32 / self.speed() / count as f32 - overdue;
+            let waits = job.running.is_none() && job.sliceable.is_some() && first == ticket;
+            waits.then_some(((goes_last, yields), left, ticket))
+        };
+        let waiting = self.jobs.iter().filter_map(urgency);
+        waiting.min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1))).map(|(.., ticket)| ticket)
     }
 
-    /// Learns from a turn in which the engine computed `tokens`.
-    pub fn learn(&mut self, tokens: u32, took: Duration) {
-        // In a shorter turn, the time is mostly overhead.
-        if tokens >= 256 {
-            let kept = (tokens as f32 / -50_000.0).exp();
-            let seconds = took.as_secs_f32().max(1e-4);
-            self.work = (self.work.0 * kept + tokens as f32, self.work.1 * kept + seconds);
-            self.measured = Some(self.free_since);
+    /// Ends a job's turn, of which the engine says that `hit` tokens were cached.
+    pub fn computed(&mut self, now: Time, ticket: Ticket, hit: Option<u32>) {
+        let Some(job) = self.jobs.get_mut(&ticket) else { return };
+        let Some(Running { sent, to }) = job.running.take() else { return };
+        let expected = std::mem::replace(&mut job.entry.cached, to);
+        let hit = hit.unwrap_or(expected);
+        // An engine that has not kept the last slice would compute every prefix afresh.
+        if std::mem::replace(&mut job.had_slice, true) && hit < expected / 2 {
+            (job.sliceable, job.entry.cached) = (Some(false), hit);
         }
+        let took = now - sent.max(self.finished.0);
+        job.waiting_since += took;
+        // Turns that overlap are measured together, when the oldest ends. An unforeseen hit counts
+        // as computed, as it does for routers.
+        let tokens = self.finished.1 + to.saturating_sub(hit.min(expected));
+        if self.jobs.values().filter_map(|job| job.running).any(|other| other.sent < sent) {
+            self.finished.1 = tokens;
+            return;
+        }
+        self.finished = (now, 0);
+        self.speed.learn(tokens, took);
+    }
+
+    /// Learns from a request that the engine had to itself.
+    pub fn learn(&mut self, tokens: u32, took: Duration) {
+        self.speed.learn(tokens, took);
+    }
+
+    /// Whether to time the engine on a made-up prompt now. Routers avoid an engine that seems slow,
+    /// so their requests would never correct a low guess or an old measurement.
+    pub fn begin_trial(&mut self, now: Time) -> bool {
+        let is_due = self.jobs.is_empty() && now >= self.trial.0;
+        if is_due {
+            let pause = (2 * self.trial.1).max(FIRST_TRIAL);
+            self.trial = (now + pause, pause);
+        }
+        is_due
+    }
+
+    pub fn end_trial(&mut self, tokens: u32, took: Duration) {
+        self.speed = Speed::default();
+        self.speed.learn(tokens, took);
+    }
+
+    /// The turns that are in the engine.
+    pub fn turns(&self) -> usize {
+        self.jobs.values().filter(|job| job.running.is_some()).count()
     }
 
     /// How long the engine should need for all that it has been given.
@@ -228,45 +300,34 @@ impl Queue {
 
     pub fn leave(&mut self, now: Time, ticket: Ticket) {
         let Some(job) = self.jobs.remove(&ticket) else { return };
-        let Some(running) = &job.running else { return };
+        (self.last_left, self.trial) = (Some(now), (now + FIRST_TRIAL, FIRST_TRIAL));
+        let Some(running) = job.running else { return };
         // An engine so slow that every long prompt is given up on would otherwise teach nothing.
-        let took = now - running.sent.max(self.free_since);
-        if took > 2 * self.time_for(job.given()) + Duration::from_secs(3) {
-            self.free_since = now;
-            self.learn(job.given(), took);
+        let took = now - running.sent.max(self.finished.0);
+        if took > 2 * self.time_for(job.given()) + Duration::from_secs(1) {
+            self.speed.learn(job.given(), took);
         }
+        self.finished = (now, 0);
     }
 
-    fn short_seconds(&self, now: Time) -> f32 {
-        self.short.0 * (-(now - self.short.1).as_secs_f32() / SHORT_MEMORY).exp()
-    }
-
-    /// The speed to tell routers. They avoid an engine that seems slow, so a low guess or an old
-    /// measurement would never be corrected unless it drifted upwards.
-    fn hoped_speed(&self, now: Time) -> f32 {
-        let hope = match self.measured {
-            _ if self.jobs.values().any(|job| self.is_long(job.remaining())) => 1.0,
-            Some(measured) => ((now - measured).as_secs_f32() / 2.0).clamp(1.0, 4.0),
-            None => 100.0,
+    fn backlog(&self, now: Time) -> Load {
+        let mut load = Load {
+            paces: Paces { compute: self.speed(), peer: 0.0, store: 0.0 },
+            short_share: self.meter.short_share(now),
+            taken_share: self.meter.taken_share(now),
+            ..Load::default()
         };
-        self.speed() * hope
+        self.owed().for_each(|(job, owed)| load.enqueue(owed, job.entry.terms.over_share));
+        load
     }
 
     pub fn load(&self, now: Time) -> Load {
-        let claim = |job: &Job| {
-            let marks = job.entry.marks.get((job.entry.cached / CHUNK_TOKENS) as usize..)?;
-            let is_long = job.remaining() >= Load::SHORT_TOKENS;
-            is_long.then(|| Claim { rank: job.entry.terms.rank, marks: marks.to_vec() })
+        let claim = |(job, owed): (&Job, u32)| {
+            let Job { entry, .. } = job;
+            let is_long = owed >= Load::SHORT_TOKENS;
+            is_long.then(|| Claim { rank: entry.terms.rank, marks: entry.ahead().to_vec() })
         };
-        let mut load = Load {
-            paces: Paces { compute: self.hoped_speed(now), peer: 0.0, store: 0.0 },
-            short_share: (self.short_seconds(now) / SHORT_MEMORY).min(1.0),
-            claims: self.jobs.values().filter_map(claim).collect(),
-            ..Load::default()
-        };
-        for (job, owed) in self.owed() {
-            load.enqueue(owed, job.entry.terms.over_share);
-        }
-        load
+        let claims = self.owed().filter_map(claim).collect();
+        Load { claims, ..self.backlog(now) }
     }
 }

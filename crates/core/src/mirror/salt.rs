@@ -18,20 +18,26 @@ pub struct Salts {
     era: u64,
     /// Whether any request has been given a salt.
     used: bool,
+    /// Whether the events still date from before this bridge, which cannot say who sent what then.
+    is_history: bool,
 }
 
 impl Salts {
     pub fn new(model: ModelSpec) -> Self {
-        Self { model, era: 0, used: false }
+        Self { model, era: 0, used: false, is_history: true }
     }
 
     pub fn begin_era(&mut self, era: u64) {
         self.era = era;
     }
 
+    pub fn end_history(&mut self) {
+        self.is_history = false;
+    }
+
     pub fn for_engine(&mut self, namespace: &Namespace) -> Option<String> {
         let is_open = self.era == 0 && namespace.tenant.as_str() == OPEN_TENANT;
-        let salt = if is_open && !namespace.salt.starts_with(PREFIX) {
+        let salt = if is_open && passes(&namespace.salt) {
             namespace.salt.clone()
         } else {
             format!("{PREFIX}{:x}:{}", self.era, hex::encode(namespace.root(&self.model).0))
@@ -44,14 +50,20 @@ impl Salts {
     pub fn root(&self, salt: &Salt) -> Option<BlockKey> {
         let salt = match salt {
             Salt::Given(salt) => salt,
-            Salt::Unreported if self.used => return None,
+            Salt::Unreported if self.used || self.is_history => return None,
             Salt::Absent | Salt::Unreported => "",
         };
         let Some(ours) = salt.strip_prefix(PREFIX) else {
-            return (self.era == 0).then(|| Namespace::new(OPEN_TENANT, salt).root(&self.model));
+            let is_open = self.era == 0 && passes(salt);
+            return is_open.then(|| Namespace::new(OPEN_TENANT, salt).root(&self.model));
         };
         let (era, root) = ours.split_once(':')?;
         let root = hex::FromHex::from_hex(root).ok()?;
         (u64::from_str_radix(era, 16) == Ok(self.era)).then_some(BlockKey(root))
     }
+}
+
+/// Whether a salt of the open tenant can go to the engine as it is. The limits are vLLM's.
+fn passes(salt: &str) -> bool {
+    !salt.starts_with(PREFIX) && salt.len() <= 128 && !salt.contains(['@', '/', '\\', '\0'])
 }

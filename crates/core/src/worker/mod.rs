@@ -10,7 +10,7 @@ mod feed;
 mod fetch;
 mod job;
 mod kernel;
-mod meter;
+pub(crate) mod meter;
 mod outbound;
 mod outbox;
 mod pace;

@@ -5,8 +5,47 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use quillpath_core::mirror::Counts;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::Value;
 use serde_json::value::{RawValue, to_raw_value};
-use serde_json::{Value, json};
+
+/// Fields that would let a client reach past its own tenant, at the top level or in `vllm_xargs`.
+const WITHHELD: &[&str] = &[
+    "cache_salt",
+    // Older SGLang joins it to the salt, so with it a client could spell another's.
+    "extra_key",
+    // When a client hangs up, SGLang aborts every request whose id begins with its own.
+    "rid",
+    // These name blocks, hosts or files for the engine to take its state from or send it to.
+    "kv_transfer_params",
+    "ec_transfer_params",
+    "bootstrap_host",
+    "bootstrap_port",
+    "bootstrap_room",
+    "session_params",
+    // This has vLLM announce hits as if they were new copies.
+    "kv_cache_report_mode",
+];
+
+/// A JSON object whose values stay as they were written. Names are decoded and kept once, so no
+/// spelling or repeat of one can slip past.
+type Object<'a> = BTreeMap<String, Cow<'a, RawValue>>;
+
+fn allowed_fields(json: &[u8]) -> serde_json::Result<Object<'_>> {
+    let fields: Option<BTreeMap<String, &RawValue>> = serde_json::from_slice(json)?;
+    let allowed = fields.into_iter().flatten().filter(|(name, _)| !WITHHELD.contains(&&**name));
+    Ok(allowed.map(|(name, value)| (name, Cow::Borrowed(value))).collect())
+}
+
+fn field<T: DeserializeOwned>(object: &Object, name: &str) -> Option<T> {
+    serde_json::from_str(object.get(name)?.get()).ok()
+}
+
+fn set(object: &mut Object, name: &str, value: &impl Serialize) -> serde_json::Result<()> {
+    object.insert(name.to_owned(), Cow::Owned(to_raw_value(value)?));
+    Ok(())
+}
 
 /// A client's request, as the engine is to get it.
 pub struct Outgoing {
@@ -20,42 +59,26 @@ pub struct Outgoing {
 impl Outgoing {
     /// Keeps every field, known or not, but those that decide how the engine caches and reports.
     pub fn new(body: &[u8], salt: Option<&str>) -> serde_json::Result<Self> {
-        // Names are decoded and kept once, so no spelling or repeat of one can slip past.
-        let fields: BTreeMap<String, &RawValue> = serde_json::from_slice(body)?;
-        let value = |name: &str| -> Value {
-            let parsed = fields.get(name).and_then(|raw| serde_json::from_str(raw.get()).ok());
-            parsed.unwrap_or_default()
-        };
-        let (stream, mut options, mut extras) =
-            (value("stream") == true, value("stream_options"), value("vllm_xargs"));
-        let wants_usage = options["include_usage"] == true;
-        let max_tokens = value("max_completion_tokens").as_u64().or(value("max_tokens").as_u64());
-
-        let mut fields: BTreeMap<_, _> =
-            fields.iter().map(|(name, &raw)| (name.as_str(), Cow::Borrowed(raw))).collect();
-        // SGLang joins `extra_key` to the salt, so with it a client could spell another's.
-        fields.retain(|&name, _| !matches!(name, "cache_salt" | "extra_key"));
-        let mut set = |name, value: &Value| -> serde_json::Result<()> {
-            fields.insert(name, Cow::Owned(to_raw_value(value)?));
-            Ok(())
-        };
+        let given = allowed_fields(body)?;
+        let inner = |name| given.get(name).map(|value| allowed_fields(value.get().as_bytes()));
+        let mut fields = given.clone();
         if let Some(salt) = salt {
-            set("cache_salt", &json!(salt))?;
+            set(&mut fields, "cache_salt", &salt)?;
         }
-        // This option has vLLM announce hits as if they were new copies.
-        if extras.as_object_mut().and_then(|all| all.remove("kv_cache_report_mode")).is_some() {
-            set("vllm_xargs", &extras)?;
+        if let Some(extras) = inner("vllm_xargs") {
+            set(&mut fields, "vllm_xargs", &extras?)?;
         }
-        if stream && !wants_usage && (options.is_object() || options.is_null()) {
-            options["include_usage"] = true.into();
-            set("stream_options", &options)?;
+        let stream = field(&given, "stream") == Some(true);
+        let mut options = inner("stream_options").transpose()?.unwrap_or_default();
+        let wants_usage = field(&options, "include_usage") == Some(true);
+        if stream && !wants_usage {
+            // It has no effect without `include_usage`, and must not gain one.
+            options.remove("continuous_usage_stats");
+            set(&mut options, "include_usage", &true)?;
+            set(&mut fields, "stream_options", &options)?;
         }
-        Ok(Self {
-            body: serde_json::to_vec(&fields)?.into(),
-            stream,
-            wants_usage,
-            max_tokens: max_tokens.and_then(|tokens| tokens.try_into().ok()),
-        })
+        let max_tokens = field(&given, "max_completion_tokens").or(field(&given, "max_tokens"));
+        Ok(Self { body: serde_json::to_vec(&fields)?.into(), stream, wants_usage, max_tokens })
     }
 }
 
@@ -101,8 +124,16 @@ pub fn streamed_error(json: &[u8]) -> Option<u16> {
     Some(message["error"]["code"].as_u64().and_then(|code| code.try_into().ok()).unwrap_or(500))
 }
 
+/// Whether the engine cut an answer short for reasons of its own, as when it shuts down. A quote in
+/// an answer's text is escaped, so the text cannot match.
+pub fn is_aborted(json: &[u8]) -> bool {
+    str::from_utf8(json).is_ok_and(|json| json.contains(r#""finish_reason":"abort""#))
+}
+
 #[cfg(test)]
 mod tests {
+    use serde_json::json;
+
     use super::*;
 
     fn sent(body: &str, salt: Option<&str>) -> Value {
@@ -114,6 +145,19 @@ mod tests {
         let body = r#"{"cache_salt":"a","cache_s\u0061lt":"b","extra_key":"c","novel":[1.5]}"#;
         assert_eq!(sent(body, Some("ours")), json!({"cache_salt": "ours", "novel": [1.5]}));
         assert_eq!(sent(body, None), json!({"novel": [1.5]}));
+    }
+
+    #[test]
+    fn no_client_can_name_other_requests_or_their_blocks() {
+        let body = r#"{"rid":"a","kv_transfer_params":{"remote_block_ids":[1]},"bootstrap_room":7,
+            "vllm_xargs":{"kv_transfer_params":"x"},"top_k":3}"#;
+        assert_eq!(sent(body, None), json!({"top_k": 3, "vllm_xargs": {}}));
+    }
+
+    #[test]
+    fn a_value_that_only_the_engine_can_read_hides_nothing() {
+        let body = br#"{"vllm_xargs":{"big":1e999,"kv_cache_report_mode":"full"}}"#;
+        assert_eq!(Outgoing::new(body, None).unwrap().body, r#"{"vllm_xargs":{"big":1e999}}"#);
     }
 
     #[test]

@@ -15,6 +15,12 @@ use hyper_util::rt::{TokioExecutor, TokioTimer};
 /// The longest unstreamed response, or event of a stream, that is relayed.
 pub const MAX_REPLY_BYTES: usize = 16 << 20;
 
+#[derive(serde::Deserialize)]
+pub struct Card {
+    pub id: String,
+    pub max_model_len: Option<u32>,
+}
+
 pub struct Engine {
     base: String,
     authorization: Option<HeaderValue>,
@@ -78,10 +84,16 @@ impl Engine {
         self.call(Method::GET, "/health", Bytes::new()).await.map(drop)
     }
 
-    pub async fn first_model(&self) -> anyhow::Result<String> {
+    /// The model of that name, or else the first that the engine lists.
+    pub async fn card(&self, name: Option<&str>) -> anyhow::Result<Card> {
+        #[derive(serde::Deserialize)]
+        struct List {
+            data: Vec<Card>,
+        }
         let reply = self.call(Method::GET, "/v1/models", Bytes::new()).await?;
-        let reply: serde_json::Value = serde_json::from_slice(&reply)?;
-        Ok(reply["data"][0]["id"].as_str().context("/v1/models lists no model")?.to_owned())
+        let mut cards = serde_json::from_slice::<List>(&reply)?.data.into_iter();
+        let card = cards.find(|card| name.is_none_or(|name| card.id == name));
+        card.with_context(|| format!("/v1/models does not list {}", name.unwrap_or("any model")))
     }
 
     /// Has the engine compute and cache a prompt.

@@ -14,12 +14,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use quillpath_core::mirror::{Alarm, Entry, Mirror, PROOF_LIFE, Queue, Ticket, Turn};
+use quillpath_core::mirror::{Alarm, Entry, Mirror, PROOF_LIFE, Pulse, Queue, Ticket, Turn};
 use quillpath_core::model::ModelSpec;
 use quillpath_core::wire::{Event, JobId, Load, Member, Order, Relay, Role, Update};
 use quillpath_core::{BlockKey, Time};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use self::engine::Engine;
 use self::metrics::Metrics;
@@ -33,6 +33,8 @@ use crate::uplink::{Holder, RouterId, RouterLink, Uplink};
 
 /// How long open requests may take to finish once the bridge is asked to stop.
 const DRAIN: Duration = Duration::from_secs(25);
+/// A router shares the engine for this long after its last request.
+const ROUTER_MEMORY: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
@@ -59,6 +61,7 @@ pub struct Args {
 
     /// The routers' --listen addresses
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', required = true)]
+    #[arg(value_parser = crate::args::host_and_port)]
     pub routers: Vec<String>,
 
     /// The model to offer [default: the first that the engine lists]
@@ -69,7 +72,8 @@ pub struct Args {
     #[arg(long, value_name = "DIR")]
     pub tokenizer: Option<PathBuf>,
 
-    /// Send an idle engine no requests. A reset of its cache then goes unseen until the next one
+    /// Send an idle engine no requests. A reset of its cache then goes unseen until the next one,
+    /// and a hung scheduler costs each request its ten seconds
     #[arg(long)]
     pub let_engine_idle: bool,
 
@@ -99,7 +103,7 @@ async fn serve(args: Args, stop: impl Future<Output = ()>) -> anyhow::Result<()>
     let uplink = Uplink::new(network, args.routers.clone(), member, Role::Worker(model.clone()));
     let bridge = Arc::new_cyclic(|this| Bridge {
         this: this.clone(),
-        state: Mutex::new(State::new(&model)),
+        state: Mutex::new(State::new(&model, !args.let_engine_idle)),
         is_up: tokio::sync::watch::Sender::new(false),
         signals: watch::Signals::default(),
         metrics: Metrics::default(),
@@ -128,9 +132,9 @@ async fn find_model(engine: &Engine, given: Option<String>) -> String {
     }
     let mut has_warned = false;
     loop {
-        let reply = timeout(PROOF_LIFE, engine.first_model()).await;
+        let reply = timeout(PROOF_LIFE, engine.card(None)).await;
         match reply.unwrap_or_else(|late| Err(late.into())) {
-            Ok(name) => return name,
+            Ok(card) => return card.id,
             Err(error) if !has_warned => tracing::warn!("waiting for --engine: {error:#}"),
             Err(_) => {}
         }
@@ -156,10 +160,12 @@ struct State {
     alarm: Alarm,
     turns: HashMap<Ticket, mpsc::Sender<Turn>>,
     jobs: HashMap<(RouterId, JobId), Handle>,
-    /// The last sign that the engine is serving.
-    alive: Option<Time>,
-    /// The last sign that its scheduler has run.
-    last_step: Time,
+    /// When each router last sent a request.
+    routers: HashMap<RouterId, Time>,
+    pulse: Pulse,
+    max_model_len: Option<u32>,
+    /// Whether the engine has ever counted a request's hits. If so, no count means none.
+    counts_hits: bool,
     /// Until the first probe, the salts that requests should carry are not known.
     has_probed: bool,
     is_stopping: bool,
@@ -172,30 +178,26 @@ struct Handle {
 }
 
 impl State {
-    fn new(model: &ModelSpec) -> Self {
+    fn new(model: &ModelSpec, is_stirred: bool) -> Self {
         Self {
             mirror: Mirror::new(model.clone(), fastrand::u64(..)),
             queue: Queue::default(),
             alarm: Alarm::default(),
             turns: HashMap::new(),
             jobs: HashMap::new(),
-            alive: None,
-            last_step: now(),
+            routers: HashMap::new(),
+            pulse: Pulse::new(now(), is_stirred),
+            max_model_len: None,
+            counts_hits: false,
             has_probed: false,
             is_stopping: false,
         }
     }
 
-    /// Notes an answer from the engine. A busy one may be slow to answer its health check.
-    fn heard(&mut self, now: Time) {
-        (self.alive, self.last_step) = (Some(now), now);
-    }
-
-    fn learn(&mut self, computed: u32, hit: u32, expected_hit: u32, took: Duration) {
-        // An unforeseen hit may have been a slow read from another tier, which is not prefill.
-        if hit < expected_hit.saturating_add(256) || self.alarm.raised().is_some() {
-            self.queue.learn(computed, took);
-        }
+    /// The hits of a request by the engine's account. Older engines leave out a count of zero.
+    fn hits(&mut self, reported: Option<u32>) -> Option<u32> {
+        self.counts_hits |= reported.is_some();
+        reported.or(self.counts_hits.then_some(0))
     }
 }
 
@@ -205,7 +207,7 @@ impl Bridge {
         let mut guard = self.state.lock();
         let result = change(&mut guard);
         let State { queue, mirror, turns, .. } = &mut *guard;
-        while let Some((ticket, turn)) = queue.next_turn(now(), |mark| mirror.credits(mark)) {
+        while let Some((ticket, turn)) = queue.next_turn(now(), |mark| mirror.holds(mark)) {
             // A job has one turn at a time, and leaves the queue before it drops its receiver.
             turns.get(&ticket).and_then(|job| job.try_send(turn).ok());
         }
@@ -217,8 +219,11 @@ impl Bridge {
     /// Brings whatever depends on the time up to date.
     fn refresh(&self) {
         let mut state = self.state.lock();
-        let is_up = state.has_probed && state.alive.is_some_and(|sign| now() - sign < PROOF_LIFE);
-        let credit_changed = state.mirror.expire(now(), is_up);
+        let now = now();
+        let is_up = state.has_probed && state.pulse.is_alive(now, state.queue.given());
+        let is_vouched = is_up && !state.pulse.declines() && state.pulse.has_published(now);
+        let credit_changed = state.mirror.expire(now, is_vouched);
+        state.routers.retain(|_, &mut heard| now - heard < ROUTER_MEMORY);
         self.metrics.sample(&state, is_up);
         drop(state);
         let up_changed = self.is_up.send_if_modified(|up| std::mem::replace(up, is_up) != is_up);
@@ -237,16 +242,18 @@ impl Bridge {
     }
 
     fn takes_jobs(&self, state: &State) -> bool {
-        *self.is_up.borrow() && !state.is_stopping
+        *self.is_up.borrow() && !state.pulse.declines() && !state.is_stopping
     }
 
     fn current_load(&self) -> Load {
         let state = self.state.lock();
-        Load { draining: !self.takes_jobs(&state), ..state.queue.load(now()) }
+        let (draining, routers) = (!self.takes_jobs(&state), state.routers.len() as u16);
+        Load { draining, routers, ..state.queue.load(now()) }
     }
 
     fn start(&self, router: &RouterLink, id: JobId, mut relay: Box<Relay>) {
-        let entry = Entry {
+        let mut entry = Entry {
+            tenant: relay.namespace.tenant.tag(),
             prompt_tokens: relay.prompt_tokens,
             cached: relay.expected_cached,
             marks: std::mem::take(&mut relay.marks),
@@ -255,6 +262,9 @@ impl Bridge {
         };
         let bridge = self.this.upgrade().expect("the bridge is in use");
         let mut state = self.state.lock();
+        state.routers.insert(router.id(), now());
+        entry.correct(|mark| state.mirror.holds(mark));
+        let uncached = entry.remaining();
         let admitted = self.takes_jobs(&state).then(|| state.queue.admit(now(), entry));
         let Some(ticket) = admitted.flatten() else {
             drop(state);
@@ -267,7 +277,9 @@ impl Bridge {
         let (wanted, cancelled) = oneshot::channel();
         state.jobs.insert((router.id(), id), Handle { _wanted: wanted, tokens: Some(give_tokens) });
         drop(state);
-        let job = Job { bridge, router: router.clone(), id, ticket, relay, turns };
+        let arrived = Instant::now();
+        let job =
+            Job { bridge, router: router.clone(), id, ticket, relay, uncached, arrived, turns };
         tokio::spawn(async move {
             tokio::select! {
                 () = job.run(tokens) => {}
@@ -308,6 +320,8 @@ impl Bridge {
 
 impl Holder for Bridge {
     fn take_events(&self) -> Vec<Event> {
+        // A report renews routers' leases, and after a pause it may run before any timer.
+        self.refresh();
         self.state.lock().mirror.take_events()
     }
 
@@ -335,6 +349,8 @@ impl Holder for Bridge {
     }
 
     fn router_lost(&self, router: RouterId) {
-        self.state.lock().jobs.retain(|&(sender, _), _| sender != router);
+        let mut state = self.state.lock();
+        state.jobs.retain(|&(sender, _), _| sender != router);
+        state.routers.remove(&router);
     }
 }

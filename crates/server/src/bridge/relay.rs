@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, bail, ensure};
+use anyhow::{Context, bail, ensure};
 use bytes::{Bytes, BytesMut};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
@@ -11,23 +11,27 @@ use hyper::header::CONTENT_TYPE;
 use hyper::{Method, Response};
 use quillpath_core::mirror::{Cause, Counts, Ticket, Turn};
 use quillpath_core::wire::{JobId, PROGRESS_INTERVAL, Relay, TokenSources, Update};
+use serde_json::json;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::Bridge;
-use super::body::{Outgoing, Usage, streamed_error};
+use super::body::{Outgoing, Usage, is_aborted, streamed_error};
 use super::engine::{MAX_REPLY_BYTES, read_whole};
 use crate::clock::now;
 use crate::uplink::RouterLink;
 
 /// How long a router may take to send a prompt's tokens before the prompt goes whole.
 const TOKENS_WAIT: Duration = Duration::from_millis(500);
-/// A prompt that needs more compute than this has that time added to its deadline.
-const SMALL_PROMPT: Duration = Duration::from_secs(3);
+/// The ten seconds include the compute of so many tokens, unless the engine needs longer for them
+/// than this.
+const SMALL_PROMPT: (u32, Duration) = (45_000, Duration::from_secs(6));
 /// The longest silence within a stream.
 const STALL: Duration = Duration::from_secs(9);
-/// An unstreamed answer shows nothing until it is complete, so each token extends its deadline.
+/// An unstreamed answer shows nothing until it is complete, so it may take this long for each token.
 const TIME_PER_TOKEN: Duration = Duration::from_millis(200);
+
+const JSON: &str = "application/json";
 
 /// An admitted request. Dropping it frees its place in the queue.
 pub struct Job {
@@ -36,6 +40,9 @@ pub struct Job {
     pub id: JobId,
     pub ticket: Ticket,
     pub relay: Box<Relay>,
+    /// The tokens that the engine lacked at the start.
+    pub uncached: u32,
+    pub arrived: Instant,
     pub turns: mpsc::Receiver<Turn>,
 }
 
@@ -66,88 +73,100 @@ impl Job {
                 router.send(id, Update::Progress);
             }
         };
-        let bridge = self.bridge.clone();
         let outcome = tokio::select! {
             biased;
             outcome = self.serve(tokens) => outcome,
-            () = bridge.engine_lost() => Err(anyhow!("the engine stopped answering")),
             never = show_progress => never,
         };
         let last = outcome.unwrap_or_else(|error| {
             tracing::debug!("a request failed: {error:#}");
             Update::Failed
         });
-        bridge.metrics.ended(&last);
+        self.bridge.metrics.ended(&last);
         router.send(id, last);
     }
 
     /// Returns the job's last update.
     async fn serve(&mut self, tokens: oneshot::Receiver<Vec<u32>>) -> anyhow::Result<Update> {
-        let own = self.bridge.state.lock().queue.time_for(self.uncached());
-        let set_aside = if own > SMALL_PROMPT { own } else { Duration::ZERO };
-        let deadline = Instant::now() + self.relay.terms.deadline + set_aside;
         let salt = self.bridge.state.lock().mirror.salt(&self.relay.namespace);
-        let request = Outgoing::new(&self.relay.body, salt.as_deref())?;
-        let Ok(forecast) = timeout_at(deadline, self.take_turns(tokens, salt.as_deref())).await
-        else {
+        let request = match Outgoing::new(&self.relay.body, salt.as_deref()) {
+            Ok(request) => request,
+            Err(error) => {
+                let message = format!("the body is not valid: {error}");
+                let error = json!({"error": {"message": message, "type": "invalid_request_error"}});
+                self.reject(400, JSON.into(), error.to_string().into());
+                return Ok(Update::RelayEnd);
+            }
+        };
+        let Some(forecast) = self.take_turns(tokens, salt.as_deref()).await? else {
             return Ok(Update::Refused(Box::new(self.bridge.current_load())));
         };
-        let forecast = forecast?;
         let (path, headers) = (&self.relay.path, &self.relay.headers);
         let response = self.bridge.engine.send(Method::POST, path, headers, request.body.clone());
         if request.stream {
-            let response =
-                timeout_at(deadline, response).await.context("no response in time")??;
-            self.relay_stream(response, deadline, forecast, request.wants_usage).await?;
+            let response = self.bridge.before(self.deadline(), response).await?;
+            self.relay_stream(response, forecast, request.wants_usage).await?;
         } else {
-            let deadline = deadline + TIME_PER_TOKEN * request.max_tokens.unwrap_or(4096);
-            let relayed = self.relay_whole(response, forecast);
-            timeout_at(deadline, relayed).await.context("no answer in time")??;
+            let decoding = TIME_PER_TOKEN * request.max_tokens.unwrap_or(4096);
+            let prefill = 2 * self.bridge.state.lock().queue.given();
+            let deadline = self.deadline().max(Instant::now() + prefill + decoding);
+            self.bridge.before(deadline, self.relay_whole(response, forecast)).await?;
         }
         Ok(Update::RelayEnd)
     }
 
+    /// When the first token is due. A large prompt's own compute is set aside, at the latest speed.
+    fn deadline(&self) -> Instant {
+        let own = self.bridge.state.lock().queue.time_for(self.uncached);
+        let is_small = self.uncached <= SMALL_PROMPT.0 && own <= SMALL_PROMPT.1;
+        self.arrived + self.relay.terms.deadline + if is_small { Duration::ZERO } else { own }
+    }
+
     /// Waits until the request itself may be sent, computing slices of its prompt on the way.
+    /// Returns `None` if its time runs out in the queue.
     async fn take_turns(
         &mut self,
         tokens: oneshot::Receiver<Vec<u32>>,
         salt: Option<&str>,
-    ) -> anyhow::Result<Forecast> {
+    ) -> anyhow::Result<Option<Forecast>> {
         let tokens = self.tokens_to_slice(tokens).await;
         self.bridge.change(|state| state.queue.ready(self.ticket, tokens.is_some()));
-        let mut sliced = 0;
+        let (bridge, mut sliced) = (self.bridge.clone(), 0);
         loop {
-            let (cached, to) = match self.turns.recv().await.context("the queue dropped a job")? {
-                Turn::Whole { cached } => return Ok(Forecast { cached, sliced }),
+            let deadline = self.deadline();
+            let turn = tokio::select! {
+                turn = self.turns.recv() => turn.context("the queue dropped a job")?,
+                () = sleep_until(deadline) => return Ok(None),
+                () = bridge.engine_lost() => bail!("the engine stopped answering"),
+            };
+            let (cached, to) = match turn {
+                Turn::Whole { cached } => return Ok(Some(Forecast { cached, sliced })),
                 Turn::Slice { cached, to } => (cached, to),
             };
             let prefix = &tokens.as_deref().unwrap_or_default()[..to as usize];
-            let reply = self.bridge.engine.prefill(&self.bridge.model.name, salt, prefix).await;
-            self.bridge.metrics.slices.inc();
-            let usage = reply.as_ref().ok().and_then(|reply| Usage::find(reply));
-            let hit = usage.and_then(|usage| usage.counts.cached).unwrap_or(cached);
-            let computed = if reply.is_ok() { to.saturating_sub(hit) } else { 0 };
-            sliced += computed;
-            self.bridge.change(|state| {
-                // If a slice fails, the request itself will get the error that it deserves.
-                state.queue.ready(self.ticket, reply.is_ok());
-                if let Some(took) = state.queue.computed(now(), self.ticket) {
-                    state.learn(computed, hit, cached, took);
+            let slice = async { Ok(bridge.engine.prefill(&bridge.model.name, salt, prefix).await) };
+            let usage = bridge.before(deadline, slice).await?.ok().and_then(|it| Usage::find(&it));
+            bridge.metrics.slices.inc();
+            bridge.change(|state| match usage {
+                Some(usage) => {
+                    let hit = state.hits(usage.counts.cached);
+                    sliced += to.saturating_sub(hit.unwrap_or(cached));
+                    state.pulse.stepped(now());
+                    state.queue.computed(now(), self.ticket, hit);
                 }
+                // The request itself will get the error that it deserves.
+                None => state.queue.ready(self.ticket, false),
             });
         }
-    }
-
-    fn uncached(&self) -> u32 {
-        self.relay.prompt_tokens.saturating_sub(self.relay.expected_cached)
     }
 
     async fn tokens_to_slice(&self, tokens: oneshot::Receiver<Vec<u32>>) -> Option<Vec<u32>> {
         let is_worthwhile = {
             let state = self.bridge.state.lock();
-            // Slices of the wrong tokens would be wasted.
+            // Slices would be wasted on the wrong tokens, or on a prompt that is to be rejected.
             let agreed = state.alarm.raised() != Some(Cause::PromptLength);
-            agreed && state.queue.is_long(self.uncached()) && state.queue.is_shared(now())
+            let fits = state.max_model_len.is_none_or(|most| self.relay.prompt_tokens < most);
+            agreed && fits && state.queue.is_long(self.uncached)
         };
         is_worthwhile.then(|| self.router.send(self.id, Update::NeedTokens))?;
         let tokens = timeout(TOKENS_WAIT, tokens).await.ok()?.ok()?;
@@ -160,13 +179,16 @@ impl Job {
         forecast: Forecast,
     ) -> anyhow::Result<()> {
         // The first token cannot be seen, so the queue moves on when it should have come.
-        let expected = Instant::now() + self.bridge.state.lock().queue.given();
+        let (sent, (given, is_alone)) = (Instant::now(), {
+            let queue = &self.bridge.state.lock().queue;
+            (queue.given(), queue.turns() == 1)
+        });
         tokio::pin!(response);
         let early = tokio::select! {
             response = &mut response => Some(response),
-            () = sleep_until(expected) => None,
+            () = sleep(given) => None,
         };
-        let (took, left) = (self.leave_queue(), Instant::now());
+        self.bridge.change(|state| state.queue.leave(now(), self.ticket));
         let response = match early {
             Some(response) => response?,
             None => response.await?,
@@ -176,46 +198,55 @@ impl Job {
         }
         let content_type = content_type(&response);
         let (mut body, mut cached) = (read_whole(response.into_body()).await?, forecast.cached);
+        ensure!(!is_aborted(&body), "the engine aborted the answer");
         if let Some(usage) = Usage::find(&body) {
-            cached = usage.counts.cached.unwrap_or(cached);
+            cached = self.review(usage.counts, forecast).unwrap_or(cached);
             // The time says something of prefill only if decoding was a small part of it.
             let uncached = usage.counts.prompt.saturating_sub(cached);
-            let is_telling = uncached / 64 >= usage.completion_tokens;
-            self.review(usage.counts, forecast, is_telling.then(|| took + left.elapsed()));
+            if is_alone && uncached / 64 >= usage.completion_tokens {
+                self.bridge.state.lock().queue.learn(uncached, sent.elapsed());
+            }
             if forecast.sliced > 0 {
                 body = usage.without_slices(forecast.sliced).into();
             }
         }
         self.send_head(200, content_type, cached.saturating_sub(forecast.sliced));
-        self.send_body(body);
+        self.send_tokens(body);
         Ok(())
     }
 
     async fn relay_stream(
         &self,
         response: Response<Incoming>,
-        mut deadline: Instant,
         forecast: Forecast,
         wants_usage: bool,
     ) -> anyhow::Result<()> {
+        let mut deadline = self.deadline();
         if !response.status().is_success() {
-            return timeout_at(deadline, self.relay_error(response)).await?;
+            return self.bridge.before(deadline, self.relay_error(response)).await;
         }
         let mut head = Some(content_type(&response));
         let mut events = Events { body: response.into_body(), buffer: BytesMut::new() };
-        let (mut took, mut counts) = (None, None);
+        let mut counts = None;
         loop {
-            let mut event = timeout_at(deadline, events.next()).await.context("it stalled")??;
+            let mut event = match head {
+                Some(_) => self.bridge.before(deadline, events.next()).await?,
+                // No other engine can finish the answer, so this one gets all the time there is.
+                None => timeout_at(deadline, events.next()).await.context("it stalled")??,
+            };
             let Some(data) = event.strip_prefix(b"data:").map(<[u8]>::trim_ascii) else { continue };
             deadline = Instant::now() + STALL;
+            ensure!(!is_aborted(data), "the engine aborted the answer");
             if let Some(status) = streamed_error(data) {
                 ensure!(head.is_some() && is_clients_fault(status), "it streamed error {status}");
-                self.send_head(status, "application/json".into(), 0);
-                self.send_body(event.slice_ref(data));
+                self.reject(status, JSON.into(), event.slice_ref(data));
                 return Ok(());
             }
             if let Some(content_type) = head.take() {
-                took = Some(self.leave_queue());
+                self.bridge.change(|state| {
+                    state.queue.computed(now(), self.ticket, None);
+                    state.queue.leave(now(), self.ticket);
+                });
                 self.send_head(200, content_type, forecast.cached.saturating_sub(forecast.sliced));
             }
             let is_last = data == b"[DONE]";
@@ -228,9 +259,9 @@ impl Job {
                     event = [b"data: ", &data[..], b"\n\n"].concat().into();
                 }
             }
-            self.send_body(event);
+            self.send_tokens(event);
             if is_last {
-                counts.inspect(|&counts| self.review(counts, forecast, took));
+                counts.and_then(|counts| self.review(counts, forecast));
                 // Reading to the end lets the connection be used again.
                 let _ = timeout(Duration::from_millis(100), events.body.frame()).await;
                 return Ok(());
@@ -245,30 +276,21 @@ impl Job {
             tracing::warn!(status, "the engine rejects the bridge; check --engine-key-file");
         }
         ensure!(is_clients_fault(status), "the engine answered {status}");
-        let body = read_whole(response.into_body()).await?;
-        self.bridge.metrics.client_errors.inc();
-        self.send_head(status, content_type, 0);
-        self.send_body(body);
+        self.reject(status, content_type, read_whole(response.into_body()).await?);
         Ok(())
     }
 
-    /// Returns the time that the engine spent on the prompt.
-    fn leave_queue(&self) -> Duration {
-        self.bridge.change(|state| {
-            let took = state.queue.computed(now(), self.ticket);
-            state.queue.leave(now(), self.ticket);
-            took.unwrap_or_default()
-        })
+    fn reject(&self, status: u16, content_type: String, body: Bytes) {
+        self.bridge.metrics.client_errors.inc();
+        self.send_head(status, content_type, 0);
+        self.router.send(self.id, Update::RelayBody(body));
     }
 
-    /// Sets the engine's account of a prompt against ours.
-    fn review(&self, engine: Counts, forecast: Forecast, took: Option<Duration>) {
+    /// Sets the engine's account of a prompt against ours. Returns its hits, if it counts them.
+    fn review(&self, engine: Counts, forecast: Forecast) -> Option<u32> {
         let ours = Counts { prompt: self.relay.prompt_tokens, cached: Some(forecast.cached) };
-        let hit = engine.cached.unwrap_or(forecast.cached);
         let mut state = self.bridge.state.lock();
-        if let Some(took) = took {
-            state.learn(engine.prompt.saturating_sub(hit), hit, forecast.cached, took);
-        }
+        let engine = Counts { cached: state.hits(engine.cached), ..engine };
         let before = state.alarm.raised();
         let cause = state.alarm.compare(ours, engine);
         self.bridge.metrics.compared(ours, engine, cause);
@@ -277,6 +299,7 @@ impl Job {
             Some(cause) => tracing::warn!("cache routing is not working: {cause}"),
             None => tracing::info!("routers and the engine agree on cache hits again"),
         }
+        engine.cached
     }
 
     fn send_head(&self, status: u16, content_type: String, cached: u32) {
@@ -286,20 +309,36 @@ impl Job {
         self.router.send(self.id, Update::RelayHead { status, content_type, sources });
     }
 
-    fn send_body(&self, bytes: Bytes) {
-        self.bridge.state.lock().heard(now());
+    fn send_tokens(&self, bytes: Bytes) {
+        self.bridge.state.lock().pulse.stepped(now());
         self.router.send(self.id, Update::RelayBody(bytes));
     }
 }
 
-/// Whether another engine would answer the same. The bridge's key is not the client's fault.
+impl Bridge {
+    /// Gives up on `work` at the deadline, or as soon as the engine is lost.
+    async fn before<T>(
+        &self,
+        deadline: Instant,
+        work: impl Future<Output = anyhow::Result<T>>,
+    ) -> anyhow::Result<T> {
+        tokio::select! {
+            biased;
+            result = timeout_at(deadline, work) => result.context("the engine was too slow")?,
+            () = self.engine_lost() => bail!("the engine stopped answering"),
+        }
+    }
+}
+
+/// Whether another engine would answer the same. The key, the path and the model are not the
+/// client's to get wrong here.
 fn is_clients_fault(status: u16) -> bool {
-    (400..500).contains(&status) && !matches!(status, 401 | 403 | 408 | 429)
+    (400..500).contains(&status) && !matches!(status, 401 | 403 | 404 | 408 | 429)
 }
 
 fn content_type(response: &Response<Incoming>) -> String {
     let value = response.headers().get(CONTENT_TYPE).and_then(|value| value.to_str().ok());
-    value.unwrap_or("application/json").to_owned()
+    value.unwrap_or(JSON).to_owned()
 }
 
 /// Cuts a stream into whole events, so that an error can always follow what has been relayed.

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use bytes::Bytes;
-use quillpath_core::mirror::{Batch, PROOF_LIFE, Verdict};
+use quillpath_core::mirror::{Batch, Verdict};
 use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use zeromq::{DealerSocket, Socket, SocketRecv, SocketSend, SubSocket, ZmqMessage};
 
 use super::Bridge;
@@ -17,8 +17,12 @@ const INTERVAL: Duration = Duration::from_millis(400);
 const PATIENCE: Duration = Duration::from_secs(1);
 /// A longer reply is applied as far as it has come, and the next probe goes on from there.
 const MAX_REPLY_BYTES: usize = 16 << 20;
-/// How long the engine may go without a scheduler step before it is given one.
-const IDLE: Duration = Duration::from_secs(2);
+/// How often credit and the engine's pulse are looked at.
+const TICK: Duration = Duration::from_millis(100);
+/// How long a health check or an idle request may take before another is sent.
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// Enough to time an engine by, and little of its cache.
+const TRIAL_TOKENS: u32 = 512;
 
 /// Lets the live stream and the probe tell each other of trouble.
 #[derive(Default)]
@@ -56,7 +60,11 @@ impl Bridge {
                     continue;
                 };
                 self.metrics.live_batches.inc();
-                if !self.change(|state| state.mirror.receive(&batch)) {
+                let is_in_turn = self.change(|state| {
+                    state.pulse.stepped(now());
+                    state.mirror.receive(&batch)
+                });
+                if !is_in_turn {
                     self.signals.gap.notify_one();
                 }
             }
@@ -78,7 +86,11 @@ impl Bridge {
             let verdict = self.change(|state| {
                 state.has_probed = true;
                 let (batches, is_whole) = reply.ok()?;
-                Some(state.mirror.replayed(probe, &batches, is_whole))
+                let verdict = state.mirror.replayed(probe, &batches, is_whole);
+                if matches!(verdict, Verdict::Current { recovered: 1.. }) {
+                    state.pulse.stepped(now());
+                }
+                Some(verdict)
             });
             match verdict {
                 None => {}
@@ -123,37 +135,65 @@ impl Bridge {
     }
 
     pub(super) async fn check_health(&self) {
+        let (mut was_healthy, mut has_warned) = (false, false);
         loop {
-            let asked = now();
-            if let Ok(Ok(())) = timeout(PROOF_LIFE, self.engine.check_health()).await {
-                self.state.lock().alive = Some(asked);
+            // SGLang takes a second over each check, so the pause counts from its start.
+            let next = Instant::now() + INTERVAL;
+            let check = async {
+                // An engine that comes back may have another model.
+                if !was_healthy {
+                    let card = self.engine.card(Some(&self.model.name)).await?;
+                    self.state.lock().max_model_len = card.max_model_len;
+                }
+                self.engine.check_health().await
+            };
+            let result = timeout(CALL_TIMEOUT, check).await;
+            was_healthy = matches!(result, Ok(Ok(())));
+            if let Ok(result) = result {
+                if let (Err(error), false) = (&result, has_warned) {
+                    tracing::warn!("the engine takes no requests: {error:#}");
+                }
+                has_warned = result.is_err();
+                self.state.lock().pulse.checked(now(), result.is_ok());
                 self.refresh();
             }
-            sleep(INTERVAL).await;
+            sleep_until(next).await;
         }
     }
 
     /// Ends credit on time even when every probe hangs.
     pub(super) async fn keep_time(&self) {
         loop {
-            sleep(Duration::from_millis(100)).await;
+            sleep(TICK).await;
             self.refresh();
         }
     }
 
-    /// vLLM publishes only after a scheduler step, so an idle one withholds the news that its
-    /// cache was reset. A request of one token makes it take a step.
+    /// Has an idle scheduler take a step, with a request of one token. That proves it alive, and
+    /// makes it publish a reset of its cache. Now and then the request is longer, to time it.
     pub(super) async fn stir(&self) {
         loop {
-            sleep(INTERVAL).await;
-            let is_due = {
-                let state = self.state.lock();
-                state.mirror.credited_blocks() > 0 && now() - state.last_step > IDLE
-            };
-            if is_due {
-                let _ = timeout(IDLE, self.engine.prefill(&self.model.name, None, &[0])).await;
-                self.state.lock().last_step = now();
+            sleep(TICK).await;
+            if !self.state.lock().pulse.is_idle(now()) {
+                continue;
             }
+            let is_up = *self.is_up.borrow();
+            let is_trial = is_up && self.state.lock().queue.begin_trial(now());
+            let prompt = match is_trial {
+                true => (0..TRIAL_TOKENS).map(|_| fastrand::u32(..256)).collect(),
+                false => vec![0],
+            };
+            let (sent, step) = (now(), self.engine.prefill(&self.model.name, None, &prompt));
+            if !matches!(timeout(CALL_TIMEOUT, step).await, Ok(Ok(_))) {
+                sleep(INTERVAL).await;
+                continue;
+            }
+            self.change(|state| {
+                state.pulse.stepped(now());
+                if is_trial {
+                    state.queue.end_trial(TRIAL_TOKENS, now() - sent);
+                }
+            });
         }
     }
 }

@@ -105,11 +105,76 @@ async fn credit_agrees_with_every_hit_of_a_recorded_vllm() {
 async fn an_idle_engine_is_made_to_publish_a_withheld_reset() {
     let mut rig = Rig::start(&[]).await;
     rig.store(1).await;
+    let (trial, respond) = rig.call().await;
+    assert_eq!(trial["prompt"].as_array().unwrap().len(), 512);
+    respond.send(answer(512, 0)).unwrap();
     let (request, respond) = rig.call().await;
     assert_eq!(request, json!({"model": "m", "prompt": [0], "max_tokens": 1}));
     rig.stream.publish(batch(json!({"type": "AllBlocksCleared"}))).await;
     respond.send(answer(1, 0)).unwrap();
     rig.expect_credit(1, 0).await;
+}
+
+#[tokio::test]
+async fn a_hung_scheduler_behind_a_healthy_server_loses_its_credit_and_its_requests() {
+    let mut rig = Rig::start(&[]).await;
+    rig.store(1).await;
+    rig.relay(&open(), &json!({"max_tokens": 1000}), 10, 0);
+    let _unanswered = (rig.call().await, rig.call().await);
+    rig.expect_credit(1, 0).await;
+    assert_eq!(rig.update().await, Update::Failed);
+    eventually("routers hear of it", async || !rig.takes_jobs()).await;
+}
+
+#[tokio::test]
+async fn an_engine_that_returns_with_another_model_gets_no_requests() {
+    let rig = Rig::start(QUIET).await;
+    *rig.is_healthy.lock() = false;
+    eventually("it is out", async || !rig.takes_jobs()).await;
+    *rig.card.lock() = json!({"id": "other"});
+    *rig.is_healthy.lock() = true;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert!(!rig.takes_jobs());
+    *rig.card.lock() = json!({"id": "m"});
+    eventually("it is back", async || rig.takes_jobs()).await;
+}
+
+#[tokio::test]
+async fn a_stream_that_has_begun_outlives_a_pause_of_its_engine() {
+    let mut rig = Rig::start(QUIET).await;
+    rig.relay(&open(), &json!({"stream": true}), 10, 0);
+    let (write, response) = stream();
+    rig.call().await.1.send(response).unwrap();
+    write.send("data: 1\n\n").unwrap();
+    *rig.is_healthy.lock() = false;
+    eventually("it is lost", async || rig.metrics().await.contains("engine_up 0")).await;
+    write.send("data: [DONE]\n\n").unwrap();
+    let relayed = "data: 1\n\ndata: [DONE]\n\n".to_owned();
+    assert_eq!(rig.response().await, (Some(200), relayed, Update::RelayEnd));
+}
+
+#[tokio::test]
+async fn an_answer_that_the_engine_aborts_does_not_look_whole() {
+    let mut rig = Rig::start(QUIET).await;
+    let aborted = r#"{"choices":[{"text":"a","finish_reason":"abort"}]}"#;
+    let events = format!("data: 1\n\ndata: {aborted}\n\ndata: [DONE]\n\n");
+    for (stream, body, status, relayed) in
+        [(true, events, Some(200), "data: 1\n\n"), (false, aborted.to_owned(), None, "")]
+    {
+        rig.relay(&open(), &json!({"stream": stream}), 10, 0);
+        rig.call().await.1.send(body.into_response()).unwrap();
+        assert_eq!(rig.response().await, (status, relayed.to_owned(), Update::Failed));
+    }
+}
+
+#[tokio::test]
+async fn bad_requests_are_rejected_with_no_retry_and_no_slices() {
+    let mut rig = Rig::start(QUIET).await;
+    rig.relay_bytes(&open(), b"{\"novel\":\"\xff\"}"[..].into(), 10, 0);
+    assert!(matches!(rig.response().await, (Some(400), _, Update::RelayEnd)));
+    rig.relay(&open(), &json!({"name": "too long"}), 50_000, 0);
+    assert_eq!(rig.call().await.0["name"], "too long");
+    assert!(!rig.has_update());
 }
 
 #[tokio::test]
@@ -194,6 +259,7 @@ async fn a_clients_error_is_relayed_and_an_engines_error_fails_the_job() {
     for (status, body, expected) in [
         (400, "too long", (Some(400), "too long", Update::RelayEnd)),
         (200, in_stream, (Some(400), "{\"error\":{\"code\":400}}", Update::RelayEnd)),
+        (404, "no such model", (None, "", Update::Failed)),
         (500, "broken", (None, "", Update::Failed)),
     ] {
         rig.relay(&open(), &json!({"stream": true}), 10, 0);
@@ -218,10 +284,6 @@ async fn a_cancelled_request_is_withdrawn_from_the_engine_and_frees_the_queue() 
 #[tokio::test]
 async fn a_hit_passes_a_cold_prompt_whose_usage_stays_true() {
     let mut rig = Rig::start(QUIET).await;
-    rig.relay(&open(), &json!({}), 10, 0);
-    rig.call().await.1.send(answer(10, 0)).unwrap();
-    rig.response().await;
-
     let cold = rig.relay(&open(), &json!({"name": "cold"}), 20_000, 0);
     assert_eq!(rig.update().await, Update::NeedTokens);
     rig.order(cold, Order::Tokens(vec![7; 20_000]));
@@ -252,5 +314,18 @@ async fn a_wrong_template_raises_the_alarm() {
         rig.response().await;
     }
     let raised = "quillpath_bridge_mismatch_alarm{cause=\"prompt_length\"} 1";
+    eventually("the alarm is raised", async || rig.metrics().await.contains(raised)).await;
+}
+
+#[tokio::test]
+async fn misses_raise_the_alarm_on_an_engine_that_leaves_out_a_count_of_zero() {
+    let mut rig = Rig::start(QUIET).await;
+    let uncounted = || Json(json!({"usage": {"prompt_tokens": 1000}})).into_response();
+    for response in [answer(1000, 992)].into_iter().chain((0..8).map(|_| uncounted())) {
+        rig.relay(&open(), &json!({}), 1000, 992);
+        rig.call().await.1.send(response).unwrap();
+        rig.response().await;
+    }
+    let raised = "quillpath_bridge_mismatch_alarm{cause=\"missed_hits\"} 1";
     eventually("the alarm is raised", async || rig.metrics().await.contains(raised)).await;
 }

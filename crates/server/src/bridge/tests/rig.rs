@@ -168,6 +168,8 @@ pub type Call = (Value, oneshot::Sender<Response>);
 pub struct Rig {
     pub stream: Stream,
     pub is_healthy: Arc<Mutex<bool>>,
+    /// The one model that the engine lists.
+    pub card: Arc<Mutex<Value>>,
     calls: mpsc::UnboundedReceiver<Call>,
     updates: mpsc::UnboundedReceiver<Update>,
     directory: Arc<Directory>,
@@ -187,6 +189,8 @@ impl Rig {
         let is_healthy = Arc::new(Mutex::new(true));
         let health = is_healthy.clone();
         let health = async move || if *health.lock() { StatusCode::OK } else { StatusCode::GONE };
+        let card = Arc::new(Mutex::new(json!({"id": "m", "max_model_len": 40_000})));
+        let listed = card.clone();
         let complete = post(async move |Json(body): Json<Value>| {
             let (respond, response) = oneshot::channel();
             call.send((body, respond)).unwrap();
@@ -194,7 +198,7 @@ impl Rig {
         });
         let app = Router::new()
             .route("/health", get(health))
-            .route("/v1/models", get(async || Json(json!({"data": [{"id": "m"}]}))))
+            .route("/v1/models", get(async move || Json(json!({"data": [*listed.lock()]}))))
             .route("/v1/completions", complete);
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
@@ -225,6 +229,7 @@ impl Rig {
         let rig = Self {
             stream,
             is_healthy,
+            card,
             calls,
             updates,
             directory,
@@ -257,12 +262,22 @@ impl Rig {
         tokens: usize,
         cached: usize,
     ) -> JobId {
+        self.relay_bytes(namespace, body.to_string().into(), tokens, cached)
+    }
+
+    pub fn relay_bytes(
+        &self,
+        namespace: &Namespace,
+        body: Bytes,
+        tokens: usize,
+        cached: usize,
+    ) -> JobId {
         let patience = Duration::from_secs(9);
         let relay = Relay {
             namespace: namespace.clone(),
             path: "/v1/completions".into(),
             headers: Vec::new(),
-            body: body.to_string().into(),
+            body,
             prompt_tokens: tokens as u32,
             expected_cached: cached as u32,
             marks: Vec::new(),

@@ -1,3 +1,5 @@
+mod queue;
+
 use std::collections::HashSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
@@ -6,7 +8,6 @@ use rmpv::Value;
 
 use super::*;
 use crate::index::{Index, Slot};
-use crate::wire::Terms;
 use crate::{BLOCK_TOKENS, BlockKey};
 
 fn model() -> ModelSpec {
@@ -129,11 +130,28 @@ fn a_hit_announced_again_is_not_a_second_copy() {
 }
 
 #[test]
+fn a_prompt_computed_again_from_its_root_regains_credit_once_it_is_built_on() {
+    let (mut rig, prompt) = (Rig::new(), tokens(64));
+    rig.publish(stored(&[1, 2], None, &prompt[..32]));
+    rig.publish(stored(&[3], Some(2), &prompt[32..48]));
+    rig.publish(stored(&[1, 2], None, &prompt[..32]));
+    rig.publish(removed(&[2, 1]));
+    assert_eq!(rig.credit(&prompt), 0);
+    rig.publish(stored(&[4], Some(3), &prompt[48..]));
+    assert_eq!(rig.credit(&prompt), 64);
+    rig.publish(removed(&[4, 3, 2, 1]));
+    rig.publish(stored(&[3], Some(2), &prompt[32..48]));
+    assert_eq!(rig.credit(&prompt), 0);
+}
+
+#[test]
 fn eviction_from_one_tier_leaves_the_other_and_unknown_tiers_earn_nothing() {
     let (mut rig, prompt) = (Rig::new(), tokens(16));
     rig.publish(stored(&[1], None, &prompt));
     rig.publish(with(stored(&[1], None, &[]), "medium", "CPU"));
-    rig.publish(with(stored(&[1], None, &prompt), "medium", "TAPE"));
+    for medium in ["TAPE", "cpu", "CPU"] {
+        rig.publish(with(stored(&[1], None, &prompt), "medium", medium));
+    }
     rig.publish(removed(&[1]));
     assert_eq!(rig.credit(&prompt), 16);
     rig.publish(with(removed(&[1]), "medium", "CPU"));
@@ -165,6 +183,31 @@ fn array_events_signed_hashes_and_digests_are_read() {
     rig.mirror.salt(&Namespace::new("acme", ""));
     rig.publish(array(list(&[-5]), Value::Nil, &prompt[..16]));
     assert_eq!(rig.credit(&prompt), 0);
+}
+
+#[test]
+fn a_restarted_bridge_credits_no_past_chain_whose_salt_is_not_reported() {
+    let (mut rig, prompt) = (Rig::new(), tokens(16));
+    let fields = ["BlockStored".into(), list(&[1]), Value::Nil, list(&prompt), 16.into()];
+    rig.mirror.salt(&Namespace::new("acme", ""));
+    rig.publish(Value::Array(fields.into()));
+    rig.mirror = Mirror::new(model(), 2);
+    assert_eq!(rig.probe(), Verdict::Current { recovered: 1 });
+    assert_eq!(rig.credit(&prompt), 0);
+}
+
+#[test]
+fn a_salt_that_vllm_would_reject_is_spelt_as_a_hash() {
+    let (mut rig, prompt) = (Rig::new(), tokens(16));
+    for (hash, own) in [(1, "team/repo".to_owned()), (3, "x".repeat(129))] {
+        let open = Namespace::new("default", &own);
+        rig.publish(salted(stored(&[hash], None, &prompt), &own));
+        assert_eq!(rig.credit_in(&open, &prompt), 0);
+        let salt = rig.mirror.salt(&open).unwrap();
+        assert!(salt.len() <= 128 && !salt.contains('/'));
+        rig.publish(salted(stored(&[hash + 1], None, &prompt), &salt));
+        assert_eq!(rig.credit_in(&open, &prompt), 16);
+    }
 }
 
 #[test]
@@ -325,82 +368,6 @@ proptest! {
     }
 }
 
-fn admit(queue: &mut Queue, now: u64, uncached: u32, max_wait_ms: u64) -> Option<Ticket> {
-    let terms = Terms { max_wait: Duration::from_millis(max_wait_ms), ..Terms::default() };
-    let entry = Entry { prompt_tokens: uncached, cached: 0, marks: vec![], body_bytes: 0, terms };
-    queue.admit(at(now), entry).inspect(|&ticket| queue.ready(ticket, queue.is_long(uncached)))
-}
-
-fn next(queue: &mut Queue, now: u64) -> Option<(Ticket, Turn)> {
-    queue.next_turn(at(now), |_| false)
-}
-
-#[test]
-fn hits_pass_between_the_slices_of_a_cold_prompt() {
-    let mut queue = Queue::default();
-    let cold = admit(&mut queue, 0, 30_000, 9000).unwrap();
-    let later = admit(&mut queue, 1, 30_000, 9000).unwrap();
-    assert_eq!(next(&mut queue, 1), Some((cold, Turn::Slice { cached: 0, to: 1024 })));
-    assert_eq!(next(&mut queue, 1), None);
-    let hit = admit(&mut queue, 2, 100, 200).unwrap();
-    assert_eq!(next(&mut queue, 2), Some((hit, Turn::Whole { cached: 0 })));
-    queue.computed(at(100), cold);
-    assert_eq!(next(&mut queue, 100), Some((cold, Turn::Slice { cached: 1024, to: 2048 })));
-    queue.leave(at(200), cold);
-    assert_eq!(next(&mut queue, 200).unwrap().0, later);
-}
-
-#[test]
-fn a_crowd_on_one_cold_prefix_counts_as_one_cold_prompt() {
-    let mut queue = Queue::default();
-    let terms = Terms { max_wait: Duration::from_secs(6), ..Terms::default() };
-    for _ in 0..20 {
-        let marks = (0..30).map(Hint).collect();
-        let entry = Entry { prompt_tokens: 30_820, cached: 0, marks, body_bytes: 0, terms };
-        queue.admit(at(0), entry).unwrap();
-    }
-    assert_eq!(queue.load(at(0)).backlog.iter().sum::<u32>(), 30_720 + 20 * 100);
-}
-
-#[test]
-fn a_cold_prompt_that_has_waited_is_passed_no_more() {
-    let mut queue = Queue::default();
-    let cold = admit(&mut queue, 0, 10_000, 9000).unwrap();
-    assert_eq!(admit(&mut queue, 5000, 100, 500), None);
-    admit(&mut queue, 5000, 100, 2000).unwrap();
-    assert_eq!(next(&mut queue, 5000).unwrap().0, cold);
-}
-
-#[test]
-fn the_engines_speed_is_learnt_and_decides_refusals() {
-    let mut queue = Queue::default();
-    let first = admit(&mut queue, 0, 2000, 0).unwrap();
-    next(&mut queue, 0);
-    let took = queue.computed(at(2000), first).unwrap();
-    queue.learn(2000, took);
-    queue.leave(at(2000), first);
-    assert!((1000.0..1100.0).contains(&queue.load(at(2000)).paces.compute));
-    admit(&mut queue, 2000, 4000, 0).unwrap();
-    assert_eq!(admit(&mut queue, 2000, 4000, 3000), None);
-}
-
-#[test]
-fn a_prompt_that_was_given_up_on_shows_that_the_engine_is_slow() {
-    let mut queue = Queue::default();
-    let late = admit(&mut queue, 0, 2000, 0).unwrap();
-    next(&mut queue, 0);
-    queue.leave(at(9000), late);
-    assert!(queue.time_for(2000) > Duration::from_secs(8));
-}
-
-#[test]
-fn an_engine_that_routers_avoid_comes_to_look_worth_another_try() {
-    let mut queue = Queue::default();
-    assert!(queue.load(at(0)).paces.compute > 10.0 * queue.speed());
-    queue.learn(2000, Duration::from_secs(2));
-    assert!(queue.load(at(10_000)).paces.compute > 2.0 * queue.load(at(0)).paces.compute);
-}
-
 #[test]
 fn the_alarm_names_a_lasting_disagreement_and_clears() {
     let counts = |prompt, cached| Counts { prompt, cached: Some(cached) };
@@ -418,4 +385,26 @@ fn the_alarm_names_a_lasting_disagreement_and_clears() {
         (0..16).for_each(|_| assert_eq!(alarm.compare(counts(256, 256), counts(256, 224)), None));
         assert_eq!(alarm.raised(), None);
     }
+}
+
+#[test]
+fn health_checks_that_each_take_a_second_leave_no_gap() {
+    let mut pulse = Pulse::new(at(0), false);
+    for answered in (1000..10_000).step_by(1001) {
+        pulse.checked(at(answered), true);
+        assert!(pulse.is_alive(at(answered + 1001), Duration::ZERO));
+    }
+    assert!(!pulse.is_alive(at(12_000), Duration::ZERO));
+}
+
+#[test]
+fn a_silent_scheduler_loses_its_credit_and_then_its_requests_unless_it_has_long_work() {
+    let mut pulse = Pulse::new(at(0), true);
+    pulse.checked(at(2000), true);
+    assert!(!pulse.has_published(at(2000)) && pulse.is_alive(at(2000), Duration::ZERO));
+    pulse.checked(at(4000), true);
+    assert!(!pulse.is_alive(at(4000), Duration::ZERO));
+    assert!(pulse.is_alive(at(4000), Duration::from_secs(1)));
+    pulse.stepped(at(4000));
+    assert!(pulse.has_published(at(4000)) && pulse.is_alive(at(4000), Duration::ZERO));
 }
