@@ -3,7 +3,7 @@
 ## The problem
 
 Offered five times its rate, the fleet should still answer 90% of it, spare the tenants who did not cause
-the overload, and be back within 2 s. This took eight attempts. Each failure was found by the simulator or
+the overload, and be back within 2 s. This took eight attempts and then a new design. Each failure was found by the simulator or
 by the independent fault harness, and none by reasoning.
 
 What makes it hard is that a refusal has a future. A refused cold prefix comes back with every later
@@ -24,7 +24,7 @@ Simulated: 24 workers that sustain about 780 requests/s. Harness: real processes
 | 7. What held-back jobs suffer keeps shares in force only above 1.15× the fleet | Before this, shares latched at 90% load: the largest tenant's own deferrals renewed the pressure |
 | 8. No shares at all below 1.15×; a refusal counts for up to 8,192 tokens | Under 7, one long wait after a worker's death still put shares in force, and the harness saw 15 refusals with room. Now 0 or 1 in three runs. Shares no longer lapse in a flood: the others' p99 fell from 2.3 s to 0.3 s |
 
-At 503c230 the simulator gives 925/s at 2× and 980/s at 5×. That is more than
+At 503c230 the simulator gave 925/s at 2× and 980/s at 5×. That is more than
 the sustained rate because cheap requests are preferred.
 
 ## Wrong guesses
@@ -34,16 +34,57 @@ the sustained rate because cheap requests are preferred.
 - That a reserve of a quarter was free. Ordinary load is above three quarters, so the reserve must apply
   only to whoever causes an overload.
 
+## A beginning and an end
+
+After rule 8, one quick fault run in ten to thirty still refused 20 to 30 requests while there was room, just after a router died.
+Two fixes had been aimed at that death: workers forget a router when its link closes, and short jobs needed 1.75×.
+
+**The diagnosis was wrong.** With the record kept, the refusals began 2.5 s *before* the router died, and all were
+the flooder's. Its flood had ended 7 s earlier. Its five-second average was still high, the test for "has backed off"
+compared against that same falling average and so lapsed, and its own deferrals renewed the pressure. The router's death
+merely came next in the plan. The simulator showed the same as soon as it could replay the harness's traffic as a trace.
+
+Every rule so far had patched one average. Now an overload is a state with an entry and an exit (b4d92f2):
+
+- It begins when a virtual queue of all demand reaches 3 s and a real job must wait long.
+- It ends by a cumulative sum test, halfway between the overload's mean demand and the fleet's pace. All use is then forgotten.
+- A router's part of the fleet is measured, from what workers say they have taken, and never less than an equal part.
+- A refused cold prefix counts once, by its chunks' marks. That replaced the cap of 8,192 tokens.
+
+Simulated. *After* is the most refusals in the 80 s from 7 s after a fivefold flood of the harness's traffic, with a tenth of
+the workers killed, over 4 seeds on 20 workers and 24 on 8. The floods are of unique prompts on 24 workers, over 3 seeds, and
+the figures are the other tenants'. The base rates of 650 and 400 a second are 80% and 50% of the ceiling.
+
+| Step | After: 20 workers, 8 | 650/s: refused, cold p90 | 400/s, 16 routers: refused | All tenants at 5×, answered/s |
+|---|---|---|--:|--:|
+| Rule 8, as released | 120, 4 | 96, 6.3 s | 14 | 985 |
+| Entry and exit, with a fixed 2 s of evidence | 0, 1 | 254, 5.6 s | 98 | 930 |
+| Evidence in proportion to the variance; spare all tenants that fit the fleet together | 0, 1 | 10, 5.5 s | 47 | 743 |
+| Enter at 2 s instead | 0, **110** | 1, 4.5 s | 54 | 744 |
+| Back to 3 s; spare the others only if they all fit; defer the culprit's earlier jobs | 0, 7 | 0, 3.6 s | 7 | 929 |
+| Deferred jobs do not age during the overload | 0, 4 | 0, 0.9 s | 0.3 | 958 |
+| **Shipped: the same, with half of the fleet shared out** | 0, 2 | 0, 0.9 s | 2 | 974 |
+
+On real processes, 40 quick fault runs refused 0 or 1 requests with room, where 1 of 30 had refused 31. Goodput at 5× rose
+from 1.17 to 1.28 times the sustained rate, to 1.21 to 1.37.
+
+What the steps taught:
+
+- A fixed threshold for leaving was wrong for floods of long prompts. With 16 routers, each sees two or three jobs a second, and
+  chance ended the overload again and again.
+- Entering earlier cannot protect the others: it only trades their refusals for false alarms. Their refusals came from the
+  flood's first three seconds, which were already queued. Deferring those after the fact costs nothing when the alarm is right.
+- I expected ageing to be harmless for deferred jobs. It was most of the other tenants' wait. The price of removing it is that
+  some of the culprit's jobs are refused late, at the deadline, and 1 to 3% of the fleet's work is lost with them.
+
 ## Limits
 
-- An open-loop trace that goes on as if refused turns had been answered leaves a debt. After a minute at 5×,
-  steady traffic at 90% needed over two minutes to rebuild its working set, with refusals throughout.
-- A flood of only 1.2× hovers at the threshold. The others are hardly refused, but wait about 3 s at p90.
-- Each router sees only its own traffic, and assumes that routers share the fleet equally. Workers at first counted
-  a dead router for ten more seconds, so the survivor took its clients for an overload: 68 refusals in one quick
-  fault run of six. They now forget it when its link closes. That was not enough: three runs of ten still refused
-  about 40 hits, as the resent requests pushed a busy router just past 1.15×. Short jobs now need 1.75×, so a smaller
-  flood of short prompts is not held to its share. A lopsided load balancer would still have that effect.
+- An open-loop trace that goes on as if refused turns had been answered leaves a debt. Under rule 8, after a minute at 5×,
+  steady traffic at 90% needed over two minutes to rebuild its working set, with refusals throughout. The debt is real work.
+- A flood of only 1.25× takes 12 s to build its 3 s, and then comes and goes. The others wait 0.9 s at p90 (2.3 s under
+  rule 8), and 3.7 s at p99.
+- When twelve tenants double their traffic together, the simulator answers 0.87 to 1.01 times the sustained rate. At 5× it is 1.3 to 1.5,
+  because more of what is offered is cheap.
 
 ## A router that stood still
 
@@ -52,7 +93,8 @@ also blamed its workers for the silence. `Stalls` ages those requests by the sta
 restarted a begun stream's patience, and the fault simulation found 2 schedules in 30,000 where that made a
 wait of 10.8 s. The deadline now moves by the stall's length.
 
-## Still open
+## Unstreamed answers
 
-With ten quick fault runs side by side, one still refused 20 requests in the two seconds after a router died while a
-worker was down. The other nine refused 0 or 1. The likely cause is the tight limit on long jobs above 1.15×.
+Each token restarted a request's patience, although an unstreamed client sees nothing. The independent check saw a refusal after
+12.9 s, and an answer after 15.8 s. Such an answer's waits for workers now share one patience. Decoding is left out, or a long
+answer could never finish, and each attempt gets half a second for its next token whatever is left.
