@@ -176,7 +176,7 @@ def check_wait(record: Record, request: Row, attempt: Row, verdict: Verdict) -> 
         waits = {"refusal": first - sent}
     faults = record.faults_between(sent, ended)
     if not request["stream"]:
-        # Nothing shows until the last token, so one wait cannot be told from two.
+        # Nothing shows until the last token, so all its waits count as one.
         decoding = request["max_tokens"] / record.setup["decode"] if record.setup["decode"] else 0
         if record.setup["bridged"]:
             decoding = request["max_tokens"] * BRIDGED_SECONDS_PER_TOKEN
@@ -189,8 +189,5 @@ def check_wait(record: Record, request: Row, attempt: Row, verdict: Verdict) -> 
         aside += length(request["segments"]) / (COMPUTE_PACE * speed)
     for name, wait in waits.items():
         verdict.worst(f"wait_{name}_s", wait - aside)
-        could_be_two = not request["stream"] and request["max_tokens"] > 1
-        could_be_two &= bool(record.setup["decode"]) and not record.setup["bridged"]
-        has_failed = not record.knows_faults or any(fault.effect for fault in faults)
-        if wait - aside > WAIT_LIMIT * (2 if could_be_two and has_failed else 1):
+        if wait - aside > WAIT_LIMIT:
             verdict.breach("waits", f"{name} took {wait:.2f} s, sent {record.when(sent)}")
