@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use http_body_util::{BodyExt, Full, Limited};
-use hyper::header::{AUTHORIZATION, HeaderValue};
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
 use hyper::{Method, Request};
 use hyper_util::client::legacy::Client;
 use hyper_util::rt::TokioExecutor;
@@ -49,7 +49,8 @@ impl AdminClient {
         body: &str,
     ) -> anyhow::Result<Bytes> {
         let url = format!("{}{path}", admin.trim_end_matches('/'));
-        let mut request = Request::builder().method(&method).uri(&url);
+        let mut request =
+            Request::builder().method(&method).uri(&url).header(CONTENT_TYPE, "application/json");
         if let Some(authorization) = &self.authorization {
             request = request.header(AUTHORIZATION, authorization);
         }
@@ -98,5 +99,24 @@ impl Workers {
         let calls =
             self.admins.iter().map(|admin| self.client.call(method.clone(), admin, path, body));
         stream::iter(calls).buffer_unordered(AT_ONCE).collect().await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::Json;
+    use axum::routing::post;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_worker_that_takes_only_labelled_json_is_sped_up() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let admins = vec![format!("http://{}", listener.local_addr().unwrap())];
+        let hook = post(async |_: Json<serde_json::Value>| ());
+        let routes = axum::Router::new().route("/test/speed", hook);
+        tokio::spawn(async { axum::serve(listener, routes).await });
+        let workers = Workers { client: AdminClient::new(None).unwrap(), admins };
+        assert_eq!(workers.set_speed(50.0).await, 1);
     }
 }
