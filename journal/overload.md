@@ -83,6 +83,8 @@ What the steps taught:
   steady traffic at 90% needed over two minutes to rebuild its working set, with refusals throughout. The debt is real work.
 - A flood of only 1.25× takes 12 s to build its 3 s, and then comes and goes. The others wait 0.9 s at p90 (2.3 s under
   rule 8), and 3.7 s at p99.
+  Keeping part of the debt after a small overload, or a lower bar for staying in it, hardly changed that: most of the wait
+  comes before the first alarm.
 - When twelve tenants double their traffic together, the simulator answers 0.87 to 1.01 times the sustained rate. At 5× it is 1.3 to 1.5,
   because more of what is offered is cheap.
 
