@@ -1,7 +1,6 @@
 //! The body of a completion, chat or tokenize request.
 
 use std::fmt;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use minijinja::Value;
@@ -29,7 +28,6 @@ pub enum Kind {
 }
 
 /// A request whose fields are valid. Fields that do not affect an answer are ignored.
-#[derive(Clone)]
 pub struct Body {
     pub model: Option<String>,
     pub stream: bool,
@@ -55,12 +53,11 @@ pub struct StreamOptions {
     pub continuous_usage_stats: bool,
 }
 
-#[derive(Clone)]
 pub(crate) enum Input {
     Text(Text),
-    Ids(Arc<[u32]>),
+    Ids(Vec<u32>),
     UnreadIds(UnreadIds),
-    Chat(Arc<Chat>),
+    Chat(Box<Chat>),
 }
 
 #[derive(Deserialize)]
@@ -94,8 +91,15 @@ enum Stop {
 }
 
 impl Body {
-    /// Parsing a body longer than this would hold up the other requests of an I/O thread.
-    pub const HEAVY_BYTES: usize = 640 * 1024;
+    /// Whether parsing a body and beginning its prompt would take over about 1 ms, and so hold up
+    /// the other requests of an I/O thread.
+    pub fn is_heavy(json: &[u8]) -> bool {
+        const HEAVY_BYTES: usize = 1536 * 1024;
+        // Parsing and rendering a field takes about as long as reading this many bytes of text.
+        const FIELD_BYTES: usize = 512;
+        let Some(spare) = HEAVY_BYTES.checked_sub(json.len()) else { return true };
+        memchr::memmem::find_iter(json, br#"":"#).nth(spare / FIELD_BYTES).is_some()
+    }
 
     /// A fault inside a list of token ids may be found only when the prompt is encoded.
     pub fn parse(kind: Kind, bytes: Bytes) -> Result<Self, BadRequest> {
@@ -125,17 +129,6 @@ impl Body {
             input,
             bytes,
         })
-    }
-
-    /// Whether beginning its prompt would hold up the other requests of an I/O thread.
-    pub fn is_heavy(&self) -> bool {
-        // Rendering a message takes about as long as hashing this many bytes.
-        const MESSAGE_BYTES: usize = 1024;
-        let messages = match &self.input {
-            Input::Chat(chat) => chat.messages.len() + 4 * chat.tools.as_ref().map_or(0, Vec::len),
-            _ => 0,
-        };
-        self.bytes.len() + messages * MESSAGE_BYTES > Self::HEAVY_BYTES
     }
 }
 
@@ -322,6 +315,6 @@ impl<'de> Visitor<'de> for ItemVisitor {
                 }
             }
         }
-        Ok(Item::Prompt(Input::Ids(ids.into())))
+        Ok(Item::Prompt(Input::Ids(ids)))
     }
 }

@@ -49,17 +49,17 @@ impl Offload {
         tenant: &Tenant,
         since: Instant,
         is_heavy: bool,
-        work: impl FnOnce() -> Result<T, BadRequest> + Send + 'static,
+        work: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
     ) -> Result<T, ApiError> {
         if !is_heavy {
-            return Ok(work()?);
+            return work();
         }
         let turn = self.turn(tenant, since).await?;
         let done = tokio::task::spawn_blocking(move || {
             let _turn = turn;
             work()
         });
-        Ok(done.await.map_err(|_| ApiError::unavailable("the router is stopping"))??)
+        done.await.map_err(|_| ApiError::unavailable("the router is stopping"))?
     }
 
     /// Repeats `step` in place until it returns false, and serves the sockets in between.

@@ -11,7 +11,7 @@ use percent_encoding::percent_decode_str;
 use quillpath_core::model::ModelSpec;
 use quillpath_core::wire::TokenSources;
 use quillpath_core::{MAX_PROMPT_TOKENS, Namespace, Tenant};
-use quillpath_prompt::{Body, Kind, Prompt, StreamOptions};
+use quillpath_prompt::{Body, Kind, Pending, Prompt, StreamOptions};
 use serde_json::json;
 use tokio::time::Instant;
 
@@ -37,6 +37,16 @@ pub struct Service<B> {
     pub api: Arc<Api>,
     pub backend: Arc<B>,
     pub observer: Arc<dyn Observer>,
+}
+
+impl<B> Clone for Service<B> {
+    fn clone(&self) -> Self {
+        Self {
+            api: self.api.clone(),
+            backend: self.backend.clone(),
+            observer: self.observer.clone(),
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -124,6 +134,18 @@ fn wrong_method(allowed: &Method) -> Response<Reply> {
     response
 }
 
+/// What is kept of a request's body, besides its prompt.
+struct Begun {
+    model: Arc<ModelSpec>,
+    namespace: Namespace,
+    max_tokens: u32,
+    stop: Vec<String>,
+    /// `None` if the answer is not streamed.
+    stream: Option<StreamOptions>,
+    /// Empty unless an engine needs it.
+    body: Bytes,
+}
+
 /// A request that is ready for a backend, and what its response will need.
 struct Prepared {
     request: Request,
@@ -157,27 +179,14 @@ impl<B: Backend> Service<B> {
     async fn tokenize(&self, head: &Head, body: Incoming) -> Result<Response<Reply>, ApiError> {
         let tenant = head.tenant()?;
         let (bytes, _room) = self.api.intake.read(tenant, body).await?;
-        let since = Instant::now();
-        let body = self.parse(tenant, since, Kind::Tokenize, bytes).await?;
-        let tokenizer =
-            self.api.encoder(&self.model(body.model.as_deref())?.name).tokenizer().clone();
-        let is_heavy = body.bytes.len() > LIGHT_TOKENIZE_BYTES;
+        let (service, is_heavy) = (self.clone(), bytes.len() > LIGHT_TOKENIZE_BYTES);
         let work = move || {
-            let tokens = tokenizer.encode(&body)?;
+            let body = Body::parse(Kind::Tokenize, bytes)?;
+            let model = service.model(body.model.as_deref())?;
+            let tokens = service.api.encoder(&model.name).tokenizer().encode(&body)?;
             Ok(super::format::token_list(&tokens))
         };
-        self.api.tokenisers.run(tenant, since, is_heavy, work).await.map(reply::json)
-    }
-
-    async fn parse(
-        &self,
-        tenant: &Tenant,
-        since: Instant,
-        kind: Kind,
-        bytes: Bytes,
-    ) -> Result<Body, ApiError> {
-        let is_heavy = bytes.len() > Body::HEAVY_BYTES;
-        self.api.readers.run(tenant, since, is_heavy, move || Body::parse(kind, bytes)).await
+        self.api.tokenisers.run(tenant, Instant::now(), is_heavy, work).await.map(reply::json)
     }
 
     fn model(&self, name: Option<&str>) -> Result<Arc<ModelSpec>, ApiError> {
@@ -205,23 +214,38 @@ impl<B: Backend> Service<B> {
         })
     }
 
-    async fn prompt(
+    /// Parses a body, and drops what it parsed on the same thread, where freeing is cheapest.
+    fn begin(
         &self,
-        body: Body,
-        model: &Arc<ModelSpec>,
-        namespace: &Namespace,
+        shape: Shape,
+        tenant: Tenant,
+        bytes: Bytes,
+    ) -> Result<(Begun, Pending), ApiError> {
+        let body = Body::parse(shape.kind(), bytes)?;
+        let model = self.model(body.model.as_deref())?;
+        let namespace = Namespace { tenant, salt: body.cache_salt.clone() };
+        let pending = self.api.encoder(&model.name).begin(&body, &model, &namespace)?;
+        let begun = Begun {
+            namespace,
+            max_tokens: body.max_tokens.unwrap_or(DEFAULT_MAX_TOKENS),
+            stop: body.stop,
+            stream: body.stream.then_some(body.stream_options),
+            body: if model.is_engine() { body.bytes } else { Bytes::new() },
+            model,
+        };
+        Ok((begun, pending))
+    }
+
+    async fn finish(
+        &self,
+        tenant: &Tenant,
         since: Instant,
+        mut pending: Pending,
     ) -> Result<Prompt, ApiError> {
-        let (encoder, tenant) = (self.api.encoder(&model.name), &namespace.tenant);
-        let is_heavy = body.is_heavy();
-        let (encoder, model, namespace) = (encoder.clone(), model.clone(), namespace.clone());
-        // This drops the body, so that a prompt which has to wait is held only once.
-        let begin = move || encoder.begin(&body, &model, &namespace);
-        let mut pending = self.api.readers.run(tenant, since, is_heavy, begin).await?;
         if pending.is_heavy() {
             self.api.steppers.in_steps(tenant, since, || pending.step()).await?;
         }
-        self.api.tokenisers.run(tenant, since, pending.is_heavy(), move || pending.finish()).await
+        self.api.tokenisers.run(tenant, since, pending.is_heavy(), || Ok(pending.finish()?)).await
     }
 
     async fn prepare(
@@ -230,27 +254,24 @@ impl<B: Backend> Service<B> {
         head: &Head,
         body: Incoming,
     ) -> Result<Prepared, ApiError> {
-        let tenant = head.tenant()?.clone();
-        let (bytes, room) = self.api.intake.read(&tenant, body).await?;
+        let tenant = head.tenant()?;
+        let (bytes, room) = self.api.intake.read(tenant, body).await?;
         let (arrived, since) = (clock::now(), Instant::now());
-        let mut body = self.parse(&tenant, since, shape.kind(), bytes).await?;
-        let model = self.model(body.model.as_deref())?;
-        if head.last_event_id.is_some() && (model.is_engine() || !body.stream) {
-            return Err(ApiError::bad_request(match body.stream {
-                true => "Last-Event-ID cannot resume a real engine's answer, which does not repeat",
-                false => "Last-Event-ID resumes a stream, so it needs `stream` to be true",
+        let (service, owner, is_heavy) = (self.clone(), tenant.clone(), Body::is_heavy(&bytes));
+        let begin = move || service.begin(shape, owner, bytes);
+        let (Begun { model, namespace, max_tokens, stop, stream, body }, pending) =
+            self.api.readers.run(tenant, since, is_heavy, begin).await?;
+        if head.last_event_id.is_some() && (model.is_engine() || stream.is_none()) {
+            return Err(ApiError::bad_request(match stream {
+                Some(_) => {
+                    "Last-Event-ID cannot resume a real engine's answer, which does not repeat"
+                }
+                None => "Last-Event-ID resumes a stream, so it needs `stream` to be true",
             }));
         }
-        let namespace = Namespace { tenant, salt: body.cache_salt.clone() };
-        let max_tokens = body.max_tokens.unwrap_or(DEFAULT_MAX_TOKENS);
-        let stop = std::mem::take(&mut body.stop);
-        let stream_options = body.stream.then_some(body.stream_options);
-        let (headers, relayed_body) = match model.is_engine() {
-            true => (head.engine_headers(), body.bytes.clone()),
-            false => Default::default(),
-        };
-        let prompt = Arc::new(self.prompt(body, &model, &namespace, since).await?);
-        let stream = stream_options.map(|options| {
+        let headers = if model.is_engine() { head.engine_headers() } else { Vec::new() };
+        let prompt = Arc::new(self.finish(tenant, since, pending).await?);
+        let stream = stream.map(|options| {
             let root = || namespace.root(&model);
             (Digest::new(shape, root, &prompt, max_tokens, &stop), usage_events(options))
         });
@@ -270,7 +291,7 @@ impl<B: Backend> Service<B> {
             arrived,
             path,
             headers,
-            body: relayed_body,
+            body,
         };
         Ok(Prepared { request, room, output, stream })
     }
