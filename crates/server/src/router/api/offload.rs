@@ -11,8 +11,8 @@ use tokio::time::Instant;
 use super::error::ApiError;
 use super::share::PerTenant;
 
-/// Leaves most of the ten seconds to the worker.
-const MAX_WAIT: Duration = Duration::from_secs(3);
+/// For all of a request's waits in the API. It leaves most of the ten seconds to the worker.
+pub const MAX_WAIT: Duration = Duration::from_secs(3);
 
 /// A line for computations, of which a few have their turn at once.
 pub struct Offload {

@@ -1,7 +1,7 @@
 //! The endpoints: from an HTTP request to a backend's request.
 
 use std::sync::Arc;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use hyper::body::{Body as _, Incoming};
@@ -19,6 +19,7 @@ use super::error::ApiError;
 use super::format::{Envelope, Shape, Usage, UsageEvents};
 use super::head::{Head, header_value};
 use super::observer::Tally;
+use super::offload::MAX_WAIT;
 use super::output::Output;
 use super::resume::Digest;
 use super::share::Room;
@@ -120,6 +121,12 @@ fn or_error(result: Result<Response<Reply>, ApiError>) -> Response<Reply> {
     result.unwrap_or_else(|error| error.response())
 }
 
+fn not_ready() -> ApiError {
+    ApiError::unavailable(
+        "the router is not ready: it has no workers yet, or is catching up with them",
+    )
+}
+
 fn not_found() -> ApiError {
     let message = "no such path; a router serves /v1/completions, /v1/chat/completions, \
                    /v1/models, /tokenize and /health";
@@ -159,7 +166,7 @@ impl<B: Backend> Service<B> {
     fn health(&self) -> Result<Response<Reply>, ApiError> {
         match self.backend.is_ready() {
             true => Ok(reply::json(r#"{"status":"ok"}"#)),
-            false => Err(ApiError::unavailable("the router is not ready")),
+            false => Err(not_ready()),
         }
     }
 
@@ -248,6 +255,18 @@ impl<B: Backend> Service<B> {
         self.api.tokenisers.run(tenant, since, pending.is_heavy(), || Ok(pending.finish()?)).await
     }
 
+    /// Holds a request at a router that has just started, until `is_over`.
+    async fn hold(&self, since: Instant, is_over: impl Fn() -> bool) -> Result<(), ApiError> {
+        while !is_over() {
+            if since.elapsed() >= MAX_WAIT {
+                return Err(not_ready());
+            }
+            // At random, so that the requests do not all go on at once.
+            tokio::time::sleep(Duration::from_millis(fastrand::u64(20..100))).await;
+        }
+        Ok(())
+    }
+
     async fn prepare(
         &self,
         shape: Shape,
@@ -257,6 +276,7 @@ impl<B: Backend> Service<B> {
         let tenant = head.tenant()?;
         let (bytes, room) = self.api.intake.read(tenant, body).await?;
         let (arrived, since) = (clock::now(), Instant::now());
+        self.hold(since, || self.backend.is_ready() || !self.backend.models().is_empty()).await?;
         let (service, owner, is_heavy) = (self.clone(), tenant.clone(), Body::is_heavy(&bytes));
         let begin = move || service.begin(shape, owner, bytes);
         let (Begun { model, namespace, max_tokens, stop, stream, body }, pending) =
@@ -271,6 +291,9 @@ impl<B: Backend> Service<B> {
         }
         let headers = if model.is_engine() { head.engine_headers() } else { Vec::new() };
         let prompt = Arc::new(self.finish(tenant, since, pending).await?);
+        // With part of the index, it would have workers compute again what others hold. The wait
+        // comes after tokenising, so that the memo fills meanwhile.
+        self.hold(since, || self.backend.is_ready()).await?;
         let stream = stream.map(|options| {
             let root = || namespace.root(&model);
             (Digest::new(shape, root, &prompt, max_tokens, &stop), usage_events(options))

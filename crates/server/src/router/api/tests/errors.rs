@@ -48,6 +48,18 @@ async fn a_router_without_workers_is_unavailable_and_denies_no_model() {
 }
 
 #[tokio::test]
+async fn a_router_that_is_catching_up_holds_a_request_and_then_answers_or_refuses_it() {
+    let router = Router::start(Script::Whole);
+    *router.fleet.is_catching_up.lock() = true;
+    router.complete(json!({})).await.assert_error(503, "not ready");
+    let catch_up = async {
+        eventually("it has arrived", async || router.fleet.received.load(SeqCst) == 2).await;
+        *router.fleet.is_catching_up.lock() = false;
+    };
+    assert_eq!(tokio::join!(router.complete(json!({})), catch_up).0.status, 200);
+}
+
+#[tokio::test]
 async fn the_key_alone_decides_the_tenant_and_the_file_is_followed() {
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, "[tenants.acme]\nkeys = [\"old\"]").unwrap();

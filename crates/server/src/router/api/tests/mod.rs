@@ -49,6 +49,7 @@ enum Script {
 struct Fleet {
     script: Mutex<Script>,
     is_empty: Mutex<bool>,
+    is_catching_up: Mutex<bool>,
     gate: CancellationToken,
     /// Cloned by each request in flight.
     in_flight: Arc<()>,
@@ -71,15 +72,15 @@ impl Backend for Fleet {
 
     fn models(&self) -> Vec<Arc<ModelSpec>> {
         let models = [ModelSpec::light("stand-in"), ModelSpec::engine("engine")];
-        if self.is_ready() { models.map(Arc::new).into() } else { Vec::new() }
+        if *self.is_empty.lock() { Vec::new() } else { models.map(Arc::new).into() }
     }
 
     fn is_ready(&self) -> bool {
-        !*self.is_empty.lock()
+        !*self.is_empty.lock() && !*self.is_catching_up.lock()
     }
 
     async fn start(&self, request: Request) -> Result<Scripted, Refusal> {
-        assert!(!request.output.is_empty());
+        assert!(!request.output.is_empty() && self.is_ready());
         let _held = self.in_flight.clone();
         let (script, wanted) = (self.script.lock().clone(), request.output.clone());
         let seed = seed(&request.namespace, &request.prompt.all_tokens());
