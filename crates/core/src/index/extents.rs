@@ -151,13 +151,14 @@ impl Editor<'_, '_> {
         Ok(remembered)
     }
 
-    pub fn clear(&mut self) {
+    pub fn clear(&mut self, pause: fn()) {
         let ids = (0..self.extents.by_id.len() as u32).map(ExtentId);
         let roots = ids
             .filter(|&id| self.extents.listed(id).is_some_and(|extent| extent.start == 0))
             .collect();
         for id in self.extents.with_descendants(roots).into_iter().rev() {
             self.cut(id, 0);
+            pause();
         }
         let Extents { by_id, stranded, .. } = std::mem::take(self.extents);
         self.meter.change(by_id.capacity() * size_of::<Extent>() + stranded.bytes(), 0);

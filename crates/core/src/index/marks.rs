@@ -10,7 +10,7 @@ use super::memory::Meter;
 use super::shards::{self, Hashed, Shards, spread};
 use crate::Hint;
 
-const MARKS_PER_LOCK: usize = 64;
+const MARKS_PER_PAUSE: usize = 32;
 
 /// A store's slot in the low 16 bits, under 48 bits of a mark. The other 16 choose the shard.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -32,11 +32,14 @@ impl Hashed for Entry {
     }
 }
 
-pub(super) struct Marks(Shards<Entry>);
+pub(super) struct Marks {
+    shards: Shards<Entry>,
+    pause: fn(),
+}
 
 impl Marks {
-    pub fn new(shards: usize) -> Self {
-        Self(Shards::new(shards))
+    pub fn new(shards: usize, pause: fn()) -> Self {
+        Self { shards: Shards::new(shards), pause }
     }
 
     /// Returns how many marks are new to the store, and whether there was room for all.
@@ -77,18 +80,20 @@ impl Marks {
         marks: &[Hint],
         mut write: impl FnMut(&mut HashTable<Entry>, &[(usize, Entry)]),
     ) {
-        let place = |&mark: &Hint| (self.0.number(spread(mark.0)), Entry::new(mark, store));
+        let place = |&mark: &Hint| (self.shards.number(spread(mark.0)), Entry::new(mark, store));
         let mut entries: Vec<_> = marks.iter().map(place).collect();
         entries.sort_unstable_by_key(|&(shard, _)| shard);
-        for entries in
-            entries.chunk_by(|a, b| a.0 == b.0).flat_map(|all| all.chunks(MARKS_PER_LOCK))
-        {
-            write(&mut self.0.numbered(entries[0].0).write(), entries);
+        for some in entries.chunks(MARKS_PER_PAUSE) {
+            for entries in some.chunk_by(|a, b| a.0 == b.0) {
+                write(&mut self.shards.numbered(entries[0].0).write(), entries);
+            }
+            (self.pause)();
         }
     }
 
     pub fn clear(&self, store: u16, meter: &mut Meter) {
-        for shard in self.0.iter() {
+        for shard in self.shards.iter() {
+            (self.pause)();
             let table = &mut *shard.write();
             table.retain(|entry| entry.store() != store);
             shards::shrink(table, meter);
@@ -100,6 +105,6 @@ impl Marks {
         let holds = |&entry: &Entry| {
             entry == Entry::new(mark, entry.store()) && accept(Slot(entry.store().into()))
         };
-        self.0.of(spread(mark.0)).read().find(Entry::new(mark, 0).hash(), holds).is_some()
+        self.shards.of(spread(mark.0)).read().find(Entry::new(mark, 0).hash(), holds).is_some()
     }
 }

@@ -75,6 +75,7 @@ pub struct Index {
     marks: Marks,
     holders: Box<[OnceLock<Box<Page>>]>,
     totals: Totals,
+    pause: fn(),
 }
 
 /// What writers change often, kept off the cache lines that every reader needs.
@@ -88,18 +89,24 @@ struct Totals {
 impl Index {
     /// At its memory limit the index ignores new blocks, and so gives less credit. It always obeys evictions.
     pub fn new(memory_limit_bytes: usize) -> Self {
+        Self::with_pause(memory_limit_bytes, || ())
+    }
+
+    /// Writers call `pause` every few microseconds of their work, while no reader can be waiting.
+    pub fn with_pause(memory_limit_bytes: usize, pause: fn()) -> Self {
         let shards =
             (memory_limit_bytes / BYTES_PER_SHARD).clamp(1, MAX_SHARDS).next_power_of_two();
         Self {
             tree: Tree::new(shards),
             // Marks are small, and arrive in bulk: fewer shards put more of them under each lock.
-            marks: Marks::new(shards.div_ceil(16)),
+            marks: Marks::new(shards.div_ceil(16), pause),
             holders: (0..256).map(|_| OnceLock::new()).collect(),
             totals: Totals {
                 memory: Memory::new(memory_limit_bytes),
                 blocks: 0.into(),
                 chunks: 0.into(),
             },
+            pause,
         }
     }
 
@@ -141,6 +148,7 @@ impl Index {
         event: &Event,
         meter: &mut Meter,
     ) -> Result<(), ApplyError> {
+        (self.pause)();
         let store_meter = || self.totals.memory.meter(Tier::Store);
         let mut editor =
             Editor { worker: id, extents: &mut holder.extents, tree: &self.tree, meter };
@@ -160,7 +168,7 @@ impl Index {
                 Ok(true)
             }
             Event::Cleared => {
-                editor.clear();
+                editor.clear(self.pause);
                 if holder.chunks > 0 {
                     self.marks.clear(id, &mut store_meter());
                 }

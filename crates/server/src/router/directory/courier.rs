@@ -4,7 +4,7 @@
 //! stalled request would delay echoes and end every lease. Here it only makes loads skip.
 
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::{Condvar, Mutex};
@@ -60,9 +60,9 @@ impl Courier {
 }
 
 fn run(courier: &Weak<Courier>, watcher: &dyn Watcher, pace: &Pace) {
-    let (mut taken, mut last_round) = (Bag::default(), Instant::now());
+    let mut taken = Bag::default();
     while let Some(courier) = courier.upgrade() {
-        pace.nap(&mut last_round);
+        pace.nap();
         let mut bag = courier.bag.lock();
         courier.filled.wait_while_for(&mut bag, |bag| bag.is_empty(), Duration::from_secs(1));
         std::mem::swap(&mut *bag, &mut taken);

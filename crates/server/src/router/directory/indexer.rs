@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::{Condvar, Mutex};
@@ -13,7 +13,7 @@ use quillpath_core::stream::{Intake, Progress};
 use quillpath_core::wire::{FromRouter, Incarnation, Report, Role};
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::{Directory, pace};
+use super::Directory;
 use crate::clock;
 use crate::link::Sender;
 
@@ -129,17 +129,15 @@ struct Indexer {
 impl Indexer {
     fn run(mut self, directory: Weak<Directory>, lane: usize) {
         let (mut round, mut summarised) = (Vec::new(), Time::ZERO);
-        let mut last_round = Instant::now();
         while let Some(directory) = directory.upgrade() {
             let lane = &directory.lanes[lane];
             if lane.inputs.lock().is_empty() {
-                directory.pace.nap(&mut last_round);
+                directory.pace.nap();
             }
             lane.take(&mut round);
             for queued in round.drain(..) {
                 lane.bytes.fetch_sub(queued.bytes, Ordering::Relaxed);
                 self.take(queued, &directory);
-                pace::give_way();
             }
             let now = clock::now();
             for (slot, repair) in self.intake.repairs(lane.lag(now), now) {

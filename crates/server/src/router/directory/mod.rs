@@ -117,7 +117,10 @@ impl Directory {
         Arc::new(Self {
             incarnation: Incarnation(fastrand::u64(..)),
             join: args.join.clone(),
-            index: Arc::new(Index::new(args.index_memory_mib.saturating_mul(1 << 20))),
+            index: Arc::new(Index::with_pause(
+                args.index_memory_mib.saturating_mul(1 << 20),
+                pace::give_way,
+            )),
             leases: Arc::default(),
             members: Mutex::default(),
             lanes: Default::default(),

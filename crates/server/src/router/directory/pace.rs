@@ -10,6 +10,19 @@ use quillpath_core::stream::report_interval;
 const LONGEST_NAP: Duration = Duration::from_micros(500);
 /// The least work between two offers of the processor.
 const SHORTEST_TURN: Duration = Duration::from_micros(10);
+/// A thread that has not run out of work for this long is behind.
+const BEHIND: Duration = Duration::from_millis(10);
+/// An offer that is taken for this long shows that the processors are all in use. No more are made
+/// for thirty times as long, up to [`LONGEST_TURN`].
+const CONTENDED: Duration = Duration::from_millis(1);
+const LONGEST_TURN: Duration = Duration::from_secs(1);
+
+thread_local! {
+    /// When this thread last woke from a nap.
+    static LAST_ROUND: Cell<Instant> = Cell::new(Instant::now());
+    /// `None` in a small fleet, whose reports make no bursts worth interrupting.
+    static NEXT_OFFER: Cell<Option<Instant>> = const { Cell::new(None) };
+}
 
 /// The least time between a thread's rounds of work on reports.
 ///
@@ -24,25 +37,34 @@ impl Pace {
         *self.0.lock() = LONGEST_NAP.min((report_interval(nodes) - report_interval(0)) / 15);
     }
 
-    pub fn nap(&self, last_round: &mut Instant) {
+    pub fn nap(&self) {
         let period = *self.0.lock();
-        std::thread::sleep(period.saturating_sub(last_round.elapsed()));
-        *last_round = Instant::now();
+        std::thread::sleep(period.saturating_sub(LAST_ROUND.get().elapsed()));
+        let now = Instant::now();
+        LAST_ROUND.set(now);
+        let next = NEXT_OFFER.get().max(Some(now + SHORTEST_TURN));
+        NEXT_OFFER.set(next.filter(|_| !period.is_zero()));
     }
 }
 
-/// Offers the processor to any thread that waits for it. Call between reports.
+/// Offers the processor to any thread that waits for it. Call often, holding no lock that a
+/// request needs.
 ///
 /// The kernel may queue a request's thread behind this one though other processors are idle, and
 /// would leave it there for milliseconds. A lower priority would cure that too, but would let a
-/// flood of requests end every lease. Here, whatever time is given away, four times as much passes
-/// before the next offer.
+/// flood of requests end every lease. Here, a thread that is behind gives away a fifth of its time
+/// at most.
 pub fn give_way() {
-    thread_local!(static NEXT: Cell<Instant> = Cell::new(Instant::now()));
+    let Some(due) = NEXT_OFFER.get() else { return };
     let began = Instant::now();
-    if began >= NEXT.get() {
+    if began >= due {
         std::thread::yield_now();
         let ended = Instant::now();
-        NEXT.set(ended + SHORTEST_TURN.max(4 * (ended - began)));
+        let turn = match ended - began {
+            given if given > CONTENDED => 30 * given,
+            given if ended - LAST_ROUND.get() > BEHIND => 4 * given,
+            _ => Duration::ZERO,
+        };
+        NEXT_OFFER.set(Some(ended + turn.clamp(SHORTEST_TURN, LONGEST_TURN)));
     }
 }

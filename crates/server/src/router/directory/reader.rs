@@ -1,9 +1,7 @@
 //! The thread that reads every stream link.
 
 use std::sync::Arc;
-use std::time::Instant;
 
-use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -11,8 +9,7 @@ use super::pace::Pace;
 
 /// Returns the thread's runtime, and a guard whose drop ends it.
 pub fn spawn(pace: Arc<Pace>) -> std::io::Result<(Handle, DropGuard)> {
-    let last_round = Mutex::new(Instant::now());
-    let nap = move || pace.nap(&mut last_round.lock());
+    let nap = move || pace.nap();
     let runtime = Builder::new_current_thread().enable_all().on_thread_park(nap).build()?;
     let (handle, stop) = (runtime.handle().clone(), CancellationToken::new());
     let stopped = stop.clone().cancelled_owned();
