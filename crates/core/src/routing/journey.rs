@@ -117,8 +117,10 @@ impl Journey {
     pub(super) fn placed(&mut self, prompt_tokens: usize, paces: &Paces) {
         // `compute` falls when CPU is short, which is no excuse, so the links tell the speed.
         let speed = paces.peer / Paces::stand_in(1.0).peer;
-        let pace =
-            if speed > 0.0 { Paces::stand_in(speed.min(1.0)).compute } else { paces.compute };
+        // An engine has no links, and is excused only once it is measured at under half the pace.
+        let speed =
+            if speed > 0.0 { speed } else { 2.0 * paces.compute / Paces::stand_in(1.0).compute };
+        let pace = Paces::stand_in(speed.min(1.0)).compute;
         if prompt_tokens as f32 > SMALL_PROMPT_S * pace {
             self.own_compute =
                 Duration::from_secs_f32(prompt_tokens as f32 / paces.compute.max(1.0));

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use quillpath_core::routing::{Holders, Journey, Pool, Query, Route, Setback, Shortage};
-use quillpath_core::wire::{Job, Order, Rank, Relay, TokenSources, Update};
+use quillpath_core::wire::{Job, Order, PROGRESS_INTERVAL, Rank, Relay, TokenSources, Update};
 use quillpath_core::{BLOCK_TOKENS, BlockKey, Time};
 
 use super::Shared;
@@ -208,13 +208,9 @@ impl Flight {
     }
 
     async fn next_update(&mut self, attempt: &mut Attempt) -> Result<Update, Setback> {
-        // An unstreamed engine shows nothing until its last token, so its bridge keeps the time.
-        let is_timed = !self.model.spec.is_engine();
         loop {
             let now = clock::now();
-            let deadline =
-                if is_timed { self.journey.deadline() } else { Time::from_nanos(u64::MAX) };
-            let silent_at = Journey::silent_at(now);
+            let (deadline, silent_at) = self.limits(now);
             match tokio::time::timeout(silent_at.min(deadline) - now, attempt.updates.recv()).await
             {
                 Ok(update) => return update.ok_or(Setback::LinkLost),
@@ -223,6 +219,20 @@ impl Flight {
                 Err(_) if silent_at < deadline => return Err(Setback::Silent),
                 Err(_) => return Err(Setback::Late),
             }
+        }
+    }
+
+    /// When an attempt that was last heard from `now` is late, and when it is silent.
+    fn limits(&self, now: Time) -> (Time, Time) {
+        let (deadline, silent_at) = (self.journey.deadline(), Journey::silent_at(now));
+        match &self.head {
+            _ if !self.model.spec.is_engine() => (deadline, silent_at),
+            // Nobody else can finish an engine's stream, so silence is no reason to give up early.
+            Some(_) if self.request.is_streamed => (deadline, deadline),
+            // An unstreamed engine shows nothing until its last token, so its bridge keeps the
+            // time. It must show that it still does, with the first progress after the deadline.
+            None if now < deadline => (deadline + PROGRESS_INTERVAL * 6 / 5, silent_at),
+            _ => (Time::from_nanos(u64::MAX), silent_at),
         }
     }
 
