@@ -40,8 +40,7 @@ class Fleet:
         # The processes that make routing decisions.
         self.router_pids: list[int] = []
         self.is_improved = False
-        self.engine_pids: list[int] = []
-        self.bridge_pids: list[int] = []
+        self.is_bridged = False
         self.engines = [f"http://{local(4000 + n)}" for n in range(workers)]
         self.events = [f"tcp://{local(5000 + n)}" for n in range(workers)]
         self.replays = [f"tcp://{local(6000 + n)}" for n in range(workers)]
@@ -91,7 +90,7 @@ class Fleet:
         flags += ["--profile=light", f"--stores={stores}", *["--improved"] * improved]
         for url, events, replay in zip(self.engines, self.events, self.replays, strict=True):
             ports = ["--http", url.removeprefix("http://"), "--events", events, "--replay", replay]
-            self.engine_pids.append(self.spawn(stock_binary(), "engine", *ports, *flags))
+            self.spawn(stock_binary(), "engine", *ports, *flags)
         for url in self.engines:
             self.await_ok(f"{url}/health")
 
@@ -122,11 +121,12 @@ def baseline(fleet: Fleet) -> None:
 
 
 def bridged(fleet: Fleet) -> None:
+    fleet.is_bridged = True
     fleet.start_quillpath_router()
     for n, url in enumerate(fleet.engines):
         sockets = ["--engine-events", fleet.events[n], "--engine-replay", fleet.replays[n]]
         flags = ["--engine", url, *sockets, f"--routers={local(7000)}"]
-        fleet.bridge_pids.append(fleet.node("bridge", f"b{n}", 2000 + n, *flags))
+        fleet.node("bridge", f"b{n}", 2000 + n, *flags)
     for port in [*range(12_000, 12_000 + fleet.workers), 17_000]:
         fleet.await_ok(f"http://{local(port)}/ready")
 

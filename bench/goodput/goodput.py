@@ -143,7 +143,6 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="bench/run goodput", description=__doc__)
     add = parser.add_argument
     add("--quick", action="store_true", help="4 workers, steps of 10 s, and the best peer alone")
-    add("--faults", action="store_true", help="instead, break bridged engines under load")
     add("--routers", type=names, help=f"from {', '.join(CONTESTANTS)}")
     add("--only", type=names, default=[], help="runs, as WORKLOAD/ENGINES/ROUTER[/RATE..]")
     add("--engines", type=names, default=ENGINES, help="stock, improved or both")
@@ -180,10 +179,6 @@ def main() -> None:
         for package in ["-p quillpath", "--manifest-path bench/stock/Cargo.toml"]:
             build = f"cargo build --release --target-dir target {package}"
             subprocess.run(build.split(), cwd=cluster.ROOT, check=True)
-    if args.faults:
-        with tempfile.TemporaryDirectory(prefix="quillpath-") as folder:
-            script = [sys.executable, str(TRIAL.with_name("faults.py")), folder]
-            sys.exit(subprocess.run([*ISOLATE.split(), *script]).returncode)
     if args.baseline:
         os.environ["QUILLPATH_BASELINE_BIN"] = os.path.abspath(args.baseline)
     for package in {CONTESTANTS[name].package for name in args.routers} - {""}:

@@ -33,7 +33,7 @@ def totals(fleet: Fleet) -> Counter[str]:
     for url in fleet.engines:
         for source, tokens in TOKENS.findall(cluster.request(f"{url}/metrics").text):
             counts[source] += int(tokens)
-    if fleet.bridge_pids:
+    if fleet.is_bridged:
         for cause, count in SETBACKS.findall(cluster.request(f"{ROUTER_ADMIN}/metrics").text):
             counts[f"setbacks_{cause}"] = int(count)
     everyone = [int(name) for name in os.listdir("/proc") if name.isdigit()]
