@@ -31,6 +31,8 @@ def check(record: Record, verdict: Verdict) -> None:
             check_back(record, "cold_start", fault.end - WINDOW_SECONDS, requests, verdict)
     for jobs in record.rows["jobs"]:
         check_attempts(record, jobs, verdict)
+    for unready in record.rows["unready"]:
+        check_unready(record, unready, verdict)
     for audit in record.rows["audit"]:
         verdict.count("audits")
         if not audit["ok"]:
@@ -108,6 +110,20 @@ def check_attempts(record: Record, jobs: Row, verdict: Verdict) -> None:
     verdict.worst("slow_fleet_jobs_a_request", each := jobs["taken"] / taken)
     if each > MOST_ATTEMPTS:
         verdict.breach("service", f"a slow fleet took {each:.2f} jobs for each request")
+
+
+def check_unready(record: Record, unready: Row, verdict: Verdict) -> None:
+    """A router catches up before it answers, or it would route by a part of the index."""
+    early = sum(
+        attempt["router"] == unready["node"]
+        and attempt.get("status") == 200
+        and unready["start"] < attempt["sent"] <= attempt["head"] < unready["end"]
+        for request in record.requests
+        for attempt in request["attempts"]
+    )
+    if early:
+        what = f"{unready['node']} answered {early} requests before it was ready"
+        verdict.breach("service", f"{what} {record.when(unready['start'])}")
 
 
 def check_back(record: Record, name: str, at: float, requests: list[Row], verdict: Verdict) -> None:

@@ -34,9 +34,9 @@ class Faults:
         self.spread = 0.0
         self.busy: set[str] = set()
 
-    async def hold(self) -> None:
+    async def hold(self, seconds: float = 0) -> None:
         """Lets a fault last past the five seconds, and with `spread` past the links' timeouts."""
-        await asyncio.sleep(6.5 + self.rng.uniform(0, self.spread))
+        await asyncio.sleep(seconds or 6.5 + self.rng.uniform(0, self.spread))
 
     # Choosing victims
 
@@ -64,8 +64,13 @@ class Faults:
     # Processes
 
     async def start(self, nodes: list[Node], room: bool = True) -> None:
-        with self.during(Fault("start", names(nodes), "starting", room=room)):
+        fault = Fault("start", names(nodes), "starting", room=room)
+        with self.during(fault):
             seconds = max(await asyncio.gather(*map(self.fleet.start, nodes)))
+        for node in (node for node in nodes if node.role == "router"):
+            self.watch.recorder.write(
+                "unready", node=node.name, start=fault.start, end=node.unready_at
+            )
         self.audit("service", "a node is soon ready", seconds < READY_SECONDS, f"{seconds:.2f} s")
 
     @contextlib.asynccontextmanager
@@ -107,18 +112,18 @@ class Faults:
                 pass
             await self.hold()
 
-    async def pause(self, role: str) -> None:
+    async def pause(self, role: str, seconds: float = 0) -> None:
         async with self.victim(role) as node:
             if role != "router":
                 async with self.paused([node], "pause"):
-                    return await self.hold()
+                    return await self.hold(seconds)
             # It sleeps through an eviction, and is asked about it the moment that it wakes.
             marker = await self.watch.plant()
             async with self.watch.following(marker, 0.04):
                 await asyncio.sleep(0.5)
                 async with self.paused([node], "pause"):
                     await self.evict(marker.worker) if marker.worker else None
-                    await self.hold()
+                    await self.hold(seconds)
                 # All that its clients sent meanwhile comes at once: seconds of the fleet's work.
                 with self.during(Fault("burst", room=False)):
                     await asyncio.sleep(1)
@@ -186,7 +191,7 @@ class Faults:
         directions += product(others, [node]) if way != "out" else []
         async with self.fleet.cut(directions):
             with self.during(Fault(f"partition {way}", [node.name], "cut", routers)):
-                await (asyncio.sleep(seconds) if seconds else self.hold())
+                await self.hold(seconds)
 
     async def meddle(self, role: str, mode: str) -> None:
         async with self.victim(role, tapped=True) as node:

@@ -52,6 +52,8 @@ class Node:
     is_spare: bool
     process: asyncio.subprocess.Process | None = None
     tap: asyncio.subprocess.Process | None = None
+    unready_at: float = 0.0
+    """The last time at which it was asked and was not ready."""
 
     @property
     def ip(self) -> str:
@@ -258,11 +260,13 @@ class Fleet:
             )
         start = time.time()
         while node.process.returncode is None and time.time() < start + 30:
+            asked = time.time()
             with contextlib.suppress(*web.BROKEN):
                 if node.role == "engine":
                     await web.call(f"http://{node.ip}:{HTTP}/health", "", seconds=1)
                 await web.call(f"http://{node.ip}:{ADMIN}/ready", "", seconds=1)
                 return time.time() - start
+            node.unready_at = asked
             await asyncio.sleep(0.05)
         raise RuntimeError(f"{node.name} did not get ready:\n{self.log(node).read_text()[-2000:]}")
 

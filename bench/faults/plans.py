@@ -70,8 +70,9 @@ def catalogue(faults: Faults) -> dict[str, dict[str, Step]]:
 
 
 def by_name(faults: Faults) -> dict[str, Step]:
+    """The catalogue, and the steps that are only for `--only`."""
     steps = {name: step for group in catalogue(faults).values() for name, step in group.items()}
-    return steps | {"calm": faults.calm}
+    return steps | {"calm": faults.calm, "long-pause-router": partial(faults.pause, "router", 13)}
 
 
 async def one_by_one(faults: Faults, chosen: list[str], rest: float = 0) -> None:
@@ -103,11 +104,11 @@ async def short(faults: Faults) -> None:
     await those_that_apply("blackout pause-all-engines disconnect lose-last-event")
 
 
-async def long(faults: Faults, end: float) -> None:
+async def long(faults: Faults, end: float, skips_singles: bool) -> None:
     """Every fault alone, and then at random: one on a worker, a store and a router at a time."""
     steps = catalogue(faults)
     for name in (name for group in steps.values() for name in group):
-        if time.time() < end:
+        if time.time() < end and not skips_singles:
             await one_by_one(faults, [name], rest=1)
     faults.spread = 7
 

@@ -5,6 +5,7 @@ request  one prompt, and every attempt that its client made
 credit   a router's /explain for a marker prompt
 holding  a worker's or store's /explain for it; `ranges` is null if the node did not answer
 losses   how many attempts a router has lost to a failed or silent worker, so far
+unready  a time in which a router had started and did not yet say that it was ready
 fault    something that was done to the fleet, as `Fault` describes
 jobs     how many jobs the workers took while they were slow
 audit    a check that only the harness can make, such as a search of the logs
