@@ -1,12 +1,18 @@
 """Ways in which other routers have failed in service. bench/faults has the others."""
 
+import contextlib
+import itertools
+import os
 import re
+import signal
+import subprocess
+import threading
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from clients import KEYS, complete, prompt_of, sources
+from clients import KEYS, complete, expected, prompt_of, sources, text_of
 from cluster import eventually, up
 
 LIGHT = ["--profile", "light", "--stores", 1]
@@ -110,6 +116,57 @@ def test_every_router_applies_every_event_of_a_churning_fleet():
             for prompt, truth in zip(prompts, held, strict=True):
                 assert {(h["node"], h["to_block"]) for h in router.holders("acme", prompt)} == truth
             assert metric(router, "stream_gaps_total") == 0
+
+
+@contextlib.contextmanager
+def steady_load(router):
+    """Unique prompts, one after another, each of which must get its answer."""
+    stop = threading.Event()
+
+    def send():
+        for number in itertools.takewhile(lambda _: not stop.is_set(), itertools.count()):
+            prompt = prompt_of(f"load {number}", 200)
+            assert text_of(complete(router, prompt)) == expected(prompt)
+
+    with ThreadPoolExecutor() as pool:
+        load = pool.submit(send)
+        try:
+            yield
+        finally:
+            stop.set()
+        load.result()
+
+
+def test_a_router_restarted_beside_frozen_workers_is_soon_ready_and_loses_no_hit():
+    # With no store, a prompt that is sent to the wrong worker is computed again.
+    flags = ["--profile", "light", "--stores", 0, "--routers", 2, "--workers", 20]
+    with up(*flags, tenants=KEYS) as cluster, contextlib.ExitStack() as undo:
+        router, other = cluster.routers
+        prompts = [prompt_of(f"warm {n}", 3200) for n in range(80)]
+        holders = [r.headers["x-quillpath-worker"] for r in send_all(cluster, prompts, 16)]
+        frozen = [name for name, _ in Counter(holders).most_common(2)]
+        kept = [p for p, holder in zip(prompts, holders, strict=True) if holder not in frozen]
+        assert len(kept) >= 20
+        for name in frozen:
+            os.kill(cluster[name].pid, signal.SIGSTOP)
+            undo.callback(os.kill, cluster[name].pid, signal.SIGCONT)
+
+        def first_answer():
+            with contextlib.suppress(ConnectionError):
+                response = complete(router, kept[0])
+                return response.status != 503 and response
+
+        with steady_load(other):
+            os.kill(router.pid, signal.SIGKILL)
+            eventually(lambda: not Path(f"/proc/{router.pid}").exists(), "the router to end")
+            restarted = undo.enter_context(subprocess.Popen(router.argv))
+            undo.callback(restarted.kill)
+            # A router that waited for the frozen would take its whole minute.
+            responses = [eventually(first_answer, "the router to answer", seconds=10)]
+            with ThreadPoolExecutor(16) as pool:
+                responses += pool.map(lambda prompt: complete(router, prompt), kept[1:])
+    assert [text_of(response) for response in responses] == [expected(p) for p in kept]
+    assert sum(sources(response)["computed"] for response in responses) == 0
 
 
 @pytest.mark.parametrize("workers", [4, 64])
