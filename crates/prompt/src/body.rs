@@ -18,6 +18,10 @@ use crate::texts::Texts;
 const MAX_STOP_STRINGS: usize = 64;
 const MAX_STOP_BYTES: usize = 1024;
 const MAX_SALT_BYTES: usize = 1024;
+/// Reading and hashing this much text takes about 0.5 ms.
+const LIGHT_BYTES: usize = 1024 * 1024;
+/// So does parsing and rendering this much of whatever is not a long text or a list of ids.
+const LIGHT_STRUCTURE_BYTES: usize = 32 * 1024;
 
 /// The endpoint that a body was sent to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,27 +95,27 @@ enum Stop {
 }
 
 impl Body {
-    /// Whether parsing a body and beginning its prompt would take over about 1 ms, and so hold up
-    /// the other requests of an I/O thread.
-    pub fn is_heavy(json: &[u8]) -> bool {
-        const HEAVY_BYTES: usize = 1536 * 1024;
-        // Parsing and rendering a field takes about as long as reading this many bytes of text.
-        const FIELD_BYTES: usize = 512;
-        let Some(spare) = HEAVY_BYTES.checked_sub(json.len()) else { return true };
-        memchr::memmem::find_iter(json, br#"":"#).nth(spare / FIELD_BYTES).is_some()
-    }
-
     /// A fault inside a list of token ids may be found only when the prompt is encoded.
     pub fn parse(kind: Kind, bytes: Bytes) -> Result<Self, BadRequest> {
-        // The shortcuts give up on anything unusual, and leave it to the ordinary parser.
-        let shortcut = match kind {
-            Kind::Completion => {
-                Fields::parse_around_ids(&bytes).or_else(|| Fields::parse_around_texts(&bytes))
-            }
-            Kind::Chat => Fields::parse_around_texts(&bytes),
-            Kind::Tokenize => None,
+        let shortcut = Fields::parse_by_shortcut(kind, &bytes, usize::MAX);
+        Self::check(kind, shortcut.map_or_else(|| Fields::parse(&bytes), Ok)?, bytes)
+    }
+
+    /// The same, unless parsing the body and beginning its prompt might hold up the other requests
+    /// of an I/O thread.
+    pub fn parse_if_light(kind: Kind, bytes: &Bytes) -> Result<Option<Self>, BadRequest> {
+        if bytes.len() > LIGHT_BYTES {
+            return Ok(None);
+        }
+        let fields = match Fields::parse_by_shortcut(kind, bytes, LIGHT_STRUCTURE_BYTES) {
+            Some(fields) => fields,
+            None if bytes.len() <= LIGHT_STRUCTURE_BYTES => Fields::parse(bytes)?,
+            None => return Ok(None),
         };
-        let mut fields = shortcut.map_or_else(|| Fields::parse(&bytes), Ok)?;
+        Self::check(kind, fields, bytes.clone()).map(Some)
+    }
+
+    fn check(kind: Kind, mut fields: Fields, bytes: Bytes) -> Result<Self, BadRequest> {
         if fields.n.is_some_and(|n| n != 1) {
             return Err(BadRequest::field("n", "only 1 is supported"));
         }
@@ -138,13 +142,23 @@ pub(crate) fn fault_in_ids(json: &[u8]) -> BadRequest {
 }
 
 impl Fields {
-    fn parse_around_ids(json: &Bytes) -> Option<Self> {
-        let (ids, rest) = UnreadIds::cut_from(json)?;
+    /// Gives up on anything unusual, or if over `limit` bytes are left for the ordinary parser.
+    fn parse_by_shortcut(kind: Kind, json: &Bytes, limit: usize) -> Option<Self> {
+        let around_texts = || Self::parse_around_texts(json, limit);
+        match kind {
+            Kind::Completion => Self::parse_around_ids(json, limit).or_else(around_texts),
+            Kind::Chat => around_texts(),
+            Kind::Tokenize => None,
+        }
+    }
+
+    fn parse_around_ids(json: &Bytes, limit: usize) -> Option<Self> {
+        let (ids, rest) = UnreadIds::cut_from(json, limit)?;
         Some(Self { prompt: Some(Input::UnreadIds(ids)), ..Self::parse(&rest).ok()? })
     }
 
-    fn parse_around_texts(json: &[u8]) -> Option<Self> {
-        let (texts, rest) = Texts::cut_from(json)?;
+    fn parse_around_texts(json: &[u8], limit: usize) -> Option<Self> {
+        let (texts, rest) = Texts::cut_from(json, limit)?;
         let mut fields = Self::parse(&rest).ok()?;
         let prompt = match &mut fields.prompt {
             Some(Input::Text(text)) => Some(text),

@@ -20,10 +20,10 @@ pub(crate) struct UnreadIds {
 
 impl UnreadIds {
     /// Finds a `prompt` that is a list beginning with a digit. Also returns the body with that
-    /// list emptied.
+    /// list emptied, if that is at most `limit` bytes.
     ///
     /// Such a list is valid only if it holds nothing but numbers, so it ends at the first `]`.
-    pub fn cut_from(body: &Bytes) -> Option<(Self, Vec<u8>)> {
+    pub fn cut_from(body: &Bytes, limit: usize) -> Option<(Self, Vec<u8>)> {
         #[derive(Deserialize)]
         struct Located<'a> {
             #[serde(borrow)]
@@ -35,7 +35,7 @@ impl UnreadIds {
         let list = value.strip_prefix(b":")?.trim_ascii_start().strip_prefix(b"[")?;
         list.trim_ascii_start().first().filter(|byte| byte.is_ascii_digit())?;
         let start = body.len() - list.len();
-        let end = start + memchr(b']', list)?;
+        let end = start + memchr(b']', list).filter(|length| body.len() - length <= limit)?;
 
         let rest = [&body[..start], &body[end..]].concat();
         // The key that was found could belong to a nested object.

@@ -18,14 +18,14 @@ const LONG_BYTES: usize = 64;
 pub(crate) struct Texts(Vec<Option<Arc<str>>>);
 
 impl Texts {
-    /// Also returns the rest of the body. It is none if a string is not valid, or could be
-    /// mistaken for a stub. What lies outside strings is not checked.
-    pub fn cut_from(json: &[u8]) -> Option<(Self, Vec<u8>)> {
-        dispatch!(Level::new(), simd => Self::cut_with(simd, json))
+    /// Also returns the rest of the body. It is none if that is over `limit` bytes, or if a string is
+    /// not valid or could be mistaken for a stub. What lies outside strings is not checked.
+    pub fn cut_from(json: &[u8], limit: usize) -> Option<(Self, Vec<u8>)> {
+        dispatch!(Level::new(), simd => Self::cut_with(simd, json, limit))
     }
 
     #[inline(always)]
-    fn cut_with(simd: impl Simd, mut json: &[u8]) -> Option<(Self, Vec<u8>)> {
+    fn cut_with(simd: impl Simd, mut json: &[u8], limit: usize) -> Option<(Self, Vec<u8>)> {
         let (mut texts, mut rest) = (Vec::new(), Vec::with_capacity(512));
         let mut text = Vec::with_capacity(json.len() + LONG_BYTES);
         let mut follows_key = false;
@@ -35,7 +35,7 @@ impl Texts {
             let read = unescape(simd, string, &mut text)?;
             rest.extend_from_slice(between);
             let is_value = follows_key && between[..quote].trim_ascii() == b":";
-            if text.starts_with(b"\0") {
+            if text.starts_with(b"\0") || rest.len() > limit {
                 return None;
             } else if is_value && text.len() >= LONG_BYTES {
                 rest.extend_from_slice(br"\u0000");
@@ -49,7 +49,7 @@ impl Texts {
             json = &string[read..];
         }
         rest.extend_from_slice(json);
-        Some((Self(texts), rest))
+        (rest.len() <= limit).then_some((Self(texts), rest))
     }
 
     /// Puts the texts back among `strings`. It is none if a stub ended up anywhere else.

@@ -167,3 +167,18 @@ fn bad_requests_name_their_cause() {
         assert!(error.message.contains(cause) && error.message.len() < 500, "{cause}: {error}");
     }
 }
+
+#[test]
+fn a_long_body_is_light_only_if_nearly_all_of_it_is_text_or_ids() {
+    let is_light = |kind, json: String| Body::parse_if_light(kind, &json.into()).unwrap().is_some();
+    let chat = |text: &str, more: &str| {
+        format!(r#"{{"messages":[{{"role":"user","content":"{text}"}}{more}}}"#)
+    };
+    let (numbers, text) = ("1,".repeat(100_000), "a: 1, ".repeat(100_000));
+    assert!(is_light(Kind::Chat, chat(&text, "]")));
+    assert!(is_light(Kind::Completion, format!(r#"{{"prompt":[{numbers}1]}}"#)));
+    assert!(!is_light(Kind::Chat, chat(&text.repeat(2), "]")));
+    assert!(!is_light(Kind::Chat, chat("", &format!(r#"],"x":[{numbers}1]"#))));
+    assert!(!is_light(Kind::Chat, chat("", &(r#",{"role" : "user"}"#.repeat(5000) + "]"))));
+    assert!(!is_light(Kind::Completion, format!(r#"{{"prompt":[1],"x":[{numbers}1]}}"#)));
+}

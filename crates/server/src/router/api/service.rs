@@ -221,14 +221,23 @@ impl<B: Backend> Service<B> {
         })
     }
 
-    /// Parses a body, and drops what it parsed on the same thread, where freeing is cheapest.
-    fn begin(
+    /// What is parsed is dropped on the same thread, where freeing it is cheapest.
+    async fn read(
         &self,
         shape: Shape,
-        tenant: Tenant,
+        tenant: &Tenant,
+        since: Instant,
         bytes: Bytes,
     ) -> Result<(Begun, Pending), ApiError> {
-        let body = Body::parse(shape.kind(), bytes)?;
+        if let Some(body) = Body::parse_if_light(shape.kind(), &bytes)? {
+            return self.begin(tenant.clone(), body);
+        }
+        let (service, owner) = (self.clone(), tenant.clone());
+        let work = move || service.begin(owner, Body::parse(shape.kind(), bytes)?);
+        self.api.readers.run(tenant, since, true, work).await
+    }
+
+    fn begin(&self, tenant: Tenant, body: Body) -> Result<(Begun, Pending), ApiError> {
         let model = self.model(body.model.as_deref())?;
         let namespace = Namespace { tenant, salt: body.cache_salt.clone() };
         let pending = self.api.encoder(&model.name).begin(&body, &model, &namespace)?;
@@ -277,10 +286,8 @@ impl<B: Backend> Service<B> {
         let (bytes, room) = self.api.intake.read(tenant, body).await?;
         let (arrived, since) = (clock::now(), Instant::now());
         self.hold(since, || self.backend.is_ready() || !self.backend.models().is_empty()).await?;
-        let (service, owner, is_heavy) = (self.clone(), tenant.clone(), Body::is_heavy(&bytes));
-        let begin = move || service.begin(shape, owner, bytes);
         let (Begun { model, namespace, max_tokens, stop, stream, body }, pending) =
-            self.api.readers.run(tenant, since, is_heavy, begin).await?;
+            self.read(shape, tenant, since, bytes).await?;
         if head.last_event_id.is_some() && (model.is_engine() || stream.is_none()) {
             return Err(ApiError::bad_request(match stream {
                 Some(_) => {
