@@ -2,6 +2,7 @@
 
 mod cli;
 mod client;
+mod cores;
 mod demo;
 mod process;
 mod status;

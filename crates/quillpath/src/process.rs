@@ -1,12 +1,9 @@
 //! What every subcommand's process sets up: logs, limits and a runtime.
 
-use std::cell::OnceCell;
 use std::io::{IsTerminal, stderr};
-use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::{Context, ensure};
 use rustix::process::{self, Pid, Resource, Rlimit, Signal};
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tokio::runtime::Builder;
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
@@ -86,33 +83,10 @@ pub fn on_every_core(main: impl Future<Output = anyhow::Result<()>>) -> anyhow::
 }
 
 /// A router has no huge pages: in a virtual machine the first touch of one can take 10 ms.
-pub fn as_router(pin: bool, main: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+pub fn as_router(main: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
     let mut builder = Builder::new_multi_thread();
-    if pin {
-        pin_threads(&mut builder)?;
-    }
+    crate::cores::follow(&mut builder).context("cannot start a thread")?;
     block_on(&mut builder, main)
-}
-
-/// Gives each I/O thread a core. Otherwise the kernel at times wakes one on the core of another, where
-/// it waits for milliseconds, and the runtime wakes no third meanwhile.
-fn pin_threads(builder: &mut Builder) -> anyhow::Result<()> {
-    thread_local!(static PINNED: OnceCell<()> = const { OnceCell::new() });
-    let allowed = sched_getaffinity(None).context("cannot tell which cores are allowed")?;
-    let cores: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
-    let next = AtomicUsize::new(0);
-    // A thread for blocking work inherits its maker's core. Only I/O threads park.
-    builder.on_thread_start(move || _ = sched_setaffinity(None, &allowed)).on_thread_park(
-        move || {
-            let pin = || {
-                let mut own = CpuSet::new();
-                own.set(cores[next.fetch_add(1, Ordering::Relaxed) % cores.len()]);
-                _ = sched_setaffinity(None, &own);
-            };
-            PINNED.with(|pinned| *pinned.get_or_init(pin));
-        },
-    );
-    Ok(())
 }
 
 fn block_on(

@@ -77,9 +77,7 @@ impl Command {
                 quillpath_load::run(*args, quillpath_server::shutdown::requested()).await
             }),
             Self::Status(args) => process::on_one_thread(status::run(args)),
-            Self::Router(args) => {
-                process::as_router(args.pin_threads, quillpath_server::router::run(*args))
-            }
+            Self::Router(args) => process::as_router(quillpath_server::router::run(*args)),
             Self::Worker(args) => process::on_one_thread(quillpath_server::worker::run(*args)),
             Self::Store(args) => process::on_every_core(quillpath_server::store::run(*args)),
         }

@@ -29,11 +29,6 @@ pub struct Args {
 
     #[command(flatten)]
     pub directory: DirectoryArgs,
-
-    /// Keep each I/O thread on one core. This shortens the slowest requests if the router has its
-    /// cores to itself, and lengthens them if it does not
-    #[arg(long)]
-    pub pin_threads: bool,
 }
 
 pub async fn run(args: Args) -> Result<()> {
