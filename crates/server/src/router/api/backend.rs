@@ -66,6 +66,9 @@ pub trait Answer: Send + 'static {
     /// The status and content type of an engine's response. `None` for a stand-in's.
     fn relay_head(&self) -> Option<(u16, &str)>;
 
+    /// A stream's client has been sent tokens. Those held back for a stop string do not count.
+    fn delivered(&mut self) {}
+
     /// The next piece, beginning with the first, or `None` at the clean end. An error means that
     /// no worker can finish the answer. Not cancel-safe.
     fn next(&mut self) -> impl Future<Output = Result<Option<Piece>, Refusal>> + Send;

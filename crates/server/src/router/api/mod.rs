@@ -29,6 +29,7 @@ use anyhow::{Context, ensure};
 use parking_lot::Mutex;
 use quillpath_prompt::{Encoder, Tokenizer};
 use tokio::net::TcpListener;
+use tokio::time::Instant;
 use tokio_rustls::TlsAcceptor;
 
 pub use backend::{Answer, Backend, Piece, Refusal, RefusalKind, Request};
@@ -49,6 +50,8 @@ const BODY_TIME: Duration = Duration::from_secs(60);
 const WRITE_TIME: Duration = Duration::from_secs(30);
 /// Inside the 30 s that Kubernetes allows by default.
 const DRAIN_TIME: Duration = Duration::from_secs(25);
+/// Long enough to catch up with 2,400 workers. One node that never does must not stop service.
+const WARM_UP_TIME: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct ApiArgs {
@@ -113,6 +116,8 @@ pub struct Api {
     tls: Option<TlsAcceptor>,
     limits: Limits,
     tenants: Tenants,
+    /// From then on the router answers even if it is not ready.
+    warm_by: Instant,
     intake: Intake,
     /// For parsing and hashing long bodies, which even a prompt that is remembered needs.
     readers: Offload,
@@ -161,6 +166,7 @@ impl Api {
                 drain_time: DRAIN_TIME,
             },
             tenants,
+            warm_by: Instant::now() + WARM_UP_TIME,
             intake: Intake::new(request_bytes, BODY_TIME),
             readers: Offload::new(half_the_cores),
             steppers: Offload::new(2 * cores),

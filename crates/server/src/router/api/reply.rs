@@ -139,6 +139,9 @@ impl<A: Answer> Streaming<A> {
         let mut out =
             Vec::with_capacity((batch.len() + closing_events) * self.events.event_bytes());
         self.output.push(batch, |count, text| self.events.token(&mut out, count, text));
+        if self.output.sent() > self.tally.output_tokens {
+            self.answer.delivered();
+        }
         self.tally.output_tokens = self.output.sent();
         let Some(finish) = self.output.finish() else { return (out, false) };
         self.events.end(&mut out, self.output.settled(), finish);

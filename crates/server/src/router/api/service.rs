@@ -300,7 +300,7 @@ impl<B: Backend> Service<B> {
         let prompt = Arc::new(self.finish(tenant, since, pending).await?);
         // With part of the index, it would have workers compute again what others hold. The wait
         // comes after tokenising, so that the memo fills meanwhile.
-        self.hold(since, || self.backend.is_ready()).await?;
+        self.hold(since, || self.backend.is_ready() || Instant::now() >= self.api.warm_by).await?;
         let stream = stream.map(|options| {
             let root = || namespace.root(&model);
             (Digest::new(shape, root, &prompt, max_tokens, &stop), usage_events(options))

@@ -60,6 +60,13 @@ async fn a_router_that_is_catching_up_holds_a_request_and_then_answers_or_refuse
 }
 
 #[tokio::test]
+async fn a_router_that_never_catches_up_answers_after_its_warm_up() {
+    let router = Router::configured(Script::Whole, &[], |api| api.warm_by -= WARM_UP_TIME);
+    *router.fleet.is_catching_up.lock() = true;
+    assert_eq!(router.complete(json!({})).await.status, 200);
+}
+
+#[tokio::test]
 async fn the_key_alone_decides_the_tenant_and_the_file_is_followed() {
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, "[tenants.acme]\nkeys = [\"old\"]").unwrap();

@@ -80,7 +80,7 @@ impl Backend for Fleet {
     }
 
     async fn start(&self, request: Request) -> Result<Scripted, Refusal> {
-        assert!(!request.output.is_empty() && self.is_ready());
+        assert!(!request.output.is_empty());
         let _held = self.in_flight.clone();
         let (script, wanted) = (self.script.lock().clone(), request.output.clone());
         let seed = seed(&request.namespace, &request.prompt.all_tokens());
