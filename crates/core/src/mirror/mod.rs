@@ -11,7 +11,6 @@ mod event;
 mod pulse;
 mod queue;
 mod salt;
-mod speed;
 #[cfg(test)]
 mod tests;
 mod tree;

@@ -116,8 +116,8 @@ impl Journey {
     /// really spends computing, which the router cannot see.
     pub(super) fn placed(&mut self, prompt_tokens: usize, paces: &Paces) {
         // `compute` falls when CPU is short, which is no excuse, so the links tell the speed.
-        let speed = paces.peer / Paces::stand_in(1.0).peer;
-        // An engine has no links, and is excused only once it is measured at under half the pace.
+        let speed = paces.store / Paces::stand_in(1.0).store;
+        // An engine has no store, and is excused only once it is measured at under half the pace.
         let speed =
             if speed > 0.0 { speed } else { 2.0 * paces.compute / Paces::stand_in(1.0).compute };
         let pace = Paces::stand_in(speed.min(1.0)).compute;

@@ -86,6 +86,8 @@ pub struct Route {
     pub slot: Slot,
     /// The blocks that the worker is thought to hold.
     pub held: u32,
+    /// The most blocks that any worker is thought to hold.
+    pub held_anywhere: u32,
     pub plan: Plan,
     pub terms: Terms,
     /// The block at which computing is expected to begin.
@@ -381,7 +383,8 @@ impl Pool {
             self.book_copy(source, plan.peer_to - own);
         }
         let compute_from = own.max(plan.peer_to).max(plan.store_to);
-        Some((Route { slot, held, plan, terms, compute_from }, paces))
+        let held_anywhere = survey.holders.first().map_or(0, |&(_, held)| held);
+        Some((Route { slot, held, held_anywhere, plan, terms, compute_from }, paces))
     }
 
     fn book_copy(&self, source: Slot, blocks: u32) {

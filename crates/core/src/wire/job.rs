@@ -134,6 +134,8 @@ pub struct Relay {
     pub prompt_tokens: u32,
     /// The tokens that the router expects the engine to find in its cache.
     pub expected_cached: u32,
+    /// The most tokens that any engine holds, which a cache that they share may hold too.
+    pub cached_anywhere: u32,
     /// The marks of the prompt's whole chunks.
     #[serde(with = "packed")]
     pub marks: Vec<Hint>,

@@ -9,7 +9,7 @@ use crate::{BLOCK_TOKENS, BlockKey, Hint};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Paces {
     pub compute: f32,
-    /// Zero if the worker cannot copy blocks from or to a peer.
+    /// Zero if the worker cannot get the blocks that a peer holds.
     pub peer: f32,
     /// Zero if the worker cannot use the store.
     pub store: f32,

@@ -256,6 +256,7 @@ impl Bridge {
             tenant: relay.namespace.tenant.tag(),
             prompt_tokens: relay.prompt_tokens,
             cached: relay.expected_cached,
+            cached_anywhere: relay.cached_anywhere,
             marks: std::mem::take(&mut relay.marks),
             body_bytes: relay.body.len(),
             terms: relay.terms,

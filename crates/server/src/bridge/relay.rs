@@ -292,7 +292,10 @@ impl Job {
         let mut state = self.bridge.state.lock();
         let engine = Counts { cached: state.hits(engine.cached), ..engine };
         let before = state.alarm.raised();
-        let cause = state.alarm.compare(ours, engine);
+        // A cache that engines share explains any hit that another engine would have had.
+        let most = forecast.cached.max(self.relay.cached_anywhere);
+        let cached = engine.cached.map(|hit| hit.clamp(forecast.cached, most));
+        let cause = state.alarm.compare(Counts { cached, ..ours }, engine);
         self.bridge.metrics.compared(ours, engine, cause);
         match state.alarm.raised() {
             raised if raised == before => {}

@@ -191,7 +191,7 @@ impl Bridge {
             self.change(|state| {
                 state.pulse.stepped(now());
                 if is_trial {
-                    state.queue.end_trial(TRIAL_TOKENS, now() - sent);
+                    state.queue.end_trial(now(), TRIAL_TOKENS, now() - sent);
                 }
             });
         }

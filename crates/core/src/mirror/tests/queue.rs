@@ -11,7 +11,15 @@ fn tag(tenant: &str) -> TenantTag {
 
 fn entry(prompt_tokens: u32, max_wait_ms: u64) -> Entry {
     let terms = Terms { max_wait: Duration::from_millis(max_wait_ms), ..Terms::default() };
-    Entry { tenant: tag("acme"), prompt_tokens, cached: 0, marks: vec![], body_bytes: 0, terms }
+    Entry {
+        tenant: tag("acme"),
+        prompt_tokens,
+        cached: 0,
+        cached_anywhere: 0,
+        marks: vec![],
+        body_bytes: 0,
+        terms,
+    }
 }
 
 /// A prompt of 30 chunks that others share, and 100 tokens more.
@@ -172,6 +180,42 @@ fn an_engine_that_routers_avoid_is_timed_ever_more_rarely() {
     queue.leave(at(0), last);
     let trials: Vec<_> = (0..60).filter(|second| queue.begin_trial(at(1000 * second))).collect();
     assert_eq!(trials, [3, 9, 21, 45]);
-    queue.end_trial(500, Duration::from_millis(50));
+    queue.end_trial(at(60_000), 500, Duration::from_millis(50));
     assert_eq!(queue.speed().round(), 10_000.0);
+    assert!(!queue.begin_trial(at(63_000)));
+    queue.end_trial(at(63_000), 500, Duration::from_secs(3));
+    assert!(queue.begin_trial(at(66_000)));
+}
+
+/// Admits a prompt of which another engine holds 20,480 tokens, and ends its first slice.
+fn try_shared_tier(queue: &mut Queue, has_hit: bool) -> Ticket {
+    let ticket = admit(queue, 0, Entry { cached_anywhere: 20_480, ..entry(20_600, 9000) }).unwrap();
+    let Some((_, Turn::Slice { to, .. })) = next(queue, 0) else { panic!("it is long") };
+    let (took, hit) = if has_hit { (to / 64, to - 16) } else { (to / 10, 0) };
+    queue.computed(at(took.into()), ticket, Some(hit));
+    ticket
+}
+
+#[test]
+fn routers_hear_of_a_shared_tier_only_while_it_hits() {
+    let mut queue = Queue::default();
+    for (has_hit, pace) in [(false, 0), (true, 0), (true, 64_000), (false, 64_000), (false, 0)] {
+        let ticket = try_shared_tier(&mut queue, has_hit);
+        queue.leave(at(0), ticket);
+        let paces = queue.load(at(0)).paces;
+        assert_eq!((paces.peer.round() as u32, (paces.compute / 1000.0).round()), (pace, 10.0));
+    }
+}
+
+#[test]
+fn a_fetch_is_no_backlog_and_runs_beside_a_slice_until_it_misses() {
+    let mut queue = Queue::default();
+    let moved = try_shared_tier(&mut queue, true);
+    let cold = admit(&mut queue, 16, entry(30_000, 9000)).unwrap();
+    assert_eq!(queue.load(at(16)).backlog, [120, 30_000]);
+    assert_eq!(next(&mut queue, 16), Some((moved, Turn::Slice { cached: 1024, to: 5120 })));
+    assert_eq!(next(&mut queue, 16), Some((cold, Turn::Slice { cached: 0, to: 1024 })));
+    queue.computed(at(500), moved, Some(1024));
+    assert_eq!(queue.load(at(500)).backlog, [20_600 - 5120, 30_000]);
+    assert_eq!(next(&mut queue, 500), None);
 }

@@ -280,6 +280,7 @@ impl Rig {
             body,
             prompt_tokens: tokens as u32,
             expected_cached: cached as u32,
+            cached_anywhere: cached as u32,
             marks: Vec::new(),
             terms: Terms { max_wait: patience, deadline: patience, ..Terms::default() },
         };

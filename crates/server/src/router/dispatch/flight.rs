@@ -127,6 +127,7 @@ impl Flight {
                 body: body.clone(),
                 prompt_tokens: prompt.token_count() as u32,
                 expected_cached: route.held * BLOCK_TOKENS as u32,
+                cached_anywhere: route.held_anywhere * BLOCK_TOKENS as u32,
                 marks: BlockKey::marks(prompt.keys()).collect(),
                 terms,
             }));

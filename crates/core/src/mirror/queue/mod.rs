@@ -3,19 +3,25 @@
 //! Engines compute prompts first come first served, so whatever they are given can no longer be
 //! passed. The bridge gives them just enough to stay busy and chooses the order itself, which is
 //! the one that routers predict in [`Load::wait_s`]. It has a cold prompt computed in *slices*, each
-//! a longer prefix that the engine's cache keeps, so that hits pass between them.
+//! a longer prefix that the engine's cache keeps, so that hits pass between them. A slice that
+//! is expected from a cache that engines share is a *fetch*, and runs beside the computing.
+
+mod job;
+mod speed;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
 
-use super::speed::Speed;
-use crate::wire::{Claim, Load, Paces, Terms};
+pub use self::job::Entry;
+use self::job::{CHUNK_TOKENS, Job, Running};
+use self::speed::{SharedTier, Speed};
+use crate::wire::{Claim, Load, Paces};
 use crate::worker::meter::Meter;
-use crate::{BLOCK_TOKENS, CHUNK_BLOCKS, Hint, TenantTag, Time};
+use crate::{Hint, Time};
 
-const CHUNK_TOKENS: u32 = (CHUNK_BLOCKS * BLOCK_TOKENS) as u32;
 /// Tokens a second, until the first measurement.
 const GUESSED_SPEED: f32 = 10_000.0;
 /// The compute time of a slice.
@@ -29,6 +35,8 @@ const ALIGNMENT: u32 = 256;
 const QUIET: (Duration, u32) = (Duration::from_secs(2), 4);
 /// An engine that has had no job for this long is timed, and again after ever longer pauses.
 const FIRST_TRIAL: Duration = Duration::from_secs(3);
+/// A fetch is as long as so many slices, which is what it holds others up by if it misses.
+const FETCH_SLICES: u32 = 4;
 /// Once a job has waited this long, each further second counts as a second of its compute done.
 const AGEING_AFTER_S: f32 = 2.0;
 const MAX_JOBS: usize = 1024;
@@ -37,72 +45,12 @@ const MAX_WAITING_BYTES: usize = 256 << 20;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Ticket(u64);
 
-/// What the queue needs to know of a request.
-pub struct Entry {
-    pub tenant: TenantTag,
-    pub prompt_tokens: u32,
-    /// The tokens that are expected to be in the engine's cache.
-    pub cached: u32,
-    pub marks: Vec<Hint>,
-    pub body_bytes: usize,
-    pub terms: Terms,
-}
-
-impl Entry {
-    /// Corrects a router's expectation by the blocks that the engine `holds` now.
-    pub fn correct(&mut self, holds: impl Fn(Hint) -> bool) {
-        let chunks = self.marks.partition_point(|&mark| holds(mark));
-        if chunks < self.marks.len() && self.cached / CHUNK_TOKENS > chunks as u32 {
-            self.cached = 0;
-        }
-        self.catch_up(holds);
-    }
-
-    /// Counts the blocks that other jobs have brought meanwhile.
-    fn catch_up(&mut self, holds: impl Fn(Hint) -> bool) {
-        let chunks = self.marks.partition_point(|&mark| holds(mark)) as u32;
-        self.cached = self.cached.max(chunks * CHUNK_TOKENS);
-    }
-
-    pub fn remaining(&self) -> u32 {
-        self.prompt_tokens.saturating_sub(self.cached)
-    }
-
-    /// The marks of the chunks that are not yet cached.
-    fn ahead(&self) -> &[Hint] {
-        self.marks.get((self.cached / CHUNK_TOKENS) as usize..).unwrap_or_default()
-    }
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Turn {
     /// Have the engine compute the prompt's first `to` tokens, of which it should hold `cached`.
     Slice { cached: u32, to: u32 },
     /// Send the request itself.
     Whole { cached: u32 },
-}
-
-struct Job {
-    entry: Entry,
-    /// Its arrival, moved on by the time of its own slices.
-    waiting_since: Time,
-    /// Whether it may be computed in slices. It takes no turn until that is known.
-    sliceable: Option<bool>,
-    had_slice: bool,
-    running: Option<Running>,
-}
-
-#[derive(Clone, Copy)]
-struct Running {
-    sent: Time,
-    to: u32,
-}
-
-impl Job {
-    /// The uncached tokens of its turn in the engine, if it has one.
-    fn given(&self) -> u32 {
-        self.running.map_or(0, |running| running.to.saturating_sub(self.entry.cached))
-    }
 }
 
 /// A job is [admitted](Queue::admit), made [ready](Queue::ready), gets [turns](Queue::next_turn),
@@ -113,6 +61,7 @@ pub struct Queue {
     jobs: BTreeMap<Ticket, Job>,
     tickets: u64,
     speed: Speed,
+    shared: SharedTier,
     /// When the engine last finished its oldest turn, and the tokens of later turns since.
     finished: (Time, u32),
     last_left: Option<Time>,
@@ -141,8 +90,8 @@ impl Queue {
         tokens > 2 * self.slice_tokens()
     }
 
-    /// Each job, and the tokens that it has yet to compute and that no earlier job will.
-    fn owed(&self) -> impl Iterator<Item = (&Job, u32)> {
+    /// Each job, and the tokens that it lacks and that no earlier job will bring.
+    fn lacking(&self) -> impl Iterator<Item = (&Job, u32)> {
         let mut coming = HashSet::default();
         self.jobs.values().map(move |job| {
             let (entry, ahead) = (&job.entry, job.entry.ahead());
@@ -167,10 +116,13 @@ impl Queue {
         let (terms, before) = (entry.terms, self.backlog(now));
         self.tickets += 1;
         let ticket = Ticket(self.tickets);
-        let job =
-            Job { entry, waiting_since: now, sliceable: None, had_slice: false, running: None };
+        let (sliceable, had_slice, fetch_to, running) = Default::default();
+        let mut job = Job { entry, waiting_since: now, sliceable, had_slice, fetch_to, running };
+        if self.shared.tokens_per_s().is_some() {
+            job.plan_fetch();
+        }
         self.jobs.insert(ticket, job);
-        let owed = self.owed().last().map_or(0, |(_, owed)| owed);
+        let owed = self.lacking().last().map_or(0, |(job, lacks)| job.to_compute(lacks));
         // A long turn is a prompt that could not be sliced, and nothing passes it.
         let turns = self.jobs.values().map(Job::given).filter(|&given| self.is_long(given));
         let blocked = self.time_for(turns.sum()).as_secs_f32();
@@ -195,7 +147,16 @@ impl Queue {
         for job in self.jobs.values_mut().filter(|job| job.running.is_none()) {
             job.entry.catch_up(&holds);
         }
-        let ticket = self.most_urgent(now)?;
+        let is_fetching = self.jobs.values().any(|job| job.running.is_some_and(|it| it.is_fetch));
+        if let Some(ticket) = (!is_fetching).then(|| self.most_urgent(now, true)).flatten() {
+            let most = FETCH_SLICES * self.slice_tokens();
+            let job = self.jobs.get_mut(&ticket)?;
+            let cached = job.entry.cached;
+            let to = job.fetch_to.min((cached + most) / CHUNK_TOKENS * CHUNK_TOKENS);
+            job.running = Some(Running { sent: now, to, is_fetch: true });
+            return Some((ticket, Turn::Slice { cached, to }));
+        }
+        let ticket = self.most_urgent(now, false)?;
         let given: u32 = self.jobs.values().map(Job::given).sum();
         let is_quiet = self.jobs.len() == 1
             && self.speed.tokens_per_s().is_some()
@@ -214,13 +175,13 @@ impl Queue {
         } else {
             (job.entry.prompt_tokens, Turn::Whole { cached })
         };
-        job.running = Some(Running { sent: now, to });
+        job.running = Some(Running { sent: now, to, is_fetch: false });
         Some((ticket, turn))
     }
 
     /// Shortest remaining first, with ageing. Of the jobs that need the same chunk next, only the
     /// earliest takes turns, and it counts as shorter in proportion.
-    fn most_urgent(&self, now: Time) -> Option<Ticket> {
+    fn most_urgent(&self, now: Time, to_fetch: bool) -> Option<Ticket> {
         let mut crowds: HashMap<Hint, (Ticket, u32)> = HashMap::default();
         for (&ticket, job) in &self.jobs {
             if let Some(&mark) = job.entry.ahead().first() {
@@ -238,6 +199,7 @@ impl Queue {
             let yields = is_overloaded && entry.remaining() >= Load::SHORT_TOKENS;
             let left = entry.remaining() as f32 / self.speed() / count as f32 - overdue;
             let waits = job.running.is_none() && job.sliceable.is_some() && first == ticket;
+            let waits = waits && job.needs_fetch() == to_fetch;
             waits.then_some(((goes_last, yields), left, ticket))
         };
         let waiting = self.jobs.iter().filter_map(urgency);
@@ -247,24 +209,47 @@ impl Queue {
     /// Ends a job's turn, of which the engine says that `hit` tokens were cached.
     pub fn computed(&mut self, now: Time, ticket: Ticket, hit: Option<u32>) {
         let Some(job) = self.jobs.get_mut(&ticket) else { return };
-        let Some(Running { sent, to }) = job.running.take() else { return };
+        let Some(Running { sent, to, is_fetch }) = job.running.take() else { return };
         let expected = std::mem::replace(&mut job.entry.cached, to);
+        let is_first = !std::mem::replace(&mut job.had_slice, true);
+        // The last block or two of a turn may be computed however much is cached.
+        let elsewhere = to.min(job.entry.cached_anywhere).saturating_sub(ALIGNMENT);
+        if let Some(hit) = hit.filter(|_| elsewhere > expected + ALIGNMENT) {
+            if is_first {
+                self.shared.tried(hit >= elsewhere);
+            }
+            if hit >= elsewhere {
+                self.shared.learn(to - expected, now - sent);
+            } else {
+                job.entry.cached_anywhere = 0;
+            }
+            job.plan_fetch();
+        }
+        let is_foreign = hit.map_or(elsewhere > expected, |hit| hit > expected + ALIGNMENT);
         let hit = hit.unwrap_or(expected);
         // An engine that has not kept the last slice would compute every prefix afresh.
-        if std::mem::replace(&mut job.had_slice, true) && hit < expected / 2 {
+        if !is_first && hit < expected / 2 {
             (job.sliceable, job.entry.cached) = (Some(false), hit);
         }
-        let took = now - sent.max(self.finished.0);
-        job.waiting_since += took;
-        // Turns that overlap are measured together, when the oldest ends. An unforeseen hit counts
-        // as computed, as it does for routers.
-        let tokens = self.finished.1 + to.saturating_sub(hit.min(expected));
-        if self.jobs.values().filter_map(|job| job.running).any(|other| other.sent < sent) {
-            self.finished.1 = tokens;
+        if !is_fetch {
+            job.waiting_since += now - sent.max(self.finished.0);
+            self.measure(sent..now, to.saturating_sub(hit.min(expected)), is_foreign);
+        }
+    }
+
+    /// Learns from a turn. Those that overlap are measured together, when the oldest ends.
+    fn measure(&mut self, turn: Range<Time>, tokens: u32, is_foreign: bool) {
+        self.finished.1 += tokens;
+        let mut others = self.jobs.values().filter_map(|job| job.running);
+        if others.any(|other| other.sent < turn.start && !other.is_fetch) {
             return;
         }
-        self.finished = (now, 0);
-        self.speed.learn(tokens, took);
+        let (since, tokens) = std::mem::replace(&mut self.finished, (turn.end, 0));
+        let took = turn.end - turn.start.max(since);
+        // Reading from another tier is no slower than computing, and shows nothing more.
+        if !is_foreign || took > self.time_for(tokens) {
+            self.speed.learn(tokens, took);
+        }
     }
 
     /// Learns from a request that the engine had to itself.
@@ -283,7 +268,11 @@ impl Queue {
         is_due
     }
 
-    pub fn end_trial(&mut self, tokens: u32, took: Duration) {
+    pub fn end_trial(&mut self, now: Time, tokens: u32, took: Duration) {
+        // A pause may have spoilt it, and routers would avoid the engine until the next.
+        if took > 2 * self.time_for(tokens) {
+            self.trial = (now + FIRST_TRIAL, FIRST_TRIAL);
+        }
         self.speed = Speed::default();
         self.speed.learn(tokens, took);
     }
@@ -301,7 +290,7 @@ impl Queue {
     pub fn leave(&mut self, now: Time, ticket: Ticket) {
         let Some(job) = self.jobs.remove(&ticket) else { return };
         (self.last_left, self.trial) = (Some(now), (now + FIRST_TRIAL, FIRST_TRIAL));
-        let Some(running) = job.running else { return };
+        let Some(running) = job.running.filter(|running| !running.is_fetch) else { return };
         // An engine so slow that every long prompt is given up on would otherwise teach nothing.
         let took = now - running.sent.max(self.finished.0);
         if took > 2 * self.time_for(job.given()) + Duration::from_secs(1) {
@@ -311,23 +300,27 @@ impl Queue {
     }
 
     fn backlog(&self, now: Time) -> Load {
+        let peer = self.shared.tokens_per_s().unwrap_or(0.0);
         let mut load = Load {
-            paces: Paces { compute: self.speed(), peer: 0.0, store: 0.0 },
+            paces: Paces { compute: self.speed(), peer, store: 0.0 },
             short_share: self.meter.short_share(now),
             taken_share: self.meter.taken_share(now),
             ..Load::default()
         };
-        self.owed().for_each(|(job, owed)| load.enqueue(owed, job.entry.terms.over_share));
+        for (job, lacks) in self.lacking() {
+            let owed = job.to_compute(lacks);
+            load.enqueue(owed, job.entry.terms.over_share);
+            load.inbound += if peer > 0.0 { (lacks - owed) as f32 / peer } else { 0.0 };
+        }
         load
     }
 
     pub fn load(&self, now: Time) -> Load {
-        let claim = |(job, owed): (&Job, u32)| {
-            let Job { entry, .. } = job;
-            let is_long = owed >= Load::SHORT_TOKENS;
+        let claim = |(Job { entry, .. }, lacks): (&Job, u32)| {
+            let is_long = lacks >= Load::SHORT_TOKENS;
             is_long.then(|| Claim { rank: entry.terms.rank, marks: entry.ahead().to_vec() })
         };
-        let claims = self.owed().filter_map(claim).collect();
+        let claims = self.lacking().filter_map(claim).collect();
         Load { claims, ..self.backlog(now) }
     }
 }

@@ -40,3 +40,27 @@ impl Speed {
         self.median
     }
 }
+
+/// What is known of a cache that engines share behind their own, such as LMCache's. Events do not
+/// show it, but a prefix that only another engine has computed then turns out to be a hit.
+#[derive(Default)]
+pub struct SharedTier {
+    speed: Speed,
+    /// Whether each of the last three tries hit.
+    hits: [bool; 3],
+}
+
+impl SharedTier {
+    pub fn tried(&mut self, has_hit: bool) {
+        self.hits = [has_hit, self.hits[0], self.hits[1]];
+    }
+
+    pub fn learn(&mut self, tokens: u32, took: Duration) {
+        self.speed.learn(tokens, took);
+    }
+
+    /// The speed at which the engine reads from it, while it can be relied on.
+    pub fn tokens_per_s(&self) -> Option<f32> {
+        self.speed.tokens_per_s().filter(|_| self.hits.iter().filter(|&&hit| hit).count() >= 2)
+    }
+}
