@@ -6,10 +6,11 @@ use super::{Candidate, Journey};
 use crate::wire::{Load, Terms};
 use crate::{TenantTag, Time};
 
-/// The longest predicted wait for the lane at which a short job is taken. It is low so that the
-/// backlog of a burst is gone about two seconds after it.
-const SHORT_WAIT_S: f32 = 2.5;
+/// The longest predicted wait for the lane at which a job is taken.
 const LONG_WAIT_S: f32 = 6.0;
+/// The same for a short job during an overload, so that queues are short when it ends. At other
+/// times a queue is draining, and refusing would not spare anyone much.
+const SHORT_WAIT_S: f32 = 2.5;
 /// The same above a tenant's share. Such jobs are overtaken, so they really wait longer.
 const OVER_SHARE_WAIT_S: f32 = 1.0;
 /// The part of a request's remaining patience that a prediction may use up. The rest is for error.
@@ -22,11 +23,12 @@ const SURPRISE_S: f32 = 0.4;
 pub struct Admission<'a> {
     journey: &'a Journey,
     patience: Duration,
+    overload: Option<TenantTag>,
 }
 
 impl<'a> Admission<'a> {
-    pub fn new(now: Time, journey: &'a Journey) -> Self {
-        Self { journey, patience: journey.patience(now) }
+    pub fn new(now: Time, journey: &'a Journey, overload: Option<TenantTag>) -> Self {
+        Self { journey, patience: journey.patience(now), overload }
     }
 
     fn affordable_s(&self) -> f32 {
@@ -37,11 +39,13 @@ impl<'a> Admission<'a> {
         let limit = if self.journey.over_share {
             // The longer a job is, the nearer to idle a lane must be, so misses are shed first.
             OVER_SHARE_WAIT_S / (1.0 + candidate.compute)
-        } else if candidate.tokens.computed >= Load::SHORT_TOKENS || self.journey.is_failing_over()
+        } else if self.overload.is_some()
+            && candidate.tokens.computed < Load::SHORT_TOKENS
+            && !self.journey.is_failing_over()
         {
-            LONG_WAIT_S
-        } else {
             SHORT_WAIT_S
+        } else {
+            LONG_WAIT_S
         };
         limit.min(self.affordable_s())
     }
@@ -62,7 +66,7 @@ impl<'a> Admission<'a> {
         excess.reduce(f32::min).map(|seconds| Duration::from_secs_f32(seconds.clamp(0.5, 5.0)))
     }
 
-    pub fn terms(&self, chosen: &Candidate, overload: Option<TenantTag>) -> Terms {
+    pub fn terms(&self, chosen: &Candidate) -> Terms {
         let expected = chosen.lane_wait + SURPRISE_S;
         let limit = self.max_wait_s(chosen);
         Terms {
@@ -74,7 +78,8 @@ impl<'a> Admission<'a> {
             }),
             deadline: self.patience,
             over_share: self.journey.over_share,
-            overload,
+            overload: self.overload,
+            is_failing_over: self.journey.is_failing_over(),
         }
     }
 }

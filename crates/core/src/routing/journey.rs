@@ -10,8 +10,9 @@ use crate::wire::{PROGRESS_INTERVAL, Paces, Rank};
 /// The longest wait for a token, its own compute aside. The promise is ten seconds, and the rest is
 /// slack for a busy router and the way back to the client.
 pub const PATIENCE: Duration = Duration::from_millis(9_300);
-/// However much of its patience an unstreamed answer has used, its next token gets this long.
-const LEAST_PATIENCE: Duration = Duration::from_millis(500);
+/// However much of its patience an unstreamed answer has used, a worker that is decoding it gets
+/// this long to show a sign of life.
+const LEAST_PATIENCE: Duration = PROGRESS_INTERVAL.saturating_add(Duration::from_millis(150));
 /// A prompt with no more compute than this gets none of it set aside.
 const SMALL_PROMPT_S: f32 = 3.0;
 /// A job that shows no sign of life for this long is taken elsewhere.
@@ -68,7 +69,7 @@ pub struct Journey {
     pub rank: Rank,
     /// The request's arrival, or its latest token.
     waiting_since: Time,
-    /// The longest wait from then on.
+    /// The longest wait from then on, for a worker that has yet to send tokens.
     allowance: Duration,
     is_streamed: bool,
     /// The latest attempt has sent tokens.
@@ -125,11 +126,12 @@ impl Journey {
             self.own_compute =
                 Duration::from_secs_f32(prompt_tokens as f32 / paces.compute.max(1.0));
         }
-        (self.was_placed, self.is_decoding) = (true, false);
+        self.was_placed = true;
     }
 
     pub fn deadline(&self) -> Time {
-        self.waiting_since + self.allowance + self.own_compute
+        let allowance = if self.is_decoding { PATIENCE } else { self.allowance };
+        self.waiting_since + allowance + self.own_compute
     }
 
     /// How much longer the request may wait, its own compute aside.
@@ -138,14 +140,15 @@ impl Journey {
     }
 
     /// When an attempt whose last sign of life was at `heard` has fallen silent.
-    pub fn silent_at(heard: Time) -> Time {
-        heard + SILENCE
+    pub fn silent_at(&self, heard: Time) -> Time {
+        heard + if self.is_decoding { SILENCE.min(self.allowance) } else { SILENCE }
     }
 
     pub fn got_tokens(&mut self, now: Time) {
-        if !std::mem::replace(&mut self.is_decoding, true) && !self.is_streamed {
+        if !self.is_decoding && !self.is_streamed {
             self.allowance = (self.deadline() - now).clamp(LEAST_PATIENCE, self.allowance);
         }
+        self.is_decoding = true;
         (self.waiting_since, self.has_begun, self.refusals) = (now, true, 0);
         self.own_compute = Duration::ZERO;
         self.failed.clear();
@@ -161,6 +164,7 @@ impl Journey {
 
     /// Notes an attempt's end, and returns whether to make another.
     pub fn set_back(&mut self, now: Time, slot: Slot, setback: Setback) -> bool {
+        self.is_decoding = false;
         if setback == Setback::Refused {
             if !self.is_choosy() {
                 self.refused.push(slot);
@@ -223,7 +227,18 @@ mod tests {
             assert!(journey.set_back(s(22), Slot(0), Setback::Silent));
             journey.placed(1_000, &Paces::stand_in(1.0));
             journey.got_tokens(s(23));
+            assert!(journey.set_back(s(23), Slot(0), Setback::LinkLost));
             assert_eq!(journey.deadline(), s(23 - waited) + PATIENCE);
         }
+    }
+
+    #[test]
+    fn an_unstreamed_answer_that_began_late_may_decode_slowly_but_not_fall_silent() {
+        let mut journey = Journey::new(s(0), Rank(0)).streamed(false);
+        journey.got_tokens(s(9));
+        assert!(journey.deadline() > s(15));
+        let silent_at = journey.silent_at(s(9));
+        assert!((s(9) + PROGRESS_INTERVAL..s(10)).contains(&silent_at));
+        assert!(!journey.set_back(silent_at, Slot(0), Setback::Silent));
     }
 }

@@ -27,6 +27,7 @@ pub use survey::Holders;
 
 use self::admission::Admission;
 use self::claims::Claims;
+use self::overload::Fleet;
 use self::seats::{Seat, Seats};
 use self::shares::Shares;
 use self::survey::Survey;
@@ -205,7 +206,7 @@ impl Pool {
             shares.culprit()
         };
         let candidates = self.candidates(query, &survey, journey, &slots, &mut rng);
-        let admission = Admission::new(query.now, journey);
+        let admission = Admission::new(query.now, journey, culprit);
         let allowed = candidates.iter().filter(|candidate| admission.allows(candidate));
         let Some(best) = allowed.min_by(|a, b| a.score.total_cmp(&b.score)) else {
             let retry_after = admission.retry_after(&candidates).ok_or(Shortage::NoWorker)?;
@@ -216,7 +217,7 @@ impl Pool {
             shares.press(query.now);
             return Err(Shortage::Busy { retry_after });
         };
-        let terms = admission.terms(best, culprit);
+        let terms = admission.terms(best);
         let Some((route, paces)) = self.commit(query, &survey, best, terms) else {
             // The worker has left since it was weighed.
             return self.route(query, holders, journey);
@@ -278,14 +279,11 @@ impl Pool {
     }
 
     fn tally(&self, query: &Query<'_>, slots: &[Slot]) {
-        let without_lists = |seat: &Seat| {
-            let (backlog, deferred, claims) = Default::default();
-            Some(Load { backlog, deferred, claims, ..seat.load })
-        };
-        let live = slots.iter().filter(|&&slot| query.leases.is_responsive(slot, query.now));
-        let loads: Vec<_> = live.filter_map(|&slot| self.seats.read(slot, without_lists)).collect();
-        let fleet = loads.iter().collect();
-        self.common.lock().shares.tick(query.now, || fleet);
+        let mut fleet = Fleet::default();
+        for &slot in slots {
+            self.if_open(query, slot, |seat| fleet.add(&seat.load));
+        }
+        self.common.lock().shares.tick(query.now, fleet);
     }
 
     fn survey(&self, query: &Query<'_>, holders: &Holders, rank: Rank, spin: u64) -> Survey {

@@ -35,13 +35,11 @@ pub struct Fleet {
     taken: f32,
 }
 
-impl<'a> FromIterator<&'a Load> for Fleet {
-    fn from_iter<I: IntoIterator<Item = &'a Load>>(loads: I) -> Self {
-        loads.into_iter().fold(Self::default(), |sum, load| Self {
-            pace: sum.pace + load.paces.compute,
-            equal_part: sum.equal_part + load.paces.compute / f32::from(load.routers.max(1)),
-            taken: sum.taken + load.paces.compute * load.taken_share,
-        })
+impl Fleet {
+    pub fn add(&mut self, load: &Load) {
+        self.pace += load.paces.compute;
+        self.equal_part += load.paces.compute / f32::from(load.routers.max(1));
+        self.taken += load.paces.compute * load.taken_share;
     }
 }
 

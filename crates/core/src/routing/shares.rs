@@ -1,14 +1,11 @@
 //! Which tenants take more than their share of an overloaded fleet.
 
-use std::time::Duration;
-
 use foldhash::HashMap;
 
 use super::overload::{Fleet, Overload};
 use crate::wire::Load;
 use crate::{BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, Hint, Tenant, TenantTag, Time};
 
-const TICK: Duration = Duration::from_millis(100);
 /// Use is averaged over about this long: several cold prompts' worth even for a small tenant.
 const MEMORY_S: f32 = 5.0;
 /// The part of the fleet that is shared out. The rest is the slack that keeps those within their
@@ -23,8 +20,11 @@ const LONGEST_JOB_TOKENS: f32 = 32_768.0;
 /// fleet, so are those that ask for so many shares.
 const NEAR_HEAVIEST: f32 = 0.75;
 const MANY_SHARES: f32 = 3.0;
-/// Short jobs are held back only for a tenant that asks for this part of the fleet. When many tenants
-/// overload it together, refusing hits to make room for misses would only answer fewer requests.
+/// Short jobs are held back only if they alone ask for this part of the fleet, since they pass long
+/// ones anyway...
+const CROWDED: f32 = 0.9;
+/// ...and only for a tenant that asks for this part. When many tenants overload the fleet together,
+/// refusing hits to make room for misses would only answer fewer requests.
 const HOG: f32 = 0.2;
 /// Tenants past this many count as using nothing until others fade.
 const MAX_TENANTS: usize = 65_536;
@@ -35,6 +35,7 @@ const REFUSED_CHUNKS: usize = 1 << 16;
 #[derive(Default)]
 struct Usage {
     asked: f32,
+    asked_in_short_jobs: f32,
     within_share: f32,
 }
 
@@ -45,6 +46,8 @@ struct Rationing {
     level: f32,
     /// Only tenants that ask for this much are held to it.
     heavy: f32,
+    /// Only those that ask for this much are held to it with their short jobs too.
+    hog: f32,
     culprit: TenantTag,
 }
 
@@ -65,11 +68,11 @@ pub struct Shares {
 impl Shares {
     /// Whether a job with `tokens` to compute would lie above its tenant's share.
     pub fn is_exceeded(&self, tenant: &Tenant, tokens: u32) -> bool {
-        let Some(Rationing { level, heavy, .. }) = self.rationing else { return false };
+        let Some(Rationing { level, heavy, hog, .. }) = self.rationing else { return false };
         let Some(usage) = self.usage.get(tenant) else { return false };
         let length = (tokens as f32 / LONGEST_JOB_TOKENS).min(1.0).sqrt();
         usage.asked >= heavy
-            && (tokens >= Load::SHORT_TOKENS || usage.asked >= HOG * self.overload.part())
+            && (tokens >= Load::SHORT_TOKENS || usage.asked >= hog)
             && usage.within_share > level * (1.0 - length * (1.0 - FOR_LONGEST_JOBS))
     }
 
@@ -104,8 +107,10 @@ impl Shares {
         self.overload.ask(work, is_placed);
         if self.usage.len() < MAX_TENANTS || self.usage.contains_key(tenant) {
             let usage = self.usage.entry(tenant.clone()).or_default();
-            usage.asked += work / MEMORY_S;
-            usage.within_share += if over_share { 0.0 } else { work / MEMORY_S };
+            let rate = work / MEMORY_S;
+            usage.asked += rate;
+            usage.asked_in_short_jobs += if tokens < Load::SHORT_TOKENS { rate } else { 0.0 };
+            usage.within_share += if over_share { 0.0 } else { rate };
         }
     }
 
@@ -114,12 +119,9 @@ impl Shares {
         self.overload.press(now);
     }
 
-    pub fn tick(&mut self, now: Time, fleet: impl FnOnce() -> Fleet) {
-        if now - self.ticked < TICK {
-            return;
-        }
-        let (elapsed, fleet) = ((now - self.ticked).as_secs_f32(), fleet());
-        (self.ticked, self.pace) = (now, fleet.pace);
+    pub fn tick(&mut self, now: Time, fleet: Fleet) {
+        let elapsed = (now - self.ticked).as_secs_f32();
+        (self.ticked, self.pace) = (self.ticked.max(now), fleet.pace);
         if fleet.pace == 0.0 {
             return;
         }
@@ -129,15 +131,21 @@ impl Shares {
         let keep = if is_over { 0.0 } else { (-elapsed / MEMORY_S).exp() };
         self.usage.retain(|_, usage| {
             (usage.asked, usage.within_share) = (usage.asked * keep, usage.within_share * keep);
+            usage.asked_in_short_jobs *= keep;
             usage.asked * fleet.pace >= 1.0
         });
         self.rationing = self.overload.is_on().then(|| self.ration()).flatten();
     }
 
     fn ration(&self) -> Option<Rationing> {
+        let part = self.overload.part();
+        // One burst on an idle fleet is soon worked off.
+        if self.usage.values().map(|usage| usage.asked).sum::<f32>() <= part {
+            return None;
+        }
         let mut rates: Vec<_> = self.usage.iter().map(|(tenant, it)| (it.asked, tenant)).collect();
         rates.sort_unstable_by(|a, b| a.0.total_cmp(&b.0).then(a.1.cmp(b.1)));
-        let mut left = SHARED_OUT * self.overload.part();
+        let mut left = SHARED_OUT * part;
         let level =
             rates.iter().zip((1..=rates.len()).rev()).find_map(|(&(rate, _), sharers)| {
                 let level = left / sharers as f32;
@@ -147,26 +155,30 @@ impl Shares {
         let &(heaviest, culprit) = rates.last()?;
         let heavy = NEAR_HEAVIEST * heaviest;
         let rest: f32 = rates.iter().map(|&(rate, _)| rate).filter(|&rate| rate < heavy).sum();
-        let rest_fits = rest <= self.overload.part();
-        let heavy = if rest_fits { heavy } else { heavy.min(MANY_SHARES * level) };
-        Some(Rationing { level, heavy, culprit: culprit.tag() })
+        let heavy = if rest <= part { heavy } else { heavy.min(MANY_SHARES * level) };
+        let short: f32 = self.usage.values().map(|usage| usage.asked_in_short_jobs).sum();
+        let hog = if short >= CROWDED * part { HOG * part } else { f32::INFINITY };
+        Some(Rationing { level, heavy, hog, culprit: culprit.tag() })
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
     use crate::wire::Paces;
 
     const PACE: f32 = 15_000.0;
 
     fn tick(shares: &mut Shares, now: &mut Time, is_pressed: bool) {
-        *now += TICK;
+        *now += Duration::from_millis(100);
         if is_pressed {
             shares.press(*now);
         }
-        let load = Load { paces: Paces::stand_in(1.0), ..Load::default() };
-        shares.tick(*now, || [&load].into_iter().collect());
+        let mut fleet = Fleet::default();
+        fleet.add(&Load { paces: Paces::stand_in(1.0), ..Load::default() });
+        shares.tick(*now, fleet);
     }
 
     #[test]
@@ -192,6 +204,23 @@ mod tests {
         assert!(matches!(run(300, true), [0, 86..=89]));
         run(6, false);
         assert_eq!(run(30, false), [0, 0]);
+    }
+
+    #[test]
+    fn a_burst_of_cold_prompts_costs_a_tenant_no_hits() {
+        for (hits, cold_s, holds_cold) in [(100, 4, false), (900, 4, true), (100, 20, true)] {
+            let (mut shares, mut now, tenant) = (Shares::default(), Time::ZERO, Tenant::new("a"));
+            for step in 0..200 {
+                tick(&mut shares, &mut now, true);
+                assert!(!shares.is_exceeded(&tenant, hits));
+                shares.charge(&tenant, hits, false);
+                match step {
+                    150 => shares.charge(&tenant, cold_s * PACE as u32, false),
+                    151 => assert_eq!(shares.is_exceeded(&tenant, 30_000), holds_cold),
+                    _ => {}
+                }
+            }
+        }
     }
 
     #[test]

@@ -121,6 +121,21 @@ pub struct Terms {
     pub over_share: bool,
     /// The fleet is overloaded, and this tenant asks for the most.
     pub overload: Option<TenantTag>,
+    /// The request has lost a worker. It may have been accepted, so it is never held to a share.
+    pub is_failing_over: bool,
+}
+
+impl Terms {
+    /// Applies a `newer` job's news to one of `tenant` that has `tokens` left to compute.
+    ///
+    /// Routers need a moment to notice an overload. The long jobs that its cause got in meanwhile
+    /// would keep everyone else waiting, or have them refused, so they go last too.
+    pub fn follow(&mut self, newer: &Self, tenant: TenantTag, tokens: u32) {
+        self.over_share |= newer.overload == Some(tenant)
+            && self.overload.is_none()
+            && !self.is_failing_over
+            && tokens >= Load::SHORT_TOKENS;
+    }
 }
 
 /// A client's request, whole, for a real engine.

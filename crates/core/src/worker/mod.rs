@@ -44,7 +44,7 @@ use crate::wire::{
     self, Event, FetchId, FromPeer, FromStore, JobId, Load, Member, Order, PROGRESS_INTERVAL,
     Paces, ToPeer, Update,
 };
-use crate::{BLOCK_TOKENS, BlockKey, MAX_OUTPUT_TOKENS, MAX_PROMPT_TOKENS, TenantTag, Time};
+use crate::{BLOCK_TOKENS, BlockKey, MAX_OUTPUT_TOKENS, MAX_PROMPT_TOKENS, Time};
 
 /// The most jobs that may wait for their first token, and the most answers in progress.
 const MAX_JOBS: usize = 1024;
@@ -176,8 +176,9 @@ impl<K: Kernel> Worker<K> {
         }
         self.routers.retain(|&(router, heard)| router != ticket.0 && now - heard < ROUTER_MEMORY);
         self.routers.push((ticket.0, now));
-        if let Some(culprit) = job.terms.overload {
-            self.defer_earlier_jobs_of(culprit);
+        for other in self.jobs.iter_mut().filter(|_| job.terms.overload.is_some()) {
+            let tokens = other.tokens_to_compute() as u32;
+            other.terms.follow(&job.terms, other.namespace.tenant.tag(), tokens);
         }
         let mut job = Job::new(now, ticket, self.out.counts.jobs_taken, job, &self.kernel);
         job.advance(&mut self.cache);
@@ -204,14 +205,6 @@ impl<K: Kernel> Worker<K> {
         }
         let place = self.jobs.partition_point(|other| other.terms.rank <= job.terms.rank);
         self.jobs.insert(place, job);
-    }
-
-    /// Routers need a moment to notice an overload. What its cause got in meanwhile would keep
-    /// everyone else waiting, or have them refused.
-    fn defer_earlier_jobs_of(&mut self, culprit: TenantTag) {
-        for job in self.jobs.iter_mut().filter(|job| job.terms.overload.is_none()) {
-            job.terms.over_share |= job.namespace.tenant.tag() == culprit;
-        }
     }
 
     fn fail(&mut self, now: Time, ticket: Ticket) {

@@ -35,7 +35,7 @@ struct Fleet {
     frozen: Option<usize>,
     /// The request whose router never sends the tokens that it left out.
     orphan: Option<usize>,
-    overload: Option<TenantTag>,
+    overload: Option<crate::TenantTag>,
     store: HashMap<BlockKey, Bytes>,
     mood: StoreMood,
     requests: Vec<Request>,
@@ -96,8 +96,8 @@ impl Fleet {
                 rank: Rank(id as u64),
                 max_wait: long / 2,
                 deadline: long,
-                over_share: false,
                 overload: self.overload,
+                ..Terms::default()
             },
         };
         self.workers[to].handle_order(self.now, (ROUTER, JobId(id as u64)), Order::Run(job.into()));

@@ -115,6 +115,7 @@ fn step() -> impl Strategy<Value = Step> {
             max_wait: Duration::from_millis(wait),
             deadline: DEADLINE,
             over_share,
+            is_failing_over: wait % 3 == 0,
         });
     prop_oneof![
         8 => (job(), pick(), pick(), pick(), plan(), terms, lie()).prop_map(

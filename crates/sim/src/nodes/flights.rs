@@ -173,7 +173,10 @@ impl Flights {
             terms: route.terms,
         }));
         flight.order(order, post);
-        post.remind(Journey::silent_at(now).min(flight.journey.deadline()), Message::Watch(job));
+        post.remind(
+            flight.journey.silent_at(now).min(flight.journey.deadline()),
+            Message::Watch(job),
+        );
         self.jobs.insert(job, ask);
     }
 
@@ -221,7 +224,7 @@ impl Flights {
         let Flight { attempt, journey, pool, .. } = self.flight(ask);
         let (attempt, pool) = (attempt.expect("a job belongs to an attempt"), *pool);
         let (silent_at, deadline) =
-            (Journey::silent_at(attempt.heard.max(woke)), journey.deadline());
+            (journey.silent_at(attempt.heard.max(woke)), journey.deadline());
         if post.now < silent_at.min(deadline) {
             post.remind(silent_at.min(deadline), Message::Watch(attempt.job));
         } else if silent_at < deadline {

@@ -225,7 +225,7 @@ impl Flight {
 
     /// When an attempt that was last heard from `now` is late, and when it is silent.
     fn limits(&self, now: Time) -> (Time, Time) {
-        let (deadline, silent_at) = (self.journey.deadline(), Journey::silent_at(now));
+        let (deadline, silent_at) = (self.journey.deadline(), self.journey.silent_at(now));
         match &self.head {
             _ if !self.model.spec.is_engine() => (deadline, silent_at),
             // Nobody else can finish an engine's stream, so silence is no reason to give up early.
