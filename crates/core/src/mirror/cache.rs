@@ -9,6 +9,9 @@ use super::salt::Salts;
 use super::tree::Tree;
 use crate::{BLOCK_TOKENS, BlockKey, Hint};
 
+/// So many doubted blocks are kept, however few others there are.
+const FEW_DOUBTED: usize = 256;
+
 /// Follows an engine's events. It may credit less than the engine holds, never more.
 #[derive(Default)]
 pub struct Cache {
@@ -61,6 +64,11 @@ impl Cache {
             }
             EngineEvent::Cleared => self.clear(),
         }
+    }
+
+    #[cfg(test)]
+    pub fn remembered(&self) -> usize {
+        self.blocks.len() + self.doubted.len()
     }
 
     pub fn clear(&mut self) {
@@ -182,6 +190,10 @@ impl Cache {
             let block = entry.remove();
             block.feeds.iter().for_each(|&hint| self.tree.remove(hint));
             block.hints.iter().rev().for_each(|&hint| self.tree.release(hint));
+            // A hit that was only announced again is never removed a second time.
+            if self.doubted.len() > self.blocks.len().max(FEW_DOUBTED) {
+                self.doubted.clear();
+            }
             if block.doubtful > 0 {
                 self.doubted.insert(hash, block);
             }

@@ -84,16 +84,15 @@ impl Engine {
         self.call(Method::GET, "/health", Bytes::new()).await.map(drop)
     }
 
-    /// The model of that name, or else the first that the engine lists.
+    /// The model of that name if the engine lists it, or else its first.
     pub async fn card(&self, name: Option<&str>) -> anyhow::Result<Card> {
         #[derive(serde::Deserialize)]
         struct List {
             data: Vec<Card>,
         }
         let reply = self.call(Method::GET, "/v1/models", Bytes::new()).await?;
-        let mut cards = serde_json::from_slice::<List>(&reply)?.data.into_iter();
-        let card = cards.find(|card| name.is_none_or(|name| card.id == name));
-        card.with_context(|| format!("/v1/models does not list {}", name.unwrap_or("any model")))
+        let cards = serde_json::from_slice::<List>(&reply)?.data.into_iter();
+        cards.min_by_key(|card| Some(&*card.id) != name).context("/v1/models lists no model")
     }
 
     /// Has the engine compute and cache a prompt.

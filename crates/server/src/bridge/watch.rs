@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
 use bytes::Bytes;
 use quillpath_core::mirror::{Batch, Verdict};
 use tokio::sync::Notify;
@@ -136,6 +136,8 @@ impl Bridge {
 
     pub(super) async fn check_health(&self) {
         let (mut was_healthy, mut has_warned) = (false, false);
+        // The engine's own name for the model. SGLang answers to any, so --model may differ.
+        let mut listed: Option<String> = None;
         loop {
             // SGLang takes a second over each check, so the pause counts from its start.
             let next = Instant::now() + INTERVAL;
@@ -143,6 +145,9 @@ impl Bridge {
                 // An engine that comes back may have another model.
                 if !was_healthy {
                     let card = self.engine.card(Some(&self.model.name)).await?;
+                    let first = listed.get_or_insert_with(|| card.id.clone());
+                    let is_same = card.id == *first || card.id == self.model.name;
+                    ensure!(is_same, "it now serves {}, not {first}", card.id);
                     self.state.lock().max_model_len = card.max_model_len;
                 }
                 self.engine.check_health().await

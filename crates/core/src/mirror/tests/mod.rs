@@ -130,6 +130,16 @@ fn a_hit_announced_again_is_not_a_second_copy() {
 }
 
 #[test]
+fn hits_announced_again_are_not_remembered_for_ever() {
+    let mut rig = Rig::new();
+    for hash in 0..1000 {
+        (0..2).for_each(|_| _ = rig.publish(stored(&[hash], None, &[hash as u32; 16])));
+        rig.publish(removed(&[hash]));
+    }
+    assert!((1..300).contains(&rig.mirror.cache.remembered()));
+}
+
+#[test]
 fn a_prompt_computed_again_from_its_root_regains_credit_once_it_is_built_on() {
     let (mut rig, prompt) = (Rig::new(), tokens(64));
     rig.publish(stored(&[1, 2], None, &prompt[..32]));

@@ -127,6 +127,13 @@ async fn a_hung_scheduler_behind_a_healthy_server_loses_its_credit_and_its_reque
 }
 
 #[tokio::test]
+async fn a_model_can_be_offered_under_a_name_that_the_engine_does_not_list() {
+    let mut rig = Rig::start(&["--let-engine-idle", "--model", "alias"]).await;
+    rig.relay(&open(), &json!({"model": "alias"}), 10, 0);
+    assert_eq!(rig.call().await.0["model"], "alias");
+}
+
+#[tokio::test]
 async fn an_engine_that_returns_with_another_model_gets_no_requests() {
     let rig = Rig::start(QUIET).await;
     *rig.is_healthy.lock() = false;
