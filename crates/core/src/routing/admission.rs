@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
+use super::shares::Standing;
 use super::{Candidate, Journey};
+use crate::Time;
 use crate::wire::{Load, Terms};
-use crate::{TenantTag, Time};
 
 /// The longest predicted wait for the lane at which a job is taken.
 const LONG_WAIT_S: f32 = 6.0;
-/// The same for a short job during an overload, so that queues are short when it ends. At other
-/// times a queue is draining, and refusing would not spare anyone much.
+/// The same for the short jobs of those who cause an overload, so that queues are short when it
+/// ends. At other times a queue is draining, and refusing would not spare anyone much.
 const SHORT_WAIT_S: f32 = 2.5;
 /// The same above a tenant's share. Such jobs are overtaken, so they really wait longer.
 const OVER_SHARE_WAIT_S: f32 = 1.0;
@@ -23,12 +24,12 @@ const SURPRISE_S: f32 = 0.4;
 pub struct Admission<'a> {
     journey: &'a Journey,
     patience: Duration,
-    overload: Option<TenantTag>,
+    standing: Standing,
 }
 
 impl<'a> Admission<'a> {
-    pub fn new(now: Time, journey: &'a Journey, overload: Option<TenantTag>) -> Self {
-        Self { journey, patience: journey.patience(now), overload }
+    pub fn new(now: Time, journey: &'a Journey, standing: Standing) -> Self {
+        Self { journey, patience: journey.patience(now), standing }
     }
 
     fn affordable_s(&self) -> f32 {
@@ -39,7 +40,7 @@ impl<'a> Admission<'a> {
         let limit = if self.journey.over_share {
             // The longer a job is, the nearer to idle a lane must be, so misses are shed first.
             OVER_SHARE_WAIT_S / (1.0 + candidate.compute)
-        } else if self.overload.is_some()
+        } else if self.standing.is_heavy
             && candidate.tokens.computed < Load::SHORT_TOKENS
             && !self.journey.is_failing_over()
         {
@@ -78,7 +79,7 @@ impl<'a> Admission<'a> {
             }),
             deadline: self.patience,
             over_share: self.journey.over_share,
-            overload: self.overload,
+            overload: self.standing.culprit,
             is_failing_over: self.journey.is_failing_over(),
         }
     }

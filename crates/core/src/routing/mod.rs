@@ -199,14 +199,10 @@ impl Pool {
             self.tally(query, &slots);
         }
         let survey = self.survey(query, holders, journey.rank, rng.u64(..));
-        let culprit = {
-            let shares = &self.common.lock().shares;
-            journey.over_share = shares.is_exceeded(query.tenant, survey.uncached(query))
-                && !journey.is_failing_over();
-            shares.culprit()
-        };
+        let standing = self.common.lock().shares.standing(query.tenant, survey.uncached(query));
+        journey.over_share = standing.over_share && !journey.is_failing_over();
         let candidates = self.candidates(query, &survey, journey, &slots, &mut rng);
-        let admission = Admission::new(query.now, journey, culprit);
+        let admission = Admission::new(query.now, journey, standing);
         let allowed = candidates.iter().filter(|candidate| admission.allows(candidate));
         let Some(best) = allowed.min_by(|a, b| a.score.total_cmp(&b.score)) else {
             let retry_after = admission.retry_after(&candidates).ok_or(Shortage::NoWorker)?;

@@ -51,6 +51,16 @@ struct Rationing {
     culprit: TenantTag,
 }
 
+/// One job's place in an overload. The default stands for none.
+#[derive(Clone, Copy, Default)]
+pub struct Standing {
+    /// The tenant that asks for the most.
+    pub culprit: Option<TenantTag>,
+    /// The job's tenant is among those that cause the overload.
+    pub is_heavy: bool,
+    pub over_share: bool,
+}
+
 /// Max-min fairness: under overload every tenant is due the same rate, and what small ones leave
 /// unused is divided among the rest.
 #[derive(Default)]
@@ -66,19 +76,18 @@ pub struct Shares {
 }
 
 impl Shares {
-    /// Whether a job with `tokens` to compute would lie above its tenant's share.
-    pub fn is_exceeded(&self, tenant: &Tenant, tokens: u32) -> bool {
-        let Some(Rationing { level, heavy, hog, .. }) = self.rationing else { return false };
-        let Some(usage) = self.usage.get(tenant) else { return false };
+    /// How a job with `tokens` to compute is to be treated.
+    pub fn standing(&self, tenant: &Tenant, tokens: u32) -> Standing {
+        let Some(Rationing { level, heavy, hog, culprit }) = self.rationing else {
+            return Standing::default();
+        };
+        let usage = self.usage.get(tenant).filter(|usage| usage.asked >= heavy);
         let length = (tokens as f32 / LONGEST_JOB_TOKENS).min(1.0).sqrt();
-        usage.asked >= heavy
-            && (tokens >= Load::SHORT_TOKENS || usage.asked >= hog)
-            && usage.within_share > level * (1.0 - length * (1.0 - FOR_LONGEST_JOBS))
-    }
-
-    /// The tenant that asks for the most, while the fleet is overloaded.
-    pub fn culprit(&self) -> Option<TenantTag> {
-        self.rationing.map(|rationing| rationing.culprit)
+        let over_share = usage.is_some_and(|usage| {
+            (tokens >= Load::SHORT_TOKENS || usage.asked >= hog)
+                && usage.within_share > level * (1.0 - length * (1.0 - FOR_LONGEST_JOBS))
+        });
+        Standing { culprit: Some(culprit), is_heavy: usage.is_some(), over_share }
     }
 
     /// Notes a job that was placed.
@@ -192,7 +201,7 @@ mod tests {
                 tick(&mut shares, &mut now, is_pressed);
                 for ((tenant, jobs), marked) in tenants.iter().zip(&mut marked) {
                     for _ in 0..*jobs {
-                        let over_share = shares.is_exceeded(tenant, PACE as u32 / 40);
+                        let over_share = shares.standing(tenant, PACE as u32 / 40).over_share;
                         shares.charge(tenant, PACE as u32 / 40, over_share);
                         *marked += u32::from(over_share);
                     }
@@ -212,11 +221,11 @@ mod tests {
             let (mut shares, mut now, tenant) = (Shares::default(), Time::ZERO, Tenant::new("a"));
             for step in 0..200 {
                 tick(&mut shares, &mut now, true);
-                assert!(!shares.is_exceeded(&tenant, hits));
+                assert!(!shares.standing(&tenant, hits).over_share);
                 shares.charge(&tenant, hits, false);
                 match step {
                     150 => shares.charge(&tenant, cold_s * PACE as u32, false),
-                    151 => assert_eq!(shares.is_exceeded(&tenant, 30_000), holds_cold),
+                    151 => assert_eq!(shares.standing(&tenant, 30_000).over_share, holds_cold),
                     _ => {}
                 }
             }
@@ -233,7 +242,7 @@ mod tests {
                 let keys = (first..first + 1024_u128).map(|it| BlockKey(it.to_le_bytes()));
                 shares.charge_refused(&tenant, &keys.collect::<Vec<_>>(), 16_384);
             }
-            assert_eq!(shares.culprit(), (!is_repeated).then(|| tenant.tag()));
+            assert_eq!(shares.standing(&tenant, 0).culprit, (!is_repeated).then(|| tenant.tag()));
         }
     }
 }
