@@ -30,6 +30,12 @@ def test_the_promises_hold_when_links_between_nodes_are_encrypted():
     assert figures["stale_after_silence_s"] > 0 and figures["tokens_peer"] > 0
 
 
+def test_the_promises_for_engines_hold_through_bridges():
+    faults = "kill-engine,lose-events-engine,pause-worker"
+    figures = harness("--quick", "--bridged", "--only", faults)
+    assert figures["stale_after_silence_s"] > 0 and figures["answered_as_chat"] > 0
+
+
 def test_a_cluster_that_the_harness_did_not_start_can_be_watched(cluster):
     files = ["--cluster", cluster.folder / "cluster.json"]
     files += ["--tenants", cluster.folder / "tenants.toml"]
