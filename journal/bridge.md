@@ -43,16 +43,48 @@ replay the recording byte for byte.
 
 vLLM can hold a block twice and reports each copy, so we count. But the recording has a hit announced again
 (`report_mode_full`) that looks like ten new copies; counting those would credit 320 tokens where the engine
-later hits none. The bridge strips that option, but a client could reach the engine directly. An engine
-hits a chain's first block rather than computing it again, so a known chain stored *from its root* adds no
-copy. When that guess is wrong, it credits too little.
+later hits none. The bridge strips that option, but a client could reach the engine directly. The first rule was that a known chain
+stored *from its root* adds no copy, since an engine hits a first block rather than computing it again.
+
+That was wrong, and not harmlessly. vLLM skips its cache for `prompt_logprobs`, so one such request stores a
+true second copy of a system prompt. When that copy was evicted we dropped the prompt, which the engine then
+never announced again: the tenant was invisible on that engine for good. Such stores now count as *doubtful*.
+A block with only doubtful copies left earns nothing, but is remembered, and a later store below it proves it.
+
+vLLM's LMCache and Mooncake connectors publish stores and never removals. Mooncake's medium is `cpu`, which
+we had taken for host memory and would have credited for ever. It now earns nothing. LMCache's medium is
+its own to choose, and we did not read its source.
 
 ## The withheld reset
 
 Replaying the recording, credit matched `cached_tokens` for 26 of 27 requests. The other follows a reset that
-the idle engine published only with the next request: credit 320, hit 0. No probe can see that. The bridge now
-sends an idle engine one token every 2 s to force a step. That follows from the recording, and has been run
-only against a scripted engine.
+the idle engine published only with the next request: credit 320, hit 0. No probe can see that.
+
+The first answer was to send an idle engine one token every 2 s, and hope. It left three holes. A client's
+400 counted as a step, so a trickle of bad requests silenced it. Nothing followed if the token never came,
+and vLLM's `/pause` clears the cache and then answers no request, with `/health` still 200. And a frozen
+scheduler behind a live server lost its credit but kept taking requests, each of which waited out its deadline.
+
+So a step is now part of the proof: no token or new batch for 2 s, no credit. On a live vLLM 0.32.0, credit
+ended 0.26, 0.16, 0.36, 1.03 and 0.72 s after five resets, 1.85 s after a SIGSTOP of the scheduler, and 2.05 s
+after `/pause`. The price is that credit also lapses during one step of over 2 s. Excusing an engine while it
+has a request in hand would reopen the hole, since a paused one always has.
+
+## What the engines' sources showed
+
+We had forwarded every field but the salt's. This is from reading vLLM 0.32.0 and SGLang 0.5.23, not from trials:
+
+| Found | Effect | Change |
+|---|---|---|
+| SGLang aborts by `rid.startswith` | A client with the id `a` that hangs up cancels a sixteenth of everyone's requests | `rid` is removed |
+| `kv_transfer_params` and `bootstrap_*` name remote blocks and hosts | A way round the salt, where a connector is set up | Removed |
+| SGLang's `/health` sleeps for a second | We dated life from the question and paused 0.4 s, so an idle SGLang would have been "dead" for part of every cycle, failing all open requests | Dated from the answer |
+| vLLM rejects salts with `/` or over 128 characters | Only the keyless tenant got a 400 | Those are hashed too |
+| Both can end an answer with the reason `abort` and then `[DONE]` | A short answer that looks whole | It is a failure |
+
+A review of our own code added two. An old engine reports no salts, so a restarted bridge credited every
+tenant's history to the keyless one. And a number such as `1e999` in `vllm_xargs` made our parser skip that
+object, and so pass the option that we meant to strip.
 
 ## Slices
 
@@ -71,25 +103,62 @@ Over eight first-come engines with steady traffic, in steps of 30 s on a shared 
 
 Whole prompts also computed 1.5 to 1.65 times the never-seen tokens at the higher rates, against 1.04: hits
 fled a blocked engine and became cold prompts elsewhere. To repeat this, make `tokens_to_slice` in
-`bridge/relay.rs` return `None`. A real scheduler will charge more for each slice than the stand-in does.
+`bridge/relay.rs` return `None`. On a live vLLM on two CPU threads, one cold prompt of 6,000 tokens took 6.16 s
+in slices, with 11 hits passing, and 6.13 s whole. A GPU will charge more for each slice.
 
-## A wrong guess: learning the speed is enough
+At first a prompt went whole if the engine had been quiet for 2 s. But cold prompts go to the quietest engine,
+and a whole one of 100,000 tokens blocks it for 7 s. A quiet engine now just gets longer slices.
 
-The first version told routers its measured speed, or a guess of 10,000 tokens/s before any measurement.
-In a warm-up at 50 times the usual pace, some engines never filled. Routers avoid an engine that seems slow,
-so it got no long prompt and its estimate was never corrected. The advertised speed is now optimistic while
-unmeasured, and drifts up to four times the measurement while that is old and no long job is queued. The
-same warm-up then filled every engine.
+## Learning the speed: three wrong guesses
+
+Agent traffic had refusals even at 85 requests/s on 24 engines, 42% of the ceiling. They came in the first
+step of a run, which follows a warm-up at 50 times the pace: requests failed at their deadline in the bridge.
+The estimate was a mean over 50,000 tokens, so it stayed many times too high for seconds. Routers then saw a
+recompute of 60,000 tokens as nearly free, and the bridge sent it whole and allowed it no time of its own.
+
+| Design | Agents at 86/s, first step, seed 102 | Why |
+|---|---|---|
+| A mean; advertise 100 times the guess while unmeasured, and up to 4 times an old measurement | 2 refused in 40 s, 1.18 times the never-seen tokens computed | As above. The hope was there because routers avoid an engine that seems slow, which is then never measured again |
+| A median of 15 turns weighted by time, and a slower hope | 346 refused in 40 s; 467 in 20 s | A few engines had one slow sample and sat out the warm-up. The rest overflowed into the store, and store reads gave no samples, so they still claimed 300,000 tokens/s |
+| The same, with no hope: the bridge times an idle engine itself | None refused, 1.02 computed | **Chosen**. It costs 512 tokens of cache at doubling intervals |
+
+Only the first was committed (`18e1c7e`). The third guess was that a store read can simply count as compute.
+An engine that had just taken on a crowd then claimed 75,000 tokens/s. We believe that is what drew cold
+prompts to the busiest engines in the next table's second row, though overload handling changed in the same step.
+
+## A shared tier, learnt
+
+Over engines that write early to a common store, Dynamo did well by spilling eagerly: its tuned credit of 1.1
+amounts to knowing that a miss is cheap. Our router priced the same move as a recompute, five times too dear,
+and so kept crowds on too few engines and sessions behind cold prompts. A flag for it would be one more thing
+to tune. The bridge can see it instead, if the router says how much of a prompt *any* engine holds: a slice in
+that range hits or does not. It reports the speed of the hits as its pace of copying from peers, which the
+score already prices, and runs such slices beside the computed ones.
+
+Twenty-four improved engines, 60 s steps, seed 101. Extra wait in seconds; brackets broke a limit.
+
+| Bridge | Crowd at 585/s: p99, cold p90 | Crowd at 685/s | Agents at 186/s: p90 |
+|---|---|---|---|
+| `18e1c7e`: earliest due first | 2.53, 1.35 | not run | not run; (0.58) and 0.49 at 174/s |
+| `4f93e84`: the workers' order, no shared tier | (2.59, 3.64) | (3.23, 4.83) | (0.56), just before that commit |
+| `fdc4173`: shared tier | 0.62, 0.96 | 0.92, 1.03 | 0.36 |
+
+The first row surprised us: on quiet cores the old bridge held a crowd that it had failed on a busy machine.
+Its order differed from the one that routers predict, so it handed back 1,100 requests a minute, which
+probably spread the crowd by accident. Matching the order removed nearly all of them.
+
+A crowd's first seconds are still wasteful. Engines that take its overflow before the prefix exists compute the
+same slices side by side. Having them wait for the first would need the router to say what is in flight.
 
 ## A crowd is one cold prompt
 
 In a flash crowd, bridges refused 21 to 90 requests at every rate tried, even at 14% of the ceiling. Each
 request that waited on the crowd's one cold prefix added all 30,000 tokens to the backlog. The queue now
-counts a chunk only for the first job that needs it. The runs before and after are in
-[the comparison](../docs/benchmarks/peers.md).
+counts a chunk only for the first job that needs it.
 
 ## Not done
 
-- No live engine was run. A CPU build of vLLM takes too long.
+- No GPU, no live SGLang and no real shared store were run.
 - Data-parallel ranks, adapters and disk tiers earn no credit.
 - An unstreamed answer hides its first token, so the queue moves on by its estimate.
+- A bridge that starts after the replay buffer has rolled over still costs its engine the cache.
