@@ -108,10 +108,9 @@ impl Queue {
         if self.jobs.len() >= MAX_JOBS || bytes >= MAX_WAITING_BYTES {
             return None;
         }
-        // Routers need a moment to notice an overload. What its cause got in meanwhile goes last too.
         for Job { entry: other, .. } in self.jobs.values_mut() {
-            let is_culprit = entry.terms.overload == Some(other.tenant);
-            other.terms.over_share |= is_culprit && other.terms.overload.is_none();
+            let tokens = other.remaining();
+            other.terms.follow(&entry.terms, other.tenant, tokens);
         }
         let (terms, before) = (entry.terms, self.backlog(now));
         self.tickets += 1;
