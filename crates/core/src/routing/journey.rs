@@ -71,7 +71,6 @@ pub struct Journey {
     waiting_since: Time,
     /// The longest wait from then on, for a worker that has yet to send tokens.
     allowance: Duration,
-    is_streamed: bool,
     /// The latest attempt has sent tokens.
     is_decoding: bool,
     /// When the router last woke from a stall.
@@ -94,7 +93,6 @@ impl Journey {
             rank,
             waiting_since: arrived,
             allowance: PATIENCE,
-            is_streamed: true,
             is_decoding: false,
             woke: Time::ZERO,
             own_compute: Duration::ZERO,
@@ -105,12 +103,6 @@ impl Journey {
             was_placed: false,
             over_share: false,
         }
-    }
-
-    /// A client that sees nothing until the end cannot tell one wait from the next, so all the waits
-    /// of an unstreamed answer share one patience. Decoding does not count.
-    pub fn streamed(self, is_streamed: bool) -> Self {
-        Self { is_streamed, ..self }
     }
 
     /// Allows for the compute of a large prompt. A worker holds the job to the time that it
@@ -144,8 +136,10 @@ impl Journey {
         heard + if self.is_decoding { SILENCE.min(self.allowance) } else { SILENCE }
     }
 
+    /// A worker sent tokens. The client may not see them yet, if the answer is unstreamed or they
+    /// may begin a stop string, so until it does all waits for workers share one patience.
     pub fn got_tokens(&mut self, now: Time) {
-        if !self.is_decoding && !self.is_streamed {
+        if !self.is_decoding {
             self.allowance = (self.deadline() - now).clamp(LEAST_PATIENCE, self.allowance);
         }
         self.is_decoding = true;
@@ -153,6 +147,12 @@ impl Journey {
         self.own_compute = Duration::ZERO;
         self.failed.clear();
         self.refused.clear();
+    }
+
+    /// Tokens were sent to the client.
+    pub fn delivered(&mut self, now: Time) {
+        self.got_tokens(now);
+        self.allowance = PATIENCE;
     }
 
     /// The router stood still. An answer that has begun is not broken for that time.
@@ -221,12 +221,13 @@ mod tests {
     #[test]
     fn the_waits_of_an_unstreamed_answer_add_up_but_its_decoding_does_not() {
         for (is_streamed, waited) in [(true, 0), (false, 4 + 3)] {
-            let mut journey = Journey::new(s(0), Rank(0)).streamed(is_streamed);
+            let mut journey = Journey::new(s(0), Rank(0));
+            let tokens = if is_streamed { Journey::delivered } else { Journey::got_tokens };
             journey.placed(1_000, &Paces::stand_in(1.0));
-            (4..=20).for_each(|second| journey.got_tokens(s(second)));
+            (4..=20).for_each(|second| tokens(&mut journey, s(second)));
             assert!(journey.set_back(s(22), Slot(0), Setback::Silent));
             journey.placed(1_000, &Paces::stand_in(1.0));
-            journey.got_tokens(s(23));
+            tokens(&mut journey, s(23));
             assert!(journey.set_back(s(23), Slot(0), Setback::LinkLost));
             assert_eq!(journey.deadline(), s(23 - waited) + PATIENCE);
         }
@@ -234,7 +235,7 @@ mod tests {
 
     #[test]
     fn an_unstreamed_answer_that_began_late_may_decode_slowly_but_not_fall_silent() {
-        let mut journey = Journey::new(s(0), Rank(0)).streamed(false);
+        let mut journey = Journey::new(s(0), Rank(0));
         journey.got_tokens(s(9));
         assert!(journey.deadline() > s(15));
         let silent_at = journey.silent_at(s(9));

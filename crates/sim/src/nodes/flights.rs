@@ -211,7 +211,7 @@ impl Flights {
     fn take_tokens(&mut self, ask: AskId, tokens: Vec<OutputToken>, post: &mut Post<'_>) {
         let flight = self.flight(ask);
         flight.output.start += tokens.len() as u32;
-        flight.journey.got_tokens(post.now);
+        flight.journey.delivered(post.now);
         post.send(flight.client, Message::Tokens(ask, tokens));
         if flight.output.is_empty() {
             self.land(ask);

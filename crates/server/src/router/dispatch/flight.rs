@@ -51,7 +51,7 @@ impl Flight {
     ) -> Result<Self, Refusal> {
         let rank = Rank(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64);
         let arrived = shared.stalls.arrival(clock::now(), request.arrived);
-        let journey = Journey::new(arrived, rank).streamed(request.is_streamed);
+        let journey = Journey::new(arrived, rank);
         let mut flight =
             Self { shared, model, request, journey, attempt: None, head: None, first: None };
         flight.first = flight.advance().await?;
@@ -261,6 +261,10 @@ impl Answer for Flight {
     fn relay_head(&self) -> Option<(u16, &str)> {
         let (status, content_type) = self.head.as_ref()?.relay.as_ref()?;
         Some((*status, content_type))
+    }
+
+    fn delivered(&mut self) {
+        self.journey.delivered(clock::now());
     }
 
     async fn next(&mut self) -> Result<Option<Piece>, Refusal> {
