@@ -77,6 +77,19 @@ What the steps taught:
 - I expected ageing to be harmless for deferred jobs. It was most of the other tenants' wait. The price of removing it is that
   some of the culprit's jobs are refused late, at the deadline, and 1 to 3% of the fleet's work is lost with them.
 
+## What review and the long check then found
+
+All of my scenarios were floods that went on, with several tenants. Two readers tried other shapes.
+
+| Finding | Cause | Change (a270ef2, da8fa26) |
+|---|---|---|
+| One burst of two cold prompts a worker, on an idle fleet with one tenant, had every hit refused for 1.4 s | I had dropped the 1.75× rule as a patch for the latch. It also did this job | Short jobs are held back only when short jobs alone ask for 90% of the fleet, and nobody is unless the 5 s mean exceeds it |
+| Deferring the culprit's earlier jobs also caught failovers of accepted streams | The worker did not know which they were | The terms say so. Hits are left alone too |
+| After a router woke from 13 s, every router refused 5 to 7% of short requests for 7 to 12 s | Its backlog filled the queues to the 2.5 s limit. The limit was meant to make a backlog vanish in two seconds, but at 80% load 2.5 s takes 12 s to drain | Outside an overload, short jobs may wait 6 s like long ones. Three such pauses then refused nothing |
+| With those changes, a quiet tenant got 96% answered in a flood, down from 100% | The flooder's hits now stayed ahead for its first seconds, and the others met the 2.5 s limit | That limit is for the heavy tenants only. Back to 100% |
+
+They have a price. In the simulated flood of short prompts on 8 workers, quiet tenants wait 0.37 s at p90 instead of 0.12 s.
+
 ## Limits
 
 - An open-loop trace that goes on as if refused turns had been answered leaves a debt. Under rule 8, after a minute at 5×,
@@ -99,4 +112,8 @@ wait of 10.8 s. The deadline now moves by the stall's length.
 
 Each token restarted a request's patience, although an unstreamed client sees nothing. The independent check saw a refusal after
 12.9 s, and an answer after 15.8 s. Such an answer's waits for workers now share one patience. Decoding is left out, or a long
-answer could never finish, and each attempt gets half a second for its next token whatever is left.
+answer could never finish. My first version held each later token to what was left, which would have refused a slow but healthy
+decode. What is left now bounds only the worker's silence.
+
+The same hole came back with `stop`: a streamed token that may begin a stop string is held back, and one client saw nothing for 12.4 s. So the
+rule is no longer about streaming. Patience restarts when a token is written to the client, and at no other time.

@@ -45,3 +45,13 @@ ceiling there. Most of our gain over stock fleets is the worker's order and the 
 What routing and copying add is a shorter tail, no tuning, and a seventh of the CPU.
 
 We also set the final runs' rates too low, from trials on the shared machine, so many are lower bounds.
+
+## Finding the limits
+
+Rerun with higher rates and a machine for each fleet, the lower bounds turned out to matter in both directions.
+
+- Over improved workers we were ahead in all nine pairs of runs: by 3 to 7% on steady traffic, 5 to 11% on agents and 21% in a flash crowd.
+  Tuned Dynamo reaches 91 to 94% of the ceiling on steady traffic, so there was no more to gain.
+- Over stock workers the peers were better than we had published. vllm-router holds 220/s in a flash crowd, where 149 had been the highest
+  rate tried, and Dynamo up to 302/s on steady traffic, not 217. The mean ratio fell from 3.4 to 2.9. A first-come fleet passes or fails a
+  minute largely by chance, so the highest minute that held flatters it more than it does us.

@@ -18,9 +18,12 @@ the next request, on another shard. With no refusals the ratio was 1.00.
 **Checking is the slow part of the full profile.** Each of 28 generators recomputes every prefix that it touches, so a
 one-minute run took nine minutes to check. Sharding the check by repository would divide that.
 
-## What is next
+## Again, at c4edc3b
 
-- A new router's empty memo. It could warm from its peers, or report ready gradually.
-- One lock covers a model's pool of workers, and is the likely reason that decisions slow at 40,000 a second in
-  one router (stream-cost.md).
-- Load reports reach every router from every worker. At 10,000 workers that is 200,000 a second each.
+Seven routers refused nothing in two runs of three minutes. The eighth refused 1,550 requests in one episode of 5 s, and 10,305 in one of
+19 s. Its machine hashed a quarter slower than its neighbour's, and no other router saw anything at those times, so I read it as a starved
+host. That is not proved: a router's metrics do not say why it refused. A store's disk slowed to 20 operations a second, which had once
+coincided with 446 refusals, left no trace this time.
+
+A router restarted into 5,000 requests a second now answers 503 until it has the index, about 7 s, and then refuses nothing. Its waits stay
+above the limits for another 7 s, while it works off what it was holding with an empty memo.
