@@ -6,10 +6,10 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use quillpath_core::stream::report_interval;
 
-/// A longer nap saves no more CPU, and makes a longer burst of work for a request to wait behind.
-const LONGEST_NAP: Duration = Duration::from_micros(500);
+/// A longer nap saves little more CPU. One of 500 µs costs a quarter of a core more.
+const LONGEST_NAP: Duration = Duration::from_micros(1500);
 /// The least work between two offers of the processor.
-const SHORTEST_TURN: Duration = Duration::from_micros(10);
+const SHORTEST_TURN: Duration = Duration::from_micros(40);
 /// A thread that has not run out of work for this long is behind.
 const BEHIND: Duration = Duration::from_millis(10);
 /// An offer that is taken for this long shows that the processors are all in use. No more are made

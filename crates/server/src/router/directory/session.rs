@@ -25,9 +25,9 @@ use crate::link::{Receiver, STALL_LIMIT, Sender, Urgency};
 const UNLISTING_PROBES: u32 = 3;
 /// After this many the link is closed.
 const CLOSING_PROBES: u32 = (STALL_LIMIT.as_millis() / PROBE_INTERVAL.as_millis()) as u32;
-/// Nodes are probed in this many groups, one for each tick of the timer. A group's writes are one
-/// burst, which a request may have to wait behind.
-const PROBE_PHASES: u32 = PROBE_INTERVAL.as_millis() as u32;
+/// Nodes are probed in this many groups. One waking serves a group, and a request may have to wait
+/// behind all of its writes.
+const PROBE_PHASES: u32 = 375;
 /// Parts of one snapshot that may wait to be applied. A store's parts take far longer.
 const QUEUED_WORKER_PARTS: usize = 48;
 const QUEUED_STORE_PARTS: usize = 16;
