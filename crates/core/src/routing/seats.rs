@@ -2,7 +2,10 @@
 
 use std::sync::OnceLock;
 
-use parking_lot::RwLock;
+use std::sync::Arc;
+
+use arc_swap::ArcSwapOption;
+use parking_lot::Mutex;
 
 use crate::Time;
 use crate::index::Slot;
@@ -11,6 +14,7 @@ use crate::wire::{Load, Member};
 
 const PAGE: usize = 64;
 
+#[derive(Clone)]
 pub(super) struct Seat {
     pub member: Member,
     /// The last report, plus what this router has sent since.
@@ -39,7 +43,7 @@ impl Seat {
 /// Aligned, so that taking one lock never disturbs the cache line of another.
 #[derive(Default)]
 #[repr(align(64))]
-struct Place(RwLock<Option<Seat>>);
+struct Place(ArcSwapOption<Seat>, Mutex<()>);
 
 /// Seats are made a page at a time, and never move, so finding one takes no lock.
 ///
@@ -53,27 +57,34 @@ impl Default for Seats {
 }
 
 impl Seats {
-    fn get(&self, slot: Slot) -> Option<&RwLock<Option<Seat>>> {
+    fn get(&self, slot: Slot) -> Option<&Place> {
         let at = slot.0 as usize;
-        Some(&self.0.get(at / PAGE)?.get()?[at % PAGE].0)
+        Some(&self.0.get(at / PAGE)?.get()?[at % PAGE])
     }
 
     pub fn fill(&self, slot: Slot, seat: Seat) {
         let at = slot.0 as usize;
         let page =
             self.0[at / PAGE].get_or_init(|| Box::new(std::array::from_fn(|_| Place::default())));
-        *page[at % PAGE].0.write() = Some(seat);
+        page[at % PAGE].0.store(Some(Arc::new(seat)));
     }
 
     pub fn empty(&self, slot: Slot) -> Option<Seat> {
-        self.get(slot)?.write().take()
+        let place = self.get(slot)?;
+        let _writing = place.1.lock();
+        place.0.swap(None).map(Arc::unwrap_or_clone)
     }
 
     pub fn read<R>(&self, slot: Slot, read: impl FnOnce(&Seat) -> Option<R>) -> Option<R> {
-        read(self.get(slot)?.read().as_ref()?)
+        read(self.get(slot)?.0.load().as_ref()?)
     }
 
     pub fn write<R>(&self, slot: Slot, write: impl FnOnce(&mut Seat) -> Option<R>) -> Option<R> {
-        write(self.get(slot)?.write().as_mut()?)
+        let place = self.get(slot)?;
+        let _writing = place.1.lock();
+        let mut seat = Seat::clone(place.0.load().as_ref()?);
+        let result = write(&mut seat);
+        place.0.store(Some(Arc::new(seat)));
+        result
     }
 }
