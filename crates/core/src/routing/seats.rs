@@ -2,10 +2,7 @@
 
 use std::sync::OnceLock;
 
-use std::sync::Arc;
-
-use arc_swap::ArcSwapOption;
-use parking_lot::Mutex;
+use parking_lot::RwLock;
 
 use crate::Time;
 use crate::index::Slot;
@@ -14,7 +11,6 @@ use crate::wire::{Load, Member};
 
 const PAGE: usize = 64;
 
-#[derive(Clone)]
 pub(super) struct Seat {
     pub member: Member,
     /// The last report, plus what this router has sent since.
@@ -43,7 +39,7 @@ impl Seat {
 /// Aligned, so that taking one lock never disturbs the cache line of another.
 #[derive(Default)]
 #[repr(align(64))]
-struct Place(ArcSwapOption<Seat>, Mutex<()>);
+struct Place(RwLock<Option<Seat>>);
 
 /// Seats are made a page at a time, and never move, so finding one takes no lock.
 ///
@@ -57,34 +53,27 @@ impl Default for Seats {
 }
 
 impl Seats {
-    fn get(&self, slot: Slot) -> Option<&Place> {
+    fn get(&self, slot: Slot) -> Option<&RwLock<Option<Seat>>> {
         let at = slot.0 as usize;
-        Some(&self.0.get(at / PAGE)?.get()?[at % PAGE])
+        Some(&self.0.get(at / PAGE)?.get()?[at % PAGE].0)
     }
 
     pub fn fill(&self, slot: Slot, seat: Seat) {
         let at = slot.0 as usize;
         let page =
             self.0[at / PAGE].get_or_init(|| Box::new(std::array::from_fn(|_| Place::default())));
-        page[at % PAGE].0.store(Some(Arc::new(seat)));
+        *page[at % PAGE].0.write() = Some(seat);
     }
 
     pub fn empty(&self, slot: Slot) -> Option<Seat> {
-        let place = self.get(slot)?;
-        let _writing = place.1.lock();
-        place.0.swap(None).map(Arc::unwrap_or_clone)
+        self.get(slot)?.write().take()
     }
 
     pub fn read<R>(&self, slot: Slot, read: impl FnOnce(&Seat) -> Option<R>) -> Option<R> {
-        read(self.get(slot)?.0.load().as_ref()?)
+        read(self.get(slot)?.read().as_ref()?)
     }
 
     pub fn write<R>(&self, slot: Slot, write: impl FnOnce(&mut Seat) -> Option<R>) -> Option<R> {
-        let place = self.get(slot)?;
-        let _writing = place.1.lock();
-        let mut seat = Seat::clone(place.0.load().as_ref()?);
-        let result = write(&mut seat);
-        place.0.store(Some(Arc::new(seat)));
-        result
+        write(self.get(slot)?.write().as_mut()?)
     }
 }
