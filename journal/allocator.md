@@ -31,3 +31,6 @@ takes nearly all of it in the full one.
 for servers. glibc was the smallest in every run, and jemalloc the slowest: it returned memory eagerly, and
 took 3 to 4 page faults a request where the others took almost none. A first round, before routers remembered
 prompts, put glibc and mimalloc within 2% of each other, because tokenising and hashing hid the difference.
+
+**Later:** routers gave up huge pages too. The first touch of one stalled a thread for up to 14 ms, and that
+was one cause of their latency tail (latency.md). It cost them about 3% of their CPU, not the 5 to 9% above.

@@ -58,10 +58,23 @@ Only fewer writes could help, and that means delay. With over 256 streams open, 
 | A write a token (`--token-batch-ms 0`) | 18.9 | 20.9 | 17.2 |
 | A write at most every 50 ms | 10.7 | 12.7 | 10.4 |
 
-That is 1.7 times less, with 20 writes a second at most in place of 50. Each token still crosses the worker's link and a
-channel on its own, so batching at the worker would be the next step. The first token is never held,
+That is 1.7 times less, with 20 writes a second at most in place of 50. The first token is never held,
 and a quiet router holds none. Both ways remain, because an operator who cares about the gap between
 tokens more than about cores should be able to choose.
+
+Each token still crossed the worker's link and a channel on its own, and with 1,000 workers no two shared a
+packet. We thought of reading such links lazily, but the kernel would still wake the router for each packet,
+and a first token on the same link would wait. So a job now tells its worker how long tokens may wait
+(1e79b70), and the router batches only for engines. A worker's batches leave together, on a beat of its own:
+on the shared clock's beat, all the workers of a machine would write to the router at the same instant.
+
+| µs a token, 1,000 workers, runs a few minutes apart | Ours | sglang-router in the same run |
+|---|--:|--:|
+| Batched at the router | 13.7 | 23.2 |
+| Batched at the worker | 10.5 | 18.8 |
+
+Two thirds of what is left is in system calls, and half of that is the write to the client. One I/O thread in
+place of four gave 8.7, as fewer wake each other.
 
 ## Refusing a body that is still being sent
 

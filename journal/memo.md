@@ -15,9 +15,20 @@ exists, several move the system prompt or the tools to the last user turn, and m
 search it for `</think>`. Tools may also come after the messages in the JSON.
 
 So every request is parsed and rendered, and the memo matches on the rendered text. It is then exact for
-any template, and field order and escapes cannot matter. The price is real: token ids, which skip both
-steps, cost 0.24 where chat costs 0.37. We did not build the raw variant, since it could only be right for
-templates that we had inspected. It is the largest saving left.
+any template, and field order and escapes cannot matter. At first the price was high: token ids, which
+skip both steps, cost 0.24 where chat cost 0.37. We took that for the largest saving left, and went back
+to look for an exact way to skip them.
+
+| Design | Why not |
+|---|---|
+| Render with stubs for long texts, and hash their raw JSON | Exact only if the template never looks inside a text. Of the templates we read, only SmolLM2's does not: Llama 3 trims, and Qwen3 asks `startswith` and `in` |
+| Give the template opaque values, and fall back when it looks | minijinja answers `is string`, `==` and truth itself, so a look cannot be seen without a fork |
+| Remember each turn of the loop over messages | Needs a proof for each template of what a turn reads. Qwen3's reads its neighbours, and an index found by an earlier loop |
+| Remember parsed messages | Holds the text, at 30 times the memory |
+
+None was built, because the profile showed that the cost was not in the steps but in how we took them
+(parsing.md). With that fixed, unescaping and all copying are about a tenth of a hit, which bounds what
+raw matching could still save on a chat of a few messages. On one of hundreds it could save over half.
 
 ## Where to cut
 
@@ -36,6 +47,10 @@ To see that the property test can fail, we broke the code in five ways: allow a 
 and a line break; allow one between two spaces; ignore added tokens that swallow whitespace; ignore those
 that contain a space; leave the namespace out of the hash. Tests caught each on the first run.
 
+Chinese has no spaces, so 12,000 characters of it were tokenised whole on every request, at 0.61 ms. A cut
+after a line break fails for GPT-2's pattern when there are two. One before a full-width stop or comma is
+safe in every listed pattern. With it, and a table for `\u` digits, the same chat costs 0.22 (436a2c6).
+
 SentencePiece vocabularies have no cuts yet. One could be proved from the vocabulary (no token has a
 letter before `▁`), but no such BPE tokeniser could be downloaded to test it.
 
@@ -52,7 +67,10 @@ A hit never looks for a cut, and a page lost from the middle is rebuilt alone.
 
 The first version used 8 KiB (8ea7193), the best single size. Now pages are 16 KiB, with 2 KiB pages
 inside the first new one and after the last (9b10303). Tokenising fell from 9% of the router's samples
-to 6% of a smaller total. End to end the gain was lost in the noise; see the next table.
+to 6% of a smaller total. End to end the gain was lost in the noise; see parsing.md. A third size of 512
+bytes (046002c) took a hit from 0.159 to 0.145 in two of three interleaved runs, and was slower in the third.
+Each visit narrows the place where prompts part by one size, and the extra entries are seen once, so they
+leave first.
 
 Entries hold keys and not tokens: 1 byte a token against 5, so 50,000 repositories fit in 2 GB. When a
 worker needs more than the tail, the router tokenises again from the nearest entry's cut.
@@ -61,41 +79,25 @@ Eviction is `quick_cache`'s S3-FIFO, so that tails seen once leave first. Its te
 in a small memo each shard's probation queue was smaller than one page, and protected nothing. Shards are
 now at least 4 MiB.
 
-## Parsing was the next largest cost
+## A router with an empty memo
 
-Our first trials gave 30 to 47 µs for parsing. On our corpus, with an escape every 25 bytes or so,
-serde_json was 18% of the router. Parsing 116 KB, best of 15:
+A router restarted into 5,000 requests a second refused some for about 5 s. We expected to need a warm-up
+from its peers, or a gradual readiness. The fault was simpler: a request looked up its pages before it
+waited for a thread, and afterwards tokenised all that had been missing then, although the requests ahead
+of it had since done the system prompt and often the repository. So a backlog fed itself. It also had only
+half of the cores, and held three copies of each waiting prompt.
 
-| serde_json | sonic-rs, default build | simd-json | Ours (`texts.rs`) |
-|--:|--:|--:|--:|
-| 192 µs | 276 | 78 | 43 |
+Now a page is looked up again just before it is tokenised, new text may use every core (latency.md), and
+the body is dropped before the wait. On four cores, over 8 s from a cold start, in two alternated runs:
 
-(The first two suffered most from the machine's load.) We expected a library to do. simd-json nearly does,
-but builds a tape of the whole body first, whose size a client chooses. Ours only lifts long texts out
-and leaves the rest to serde_json, and gives up on anything odd, so errors come from one parser.
+| | p50, ms | p99, ms | Refused | Memory, GB |
+|---|--:|--:|--:|--:|
+| 18e1c7e | 2.4, 474 | 2,284, 3,803 | 0, 1,497 | 2.9, 3.5 |
+| c5ff5ea | 1.6, 1.6 | 70, 59 | 0, 0 | 1.2, 1.3 |
 
-| Three interleaved runs, median | Question in the same message | 20 tools, 300 messages |
-|---|--:|--:|
-| 8 KiB pages, serde_json (0f1b45d) | 0.64 | 1.59 |
-| Texts lifted out (ef337f1) | 0.50 | 1.53 |
-| Two page sizes (9b10303) | 0.52 | 1.57 |
-| mimalloc | 0.44 | 1.14 |
-
-What is left of a hit: the kernel 29%, unescaping 11%, copies 9% (six are the template's `+`), hashing 8%,
-tokenising the tail about 9%. Nothing else is over 3%.
-
-## Cold prompts beside hits
-
-Long bodies are read in one line of threads and new text is tokenised in another, so a long hit never
-waits behind a cold prompt. A profile then showed I/O threads spending about 2 ms on each cold
-262,144-token prompt, writing its tokens as varints. They are now sent as they lie in memory.
-
-We guessed that the remaining p99 came from I/O threads waking on a core that a tokeniser held, and made
-it yield after each page (9bbd8c7). On a machine that ran nothing else, p99 beside cold prompts was 13.8 ms
-with the yield and 6.3 without, and 11.6 and 3.5 with no cold prompts at all. So the noise is larger than
-the effect, and cold prompts are not the main cause. The yield is gone. The cause is not known. With no
-router at all the same client's p99 was 1.1 ms there. Suspects are the threads for streams and the index,
-which share the four cores, and faults on huge pages.
+One earlier run of the new code, at a load average of 59, still refused 1,494: the first second needs more
+than four cores, and nothing hides that. A memo copied from peers would, but it would make one router's
+fault another's wrong keys, and needs the tokeniser's identity on the wire.
 
 ## Measuring peers: two mistakes of ours
 

@@ -1,0 +1,77 @@
+# Parsing and rendering every chat cheaply
+
+The memo matches rendered text (memo.md), so these two steps are paid on every hit. Figures are router
+CPU-ms a request on a shared machine, on which one binary read from 0.19 to 0.32 within ten minutes. Compare
+only within a table.
+
+## Lifting texts out
+
+Our first trials gave 30 to 47 µs for parsing. On our corpus, with an escape every 25 bytes or so,
+serde_json was 18% of the router. Parsing 116 KB, best of 15:
+
+| serde_json | sonic-rs, default build | simd-json | Ours (`texts.rs`) |
+|--:|--:|--:|--:|
+| 192 µs | 276 | 78 | 43 |
+
+(The first two suffered most from the machine's load.) We expected a library to do. simd-json nearly does,
+but builds a tape of the whole body first, whose size a client chooses. Ours only lifts long texts out
+and leaves the rest to serde_json, and gives up on anything odd, so errors come from one parser.
+
+| Three interleaved runs, median | Question in the same message | 20 tools, 300 messages |
+|---|--:|--:|
+| 8 KiB pages, serde_json (0f1b45d) | 0.64 | 1.59 |
+| Texts lifted out (ef337f1) | 0.50 | 1.53 |
+| Two page sizes (9b10303) | 0.52 | 1.57 |
+| mimalloc | 0.44 | 1.14 |
+
+That left of a hit: the kernel 29%, unescaping 11%, copies 9% (six are the template's `+`), hashing 8%,
+tokenising the tail about 9%. Nothing else is over 3%.
+
+## The second round
+
+| Three interleaved runs, median | Own message | Same message | 20 tools, 300 messages |
+|---|--:|--:|--:|
+| 18e1c7e | 0.220 | 0.204 | 0.79 |
+| The three changes below | 0.174 | 0.159 | 0.48 |
+
+**Unescaping with no branch.** Our loop still turned once for each escape, and mispredicted its exit in most
+windows. Now a window's escapes are found by one subtraction, translated by selects, and squeezed out by one
+`compress`. Its share fell from 10.5% to 5% of a smaller total. `fearless_simd` picks the instructions at run
+time, so there is no unsafe code. Only AVX-512 was timed, and the test also runs the baseline level.
+
+**Sums in templates.** `'a' + content + 'b'` copies the content twice for each `+`, and the result twice more.
+Printing the terms one by one needs no knowledge of the template: with a literal among them, the sum is
+either their concatenation or an error. We rewrite the source at minijinja's own tokens, and leave alone
+anything that is not plainly such a sum. All 118 templates of tokenising.md still agree with `transformers`.
+
+**Allocations.** A quarter of the agent chat's samples were in mimalloc, following free lists that another
+core had written: the chat was parsed on one thread, rendered on a second and dropped on the first. Short
+strings now lie in place, and a body is parsed, rendered and dropped on one thread.
+
+## Inputs that we had not tuned to
+
+| Embedded vocabulary, all seen before | KB | Before | After (436a2c6) |
+|---|--:|--:|--:|
+| One long message | 134 | 0.16 | |
+| 200 tool calls and their results | 182 | 1.76 | 1.21 |
+| 100 tools of 8 parameters | 142 | 1.40 | 0.88 |
+| 12,000 Chinese characters | 75 | 0.61 | 0.22 |
+
+A tool call went through two hash tables for each of its three objects. Small objects are now lists. Tool
+calls remain the dearest input for their size, with a flat profile: 800 of them cost 3.6 times what 200 do.
+
+## Which bodies leave the I/O thread
+
+A change of thread costs more than we thought: 0.67 against 0.44 for 401 messages, as the other thread's
+caches and heap are cold. So we raised the limit, and estimated a body's weight by counting `":`. That was
+wrong. A review found bodies that it called light and that held a thread for 38 ms: a list of 370,000
+numbers, or JSON with a space before each colon. The weight is now what is left once texts and ids are lifted
+out, which the first pass measures anyway (ec89932).
+
+## Link-time optimisation
+
+| Two interleaved runs | Clean build, 8 cores | Same message | 300 messages | 200 tool calls | New chat |
+|---|--:|--:|--:|--:|--:|
+| None | 1 min 27 | 0.174, 0.159 | 0.45, 0.43 | 1.55, 1.31 | 1.14, 1.18 |
+| Thin | 1 min 21 | 0.155, 0.154 | 0.43, 0.45 | 1.27, 1.34 | 1.10, 1.18 |
+| Fat, one code unit | 2 min 38 | 0.136, 0.160 | 0.36, 0.42 | 1.24, 1.19 | 1.05, 1.15 |
