@@ -15,6 +15,8 @@ pub const PATIENCE: Duration = Duration::from_millis(9_300);
 const LEAST_PATIENCE: Duration = PROGRESS_INTERVAL.saturating_add(Duration::from_millis(150));
 /// A prompt with no more compute than this gets none of it set aside.
 const SMALL_PROMPT_S: f32 = 3.0;
+/// Unless it goes to an engine that needs longer than this for what it lacks.
+pub const SLOW_ENGINE: Duration = Duration::from_secs(6);
 /// A job that shows no sign of life for this long is taken elsewhere.
 const SILENCE: Duration = PROGRESS_INTERVAL.saturating_mul(4);
 /// The most workers that may fail between one token and the next. Only silence and broken links
@@ -107,16 +109,16 @@ impl Journey {
 
     /// Allows for the compute of a large prompt. A worker holds the job to the time that it
     /// really spends computing, which the router cannot see.
-    pub(super) fn placed(&mut self, prompt_tokens: usize, paces: &Paces) {
-        // `compute` falls when CPU is short, which is no excuse, so the links tell the speed.
-        let speed = paces.store / Paces::stand_in(1.0).store;
-        // An engine has no store, and is excused only once it is measured at under half the pace.
-        let speed =
-            if speed > 0.0 { speed } else { 2.0 * paces.compute / Paces::stand_in(1.0).compute };
-        let pace = Paces::stand_in(speed.min(1.0)).compute;
-        if prompt_tokens as f32 > SMALL_PROMPT_S * pace {
-            self.own_compute =
-                Duration::from_secs_f32(prompt_tokens as f32 / paces.compute.max(1.0));
+    pub(super) fn placed(&mut self, prompt_tokens: usize, uncached: u32, paces: &Paces) {
+        let time_for = |tokens: f32| Duration::from_secs_f32(tokens / paces.compute.max(1.0));
+        // `compute` falls when CPU is short, which is no excuse, so the links tell the speed. An
+        // engine has no store, and no pace but the one that was measured.
+        let is_engine = paces.store == 0.0;
+        let speed = if is_engine { 1.0 } else { paces.store / Paces::stand_in(1.0).store };
+        if prompt_tokens as f32 > SMALL_PROMPT_S * Paces::stand_in(speed.min(1.0)).compute {
+            self.own_compute = time_for(prompt_tokens as f32);
+        } else if is_engine && time_for(uncached as f32) > SLOW_ENGINE {
+            self.own_compute = time_for(uncached as f32);
         }
         self.was_placed = true;
     }
@@ -223,13 +225,23 @@ mod tests {
         for (is_streamed, waited) in [(true, 0), (false, 4 + 3)] {
             let mut journey = Journey::new(s(0), Rank(0));
             let tokens = if is_streamed { Journey::delivered } else { Journey::got_tokens };
-            journey.placed(1_000, &Paces::stand_in(1.0));
+            journey.placed(1_000, 1_000, &Paces::stand_in(1.0));
             (4..=20).for_each(|second| tokens(&mut journey, s(second)));
             assert!(journey.set_back(s(22), Slot(0), Setback::Silent));
-            journey.placed(1_000, &Paces::stand_in(1.0));
+            journey.placed(1_000, 1_000, &Paces::stand_in(1.0));
             tokens(&mut journey, s(23));
             assert!(journey.set_back(s(23), Slot(0), Setback::LinkLost));
             assert_eq!(journey.deadline(), s(23 - waited) + PATIENCE);
+        }
+    }
+
+    #[test]
+    fn a_slow_engine_is_excused_only_for_the_tokens_that_it_lacks() {
+        let paces = Paces { compute: 1_000.0, peer: 0.0, store: 0.0 };
+        for (uncached, excused) in [(500, 0), (8_000, 8)] {
+            let mut journey = Journey::new(s(0), Rank(0));
+            journey.placed(36_000, uncached, &paces);
+            assert_eq!(journey.deadline(), s(excused) + PATIENCE);
         }
     }
 

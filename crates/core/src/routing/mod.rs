@@ -20,7 +20,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 
 pub use claims::Claimant;
-pub use journey::{Journey, PATIENCE, Setback, Shortage};
+pub use journey::{Journey, PATIENCE, SLOW_ENGINE, Setback, Shortage};
 pub use score::Candidate;
 pub use stalls::Stalls;
 pub use survey::Holders;
@@ -225,7 +225,7 @@ impl Pool {
         if !journey.was_placed {
             shares.charge(query.tenant, best.tokens.computed, journey.over_share);
         }
-        journey.placed(query.tokens, &paces);
+        journey.placed(query.tokens, best.tokens.computed, &paces);
         Ok(route)
     }
 

@@ -53,7 +53,6 @@ pub struct Outgoing {
     pub stream: bool,
     /// Whether the client itself asked for the stream's usage event.
     pub wants_usage: bool,
-    pub max_tokens: Option<u32>,
 }
 
 impl Outgoing {
@@ -77,8 +76,7 @@ impl Outgoing {
             set(&mut options, "include_usage", &true)?;
             set(&mut fields, "stream_options", &options)?;
         }
-        let max_tokens = field(&given, "max_completion_tokens").or(field(&given, "max_tokens"));
-        Ok(Self { body: serde_json::to_vec(&fields)?.into(), stream, wants_usage, max_tokens })
+        Ok(Self { body: serde_json::to_vec(&fields)?.into(), stream, wants_usage })
     }
 }
 

@@ -10,6 +10,7 @@ use hyper::body::Incoming;
 use hyper::header::CONTENT_TYPE;
 use hyper::{Method, Response};
 use quillpath_core::mirror::{Cause, Counts, Ticket, Turn};
+use quillpath_core::routing::SLOW_ENGINE;
 use quillpath_core::wire::{JobId, PROGRESS_INTERVAL, Relay, TokenSources, Update};
 use serde_json::json;
 use tokio::sync::{mpsc, oneshot};
@@ -23,13 +24,10 @@ use crate::uplink::RouterLink;
 
 /// How long a router may take to send a prompt's tokens before the prompt goes whole.
 const TOKENS_WAIT: Duration = Duration::from_millis(500);
-/// The ten seconds include the compute of so many tokens, unless the engine needs longer for them
-/// than this.
-const SMALL_PROMPT: (u32, Duration) = (45_000, Duration::from_secs(6));
+/// The ten seconds include the compute of so many tokens, unless the engine is slow.
+const SMALL_PROMPT: u32 = 45_000;
 /// The longest silence within a stream.
 const STALL: Duration = Duration::from_secs(9);
-/// An unstreamed answer shows nothing until it is complete, so it may take this long for each token.
-const TIME_PER_TOKEN: Duration = Duration::from_millis(200);
 
 const JSON: &str = "application/json";
 
@@ -107,10 +105,8 @@ impl Job {
             let response = self.bridge.before(self.deadline(), response).await?;
             self.relay_stream(response, forecast, request.wants_usage).await?;
         } else {
-            let decoding = TIME_PER_TOKEN * request.max_tokens.unwrap_or(4096);
-            let prefill = 2 * self.bridge.state.lock().queue.given();
-            let deadline = self.deadline().max(Instant::now() + prefill + decoding);
-            self.bridge.before(deadline, self.relay_whole(response, forecast)).await?;
+            // The router cancels it if it takes too long.
+            self.bridge.unless_lost(self.relay_whole(response, forecast)).await?;
         }
         Ok(Update::RelayEnd)
     }
@@ -118,7 +114,7 @@ impl Job {
     /// When the first token is due. A large prompt's own compute is set aside, at the latest speed.
     fn deadline(&self) -> Instant {
         let own = self.bridge.state.lock().queue.time_for(self.uncached);
-        let is_small = self.uncached <= SMALL_PROMPT.0 && own <= SMALL_PROMPT.1;
+        let is_small = self.uncached <= SMALL_PROMPT && own <= SLOW_ENGINE;
         self.arrived + self.relay.terms.deadline + if is_small { Duration::ZERO } else { own }
     }
 
@@ -325,9 +321,16 @@ impl Bridge {
         deadline: Instant,
         work: impl Future<Output = anyhow::Result<T>>,
     ) -> anyhow::Result<T> {
+        timeout_at(deadline, self.unless_lost(work)).await.context("the engine was too slow")?
+    }
+
+    async fn unless_lost<T>(
+        &self,
+        work: impl Future<Output = anyhow::Result<T>>,
+    ) -> anyhow::Result<T> {
         tokio::select! {
             biased;
-            result = timeout_at(deadline, work) => result.context("the engine was too slow")?,
+            result = work => result,
             () = self.engine_lost() => bail!("the engine stopped answering"),
         }
     }

@@ -29,6 +29,8 @@ pub struct Request {
     pub prompt: Arc<Prompt>,
     /// The answer's tokens that are wanted. Never empty.
     pub output: Range<u32>,
+    /// As the client gave it. An engine has a default of its own.
+    pub max_tokens: Option<u32>,
     /// Whether the client sees tokens as they come.
     pub is_streamed: bool,
     /// How long a stand-in may hold a token back, to send it with others.

@@ -145,7 +145,7 @@ fn wrong_method(allowed: &Method) -> Response<Reply> {
 struct Begun {
     model: Arc<ModelSpec>,
     namespace: Namespace,
-    max_tokens: u32,
+    max_tokens: Option<u32>,
     stop: Vec<String>,
     /// `None` if the answer is not streamed.
     stream: Option<StreamOptions>,
@@ -243,7 +243,7 @@ impl<B: Backend> Service<B> {
         let pending = self.api.encoder(&model.name).begin(&body, &model, &namespace)?;
         let begun = Begun {
             namespace,
-            max_tokens: body.max_tokens.unwrap_or(DEFAULT_MAX_TOKENS),
+            max_tokens: body.max_tokens,
             stop: body.stop,
             stream: body.stream.then_some(body.stream_options),
             body: if model.is_engine() { body.bytes } else { Bytes::new() },
@@ -286,8 +286,9 @@ impl<B: Backend> Service<B> {
         let (bytes, room) = self.api.intake.read(tenant, body).await?;
         let (arrived, since) = (clock::now(), Instant::now());
         self.hold(since, || self.backend.is_ready() || !self.backend.models().is_empty()).await?;
-        let (Begun { model, namespace, max_tokens, stop, stream, body }, pending) =
+        let (Begun { model, namespace, max_tokens: asked, stop, stream, body }, pending) =
             self.read(shape, tenant, since, bytes).await?;
+        let max_tokens = asked.unwrap_or(DEFAULT_MAX_TOKENS);
         if head.last_event_id.is_some() && (model.is_engine() || stream.is_none()) {
             return Err(ApiError::bad_request(match stream {
                 Some(_) => {
@@ -316,6 +317,7 @@ impl<B: Backend> Service<B> {
             namespace,
             prompt,
             output: wanted,
+            max_tokens: asked,
             is_streamed: stream.is_some(),
             batch: self.api.batching.interval().unwrap_or_default(),
             arrived,

@@ -1,7 +1,7 @@
 //! One request in flight: placing it, serving its worker's questions, and failing over.
 
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use quillpath_core::routing::{Holders, Journey, Pool, Query, Route, Setback, Shortage};
 use quillpath_core::wire::{Job, Order, PROGRESS_INTERVAL, Rank, Relay, TokenSources, Update};
@@ -14,6 +14,9 @@ use crate::router::api::{Answer, Piece, Refusal, RefusalKind, Request};
 
 /// Tokenising again more blocks than this takes too long for a thread that serves sockets.
 const INLINE_BLOCKS: usize = 256;
+/// An engine's unstreamed answer shows nothing until it is complete, so it may take this long for
+/// each token, of so many if the request sets no limit.
+const HIDDEN_DECODING: (Duration, u32) = (Duration::from_millis(200), 4096);
 
 pub struct Flight {
     shared: Arc<Shared>,
@@ -230,10 +233,15 @@ impl Flight {
             _ if !self.model.spec.is_engine() => (deadline, silent_at),
             // Nobody else can finish an engine's stream, so silence is no reason to give up early.
             Some(_) if self.request.is_streamed => (deadline, deadline),
-            // An unstreamed engine shows nothing until its last token, so its bridge keeps the
-            // time. It must show that it still does, with the first progress after the deadline.
+            None if self.request.is_streamed => (deadline, silent_at),
+            // Only the bridge knows whether an unstreamed request is still queued. It refuses one
+            // that is, so progress just after the deadline means that the engine has it.
             None if now < deadline => (deadline + PROGRESS_INTERVAL * 6 / 5, silent_at),
-            _ => (Time::from_nanos(u64::MAX), silent_at),
+            // The bridge cannot keep this limit, because the order may have been long on its way.
+            _ => {
+                let (per_token, most) = HIDDEN_DECODING;
+                (deadline + per_token * self.request.max_tokens.unwrap_or(most), silent_at)
+            }
         }
     }
 
