@@ -37,10 +37,6 @@ pub enum Shortage {
     NoWorker,
 }
 
-impl Shortage {
-    pub const BUSY: Self = Self::Busy { retry_after: Duration::from_secs(1) };
-}
-
 /// How an attempt ended early.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Setback {
@@ -86,7 +82,7 @@ pub struct Journey {
     refused: Vec<Slot>,
     pub(super) was_placed: bool,
     /// As of the latest placement.
-    pub(super) over_share: bool,
+    pub over_share: bool,
 }
 
 impl Journey {

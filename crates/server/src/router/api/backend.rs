@@ -10,6 +10,8 @@ use quillpath_core::wire::TokenSources;
 use quillpath_core::{Namespace, Time};
 use quillpath_prompt::Prompt;
 
+use super::Refusal;
+
 /// Answers requests that the API has authenticated, checked and tokenised.
 pub trait Backend: Send + Sync + 'static {
     type Answer: Answer;
@@ -42,20 +44,6 @@ pub struct Request {
     pub headers: Vec<(String, String)>,
     /// The client's body, for an engine. Empty for a stand-in.
     pub body: Bytes,
-}
-
-/// Why a request cannot be answered now, and when it is worth sending again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Refusal {
-    pub kind: RefusalKind,
-    /// The API adds jitter.
-    pub retry_after: Duration,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum RefusalKind {
-    Busy,
-    NoWorker,
 }
 
 /// An answer whose first token is ready. Dropping it cancels the rest.

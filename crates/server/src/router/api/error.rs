@@ -19,7 +19,7 @@ pub struct ApiError {
     message: Cow<'static, str>,
     /// The field at fault.
     param: Option<String>,
-    retry_after: Option<Duration>,
+    pub refusal: Option<Refusal>,
 }
 
 impl ApiError {
@@ -28,24 +28,15 @@ impl ApiError {
         code: &'static str,
         message: impl Into<Cow<'static, str>>,
     ) -> Self {
-        Self { status, code, message: message.into(), param: None, retry_after: None }
+        Self { status, code, message: message.into(), param: None, refusal: None }
     }
 
     pub fn bad_request(message: impl Into<Cow<'static, str>>) -> Self {
         Self::new(StatusCode::BAD_REQUEST, "invalid_request", message)
     }
 
-    /// The router itself has no room for the request.
-    pub fn busy(message: &'static str) -> Self {
-        Self::new(StatusCode::TOO_MANY_REQUESTS, "overloaded", message).retry_soon()
-    }
-
     pub fn unavailable(message: &'static str) -> Self {
-        Self::new(StatusCode::SERVICE_UNAVAILABLE, "no_worker", message).retry_soon()
-    }
-
-    fn retry_soon(self) -> Self {
-        Self { retry_after: Some(Duration::from_secs(1)), ..self }
+        Self { message: message.into(), ..RefusalKind::NoWorker.into() }
     }
 
     pub fn outcome(&self) -> Outcome {
@@ -72,8 +63,8 @@ impl ApiError {
         let mut response = super::reply::json(self.json());
         *response.status_mut() = self.status;
         let headers = response.headers_mut();
-        if let Some(wait) = self.retry_after {
-            hint_retry(headers, wait);
+        if let Some(refusal) = self.refusal {
+            hint_retry(headers, refusal.retry_after);
         }
         if self.status == StatusCode::UNAUTHORIZED {
             headers.insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
@@ -92,11 +83,14 @@ pub fn hint_retry(headers: &mut HeaderMap, wait: Duration) {
 
 impl From<Refusal> for ApiError {
     fn from(refusal: Refusal) -> Self {
-        let error = match refusal.kind {
-            RefusalKind::Busy => Self::busy("the workers are too busy to answer in time"),
-            RefusalKind::NoWorker => Self::unavailable("no worker is available to answer"),
-        };
-        Self { retry_after: Some(refusal.retry_after), ..error }
+        let (status, code) = refusal.kind.status();
+        Self { refusal: Some(refusal), ..Self::new(status, code, refusal.kind.message()) }
+    }
+}
+
+impl From<RefusalKind> for ApiError {
+    fn from(kind: RefusalKind) -> Self {
+        Refusal::from(kind).into()
     }
 }
 

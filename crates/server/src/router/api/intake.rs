@@ -9,6 +9,7 @@ use hyper::StatusCode;
 use hyper::body::{Body, Incoming};
 use quillpath_core::Tenant;
 
+use super::RefusalKind;
 use super::error::ApiError;
 use super::share::{Budget, Room};
 use crate::http::MAX_BODY_BYTES;
@@ -49,7 +50,7 @@ async fn collect(mut body: Incoming, mut room: Room) -> Result<(Bytes, Room), Ap
         }
         // Charged as it arrives, so that a length that is only declared crowds nobody out.
         if !room.grow(data.len()) {
-            return Err(ApiError::busy("the router's request memory is full"));
+            return Err(RefusalKind::Memory.into());
         }
         bytes.extend_from_slice(data);
     }

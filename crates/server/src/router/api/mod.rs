@@ -12,6 +12,7 @@ mod intake;
 mod observer;
 mod offload;
 mod output;
+mod refusal;
 mod reply;
 mod resume;
 mod service;
@@ -32,8 +33,9 @@ use tokio::net::TcpListener;
 use tokio::time::Instant;
 use tokio_rustls::TlsAcceptor;
 
-pub use backend::{Answer, Backend, Piece, Refusal, RefusalKind, Request};
+pub use backend::{Answer, Backend, Piece, Request};
 pub use observer::{Observer, Outcome};
+pub use refusal::{Refusal, RefusalKind};
 
 use self::batch::Batching;
 use self::intake::Intake;

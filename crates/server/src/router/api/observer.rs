@@ -7,9 +7,9 @@ use hyper::{Response, StatusCode};
 use quillpath_core::Tenant;
 use quillpath_core::wire::TokenSources;
 
-use super::Reply;
 use super::error::ApiError;
 use super::share::Room;
+use super::{RefusalKind, Reply};
 
 /// Hears of completion and chat requests. It is called on the I/O threads, so it must be quick.
 ///
@@ -19,6 +19,9 @@ pub trait Observer: Send + Sync + 'static {
 
     /// `wait` runs from the request's last byte to its first token.
     fn began(&self, _tenant: &Tenant, _wait: Duration, _sources: TokenSources) {}
+
+    /// The router itself turned the request away. It is `ended` next.
+    fn refused(&self, _kind: RefusalKind) {}
 
     /// `tenant` is `None` if the key was wrong. An engine's `output_tokens` are not counted.
     fn ended(&self, _tenant: Option<&Tenant>, _outcome: Outcome, _output_tokens: u32) {}
@@ -78,6 +81,7 @@ impl Tally {
 
     pub fn refuse(mut self, error: ApiError) -> Response<Reply> {
         self.outcome = error.outcome();
+        error.refusal.inspect(|refusal| self.observer.refused(refusal.kind));
         error.response()
     }
 }

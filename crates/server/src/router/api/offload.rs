@@ -8,6 +8,7 @@ use quillpath_prompt::BadRequest;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
+use super::RefusalKind;
 use super::error::ApiError;
 use super::share::PerTenant;
 
@@ -39,7 +40,7 @@ impl Offload {
             self.turns.clone().acquire_owned().await.ok()
         });
         let turn = turn.await.ok().flatten();
-        turn.ok_or_else(|| ApiError::busy("the router is too busy to tokenise in time"))
+        turn.ok_or_else(|| RefusalKind::Tokenising.into())
     }
 
     /// Runs heavy work on another thread. Light work runs in place, since a change of threads would

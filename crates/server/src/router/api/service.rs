@@ -23,7 +23,7 @@ use super::offload::MAX_WAIT;
 use super::output::Output;
 use super::resume::Digest;
 use super::share::Room;
-use super::{Answer, Api, Backend, Observer, Reply, Request, reply};
+use super::{Answer, Api, Backend, Observer, RefusalKind, Reply, Request, reply};
 use crate::{clock, http};
 
 const DEFAULT_MAX_TOKENS: u32 = 16;
@@ -112,19 +112,12 @@ impl<B: Backend> http::Handler for Service<B> {
     }
 
     fn turn_away(&self) -> Response<Reply> {
-        Tally::open(self.observer.clone())
-            .refuse(ApiError::busy("the router has too many connections"))
+        Tally::open(self.observer.clone()).refuse(RefusalKind::Connections.into())
     }
 }
 
 fn or_error(result: Result<Response<Reply>, ApiError>) -> Response<Reply> {
     result.unwrap_or_else(|error| error.response())
-}
-
-fn not_ready() -> ApiError {
-    ApiError::unavailable(
-        "the router is not ready: it has no workers yet, or is catching up with them",
-    )
 }
 
 fn not_found() -> ApiError {
@@ -166,7 +159,7 @@ impl<B: Backend> Service<B> {
     fn health(&self) -> Result<Response<Reply>, ApiError> {
         match self.backend.is_ready() {
             true => Ok(reply::json(r#"{"status":"ok"}"#)),
-            false => Err(not_ready()),
+            false => Err(RefusalKind::NotReady.into()),
         }
     }
 
@@ -268,7 +261,7 @@ impl<B: Backend> Service<B> {
     async fn hold(&self, since: Instant, is_over: impl Fn() -> bool) -> Result<(), ApiError> {
         while !is_over() {
             if since.elapsed() >= MAX_WAIT {
-                return Err(not_ready());
+                return Err(RefusalKind::NotReady.into());
             }
             // At random, so that the requests do not all go on at once.
             tokio::time::sleep(Duration::from_millis(fastrand::u64(20..100))).await;

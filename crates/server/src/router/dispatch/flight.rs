@@ -36,15 +36,6 @@ struct Head {
     relay: Option<(u16, String)>,
 }
 
-impl From<Shortage> for Refusal {
-    fn from(shortage: Shortage) -> Self {
-        match shortage {
-            Shortage::Busy { retry_after } => Self { kind: RefusalKind::Busy, retry_after },
-            Shortage::NoWorker => Self { kind: RefusalKind::NoWorker, ..Shortage::BUSY.into() },
-        }
-    }
-}
-
 impl Flight {
     /// Returns once the first token is ready.
     pub(super) async fn start(
@@ -61,7 +52,7 @@ impl Flight {
         Ok(flight)
     }
 
-    async fn advance(&mut self) -> Result<Option<Piece>, Shortage> {
+    async fn advance(&mut self) -> Result<Option<Piece>, Refusal> {
         while !self.request.output.is_empty() {
             let mut attempt = match self.attempt.take() {
                 Some(attempt) => attempt,
@@ -82,13 +73,13 @@ impl Flight {
             }
             // An engine would not repeat its answer exactly, so nobody can finish it.
             if self.relay_head().is_some() || !self.journey.set_back(now, attempt.slot, setback) {
-                return Err(Shortage::BUSY);
+                return Err(RefusalKind::Setbacks.into());
             }
         }
         Ok(None)
     }
 
-    async fn place(&mut self) -> Result<Attempt, Shortage> {
+    async fn place(&mut self) -> Result<Attempt, Refusal> {
         loop {
             let shortage = match self.with_pool(Pool::route) {
                 Ok(route) => {
@@ -104,8 +95,16 @@ impl Flight {
             };
             self.note_stall();
             let now = clock::now();
-            tokio::time::sleep(self.journey.retry_at(now, shortage).ok_or(shortage)? - now).await;
+            let retry_at = self.journey.retry_at(now, shortage);
+            tokio::time::sleep(retry_at.ok_or_else(|| self.refusal(shortage))? - now).await;
         }
+    }
+
+    fn refusal(&self, shortage: Shortage) -> Refusal {
+        let Shortage::Busy { retry_after } = shortage else { return RefusalKind::NoWorker.into() };
+        let kind =
+            if self.journey.over_share { RefusalKind::OverShare } else { RefusalKind::Queues };
+        Refusal { kind, retry_after }
     }
 
     fn with_pool<T>(
@@ -280,7 +279,7 @@ impl Answer for Flight {
         self.journey.got_tokens(clock::now());
         match self.first.take() {
             Some(piece) => Ok(Some(piece)),
-            None => Ok(self.advance().await?),
+            None => self.advance().await,
         }
     }
 }

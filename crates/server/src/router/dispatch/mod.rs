@@ -11,14 +11,14 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::registry::Registry;
 use quillpath_core::index::Slot;
 use quillpath_core::model::ModelSpec;
-use quillpath_core::routing::{Query, Setback, Shortage, Stalls};
+use quillpath_core::routing::{Query, Setback, Stalls};
 use quillpath_core::wire::Load;
 use quillpath_core::{BlockKey, Namespace};
 
 use self::flight::Flight;
 use self::workers::Workers;
 use super::admin::{Candidate, Inspect, Reasons};
-use super::api::{Backend, Refusal, Request};
+use super::api::{Backend, Refusal, RefusalKind, Request};
 use super::directory::{Directory, Watcher};
 use crate::clock;
 
@@ -96,7 +96,7 @@ impl Backend for Dispatcher {
     }
 
     async fn start(&self, request: Request) -> Result<Flight, Refusal> {
-        let model = self.0.workers.model(&request.model).ok_or(Shortage::NoWorker)?;
+        let model = self.0.workers.model(&request.model).ok_or(RefusalKind::NoWorker)?;
         Flight::start(self.0.clone(), model, request).await
     }
 }

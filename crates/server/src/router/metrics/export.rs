@@ -5,6 +5,7 @@ use std::fmt;
 
 use super::Metrics;
 use crate::admin::Scrape;
+use crate::router::api::RefusalKind;
 
 /// Only the tenants with the most requests get series of their own.
 const LABELLED_TENANTS: usize = 100;
@@ -16,6 +17,12 @@ impl Metrics {
             "requests",
             "Completion and chat requests that have ended",
             totals.requests.labelled().map(|(outcome, count)| ([("outcome", outcome)], count)),
+        )?;
+        let refusals = self.counts.lock().refusals;
+        scrape.counters(
+            "refusals",
+            "Requests turned away with a 429 or 503",
+            RefusalKind::ALL.map(|kind| ([("cause", kind.name())], refusals[kind as usize])),
         )?;
         scrape.gauge("requests_in_flight", "Requests yet to end", totals.in_flight() as f64)?;
         scrape.counters(

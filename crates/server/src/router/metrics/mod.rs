@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 pub use counts::{Interval, Quantiles, Requests, Tokens};
 
-use super::api::{Observer, Outcome};
+use super::api::{Observer, Outcome, RefusalKind};
 use crate::clock;
 use counts::Totals;
 
@@ -40,6 +40,7 @@ pub struct Metrics {
 #[derive(Default)]
 struct Counts {
     totals: Totals,
+    refusals: [u64; RefusalKind::ALL.len()],
     tenants: HashMap<Tenant, TenantCounts>,
 }
 
@@ -156,6 +157,10 @@ impl Observer for Metrics {
             tenant.slowest_first_token_seconds =
                 tenant.slowest_first_token_seconds.max(wait.as_secs_f32());
         }
+    }
+
+    fn refused(&self, kind: RefusalKind) {
+        self.counts.lock().refusals[kind as usize] += 1;
     }
 
     fn ended(&self, tenant: Option<&Tenant>, outcome: Outcome, output_tokens: u32) {

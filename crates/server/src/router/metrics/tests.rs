@@ -31,6 +31,15 @@ fn a_tenant_is_labelled_with_its_exact_name() {
 }
 
 #[test]
+fn refusals_are_counted_by_cause() {
+    let metrics = Metrics::new();
+    metrics.refused(RefusalKind::OverShare);
+    let text = scrape(&metrics);
+    assert!(text.contains("quillpath_refusals_total{cause=\"over_share\"} 1\n"), "{text}");
+    assert!(text.contains("quillpath_refusals_total{cause=\"tokenising\"} 0\n"), "{text}");
+}
+
+#[test]
 fn a_long_wait_is_shown_to_within_a_second() {
     let metrics = Metrics::new();
     answer(&metrics, "slow", 5200);

@@ -19,7 +19,7 @@ async fn a_bad_request_is_told_its_cause() {
 
 #[tokio::test]
 async fn a_refusal_says_when_to_retry_with_jitter() {
-    for (kind, status) in [(RefusalKind::Busy, 429), (RefusalKind::NoWorker, 503)] {
+    for (kind, status) in [(RefusalKind::Queues, 429), (RefusalKind::NoWorker, 503)] {
         let retry_after = Duration::from_secs(2);
         let router = Router::start(Script::Refuse(Refusal { kind, retry_after }));
         let mut hints = HashSet::new();

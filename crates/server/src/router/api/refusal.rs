@@ -1,0 +1,79 @@
+//! The reasons for which a request is turned away with a hint to try again.
+
+use std::time::Duration;
+
+use hyper::StatusCode;
+
+/// Why a request cannot be answered now, and when it is worth sending again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Refusal {
+    pub kind: RefusalKind,
+    /// The API adds jitter.
+    pub retry_after: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RefusalKind {
+    Queues,
+    OverShare,
+    Setbacks,
+    Connections,
+    Memory,
+    Tokenising,
+    NoWorker,
+    NotReady,
+}
+
+impl RefusalKind {
+    /// In the order of their declaration.
+    pub const ALL: [Self; 8] = [
+        Self::Queues,
+        Self::OverShare,
+        Self::Setbacks,
+        Self::Connections,
+        Self::Memory,
+        Self::Tokenising,
+        Self::NoWorker,
+        Self::NotReady,
+    ];
+
+    pub fn name(self) -> &'static str {
+        self.words().0
+    }
+
+    pub(super) fn message(self) -> &'static str {
+        self.words().1
+    }
+
+    fn words(self) -> (&'static str, &'static str) {
+        match self {
+            Self::Queues => ("queues", "the workers are too busy to answer in time"),
+            Self::OverShare => {
+                ("over_share", "the workers are too busy, and this tenant is over its share")
+            }
+            Self::Setbacks => ("setbacks", "the workers that were tried did not answer in time"),
+            Self::Connections => ("connections", "the router has too many connections"),
+            Self::Memory => ("memory", "the router's request memory is full"),
+            Self::Tokenising => ("tokenising", "the router is too busy to tokenise in time"),
+            Self::NoWorker => ("no_worker", "no worker is available to answer"),
+            Self::NotReady => (
+                "not_ready",
+                "the router is not ready: it has no workers yet, or is catching up with them",
+            ),
+        }
+    }
+
+    /// The response's status, and the `code` in its body.
+    pub(super) fn status(self) -> (StatusCode, &'static str) {
+        match self {
+            Self::NoWorker | Self::NotReady => (StatusCode::SERVICE_UNAVAILABLE, "no_worker"),
+            _ => (StatusCode::TOO_MANY_REQUESTS, "overloaded"),
+        }
+    }
+}
+
+impl From<RefusalKind> for Refusal {
+    fn from(kind: RefusalKind) -> Self {
+        Self { kind, retry_after: Duration::from_secs(1) }
+    }
+}
