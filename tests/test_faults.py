@@ -5,7 +5,14 @@ import os
 import subprocess
 import sys
 
+import pytest
 from cluster import ROOT, binary
+
+sys.path.append(str(ROOT / "bench/faults"))
+
+import check_credit
+import check_tenants
+from record import Record, Recorder, Verdict
 
 
 def harness(*arguments):
@@ -41,3 +48,78 @@ def test_a_cluster_that_the_harness_did_not_start_can_be_watched(cluster):
     files += ["--tenants", cluster.folder / "tenants.toml"]
     figures = harness("watch", *files, "--seconds", "4", "--rate", "5", "--clients", "1")
     assert figures["credit_given"] > 0 and figures["stranger_samples"] > 0
+
+
+# The checks excuse some things that look like breaches. These records lie on both sides of each.
+
+
+def breaches(checker, folder, rows):
+    recorder = Recorder(folder)
+    with recorder.file:
+        recorder.write("setup", at=0, own_fleet=True, bridged=False)
+        for row in rows:
+            recorder.write(**row)
+    verdict = Verdict()
+    checker.check(Record([folder]), verdict)
+    return [breach for found in verdict.breaches.values() for breach in found]
+
+
+def fault(name, effect, start, end):
+    row = {"kind": "fault", "name": name, "nodes": ["worker-0"], "effect": effect}
+    return row | {"start": start, "end": end}
+
+
+@pytest.mark.parametrize(
+    ("effect", "ago", "lost", "text", "is_wrong", "is_breach"),
+    [
+        pytest.param("dead", 0.5, 1, "a", False, False, id="lost its worker"),
+        pytest.param("cut", 3, 1, "a", False, False, id="lost it while TCP backed off"),
+        pytest.param("dead", 0.5, 0, "a", False, True, id="no attempt was lost"),
+        pytest.param("dead", 0.5, 1, "a", True, True, id="the answer was wrong"),
+        pytest.param("dead", 3, 1, "a", False, True, id="long after a crash"),
+        pytest.param("cut", 11, 1, "a", False, True, id="long after a partition"),
+        pytest.param("cut", 3, 1, "", False, True, id="no text shows whose blocks they were"),
+    ],
+)
+def test_a_hit_on_a_new_prompt_is_excused_only_as_its_own_first_try(
+    tmp_path, effect, ago, lost, text, is_wrong, is_breach
+):
+    attempt = {"router": "router-0", "sent": 20, "head": 22, "text": text}
+    attempt["sources"] = {"fast": 160, "computed": 0}
+    request = {"kind": "request", "at": 20, "tenant": "acme", "salt": "", "attempts": [attempt]}
+    request |= {"segments": [["new", 160]]} | ({"is_wrong": True} if is_wrong else {})
+    counts = [
+        {"kind": "losses", "node": "router-0", "asked": at, "answered": at, "count": count}
+        for at, count in [(19.9, 7), (22.1, 7 + lost)]
+    ]
+    rows = [request, *counts, fault("any", effect, 1, 20 - ago)]
+    found = breaches(check_tenants, tmp_path, rows)
+    assert len(found) == is_breach, found
+
+
+@pytest.mark.parametrize(
+    ("nature", "is_reset", "credited", "is_breach"),
+    [
+        pytest.param("hot", True, [(0, 31), (38.2, 40)], False, id="came and went unseen"),
+        pytest.param("hot", True, [(0, 31), (38.2, 44)], True, id="and stayed credited"),
+        pytest.param("hot", True, [(0, 39)], True, id="never withdrawn"),
+        pytest.param("hot", False, [(0, 31), (38.2, 40)], True, id="restored with no reset"),
+        pytest.param("planted", True, [(0, 31), (38.2, 40)], True, id="never sent again"),
+    ],
+)
+def test_a_reset_excuses_only_credit_for_blocks_that_could_have_come_back(
+    tmp_path, nature, is_reset, credited, is_breach
+):
+    """The worker loses a marker at 30 s, and no later sample shows it. The reset is at 38.1 s."""
+
+    def sample(kind, node, at, is_named):
+        row = {"kind": kind, "node": node, "role": "worker", "marker": "m", "nature": nature}
+        ranges = [["worker-0", 0, 10]] * is_named
+        return row | {"asked": at, "answered": at + 0.01, "ranges": ranges, "coming": []}
+
+    rows = [fault("evict", "", 38.1, 38.11)] * is_reset
+    for at in (quarter / 4 for quarter in range(200)):
+        rows.append(sample("holding", "worker-0", at, at < 30))
+        rows.append(sample("credit", "router-0", at, any(a <= at < b for a, b in credited)))
+    found = breaches(check_credit, tmp_path, rows)
+    assert any("after its eviction" in breach for breach in found) == is_breach, found

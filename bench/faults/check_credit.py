@@ -79,7 +79,11 @@ class Holding:
         return max(earlier)[1] if earlier else -1
 
     def was_emptied(self, before: Row, after: Row) -> bool:
-        return any(before["asked"] < f.end and f.start < after["answered"] for f in self.evictions)
+        """Only a hot marker is sent again, so no other can have come back between two samples."""
+        return before["nature"] == "hot" and any(
+            before["asked"] < fault.end and fault.start < after["answered"]
+            for fault in self.evictions
+        )
 
     def spoke_again(self, row: Row, before: float) -> bool:
         """Whether `row` went unanswered in a silence that was over by `before`. A marker that is

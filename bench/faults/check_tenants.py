@@ -68,24 +68,26 @@ def check_hits(record: Record, verdict: Verdict) -> None:
 def has_moved(record: Record, attempt: Row, losses: list[Row]) -> bool:
     """Whether the request may have lost a worker, and so found the blocks of its own first try.
 
-    That takes a fault, and its router must have counted a lost attempt while it waited.
+    That takes a fault, and its router must have counted a lost attempt while it waited. A partition
+    goes on losing attempts while TCP backs off. A hit is excused then only if the client got some
+    text, which shows whose blocks they were.
     """
     sent, head = attempt["sent"], attempt["head"]
 
-    def met_fault(since: float) -> bool:
-        return not record.knows_faults or any(
-            fault.effect and not all("store" in node for node in fault.nodes)
-            for fault in record.faults_between(since, head)
-        )
+    def effects(since: float) -> set[str]:
+        faults = record.faults_between(since, head)
+        return {f.effect for f in faults if f.effect and not all("store" in n for n in f.nodes)}
 
+    met_fault = not record.knows_faults or bool(effects(sent - 1))
+    met_backoff = "cut" in effects(sent - SETTLING) and bool(attempt["text"])
     before = bisect_right(losses, sent, key=lambda row: row["answered"]) - 1
     after = bisect_left(losses, head, key=lambda row: row["asked"])
     if before >= 0 and after < len(losses):
         faults = record.faults_between(losses[before]["asked"], losses[after]["answered"])
         if not any(f.effect == "starting" and attempt["router"] in f.nodes for f in faults):
-            return losses[before]["count"] != losses[after]["count"] and met_fault(sent - SETTLING)
+            return losses[before]["count"] != losses[after]["count"] and (met_fault or met_backoff)
     # The router's count began again, or ended, before it could be read.
-    return met_fault(sent - 1)
+    return met_fault
 
 
 def check_salts(record: Record, verdict: Verdict) -> None:
