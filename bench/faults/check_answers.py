@@ -15,6 +15,7 @@ SMALL_PROMPT = 45_000
 COMPUTE_PACE = 15_000
 SETTLING = 10
 """How long a fault's effects may outlast it: links notice a healed network only on a retry."""
+BAD_LINKS = {"cut", "slowed"}
 TOKEN_CHARACTERS = 9
 REFUSALS = {429: "overloaded", 503: "no_worker"}
 BRIDGED_SECONDS_PER_TOKEN = 0.2
@@ -155,7 +156,7 @@ def check_ending(record: Record, request: Row, attempt: Row, verdict: Verdict) -
     if end == "broken":
         has_cause = "dead" in own or ("draining" in own and not status)
     else:
-        has_cause = "cut" in own or any(not f.room and f.effect for f in faults)
+        has_cause = bool(own & BAD_LINKS) or any(not f.room and f.effect for f in faults)
         # Nobody else can finish an engine's stream.
         has_cause |= record.setup["bridged"] and any(
             attempt["worker"] in fault.nodes

@@ -4,7 +4,7 @@ from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
 
-from check_answers import SETTLING
+from check_answers import BAD_LINKS, SETTLING
 from prompts import BLOCK, length
 from record import Record, Row, Verdict
 
@@ -68,7 +68,7 @@ def check_hits(record: Record, verdict: Verdict) -> None:
 def has_moved(record: Record, attempt: Row, losses: list[Row]) -> bool:
     """Whether the request may have lost a worker, and so found the blocks of its own first try.
 
-    That takes a fault, and its router must have counted a lost attempt while it waited. A partition
+    That takes a fault, and its router must have counted a lost attempt while it waited. A bad link
     goes on losing attempts while TCP backs off. A hit is excused then only if the client got some
     text, which shows whose blocks they were.
     """
@@ -79,7 +79,7 @@ def has_moved(record: Record, attempt: Row, losses: list[Row]) -> bool:
         return {f.effect for f in faults if f.effect and not all("store" in n for n in f.nodes)}
 
     met_fault = not record.knows_faults or bool(effects(sent - 1))
-    met_backoff = "cut" in effects(sent - SETTLING) and bool(attempt["text"])
+    met_backoff = bool(BAD_LINKS & effects(sent - SETTLING) and attempt["text"])
     before = bisect_right(losses, sent, key=lambda row: row["answered"]) - 1
     after = bisect_left(losses, head, key=lambda row: row["asked"])
     if before >= 0 and after < len(losses):

@@ -14,11 +14,13 @@ import disks
 import web
 from fleet import Fleet, Node
 from record import Fault
-from traffic import SALT, Traffic
+from traffic import COMPUTE_PACE, SALT, Traffic
 from watch import Marker, Watch
 
 DRAIN_SECONDS = {"router": 25, "worker": 20, "store": 8}
 READY_SECONDS = 12
+# The longest that gets no time for its compute, one between, and the longest that is served.
+LONG_PROMPTS = [45_000, 120_000, 262_144]
 TAP_MODES = ["lose-events", "lose-some-events", "repeat-events", "delay-events"]
 
 
@@ -193,6 +195,17 @@ class Faults:
             with self.during(Fault(f"partition {way}", [node.name], "cut", routers)):
                 await self.hold(seconds)
 
+    async def throttle(self, role: str) -> None:
+        """A link that is slow and loses packets, so that the node is neither well nor gone."""
+        async with self.victim(role) as node:
+            with self.during(Fault("throttle", [node.name], "slowed")):
+                async with self.fleet.throttled(node) as held_up:
+                    await asyncio.sleep(3)
+                    if role == "worker":
+                        await self.evict(node.name)
+                    await self.hold(12)
+                    self.audit("harness", "a throttle holds packets up", await held_up() > 0)
+
     async def meddle(self, role: str, mode: str) -> None:
         async with self.victim(role, tapped=True) as node:
             with self.during(Fault(mode, [node.name], "hindered")):
@@ -209,6 +222,22 @@ class Faults:
         async with self.victim("worker") as node:
             await self.evict(node.name, path)
             await asyncio.sleep(2)
+
+    async def interrupt_long_prompts(self) -> None:
+        """The worker of a cold prompt fails a third of the way through it."""
+        mix, router = self.traffic.mix, self.fleet.of("router")[0].name
+        for tokens, fail in product(LONG_PROMPTS, (self.killed, self.paused)):
+            marker = Marker(mix.tenants[0], mix.fresh(tokens))
+            asking = asyncio.create_task(self.watch.ask(marker.tenant, marker.segment))
+            await asyncio.sleep(tokens / COMPUTE_PACE / 3)
+            coming = (await self.watch.explain(router, self.watch.question(marker)))["coming"]
+            self.audit("harness", "a long prompt is being computed", bool(coming), tokens)
+            async with fail([self.fleet.nodes[name] for name, _, _ in coming[:1]], "interrupt"):
+                await self.hold()
+            attempt = await asking
+            detail = f"{tokens} tokens, {attempt['ended'] - attempt['sent']:.1f} s"
+            is_whole = attempt["end"] == "whole"
+            self.audit("answers", "a long prompt outlives its worker", is_whole, detail)
 
     async def lose_engine_events(self) -> None:
         """The batches around a reset reach only the engine's replay buffer."""
@@ -380,6 +409,12 @@ class Faults:
     def is_running(self, node: Node) -> bool:
         return bool(node.process and node.process.returncode is None)
 
+    async def expect_skew(self, router: Node) -> None:
+        url, key = self.watch.nodes[router.name].url, self.fleet.keys[self.traffic.mix.tenants[0]]
+        answer = json.loads(await web.call(url + "/v1/completions", key, {"prompt": "time"}))
+        error = answer["created"] - time.time() - router.skew_ms / 1000
+        self.audit("harness", "a router's wall clock is off", abs(error) < 12, error)
+
     async def audit_nodes(self) -> None:
         """No node has died by itself, and none shows a prompt, salt, key or secret."""
         opening = (self.traffic.mix.system[0].removeprefix("open<"), 8)
@@ -395,5 +430,7 @@ class Faults:
                 shown += await self.watch.admin(node.seat, "/metrics")
             if node.role == "router" and not node.is_spare:
                 shown += json.dumps(json.loads(await self.watch.admin(node.name, "/status")))
+            if node.role == "router" and node.skew_ms and not node.is_spare:
+                await self.expect_skew(node)
             is_clean = not any(secret in shown for secret in private)
             self.audit("secrets", "logs, metrics and command lines are clean", is_clean, node.name)

@@ -9,11 +9,12 @@ import asyncio
 import contextlib
 import os
 import random
+import re
 import signal
 import subprocess
 import sys
 import time
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -27,6 +28,8 @@ BLOCKS_PER_WORKER = 20_000
 STORED_PER_WORKER = 40_000
 DISK_BYTES_PER_BLOCK = {"light": 140, "full": 430}
 ENGINE_EVENTS, ENGINE_REPLAY = "tcp://127.0.0.1:5557", "tcp://127.0.0.1:5558"
+# A throttled link queues two seconds of packets, and drops the rest.
+THROTTLED_KBIT, THROTTLED_QUEUE_BYTES = 256, 64_000
 PIPE = asyncio.subprocess.PIPE
 
 
@@ -54,6 +57,7 @@ class Node:
     tap: asyncio.subprocess.Process | None = None
     unready_at: float = 0.0
     """The last time at which it was asked and was not ready."""
+    skew_ms: int = 0
 
     @property
     def ip(self) -> str:
@@ -93,6 +97,8 @@ class Design:
     """Each worker is a bridge and a stock engine, and there are no stores."""
     has_tls_links: bool
     """A tap cannot read such links, so there is none."""
+    has_skew: bool
+    """Each process's wall clock is ahead by a time of its own, of up to an hour."""
 
 
 class Fleet:
@@ -156,6 +162,9 @@ class Fleet:
         entries = (f'[tenants.{name}]\nkeys = ["{key}"]\n' for name, key in self.keys.items())
         (self.folder / "tenants.toml").write_text("".join(entries))
         await self.certify()
+        if self.design.has_skew:
+            source = Path(__file__).with_name("skew.c")
+            await shell(f"cc -O2 -shared -fPIC -o '{self.folder}/skew.so' '{source}' -ldl")
         await shell(
             "mount -t tmpfs none /run; ip link set lo up; echo 1 >/proc/sys/net/ipv4/ip_forward"
         )
@@ -254,6 +263,9 @@ class Fleet:
         clock = ["unshare", "--time", f"--monotonic={ahead}", f"--boottime={ahead}"]
         argv = [*node.enter, *clock, *self.command(node)]
         environment = os.environ | {"TOKIO_WORKER_THREADS": "2"}
+        if self.design.has_skew:
+            node.skew_ms = random.randrange(3_600_000)
+            environment |= {"LD_PRELOAD": f"{self.folder}/skew.so", "SKEW_MS": str(node.skew_ms)}
         with self.log(node).open("a") as log:
             node.process = await asyncio.create_subprocess_exec(
                 *argv, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=environment
@@ -284,3 +296,29 @@ class Fleet:
             yield
         finally:
             await change("del")
+
+    @contextlib.asynccontextmanager
+    async def throttled(self, node: Node) -> AsyncIterator[Callable[[], Awaitable[int]]]:
+        """Slows what a node and the others send each other, but not the harness's own traffic.
+
+        Yields a way to count the packets that have been held up.
+        """
+        ends = [("tc", node.name, "src"), (f"{' '.join(node.enter)} tc", "eth0", "dst")]
+
+        async def held_up() -> int:
+            script = ";".join(f"{tc} -s qdisc show dev {device}" for tc, device, _ in ends)
+            process = await asyncio.create_subprocess_shell(script, stdout=PIPE)
+            text = (await process.communicate())[0].decode()
+            return sum(map(int, re.findall(r"overlimits (\d+)", text)))
+
+        for tc, device, side in ends:
+            await shell(f"""
+                {tc} qdisc add dev {device} root handle 1: htb default 1
+                {tc} class add dev {device} parent 1: classid 1:1 htb rate {THROTTLED_KBIT}kbit
+                {tc} qdisc add dev {device} parent 1:1 bfifo limit {THROTTLED_QUEUE_BYTES}
+                {tc} filter add dev {device} parent 1: protocol ip u32 \
+                    match ip {side} {node.net}.1/32 flowid 1:0""")
+        try:
+            yield held_up
+        finally:
+            await shell(";".join(f"{tc} qdisc del dev {device} root" for tc, device, _ in ends))

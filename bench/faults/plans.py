@@ -72,6 +72,10 @@ def catalogue(faults: Faults) -> dict[str, dict[str, Step]]:
 def by_name(faults: Faults) -> dict[str, Step]:
     """The catalogue, and the steps that are only for `--only`."""
     steps = {name: step for group in catalogue(faults).values() for name, step in group.items()}
+    roles = [role for role in ROLES if faults.fleet.design.counts[role]]
+    steps |= {f"throttle-{role}": partial(faults.throttle, role) for role in roles}
+    if not faults.fleet.design.is_bridged:
+        steps["long-prompts"] = faults.interrupt_long_prompts
     return steps | {"calm": faults.calm, "long-pause-router": partial(faults.pause, "router", 13)}
 
 
