@@ -7,6 +7,7 @@ import re
 import signal
 import subprocess
 import threading
+import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -16,6 +17,8 @@ from clients import KEYS, complete, expected, prompt_of, sources, text_of
 from cluster import eventually, up
 
 LIGHT = ["--profile", "light", "--stores", 1]
+# The reports name fleets of a thousand, which take a release build and a large machine.
+LARGE_FLEET = int(os.environ.get("LARGE_FLEET", 64))
 
 
 def send_all(cluster, prompts, at_once):
@@ -67,8 +70,10 @@ def test_one_prefix_for_all_traffic_is_served_by_every_worker():
     assert len(served) == 8 and max(served.values()) < 2 * 320 / 8, served
 
 
-def test_a_burst_of_one_cold_prefix_at_many_routers_is_computed_about_once():
-    with up(*LIGHT, "--routers", 4, "--workers", 8, "--store-blocks", 100_000, tenants=KEYS) as c:
+@pytest.mark.parametrize("routers", [1, 4, 16])
+def test_a_burst_of_one_cold_prefix_at_many_routers_is_computed_about_once(routers):
+    flags = ["--routers", routers, "--workers", 8, "--store-blocks", 100_000]
+    with up(*LIGHT, *flags, tenants=KEYS) as c:
         shared = prompt_of("shared", 30_000)
         responses = send_all(c, [shared + prompt_of(n, 20) for n in range(16)], 16)
     assert sum(sources(response)["computed"] for response in responses) < 1.5 * 30_000
@@ -116,6 +121,78 @@ def test_every_router_applies_every_event_of_a_churning_fleet():
             for prompt, truth in zip(prompts, held, strict=True):
                 assert {(h["node"], h["to_block"]) for h in router.holders("acme", prompt)} == truth
             assert metric(router, "stream_gaps_total") == 0
+
+
+def plant(cluster, count):
+    """A prompt for each worker that took one, once every router credits it."""
+    prompts = [prompt_of(f"marker {n}", 160) for n in range(count)]
+    holders = (response.headers["x-quillpath-worker"] for response in send_all(cluster, prompts, 8))
+    markers = dict(zip(holders, prompts, strict=True))
+    for router, (name, prompt) in itertools.product(cluster.routers, markers.items()):
+        eventually(lambda r=router, n=name, p=prompt: is_credited(r, n, p), "credit", 5)
+    return markers
+
+
+def is_credited(router, name, prompt):
+    return any(holder["node"] == name for holder in router.holders("acme", prompt))
+
+
+def test_evicted_markers_leave_every_router_while_the_fleet_churns():
+    flags = ["--routers", 2, "--workers", LARGE_FLEET, "--speed", 100]
+    with (
+        up("--profile", "light", "--stores", 0, *flags, tenants=KEYS) as cluster,
+        ThreadPoolExecutor() as pool,
+    ):
+        markers = list(plant(cluster, 64).items())[:16]
+        numbers, stop = itertools.count(), threading.Event()
+
+        def keep_churning():
+            while not stop.is_set():
+                churn(cluster, itertools.islice(numbers, 100))
+
+        churning, ages = pool.submit(keep_churning), []
+        try:
+            for name, prompt in markers:
+                time.sleep(0.25)
+                start = time.monotonic()
+                cluster[name].call("/reset_prefix_cache", b"")
+                for router in cluster.routers:
+                    eventually(lambda r=router, n=name, p=prompt: not is_credited(r, n, p), name)
+                ages.append(time.monotonic() - start)
+        finally:
+            stop.set()
+        churning.result()
+        # Credit that ended with its lease would not show that the events arrive.
+        assert sum(metric(router, "stream_gaps_total") for router in cluster.routers) == 0
+    assert len(ages) >= 8 and max(ages) < 2, ages
+
+
+def test_killing_a_tenth_of_the_fleet_stalls_no_lookup_and_costs_no_survivor_its_credit():
+    flags = ["--routers", 1, "--workers", LARGE_FLEET, "--speed", 100]
+    with up("--profile", "light", "--stores", 0, *flags, tenants=KEYS) as cluster:
+        router = cluster.routers[0]
+        churn(cluster, range(30 * LARGE_FLEET))
+        markers = plant(cluster, 4 * LARGE_FLEET)
+        dead = {name: markers.pop(name) for name in list(markers)[: LARGE_FLEET // 10]}
+        blocks = metric(router, "index_fast_blocks")
+
+        def p99_of_lookups(seconds):
+            times, end = [], time.monotonic() + seconds
+            for name, prompt in itertools.cycle(markers.items()):
+                if (start := time.monotonic()) > end:
+                    break
+                assert is_credited(router, name, prompt), name
+                times.append(time.monotonic() - start)
+            # One long stall would delay only one of these lookups.
+            assert max(times) < 1
+            return sorted(times)[len(times) * 99 // 100]
+
+        before = p99_of_lookups(2)
+        for name in dead:
+            os.kill(cluster[name].pid, signal.SIGKILL)
+        assert p99_of_lookups(5) < 3 * before + 0.05
+        assert not any(is_credited(router, name, prompt) for name, prompt in dead.items())
+        assert metric(router, "index_fast_blocks") < blocks, "the dead were not yet removed"
 
 
 @contextlib.contextmanager
@@ -169,7 +246,7 @@ def test_a_router_restarted_beside_frozen_workers_is_soon_ready_and_loses_no_hit
     assert sum(sources(response)["computed"] for response in responses) == 0
 
 
-@pytest.mark.parametrize("workers", [4, 64])
+@pytest.mark.parametrize("workers", [4, LARGE_FLEET])
 def test_one_limit_on_the_index_holds_for_a_small_fleet_and_a_large_one(workers):
     flags = ["--routers", 1, "--workers", workers, "--speed", 100]
     flags += ["--router-arg=--index-memory-mib=2", "--router-arg=--memo-mib=1"]
