@@ -15,7 +15,7 @@ pub const PATIENCE: Duration = Duration::from_millis(9_300);
 const LEAST_PATIENCE: Duration = PROGRESS_INTERVAL.saturating_add(Duration::from_millis(150));
 /// A prompt with no more compute than this gets none of it set aside.
 const SMALL_PROMPT_S: f32 = 3.0;
-/// Unless it goes to an engine that needs longer than this for what it lacks.
+/// Unless engines need longer than this for the tokens that they lack.
 pub const SLOW_ENGINE: Duration = Duration::from_secs(6);
 /// A job that shows no sign of life for this long is taken elsewhere.
 const SILENCE: Duration = PROGRESS_INTERVAL.saturating_mul(4);
@@ -104,17 +104,20 @@ impl Journey {
     }
 
     /// Allows for the compute of a large prompt. A worker holds the job to the time that it
-    /// really spends computing, which the router cannot see.
-    pub(super) fn placed(&mut self, prompt_tokens: usize, uncached: u32, paces: &Paces) {
-        let time_for = |tokens: f32| Duration::from_secs_f32(tokens / paces.compute.max(1.0));
+    /// really spends computing, which the router cannot see. `least_compute` is what the quickest
+    /// of the candidates would have needed.
+    pub(super) fn placed(&mut self, prompt_tokens: usize, paces: &Paces, least_compute: Duration) {
         // `compute` falls when CPU is short, which is no excuse, so the links tell the speed. An
         // engine has no store, and no pace but the one that was measured.
         let is_engine = paces.store == 0.0;
         let speed = if is_engine { 1.0 } else { paces.store / Paces::stand_in(1.0).store };
         if prompt_tokens as f32 > SMALL_PROMPT_S * Paces::stand_in(speed.min(1.0)).compute {
-            self.own_compute = time_for(prompt_tokens as f32);
-        } else if is_engine && time_for(uncached as f32) > SLOW_ENGINE {
-            self.own_compute = time_for(uncached as f32);
+            self.own_compute =
+                Duration::from_secs_f32(prompt_tokens as f32 / paces.compute.max(1.0));
+        } else if is_engine {
+            // One engine can be measured far too low for a while, but seldom all of them.
+            self.own_compute =
+                if least_compute > SLOW_ENGINE { least_compute } else { Duration::ZERO };
         }
         self.was_placed = true;
     }
@@ -221,10 +224,10 @@ mod tests {
         for (is_streamed, waited) in [(true, 0), (false, 4 + 3)] {
             let mut journey = Journey::new(s(0), Rank(0));
             let tokens = if is_streamed { Journey::delivered } else { Journey::got_tokens };
-            journey.placed(1_000, 1_000, &Paces::stand_in(1.0));
+            journey.placed(1_000, &Paces::stand_in(1.0), Duration::ZERO);
             (4..=20).for_each(|second| tokens(&mut journey, s(second)));
             assert!(journey.set_back(s(22), Slot(0), Setback::Silent));
-            journey.placed(1_000, 1_000, &Paces::stand_in(1.0));
+            journey.placed(1_000, &Paces::stand_in(1.0), Duration::ZERO);
             tokens(&mut journey, s(23));
             assert!(journey.set_back(s(23), Slot(0), Setback::LinkLost));
             assert_eq!(journey.deadline(), s(23 - waited) + PATIENCE);
@@ -232,11 +235,11 @@ mod tests {
     }
 
     #[test]
-    fn a_slow_engine_is_excused_only_for_the_tokens_that_it_lacks() {
+    fn an_excuse_for_slow_engines_ends_when_one_is_found_to_be_quick() {
         let paces = Paces { compute: 1_000.0, peer: 0.0, store: 0.0 };
-        for (uncached, excused) in [(500, 0), (8_000, 8)] {
-            let mut journey = Journey::new(s(0), Rank(0));
-            journey.placed(36_000, uncached, &paces);
+        let mut journey = Journey::new(s(0), Rank(0));
+        for (least_compute, excused) in [(8, 8), (2, 0)] {
+            journey.placed(36_000, &paces, Duration::from_secs(least_compute));
             assert_eq!(journey.deadline(), s(excused) + PATIENCE);
         }
     }

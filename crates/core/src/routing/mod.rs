@@ -225,7 +225,9 @@ impl Pool {
         if !journey.was_placed {
             shares.charge(query.tenant, best.tokens.computed, journey.over_share);
         }
-        journey.placed(query.tokens, best.tokens.computed, &paces);
+        let least_compute = candidates.iter().map(|it| it.compute).fold(best.compute, f32::min);
+        let least_compute = Duration::try_from_secs_f32(least_compute).unwrap_or_default();
+        journey.placed(query.tokens, &paces, least_compute);
         Ok(route)
     }
 
