@@ -26,6 +26,8 @@ const CROWDED: f32 = 0.9;
 /// ...and only for a tenant that asks for this part. When many tenants overload the fleet together,
 /// refusing hits to make room for misses would only answer fewer requests.
 const HOG: f32 = 0.2;
+/// A fleet that has grown by this factor is judged afresh.
+const REGROWTH: f32 = 1.5;
 /// Tenants past this many count as using nothing until others fade.
 const MAX_TENANTS: usize = 65_536;
 /// About so many refused chunks are remembered.
@@ -72,6 +74,8 @@ pub struct Shares {
     ticked: Time,
     /// The fleet's, in tokens a second.
     pace: f32,
+    /// The lowest since it was last judged afresh.
+    least_pace: f32,
     rationing: Option<Rationing>,
 }
 
@@ -131,8 +135,15 @@ impl Shares {
     pub fn tick(&mut self, now: Time, fleet: Fleet) {
         let elapsed = (now - self.ticked).as_secs_f32();
         (self.ticked, self.pace) = (self.ticked.max(now), fleet.pace);
+        self.least_pace = self.least_pace.min(fleet.pace);
         if fleet.pace == 0.0 {
             return;
+        }
+        // To a router that is cut off from most workers, every tenant looks huge and every prompt
+        // cold. That must not be held against them once the workers are back.
+        if fleet.pace > REGROWTH * self.least_pace {
+            (self.overload, self.usage) = Default::default();
+            self.least_pace = fleet.pace;
         }
         let was_overloaded = self.overload.is_on();
         self.overload.tick(now, elapsed, fleet);
@@ -230,6 +241,26 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn what_was_asked_while_most_workers_were_out_of_reach_is_forgotten() {
+        let (quiet, flooder) = (Tenant::new("quiet"), Tenant::new("flooder"));
+        let (mut shares, mut now) = (Shares::default(), Time::ZERO);
+        let mut step = |shares: &mut Shares, workers, tenant, tokens| {
+            now += Duration::from_millis(100);
+            let mut fleet = Fleet::default();
+            (0..workers)
+                .for_each(|_| fleet.add(&Load { paces: Paces::stand_in(1.0), ..Load::default() }));
+            shares.press(now);
+            shares.tick(now, fleet);
+            shares.charge(tenant, tokens, false);
+        };
+        (0..50).for_each(|_| step(&mut shares, 2, &quiet, 30_000));
+        assert!(shares.standing(&quiet, 400).is_heavy);
+        (0..20).for_each(|_| step(&mut shares, 20, &flooder, 150_000));
+        assert!(shares.standing(&flooder, 30_000).over_share);
+        assert!(!shares.standing(&quiet, 400).is_heavy);
     }
 
     #[test]
