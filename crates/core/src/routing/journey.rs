@@ -176,13 +176,14 @@ impl Journey {
         }
         now < self.deadline()
             && self.failed.len() < MAX_FAILURES
-            && (self.has_begun || self.refusals < MAX_REFUSALS)
+            && (self.is_failing_over() || self.refusals < MAX_REFUSALS)
     }
 
     /// When to look for a worker again, or `None` to refuse.
     pub fn retry_at(&mut self, now: Time, shortage: Shortage) -> Option<Time> {
         let until = match shortage {
-            _ if self.has_begun => self.deadline(),
+            // The lost worker's other requests are being placed too, so a busy moment says little.
+            _ if self.is_failing_over() => self.deadline(),
             Shortage::NoWorker => {
                 self.deadline().min(self.waiting_since.max(self.woke) + WORKER_GRACE)
             }
@@ -232,6 +233,16 @@ mod tests {
             assert!(journey.set_back(s(23), Slot(0), Setback::LinkLost));
             assert_eq!(journey.deadline(), s(23 - waited) + PATIENCE);
         }
+    }
+
+    #[test]
+    fn only_a_request_that_has_lost_its_worker_waits_for_room() {
+        let mut journey = Journey::new(s(0), Rank(0));
+        let busy = Shortage::Busy { retry_after: Duration::from_secs(1) };
+        assert_eq!(journey.retry_at(s(0), busy), None);
+        assert!(journey.set_back(s(2), Slot(0), Setback::LinkLost));
+        assert!(journey.retry_at(s(2), busy).is_some());
+        assert_eq!(journey.retry_at(s(10), busy), None);
     }
 
     #[test]
