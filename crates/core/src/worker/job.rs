@@ -60,7 +60,7 @@ pub struct Job {
     replan_pause: Duration,
     /// `fast` is left at zero: it is whatever remains at the end.
     pub got: TokenSources,
-    /// The first position that this job computed.
+    /// The first position that this job computed and has not yet sent to the store.
     pub computed_from: Option<usize>,
     /// A record from the store failed its check.
     pub store_is_damaged: bool,

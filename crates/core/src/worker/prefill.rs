@@ -27,6 +27,9 @@ const SLICE: Duration = Duration::from_millis(8);
 const AGEING_AFTER: Duration = Duration::from_secs(2);
 /// Under overload, age counts for one slice in this many, and length alone for the others.
 const OVERDUE_TURN: u32 = 2;
+/// A long job's blocks go to the store so many at a time, about a second's worth. If its worker is
+/// lost, there would be no time to compute a whole large prompt again.
+const UNSAVED_BLOCKS: usize = 1024;
 
 /// A piece of work on the lane or the inbound link.
 pub struct Piece {
@@ -206,7 +209,8 @@ impl<K: Kernel> Worker<K> {
     }
 
     fn deliver(&mut self, now: Time, piece: Piece) {
-        let Some(job) = self.jobs.iter_mut().find(|job| job.serial == piece.job) else { return };
+        let Some(index) = self.jobs.iter().position(|job| job.serial == piece.job) else { return };
+        let job = &mut self.jobs[index];
         let start = job.position();
         let tokens = (self.cache.append(&mut job.pin, &piece.blocks) * BLOCK_TOKENS) as u32;
         let counts = &mut self.out.counts;
@@ -226,6 +230,11 @@ impl<K: Kernel> Worker<K> {
             None => {}
         }
         job.rest_paid |= piece.pays_rest;
+        if job.computed_from.is_some_and(|from| job.position() >= from + UNSAVED_BLOCKS) {
+            let mut job = self.jobs.remove(index);
+            self.save(now, &mut job);
+            self.jobs.insert(index, job);
+        }
         // Before eviction, so that a job that shares the new blocks has them pinned.
         self.jobs.iter_mut().for_each(|job| job.advance(&mut self.cache));
         self.make_room(now);
@@ -278,7 +287,11 @@ impl<K: Kernel> Worker<K> {
         job.drop_fetch(&mut self.out);
         self.cache.note_use(&job.pin);
         self.load_changed = true;
-        let Some(from) = job.computed_from else { return };
+        self.save(now, job);
+    }
+
+    fn save(&mut self, now: Time, job: &mut Job) {
+        let Some(from) = job.computed_from.take() else { return };
         let chunks = self.cache.chunks(&job.pin, from);
         if job.store_is_damaged {
             self.spill.overwrite(chunks, &self.placement, &mut self.out);
