@@ -88,7 +88,7 @@ impl Answer {
     async fn next(&mut self) -> Result<Vec<OutputToken>, Failure> {
         let tokens = loop {
             match self.job.updates.recv().await {
-                Some(Update::Began { sources, tokens }) => {
+                Some(Update::Began { sources, tokens, .. }) => {
                     self.cached = sources.cached();
                     break tokens;
                 }

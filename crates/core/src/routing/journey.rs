@@ -10,9 +10,6 @@ use crate::wire::{PROGRESS_INTERVAL, Paces, Rank};
 /// The longest wait for a token, its own compute aside. The promise is ten seconds, and the rest is
 /// slack for a busy router and the way back to the client.
 pub const PATIENCE: Duration = Duration::from_millis(9_300);
-/// However much of its patience an unstreamed answer has used, a worker that is decoding it gets
-/// this long to show a sign of life.
-const LEAST_PATIENCE: Duration = PROGRESS_INTERVAL.saturating_add(Duration::from_millis(150));
 /// A prompt with no more compute than this gets none of it set aside.
 const SMALL_PROMPT_S: f32 = 3.0;
 /// Unless engines need longer than this for the tokens that they lack.
@@ -65,12 +62,8 @@ impl Setback {
 
 pub struct Journey {
     pub rank: Rank,
-    /// The request's arrival, or its latest token.
+    /// The request's arrival, or the client's latest token, moved on by the request's own work.
     waiting_since: Time,
-    /// The longest wait from then on, for a worker that has yet to send tokens.
-    allowance: Duration,
-    /// The latest attempt has sent tokens.
-    is_decoding: bool,
     /// When the router last woke from a stall.
     woke: Time,
     own_compute: Duration,
@@ -90,8 +83,6 @@ impl Journey {
         Self {
             rank,
             waiting_since: arrived,
-            allowance: PATIENCE,
-            is_decoding: false,
             woke: Time::ZERO,
             own_compute: Duration::ZERO,
             has_begun: false,
@@ -123,8 +114,7 @@ impl Journey {
     }
 
     pub fn deadline(&self) -> Time {
-        let allowance = if self.is_decoding { PATIENCE } else { self.allowance };
-        self.waiting_since + allowance + self.own_compute
+        self.waiting_since + PATIENCE + self.own_compute
     }
 
     /// How much longer the request may wait, its own compute aside.
@@ -134,26 +124,24 @@ impl Journey {
 
     /// When an attempt whose last sign of life was at `heard` has fallen silent.
     pub fn silent_at(&self, heard: Time) -> Time {
-        heard + if self.is_decoding { SILENCE.min(self.allowance) } else { SILENCE }
+        heard + SILENCE
     }
 
-    /// A worker sent tokens. The client may not see them yet, if the answer is unstreamed or they
-    /// may begin a stop string, so until it does all waits for workers share one patience.
-    pub fn got_tokens(&mut self, now: Time) {
-        if !self.is_decoding {
-            self.allowance = (self.deadline() - now).clamp(LEAST_PATIENCE, self.allowance);
-        }
-        self.is_decoding = true;
-        (self.waiting_since, self.has_begun, self.refusals) = (now, true, 0);
-        self.own_compute = Duration::ZERO;
+    /// A worker sent tokens that take `decoding` to make. The client may not see them yet, if the
+    /// answer is unstreamed or they may begin a stop string, so until it does all waits share one
+    /// patience.
+    pub fn got_tokens(&mut self, now: Time, decoding: Duration) {
+        let own = std::mem::take(&mut self.own_compute) + decoding;
+        self.waiting_since = now.min(self.waiting_since + own);
+        (self.has_begun, self.refusals) = (true, 0);
         self.failed.clear();
         self.refused.clear();
     }
 
-    /// Tokens were sent to the client.
+    /// The client has taken tokens, and wants more.
     pub fn delivered(&mut self, now: Time) {
-        self.got_tokens(now);
-        self.allowance = PATIENCE;
+        self.got_tokens(now, Duration::ZERO);
+        self.waiting_since = now;
     }
 
     /// The router stood still. An answer that has begun is not broken for that time.
@@ -165,7 +153,6 @@ impl Journey {
 
     /// Notes an attempt's end, and returns whether to make another.
     pub fn set_back(&mut self, now: Time, slot: Slot, setback: Setback) -> bool {
-        self.is_decoding = false;
         if setback == Setback::Refused {
             if !self.is_choosy() {
                 self.refused.push(slot);
@@ -222,17 +209,24 @@ mod tests {
 
     #[test]
     fn the_waits_of_an_unstreamed_answer_add_up_but_its_decoding_does_not() {
-        for (is_streamed, waited) in [(true, 0), (false, 4 + 3)] {
+        for (is_streamed, waited) in [(true, 0), (false, 3 + 2)] {
             let mut journey = Journey::new(s(0), Rank(0));
-            let tokens = if is_streamed { Journey::delivered } else { Journey::got_tokens };
-            journey.placed(1_000, &Paces::stand_in(1.0), Duration::ZERO);
-            (4..=20).for_each(|second| tokens(&mut journey, s(second)));
+            let token = |journey: &mut Journey, second| {
+                journey.got_tokens(s(second), Duration::from_secs(1));
+                is_streamed.then(|| journey.delivered(s(second)));
+            };
+            (4..=20).for_each(|second| token(&mut journey, second));
             assert!(journey.set_back(s(22), Slot(0), Setback::Silent));
-            journey.placed(1_000, &Paces::stand_in(1.0), Duration::ZERO);
-            tokens(&mut journey, s(23));
-            assert!(journey.set_back(s(23), Slot(0), Setback::LinkLost));
+            token(&mut journey, 23);
             assert_eq!(journey.deadline(), s(23 - waited) + PATIENCE);
         }
+    }
+
+    #[test]
+    fn tokens_that_trickle_in_slower_than_they_are_made_use_up_the_patience() {
+        let mut journey = Journey::new(s(0), Rank(0));
+        (1..=9).for_each(|second| journey.got_tokens(s(second), Duration::from_millis(50)));
+        assert!(journey.deadline() < s(10));
     }
 
     #[test]
@@ -253,15 +247,5 @@ mod tests {
             journey.placed(36_000, &paces, Duration::from_secs(least_compute));
             assert_eq!(journey.deadline(), s(excused) + PATIENCE);
         }
-    }
-
-    #[test]
-    fn an_unstreamed_answer_that_began_late_may_decode_slowly_but_not_fall_silent() {
-        let mut journey = Journey::new(s(0), Rank(0));
-        journey.got_tokens(s(9));
-        assert!(journey.deadline() > s(15));
-        let silent_at = journey.silent_at(s(9));
-        assert!((s(9) + PROGRESS_INTERVAL..s(10)).contains(&silent_at));
-        assert!(!journey.set_back(silent_at, Slot(0), Setback::Silent));
     }
 }

@@ -51,6 +51,8 @@ pub enum Update {
     Began {
         sources: TokenSources,
         tokens: Vec<OutputToken>,
+        /// The time to decode each token. Whatever they take beyond that is a wait.
+        token_time: Duration,
     },
     Tokens(Vec<OutputToken>),
     /// An engine's response begins. Sent only once its first token, or its error, has arrived.

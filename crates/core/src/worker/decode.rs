@@ -37,6 +37,10 @@ impl Timing {
         Self { next_at: now, gap, batch: batch.min(PROGRESS_INTERVAL), held: Duration::ZERO }
     }
 
+    pub fn gap(&self) -> Duration {
+        self.gap
+    }
+
     /// How many of `unsent` tokens are due. Without a pace, that is all of them.
     pub fn take_due(&mut self, now: Time, unsent: usize) -> usize {
         // A worker that was held up does not make up for it with a burst.

@@ -277,7 +277,8 @@ impl<K: Kernel> Worker<K> {
         let timing = Timing::new(now, self.decode_pace, job.batch);
         let mut answer = Answer { seed, unsent: job.output, pin: job.pin, timing };
         let tokens = answer.take_due(now);
-        self.out.update(job.ticket, Update::Began { sources, tokens });
+        let token_time = answer.timing.gap();
+        self.out.update(job.ticket, Update::Began { sources, tokens, token_time });
         self.decoder.carry_on(now, job.ticket, answer, &mut self.cache);
     }
 

@@ -130,7 +130,7 @@ impl Fleet {
             Output::Update(ticket, update) => {
                 let request = &mut self.requests[ticket.1.0 as usize];
                 match update {
-                    Update::Began { sources, tokens } => {
+                    Update::Began { sources, tokens, .. } => {
                         request.first_token = Some((now - request.sent, sources));
                         request.tokens = tokens;
                     }

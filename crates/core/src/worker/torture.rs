@@ -324,7 +324,7 @@ impl Bench {
     fn check_update(&mut self, ticket: Ticket, update: &Update) {
         let owed = self.owed.get_mut(&ticket).expect("no update follows a job's end");
         let tokens: &[OutputToken] = match update {
-            Update::Began { sources, tokens } => {
+            Update::Began { sources, tokens, .. } => {
                 let total = (sources.cached() + sources.computed) as usize;
                 assert!(!owed.is_true || total == owed.prompt.tokens.len());
                 tokens

@@ -132,7 +132,10 @@ impl Holder for Worker {
         let computed = job.prompt.token_count() as u32 - fast;
         let sources = TokenSources { fast, computed, ..TokenSources::default() };
         let token = Seed([0; 32]).token(0);
-        router.send(id, Update::Began { sources, tokens: vec![token] });
+        router.send(
+            id,
+            Update::Began { sources, tokens: vec![token], token_time: Default::default() },
+        );
         self.decoder.carry_on(router, id, &job, token);
         _ = self.bookkeeper.send((self.books.clone(), job));
     }

@@ -186,7 +186,7 @@ impl Flights {
         attempt.heard = post.now;
         let (slot, pool) = (attempt.slot, flight.pool);
         match update {
-            Update::Began { sources, tokens } => {
+            Update::Began { sources, tokens, .. } => {
                 let attempts = flight.attempts;
                 post.send(flight.client, Message::Began { ask, sources, attempts });
                 self.take_tokens(ask, tokens, post);

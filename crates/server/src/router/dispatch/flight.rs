@@ -27,6 +27,9 @@ pub struct Flight {
     attempt: Option<Attempt>,
     head: Option<Head>,
     first: Option<Piece>,
+    token_time: Duration,
+    /// The client has been sent tokens since the last piece was asked for.
+    was_delivered: bool,
 }
 
 /// What is known once the answer has begun.
@@ -46,8 +49,18 @@ impl Flight {
         let rank = Rank(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64);
         let arrived = shared.stalls.arrival(clock::now(), request.arrived);
         let journey = Journey::new(arrived, rank);
-        let mut flight =
-            Self { shared, model, request, journey, attempt: None, head: None, first: None };
+        let (attempt, head, first, token_time, was_delivered) = Default::default();
+        let mut flight = Self {
+            shared,
+            model,
+            request,
+            journey,
+            attempt,
+            head,
+            first,
+            token_time,
+            was_delivered,
+        };
         flight.first = flight.advance().await?;
         Ok(flight)
     }
@@ -166,7 +179,8 @@ impl Flight {
             let head =
                 |sources, relay| Head { worker: attempt.worker.name.clone(), sources, relay };
             let tokens = match update {
-                Update::Began { sources, tokens } => {
+                Update::Began { sources, tokens, token_time } => {
+                    self.token_time = token_time;
                     self.head.get_or_insert_with(|| head(sources, None));
                     tokens
                 }
@@ -205,6 +219,7 @@ impl Flight {
                 return Err(Setback::Failed);
             }
             self.request.output.start += tokens.len() as u32;
+            self.journey.got_tokens(clock::now(), self.token_time * tokens.len() as u32);
             attempt.is_over = self.request.output.is_empty();
             return Ok(Some(Piece::Tokens(tokens)));
         }
@@ -271,12 +286,14 @@ impl Answer for Flight {
     }
 
     fn delivered(&mut self) {
-        self.journey.delivered(clock::now());
+        self.was_delivered = true;
     }
 
     async fn next(&mut self) -> Result<Option<Piece>, Refusal> {
         // The time that a slow client took to ask is not a wait for the fleet.
-        self.journey.got_tokens(clock::now());
+        if std::mem::take(&mut self.was_delivered) || self.relay_head().is_some() {
+            self.journey.delivered(clock::now());
+        }
         match self.first.take() {
             Some(piece) => Ok(Some(piece)),
             None => self.advance().await,
