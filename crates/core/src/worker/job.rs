@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use super::cache::{Cache, Pin};
+use super::cache::{Cache, Chunk, Pin};
 use super::fetch::{Fetch, Source, Wanted};
 use super::kernel::Kernel;
 use super::outbox::{Outbox, Ticket};
@@ -61,7 +61,9 @@ pub struct Job {
     /// `fast` is left at zero: it is whatever remains at the end.
     pub got: TokenSources,
     /// The first position that this job computed and has not yet sent to the store.
-    pub computed_from: Option<usize>,
+    pub unsaved_from: Option<usize>,
+    /// From the first position that this job computed to the last.
+    made: Range<usize>,
     /// A record from the store failed its check.
     pub store_is_damaged: bool,
 }
@@ -111,7 +113,8 @@ impl Job {
             replan_at: now + FIRST_REPLAN,
             replan_pause: FIRST_REPLAN,
             got: TokenSources::default(),
-            computed_from: None,
+            unsaved_from: None,
+            made: 0..0,
             store_is_damaged: false,
         }
     }
@@ -194,6 +197,29 @@ impl Job {
         if let Some(fetch) = &mut self.fetch {
             fetch.skip_to(self.pin.position());
         }
+    }
+
+    /// Counts the blocks from position `start` to the pin, which came from `source` or the lane.
+    pub fn note_blocks(&mut self, start: usize, source: Option<Source>) {
+        let end = self.position();
+        let tokens = |blocks: Range<usize>| (blocks.len() * BLOCK_TOKENS) as u32;
+        if source.is_none() && start < end {
+            let first = if self.made.is_empty() { start } else { self.made.start.min(start) };
+            self.made = first..self.made.end.max(end);
+            self.unsaved_from = Some(self.unsaved_from.map_or(start, |from| from.min(start)));
+        }
+        // Its own blocks, lost here and read back, are no hit.
+        let own = tokens(start.max(self.made.start)..end.min(self.made.end));
+        self.got.computed += own;
+        match source {
+            Some(Source::Peer) => self.got.peer += tokens(start..end) - own,
+            Some(Source::Store) => self.got.store += tokens(start..end) - own,
+            None => {}
+        }
+    }
+
+    pub fn take_unsaved(&mut self, cache: &Cache) -> Vec<Chunk> {
+        self.unsaved_from.take().map_or_else(Vec::new, |from| cache.chunks(&self.pin, from))
     }
 
     /// Starts afresh from the pin, which was moved back over blocks that were dropped.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 
-use super::cache::Doomed;
+use super::cache::{Chunk, Doomed};
 use super::decode::{Answer, Timing};
 use super::feed::PIECE_BLOCKS;
 use super::fetch::Source;
@@ -209,31 +209,19 @@ impl<K: Kernel> Worker<K> {
     }
 
     fn deliver(&mut self, now: Time, piece: Piece) {
-        let Some(index) = self.jobs.iter().position(|job| job.serial == piece.job) else { return };
-        let job = &mut self.jobs[index];
+        let Some(job) = self.jobs.iter_mut().find(|job| job.serial == piece.job) else { return };
         let start = job.position();
-        let tokens = (self.cache.append(&mut job.pin, &piece.blocks) * BLOCK_TOKENS) as u32;
-        let counts = &mut self.out.counts;
+        let tokens = (self.cache.append(&mut job.pin, &piece.blocks) * BLOCK_TOKENS) as u64;
         match piece.source {
-            Some(Source::Peer) => {
-                job.got.peer += tokens;
-                counts.tokens_peer += u64::from(tokens);
-            }
-            Some(Source::Store) => {
-                job.got.store += tokens;
-                counts.tokens_store += u64::from(tokens);
-            }
-            None if tokens > 0 => {
-                job.got.computed += tokens;
-                job.computed_from = Some(job.computed_from.map_or(start, |from| from.min(start)));
-            }
+            Some(Source::Peer) => self.out.counts.tokens_peer += tokens,
+            Some(Source::Store) => self.out.counts.tokens_store += tokens,
             None => {}
         }
+        job.note_blocks(start, piece.source);
         job.rest_paid |= piece.pays_rest;
-        if job.computed_from.is_some_and(|from| job.position() >= from + UNSAVED_BLOCKS) {
-            let mut job = self.jobs.remove(index);
-            self.save(now, &mut job);
-            self.jobs.insert(index, job);
+        if job.unsaved_from.is_some_and(|from| job.position() >= from + UNSAVED_BLOCKS) {
+            let (chunks, is_repair) = (job.take_unsaved(&self.cache), job.store_is_damaged);
+            self.save(now, chunks, is_repair);
         }
         // Before eviction, so that a job that shares the new blocks has them pinned.
         self.jobs.iter_mut().for_each(|job| job.advance(&mut self.cache));
@@ -288,13 +276,11 @@ impl<K: Kernel> Worker<K> {
         job.drop_fetch(&mut self.out);
         self.cache.note_use(&job.pin);
         self.load_changed = true;
-        self.save(now, job);
+        self.save(now, job.take_unsaved(&self.cache), job.store_is_damaged);
     }
 
-    fn save(&mut self, now: Time, job: &mut Job) {
-        let Some(from) = job.computed_from.take() else { return };
-        let chunks = self.cache.chunks(&job.pin, from);
-        if job.store_is_damaged {
+    fn save(&mut self, now: Time, chunks: Vec<Chunk>, is_repair: bool) {
+        if is_repair {
             self.spill.overwrite(chunks, &self.placement, &mut self.out);
         } else if self.tactics.write_early {
             chunks.into_iter().for_each(|chunk| self.spill.offer(now, chunk, &mut self.out));

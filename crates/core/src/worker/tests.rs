@@ -321,6 +321,26 @@ fn a_frozen_peer_gives_way_to_the_store() {
 }
 
 #[test]
+fn most_of_a_long_jobs_work_outlives_its_worker() {
+    let (mut fleet, prompt) = (Fleet::new(2, 200_000), prompt(&[(1, 160_000)]));
+    fleet.send(0, "acme", &prompt, 0, Plan::default());
+    fleet.run_for(Duration::from_secs(8));
+    fleet.frozen = Some(0);
+    let (_, sources) = fleet.ask(1, &prompt, 0, Plan::default());
+    assert!(sources.store > 6 * 15_000, "{sources:?}");
+}
+
+#[test]
+fn a_job_that_reads_its_own_blocks_back_reports_no_hit() {
+    let mut fleet = Fleet::new(1, 200_000);
+    let id = fleet.send(0, "acme", &prompt(&[(1, 40_000)]), 0, Plan::default());
+    fleet.run_for(Duration::from_secs(2));
+    fleet.workers[0].reset();
+    assert_eq!(fleet.outcome(id).1.computed, 40_000);
+    assert!(fleet.workers[0].counts().tokens_store > 0);
+}
+
+#[test]
 fn a_prefix_in_flight_is_computed_once() {
     let mut fleet = Fleet::new(2, 200_000);
     let ids =
