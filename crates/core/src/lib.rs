@@ -5,6 +5,7 @@
 
 pub mod index;
 mod key;
+mod meter;
 pub mod mirror;
 pub mod model;
 pub mod routing;

@@ -1,5 +1,7 @@
 //! What a worker tells routers about its queues.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use super::{Rank, packed};
@@ -57,6 +59,13 @@ impl Load {
     /// Shares of the lane forget with this time constant: long enough to span many short jobs, and
     /// short enough to follow a change in routing.
     pub const MEMORY_S: f32 = 2.0;
+    /// Once a job has waited this long, each further second counts as a second of its compute done,
+    /// so short jobs cannot hold it back for ever. Ageing from the start would delay many for no
+    /// gain. A job above its tenant's share goes last while the overload lasts, and after it until
+    /// it has waited twice as long.
+    pub const AGEING_AFTER: Duration = Duration::from_secs(2);
+    /// A router counts in `routers` for this long after its last job.
+    pub const ROUTER_MEMORY: Duration = Duration::from_secs(10);
 
     /// Whether predictions can be made from these numbers.
     pub fn is_plausible(&self) -> bool {

@@ -6,7 +6,8 @@ use sha2::{Digest, Sha256};
 use crate::model::{Link, ModelSpec, Reader, Seed};
 use crate::{BLOCK_TOKENS, BlockKey, Namespace};
 
-const DIGEST_BYTES: usize = 16;
+/// A record is a block followed by a digest of this size.
+pub const DIGEST_BYTES: usize = 16;
 
 /// PBKDF2 rounds that take about 6 ms. The worker attends to nothing else during a slice.
 const ROUNDS_PER_SLICE: usize = 64_000;

@@ -4,13 +4,13 @@
 //! returned, call [`Worker::poll`] and send what [`Worker::take_outputs`] returns.
 
 mod cache;
+mod config;
 mod decode;
-mod extents;
 mod feed;
 mod fetch;
 mod job;
 mod kernel;
-pub(crate) mod meter;
+mod orders;
 mod outbound;
 mod outbox;
 mod pace;
@@ -22,71 +22,31 @@ mod tests;
 #[cfg(test)]
 mod torture;
 
-use std::ops::RangeInclusive;
-use std::time::Duration;
-
+pub use config::{Config, Discipline, Tactics};
 pub use decode::Timing;
-pub use kernel::{After, Kernel, StandIn};
+pub use kernel::{After, DIGEST_BYTES, Kernel, StandIn};
 pub use outbox::{Caller, Counts, Output, Ticket};
 
 use self::cache::Cache;
 use self::decode::Decoder;
 use self::feed::Feed;
 use self::job::Job;
-use self::meter::Meter;
 use self::outbound::Outbound;
 use self::outbox::Outbox;
 use self::pace::Paced;
 use self::placement::Placement;
 use self::prefill::Piece;
 use self::spill::Spill;
-use crate::wire::{
-    self, Event, FetchId, FromPeer, FromStore, JobId, Load, Member, Order, PROGRESS_INTERVAL,
-    Paces, ToPeer, Update,
-};
-use crate::{BLOCK_TOKENS, BlockKey, MAX_OUTPUT_TOKENS, MAX_PROMPT_TOKENS, Time};
-
-/// The most jobs that may wait for their first token, and the most answers in progress.
-const MAX_JOBS: usize = 1024;
-const MAX_ANSWERS: usize = 65_536;
-/// A router counts as one of those that share this worker for so long after its last job.
-const ROUTER_MEMORY: Duration = Duration::from_secs(10);
-
-#[derive(Clone, Copy, Debug)]
-pub struct Config {
-    pub blocks: usize,
-    /// Multiplies every pace.
-    pub speed: f32,
-    pub decode_tokens_per_s: Option<f32>,
-    pub tactics: Tactics,
-}
-
-/// The choices in which a Quillpath worker differs from a stock engine. Benchmarks vary them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Tactics {
-    pub discipline: Discipline,
-    /// Write blocks to the store once computed, and not only once evicted.
-    pub write_early: bool,
-}
-
-impl Tactics {
-    pub const STOCK: Self = Self { discipline: Discipline::FirstCome, write_early: false };
-    pub const QUILLPATH: Self = Self { discipline: Discipline::Shortest, write_early: true };
-}
-
-/// The order in which jobs get the compute lane.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Discipline {
-    FirstCome,
-    Shortest,
-}
+use crate::meter::Meter;
+use crate::wire::{Event, FetchId, FromPeer, FromStore, Load, Member, Paces, ToPeer};
+use crate::{BLOCK_TOKENS, BlockKey, Time};
 
 /// How soon routers should hear from the worker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum News {
     None,
     Routine,
-    /// The worker took on long work, which other routers must not duplicate or queue behind.
+    /// The worker drains, or took on long work that other routers must not repeat or queue behind.
     Urgent,
 }
 
@@ -115,7 +75,8 @@ pub struct Worker<K> {
     is_draining: bool,
     progress_at: Time,
     load_changed: bool,
-    took_long_job: bool,
+    /// Whether the next news is [`News::Urgent`].
+    is_urgent: bool,
     out: Outbox,
 }
 
@@ -143,91 +104,11 @@ impl<K: Kernel> Worker<K> {
             is_draining: false,
             progress_at: Time::ZERO,
             load_changed: false,
-            took_long_job: false,
+            is_urgent: false,
             out: Outbox::default(),
         };
         worker.set_speed(config.speed);
         worker
-    }
-
-    pub fn handle_order(&mut self, now: Time, ticket: Ticket, order: Order) {
-        let job = self.jobs.iter_mut().find(|job| job.ticket == ticket);
-        match (order, job) {
-            (Order::Run(job), None) if !self.decoder.has(ticket) => {
-                self.take_job(now, ticket, *job)
-            }
-            (Order::Tokens(tokens), Some(job)) => {
-                if job.learn_tokens(tokens, &self.kernel) {
-                    job.advance(&mut self.cache);
-                } else {
-                    self.fail(now, ticket);
-                }
-            }
-            (Order::Plan(plan), Some(job)) => job.replan(plan, &mut self.out),
-            (Order::Cancel, _) => self.abandon(now, ticket..=ticket),
-            (Order::Relay(_), _) => self.fail(now, ticket),
-            (Order::Run(_), _) | (Order::Tokens(_) | Order::Plan(_), None) => {}
-        }
-    }
-
-    fn take_job(&mut self, now: Time, ticket: Ticket, job: wire::Job) {
-        if job.prompt.token_count() > MAX_PROMPT_TOKENS || job.output.end > MAX_OUTPUT_TOKENS {
-            return self.out.update(ticket, Update::Failed);
-        }
-        self.routers.retain(|&(router, heard)| router != ticket.0 && now - heard < ROUTER_MEMORY);
-        self.routers.push((ticket.0, now));
-        for other in self.jobs.iter_mut().filter(|_| job.terms.overload.is_some()) {
-            let tokens = other.tokens_to_compute() as u32;
-            other.terms.follow(&job.terms, other.namespace.tenant.tag(), tokens);
-        }
-        let mut job = Job::new(now, ticket, self.out.counts.jobs_taken, job, &self.kernel);
-        job.advance(&mut self.cache);
-        let others = self.jobs.iter().filter(|other| !other.is_stuck(now));
-        job.shared_to = others.map(|other| job.common_blocks(other)).max().unwrap_or(0);
-        let load = self.load(now);
-        let is_full = self.jobs.len() >= MAX_JOBS
-            || self.decoder.len() >= MAX_ANSWERS
-            || self.cache.is_over_capacity();
-        let tokens = job.tokens_to_compute() as u32;
-        let wait = load.wait_s(tokens, job.terms.over_share);
-        if self.is_draining || is_full || wait > job.terms.max_wait.as_secs_f32() {
-            self.cache.release(job.pin);
-            self.out.counts.jobs_refused += 1;
-            return self.out.update(ticket, Update::Refused(Box::new(load)));
-        }
-        let is_short = tokens < Load::SHORT_TOKENS && !job.terms.over_share;
-        self.meter.job(now, tokens as f32 / load.paces.compute, is_short);
-        self.out.counts.jobs_taken += 1;
-        self.load_changed = true;
-        self.took_long_job |= job.claim().is_some();
-        if self.jobs.is_empty() {
-            self.progress_at = now + PROGRESS_INTERVAL;
-        }
-        let place = self.jobs.partition_point(|other| other.terms.rank <= job.terms.rank);
-        self.jobs.insert(place, job);
-    }
-
-    fn fail(&mut self, now: Time, ticket: Ticket) {
-        self.out.update(ticket, Update::Failed);
-        self.abandon(now, ticket..=ticket);
-    }
-
-    fn abandon(&mut self, now: Time, tickets: RangeInclusive<Ticket>) {
-        let is_meant = |job: &mut Job| tickets.contains(&job.ticket);
-        for mut job in self.jobs.extract_if(.., is_meant).collect::<Vec<_>>() {
-            self.wind_up(now, &mut job);
-            self.cache.release(job.pin);
-            self.out.counts.jobs_abandoned += 1;
-        }
-        self.decoder.cancel(tickets, &mut self.cache);
-    }
-
-    /// A router's connection closed, so nobody waits for its jobs.
-    pub fn router_lost(&mut self, now: Time, router: Caller) {
-        // Its clients go to the other routers, which must not take that for an overload.
-        self.routers.retain(|&(other, _)| other != router);
-        self.load_changed = true;
-        self.abandon(now, (router, JobId(0))..=(router, JobId(u64::MAX)));
     }
 
     pub fn handle_peer_request(&mut self, now: Time, peer: Caller, request: ToPeer) {
@@ -315,7 +196,7 @@ impl<K: Kernel> Worker<K> {
     /// Refuses every job from now on.
     pub fn drain(&mut self) {
         self.is_draining = true;
-        self.took_long_job = true;
+        self.is_urgent = true;
     }
 
     /// The jobs that wait for their first token or are sending the rest.
@@ -340,24 +221,6 @@ impl<K: Kernel> Worker<K> {
             .min()
     }
 
-    /// Shows routers that waiting jobs are alive, and drops those that they have given up on. A
-    /// stuck job falls silent, so that its router takes it elsewhere.
-    fn report_progress(&mut self, now: Time) -> Option<Time> {
-        if self.progress_at <= now {
-            self.progress_at = now + PROGRESS_INTERVAL;
-            let (pace, mut late) = (self.compute_pace(now), Vec::new());
-            for job in &self.jobs {
-                if job.waited(now, pace) > job.terms.deadline {
-                    late.push(job.ticket);
-                } else if !job.is_stuck(now) {
-                    self.out.update(job.ticket, Update::Progress);
-                }
-            }
-            late.into_iter().for_each(|ticket| self.fail(now, ticket));
-        }
-        Some(self.progress_at)
-    }
-
     fn make_room(&mut self, now: Time) {
         while self.cache.is_over_capacity() || (self.is_emptying && self.spill.is_half_empty()) {
             let before = self.cache.blocks();
@@ -376,7 +239,7 @@ impl<K: Kernel> Worker<K> {
 
     pub fn take_news(&mut self) -> News {
         let is_routine = std::mem::take(&mut self.load_changed) || self.cache.has_events();
-        match (std::mem::take(&mut self.took_long_job), is_routine) {
+        match (std::mem::take(&mut self.is_urgent), is_routine) {
             (true, _) => News::Urgent,
             (false, true) => News::Routine,
             (false, false) => News::None,

@@ -15,16 +15,11 @@ use super::kernel::{After, Kernel, Verified};
 use super::pace::time_for;
 use super::{Discipline, Worker};
 use crate::model::Seed;
-use crate::wire::{TokenSources, Update};
+use crate::wire::{Load, TokenSources, Update};
 use crate::{BLOCK_TOKENS, BlockKey, Time};
 
 /// The lane looks for more urgent work this often.
 const SLICE: Duration = Duration::from_millis(8);
-/// Once a job has waited this long, each further second counts as a second of its compute done, so
-/// short jobs cannot hold it back for ever. Ageing from the start would delay many for no gain.
-/// A job above its tenant's share goes last while the overload lasts, and after it until it has
-/// waited twice as long.
-const AGEING_AFTER: Duration = Duration::from_secs(2);
 /// Under overload, age counts for one slice in this many, and length alone for the others.
 const OVERDUE_TURN: u32 = 2;
 /// A long job's blocks go to the store so many at a time, about a second's worth. If its worker is
@@ -137,8 +132,8 @@ impl<K: Kernel> Worker<K> {
             let remaining = job.tokens_to_compute() as f32 / self.paces.compute / count as f32;
             let waited =
                 if counts_age { job.waited(now, self.paces.compute) } else { Duration::ZERO };
-            let overdue = waited.saturating_sub(AGEING_AFTER);
-            let goes_last = job.terms.over_share && (is_overloaded || overdue < AGEING_AFTER);
+            let overdue = waited.saturating_sub(Load::AGEING_AFTER);
+            let goes_last = job.terms.over_share && (is_overloaded || overdue < Load::AGEING_AFTER);
             (goes_last, remaining - overdue.as_secs_f32(), index)
         };
         let first = ready.map(urgency).min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));

@@ -7,7 +7,7 @@ use bytes::Bytes;
 
 use super::*;
 use crate::model::{ModelSpec, OutputToken};
-use crate::wire::{JobId, Outline, Plan, Rank, Terms, ToStore, TokenSources};
+use crate::wire::{self, JobId, Order, Outline, Plan, Rank, Terms, ToStore, TokenSources, Update};
 use crate::{Namespace, Span};
 
 const ROUTER: Caller = Caller(u64::MAX);

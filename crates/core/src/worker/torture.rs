@@ -12,7 +12,7 @@ use proptest::sample::Index as Pick;
 use super::*;
 use crate::index::{Index, Slot};
 use crate::model::{ModelSpec, OutputToken, Seed};
-use crate::wire::{Outline, Plan, Rank, Terms, ToStore};
+use crate::wire::{self, JobId, Order, Outline, Plan, Rank, Terms, ToStore, Update};
 use crate::{CHUNK_BLOCKS, Namespace, Span};
 
 const RECORD_BYTES: usize = 80;

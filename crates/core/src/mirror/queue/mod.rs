@@ -18,8 +18,8 @@ use foldhash::{HashMap, HashSet};
 pub use self::job::Entry;
 use self::job::{CHUNK_TOKENS, Job, Running};
 use self::speed::{SharedTier, Speed};
+use crate::meter::Meter;
 use crate::wire::{Claim, Load, Paces};
-use crate::worker::meter::Meter;
 use crate::{Hint, Time};
 
 /// Tokens a second, until the first measurement.
@@ -37,8 +37,7 @@ const QUIET: (Duration, u32) = (Duration::from_secs(2), 4);
 const FIRST_TRIAL: Duration = Duration::from_secs(3);
 /// A fetch is as long as so many slices, which is what it holds others up by if it misses.
 const FETCH_SLICES: u32 = 4;
-/// Once a job has waited this long, each further second counts as a second of its compute done.
-const AGEING_AFTER_S: f32 = 2.0;
+const AGEING_AFTER_S: f32 = Load::AGEING_AFTER.as_secs_f32();
 const MAX_JOBS: usize = 1024;
 const MAX_WAITING_BYTES: usize = 256 << 20;
 

@@ -3,13 +3,19 @@
 //! A block is held only if every block before it is. No run crosses a chunk's end, and every run
 //! is found by its first key.
 
+mod discard;
+mod extents;
+mod usage;
+
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use slab::Slab;
 
-use super::extents::{Extents, push_stored};
+pub use self::discard::Doomed;
+use self::extents::{Extents, push_stored};
+use self::usage::Usage;
 use super::kernel::Verified;
 use crate::wire::{Event, ExtentId};
 use crate::{BlockKey, CHUNK_BLOCKS, Span};
@@ -25,30 +31,6 @@ struct Run {
     children: u32,
     pins: u32,
     usage: Usage,
-}
-
-/// How a run has been used. A use is noted only on the run where it ends, and passes to the parent
-/// on eviction, which is the first moment that the parent's usage matters.
-#[derive(Clone, Copy, Default)]
-struct Usage {
-    /// The cache's clock at the last use.
-    last: u64,
-    count: u32,
-}
-
-impl Usage {
-    fn add(&mut self, other: Self) {
-        (self.last, self.count) =
-            (self.last.max(other.last), self.count.saturating_add(other.count));
-    }
-
-    /// The lowest is evicted first. A second and a fourth use each keep a run for a quarter of a
-    /// turnover longer, so prompts that are seen once do not flush those that are shared. A larger
-    /// reward would fill the cache with sessions that have ended or moved.
-    fn worth(self, capacity: usize) -> u64 {
-        let doublings = (self.count.max(1) as f32).log2().min(2.0);
-        self.last + (doublings * 0.25 * capacity as f32) as u64
-    }
 }
 
 impl Run {
@@ -253,44 +235,6 @@ impl Cache {
         Some(chunk)
     }
 
-    /// Drops the block at `position` before `pin`, and every block of any prompt that follows it.
-    /// Returns what [`Self::finish_discard`] needs, once every pin is moved with [`Self::rescue`].
-    pub fn begin_discard(&mut self, pin: &Pin, position: usize) -> Doomed {
-        let (id, start) = (self.lineage(pin.run).map(|(id, run)| (id, run.start as usize)))
-            .find(|&(_, start)| start <= position)
-            .expect("the position lies before the pin");
-        if start < position {
-            self.split(id, position - start);
-        }
-        let mut runs = HashSet::from_iter([id]);
-        for id in self.shallowest_first() {
-            if self.run(id).parent.is_some_and(|parent| runs.contains(&parent)) {
-                runs.insert(id);
-            }
-        }
-        Doomed { runs, survivor: self.run(id).parent }
-    }
-
-    /// As [`Self::begin_discard`], for the whole cache.
-    pub fn begin_clear(&self) -> Doomed {
-        Doomed { runs: self.runs.iter().map(|(id, _)| id as RunId).collect(), survivor: None }
-    }
-
-    /// Moves `pin` back to the last block that will survive.
-    pub fn rescue(&mut self, doomed: &Doomed, pin: &mut Pin) {
-        if pin.run.is_some_and(|id| doomed.runs.contains(&id)) {
-            self.repin(pin, doomed.survivor);
-        }
-    }
-
-    pub fn finish_discard(&mut self, doomed: Doomed) {
-        for id in self.shallowest_first().into_iter().rev() {
-            if doomed.runs.contains(&id) {
-                self.remove(id);
-            }
-        }
-    }
-
     /// Damages a byte in every block, for tests.
     pub fn corrupt(&mut self) {
         for (_, run) in &mut self.runs {
@@ -327,12 +271,6 @@ impl Cache {
 
     fn lineage(&self, last: Option<RunId>) -> impl Iterator<Item = (RunId, &Run)> {
         std::iter::successors(last, |&id| self.run(id).parent).map(|id| (id, self.run(id)))
-    }
-
-    fn shallowest_first(&self) -> Vec<RunId> {
-        let mut ids: Vec<_> = self.runs.iter().map(|(id, _)| id as RunId).collect();
-        ids.sort_by_key(|&id| self.run(id).start);
-        ids
     }
 
     /// The run that begins with the first of `keys`, and how many of them it holds.
@@ -424,11 +362,4 @@ impl Cache {
         }
         (keys, records.into())
     }
-}
-
-/// Runs that are about to be dropped.
-#[must_use]
-pub struct Doomed {
-    runs: HashSet<RunId>,
-    survivor: Option<RunId>,
 }

@@ -1,4 +1,4 @@
-//! What the compute lane has lately been doing.
+//! What a worker's compute lane, or a bridge's engine, has lately been doing.
 
 use std::time::Duration;
 
