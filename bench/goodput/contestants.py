@@ -112,7 +112,7 @@ def native(fleet: Fleet, binary: str = "") -> None:
     flags = ["--profile=light", "--test-hooks", f"--block-secret-file={fleet.secret}"]
     for n in range(fleet.workers):
         fleet.node("worker", f"w{n}", 4000 + n, *flags, f"--routers={local(7000)}", binary=binary)
-    for url in [*fleet.engines, f"http://{local(17_000)}"]:
+    for url in [*fleet.engines, ROUTER_ADMIN]:
         fleet.await_ok(f"{url}/ready")
 
 

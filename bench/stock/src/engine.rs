@@ -17,7 +17,7 @@ use quillpath_core::wire::{self, JobId, Member, Order, Outline, Rank, Terms, Upd
 use quillpath_core::worker::{Caller, Config, News, StandIn, Tactics, Worker};
 use quillpath_core::{BLOCK_TOKENS, BlockKey, MAX_PROMPT_TOKENS, Namespace, Span};
 use quillpath_prompt::Tokenizer;
-use quillpath_server::admin::{self, Failure, Holding, Tier};
+use quillpath_server::admin::{self, Failure, Holding};
 use quillpath_server::args::{ModelArgs, positive};
 use quillpath_server::link::{LinkArgs, Network};
 use quillpath_server::worker::{Host, Reply};
@@ -121,8 +121,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         "root": engine.model.name, "max_model_len": MAX_PROMPT_TOKENS});
     let explain =
         admin::explain_route(args.model.spec(), args.model.tokenizer.clone(), move |keys| {
-            let to_block = held.inspect(|worker, _| worker.held(keys));
-            vec![Holding { node: "engine".into(), tier: Tier::Fast, from_block: 0, to_block }]
+            Holding::fast(&"engine".into(), held.inspect(|worker, _| worker.held(keys)))
         });
     let routes = Router::new()
         .route("/health", get(async || ()))

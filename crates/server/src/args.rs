@@ -2,11 +2,14 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use clap::builder::NonEmptyStringValueParser;
 use quillpath_core::model::{DEFAULT_NAME, ModelSpec};
+use quillpath_core::wire::{Member, Role};
 
-use crate::link::LinkArgs;
+use crate::link::{LinkArgs, Network};
+use crate::uplink::Uplink;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct NodeArgs {
@@ -24,6 +27,29 @@ pub struct NodeArgs {
 
     #[command(flatten)]
     pub link: LinkArgs,
+}
+
+/// The flags of a worker, store or bridge.
+#[derive(Clone, Debug, clap::Args)]
+pub struct HolderArgs {
+    /// The routers' --listen addresses, separated by commas
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', required = true)]
+    #[arg(value_parser = host_and_port)]
+    pub routers: Vec<String>,
+
+    #[command(flatten)]
+    pub node: NodeArgs,
+}
+
+impl HolderArgs {
+    pub fn name(&self) -> Arc<str> {
+        self.node.name.as_str().into()
+    }
+
+    pub fn uplink(&self, network: &Network, role: Role) -> Uplink {
+        let member = Member { name: self.name(), address: network.advertised() };
+        Uplink::new(network.clone(), self.routers.clone(), member, role)
+    }
 }
 
 #[derive(Clone, Debug, clap::Args)]

@@ -38,6 +38,14 @@ pub struct Holding {
     pub to_block: usize,
 }
 
+impl Holding {
+    /// The answer of a node that has a prompt's first `to_block` blocks in fast memory.
+    pub fn fast(node: &Arc<str>, to_block: usize) -> Vec<Self> {
+        let holding = Self { node: node.clone(), tier: Tier::Fast, from_block: 0, to_block };
+        Vec::from_iter((to_block > 0).then_some(holding))
+    }
+}
+
 /// The body of a request to `/explain`: that of a completion or chat request, with a `tenant`.
 pub struct Question {
     pub namespace: Namespace,

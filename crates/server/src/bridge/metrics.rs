@@ -9,7 +9,7 @@ use prometheus_client::registry::Registry;
 use quillpath_core::mirror::{Cause, Counts};
 use quillpath_core::wire::Update;
 
-use super::State;
+use super::state::State;
 
 type Label = [(&'static str, &'static str); 1];
 

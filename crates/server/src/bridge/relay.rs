@@ -1,175 +1,37 @@
-//! One request's way through the queue and the engine.
+//! Passing an engine's response on to the router, and learning from it.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use bytes::{Bytes, BytesMut};
 use http_body_util::BodyExt;
+use hyper::Response;
 use hyper::body::Incoming;
 use hyper::header::CONTENT_TYPE;
-use hyper::{Method, Response};
-use quillpath_core::mirror::{Cause, Counts, Ticket, Turn};
-use quillpath_core::routing::SLOW_ENGINE;
-use quillpath_core::wire::{JobId, PROGRESS_INTERVAL, Relay, TokenSources, Update};
-use serde_json::json;
-use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use quillpath_core::mirror::Counts;
+use quillpath_core::wire::{TokenSources, Update};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::Bridge;
-use super::body::{Outgoing, Usage, is_aborted, streamed_error};
+use super::body::{Usage, is_aborted, streamed_error};
 use super::engine::{MAX_REPLY_BYTES, read_whole};
+use super::job::Job;
 use crate::clock::now;
-use crate::uplink::RouterLink;
 
-/// How long a router may take to send a prompt's tokens before the prompt goes whole.
-const TOKENS_WAIT: Duration = Duration::from_millis(500);
-/// The ten seconds include the compute of so many tokens, unless the engine is slow.
-const SMALL_PROMPT: u32 = 45_000;
 /// The longest silence within a stream.
 const STALL: Duration = Duration::from_secs(9);
 
-const JSON: &str = "application/json";
-
-/// An admitted request. Dropping it frees its place in the queue.
-pub struct Job {
-    pub bridge: Arc<Bridge>,
-    pub router: RouterLink,
-    pub id: JobId,
-    pub ticket: Ticket,
-    pub relay: Box<Relay>,
-    /// The tokens that the engine lacked at the start.
-    pub uncached: u32,
-    pub arrived: Instant,
-    pub turns: mpsc::Receiver<Turn>,
-}
-
-impl Drop for Job {
-    fn drop(&mut self) {
-        self.bridge.change(|state| {
-            state.queue.leave(now(), self.ticket);
-            state.turns.remove(&self.ticket);
-            state.jobs.remove(&(self.router.id(), self.id));
-        });
-    }
-}
+pub const JSON: &str = "application/json";
 
 /// What is known of a prompt when its request goes to the engine.
 #[derive(Clone, Copy)]
-struct Forecast {
-    cached: u32,
+pub struct Forecast {
+    pub cached: u32,
     /// The part of `cached` that was computed for this request, in slices.
-    sliced: u32,
+    pub sliced: u32,
 }
 
 impl Job {
-    pub async fn run(mut self, tokens: oneshot::Receiver<Vec<u32>>) {
-        let (router, id) = (self.router.clone(), self.id);
-        let show_progress = async {
-            loop {
-                sleep(PROGRESS_INTERVAL).await;
-                router.send(id, Update::Progress);
-            }
-        };
-        let outcome = tokio::select! {
-            biased;
-            outcome = self.serve(tokens) => outcome,
-            never = show_progress => never,
-        };
-        let last = outcome.unwrap_or_else(|error| {
-            tracing::debug!("a request failed: {error:#}");
-            Update::Failed
-        });
-        self.bridge.metrics.ended(&last);
-        router.send(id, last);
-    }
-
-    /// Returns the job's last update.
-    async fn serve(&mut self, tokens: oneshot::Receiver<Vec<u32>>) -> anyhow::Result<Update> {
-        let salt = self.bridge.state.lock().mirror.salt(&self.relay.namespace);
-        let request = match Outgoing::new(&self.relay.body, salt.as_deref()) {
-            Ok(request) => request,
-            Err(error) => {
-                let message = format!("the body is not valid: {error}");
-                let error = json!({"error": {"message": message, "type": "invalid_request_error"}});
-                self.reject(400, JSON.into(), error.to_string().into());
-                return Ok(Update::RelayEnd);
-            }
-        };
-        let Some(forecast) = self.take_turns(tokens, salt.as_deref()).await? else {
-            return Ok(Update::Refused(Box::new(self.bridge.current_load())));
-        };
-        let (path, headers) = (&self.relay.path, &self.relay.headers);
-        let response = self.bridge.engine.send(Method::POST, path, headers, request.body.clone());
-        if request.stream {
-            let response = self.bridge.before(self.deadline(), response).await?;
-            self.relay_stream(response, forecast, request.wants_usage).await?;
-        } else {
-            // The router cancels it if it takes too long.
-            self.bridge.unless_lost(self.relay_whole(response, forecast)).await?;
-        }
-        Ok(Update::RelayEnd)
-    }
-
-    /// When the first token is due. A large prompt's own compute is set aside, at the latest speed.
-    fn deadline(&self) -> Instant {
-        let own = self.bridge.state.lock().queue.time_for(self.uncached);
-        let is_small = self.uncached <= SMALL_PROMPT && own <= SLOW_ENGINE;
-        self.arrived + self.relay.terms.deadline + if is_small { Duration::ZERO } else { own }
-    }
-
-    /// Waits until the request itself may be sent, computing slices of its prompt on the way.
-    /// Returns `None` if its time runs out in the queue.
-    async fn take_turns(
-        &mut self,
-        tokens: oneshot::Receiver<Vec<u32>>,
-        salt: Option<&str>,
-    ) -> anyhow::Result<Option<Forecast>> {
-        let tokens = self.tokens_to_slice(tokens).await;
-        self.bridge.change(|state| state.queue.ready(self.ticket, tokens.is_some()));
-        let (bridge, mut sliced) = (self.bridge.clone(), 0);
-        loop {
-            let deadline = self.deadline();
-            let turn = tokio::select! {
-                turn = self.turns.recv() => turn.context("the queue dropped a job")?,
-                () = sleep_until(deadline) => return Ok(None),
-                () = bridge.engine_lost() => bail!("the engine stopped answering"),
-            };
-            let (cached, to) = match turn {
-                Turn::Whole { cached } => return Ok(Some(Forecast { cached, sliced })),
-                Turn::Slice { cached, to } => (cached, to),
-            };
-            let prefix = &tokens.as_deref().unwrap_or_default()[..to as usize];
-            let slice = async { Ok(bridge.engine.prefill(&bridge.model.name, salt, prefix).await) };
-            let usage = bridge.before(deadline, slice).await?.ok().and_then(|it| Usage::find(&it));
-            bridge.metrics.slices.inc();
-            bridge.change(|state| match usage {
-                Some(usage) => {
-                    let hit = state.hits(usage.counts.cached);
-                    sliced += to.saturating_sub(hit.unwrap_or(cached));
-                    state.pulse.stepped(now());
-                    state.queue.computed(now(), self.ticket, hit);
-                }
-                // The request itself will get the error that it deserves.
-                None => state.queue.ready(self.ticket, false),
-            });
-        }
-    }
-
-    async fn tokens_to_slice(&self, tokens: oneshot::Receiver<Vec<u32>>) -> Option<Vec<u32>> {
-        let is_worthwhile = {
-            let state = self.bridge.state.lock();
-            // Slices would be wasted on the wrong tokens, or on a prompt that is to be rejected.
-            let agreed = state.alarm.raised() != Some(Cause::PromptLength);
-            let fits = state.max_model_len.is_none_or(|most| self.relay.prompt_tokens < most);
-            agreed && fits && state.queue.is_long(self.uncached)
-        };
-        is_worthwhile.then(|| self.router.send(self.id, Update::NeedTokens))?;
-        let tokens = timeout(TOKENS_WAIT, tokens).await.ok()?.ok()?;
-        (tokens.len() == self.relay.prompt_tokens as usize).then_some(tokens)
-    }
-
-    async fn relay_whole(
+    pub(super) async fn relay_whole(
         &self,
         response: impl Future<Output = anyhow::Result<Response<Incoming>>>,
         forecast: Forecast,
@@ -211,7 +73,7 @@ impl Job {
         Ok(())
     }
 
-    async fn relay_stream(
+    pub(super) async fn relay_stream(
         &self,
         response: Response<Incoming>,
         forecast: Forecast,
@@ -276,7 +138,7 @@ impl Job {
         Ok(())
     }
 
-    fn reject(&self, status: u16, content_type: String, body: Bytes) {
+    pub(super) fn reject(&self, status: u16, content_type: String, body: Bytes) {
         self.bridge.metrics.client_errors.inc();
         self.send_head(status, content_type, 0);
         self.router.send(self.id, Update::RelayBody(body));
@@ -311,28 +173,6 @@ impl Job {
     fn send_tokens(&self, bytes: Bytes) {
         self.bridge.state.lock().pulse.stepped(now());
         self.router.send(self.id, Update::RelayBody(bytes));
-    }
-}
-
-impl Bridge {
-    /// Gives up on `work` at the deadline, or as soon as the engine is lost.
-    async fn before<T>(
-        &self,
-        deadline: Instant,
-        work: impl Future<Output = anyhow::Result<T>>,
-    ) -> anyhow::Result<T> {
-        timeout_at(deadline, self.unless_lost(work)).await.context("the engine was too slow")?
-    }
-
-    async fn unless_lost<T>(
-        &self,
-        work: impl Future<Output = anyhow::Result<T>>,
-    ) -> anyhow::Result<T> {
-        tokio::select! {
-            biased;
-            result = work => result,
-            () = self.engine_lost() => bail!("the engine stopped answering"),
-        }
     }
 }
 

@@ -6,10 +6,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use quillpath_core::model::ModelSpec;
+use quillpath_core::worker::DIGEST_BYTES;
 
 /// The format's version is in the file's name, where damage to the file cannot change it.
 const DATABASE: &str = "blocks-v1.sqlite";
-const DIGEST_BYTES: u64 = 16;
 
 /// The disk that a store of this many blocks may use, its log included.
 pub fn disk_bytes(blocks: u64, model: &ModelSpec) -> u64 {
@@ -26,7 +26,7 @@ pub struct Room {
 impl Room {
     pub fn new(blocks: u64, model: &ModelSpec) -> Self {
         // Heads take about 7 bytes a block, and pages settle at about three quarters full.
-        let per_block = (u64::from(model.block_bytes) + DIGEST_BYTES + 8) * 3 / 2;
+        let per_block = (u64::from(model.block_bytes) + DIGEST_BYTES as u64 + 8) * 3 / 2;
         Self { pages: blocks.saturating_mul(per_block).saturating_add(1 << 20) }
     }
 

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use quillpath_core::wire::{FromStore, Member, Role, ToStore};
+use quillpath_core::wire::{FromStore, Role, ToStore};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
 
@@ -26,10 +26,9 @@ pub use self::folder::disk_bytes;
 pub use self::reader::Reply;
 pub use self::shard::Shard;
 use crate::admin::{self, Holding, Tier};
-use crate::args::{ModelArgs, NodeArgs, host_and_port};
+use crate::args::{HolderArgs, ModelArgs};
 use crate::link::{Network, Receiver, Sender};
 use crate::shutdown;
-use crate::uplink::Uplink;
 
 /// A worker with this much of its answers unread is not listened to until it catches up.
 const MAX_UNREAD_BYTES: usize = 8 << 20;
@@ -38,15 +37,10 @@ const DRAIN_LIMIT: Duration = Duration::from_secs(8);
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    pub node: NodeArgs,
+    pub holder: HolderArgs,
 
     #[command(flatten)]
     pub model: ModelArgs,
-
-    /// The routers' node addresses
-    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', required = true)]
-    #[arg(value_parser = host_and_port)]
-    pub routers: Vec<String>,
 
     /// The folder that holds the blocks
     #[arg(long, value_name = "DIR")]
@@ -62,10 +56,8 @@ pub async fn run(args: Args) -> Result<()> {
     let mut stop = std::pin::pin!(shutdown::requested());
     // Unhandled, a limit on file size would end the process. Handled, it is a full disk.
     let _too_large = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
-    let network = Network::new(&args.node.link)?;
-    let name: Arc<str> = args.node.name.as_str().into();
-    let member = Member { name: name.clone(), address: network.advertised() };
-    let uplink = Uplink::new(network.clone(), args.routers, member, Role::Store);
+    let network = Network::new(&args.holder.node.link)?;
+    let uplink = args.holder.uplink(&network, Role::Store);
 
     let mut registry = admin::registry();
     let (spec, reporter) = (network.keyed(args.model.spec()), uplink.clone());
@@ -74,7 +66,7 @@ pub async fn run(args: Args) -> Result<()> {
     let mut listener = network.listen().await?;
     uplink.start(shard.clone());
 
-    let holder = shard.clone();
+    let (name, held) = (args.holder.name(), shard.clone());
     let explain = admin::explain_route(spec, args.model.tokenizer, move |prompt| {
         let holding = |blocks: std::ops::Range<usize>| Holding {
             node: name.clone(),
@@ -82,9 +74,9 @@ pub async fn run(args: Args) -> Result<()> {
             from_block: blocks.start,
             to_block: blocks.end,
         };
-        holder.ranges(prompt).into_iter().map(holding).collect()
+        held.ranges(prompt).into_iter().map(holding).collect()
     });
-    admin::serve(&args.node, registry, move || uplink.is_ready(), explain).await?;
+    admin::serve(&args.holder.node, registry, move || uplink.is_ready(), explain).await?;
     tracing::info!(blocks = shard.metrics.blocks.get(), "the store is open");
 
     let mut workers = JoinSet::new();

@@ -74,15 +74,23 @@ impl Shard {
         if let Err(error) = shard.open_disk() {
             shard.start_afresh(&error);
         }
-        for index in 0..=READERS {
-            let (this, name) = (shard.clone(), if index < READERS { "reader" } else { "writer" });
-            shard.threads.lock().push(thread::Builder::new().name(name.into()).spawn(
-                move || {
-                    if index < READERS { this.serve_reads(index) } else { this.serve_writes() }
-                },
-            )?);
+        for reader in 0..READERS {
+            shard.spawn("reader", move |shard| shard.serve_reads(reader))?;
         }
+        shard.spawn("writer", Self::serve_writes)?;
         Ok(shard)
+    }
+
+    fn spawn(
+        self: &Arc<Self>,
+        name: &str,
+        work: impl FnOnce(&Self) + Send + 'static,
+    ) -> Result<()> {
+        let this = self.clone();
+        self.threads
+            .lock()
+            .push(thread::Builder::new().name(name.into()).spawn(move || work(&this))?);
+        Ok(())
     }
 
     /// Withdraws from the routers, answers the queued reads, commits the writes, and closes the disk.

@@ -9,11 +9,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use quillpath_core::wire::{Event, JobId, Load, Member, Order, Role};
+use quillpath_core::wire::{Event, JobId, Load, Order, Role};
 use quillpath_core::worker::{Caller, Config, News, StandIn, Tactics, Worker};
 
 pub use self::host::{Host, Reply};
-use crate::args::{ModelArgs, NodeArgs, host_and_port, positive};
+use crate::args::{HolderArgs, ModelArgs, positive};
 use crate::link::Network;
 use crate::uplink::{Holder, RouterId, RouterLink, Uplink};
 use crate::{admin, shutdown};
@@ -25,14 +25,10 @@ const DRAIN_LIMIT: Duration = Duration::from_secs(20);
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    pub node: NodeArgs,
+    pub holder: HolderArgs,
 
     #[command(flatten)]
     pub model: ModelArgs,
-
-    /// The routers' node addresses
-    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', required = true, value_parser = host_and_port)]
-    pub routers: Vec<String>,
 
     /// File with the lasting secret that seals blocks. All workers share it; stores never get it
     #[arg(long, value_name = "FILE")]
@@ -68,13 +64,11 @@ pub async fn run(args: Args) -> Result<()> {
         decode_tokens_per_s: args.decode_tokens_per_s,
         tactics: Tactics::QUILLPATH,
     };
-    let network = Network::new(&args.node.link)?;
+    let network = Network::new(&args.holder.node.link)?;
     let model = network.keyed(args.model.spec());
     let worker = Worker::new(StandIn::new(model.clone(), secret), config);
 
-    let member = Member { name: args.node.name.as_str().into(), address: network.advertised() };
-    let role = Role::Worker(model.clone());
-    let uplink = Uplink::new(network.clone(), args.routers.clone(), member, role);
+    let uplink = args.holder.uplink(&network, Role::Worker(model.clone()));
     let reporter = uplink.clone();
     let host = Host::start(worker, &network, move |news| match news {
         News::None => {}
@@ -86,7 +80,8 @@ pub async fn run(args: Args) -> Result<()> {
     uplink.start(host.clone());
 
     let (routes, reporter) = (routes::routes(&args, model, &host, &uplink), uplink.clone());
-    admin::serve(&args.node, routes::metrics(&host), move || reporter.is_ready(), routes).await?;
+    admin::serve(&args.holder.node, routes::metrics(&host), move || reporter.is_ready(), routes)
+        .await?;
 
     stop.await;
     host.change(|worker, _| worker.drain());

@@ -11,7 +11,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use super::{Args, Host};
-use crate::admin::{self, Failure, Holding, Tier};
+use crate::admin::{self, Failure, Holding};
 use crate::args::positive;
 use crate::uplink::Uplink;
 
@@ -30,12 +30,9 @@ fn parse<T: DeserializeOwned>(body: &Bytes) -> Result<T, Failure> {
 }
 
 pub fn routes(args: &Args, model: ModelSpec, host: &Arc<Host>, uplink: &Uplink) -> Router {
-    let (node, held, reset) =
-        (Arc::<str>::from(args.node.name.as_str()), host.clone(), host.clone());
+    let (node, held, reset) = (args.holder.name(), host.clone(), host.clone());
     let routes = admin::explain_route(model, args.model.tokenizer.clone(), move |keys| {
-        let to_block = held.inspect(|worker, _| worker.held(keys));
-        let holding = Holding { node: node.clone(), tier: Tier::Fast, from_block: 0, to_block };
-        Vec::from_iter((to_block > 0).then_some(holding))
+        Holding::fast(&node, held.inspect(|worker, _| worker.held(keys)))
     })
     .route("/reset_prefix_cache", post(async move || reset.change(|worker, _| worker.reset())));
     if args.test_hooks { routes.merge(test_hooks(host, uplink.clone())) } else { routes }
