@@ -202,7 +202,8 @@ impl FromStr for Shard {
     }
 }
 
-fn positive(text: &str) -> Result<f64, &'static str> {
+/// Parses a rate, a speed or a time.
+pub fn positive(text: &str) -> Result<f64, &'static str> {
     let number = text.parse().ok().filter(|number| (0.001..=1e6).contains(number));
     number.ok_or("expected a number from 0.001 to 1000000")
 }

@@ -26,10 +26,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use anyhow::{Context, ensure};
 
 pub use crate::admin::AdminClient;
-pub use crate::args::{Args, EXAMPLES};
+pub use crate::args::{Args, EXAMPLES, positive};
 pub use crate::report::Report;
 use crate::report::Run;
-pub use crate::request::{Fleet, Request, Segment, mix};
+pub use crate::request::{Fleet, Request, Segment, mix, tenant_number};
 pub use crate::trace::Trace;
 
 /// `quillpath load`. It fails on a wrong answer, and outside a search on a failed request.

@@ -75,6 +75,6 @@ pub fn mix(a: u64, b: u64) -> u64 {
 }
 
 /// A number that stands for a tenant, the same on every machine.
-pub(crate) fn tenant_number(tenant: &Tenant) -> u64 {
+pub fn tenant_number(tenant: &Tenant) -> u64 {
     tenant.as_str().bytes().fold(0, |number, byte| mix(number, byte.into()))
 }

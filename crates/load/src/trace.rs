@@ -131,8 +131,21 @@ impl Trace {
         Ok(Self { warm_up, timed })
     }
 
+    /// Requests a second, as recorded.
+    pub fn rate(&self) -> f64 {
+        self.timed.len() as f64 / self.duration().as_secs_f64()
+    }
+
+    /// The timed requests and their duration, stretched to a mean of `rate` a second.
+    pub fn at_rate(&self, rate: f64) -> (impl Iterator<Item = Request>, Duration) {
+        let stretch = self.rate() / rate;
+        let stretched =
+            move |request: &Request| Request { at: request.at.mul_f64(stretch), ..request.clone() };
+        (self.timed.iter().map(stretched), self.duration().mul_f64(stretch))
+    }
+
     /// From the first request to one mean gap after the last.
-    pub fn duration(&self) -> Duration {
+    fn duration(&self) -> Duration {
         let count = self.timed.len() as f64;
         let last = self.timed[self.timed.len() - 1].at.as_secs_f64();
         let seconds = (last * count / (count - 1.0).max(1.0)).max(SHORTEST.as_secs_f64());

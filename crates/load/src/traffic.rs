@@ -55,9 +55,7 @@ impl Traffic {
     pub fn default_rate(&self) -> f64 {
         match &self.source {
             Source::Workload(_) => self.fleet.design_rate(),
-            Source::Trace { trace, .. } => {
-                trace.timed.len() as f64 / trace.duration().as_secs_f64()
-            }
+            Source::Trace { trace, .. } => trace.rate(),
         }
     }
 
@@ -66,7 +64,7 @@ impl Traffic {
         match &self.source {
             Source::Workload(_) => self.duration.unwrap_or(MINIMUM_RUN),
             Source::Trace { trace, .. } => {
-                let whole = trace.duration().mul_f64(self.default_rate() / rate);
+                let (_, whole) = trace.at_rate(rate);
                 self.duration.map_or(whole, |duration| duration.min(whole))
             }
         }
@@ -105,14 +103,10 @@ impl Traffic {
 
     /// Fresh requests. After a trace's step, its warm-up is due again.
     pub fn step(&mut self, rate: f64, duration: Duration) -> Vec<(Request, Demand)> {
-        let stretch = self.default_rate() / rate;
         let (requests, disguise): (Box<dyn Iterator<Item = Request>>, _) = match &mut self.source {
             Source::Workload(workload) => (Box::new(workload.step(rate, duration)), None),
             Source::Trace { trace, disguise } => {
-                let timed = trace
-                    .timed
-                    .iter()
-                    .map(|request| Request { at: request.at.mul_f64(stretch), ..request.clone() });
+                let (timed, _) = trace.at_rate(rate);
                 let next = mix(disguise.unwrap_or(0), 1);
                 (
                     Box::new(timed.take_while(|request| request.at <= duration)),

@@ -6,7 +6,7 @@ use std::ops::Range;
 use quillpath_core::model::Seed;
 use quillpath_core::worker::{After, Kernel};
 use quillpath_core::{BLOCK_TOKENS, BlockKey, Namespace};
-use quillpath_load::{Request, mix};
+use quillpath_load::{Request, mix, tenant_number};
 
 pub const RECORD_BYTES: usize = 2;
 
@@ -66,7 +66,7 @@ impl Kernel for Free {
     }
 
     fn root(&self, namespace: &Namespace) -> BlockKey {
-        key(namespace.tenant.as_str().bytes().fold(0, |hash, byte| mix(hash, byte.into())))
+        key(tenant_number(&namespace.tenant))
     }
 
     /// A block's first two tokens spell its word.

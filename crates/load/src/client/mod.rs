@@ -33,6 +33,7 @@ use crate::{Request, mix};
 /// The longest silence that is borne, beyond the time to compute the whole prompt. Routers
 /// promise 10 s, and a breach should be measured rather than cut off.
 const PATIENCE: Duration = Duration::from_secs(20);
+const SILENCE: &str = "no response or next token in time";
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Shorter than servers wait before they close an idle connection.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(4);
@@ -189,7 +190,7 @@ impl Client {
         progress: &mut Progress,
     ) -> Result<(), Fault> {
         let failed = |cause: String| Fault::Final(Ending::Failed(cause));
-        let silent = |_| failed("no response or next token in time".into());
+        let silent = |_| failed(SILENCE.into());
         let response = timeout(patience, self.http.request(message)).await;
         let response = response.map_err(|_| self.after_silence())?.map_err(broken)?;
         if response.status() != StatusCode::OK {
@@ -229,11 +230,10 @@ impl Client {
 
     /// A frozen router is worth leaving. A lone one that is only slow would get the work twice.
     fn after_silence(&self) -> Fault {
-        let cause = "no response or next token in time".to_owned();
         if self.routers.len() > 1 {
-            Fault::Broken(cause)
+            Fault::Broken(SILENCE.into())
         } else {
-            Fault::Final(Ending::Failed(cause))
+            Fault::Final(Ending::Failed(SILENCE.into()))
         }
     }
 }

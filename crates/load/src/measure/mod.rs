@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 pub use self::ledger::{Demand, Ledger};
 pub use self::offer::Offer;
 pub use self::search::{Search, Trial};
-pub use self::summary::{MINIMUM_RUN, Quantiles, Summary};
+pub use self::summary::{MINIMUM_RUN, Quantiles, Summary, recovery_s};
 use crate::Fleet;
 
 /// What became of one timed request.

@@ -11,6 +11,10 @@ use crate::Fleet;
 
 /// A rate counts as sustained only if it was held this long.
 pub const MINIMUM_RUN: Duration = Duration::from_secs(60);
+/// The limits on extra wait at p90 and p99, in seconds, and on refusals, in percent.
+const P90_LIMIT: f64 = 0.5;
+const P99_LIMIT: f64 = 3.0;
+const REFUSED_LIMIT: f64 = 0.1;
 /// A request with more never-seen tokens than this is cold.
 const COLD_TOKENS: u32 = 4_000;
 /// Fewer requests than this say little about a tenant's p99.
@@ -169,10 +173,10 @@ impl Summary {
         let refused_share = self.refused as f64 / self.offer.requests.max(1) as f64;
         let left_over = 1.0 - self.computed_within_run;
         [
-            ("extra wait at p90", self.extra_wait.p90, 0.5, " s"),
-            ("extra wait at p99", self.extra_wait.p99, 3.0, " s"),
-            ("cold requests' extra wait at p90", self.cold_extra_wait.p90, 3.0, " s"),
-            ("refused requests", 100.0 * refused_share, 0.1, "%"),
+            ("extra wait at p90", self.extra_wait.p90, P90_LIMIT, " s"),
+            ("extra wait at p99", self.extra_wait.p99, P99_LIMIT, " s"),
+            ("cold requests' extra wait at p90", self.cold_extra_wait.p90, P99_LIMIT, " s"),
+            ("refused requests", 100.0 * refused_share, REFUSED_LIMIT, "%"),
             ("refused never-seen tokens", 100.0 * self.refused_token_share, 1.0, "%"),
             ("never-seen tokens left over", 100.0 * left_over, 100.0 * left_over_limit, "%"),
             ("failed requests", self.failed as f64, 0.0, ""),
@@ -187,6 +191,21 @@ impl Summary {
         })
         .collect()
     }
+}
+
+/// The seconds from a fault until the requests of every later second keep the limits on extra wait
+/// and refusals. `records` are in order of time.
+pub fn recovery_s(records: &[Record], fault: Duration, fleet: &Fleet) -> u64 {
+    let later = &records[records.partition_point(|record| record.at < fault)..];
+    let second = |record: &Record| (record.at - fault).as_secs();
+    let is_bad = |records: &&[Record]| {
+        let Quantiles { p90, p99, .. } = extra_wait(records.iter(), fleet);
+        let unanswered = records.iter().filter(|r| r.first_token().is_infinite()).count();
+        let percent = 100.0 * unanswered as f64 / records.len() as f64;
+        p90 > P90_LIMIT || p99 > P99_LIMIT || percent > REFUSED_LIMIT
+    };
+    let last_bad = later.chunk_by(|a, b| second(a) == second(b)).rfind(is_bad);
+    last_bad.map_or(0, |records| second(&records[0]) + 1)
 }
 
 fn never_seen<'a>(records: impl Iterator<Item = &'a Record>) -> u64 {
@@ -281,6 +300,14 @@ mod tests {
                 "{breach}"
             );
         }
+    }
+
+    #[test]
+    fn recovery_lasts_until_the_end_of_the_last_bad_second() {
+        let records = [(9.0, 4.0), (10.5, 0.6), (11.5, 0.1), (12.5, 0.6), (13.5, 0.1)];
+        let records = records.map(|(at, wait)| record(at, 10, wait));
+        assert_eq!(recovery_s(&records, Duration::from_secs(10), &FLEET), 3);
+        assert_eq!(recovery_s(&records, Duration::from_secs(13), &FLEET), 0);
     }
 
     #[test]

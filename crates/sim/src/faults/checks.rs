@@ -103,7 +103,7 @@ fn common_tokens(a: &Request, b: &Request) -> u32 {
 }
 
 impl<'a> Checker<'a> {
-    pub fn new(schedule: &'a Schedule, cluster: &mut Cluster) -> Self {
+    pub fn new(schedule: &'a Schedule, cluster: &Cluster) -> Self {
         let stranger = Request { tenant: Tenant::new("stranger"), ..schedule.openings[0].clone() };
         let markers = schedule.openings.iter().chain([&stranger]);
         let markers: Vec<_> = markers.map(|request| Arc::new(Prompt::new(request))).collect();

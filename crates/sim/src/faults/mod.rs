@@ -45,7 +45,7 @@ pub fn run_all(seeds: Range<u64>) -> Findings {
 fn play(schedule: &Schedule) -> Findings {
     let mut cluster = Cluster::new(schedule.setup);
     let start = cluster.world.now();
-    let mut checker = Checker::new(schedule, &mut cluster);
+    let mut checker = Checker::new(schedule, &cluster);
     let mut striker = Striker::new(schedule, start);
     for (request, patience) in &schedule.requests {
         cluster.send(start + request.at, request.clone(), *patience);

@@ -160,7 +160,6 @@ impl Schedule {
         let (start, length) = (millis(rng, TRAFFIC), STEP + millis(rng, longest));
         let (outward, inward) = pick(rng, &[(true, true), (true, false), (false, true)]);
         let cut = |others| Fault::Cut { others, outward, inward };
-        let one = |nodes: Range<NodeId>, rng: &mut Rng| rng.usize(nodes);
         let fault = match rng.u8(..15) {
             0 | 1 => Fault::Kill { wiped: rng.bool() },
             2 | 3 => Fault::Pause,
@@ -169,7 +168,7 @@ impl Schedule {
             4 => Fault::PowerLoss,
             5 => cut(0..pick(rng, &[stores.end, routers.end])),
             6 => {
-                let router = one(routers, rng);
+                let router = rng.usize(routers);
                 cut(router..router + 1)
             }
             7 | 8 => Fault::Weather(Weather {
