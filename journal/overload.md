@@ -117,3 +117,18 @@ decode. What is left now bounds only the worker's silence.
 
 The same hole came back with `stop`: a streamed token that may begin a stop string is held back, and one client saw nothing for 12.4 s. So the
 rule is no longer about streaming. Patience restarts when a token is written to the client, and at no other time.
+
+It came back a third time. I had taken every gap between two tokens of one attempt for decoding. Over a link throttled to 256 kbit/s, tokens
+trickled in and four answers were refused after 12 s. The router could not tell the two apart because it did not know the pace, so the worker
+now sends it with the first token (f8aecd3). That replaced the allowance, the "is decoding" state and the least patience with one line: the clock
+moves on by the time that the tokens take to make. Two patches would have been saved by asking first what the router lacked.
+
+## A router that was cut off
+
+Flapping links and then a flood: that router refused half of the quiet tenants' requests for 10 s, and the others none. I suspected TCP's
+backoff, and then the workers that it had marked as silent. The record showed it healthy for 2 s in between. While it could reach 1 to 4
+workers of 20, use was charged in parts of that fleet, and every prompt was cold. Quiet tenants so looked heavier than the flooder
+for two of the average's lifetimes.
+
+Rescaling use by the fleet's size would have left the cold prompts in. So a router forgets all use when its fleet grows by half. A real flood is
+noticed again within a second.

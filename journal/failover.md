@@ -1,0 +1,38 @@
+# Losing a worker before the first token
+
+## The problem
+
+Promise 1 says that a worker's death causes no refusal while the fleet has room, and promise 5 that nothing waits over 10 s, its own
+compute aside. Every fault run had kept both, with prompts of up to 36,000 tokens. The independent check then killed and froze the
+workers of cold prompts of 45,000, 120,000 and 262,144 tokens, a third of the way through, at 80% load. Two of six were refused.
+
+| Prompt | What happened | Cause |
+|---|---|---|
+| 120,000 tokens | Refused 10 ms after the kill | Only answers that had begun waited for room. The dead worker's other jobs were being placed at the same moment |
+| 262,144 tokens | Refused at 26.8 s, nearly done | 5.8 s of compute was lost and 2 s went to noticing. The deadline allows for one compute |
+
+The first is mended by letting any request that has lost a worker try until its deadline.
+
+## Lost compute
+
+| Option | For | Against |
+|---|---|---|
+| Count lost compute as the request's own | Works with no store | The check's limit would have to be loosened. The wait can triple, and the fleet does the work twice |
+| State it as a limit | No code | Any prompt that loses 7 s is computed almost twice and then refused |
+| **Save blocks while computing** | At most about a second is lost, and the store is five times as fast as the lane. No limit moves | Needs a store |
+
+The same bytes go to the store as before, only sooner, so it costs nothing on the link. Even the largest prompt, lost at its very end,
+needs 2 s to be noticed, 3.5 s of reading and 1.1 s of compute again.
+
+## What the simulator found in it
+
+18 of 20,000 fault schedules then raised the tenant alarm, with one attempt each. A worker's cache was dropped under a running job, which read
+back what it had just saved, and reported it as cached. No block crossed tenants, but a stranger's prompt would have seemed to hit. The check
+was right, and the worker now counts a job's own blocks as computed wherever it gets them.
+
+## Engines
+
+A bridge counted the ten seconds from when an order reached it, and a flapping link can hold an order for seconds. Waits were 10.4 to 18 s. I moved
+the limits to the router and thought that was all, but the same run then had a refusal after 20.3 s. The router allows for a slow engine's
+compute. One engine had been measured at about a fifth of its speed just after a cold start (inferred from the 11 s that were allowed; why is not
+known), and the request kept that excuse on every engine that it tried. Now the excuse is what the quickest candidate would need, at each placement.
