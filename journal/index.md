@@ -14,13 +14,13 @@ More followed from that rule than we expected:
 
 - A holding is one number, its length from the run's start. Four bytes hold it and the worker, and a sorted list of them gives the deepest workers with no step per holder.
 - Any one run gives a true overlap. So a reader never needs a consistent view of a path, and holds one lock at a time.
-- A child's holders hold its parent too, so parents need no reference counts. Chained keys name their ancestry, so they need no child tables either. The tree is one hash table from first hint to run.
+- A child's holders hold its parent too, so parents need no reference counts. Chained keys name their ancestry, so they need no child tables either. The tree is one hash table from name to run.
 
 The last point is why one tenant is no slower than many: adding a child to the system prompt touches none of its memory but a counter. It also avoids a limit that we met in SMG's index, which panicked while growing one run's table of children when we gave a prefix 900,000 tails.
 
 Chained keys also mean that if one block matches, all before it do. A writer that follows an existing run compares one hint an event, and a reader searches.
 
-The catch is that a new block could go in two places: at its parent's end, or in a run of its own. Two writers could do one each. They decide under a lock for that hint, which readers never take. Removing that lock makes `threads_that_share_runs_each_see_their_own_worker_exactly` fail at once. There is no `unsafe`.
+The catch is that a new block could go in two places: at its parent's end, or in a run of its own. Two writers could do one each. They decide under a lock for that run's name, which readers never take. Removing that lock makes `threads_that_share_runs_each_see_their_own_worker_exactly` fail at once. There is no `unsafe`.
 
 ## Keeping readers clear of writers
 
@@ -65,8 +65,43 @@ Refusing the stream at the limit, as the plain version did, asks for a snapshot 
 - **Our first history flattered us.** Every request left its repository at a different place, which splits SMG's and Dynamo's runs into slivers: p99s of 250 µs and 4 ms, far from those of [our first trials of them](00-prior-art.md). With a fixed place, SMG's figures match those trials. The first history stays as `ragged`, and is not the headline.
 - **A p99 of 22 to 26 µs came and went**, even with no writer, and once made the headline ratio 2.1 where the runs beside it gave 9.0 and 9.6. We suspected the locks. Counting slow lookups in each 200 ms showed a steady 225 a second on both readers: the kernel's 250 Hz tick. Lookups were due every 50 µs, which divides 4 ms, so in an unlucky phase the tick hit one in 80. Arrivals are now random, for all three indexes (6f9a4fb). On `fleet` only ours gains from that, as only its p99 is shorter than a tick's work. But the ratios since, 7.8 and 6.9, are below those of the two undisturbed runs.
 
+## 48 bits a block
+
+Memory was 9.8 times less than SMG's at 190,000 blocks, against a target of 10, and most of it was 8-byte hints. 32 bits would be wrong
+too often: a new repository would match one of the system prompt's 48,000 children once in 90,000 tries. With 48 bits that is once in six billion,
+and the harm is one block of false credit, which the worker finds out.
+
+But hints also named runs, among millions, and an extent that comes back from beyond a hole may have to begin a run at a block whose
+other 16 bits are gone. So a run's name is now made from its first block's 48 bits and those of the block before, which gives 64. A prompt's
+first block is never beyond a hole, and uses its whole hint, so tenants are as far apart as before. With runs growing by a quarter instead of a
+half, `fleet-95` went from 1.52 to 0.97 GB.
+
+## Conversations
+
+A turn usually leaves the last prompt a block or two before its end. Each turn then began a run, and a lookup paid four cache misses in a row for each: 50 to 65 µs for 100.
+
+We first designed faster walks. A table of waypoints would find the last run by bisection, but the candidates need the holders all along the path,
+so it would gain little once a conversation had moved. Prefetching needs the runs' starts, which only the walk reveals. Neither was built.
+
+Instead the runs are not made. If a short end is held by just the worker that now branches before it, and has no children, that end moves to a run of
+its own and the new turn takes its place. Only that worker's extents point at it, and we hold their lock. A lookup took 0.7 µs, or 6 if the
+conversation moved every ten turns. One that moves at every turn gains nothing. The end is copied before it is cut, so no reader misses it, and the
+copy is dropped if another worker took the end up meanwhile. Without that second look, two of the tests with threads fail.
+
+## A small fleet's lookups
+
+At 240 workers two thirds of a lookup is finding the path, which is all cache misses. Trying the run's last branch first, and touching its holders
+during the search, took that part from about 1.07 to 0.86 µs at p50. Most of the rest of the p99 was the eight other workers, each of which took the
+system prompt's lock again. They now share one visit.
+
+## Stores at the memory limit
+
+The index kept what reached it first, and with half the memory it needed, stores' chunks left 60M to 177M of 480M fast blocks. A fixed part for stores would waste
+memory when the store is large and the fleet small. Dropping some shards of marks is no use either: a prompt's chunks are spread over all of them, and credit ends at the
+first that is missing. So stores may fill the index to seven eighths. When workers take it past fifteen sixteenths, stores that have over a quarter are forgotten, and come back
+into the eighth that they are sure of. The same test now keeps 282M fast blocks. Writing it found that a table of marks could double past the limit.
+
 ## Left open
 
-- Cost grows with the number of runs on a path: 65 µs for 100. Runs are never merged, since workers' extents point into them.
-- Hints have 64 bits. A worker that holds two blocks whose hints collide looks as if it repeats a block, and loses credit until it evicts one. No answer can be wrong. At first a tenant could force that with about 2³² hashes, so keys now start from the cluster secret (0bfe32e).
-- 32-bit hints within a run would nearly halve the memory, but would now and then credit one block too many. Not built.
+- A worker that holds two blocks whose prints collide at one branch looks as if it repeats a block, and loses credit until it evicts one. No answer can be wrong. At first a tenant could force collisions, so keys now start from the cluster secret (0bfe32e).
+- Nothing chooses which fast blocks to keep at the limit. Whole workers would be more use than a part of each.

@@ -58,5 +58,25 @@ then stands idle for a wake-up, and the queue never drains. Three quiet runs at 
 | `parking_lot::Mutex` | 25 to 440 ms | 176 to 947 ms |
 | `std::sync::Mutex` | 0.08 to 0.10 ms | 6.1 to 6.6 ms |
 
-The router now uses the second. That is still 3.5 times the p99 with no events, where the target is 1.5. The next step is a
-table of workers that decisions can read without excluding each other, with a small lock for each worker.
+The second was still 3.5 times the p99 with no events. That lock is now gone, and was not the main cause: see
+[decisions.md](decisions.md).
+
+## Above 2,400 workers
+
+At 50 ms, 10,000 workers would send each router 200,000 reports a second. The one thread that reads them needs about
+0.4 of a core for 48,000, so it would fall behind at about 6,000 workers. Sending loads less often than events saves
+little, since both go in one write and the write is the cost. So the interval itself goes on growing, to 250 ms at 12,000
+nodes. A worker that takes a long job still reports at once.
+
+The price was simulated with the interval forced, on 240 workers of 50,000 blocks and 32 routers, for 40 s at 90% of the
+ceiling (for the crowd, at its peak). Cells are two seeds. Nothing was refused.
+
+| Interval, ms | Steady: extra wait p90, p99, s | Computed over never seen | Agents: p99 | Flash crowd: p99 | Computed |
+|---|---|---|---|---|---|
+| 50 | 0.08, 0.54 to 0.62 | 1.014 | 0.78 to 0.82 | 1.04 to 1.15 | 1.027 to 1.031 |
+| 100 | 0.09, 0.56 to 0.63 | 1.016 to 1.017 | 0.79 | 1.31 to 1.56 | 1.034 to 1.039 |
+| 210 | 0.12, 0.58 to 0.65 | 1.020 to 1.021 | 0.83 to 0.84 | 1.41 to 1.83 | 1.040 to 1.047 |
+
+So it is not free: at 10,000 workers a crowd near the ceiling waits half as long again at p99, and steady traffic computes
+0.7% more. At half the ceiling, steady traffic's p99 moved by 0.01 s. More reading threads would avoid that, for about four cores in
+every router. We did not build them. An echo may now wait 250 ms, which leaves one late echo room in its lease.
