@@ -34,10 +34,9 @@ pub use crate::trace::Trace;
 
 /// `quillpath load`. It fails on a wrong answer, and outside a search on a failed request.
 pub async fn run(args: Args, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
-    // Tried first, so that a bad path does not cost a whole run. A run that fails keeps old files.
     let cannot_write = |path: &Path| format!("cannot write {}", path.display());
     for path in args.records.iter().chain(&args.report) {
-        File::options().create(true).append(true).open(path).with_context(|| cannot_write(path))?;
+        try_writing(path).with_context(|| cannot_write(path))?;
     }
 
     let run = record(args.clone(), stop).await?;
@@ -53,6 +52,14 @@ pub async fn run(args: Args, stop: impl Future<Output = ()>) -> anyhow::Result<(
     ensure!(report.wrong == 0, "{} answers were wrong", report.wrong);
     ensure!(args.search || report.failures.is_empty(), "some requests failed");
     Ok(())
+}
+
+/// Finds a bad path before it costs a whole run, and leaves things as they were in case that fails.
+fn try_writing(path: &Path) -> std::io::Result<()> {
+    match File::create_new(path) {
+        Ok(_) => fs::remove_file(path),
+        Err(_) => File::options().create(true).append(true).open(path).map(drop),
+    }
 }
 
 /// Runs the traffic that `args` describe and reports on it, unless `stop` comes first.

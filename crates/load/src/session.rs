@@ -162,7 +162,15 @@ impl<'a> Session<'a> {
         let mut search = Some(match (self.args.rate.first(), self.args.ramp_from) {
             (Some(&rate), _) => Search::near(rate),
             (None, Some(rate)) => Search::climbing(rate, self.traffic.expected_ceiling()),
-            (None, None) => Search::below(self.traffic.expected_ceiling()),
+            (None, None) => {
+                let ceiling = self.traffic.expected_ceiling();
+                ensure!(
+                    ceiling.is_finite(),
+                    "a step has no never-seen tokens, so there is no ceiling to search below; \
+                     give --ramp-from or a longer --duration"
+                );
+                Search::below(ceiling)
+            }
         });
         while let Some(going) = search {
             let trial = going.trial();

@@ -136,6 +136,20 @@ async fn requests_go_round_a_dead_router() {
 }
 
 #[tokio::test]
+async fn a_search_with_no_ceiling_is_refused_and_leaves_no_report() {
+    let folder = tempfile::tempdir().unwrap();
+    let flags = flags(Fault::None, &folder).await;
+    let request = r#""segments": [[1, 160]], "output_length": 1}"#;
+    let repeats = format!("{{\"warmup\": true, {request}\n{{\"timestamp\": 0, {request}\n");
+    std::fs::write(folder.path().join("trace.jsonl"), repeats).unwrap();
+    let page = folder.path().join("report.html");
+    let args = args(&format!("{flags} --search --report {}", page.display()));
+    let error = quillpath_load::run(args, pending()).await.unwrap_err();
+    assert!(error.to_string().contains("--ramp-from"), "{error}");
+    assert!(!page.exists());
+}
+
+#[tokio::test]
 async fn the_shards_of_a_run_merge_into_the_whole() {
     let folder = tempfile::tempdir().unwrap();
     let flags = flags(Fault::None, &folder).await;

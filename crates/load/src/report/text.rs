@@ -22,6 +22,7 @@ pub fn percent(share: f64) -> String {
 pub fn verdict(summary: &Summary) -> String {
     match summary.sustained {
         true => "sustained".to_owned(),
+        false if summary.offer.requests == 0 => "no request fell within it".to_owned(),
         false if summary.breaches.is_empty() => "within the limits".to_owned(),
         false if summary.is_promising() => "promising, for so short a step".to_owned(),
         false => summary.breaches.join("; "),
@@ -83,6 +84,10 @@ impl StepReport {
         let Summary { answered, refused, failed, wrong, cold_requests, .. } = summary;
         let bound = if offer.ceiling < offer.compute_ceiling { "the links" } else { "compute" };
         let share = percent(summary.share_of_ceiling);
+        let cold = match cold_requests {
+            0 => "none".to_owned(),
+            count => format!("{} ({count})", spread(summary.cold_extra_wait)),
+        };
         let mut rows = vec![
             (
                 "Rate",
@@ -103,7 +108,7 @@ impl StepReport {
             ),
             ("First token", spread(summary.first_token)),
             ("Extra wait", spread(summary.extra_wait)),
-            ("  cold requests", format!("{} ({cold_requests})", spread(summary.cold_extra_wait))),
+            ("  cold requests", cold),
         ];
         if let Some(worst) = &summary.worst_tenant {
             let (first_token, extra_wait) =

@@ -106,6 +106,7 @@ impl Workload {
 
     /// Fresh requests that arrive at random, `rate` a second. A burst or flood comes on top.
     pub fn step(&mut self, rate: f64, duration: Duration) -> impl Iterator<Item = Request> {
+        assert!(rate.is_finite(), "at an endless rate, a step would never end");
         let (start, seconds) = (self.elapsed, duration.as_secs_f64());
         self.elapsed += seconds;
         let mut at = 0.0;
