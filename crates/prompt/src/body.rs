@@ -148,6 +148,7 @@ impl Fields {
         match kind {
             Kind::Completion => Self::parse_around_ids(json, limit).or_else(around_texts),
             Kind::Chat => around_texts(),
+            // It takes no shortcut, so that the others can be checked against it.
             Kind::Tokenize => None,
         }
     }

@@ -1,4 +1,4 @@
-//! A prompt's list of token ids, left as JSON: reading numbers costs 20 times more than hashing
+//! A prompt's list of token ids, left as JSON: reading numbers costs several times more than hashing
 //! their text.
 
 use std::ops::Range;
@@ -10,6 +10,7 @@ use serde_json::value::RawValue;
 
 use crate::BadRequest;
 use crate::body::fault_in_ids;
+use crate::digits::read_plain_ids;
 
 #[derive(Clone)]
 pub(crate) struct UnreadIds {
@@ -53,14 +54,48 @@ impl UnreadIds {
         Some(range.start + memrchr(b',', &self.bytes()[range])?)
     }
 
-    /// Reads from the start or a cut, to a cut or the end.
-    pub fn read(&self, range: Range<usize>) -> Result<Vec<u32>, BadRequest> {
-        // A piece that begins with a comma needs a number before it.
-        let (opening, skipped) = if range.start == 0 { (&b"["[..], 0) } else { (&b"[0"[..], 1) };
-        let json = [opening, &self.bytes()[range], b"]"].concat();
-        let mut ids: Vec<u32> =
-            serde_json::from_slice(&json).map_err(|_| fault_in_ids(&self.body))?;
-        ids.drain(..skipped);
-        Ok(ids)
+    /// Appends the ids from the start or a cut, to a cut or the end.
+    pub fn read(&self, range: Range<usize>, ids: &mut Vec<u32>) -> Result<(), BadRequest> {
+        // A piece after the first opens with the comma that it was cut at.
+        let Some(items) = self.bytes()[range.clone()].get(usize::from(range.start > 0)..) else {
+            return Ok(());
+        };
+        let rest = [b"[", read_plain_ids(items, ids), b"]"].concat();
+        match serde_json::from_slice::<Vec<u32>>(&rest) {
+            // Nothing is left only after a comma too many.
+            Ok(rest) if !rest.is_empty() || range.is_empty() => ids.extend(rest),
+            _ => return Err(fault_in_ids(&self.body)),
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(5000))]
+
+        #[test]
+        fn a_list_cut_anywhere_is_read_and_refused_as_serde_json_does(
+            valid in r"( ?(0|[1-9][0-9]{0,4}|[1-9][0-9]{0,7}),){0,60}7",
+            flaw in r"(|||0|,| |-|\.5|e1|/|:|é|\n|\x00|99999)",
+            flaw_at: prop::sample::Index,
+            cut_before: prop::sample::Index,
+        ) {
+            let mut list = valid;
+            list.insert_str(flaw_at.index(list.len() + 1), &flaw);
+            let body = Bytes::from(format!(r#"{{"prompt":[1,{list}]}}"#));
+            let (unread, _) = UnreadIds::cut_from(&body, usize::MAX).unwrap();
+            let end = unread.bytes().len();
+            let cut = unread.last_cut(0..cut_before.index(end + 1)).unwrap_or(0);
+            let mut ids = Vec::new();
+            let read = [0..cut, cut..cut, cut..end].map(|piece| unread.read(piece, &mut ids).is_ok());
+            let expected = serde_json::from_str::<Vec<u32>>(&format!("[1,{list}]")).ok();
+            prop_assert_eq!((read == [true; 3]).then_some(ids), expected);
+        }
     }
 }

@@ -7,6 +7,7 @@
 mod body;
 mod chat;
 mod cuts;
+mod digits;
 mod encoder;
 mod error;
 mod ids;
@@ -23,6 +24,7 @@ mod tokenizer;
 mod unescape;
 
 pub use body::{Body, Kind, StreamOptions};
+pub use digits::write_ids;
 pub use encoder::{Encoder, Pending};
 pub use error::BadRequest;
 pub use prompt::Prompt;

@@ -60,7 +60,7 @@ impl Source {
                     tokens.extend(after);
                 }
             }
-            Self::Ids(ids) => tokens.extend(ids.read(range)?),
+            Self::Ids(ids) => ids.read(range, tokens)?,
         }
         Ok(())
     }

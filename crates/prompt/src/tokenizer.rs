@@ -71,7 +71,11 @@ impl Tokenizer {
         let tokens = match &body.input {
             Input::Text(text) => self.tokens(text, body.add_special_tokens)?,
             Input::Ids(ids) => ids.to_vec(),
-            Input::UnreadIds(ids) => ids.read(0..ids.bytes().len())?,
+            Input::UnreadIds(ids) => {
+                let mut tokens = Vec::new();
+                ids.read(0..ids.bytes().len(), &mut tokens)?;
+                tokens
+            }
             Input::Chat(chat) => {
                 self.tokens(utf8(&self.render(chat, body.bytes.len())?), body.add_special_tokens)?
             }

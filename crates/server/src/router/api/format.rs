@@ -6,7 +6,7 @@
 use std::io::Write;
 
 use quillpath_core::MAX_PROMPT_TOKENS;
-use quillpath_prompt::Kind;
+use quillpath_prompt::{Kind, write_ids};
 
 use super::output::Finish;
 use super::resume::Digest;
@@ -67,14 +67,13 @@ fn put_number(out: &mut Vec<u8>, before: &[u8], number: u32) {
 
 /// The response to `/tokenize`.
 pub fn token_list(tokens: &[u32]) -> Vec<u8> {
-    #[derive(serde::Serialize)]
-    struct List<'a> {
-        count: usize,
-        max_model_len: usize,
-        tokens: &'a [u32],
-    }
-    let list = List { count: tokens.len(), max_model_len: MAX_PROMPT_TOKENS, tokens };
-    serde_json::to_vec(&list).expect("numbers can be written as JSON")
+    let mut out = Vec::new();
+    put_number(&mut out, br#"{"count":"#, tokens.len() as u32);
+    put_number(&mut out, br#","max_model_len":"#, MAX_PROMPT_TOKENS as u32);
+    out.extend_from_slice(br#","tokens":"#);
+    write_ids(tokens, &mut out);
+    out.push(b'}');
+    out
 }
 
 impl Usage {
