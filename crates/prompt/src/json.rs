@@ -52,9 +52,13 @@ pub(crate) fn object(fields: SmallVec<[(Text, Value); 3]>) -> Value {
 
 /// `object` with the field `name` set to `value`, in its place or else at the end.
 pub(crate) fn with_field(object: &Value, name: &str, value: Value) -> Value {
-    let pairs = object.as_object().and_then(|object| object.try_iter_pairs()).into_iter().flatten();
-    let mut fields: SmallVec<[(Text, Value); 3]> =
-        pairs.filter_map(|(key, value)| Some((key.as_str()?.into(), value))).collect();
+    let mut fields = match object.downcast_object_ref::<Record<Text>>() {
+        Some(record) => record.0.clone(),
+        None => (object.as_object().and_then(|object| object.try_iter_pairs()).into_iter())
+            .flatten()
+            .filter_map(|(key, value)| Some((key.as_str()?.into(), value)))
+            .collect(),
+    };
     match fields.iter_mut().find(|(key, _)| **key == *name) {
         Some(field) => field.1 = value,
         None => fields.push((name.into(), value)),

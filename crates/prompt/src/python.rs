@@ -12,34 +12,19 @@ use crate::text::{Text, utf8};
 pub(crate) fn str(value: &Value) -> Result<Value, Error> {
     match value.kind() {
         ValueKind::String => Ok(value.clone()),
-        ValueKind::Number | ValueKind::Seq | ValueKind::Map => {
-            let mut writer = Writer { comma: ", ".into(), colon: ": ".into(), ..Writer::default() };
-            writer.value(value, 0)?;
-            Ok(utf8(&writer.text).into())
-        }
+        ValueKind::Number | ValueKind::Seq | ValueKind::Map => Writer::new().finish(value),
         _ => Ok(value.to_string().into()),
     }
 }
 
 /// Python's `json.dumps`, which Hugging Face puts in place of the filter that escapes HTML.
 pub(crate) fn tojson(value: &Value, options: Kwargs) -> Result<Value, Error> {
-    let indent: Option<usize> = options.get("indent")?;
-    let (comma, colon) = match options.get::<Option<Vec<String>>>("separators")?.as_deref() {
-        Some([comma, colon]) => (comma.clone(), colon.clone()),
-        _ => (if indent.is_some() { "," } else { ", " }.to_owned(), ": ".to_owned()),
-    };
-    let mut writer = Writer {
-        text: Vec::with_capacity(1024),
-        is_json: true,
-        indent,
-        comma,
-        colon,
-        sort_keys: options.get::<Option<bool>>("sort_keys")?.unwrap_or(false),
-        ensure_ascii: options.get::<Option<bool>>("ensure_ascii")?.unwrap_or(false),
-    };
-    options.assert_all_used()?;
-    writer.value(value, 0)?;
-    Ok(utf8(&writer.text).into())
+    let mut writer = Writer { is_json: true, ..Writer::new() };
+    // Asking for an option allocates, even if none was given, and this runs for every tool call.
+    if options.args().next().is_some() {
+        writer.configure(&options)?;
+    }
+    writer.finish(value)
 }
 
 #[derive(Default)]
@@ -47,13 +32,32 @@ struct Writer {
     text: Vec<u8>,
     is_json: bool,
     indent: Option<usize>,
-    comma: String,
-    colon: String,
+    /// Between items, and after a key, in place of Python's defaults.
+    separators: Option<[String; 2]>,
     sort_keys: bool,
     ensure_ascii: bool,
 }
 
 impl Writer {
+    fn new() -> Self {
+        Self { text: Vec::with_capacity(1024), ..Self::default() }
+    }
+
+    fn configure(&mut self, options: &Kwargs) -> Result<(), Error> {
+        self.indent = options.get("indent")?;
+        let given = options.get::<Option<Vec<String>>>("separators")?;
+        self.separators = (given.and_then(|given| given.try_into().ok()))
+            .or_else(|| self.indent.map(|_| [",".into(), ": ".into()]));
+        self.sort_keys = options.get::<Option<bool>>("sort_keys")?.unwrap_or(false);
+        self.ensure_ascii = options.get::<Option<bool>>("ensure_ascii")?.unwrap_or(false);
+        options.assert_all_used()
+    }
+
+    fn finish(mut self, value: &Value) -> Result<Value, Error> {
+        self.value(value, 0)?;
+        Ok(utf8(&self.text).into())
+    }
+
     fn value(&mut self, value: &Value, depth: usize) -> Result<(), Error> {
         let written = match value.kind() {
             ValueKind::Number if value.is_integer() => write!(self.text, "{value}"),
@@ -80,7 +84,10 @@ impl Writer {
     fn map(&mut self, map: &Value, depth: usize) -> Result<(), Error> {
         let field = |writer: &mut Self, key: &Value, value: &Value| {
             writer.value(key, depth + 1)?;
-            writer.text.extend(writer.colon.bytes());
+            match &writer.separators {
+                Some([_, colon]) => writer.text.extend_from_slice(colon.as_bytes()),
+                None => writer.text.extend_from_slice(b": "),
+            }
             writer.value(value, depth + 1)
         };
         // Tools' schemas are most of what is printed, and need no look-ups.
@@ -107,8 +114,10 @@ impl Writer {
         self.text.push(opening);
         let mut is_empty = true;
         for item in items {
-            if !std::mem::take(&mut is_empty) {
-                self.text.extend(self.comma.bytes());
+            match &self.separators {
+                _ if std::mem::take(&mut is_empty) => {}
+                Some([comma, _]) => self.text.extend_from_slice(comma.as_bytes()),
+                None => self.text.extend_from_slice(b", "),
             }
             self.new_line(depth + 1);
             write(self, item)?;

@@ -76,7 +76,10 @@ fn rare_escapes(json: &[u8], out: &mut Vec<u8>) -> Option<usize> {
             b'f' => ('\x0c', 2),
             _ => unicode_escape(&json[read..])?,
         };
-        out.extend_from_slice(character.encode_utf8(&mut [0; 4]).as_bytes());
+        let mut bytes = [0; 4];
+        let end = out.len() + character.encode_utf8(&mut bytes).len();
+        out.extend_from_slice(&bytes);
+        out.truncate(end);
         read += length;
     }
     Some(read)
