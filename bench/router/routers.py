@@ -44,6 +44,8 @@ class Rig(ExitStack):
         self.folder = Path(self.enter_context(tempfile.TemporaryDirectory(prefix="quillpath-")))
         self.log = self.enter_context((self.folder / "log").open("w"))
         self.workers, self.router_pid = workers, 0
+        # The engines behind peers give every prompt the same answer.
+        self.has_own_workers = False
         self.fleet = ["--count", workers, "--tokens-per-s", tokens_per_s]
         self.urls = [f"http://127.0.0.1:{FIRST_WORKER_PORT + n}" for n in range(workers)]
         self.environment = {**os.environ, "HOME": str(self.folder), "RUST_BACKTRACE": "0"}
@@ -103,7 +105,8 @@ class Rig(ExitStack):
         inputs = ["--corpus", CORPUS, "--tokenizer", tokenizer(), "--port", port]
         pids = [f"--pids={pid}" for pid in self.router_pids()] if self.router_pid else []
         pipes: Any = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
-        return self.spawn(DRIVER, "send", *inputs, *pids, *flags, **pipes)
+        check = ["--check"] if self.has_own_workers and port == PORT else []
+        return self.spawn(DRIVER, "send", *inputs, *pids, *check, *flags, **pipes)
 
     def report(self, client: Any) -> dict[str, float]:
         output, errors = client.communicate(timeout=300)
@@ -118,6 +121,7 @@ def quillpath(rig: Rig, *flags: object) -> None:
     model = ["--tokenizer", tokenizer()]
     rig.start_router(cluster.binary(), "router", "--name=router", *addresses, *model, *flags)
     rig.start_workers([DRIVER, "workers", f"--router=127.0.0.1:{LINK_PORT}", *rig.fleet])
+    rig.has_own_workers = True
     rig.await_router("/ready", bool, ADMIN_PORT)
 
 

@@ -25,6 +25,7 @@ use tokio_rustls::rustls::pki_types::CertificateDer;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 
+use crate::answers::{Exchange, Sample};
 use crate::prompts::{self, Form, Prompts, STREAM_TOKENS};
 
 #[derive(clap::Args)]
@@ -53,6 +54,9 @@ pub struct Args {
     /// Count 429s, which otherwise end the run. Arrivals are then good only to a millisecond
     #[arg(long)]
     count_refusals: bool,
+    /// Check a sample of the timed answers, which must come from this program's `workers`
+    #[arg(long)]
+    check: bool,
     #[command(flatten)]
     prompts: prompts::Args,
 }
@@ -60,6 +64,7 @@ pub struct Args {
 struct Run {
     args: Args,
     prompts: Prompts,
+    sample: Sample,
     body_bytes: AtomicUsize,
     refusals: AtomicUsize,
     open: AtomicUsize,
@@ -71,10 +76,12 @@ type Connection = SendRequest<BoxBody<Bytes, std::convert::Infallible>>;
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let prompts = Prompts::new(&args.prompts)?;
     let [body_bytes, refusals, open, most_open] = Default::default();
+    let sample = Sample::default();
     let run: &'static Run =
-        Box::leak(Box::new(Run { args, prompts, body_bytes, refusals, open, most_open }));
+        Box::leak(Box::new(Run { args, prompts, sample, body_bytes, refusals, open, most_open }));
     run.warm_up().await?;
     run.body_bytes.store(0, Relaxed);
+    run.sample.take();
     let (start, cpu_before) = (Instant::now(), run.router_cpu_ms()?);
     let end = start + Duration::from_secs_f64(run.args.seconds);
     let next_arrival = Arc::new(Mutex::new(start + Duration::from_millis(100)));
@@ -96,7 +103,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let requests = latencies.len();
     ensure!(requests > 0, "no request was sent");
     let quantile_ms = |q: f64| latencies[(requests as f64 * q) as usize].as_secs_f64() * 1e3;
-    let report = json!({
+    let mut report = json!({
         "requests": requests,
         "rate": requests as f64 / start.elapsed().as_secs_f64(),
         "cpu_ms": (run.router_cpu_ms()? - cpu_before) / requests as f64,
@@ -107,6 +114,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         "refusals": run.refusals.load(Relaxed),
         "most_open": run.most_open.load(Relaxed),
     });
+    if run.args.check {
+        report["checked"] = run.sample.check(&run.args.prompts.tokenizer)?.into();
+    }
     println!("{report}");
     Ok(())
 }
@@ -225,7 +235,7 @@ impl Run {
         }
         let length: usize = body.iter().map(Bytes::len).sum();
         self.body_bytes.fetch_add(length, Relaxed);
-        let frames = stream::iter(body.into_iter().map(|piece| Ok(Frame::data(piece))));
+        let frames = stream::iter(body.clone().into_iter().map(|piece| Ok(Frame::data(piece))));
         let request = Request::post(self.prompts.path())
             .header("host", "localhost")
             .header("content-type", "application/json")
@@ -251,6 +261,7 @@ impl Run {
                     >= STREAM_TOKENS as usize);
         let ending = String::from_utf8_lossy(&answer[answer.len().saturating_sub(300)..]);
         ensure!(status.is_success() && is_whole, "{status}: {ending}");
+        self.sample.offer(Exchange { body, response: answer });
         Ok(())
     }
 }

@@ -1,5 +1,6 @@
 //! The client and the instant workers of `bench/run router`.
 
+mod answers;
 mod client;
 mod decoder;
 mod engines;

@@ -38,7 +38,7 @@ pub struct Args {
     #[arg(long)]
     corpus: PathBuf,
     #[arg(long)]
-    tokenizer: PathBuf,
+    pub tokenizer: PathBuf,
     #[arg(long)]
     pub form: Form,
     /// Tokens before the question, of which a sixth are the system prompt

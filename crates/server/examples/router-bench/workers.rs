@@ -1,15 +1,15 @@
 //! Workers that compute nothing. They publish the blocks of every prompt that they are sent, so
 //! the router keeps a real index and makes real choices. They never evict.
 //!
-//! They answer first and keep their books on another thread. Otherwise, as they share a process, one
-//! worker's long prompt would delay the others' answers, and that would count against the router.
+//! Their books, and answers to prompts that are mostly new, are left to other threads. Otherwise, as
+//! they share a process, one worker would delay the others, and that would count against the router.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use quillpath_core::model::{ModelSpec, Seed};
+use quillpath_core::model::ModelSpec;
 use quillpath_core::wire::{
     Event, ExtentId, Job, JobId, Load, Member, Order, Paces, Role, TokenSources, Update,
 };
@@ -18,11 +18,13 @@ use quillpath_server::link::{LinkArgs, Network};
 use quillpath_server::uplink::{Holder, RouterLink, Uplink};
 
 use crate::decoder::Decoder;
-use crate::{Fleet, MODEL};
+use crate::{Fleet, MODEL, answers};
 
 /// Fast enough that no request is refused for want of compute.
 const SPEED: f32 = 1000.0;
 const BOOKKEEPERS: usize = 4;
+/// Hashing this many takes about 25 µs.
+const SHORT_TOKENS: usize = 4096;
 
 pub async fn start(router: &str, fleet: Fleet) -> anyhow::Result<()> {
     let network = Network::new(&LinkArgs::default())?;
@@ -34,8 +36,9 @@ pub async fn start(router: &str, fleet: Fleet) -> anyhow::Result<()> {
         let role = Role::Worker(ModelSpec::light(MODEL));
         let uplink = Uplink::new(network.clone(), vec![router.to_owned()], member, role);
         let bookkeeper = bookkeepers[usize::from(number) % BOOKKEEPERS].clone();
-        let books = Arc::new(Books { uplink: uplink.clone(), held: Mutex::default() });
-        uplink.start(Arc::new(Worker { books, bookkeeper, decoder: Decoder::new(fleet) }));
+        let (held, decoder) = (Mutex::default(), Decoder::new(fleet));
+        let books = Arc::new(Books { uplink: uplink.clone(), held, decoder });
+        uplink.start(Arc::new(Worker { books, bookkeeper }));
         uplinks.push(uplink);
     }
     while !uplinks.iter().all(Uplink::is_ready) {
@@ -47,20 +50,37 @@ pub async fn start(router: &str, fleet: Fleet) -> anyhow::Result<()> {
 struct Worker {
     books: Arc<Books>,
     bookkeeper: Bookkeeper,
-    decoder: Decoder,
 }
 
 struct Books {
     uplink: Uplink,
     held: Mutex<Held>,
+    decoder: Decoder,
 }
 
-type Bookkeeper = flume::Sender<(Arc<Books>, Box<Job>)>;
+impl Books {
+    fn answer(&self, router: &RouterLink, id: JobId, job: &Job) {
+        let fast = (job.prompt.span.end() * BLOCK_TOKENS) as u32;
+        let computed = job.prompt.token_count() as u32 - fast;
+        let sources = TokenSources { fast, computed, ..TokenSources::default() };
+        let token = answers::token(parent(job), &job.prompt.tokens);
+        router.send(id, Update::Began { sources, tokens: vec![token], token_time: Duration::ZERO });
+        self.decoder.carry_on(router, id, job, token);
+    }
+}
+
+/// Takes a job, and whom to answer if that is yet to be done.
+type Bookkeeper = flume::Sender<(Arc<Books>, Box<Job>, Option<(RouterLink, JobId)>)>;
 
 fn bookkeeper() -> Bookkeeper {
     let (bookkeeper, jobs): (Bookkeeper, _) = flume::bounded(1024);
+    let runtime = tokio::runtime::Handle::current();
     std::thread::spawn(move || {
-        for (books, job) in jobs {
+        let _entered = runtime.enter();
+        for (books, job, owed) in jobs {
+            if let Some((router, id)) = owed {
+                books.answer(&router, id, &job);
+            }
             let hints = hints(&job);
             books.held.lock().store(job.prompt.span.start(), &hints);
             books.uplink.changed();
@@ -69,12 +89,15 @@ fn bookkeeper() -> Bookkeeper {
     bookkeeper
 }
 
+/// The key before a job's tokens.
+fn parent(job: &Job) -> BlockKey {
+    job.prompt.span.keys.last().copied().unwrap_or_else(|| answers::root(&job.namespace))
+}
+
 /// Those of a job's blocks from the start of its span on.
 fn hints(job: &Job) -> Vec<Hint> {
-    let keys = &job.prompt.span.keys;
-    let root = || job.namespace.root(&ModelSpec::light(MODEL));
-    let computed = keys.last().copied().unwrap_or_else(root).chain(&job.prompt.tokens);
-    keys.iter().copied().chain(computed).map(BlockKey::hint).collect()
+    let computed = parent(job).chain(&job.prompt.tokens);
+    job.prompt.span.keys.iter().copied().chain(computed).map(BlockKey::hint).collect()
 }
 
 #[derive(Default)]
@@ -128,15 +151,11 @@ impl Holder for Worker {
 
     fn order(&self, router: &RouterLink, id: JobId, order: Order) {
         let Order::Run(job) = order else { return };
-        let fast = (job.prompt.span.end() * BLOCK_TOKENS) as u32;
-        let computed = job.prompt.token_count() as u32 - fast;
-        let sources = TokenSources { fast, computed, ..TokenSources::default() };
-        let token = Seed([0; 32]).token(0);
-        router.send(
-            id,
-            Update::Began { sources, tokens: vec![token], token_time: Default::default() },
-        );
-        self.decoder.carry_on(router, id, &job, token);
-        _ = self.bookkeeper.send((self.books.clone(), job));
+        let is_answered = job.prompt.tokens.len() <= SHORT_TOKENS;
+        if is_answered {
+            self.books.answer(router, id, &job);
+        }
+        let owed = (!is_answered).then(|| (router.clone(), id));
+        _ = self.bookkeeper.send((self.books.clone(), job, owed));
     }
 }
