@@ -103,7 +103,7 @@ Over eight first-come engines with steady traffic, in steps of 30 s on a shared 
 
 Whole prompts also computed 1.5 to 1.65 times the never-seen tokens at the higher rates, against 1.04: hits
 fled a blocked engine and became cold prompts elsewhere. To repeat this, make `tokens_to_slice` in
-`bridge/relay.rs` return `None`. On a live vLLM on two CPU threads, one cold prompt of 6,000 tokens took 6.16 s
+`bridge/job.rs` return `None`. On a live vLLM on two CPU threads, one cold prompt of 6,000 tokens took 6.16 s
 in slices, with 11 hits passing, and 6.13 s whole. A GPU will charge more for each slice.
 
 At first a prompt went whole if the engine had been quiet for 2 s. But cold prompts go to the quietest engine,

@@ -36,3 +36,6 @@ A bridge counted the ten seconds from when an order reached it, and a flapping l
 the limits to the router and thought that was all, but the same run then had a refusal after 20.3 s. The router allows for a slow engine's
 compute. One engine had been measured at about a fifth of its speed just after a cold start (inferred from the 11 s that were allowed; why is not
 known), and the request kept that excuse on every engine that it tried. Now the excuse is what the quickest candidate would need, at each placement.
+
+A 14-minute run of mixed faults found one more, in one request: a link broke between the frame with `[DONE]` and the frame that
+said the response was complete, so an error followed a whole answer. The two are now one frame.

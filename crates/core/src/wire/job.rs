@@ -62,8 +62,9 @@ pub enum Update {
         sources: TokenSources,
     },
     RelayBody(Bytes),
-    /// An engine's response is complete.
-    RelayEnd,
+    /// The last bytes of an engine's response. They come with the news that it is complete, or a
+    /// broken link could put an error after `[DONE]`.
+    RelayEnd(Bytes),
     /// The worker cannot finish the job. It is over.
     Failed,
 }

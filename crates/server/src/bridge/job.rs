@@ -76,8 +76,8 @@ impl Job {
             Err(error) => {
                 let message = format!("the body is not valid: {error}");
                 let error = json!({"error": {"message": message, "type": "invalid_request_error"}});
-                self.reject(400, JSON.into(), error.to_string().into());
-                return Ok(Update::RelayEnd);
+                self.reject(400, JSON.into());
+                return Ok(Update::RelayEnd(error.to_string().into()));
             }
         };
         let Some(forecast) = self.take_turns(tokens, salt.as_deref()).await? else {
@@ -85,14 +85,14 @@ impl Job {
         };
         let (path, headers) = (&self.relay.path, &self.relay.headers);
         let response = self.bridge.engine.send(Method::POST, path, headers, request.body.clone());
-        if request.stream {
+        let last = if request.stream {
             let response = self.bridge.before(self.deadline(), response).await?;
-            self.relay_stream(response, forecast, request.wants_usage).await?;
+            self.relay_stream(response, forecast, request.wants_usage).await?
         } else {
             // The router cancels it if it takes too long.
-            self.bridge.unless_lost(self.relay_whole(response, forecast)).await?;
-        }
-        Ok(Update::RelayEnd)
+            self.bridge.unless_lost(self.relay_whole(response, forecast)).await?
+        };
+        Ok(Update::RelayEnd(last))
     }
 
     /// When the first token is due. A large prompt's own compute is set aside, at the latest speed.

@@ -30,12 +30,13 @@ pub struct Forecast {
     pub sliced: u32,
 }
 
+/// Each `relay_` method returns the last bytes of the response, which it has not sent.
 impl Job {
     pub(super) async fn relay_whole(
         &self,
         response: impl Future<Output = anyhow::Result<Response<Incoming>>>,
         forecast: Forecast,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<Bytes> {
         // The first token cannot be seen, so the queue moves on when it should have come.
         let (sent, (given, is_alone)) = (Instant::now(), {
             let queue = &self.bridge.state.lock().queue;
@@ -69,8 +70,8 @@ impl Job {
             }
         }
         self.send_head(200, content_type, cached.saturating_sub(forecast.sliced));
-        self.send_tokens(body);
-        Ok(())
+        self.bridge.state.lock().pulse.stepped(now());
+        Ok(body)
     }
 
     pub(super) async fn relay_stream(
@@ -78,7 +79,7 @@ impl Job {
         response: Response<Incoming>,
         forecast: Forecast,
         wants_usage: bool,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<Bytes> {
         let mut deadline = self.deadline();
         if !response.status().is_success() {
             return self.bridge.before(deadline, self.relay_error(response)).await;
@@ -97,8 +98,8 @@ impl Job {
             ensure!(!is_aborted(data), "the engine aborted the answer");
             if let Some(status) = streamed_error(data) {
                 ensure!(head.is_some() && is_clients_fault(status), "it streamed error {status}");
-                self.reject(status, JSON.into(), event.slice_ref(data));
-                return Ok(());
+                self.reject(status, JSON.into());
+                return Ok(event.slice_ref(data));
             }
             if let Some(content_type) = head.take() {
                 self.bridge.change(|state| {
@@ -117,31 +118,32 @@ impl Job {
                     event = [b"data: ", &data[..], b"\n\n"].concat().into();
                 }
             }
-            self.send_tokens(event);
+            self.bridge.state.lock().pulse.stepped(now());
             if is_last {
                 counts.and_then(|counts| self.review(counts, forecast));
                 // Reading to the end lets the connection be used again.
                 let _ = timeout(Duration::from_millis(100), events.body.frame()).await;
-                return Ok(());
+                return Ok(event);
             }
+            self.router.send(self.id, Update::RelayBody(event));
         }
     }
 
     /// Passes on a client's own error, which is no fault of the engine's. Others fail the job.
-    async fn relay_error(&self, response: Response<Incoming>) -> anyhow::Result<()> {
+    async fn relay_error(&self, response: Response<Incoming>) -> anyhow::Result<Bytes> {
         let (status, content_type) = (response.status().as_u16(), content_type(&response));
         if matches!(status, 401 | 403) {
             tracing::warn!(status, "the engine rejects the bridge; check --engine-key-file");
         }
         ensure!(is_clients_fault(status), "the engine answered {status}");
-        self.reject(status, content_type, read_whole(response.into_body()).await?);
-        Ok(())
+        let body = read_whole(response.into_body()).await?;
+        self.reject(status, content_type);
+        Ok(body)
     }
 
-    pub(super) fn reject(&self, status: u16, content_type: String, body: Bytes) {
+    pub(super) fn reject(&self, status: u16, content_type: String) {
         self.bridge.metrics.client_errors.inc();
         self.send_head(status, content_type, 0);
-        self.router.send(self.id, Update::RelayBody(body));
     }
 
     /// Sets the engine's account of a prompt against ours. Returns its hits, if it counts them.
@@ -168,11 +170,6 @@ impl Job {
         let sources =
             TokenSources { fast, computed: self.relay.prompt_tokens - fast, ..Default::default() };
         self.router.send(self.id, Update::RelayHead { status, content_type, sources });
-    }
-
-    fn send_tokens(&self, bytes: Bytes) {
-        self.bridge.state.lock().pulse.stepped(now());
-        self.router.send(self.id, Update::RelayBody(bytes));
     }
 }
 

@@ -13,7 +13,7 @@ use quillpath_core::wire::{Order, Update};
 use serde_json::{Value, json};
 use tokio::sync::mpsc;
 
-use self::rig::{Rig, batch, eventually, stored};
+use self::rig::{ENDED, Rig, batch, eventually, stored};
 
 /// Requests, responses and raw ZeroMQ frames of vLLM 0.33.0, with blocks of 32 tokens.
 const RECORDING: &str = include_str!("vllm-0.33.0.jsonl");
@@ -89,7 +89,7 @@ async fn credit_agrees_with_every_hit_of_a_recorded_vllm() {
                     rig.stream.publish(payload.into()).await;
                 }
                 respond.send(Json(&line["body"]).into_response()).unwrap();
-                let expected = (Some(200), line["body"].to_string(), Update::RelayEnd);
+                let expected = (Some(200), line["body"].to_string(), ENDED);
                 assert_eq!(rig.response().await, expected);
             }
             _ => {}
@@ -157,7 +157,7 @@ async fn a_stream_that_has_begun_outlives_a_pause_of_its_engine() {
     eventually("it is lost", async || rig.metrics().await.contains("engine_up 0")).await;
     write.send("data: [DONE]\n\n").unwrap();
     let relayed = "data: 1\n\ndata: [DONE]\n\n".to_owned();
-    assert_eq!(rig.response().await, (Some(200), relayed, Update::RelayEnd));
+    assert_eq!(rig.response().await, (Some(200), relayed, ENDED));
 }
 
 #[tokio::test]
@@ -178,7 +178,7 @@ async fn an_answer_that_the_engine_aborts_does_not_look_whole() {
 async fn bad_requests_are_rejected_with_no_retry_and_no_slices() {
     let mut rig = Rig::start(QUIET).await;
     rig.relay_bytes(&open(), b"{\"novel\":\"\xff\"}"[..].into(), 10, 0);
-    assert!(matches!(rig.response().await, (Some(400), _, Update::RelayEnd)));
+    assert!(matches!(rig.response().await, (Some(400), _, Update::RelayEnd(_))));
     rig.relay(&open(), &json!({"name": "too long"}), 50_000, 0);
     assert_eq!(rig.call().await.0["name"], "too long");
     assert!(!rig.has_update());
@@ -256,7 +256,7 @@ async fn a_client_sees_no_usage_event_that_it_did_not_ask_for() {
         write.send(event).unwrap();
     }
     let relayed = "data: 1\n\ndata: [DONE]\n\n".to_owned();
-    assert_eq!(rig.response().await, (Some(200), relayed, Update::RelayEnd));
+    assert_eq!(rig.response().await, (Some(200), relayed, ENDED));
 }
 
 #[tokio::test]
@@ -264,8 +264,8 @@ async fn a_clients_error_is_relayed_and_an_engines_error_fails_the_job() {
     let mut rig = Rig::start(QUIET).await;
     let in_stream = "data: {\"error\":{\"code\":400}}\n\n";
     for (status, body, expected) in [
-        (400, "too long", (Some(400), "too long", Update::RelayEnd)),
-        (200, in_stream, (Some(400), "{\"error\":{\"code\":400}}", Update::RelayEnd)),
+        (400, "too long", (Some(400), "too long", ENDED)),
+        (200, in_stream, (Some(400), "{\"error\":{\"code\":400}}", ENDED)),
         (404, "no such model", (None, "", Update::Failed)),
         (500, "broken", (None, "", Update::Failed)),
     ] {

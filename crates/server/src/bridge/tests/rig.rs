@@ -29,6 +29,8 @@ use crate::router::directory::{Directory, DirectoryArgs, Watcher, WorkerLink};
 
 /// The time in which credit must follow the engine.
 const PROMISE: Duration = Duration::from_secs(5);
+/// Stands for the end of a response whose bytes have been taken.
+pub const ENDED: Update = Update::RelayEnd(Bytes::new());
 
 pub async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
     let deadline = Instant::now() + PROMISE;
@@ -313,6 +315,10 @@ impl Rig {
             match self.update().await {
                 Update::RelayHead { status, .. } => head = Some(status),
                 Update::RelayBody(bytes) => body += str::from_utf8(&bytes).unwrap(),
+                Update::RelayEnd(bytes) => {
+                    assert!(!bytes.is_empty() && !body.contains("[DONE]"));
+                    return (head, body + str::from_utf8(&bytes).unwrap(), ENDED);
+                }
                 last => return (head, body, last),
             }
         }

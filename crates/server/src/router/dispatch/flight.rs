@@ -192,9 +192,9 @@ impl Flight {
                 Update::RelayBody(bytes) if self.head.is_some() => {
                     return Ok(Some(Piece::Relayed(bytes)));
                 }
-                Update::RelayEnd if self.head.is_some() => {
+                Update::RelayEnd(bytes) if self.head.is_some() => {
                     (attempt.is_over, self.request.output) = (true, 0..0);
-                    return Ok(None);
+                    return Ok(Some(Piece::Relayed(bytes)));
                 }
                 Update::Progress => continue,
                 Update::NeedTokens => {
