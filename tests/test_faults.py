@@ -10,6 +10,7 @@ from cluster import ROOT, binary
 
 sys.path.append(str(ROOT / "bench/faults"))
 
+import check_answers
 import check_credit
 import check_tenants
 from record import Record, Recorder, Verdict
@@ -53,14 +54,14 @@ def test_a_cluster_that_the_harness_did_not_start_can_be_watched(cluster):
 # The checks excuse some things that look like breaches. These records lie on both sides of each.
 
 
-def breaches(checker, folder, rows):
+def breaches(check, folder, rows):
     recorder = Recorder(folder)
     with recorder.file:
-        recorder.write("setup", at=0, own_fleet=True, bridged=False)
+        recorder.write("setup", at=0, own_fleet=True, bridged=False, decode=12, speed=1)
         for row in rows:
             recorder.write(**row)
     verdict = Verdict()
-    checker.check(Record([folder]), verdict)
+    check(Record([folder]), verdict)
     return [breach for found in verdict.breaches.values() for breach in found]
 
 
@@ -93,7 +94,7 @@ def test_a_hit_on_a_new_prompt_is_excused_only_as_its_own_first_try(
         for at, count in [(19.9, 7), (22.1, 7 + lost)]
     ]
     rows = [request, *counts, fault("any", effect, 1, 20 - ago)]
-    found = breaches(check_tenants, tmp_path, rows)
+    found = breaches(check_tenants.check, tmp_path, rows)
     assert len(found) == is_breach, found
 
 
@@ -121,5 +122,32 @@ def test_a_reset_excuses_only_credit_for_blocks_that_could_have_come_back(
     for at in (quarter / 4 for quarter in range(200)):
         rows.append(sample("holding", "worker-0", at, at < 30))
         rows.append(sample("credit", "router-0", at, any(a <= at < b for a, b in credited)))
-    found = breaches(check_credit, tmp_path, rows)
+    found = breaches(check_credit.check, tmp_path, rows)
     assert any("after its eviction" in breach for breach in found) == is_breach, found
+
+
+@pytest.mark.parametrize(
+    ("slow_until", "tokens", "seconds", "is_breach"),
+    [
+        pytest.param(5, 13, 10.9, False, id="a second of decoding"),
+        pytest.param(5, 13, 11.1, True, id="and a late first token"),
+        pytest.param(5, 1, 10.05, True, id="cut by a stop string"),
+        pytest.param(40, 13, 12.4, False, id="slowed decoding"),
+        pytest.param(40, 13, 12.6, True, id="slowed, and a late first token"),
+        pytest.param(25, 13, 11.1, True, id="slowed only while it waited"),
+        pytest.param(40, None, 11.1, True, id="refused while slowed"),
+    ],
+)
+def test_an_unstreamed_answer_is_allowed_its_decoding_and_no_more(
+    tmp_path, slow_until, tokens, seconds, is_breach
+):
+    request = {"stream": False, "max_tokens": 13, "segments": [["new", 160]]}
+    attempt = {"router": "router-0", "sent": 20, "head": 20 + seconds, "ended": 20 + seconds}
+    attempt |= {"gap": 0} | ({"end": "whole", "usage": [160, tokens, 0]} if tokens else {})
+    attempt.setdefault("end", "refused")
+
+    def check(record, verdict):
+        check_answers.check_wait(record, request, attempt, verdict)
+
+    found = breaches(check, tmp_path, [fault("slow fleet", "", 1, slow_until) | {"speed": 0.4}])
+    assert len(found) == is_breach, found

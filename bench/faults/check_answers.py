@@ -169,6 +169,22 @@ def check_ending(record: Record, request: Row, attempt: Row, verdict: Verdict) -
         verdict.breach("answers", f"an attempt ended {end} with no cause {where}")
 
 
+def decoding(record: Record, request: Row, attempt: Row) -> float:
+    """The time from an unstreamed answer's first token to its last, which is no wait."""
+    if record.setup["bridged"]:
+        return float(request["max_tokens"] * BRIDGED_SECONDS_PER_TOKEN)
+    if not record.setup["decode"]:
+        return 0
+    tokens = attempt["usage"][1] if "usage" in attempt else request["max_tokens"]
+    seconds: float = (tokens - 1) / (record.setup["decode"] * record.setup["speed"])
+    # A slowed worker decodes slowly too, at the pace that it had at the first token.
+    for fault in record.faults_between(attempt["sent"], attempt["ended"]):
+        slowed = seconds / fault.speed
+        if fault.speed < 1 and "usage" in attempt and fault.start <= attempt["head"] - slowed:
+            return slowed if attempt["head"] - slowed <= fault.end else seconds
+    return seconds
+
+
 def check_wait(record: Record, request: Row, attempt: Row, verdict: Verdict) -> None:
     sent, ended = attempt["sent"], attempt["ended"]
     first = attempt.get("first", attempt.get("head", ended))
@@ -178,11 +194,8 @@ def check_wait(record: Record, request: Row, attempt: Row, verdict: Verdict) -> 
     faults = record.faults_between(sent, ended)
     if not request["stream"]:
         # Nothing shows until the last token, so all its waits count as one.
-        decoding = request["max_tokens"] / record.setup["decode"] if record.setup["decode"] else 0
-        if record.setup["bridged"]:
-            decoding = request["max_tokens"] * BRIDGED_SECONDS_PER_TOKEN
         name = "unstreamed_refusal" if attempt["end"] == "refused" else "unstreamed"
-        waits = {name: first - sent - decoding}
+        waits = {name: first - sent - decoding(record, request, attempt)}
     frozen = [f for f in faults if attempt["router"] in f.nodes and f.effect == "frozen"]
     aside = sum(min(fault.end, ended) - max(fault.start, sent) for fault in frozen)
     speed = record.setup["speed"] * min([1, *(fault.speed for fault in faults)])

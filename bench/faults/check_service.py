@@ -29,6 +29,9 @@ def check(record: Record, verdict: Verdict) -> None:
             check_back(record, "waking", fault.end + RECOVERY_SECONDS, requests, verdict)
         elif fault.name == "cold start":
             check_back(record, "cold_start", fault.end - WINDOW_SECONDS, requests, verdict)
+        elif fault.name == "kill all stores":
+            share = answered(between(requests, fault.start, fault.end))
+            at_least(record, "answered_with_no_store", share, BACK_IN_SERVICE, fault.start, verdict)
     for jobs in record.rows["jobs"]:
         check_attempts(record, jobs, verdict)
     for unready in record.rows["unready"]:
