@@ -3,8 +3,6 @@
 use std::cell::{Cell, OnceCell};
 use std::ops::Range;
 
-use foldhash::fast::FixedState;
-use hashbrown::HashSet;
 use smallvec::SmallVec;
 
 use super::holders::{Holders, WorkerId};
@@ -15,8 +13,9 @@ use crate::{BlockKey, CHUNK_BLOCKS, Hint};
 /// Who holds the blocks of one prompt.
 ///
 /// It holds no lock between calls, so events go on being applied. Whatever it credits was held at
-/// some moment since it was made, and whatever was held all that time is credited. The `usable`
-/// filters run under a lock: they must be quick, and must not call the index.
+/// some moment since it was made. Whatever was held all that time is credited, unless a run lost
+/// most of its holders and then had its last few blocks moved to a run of their own meanwhile.
+/// The `usable` filters run under a lock: they must be quick, and must not call the index.
 pub struct Lookup<'a> {
     index: &'a Index,
     keys: &'a [BlockKey],
@@ -90,15 +89,18 @@ impl<'a> Lookup<'a> {
         usable: impl Fn(Slot) -> bool,
     ) -> Vec<(Slot, u32)> {
         let mut found = Vec::with_capacity(limit.min(32));
-        let mut seen = HashSet::with_capacity_and_hasher(found.capacity(), FixedState::default());
         for step in self.path.iter().rev() {
             if found.len() == limit {
                 break;
             }
+            // A run lists a worker once, so only those found in deeper runs can come up again.
+            let mut deeper: SmallVec<[Slot; 16]> = found.iter().map(|&(slot, _)| slot).collect();
+            deeper.sort_unstable();
             self.visit(step, |holders, matched| {
                 holders.offer(matched, spin, |worker, blocks| {
-                    if usable(Slot(worker.into())) && seen.insert(worker) {
-                        found.push((Slot(worker.into()), step.start + blocks as u32));
+                    let slot = Slot(worker.into());
+                    if deeper.binary_search(&slot).is_err() && usable(slot) {
+                        found.push((slot, step.start + blocks as u32));
                     }
                     found.len() < limit
                 });

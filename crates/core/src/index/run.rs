@@ -49,7 +49,7 @@ impl Run {
 
     /// The blocks from `offset` to the run's end, if only `worker` holds any, and nothing follows them.
     pub fn dead_end(&self, worker: WorkerId, offset: usize) -> Option<&[Print]> {
-        // Lookups copy the holders of such a run, so none will come back to find it changed.
+        // Lookups copy the holders of such a run, so they do not come back to find it changed.
         let is_alone = self.holders.is_few() && self.holders.alone_beyond(offset) == Some(worker);
         (is_alone && !self.may_branch(offset + 1)).then(|| &self.prints[offset..])
     }
@@ -80,13 +80,13 @@ impl Run {
         let own = &self.prints[offset..];
         let Some(last) = own.len().min(blocks.len()).checked_sub(1) else { return 0 };
         let matches = |at: usize| usize::from(own[at] == Print::of(hint(&blocks[at])));
-        let probes = LOOK_BACK.map(|back| last.saturating_sub(back));
-        let misses = probes.len() - probes.into_iter().map(matches).sum::<usize>();
         // A prompt often leaves where another has.
-        let branch = self.last_branch.saturating_sub(offset).min(last);
-        if matches(branch.saturating_sub(1)) > matches(branch) {
+        let branch = self.last_branch.saturating_sub(offset).min(last + 1);
+        if branch > 0 && matches(branch - 1) == 1 && (branch > last || matches(branch) == 0) {
             return branch;
         }
+        let probes = LOOK_BACK.map(|back| last.saturating_sub(back));
+        let misses = probes.len() - probes.into_iter().map(matches).sum::<usize>();
         if misses == 0 {
             return last + 1;
         }
