@@ -150,6 +150,18 @@ async fn a_search_with_no_ceiling_is_refused_and_leaves_no_report() {
 }
 
 #[tokio::test]
+async fn the_page_draws_a_short_step_apart_only_beside_a_whole_one() {
+    let mut report = report(Fault::None, "--rate 500,1000").await;
+    let rings = |report: &Report| {
+        let page = report.html().unwrap();
+        page.lines().filter(|it| it.starts_with("<circle") && it.contains(r#"fill="none""#)).count()
+    };
+    assert_eq!(rings(&report), 0);
+    report.steps[0].summary.offer.seconds = 60.0;
+    assert_eq!(rings(&report), 2 * 3, "two plots of three quantiles");
+}
+
+#[tokio::test]
 async fn the_shards_of_a_run_merge_into_the_whole() {
     let folder = tempfile::tempdir().unwrap();
     let flags = flags(Fault::None, &folder).await;

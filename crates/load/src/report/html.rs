@@ -5,7 +5,7 @@ use plotters::prelude::*;
 
 use super::text::{percent, time, verdict};
 use super::{Moment, Report, StepReport};
-use crate::measure::Quantiles;
+use crate::measure::{MINIMUM_RUN, Quantiles, Summary};
 
 const SIZE: (u32, u32) = (900, 320);
 /// The logarithmic axis of waits, in milliseconds. Endless waits are drawn at its top.
@@ -14,15 +14,35 @@ const COLOURS: [RGBColor; 3] =
     [RGBColor(0, 114, 178), RGBColor(230, 159, 0), RGBColor(204, 51, 17)];
 const FONT: (&str, u32) = ("sans-serif", 16);
 
+struct Point {
+    x: f64,
+    waits: Quantiles,
+    /// Drawn as rings, off the lines.
+    is_apart: bool,
+}
+
 impl Report {
     pub fn html(&self) -> anyhow::Result<String> {
         let mut by_rate: Vec<_> = self.steps.iter().map(|step| &step.summary).collect();
         by_rate.sort_by(|a, b| a.offer.rate.total_cmp(&b.offer.rate));
-        let first_token: Vec<_> = by_rate.iter().map(|s| (s.offer.rate, s.first_token)).collect();
-        let extra_wait: Vec<_> = by_rate.iter().map(|s| (s.offer.rate, s.extra_wait)).collect();
+        // A backlog has no time to grow in a short step, so it is not on the line of whole ones.
+        let is_whole = |summary: &Summary| summary.offer.seconds >= MINIMUM_RUN.as_secs_f64();
+        let has_whole = by_rate.iter().any(|summary| is_whole(summary));
+        let against_load = |waits: fn(&Summary) -> Quantiles, label| {
+            let point = |summary: &&Summary| Point {
+                x: summary.offer.rate,
+                waits: waits(summary),
+                is_apart: has_whole && !is_whole(summary),
+            };
+            let points: Vec<_> = by_rate.iter().map(point).collect();
+            let left = points.first().map_or(0.0, |lowest| 0.95 * lowest.x);
+            plot_waits(&points, left, "Requests a second", label)
+        };
         let steps = self.steps.iter().map(|step| {
             let StepReport { summary, timeline, .. } = step;
-            let waits: Vec<_> = timeline.iter().map(|m| (m.second as f64, m.extra_wait)).collect();
+            let point =
+                |m: &Moment| Point { x: m.second as f64, waits: m.extra_wait, is_apart: false };
+            let waits: Vec<_> = timeline.iter().map(point).collect();
             Ok(context! {
                 rate => format!("{:.1}", summary.offer.rate),
                 seconds => format!("{:.0}", summary.offer.seconds),
@@ -32,7 +52,7 @@ impl Report {
                 refused => summary.refused,
                 verdict => verdict(summary),
                 is_main => self.main_step().is_some_and(|main| std::ptr::eq(main, step)),
-                over_time => plot_waits(&waits, "Seconds", "Extra wait, ms")?,
+                over_time => plot_waits(&waits, 0.0, "Seconds", "Extra wait, ms")?,
                 offered => plot_offer(timeline)?,
             })
         });
@@ -41,28 +61,30 @@ impl Report {
             rows => self.rows().into_iter().map(|(label, text)| vec![label.into(), text])
                 .collect::<Vec<Vec<String>>>(),
             steps => steps.collect::<anyhow::Result<Vec<_>>>()?,
-            first_token => plot_waits(&first_token, "Requests a second", "First token, ms")?,
-            extra_wait => plot_waits(&extra_wait, "Requests a second", "Extra wait, ms")?,
+            first_token => against_load(|summary| summary.first_token, "First token, ms")?,
+            extra_wait => against_load(|summary| summary.extra_wait, "Extra wait, ms")?,
         };
         Ok(Environment::new().render_named_str("report.html", include_str!("report.html"), page)?)
     }
 }
 
-fn plot_waits(points: &[(f64, Quantiles)], x_label: &str, y_label: &str) -> anyhow::Result<String> {
+fn plot_waits(points: &[Point], left: f64, x_label: &str, y_label: &str) -> anyhow::Result<String> {
     let mut svg = String::new();
     {
         let area = SVGBackend::with_string(&mut svg, SIZE).into_drawing_area();
-        let right = points.last().map_or(1.0, |(x, _)| 1.05 * x.max(1.0));
-        let mut chart = frame(&area).build_cartesian_2d(0.0..right, WAITS.log_scale())?;
+        let right = points.last().map_or(1.0, |last| 1.05 * last.x.max(1.0));
+        let mut chart = frame(&area).build_cartesian_2d(left..right, WAITS.log_scale())?;
         (chart.configure_mesh().x_desc(x_label).y_desc(y_label).label_style(FONT))
-            .x_label_formatter(&f64::to_string)
+            .x_label_formatter(&|&x| (x as f32).to_string())
             .y_label_formatter(&|y| format!("{y:.0}"))
             .max_light_lines(0)
             .draw()?;
         let picks: [fn(&Quantiles) -> f64; 3] = [|q| q.p50, |q| q.p90, |q| q.p99];
         for (pick, colour) in picks.into_iter().zip(COLOURS) {
-            let line =
-                points.iter().map(|(x, q)| (*x, (1e3 * pick(q)).clamp(WAITS.start, WAITS.end)));
+            let place = |p: &Point| (p.x, (1e3 * pick(&p.waits)).clamp(WAITS.start, WAITS.end));
+            let apart = points.iter().filter(|point| point.is_apart);
+            chart.draw_series(apart.map(|point| Circle::new(place(point), 4, colour)))?;
+            let line = points.iter().filter(|point| !point.is_apart).map(place);
             let style = colour.filled().stroke_width(2);
             let dot = if points.len() < 30 { 4 } else { 0 };
             chart.draw_series(LineSeries::new(line, style).point_size(dot))?;
