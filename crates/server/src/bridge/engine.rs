@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
-use http_body_util::{BodyExt, Full, Limited};
+use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
 use hyper::body::Incoming;
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
 use hyper::{Method, Request, Response, Uri};
@@ -14,6 +14,10 @@ use hyper_util::rt::{TokioExecutor, TokioTimer};
 
 /// The longest unstreamed response, or event of a stream, that is relayed.
 pub const MAX_REPLY_BYTES: usize = 16 << 20;
+
+#[derive(Debug, thiserror::Error)]
+#[error("the engine's response is over the limit of {} MiB; ask for a stream", MAX_REPLY_BYTES >> 20)]
+pub struct TooLong;
 
 #[derive(serde::Deserialize)]
 pub struct Card {
@@ -118,6 +122,7 @@ impl Engine {
 pub async fn read_whole(body: Incoming) -> anyhow::Result<Bytes> {
     match Limited::new(body, MAX_REPLY_BYTES).collect().await {
         Ok(body) => Ok(body.to_bytes()),
+        Err(error) if error.is::<LengthLimitError>() => Err(TooLong.into()),
         Err(error) => bail!("cannot read the engine's response: {error}"),
     }
 }

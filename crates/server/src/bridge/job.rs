@@ -8,13 +8,12 @@ use hyper::Method;
 use quillpath_core::mirror::{Cause, Ticket, Turn};
 use quillpath_core::routing::SLOW_ENGINE;
 use quillpath_core::wire::{JobId, PROGRESS_INTERVAL, Relay, Update};
-use serde_json::json;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::Bridge;
 use super::body::{Outgoing, Usage};
-use super::relay::{Forecast, JSON};
+use super::relay::Forecast;
 use crate::clock::now;
 use crate::uplink::RouterLink;
 
@@ -74,10 +73,8 @@ impl Job {
         let request = match Outgoing::new(&self.relay.body, salt.as_deref()) {
             Ok(request) => request,
             Err(error) => {
-                let message = format!("the body is not valid: {error}");
-                let error = json!({"error": {"message": message, "type": "invalid_request_error"}});
-                self.reject(400, JSON.into());
-                return Ok(Update::RelayEnd(error.to_string().into()));
+                let body = self.reject_as_invalid(&format!("the body is not valid: {error}"));
+                return Ok(Update::RelayEnd(body));
             }
         };
         let Some(forecast) = self.take_turns(tokens, salt.as_deref()).await? else {

@@ -10,17 +10,18 @@ use hyper::body::Incoming;
 use hyper::header::CONTENT_TYPE;
 use quillpath_core::mirror::Counts;
 use quillpath_core::wire::{TokenSources, Update};
+use serde_json::json;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::body::{Usage, is_aborted, streamed_error};
-use super::engine::{MAX_REPLY_BYTES, read_whole};
+use super::engine::{MAX_REPLY_BYTES, TooLong, read_whole};
 use super::job::Job;
 use crate::clock::now;
 
 /// The longest silence within a stream.
 const STALL: Duration = Duration::from_secs(9);
 
-pub const JSON: &str = "application/json";
+const JSON: &str = "application/json";
 
 /// What is known of a prompt when its request goes to the engine.
 #[derive(Clone, Copy)]
@@ -56,7 +57,14 @@ impl Job {
             return self.relay_error(response).await;
         }
         let content_type = content_type(&response);
-        let (mut body, mut cached) = (read_whole(response.into_body()).await?, forecast.cached);
+        let mut body = match read_whole(response.into_body()).await {
+            // Every other engine would spend as long on it, to the same end.
+            Err(error) if error.is::<TooLong>() => {
+                return Ok(self.reject_as_invalid(&error.to_string()));
+            }
+            body => body?,
+        };
+        let mut cached = forecast.cached;
         ensure!(!is_aborted(&body), "the engine aborted the answer");
         if let Some(usage) = Usage::find(&body) {
             cached = self.review(usage.counts, forecast).unwrap_or(cached);
@@ -141,7 +149,13 @@ impl Job {
         Ok(body)
     }
 
-    pub(super) fn reject(&self, status: u16, content_type: String) {
+    /// Returns the response's body.
+    pub(super) fn reject_as_invalid(&self, message: &str) -> Bytes {
+        self.reject(400, JSON.into());
+        json!({"error": {"message": message, "type": "invalid_request_error"}}).to_string().into()
+    }
+
+    fn reject(&self, status: u16, content_type: String) {
         self.bridge.metrics.client_errors.inc();
         self.send_head(status, content_type, 0);
     }

@@ -278,6 +278,17 @@ async fn a_clients_error_is_relayed_and_an_engines_error_fails_the_job() {
 }
 
 #[tokio::test]
+async fn an_answer_too_long_to_relay_is_not_left_for_other_engines_to_try() {
+    let mut rig = Rig::start(QUIET).await;
+    rig.relay(&open(), &json!({}), 10, 0);
+    let answer = "x".repeat(super::engine::MAX_REPLY_BYTES + 1);
+    rig.call().await.1.send(answer.into_response()).unwrap();
+    let (status, body, last) = rig.response().await;
+    assert_eq!((status, last), (Some(400), ENDED));
+    assert!(body.contains("16 MiB"), "{body}");
+}
+
+#[tokio::test]
 async fn a_cancelled_request_is_withdrawn_from_the_engine_and_frees_the_queue() {
     let mut rig = Rig::start(QUIET).await;
     let cold = rig.relay(&open(), &json!({"stream": true}), 30_000, 0);
