@@ -66,9 +66,9 @@ class Process:
     def memory_gb(self, field: str = "VmRSS") -> float:
         return int((self.proc / "status").read_text().split(f"{field}:")[1].split()[0]) * 1024 / 1e9
 
-    def thread(self, name: str) -> int:
+    def threads(self, prefix: str) -> list[int]:
         tasks = (self.proc / "task").iterdir()
-        return next(int(task.name) for task in tasks if (task / "comm").read_text().strip() == name)
+        return [int(task.name) for task in tasks if (task / "comm").read_text().startswith(prefix)]
 
 
 class Rig:

@@ -100,8 +100,11 @@ def steady(fleet: Fleet, seconds: int) -> Rows:
             yield f"{name}_delay", {**milliseconds(stored + evicted), "events": 2 * len(stored)}
 
 
-def decisions(fleet: Fleet, seconds: int) -> Rows:
-    """The feeders and the pacing thread stand for other machines, so each has its own cores."""
+def decisions(fleet: Fleet, seconds: int, tied: bool = True) -> Rows:
+    """The feeders and the pacing thread stand for other machines, so each has its own cores.
+
+    A router that has its cores to itself ties a request thread to each, and so does this.
+    """
     pacing, *cores = sorted(os.sched_getaffinity(0))
     feeding, routing = cores[: len(cores) // 2], cores[len(cores) // 2 :]
     with on_cores(feeding), contextlib.closing(Rig(fleet)) as rig:
@@ -110,6 +113,9 @@ def decisions(fleet: Fleet, seconds: int) -> Rows:
             decider = rig.start_helper("decide", f"--listen={rig.address}", rate)
         decider.read()
         os.sched_setaffinity(decider.child.pid, [pacing])
+        if tied:
+            for thread, core in zip(decider.threads("tokio"), routing, strict=True):
+                os.sched_setaffinity(thread, [core])
 
         def measure(meanwhile: Callable[[], None] = lambda: None) -> dict[str, Any]:
             decider.tell(str(seconds))
@@ -126,10 +132,16 @@ def decisions(fleet: Fleet, seconds: int) -> Rows:
         # The first moments still belong to the start, and would make the idle figure look slow.
         decider.tell("2")
         decider.read()
-        yield "decide_idle", measure()
+        name = "decide" if tied else "untied"
+        yield f"{name}_idle", measure()
         rig.set_rate(RATE)
-        yield "decide_1x", measure()
-        yield "decide_resync", measure(kill_and_revive)
+        yield f"{name}_1x", measure()
+        yield f"{name}_resync", measure(kill_and_revive)
+
+
+def untied(fleet: Fleet, seconds: int) -> Rows:
+    """Decisions as in a router that has found other processes on its cores."""
+    return decisions(fleet, seconds, tied=False)
 
 
 def turnovers(fleet: Fleet, seconds: int) -> Rows:
@@ -168,7 +180,7 @@ def overload(fleet: Fleet, seconds: int) -> Rows:
         router, _ = restart(rig)
         limit = int(rig.metrics()["index_memory_bytes"]) // 2 >> 20
         # The thread that applies events is left a tenth of one processor by a busy neighbour.
-        indexer, processor = router.thread("indexer-0"), {max(os.sched_getaffinity(0))}
+        [indexer], processor = router.threads("indexer-0"), {max(os.sched_getaffinity(0))}
         neighbour = rig.start(sys.executable, "-c", "while True: pass")
         for task in (indexer, neighbour.child.pid):
             os.sched_setaffinity(task, processor)
@@ -215,7 +227,9 @@ def bystander(fleet: Fleet, seconds: int) -> Rows:
         yield "worker_resyncing", {**waits.result(), "restarts": restarts}
 
 
-PARTS = {part.__name__: part for part in (steady, decisions, overload, turnovers, bystander)}
+PARTS: dict[str, Callable[[Fleet, int], Rows]] = {
+    part.__name__: part for part in (steady, decisions, untied, overload, turnovers, bystander)
+}
 
 
 def main() -> None:
