@@ -33,8 +33,9 @@ def test_every_promise_holds_through_every_kind_of_fault():
         assert figures[figure] > 0, figure
 
 
-def test_the_promises_hold_when_links_between_nodes_are_encrypted():
-    figures = harness("--quick", "--tls", "--only", "cut-worker-both,restart-store,restart-router")
+def test_the_promises_hold_when_links_are_encrypted_and_wall_clocks_disagree():
+    faults = "cut-worker-both,restart-store,restart-router"
+    figures = harness("--quick", "--tls", "--skew", "--only", faults)
     assert figures["stale_after_silence_s"] > 0 and figures["tokens_peer"] > 0
 
 

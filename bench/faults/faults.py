@@ -7,6 +7,7 @@ import random
 import signal
 import time
 from collections.abc import AsyncIterator, Callable
+from email.utils import parsedate_to_datetime
 from itertools import product
 from pathlib import Path
 
@@ -410,10 +411,10 @@ class Faults:
         return bool(node.process and node.process.returncode is None)
 
     async def expect_skew(self, router: Node) -> None:
-        url, key = self.watch.nodes[router.name].url, self.fleet.keys[self.traffic.mix.tenants[0]]
-        answer = json.loads(await web.call(url + "/v1/completions", key, {"prompt": "time"}))
-        error = answer["created"] - time.time() - router.skew_ms / 1000
-        self.audit("harness", "a router's wall clock is off", abs(error) < 12, error)
+        async with web.send(self.watch.nodes[router.name].url + "/health", None, {}) as response:
+            date = parsedate_to_datetime(response.headers["date"]).timestamp()
+        error = date - time.time() - router.skew_ms / 1000
+        self.audit("harness", "a router's wall clock is off", abs(error) < 3, error)
 
     async def audit_nodes(self) -> None:
         """No node has died by itself, and none shows a prompt, salt, key or secret."""
