@@ -5,15 +5,11 @@ use std::time::Duration;
 
 use crate::Time;
 use crate::index::Slot;
-use crate::wire::{PROGRESS_INTERVAL, Paces, Rank};
+use crate::wire::{PROGRESS_INTERVAL, Rank};
 
 /// The longest wait for a token, its own compute aside. The promise is ten seconds, and the rest is
 /// slack for a busy router and the way back to the client.
 pub const PATIENCE: Duration = Duration::from_millis(9_300);
-/// A prompt with no more compute than this gets none of it set aside.
-const SMALL_PROMPT_S: f32 = 3.0;
-/// Unless engines need longer than this for the tokens that they lack.
-pub const SLOW_ENGINE: Duration = Duration::from_secs(6);
 /// A job that shows no sign of life for this long is taken elsewhere.
 const SILENCE: Duration = PROGRESS_INTERVAL.saturating_mul(4);
 /// The most workers that may fail between one token and the next. Only silence and broken links
@@ -25,13 +21,19 @@ const MAX_REFUSALS: u32 = 5;
 /// How long a new request waits for a worker to appear. It covers a router that wakes from a
 /// pause to find every lease expired.
 const WORKER_GRACE: Duration = Duration::from_secs(1);
+/// The pause before looking for a worker again. It doubles while workers hand the job back.
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
+const LONGEST_PAUSE: Duration = Duration::from_millis(800);
 
 /// Why a request is not placed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Shortage {
     Busy { retry_after: Duration },
     NoWorker,
+}
+
+impl Shortage {
+    pub(super) const BUSY: Self = Self::Busy { retry_after: Duration::from_secs(1) };
 }
 
 /// How an attempt ended early.
@@ -67,6 +69,11 @@ pub struct Journey {
     /// When the router last woke from a stall.
     woke: Time,
     own_compute: Duration,
+    /// When the attempt that is under way began.
+    placed_at: Option<Time>,
+    /// The time that it spent on workers which then failed.
+    lost_attempts: Duration,
+    pause: Duration,
     /// Tokens have reached the client, so a refusal would now break its answer.
     has_begun: bool,
     refusals: u32,
@@ -85,6 +92,9 @@ impl Journey {
             waiting_since: arrived,
             woke: Time::ZERO,
             own_compute: Duration::ZERO,
+            placed_at: None,
+            lost_attempts: Duration::ZERO,
+            pause: RETRY_PAUSE,
             has_begun: false,
             refusals: 0,
             failed: Vec::new(),
@@ -95,26 +105,15 @@ impl Journey {
     }
 
     /// Allows for the compute of a large prompt. A worker holds the job to the time that it
-    /// really spends computing, which the router cannot see. `least_compute` is what the quickest
-    /// of the candidates would have needed.
-    pub(super) fn placed(&mut self, prompt_tokens: usize, paces: &Paces, least_compute: Duration) {
-        // `compute` falls when CPU is short, which is no excuse, so the links tell the speed. An
-        // engine has no store, and no pace but the one that was measured.
-        let is_engine = paces.store == 0.0;
-        let speed = if is_engine { 1.0 } else { paces.store / Paces::stand_in(1.0).store };
-        if prompt_tokens as f32 > SMALL_PROMPT_S * Paces::stand_in(speed.min(1.0)).compute {
-            self.own_compute =
-                Duration::from_secs_f32(prompt_tokens as f32 / paces.compute.max(1.0));
-        } else if is_engine {
-            // One engine can be measured far too low for a while, but seldom all of them.
-            self.own_compute =
-                if least_compute > SLOW_ENGINE { least_compute } else { Duration::ZERO };
-        }
-        self.was_placed = true;
+    /// really spends computing, which the router cannot see.
+    pub(super) fn placed(&mut self, now: Time, own_compute: Duration) {
+        (self.own_compute, self.placed_at, self.was_placed) = (own_compute, Some(now), true);
     }
 
     pub fn deadline(&self) -> Time {
-        self.waiting_since + PATIENCE + self.own_compute
+        // With no worker, it cannot be computing now.
+        let most = if self.placed_at.is_some() { Duration::MAX } else { self.lost_attempts };
+        self.waiting_since + PATIENCE + self.own_compute.min(most)
     }
 
     /// How much longer the request may wait, its own compute aside.
@@ -131,9 +130,10 @@ impl Journey {
     /// answer is unstreamed or they may begin a stop string, so until it does all waits share one
     /// patience.
     pub fn got_tokens(&mut self, now: Time, decoding: Duration) {
-        let own = std::mem::take(&mut self.own_compute) + decoding;
-        self.waiting_since = now.min(self.waiting_since + own);
-        (self.has_begun, self.refusals) = (true, 0);
+        let own = std::mem::take(&mut self.own_compute).saturating_add(decoding);
+        self.waiting_since += own.min(now - self.waiting_since);
+        (self.placed_at, self.lost_attempts) = (Some(now), Duration::ZERO);
+        (self.has_begun, self.refusals, self.pause) = (true, 0, RETRY_PAUSE);
         self.failed.clear();
         self.refused.clear();
     }
@@ -153,6 +153,7 @@ impl Journey {
 
     /// Notes an attempt's end, and returns whether to make another.
     pub fn set_back(&mut self, now: Time, slot: Slot, setback: Setback) -> bool {
+        let lasted = self.placed_at.take().map_or(Duration::ZERO, |at| now - at);
         if setback == Setback::Refused {
             if !self.is_choosy() {
                 self.refused.push(slot);
@@ -160,6 +161,8 @@ impl Journey {
             self.refusals += 1;
         } else {
             self.failed.push(slot);
+            let silence = if setback == Setback::Silent { SILENCE } else { Duration::ZERO };
+            self.lost_attempts += lasted.saturating_sub(silence);
         }
         now < self.deadline()
             && self.failed.len() < MAX_FAILURES
@@ -176,8 +179,16 @@ impl Journey {
             }
             Shortage::Busy { .. } => now,
         };
+        if !self.refused.is_empty() {
+            self.pause = LONGEST_PAUSE.min(2 * self.pause);
+        }
         self.refused.clear();
-        Some(now + RETRY_PAUSE).filter(|&at| at < until)
+        Some(now + self.pause).filter(|&at| at < until)
+    }
+
+    /// Whether so many workers have just handed the job back that it should pause.
+    pub(super) fn is_tired(&self) -> bool {
+        self.refused.len() >= MAX_REFUSALS as usize
     }
 
     /// Whether a worker should hand the job back if it is much busier than the router thinks.
@@ -232,7 +243,7 @@ mod tests {
     #[test]
     fn only_a_request_that_has_lost_its_worker_waits_for_room() {
         let mut journey = Journey::new(s(0), Rank(0));
-        let busy = Shortage::Busy { retry_after: Duration::from_secs(1) };
+        let busy = Shortage::BUSY;
         assert_eq!(journey.retry_at(s(0), busy), None);
         assert!(journey.set_back(s(2), Slot(0), Setback::LinkLost));
         assert!(journey.retry_at(s(2), busy).is_some());
@@ -240,12 +251,27 @@ mod tests {
     }
 
     #[test]
-    fn an_excuse_for_slow_engines_ends_when_one_is_found_to_be_quick() {
-        let paces = Paces { compute: 1_000.0, peer: 0.0, store: 0.0 };
-        let mut journey = Journey::new(s(0), Rank(0));
-        for (least_compute, excused) in [(8, 8), (2, 0)] {
-            journey.placed(36_000, &paces, Duration::from_secs(least_compute));
-            assert_eq!(journey.deadline(), s(excused) + PATIENCE);
+    fn a_large_prompt_with_no_worker_is_excused_only_the_time_that_it_had_one() {
+        let (mut journey, compute) = (Journey::new(s(0), Rank(0)), Duration::from_secs(17));
+        journey.placed(s(0), compute);
+        assert!(journey.set_back(s(1), Slot(0), Setback::LinkLost));
+        assert_eq!(journey.deadline(), s(1) + PATIENCE);
+        journey.placed(s(2), compute);
+        assert_eq!(journey.deadline(), s(17) + PATIENCE);
+    }
+
+    #[test]
+    fn a_failover_that_every_worker_hands_back_sends_few_orders() {
+        let (mut journey, mut now, mut orders) = (Journey::new(s(0), Rank(0)), s(0), 0);
+        journey.set_back(now, Slot(0), Setback::LinkLost);
+        loop {
+            while !journey.is_tired() {
+                orders += 1;
+                assert!(journey.set_back(now, Slot(orders), Setback::Refused));
+            }
+            let Some(at) = journey.retry_at(now, Shortage::BUSY) else { break };
+            now = at;
         }
+        assert!(now > s(8) && orders < 80, "{orders}");
     }
 }

@@ -2,6 +2,7 @@
 
 mod admission;
 mod claims;
+pub mod excuse;
 mod journey;
 mod overload;
 mod score;
@@ -20,7 +21,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 
 pub use claims::Claimant;
-pub use journey::{Journey, PATIENCE, SLOW_ENGINE, Setback, Shortage};
+pub use journey::{Journey, PATIENCE, Setback, Shortage};
 pub use score::Candidate;
 pub use stalls::Stalls;
 pub use survey::Holders;
@@ -189,6 +190,9 @@ impl Pool {
         holders: &Holders,
         journey: &mut Journey,
     ) -> Result<Route, Shortage> {
+        if journey.is_tired() {
+            return Err(Shortage::BUSY);
+        }
         let (mut rng, slots, is_tally_due) = {
             let Common { slots, tallied, rng, .. } = &mut *self.common.lock();
             let is_due = query.now - *tallied >= TALLY_INTERVAL;
@@ -225,9 +229,7 @@ impl Pool {
         if !journey.was_placed {
             shares.charge(query.tenant, best.tokens.computed, journey.over_share);
         }
-        let least_compute = candidates.iter().map(|it| it.compute).fold(best.compute, f32::min);
-        let least_compute = Duration::try_from_secs_f32(least_compute).unwrap_or_default();
-        journey.placed(query.tokens, &paces, least_compute);
+        journey.placed(query.now, excuse::on_worker(query.tokens, best, &paces, &candidates));
         Ok(route)
     }
 

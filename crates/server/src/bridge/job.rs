@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use hyper::Method;
 use quillpath_core::mirror::{Cause, Ticket, Turn};
-use quillpath_core::routing::SLOW_ENGINE;
+use quillpath_core::routing::excuse;
 use quillpath_core::wire::{JobId, PROGRESS_INTERVAL, Relay, Update};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
@@ -19,8 +19,6 @@ use crate::uplink::RouterLink;
 
 /// How long a router may take to send a prompt's tokens before the prompt goes whole.
 const TOKENS_WAIT: Duration = Duration::from_millis(500);
-/// The ten seconds include the compute of so many tokens, unless the engine is slow.
-const SMALL_PROMPT: u32 = 45_000;
 
 /// An admitted request. Dropping it frees its place in the queue.
 pub struct Job {
@@ -94,9 +92,8 @@ impl Job {
 
     /// When the first token is due. A large prompt's own compute is set aside, at the latest speed.
     pub(super) fn deadline(&self) -> Instant {
-        let own = self.bridge.state.lock().queue.time_for(self.uncached);
-        let is_small = self.uncached <= SMALL_PROMPT && own <= SLOW_ENGINE;
-        self.arrived + self.relay.terms.deadline + if is_small { Duration::ZERO } else { own }
+        let own = excuse::on_engine(self.uncached, self.bridge.state.lock().queue.speed());
+        self.arrived + self.relay.terms.deadline + own
     }
 
     /// Waits until the request itself may be sent, computing slices of its prompt on the way.
