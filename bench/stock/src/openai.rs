@@ -94,7 +94,7 @@ impl Answer {
                 }
                 Some(Update::Tokens(tokens)) => break tokens,
                 Some(Update::NeedTokens) => self.job.send_tokens(),
-                Some(Update::Progress | Update::NeedPlan { .. }) => {}
+                Some(Update::Progress | Update::HeldUp(_) | Update::NeedPlan { .. }) => {}
                 _ => return Err(Failure(StatusCode::SERVICE_UNAVAILABLE, "overloaded".into())),
             }
         };

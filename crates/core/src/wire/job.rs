@@ -55,6 +55,10 @@ pub enum Update {
         token_time: Duration,
     },
     Tokens(Vec<OutputToken>),
+    /// The worker was too busy to decode at its pace, and has lost this much time.
+    HeldUp(Duration),
+    /// An unstreamed request has left the bridge's queue for the engine.
+    RelaySent,
     /// An engine's response begins. Sent only once its first token, or its error, has arrived.
     RelayHead {
         status: u16,

@@ -13,6 +13,9 @@ use crate::wire::{PROGRESS_INTERVAL, Update};
 
 /// Tokens leave on ticks of this length, never early, so that many answers share one write.
 const TICK: Duration = Duration::from_millis(5);
+/// Delays of up to the second of these are a busy worker's decoding, and are reported once they add
+/// up to the first. A longer one is a fault, which its client waits for.
+const HELD_UP: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(250)];
 
 pub struct Answer {
     pub seed: Seed,
@@ -29,12 +32,15 @@ pub struct Timing {
     batch: Duration,
     /// How long the next token waits for its batch.
     held: Duration,
+    /// How far decoding has fallen behind its pace, unreported.
+    slip: Duration,
 }
 
 impl Timing {
     pub fn new(now: Time, tokens_per_s: Option<f32>, batch: Duration) -> Self {
         let gap = tokens_per_s.map_or(Duration::ZERO, |pace| time_for(1, pace));
-        Self { next_at: now, gap, batch: batch.min(PROGRESS_INTERVAL), held: Duration::ZERO }
+        let (held, slip) = Default::default();
+        Self { next_at: now, gap, batch: batch.min(PROGRESS_INTERVAL), held, slip }
     }
 
     pub fn gap(&self) -> Duration {
@@ -44,7 +50,9 @@ impl Timing {
     /// How many of `unsent` tokens are due. Without a pace, that is all of them.
     pub fn take_due(&mut self, now: Time, unsent: usize) -> usize {
         // A worker that was held up does not make up for it with a burst.
-        self.next_at = self.next_at.max(now - 2 * TICK - self.held);
+        let late = now - 2 * TICK - self.held - self.next_at;
+        self.next_at += late;
+        self.slip += late.min(HELD_UP[1]);
         let mut due = 0;
         while self.next_at <= now && due < unsent {
             due += 1;
@@ -110,6 +118,9 @@ impl Decoder {
             self.ticks.pop_first();
             let (_, mut answer) = self.answers.remove(&ticket).expect("a tick has its answer");
             let tokens = answer.take_due(now);
+            if answer.timing.slip >= HELD_UP[0] {
+                out.update(ticket, Update::HeldUp(std::mem::take(&mut answer.timing.slip)));
+            }
             let update = if tokens.is_empty() { Update::Progress } else { Update::Tokens(tokens) };
             out.update(ticket, update);
             self.carry_on(now, ticket, answer, cache);
@@ -167,7 +178,9 @@ mod tests {
         assert_eq!(timing.take_due(at(1000), 99), 1);
         assert_eq!(timing.next_tick(at(1000), 98, at(0)), at(1050));
         assert_eq!(timing.take_due(at(1051), 98), 5);
+        assert_eq!(timing.slip, Duration::ZERO);
         assert_eq!(timing.next_tick(at(1051), 93, at(0)), at(1100));
         assert!(timing.take_due(at(3000), 93) <= 6);
+        assert_eq!(timing.slip, HELD_UP[1]);
     }
 }

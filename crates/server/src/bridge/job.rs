@@ -85,6 +85,7 @@ impl Job {
             self.relay_stream(response, forecast, request.wants_usage).await?
         } else {
             // The router cancels it if it takes too long.
+            self.router.send(self.id, Update::RelaySent);
             self.bridge.unless_lost(self.relay_whole(response, forecast)).await?
         };
         Ok(Update::RelayEnd(last))

@@ -192,7 +192,7 @@ impl Flights {
                 self.take_tokens(ask, tokens, post);
             }
             Update::Tokens(tokens) => self.take_tokens(ask, tokens, post),
-            Update::Progress => {}
+            Update::Progress | Update::HeldUp(_) => {}
             Update::NeedTokens => flight.order(Order::Tokens(flight.prompt.tokens_from(0)), post),
             Update::NeedPlan { held } => {
                 let plan = self.with_pool(ask, post.now, |pool, query, holders, journey| {

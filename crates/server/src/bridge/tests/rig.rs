@@ -157,7 +157,7 @@ impl Watcher for Spy {
     }
 
     fn update(&self, _: Slot, _: JobId, update: Update) {
-        if update != Update::Progress {
+        if !matches!(update, Update::Progress | Update::RelaySent) {
             let _ = self.1.send(update);
         }
     }

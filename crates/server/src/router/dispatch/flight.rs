@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use quillpath_core::routing::{Holders, Journey, Pool, Query, Route, Setback, Shortage};
-use quillpath_core::wire::{Job, Order, PROGRESS_INTERVAL, Rank, Relay, TokenSources, Update};
+use quillpath_core::wire::{Job, Order, Rank, Relay, TokenSources, Update};
 use quillpath_core::{BLOCK_TOKENS, BlockKey, Time};
 
 use super::Shared;
@@ -83,6 +83,9 @@ impl Flight {
             self.shared.count(setback);
             if setback == Setback::Silent {
                 self.model.pool.suspect(now, attempt.slot);
+            }
+            if self.relay_head().is_some() && !self.request.is_streamed {
+                self.head = None;
             }
             // An engine would not repeat its answer exactly, so nobody can finish it.
             if self.relay_head().is_some() || !self.journey.set_back(now, attempt.slot, setback) {
@@ -187,9 +190,13 @@ impl Flight {
                 Update::Tokens(tokens) if self.head.is_some() => tokens,
                 Update::RelayHead { status, content_type, sources } if self.head.is_none() => {
                     self.head = Some(head(sources, Some((status, content_type))));
-                    return Ok(None);
+                    // Until a whole response is here, another engine can still be asked.
+                    if self.request.is_streamed {
+                        return Ok(None);
+                    }
+                    continue;
                 }
-                Update::RelayBody(bytes) if self.head.is_some() => {
+                Update::RelayBody(bytes) if self.head.is_some() && self.request.is_streamed => {
                     return Ok(Some(Piece::Relayed(bytes)));
                 }
                 Update::RelayEnd(bytes) if self.head.is_some() => {
@@ -197,6 +204,14 @@ impl Flight {
                     return Ok(Some(Piece::Relayed(bytes)));
                 }
                 Update::Progress => continue,
+                Update::HeldUp(time) if self.head.is_some() => {
+                    self.journey.got_tokens(clock::now(), time);
+                    continue;
+                }
+                Update::RelaySent => {
+                    attempt.is_at_engine = true;
+                    continue;
+                }
                 Update::NeedTokens => {
                     self.shared.prompts_resent.inc();
                     attempt.send(Order::Tokens(self.tokens_from(0).await));
@@ -219,7 +234,8 @@ impl Flight {
                 return Err(Setback::Failed);
             }
             self.request.output.start += tokens.len() as u32;
-            self.journey.got_tokens(clock::now(), self.token_time * tokens.len() as u32);
+            let decoding = self.token_time.saturating_mul(tokens.len() as u32);
+            self.journey.got_tokens(clock::now(), decoding);
             attempt.is_over = self.request.output.is_empty();
             return Ok(Some(Piece::Tokens(tokens)));
         }
@@ -228,7 +244,7 @@ impl Flight {
     async fn next_update(&mut self, attempt: &mut Attempt) -> Result<Update, Setback> {
         loop {
             let now = clock::now();
-            let (deadline, silent_at) = self.limits(now);
+            let (deadline, silent_at) = self.limits(now, attempt);
             match tokio::time::timeout(silent_at.min(deadline) - now, attempt.updates.recv()).await
             {
                 Ok(update) => return update.ok_or(Setback::LinkLost),
@@ -241,21 +257,16 @@ impl Flight {
     }
 
     /// When an attempt that was last heard from `now` is late, and when it is silent.
-    fn limits(&self, now: Time) -> (Time, Time) {
+    fn limits(&self, now: Time, attempt: &Attempt) -> (Time, Time) {
         let (deadline, silent_at) = (self.journey.deadline(), self.journey.silent_at(now));
-        match &self.head {
-            _ if !self.model.spec.is_engine() => (deadline, silent_at),
+        if attempt.is_at_engine {
+            let (per_token, most) = HIDDEN_DECODING;
+            (deadline + per_token * self.request.max_tokens.unwrap_or(most), silent_at)
+        } else if self.relay_head().is_some() {
             // Nobody else can finish an engine's stream, so silence is no reason to give up early.
-            Some(_) if self.request.is_streamed => (deadline, deadline),
-            None if self.request.is_streamed => (deadline, silent_at),
-            // Only the bridge knows whether an unstreamed request is still queued. It refuses one
-            // that is, so progress just after the deadline means that the engine has it.
-            None if now < deadline => (deadline + PROGRESS_INTERVAL * 6 / 5, silent_at),
-            // The bridge cannot keep this limit, because the order may have been long on its way.
-            _ => {
-                let (per_token, most) = HIDDEN_DECODING;
-                (deadline + per_token * self.request.max_tokens.unwrap_or(most), silent_at)
-            }
+            (deadline, deadline)
+        } else {
+            (deadline, silent_at)
         }
     }
 

@@ -53,7 +53,7 @@ impl Workers {
         let id = JobId(self.jobs_begun.fetch_add(1, Ordering::Relaxed));
         let (sender, updates) = mpsc::channel(UNREAD_UPDATES);
         worker.jobs.lock().as_mut()?.insert(id, sender);
-        let attempt = Attempt { slot, worker, id, updates, is_over: false };
+        let attempt = Attempt { slot, worker, id, updates, is_over: false, is_at_engine: false };
         attempt.send(order);
         Some(attempt)
     }
@@ -135,6 +135,8 @@ pub struct Attempt {
     pub updates: mpsc::Receiver<Update>,
     /// The worker has already forgotten the job.
     pub is_over: bool,
+    /// An engine is making an unstreamed answer, and shows nothing until it is complete.
+    pub is_at_engine: bool,
 }
 
 impl Attempt {
