@@ -39,3 +39,19 @@ known), and the request kept that excuse on every engine that it tried. Now the 
 
 A 14-minute run of mixed faults found one more, in one request: a link broke between the frame with `[DONE]` and the frame that
 said the response was complete, so an error followed a whole answer. The two are now one frame.
+
+## What a review of these fixes found
+
+Each fix passed the run that had shown its fault. A reader who had not written them then found seven more, and three were the fixes' own.
+
+| Finding | Cause | Change |
+|---|---|---|
+| A 262,144-token prompt whose only worker died got its 503 after 26.8 s | Waiting for room kept the whole allowance for compute | With no worker, only the time on lost attempts is set aside: 10.3 s, of which it computed for 1 |
+| One failover was sent to full workers 493 times in 9 s | I had lifted the cap on hand-backs, and fullness does not show in a load report | A pause after every five, which doubles to 0.8 s |
+| A worker stopped for 100 ms in every 400 had a long unstreamed answer refused at 46 s, while tokens kept coming | Decoding was credited at its nominal pace, and a worker never makes up lost time | Workers report delays of up to 250 ms each, which count as decoding |
+| An engine's excuse went by the prompt's length, not by what it lacked | Router and bridge each had a copy of the rule | One function, `routing::excuse` |
+| A bridge's progress was taken to mean that its engine had the request | A guess | The bridge says so |
+| A whole response that broke off after its head was refused | It counted as begun | It goes to another engine |
+| A worker's decoding time could overflow | Unchecked | Saturating arithmetic |
+
+Three times now the router guessed what a worker knew, and each guess had a hole. The messages cost less than the guesses did.
