@@ -1,4 +1,4 @@
-//! Keeps each of a router's I/O threads on a core of its own, while no other process wants them.
+//! Keeps each of a router's I/O threads on cores of its own, while other processes leave room.
 //!
 //! Left alone, the kernel at times wakes one thread on the core of another while the rest are idle.
 //! It waits there for milliseconds, and the runtime wakes no third meanwhile. But a thread that is
@@ -50,17 +50,25 @@ fn watch(threads: &Mutex<Vec<Pid>>) -> io::Result<()> {
         let spent = seconds_not_for_others(&cores)? - before;
         let others = cores.len() as f64 - spent / began.elapsed().as_secs_f64();
         let threads = threads.lock().clone();
-        // With fewer threads than cores, as under a container's quota, none is the router's own.
-        let tie = threads.len() == cores.len() && others < QUIET_CORES[usize::from(were_tied)];
+        let tie = has_room(threads.len(), cores.len(), others, were_tied);
         if std::mem::replace(&mut were_tied, tie) == tie {
             continue;
         }
         for (position, &thread) in threads.iter().enumerate() {
             let mut own = CpuSet::new();
-            own.set(cores[position % cores.len()]);
+            cores.iter().skip(position).step_by(threads.len()).for_each(|&core| own.set(core));
             sched_setaffinity(Some(thread), &if tie { own } else { self::allowed()? })?;
         }
     }
+}
+
+/// Whether to deal the cores out among the threads, if other processes use `others` of them.
+///
+/// Under a container's quota there are far more cores than threads. A thread with several can step
+/// aside, so the others may then have half of those that are spare.
+fn has_room(threads: usize, cores: usize, others: f64, were_tied: bool) -> bool {
+    let Some(each @ 1..) = cores.checked_div(threads) else { return false };
+    others < QUIET_CORES[usize::from(were_tied)] + (threads * (each - 1)) as f64 / 2.0
 }
 
 fn seconds_not_for_others(cores: &[usize]) -> io::Result<f64> {
@@ -87,6 +95,15 @@ fn ticks_with_no_process(stat: &str, cores: &[usize]) -> f64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn threads_are_tied_beside_other_work_only_if_each_gets_several_cores() {
+        assert!(has_room(4, 4, 0.1, false));
+        assert!(has_room(4, 4, 0.2, true) && !has_room(4, 4, 0.2, false));
+        assert!(!has_room(4, 7, 1.0, true));
+        assert!(has_room(4, 16, 5.0, false) && !has_room(4, 16, 7.0, true));
+        assert!(!has_room(8, 4, 0.0, true) && !has_room(0, 4, 0.0, true));
+    }
 
     #[test]
     fn only_the_given_cores_count_and_not_their_processes() {

@@ -30,7 +30,7 @@ use tokio_util::task::TaskTracker;
 
 /// The longest request body, for clients and the admin API alike.
 pub const MAX_BODY_BYTES: usize = 16 << 20;
-/// The most that is buffered for one connection in each direction, and so the longest head.
+/// What is buffered for one connection in each direction. A head of this length is always served.
 const BUFFER_BYTES: usize = 32 * 1024;
 /// Connections past the limit that are kept for long enough to be told so.
 const OVERFLOW_CONNECTIONS: usize = 1024;
