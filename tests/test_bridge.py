@@ -136,6 +136,19 @@ def test_credit_follows_a_withheld_reset_whose_event_is_lost_and_a_restart(fleet
     assert not fleet.credited(prompt)
 
 
+def test_a_dead_engines_credit_does_not_return_with_its_successors_health(fleet):
+    prompt = prompt_of(2, 200)
+    name = fleet.cache(prompt)
+    fleet.engines[name].kill()
+    fleet.engines[name].wait()
+    fleet.await_no_credit(prompt)
+    fleet.start_engine(name)
+    until = time.monotonic() + 2
+    while time.monotonic() < until:
+        assert not fleet.credited(prompt)
+        time.sleep(0.02)
+
+
 def test_a_request_leaves_a_frozen_engine_whose_credit_returns_with_it(fleet):
     prompt = prompt_of(3, 4000)
     name = fleet.cache(prompt)

@@ -86,6 +86,8 @@ pub struct Mirror {
     recent: VecDeque<[u8; 32]>,
     next: u64,
     proven: Option<Time>,
+    /// Probes sent until then prove nothing.
+    doubted: Option<Time>,
     last_loss: Option<Time>,
     /// Whether the engine may hold blocks under today's salts that the mirror has not seen.
     needs_era: bool,
@@ -104,6 +106,7 @@ impl Mirror {
             recent: VecDeque::new(),
             next: 0,
             proven: None,
+            doubted: None,
             last_loss: None,
             needs_era: false,
             shown: false,
@@ -218,10 +221,16 @@ impl Mirror {
         }
     }
 
+    /// The engine has failed a health check. The next to pass one may be another process.
+    pub fn doubt(&mut self, now: Time) {
+        self.doubted = Some(now);
+    }
+
     /// Withdraws all credit if the proof is too old or the engine is not serving, and restores it
     /// once that has passed. Returns whether either happened.
     pub fn expire(&mut self, now: Time, is_serving: bool) -> bool {
-        let shown = is_serving && self.proven.is_some_and(|sent| now - sent < PROOF_LIFE);
+        let proven = self.proven.filter(|&sent| Some(sent) > self.doubted);
+        let shown = is_serving && proven.is_some_and(|sent| now - sent < PROOF_LIFE);
         let changed = std::mem::replace(&mut self.shown, shown) != shown;
         if changed {
             self.events = vec![Event::Cleared];

@@ -159,7 +159,12 @@ impl Bridge {
                     tracing::warn!("the engine takes no requests: {error:#}");
                 }
                 has_warned = result.is_err();
-                self.state.lock().pulse.checked(now(), result.is_ok());
+                let mut state = self.state.lock();
+                state.pulse.checked(now(), result.is_ok());
+                if result.is_err() {
+                    state.mirror.doubt(now());
+                }
+                drop(state);
                 self.refresh();
             }
             sleep_until(next).await;

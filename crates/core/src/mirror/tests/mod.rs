@@ -289,6 +289,21 @@ fn credit_lapses_without_proof_and_returns_with_it() {
 }
 
 #[test]
+fn after_a_failed_health_check_only_a_later_probe_brings_credit_back() {
+    let (mut rig, prompt) = (Rig::new(), tokens(16));
+    rig.publish(stored(&[1], None, &prompt));
+    let earlier = rig.mirror.probe(at(rig.clock));
+    rig.clock += 10;
+    rig.mirror.doubt(at(rig.clock));
+    rig.mirror.replayed(earlier, &rig.log, true);
+    rig.mirror.expire(at(rig.clock), true);
+    assert_eq!(rig.credit(&prompt), 0);
+    rig.clock += 10;
+    rig.probe();
+    assert_eq!(rig.credit(&prompt), 16);
+}
+
+#[test]
 fn after_a_gap_beyond_replay_new_salts_bring_the_cache_back_into_view() {
     let (mut rig, prompt, open) = (Rig::new(), tokens(16), Namespace::new("default", ""));
     let lose = |rig: &mut Rig| {
