@@ -98,3 +98,21 @@ It first showed a p99 of 51 ms for small chats beside cold ones, which looked li
 thread. But those chats also waited for workers that were busy with the cold prompts. A probe that
 needs no worker showed 2.7 ms on the same build. It also showed 0.5 µs a paced token, because
 `--speed 1000` multiplies the decoding pace too, and the streams were not paced at all.
+
+## What is left of a token
+
+At 1,000 workers a token costs 9.0 to 10.7 µs, against 19 to 22 for sglang-router: a ratio of 1.8 to 2.2 in six
+runs, where the target is 2. The kernel has 65% of it, and the threads that follow reports 9%. The rest is flat, with nothing over 8% of
+user time, and looks like cache misses on a stream that last ran 50 ms ago.
+
+| Option | Outcome |
+|---|---|
+| One flat write in place of hyper's `writev` of three pieces | 10.1 to 11.9 µs against 9.8 to 11.0. Dropped |
+| Batch at the router those streams that began while it was quiet | Not built. They are an eighth of the benchmark's, so about 4% by the figures above |
+| A longer interval, or batching from fewer streams | Not taken. It would meet the target by making clients wait |
+
+## The benchmarks did not check answers
+
+The router's benchmark had workers that gave every prompt the same token, so a wrong memo would only have
+looked fast. They now answer with a hash of what they were sent, and the client tokenises a sample whole
+(1926215). Given another tokeniser than the router's, the client fails at once.

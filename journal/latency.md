@@ -52,3 +52,24 @@ every core when there is nothing else to do. Text with no cuts still goes to ano
 | Threads of their own (18e1c7e) | 3.6, 18.3 |
 | In steps | 1.3, 1.6 |
 | In steps, and tied | 0.7, 0.8 |
+
+## Fewer threads than cores
+
+Under a container's quota a router has four threads and sees every core of the host, so it never tied them.
+We guessed that with so many idle cores it had no need to, and on a busy machine that was so. An idle one
+showed otherwise. Each thread now gets every fourth core, so two can never stack, and each can still step
+aside (da54d7e). The affinities here were set from outside, turn by turn, on one running router.
+
+| p99 of a round trip at half load, ms | Free | Cores dealt out |
+|---|--:|--:|
+| Idle machine, 4 threads on 16 cores, nine runs | 1.6 to 3.6 | 1.2 to 1.6 |
+| Idle machine, 4 threads on 4 cores, nine runs | 2.9 to 8.3 | 1.2 to 1.7 |
+| Busy machine, 4 threads on 8 cores, three runs | 0.61 to 0.68 | 0.58 to 0.70 |
+| The same, beside three busy loops | 0.59 to 1.03 | 0.61 to 0.66 |
+| 2 threads on 8 cores, beside three busy loops | 0.69 to 1.04 | 0.90 to 1.00 |
+
+The idle machine was half as fast, and took 0.9 to 2.9 ms with no router. The limit of half the spare cores is
+a guess from the last two rows. We did not find where dealing starts to hurt.
+
+The first run of the day read 2.6 ms, and a later one 98 ms. During the second, the threads had been freed, and
+just after it a compiler was found on two of the router's four cores. Half load on four cores is overload on two.

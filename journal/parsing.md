@@ -75,3 +75,29 @@ out, which the first pass measures anyway (ec89932).
 | None | 1 min 27 | 0.174, 0.159 | 0.45, 0.43 | 1.55, 1.31 | 1.14, 1.18 |
 | Thin | 1 min 21 | 0.155, 0.154 | 0.43, 0.45 | 1.27, 1.34 | 1.10, 1.18 |
 | Fat, one code unit | 2 min 38 | 0.136, 0.160 | 0.36, 0.42 | 1.24, 1.19 | 1.05, 1.15 |
+
+## Ids, and a third look at tool calls
+
+With chat met, the narrowest lead was a new prompt of ids, 40% of which was serde_json's loop over digits.
+Taking an id's digits as one word was not enough, because each id's start waited for the one before it.
+
+| 36,000 ids, best of 300 | µs |
+|---|--:|
+| Read a word at a time, each finding its own end | 212 |
+| Read with the commas of 64 bytes found first | 103 |
+| Write a word at a time, appending to the vector | 128 |
+| The same, into a slice | 124 |
+
+The second and third are in `digits.rs`. Whatever is not spelt plainly still goes to serde_json. A new prompt of
+ids fell from 0.94 to 0.60 CPU-ms, and `/tokenize` from 0.95 to 0.83. `/tokenize` would gain a tenth more from
+`texts.rs`, and we had made that change before we saw that the tests use it as the plain path to compare with.
+
+Tool calls gained 5 to 10%, from not asking `tojson` for options that were not given, and from copying a
+record without its iterator. A build with no link-time optimisation had promised a quarter. The profile is
+flat, and nothing in it is over 9%. They stay six times as dear as text.
+
+We also sent fifteen shapes that we had not tuned to, each at one and eight times a size: thousands of content
+parts, tiny messages, tools or keys of one object, base64, minified code, one letter, spaces, Russian, emoji,
+developer messages, ignored fields, reasoning and 64 long stop strings. The larger cost 5.0 to 8.3 times the
+smaller. Text with no cuts is the slow case, as documented: Russian with no punctuation costs 3.5 times what it
+does with a comma every ten words.
