@@ -55,3 +55,7 @@ Each fix passed the run that had shown its fault. A reader who had not written t
 | A worker's decoding time could overflow | Unchecked | Saturating arithmetic |
 
 Three times now the router guessed what a worker knew, and each guess had a hole. The messages cost less than the guesses did.
+
+The independent check then found what waiting for room had cost. A router that was cut off used to answer 503 after 2 s, and its clients went to
+another. Now it held them for 9.3 s, and one long run through bridges failed its limit on service. I read that record as two faults that overlapped,
+and was wrong: the old code passed the same check. A request with no token yet now waits only while there are workers.

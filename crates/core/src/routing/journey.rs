@@ -172,8 +172,10 @@ impl Journey {
     /// When to look for a worker again, or `None` to refuse.
     pub fn retry_at(&mut self, now: Time, shortage: Shortage) -> Option<Time> {
         let until = match shortage {
+            _ if self.has_begun => self.deadline(),
             // The lost worker's other requests are being placed too, so a busy moment says little.
-            _ if self.is_failing_over() => self.deadline(),
+            Shortage::Busy { .. } if self.is_failing_over() => self.deadline(),
+            // This router may be cut off, and the client is better off at another.
             Shortage::NoWorker => {
                 self.deadline().min(self.waiting_since.max(self.woke) + WORKER_GRACE)
             }
@@ -247,6 +249,7 @@ mod tests {
         assert_eq!(journey.retry_at(s(0), busy), None);
         assert!(journey.set_back(s(2), Slot(0), Setback::LinkLost));
         assert!(journey.retry_at(s(2), busy).is_some());
+        assert_eq!(journey.retry_at(s(2), Shortage::NoWorker), None);
         assert_eq!(journey.retry_at(s(10), busy), None);
     }
 
