@@ -34,6 +34,27 @@ broke the `restricted` standard. Reading the pods as made also showed that a rou
 and bare roots, and all twelve were replaced in turn: 1,200 of 1,200 requests were answered. A new worker
 took 3 s to become ready while it still heard of a router whose address had vanished.
 
+## A search with no ceiling
+
+A trace that only repeats its warm-up has no never-seen tokens, so its ceiling is endless, and the search
+began at 80% of that. A workload whose step was too short to hold a request did the same, and made requests
+until memory ran out. Climbing from the default rate instead would also have worked, but ten short steps
+reach only ten times their start, so the user is asked for `--ramp-from`.
+
+## Two limits on one response
+
+The router allowed an engine's unstreamed response 64 MiB, and then gave a 400. But a bridge stopped reading at
+16 MiB and failed the job, which sent it to the next engine. Each had its own page in the docs, and only
+checking both against the code showed it. The bridge now gives the 400. Raising its limit would have meant
+cutting a response into frames, for a client that can ask for a stream.
+
+## Credit that came back
+
+A test of an engine's restart failed once. A failed health check had ended the engine's credit, and the new
+process passed the next one while the old process's proof had time left. Waiting for the credit to end before
+restarting made a test that catches it. Voiding the proof whenever credit lapses would also have delayed credit
+after every long prefill, so only a failed health check does.
+
 ## Left alone
 
 `load` reads the tenants file and `cluster.json` with a few lines of its own. Sharing the server's readers
