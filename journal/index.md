@@ -94,12 +94,46 @@ At 240 workers two thirds of a lookup is finding the path, which is all cache mi
 during the search, took that part from about 1.07 to 0.86 µs at p50. Most of the rest of the p99 was the eight other workers, each of which took the
 system prompt's lock again. They now share one visit.
 
+That left the ratio at 1.6. Two more changes were measured side by side, six phases each (e45a894):
+
+| Median p99, µs | `no-sharing`, 600 workers | `fleet`, 240 workers |
+|---|---|---|
+| Before | 1.46 | 2.68 |
+| Return at the last branch before touching the ten other lines | 1.31 | 2.60 |
+| And no hash set of the workers found | 1.40 | 2.41 |
+
+The gain is about a tenth at best, and the ranges overlap. Ratios of 2.6 and 2.7 at 240 workers, and 2.3 and 2.7 with no sharing, came
+afterwards, but on another VM than the 1.6 and 1.9. Our p99 there is half as long and SMG's only a fifth shorter, so most of that step is the
+machine. The slower VM was not compared with the peers again. Overlapping the next run's misses with this run's search would save one miss in
+ten, for two locks held at once. It was not built.
+
 ## Stores at the memory limit
 
 The index kept what reached it first, and with half the memory it needed, stores' chunks left 60M to 177M of 480M fast blocks. A fixed part for stores would waste
 memory when the store is large and the fleet small. Dropping some shards of marks is no use either: a prompt's chunks are spread over all of them, and credit ends at the
 first that is missing. So stores may fill the index to seven eighths. When workers take it past fifteen sixteenths, stores that have over a quarter are forgotten, and come back
 into the eighth that they are sure of. The same test now keeps 282M fast blocks. Writing it found that a table of marks could double past the limit.
+
+## A second reading
+
+The changes above were read again for wrong credit: the end that is set aside against readers and rival writers, names made from prints, events
+that miss what a full index dropped, and the order of the seats' and claims' locks. No way to credit a block that is not held was found.
+
+One promise in `Lookup`'s comment was too strong. A lookup comes back to a run that has many holders. If nearly all of them leave, and the last then sets the
+end aside, all within that lookup, it credits up to 64 blocks too few. That costs one decision a little, so we changed the comment and not the code.
+
+## Against 18e1c7e
+
+A quiet VM, `fleet` at full size, three runs of each in turn.
+
+| | 18e1c7e | 24bbe79 |
+|---|---|---|
+| Memory, GB | 1.57 | 1.00 |
+| Lookup p50, µs | 3.0 to 3.2 | 2.0 to 2.6 |
+| Lookup p99, µs | 6.3 to 6.6 | 4.5 to 5.8 |
+| CPU, ns an update | 5.0 to 5.6 | **5.9 to 7.1** |
+
+Updates became about a fifth dearer, which is 0.01 of a core at 12M a second. We did not find out which change did it.
 
 ## Left open
 
