@@ -1,8 +1,6 @@
 //! When the threads that work on reports run, and when they stand aside.
 
 use std::cell::Cell;
-use std::future::poll_fn;
-use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -69,20 +67,4 @@ pub fn give_way() {
         };
         NEXT_OFFER.set(Some(ended + turn.clamp(SHORTEST_TURN, LONGEST_TURN)));
     }
-}
-
-/// Gives way once the link's own task has written what was just sent. Otherwise a group of probes
-/// is written in one stretch, with no offer between them.
-pub async fn give_way_after_write() {
-    // Tokio's `yield_now` would resume only after all the writes. This queues directly behind one.
-    let mut has_queued = false;
-    poll_fn(|context| {
-        if std::mem::replace(&mut has_queued, true) {
-            return Poll::Ready(());
-        }
-        context.waker().wake_by_ref();
-        Poll::Pending
-    })
-    .await;
-    give_way();
 }

@@ -232,7 +232,6 @@ impl Session<'_> {
                     }
                     unanswered += 1;
                     let _ = sender.send(&FromRouter::Probe(clock::now()));
-                    pace::give_way_after_write().await;
                     continue;
                 }
                 message = receiver.recv() => message,
