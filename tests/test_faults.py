@@ -12,6 +12,7 @@ sys.path.append(str(ROOT / "bench/faults"))
 
 import check_answers
 import check_credit
+import check_service
 import check_tenants
 from record import Record, Recorder, Verdict
 
@@ -99,6 +100,18 @@ def test_a_hit_on_a_new_prompt_is_excused_only_as_its_own_first_try(
     assert len(found) == is_breach, found
 
 
+def samples(nature, held, credited):
+    """Four a second of one worker and one router, which name the blocks in these spans of time."""
+    sides = [("holding", "worker-0", held), ("credit", "router-0", credited)]
+    return [
+        {"kind": kind, "node": node, "role": "worker", "marker": "m", "nature": nature}
+        | {"asked": at, "answered": at + 0.01, "coming": []}
+        | {"ranges": [["worker-0", 0, 10] for start, end in spans if start <= at < end]}
+        for at in (quarter / 4 for quarter in range(200))
+        for kind, node, spans in sides
+    ]
+
+
 @pytest.mark.parametrize(
     ("nature", "is_reset", "credited", "is_breach"),
     [
@@ -113,18 +126,47 @@ def test_a_reset_excuses_only_credit_for_blocks_that_could_have_come_back(
     tmp_path, nature, is_reset, credited, is_breach
 ):
     """The worker loses a marker at 30 s, and no later sample shows it. The reset is at 38.1 s."""
-
-    def sample(kind, node, at, is_named):
-        row = {"kind": kind, "node": node, "role": "worker", "marker": "m", "nature": nature}
-        ranges = [["worker-0", 0, 10]] * is_named
-        return row | {"asked": at, "answered": at + 0.01, "ranges": ranges, "coming": []}
-
-    rows = [fault("evict", "", 38.1, 38.11)] * is_reset
-    for at in (quarter / 4 for quarter in range(200)):
-        rows.append(sample("holding", "worker-0", at, at < 30))
-        rows.append(sample("credit", "router-0", at, any(a <= at < b for a, b in credited)))
+    rows = [fault("evict", "", 38.1, 38.11)] * is_reset + samples(nature, [(0, 30)], credited)
     found = breaches(check_credit.check, tmp_path, rows)
     assert any("after its eviction" in breach for breach in found) == is_breach, found
+
+
+@pytest.mark.parametrize(
+    ("held", "credited", "is_breach"),
+    [
+        pytest.param([(0, 30), (45, 50)], [(0, 31), (38.2, 40)], False, id="came back unseen"),
+        pytest.param([(0, 30), (45, 50)], [(0, 31), (38.2, 44)], True, id="outlived the lease"),
+        pytest.param([(0, 30), (45, 50)], [(0, 31), (37, 40)], True, id="restored too early"),
+        pytest.param([(0, 30)], [(0, 31), (38.2, 40)], True, id="never came back"),
+    ],
+)
+def test_a_silence_excuses_only_credit_for_blocks_that_did_come_back(
+    tmp_path, held, credited, is_breach
+):
+    rows = samples("hot", held, credited)
+    for row in rows:
+        if row["kind"] == "holding" and 38.1 < row["asked"] < 45:
+            row["ranges"] = None
+    found = breaches(check_credit.check, tmp_path, rows)
+    assert any("after its" in breach for breach in found) == is_breach, found
+
+
+@pytest.mark.parametrize(
+    ("refused_from", "overload_at", "is_breach"), [(23, 23, False), (22, 23, True), (23, 27, True)]
+)
+def test_a_later_overload_excuses_only_the_refusals_that_it_met(
+    tmp_path, refused_from, overload_at, is_breach
+):
+    requests = [
+        {"at": at, "attempts": [{"ended": at, "end": "whole" if at < refused_from else "refused"}]}
+        for at in (22 + tenth / 10 for tenth in range(40))
+    ]
+
+    def check(record, verdict):
+        check_service.check_waking(record, 22, requests, verdict)
+
+    found = breaches(check, tmp_path, [fault("overload", "", overload_at, 40) | {"room": False}])
+    assert len(found) == is_breach, found
 
 
 @pytest.mark.parametrize(

@@ -56,6 +56,9 @@ class Holding:
                 # It may have got blocks between its last answer and its silence, unless they were
                 # credited before that answer.
                 credited &= self.credited_before(self.rows[index]["answered"])
+                # Or it had lost them, this router knew, and it proved to have them again.
+                last = self.last_credit(credit["node"], self.rows[index]["answered"])
+                credited &= last | ~self.next_answer(index)
             if earliest and self.was_emptied(self.rows[index], earliest):
                 # It may have got blocks and lost them again between the two samples, unless this
                 # router's credit for them is older.
@@ -77,6 +80,10 @@ class Holding:
     def last_credit(self, router: str, at: float) -> int:
         earlier = [(when, bits) for when, bits in self.by_router[router] if when <= at]
         return max(earlier)[1] if earlier else -1
+
+    def next_answer(self, index: int) -> int:
+        later = range(index + 1, len(self.rows))
+        return next((self.blocks[i] for i in later if self.rows[i]["ranges"] is not None), 0)
 
     def was_emptied(self, before: Row, after: Row) -> bool:
         """Only a hot marker is sent again, so no other can have come back between two samples."""
@@ -162,15 +169,19 @@ def check(record: Record, verdict: Verdict) -> None:
 
 def retire_salts(record: Record, markers: dict[str, dict[str, Holding]]) -> None:
     """A bridge that starts after its engine's replay buffer has wrapped gives out a new era's."""
-    last_used: dict[tuple[str, str], float] = {}
+    eras: dict[str, list[tuple[float, str]]] = defaultdict(list)
     for attempt in (a for r in record.requests for a in r["attempts"] if "engine_salt" in a):
-        era = (attempt["worker"], attempt["engine_salt"].rpartition(":")[0])
-        last_used[era] = max(last_used.get(era, 0), attempt["head"])
+        eras[attempt["worker"]].append((attempt["sent"], attempt["engine_salt"].rpartition(":")[0]))
+    # The first era comes back with each new engine, so only the next answer tells of a change.
+    starts: dict[str, list[tuple[float, str]]] = defaultdict(list)
+    for fault in (fault for fault in record.faults if fault.effect == "starting"):
+        for node in set(fault.nodes):
+            if later := [use for use in eras[node] if use[0] > fault.start]:
+                starts[node].append((fault.start, min(later)[1]))
     for node, holding in (item for holdings in markers.values() for item in holdings.items()):
         if salt := holding.rows[0].get("engine_salt"):
-            used = last_used[node, salt.rpartition(":")[0]]
-            starts = (f.start for f in record.faults if f.effect == "starting" and node in f.nodes)
-            holding.salt_retired = next((start for start in starts if start > used), math.inf)
+            changes = (at for at, era in starts[node] if era != salt.rpartition(":")[0])
+            holding.salt_retired = next((at for at in changes if at > holding.asked[0]), math.inf)
 
 
 def staleness(

@@ -1,5 +1,6 @@
 """Whether the fleet kept serving. One that refused everything would keep every promise."""
 
+import math
 from collections import Counter
 from statistics import median
 
@@ -26,7 +27,7 @@ def check(record: Record, verdict: Verdict) -> None:
             check_overload(record, fault, requests, verdict)
             check_back(record, "overload", fault.end + RECOVERY_SECONDS, requests, verdict)
         elif fault.name == "burst":
-            check_back(record, "waking", fault.end + RECOVERY_SECONDS, requests, verdict)
+            check_waking(record, fault.end + RECOVERY_SECONDS, requests, verdict)
         elif fault.name == "cold start":
             check_back(record, "cold_start", fault.end - WINDOW_SECONDS, requests, verdict)
         elif fault.name == "kill all stores":
@@ -127,6 +128,17 @@ def check_unready(record: Record, unready: Row, verdict: Verdict) -> None:
     if early:
         what = f"{unready['node']} answered {early} requests before it was ready"
         verdict.breach("service", f"{what} {record.when(unready['start'])}")
+
+
+def check_waking(record: Record, at: float, requests: list[Row], verdict: Verdict) -> None:
+    """A fault of the whole fleet may come next, and then answers for the requests that it meets."""
+    window = between(requests, at, at + WINDOW_SECONDS)
+    starts = (f.start for f in record.faults if not f.room and f.name != "burst")
+    until = next((start for start in starts if start > at - RECOVERY_SECONDS), math.inf)
+    judged = [request for request in window if request["attempts"][-1]["ended"] < until]
+    verdict.count("requests_after_waking_passed_over", len(window) - len(judged))
+    if judged or not window:
+        check_back(record, "waking", at, judged, verdict)
 
 
 def check_back(record: Record, name: str, at: float, requests: list[Row], verdict: Verdict) -> None:
