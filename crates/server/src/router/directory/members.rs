@@ -34,7 +34,7 @@ pub struct Members {
     /// Slots that the index has forgotten. The lowest goes first, to keep its tables dense.
     free: BTreeSet<Slot>,
     slots_made: u32,
-    /// Nodes that the router has yet to catch up with, and whether each answers.
+    /// Nodes that the router has yet to catch up with, and whether each is advancing.
     newcomers: BTreeMap<Slot, bool>,
     last_join: Time,
     /// The stores that answer.
@@ -93,9 +93,13 @@ impl Members {
         self.free.insert(slot);
     }
 
-    /// A node that does not answer is not waited for, nor listed if it is a store.
+    /// A newcomer whose stream gets nowhere is not waited for.
+    pub fn set_advancing(&mut self, slot: Slot, advancing: bool) {
+        self.newcomers.entry(slot).and_modify(|it| *it = advancing);
+    }
+
+    /// A store that does not answer is not listed.
     pub fn set_answering(&mut self, slot: Slot, answering: bool) {
-        self.newcomers.entry(slot).and_modify(|answers| *answers = answering);
         if let Some(Node { member, role: Role::Store, .. }) = self.nodes.get(&slot) {
             if answering {
                 self.stores.insert(member.clone());
@@ -124,9 +128,9 @@ impl Members {
         }
     }
 
-    /// Whether no node that answers is still being caught up with, and none seems on its way.
+    /// Whether no node is still being caught up with, and none seems on its way.
     pub fn is_settled(&self, now: Time) -> bool {
-        now - self.last_join >= JOINING_LULL && !self.newcomers.values().any(|&answers| answers)
+        now - self.last_join >= JOINING_LULL && !self.newcomers.values().any(|&advancing| advancing)
     }
 
     /// Tells every node, if the cluster is not as they were last told.
