@@ -40,6 +40,11 @@ def test_the_promises_hold_when_links_are_encrypted_and_wall_clocks_disagree():
     assert figures["stale_after_silence_s"] > 0 and figures["tokens_peer"] > 0
 
 
+def test_a_worker_whose_events_are_delayed_does_not_hold_a_restarted_router_up():
+    faults = "restart-router-beside-delay-events"
+    assert harness("--quick", "--only", faults)["credit_due_on_return"] > 0
+
+
 def test_the_promises_for_engines_hold_through_bridges():
     faults = "kill-engine,lose-events-engine,pause-worker"
     figures = harness("--quick", "--bridged", "--only", faults)

@@ -217,6 +217,21 @@ class Faults:
                 touched = await self.fleet.set_tap(node, "pass")
             self.audit("harness", f"the tap can {mode}", touched > 0)
 
+    async def restart_router_beside(self, mode: str) -> None:
+        """One worker links to the new router, which cannot catch up with it for 14 s."""
+        async with self.victim("worker", tapped=True) as worker, self.victim("router") as router:
+            with self.during(Fault(mode, [worker.name], "hindered")):
+                await self.fleet.set_tap(worker, mode)
+
+                async def heal() -> int:
+                    await self.hold(14)
+                    return await self.fleet.set_tap(worker, "pass")
+
+                healing = asyncio.create_task(heal())
+                async with self.killed([router], "restart"):
+                    pass
+                self.audit("harness", f"the tap can {mode}", await healing > 0)
+
     # Workers' caches
 
     async def hook(self, path: str) -> None:

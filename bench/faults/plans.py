@@ -74,6 +74,8 @@ def by_name(faults: Faults) -> dict[str, Step]:
     steps = {name: step for group in catalogue(faults).values() for name, step in group.items()}
     roles = [role for role in ROLES if faults.fleet.design.counts[role]]
     steps |= {f"throttle-{role}": partial(faults.throttle, role) for role in roles}
+    for mode in [] if faults.fleet.design.has_tls_links else ["delay-events", "lose-events"]:
+        steps[f"restart-router-beside-{mode}"] = partial(faults.restart_router_beside, mode)
     if not faults.fleet.design.is_bridged:
         steps["long-prompts"] = faults.interrupt_long_prompts
     return steps | {"calm": faults.calm, "long-pause-router": partial(faults.pause, "router", 13)}
