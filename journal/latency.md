@@ -53,6 +53,10 @@ every core when there is nothing else to do. Text with no cuts still goes to ano
 | In steps | 1.3, 1.6 |
 | In steps, and tied | 0.7, 0.8 |
 
+On a machine of half the speed that ran nothing else, 20 cold prompts a second still take p99 from 1.5 ms to 2.5
+(7.4 at 18e1c7e). We found that too late to work on. Steps are sized in bytes, so they last twice as long there.
+A limit in time is the first thing to try, but we have not profiled it.
+
 ## Fewer threads than cores
 
 Under a container's quota a router has four threads and sees every core of the host, so it never tied them.

@@ -104,3 +104,14 @@ fault another's wrong keys, and needs the tokeniser's identity on the wire.
 Dynamo's cache first seemed useless (14 ms). It remembers a chat only up to its last turn, so it has to be
 primed with each repository and no question, with `DYN_TOKENIZER_CACHE_EXTEND` on; then it costs about 3. And vllm-router dropped all of our
 events, with a warning, for want of one field, and routed on an empty index. Its hit counter showed it.
+
+## How much of the gain was the machine
+
+The figures published with 0.1.0 came from an overloaded machine: 0.35 ms for a seen chat, and 0.55 for 50,000
+repositories. With cores of its own, today's router reads 0.15 and 0.31, which looks like a gain of two times.
+It is not. Timed in turn on one slower machine, the seen chat went from 0.32 to 0.29, with ranges that overlap,
+and the 50,000 repositories did not move (0.57, 0.58). The clear gains there are the latency tail, new ids and
+chats of many messages.
+
+In a profile of the 50,000 repositories, tokenising was a quarter of user time, BLAKE3 9%, the blocks' SHA-256
+7% and the memo's look-ups 6%. Both CPU targets are therefore met or missed by the choice of machine.
