@@ -83,3 +83,34 @@ between 1.2 and 1.95, against a target of one (80fc550). Large machine, three ru
 | **1,500** | **40** | **375** | 0.72 to 0.91 | 217 to 261 |
 
 The first row has the new pool. So on this machine, mending the lock alone would have gained almost nothing.
+
+## Where it ended
+
+The deciding process had huge pages and free threads, where a router now has neither ([latency.md](latency.md)). It is now set up as a
+router is (fffc066). Large machine, three runs of each commit in turn, with the same division of cores.
+
+| p99 | No events | 12M updates/s | And resynchronising |
+|---|---|---|---|
+| 18e1c7e, free threads | 1,397, 1,416, 1,308 | 5,594, 4,957, 4,602 | 4,038, 4,400, 4,931 |
+| 24bbe79, tied | 83, 239, 136 | 160, 654, 357 | 220, 577, 352 |
+| Its ratio to the first column | | 1.9, 2.7, 2.6 | 2.7, 2.4, 2.6 |
+
+So the tail is about 14 times shorter, and **the target is still missed**, as the idle figure fell by a factor of ten. The decision itself has a p99
+of 21 to 46 idle and 38 to 56 under events. The rest is the wait for a thread.
+
+An earlier set of three runs, tied and free in turn, was mostly lost to a busy host, whose virtual CPUs waited 11 to 104 s in a run. Idle p99s of 2,500 to 7,700
+say nothing about events. The one calm run gave 136, 270 and 357 tied, and 276, 520 and 533 free: tying halves the tail, and does not mend the ratio.
+
+The small machine's last runs depended on its other work. One with free threads met the target: 77, 98 and 83. Two more, minutes later, gave 151, 1,136 and 2,715, and 203, 1,588 and 5,041.
+Tied threads then had a p99 of 1,800 and 5,800 even when idle, which points to another process on those cores. A real router would have freed them.
+
+Two ways forward were tried, and neither is shipped.
+
+- **A core for the report threads alone.** On the small machine, one run gave 79 idle and 82 and 83 under events, which meets the target. With shared cores, the free
+  threads gave 88, and 113 and 134. But it takes a core from requests, and a restart would have one core for five indexing threads.
+- **Offers between the writes of probes** (07cb830). Timing the reader between its offers showed 50 ms a second in stretches of over 60 µs, and two thirds of that was
+  a group of probes, written by the links' own tasks after the last offer. Queueing each session behind its write left 10 to 27 ms. On three cores of the small machine, the median p99 of eight phases
+  went from 394 to 254, but the ranges were 155 to 777 and 171 to 714. CPU rose by about 4%. It was ready too late for the fault checks, and was reverted.
+
+**The yields and shorter naps were not as free as the table above says.** That counted only the report threads of the deciding process. A whole router, at the
+end, takes 1.05 to 1.12 cores: see [stream-cost.md](stream-cost.md).

@@ -80,3 +80,33 @@ ceiling (for the crowd, at its peak). Cells are two seeds. Nothing was refused.
 So it is not free: at 10,000 workers a crowd near the ceiling waits half as long again at p99, and steady traffic computes
 0.7% more. At half the ceiling, steady traffic's p99 moved by 0.01 s. More reading threads would avoid that, for about four cores in
 every router. We did not build them. An echo may now wait 250 ms, which leaves one late echo room in its lease.
+
+## Back over one core
+
+A quiet VM with all 32 cores, three runs of each commit in turn.
+
+| | 18e1c7e | 24bbe79 |
+|---|---|---|
+| Cores, heartbeats only | 0.08, 0.09, 0.10 | 0.17, 0.16, 0.19 |
+| Cores at 12M updates/s | 0.73, 0.94, 0.77 | **1.09, 1.12, 1.05** |
+| Cores at 24M | 0.86, 0.91, 0.80 | 1.19, 1.16, 1.24 |
+| Event delay at 12M, p99, ms | 61, 61, 61 | 61, 59, 60 |
+| Resident memory, GB | 2.3 | 1.6 |
+| Restart, s | 8.1, 4.6, 4.8 | 5.4, 5.2, 5.5 |
+
+This is a regression, and the target was met before it. Two runs on a busy host had already shown 1.16 and 1.23, with restarts of 6.4 and 8.6 s, and once a p99 of 186 ms
+at 24M. We put that down to the host, because on four cores of another VM the two commits took 0.48 to 0.51 and 0.51 to 0.61. That was wrong, and
+the quiet comparison came after the code was frozen for its last fault checks.
+
+Three things changed: naps were halved, probes go in 375 groups instead of 30, with yields between reports ([decisions.md](decisions.md)), and routers lost their huge pages. Heartbeats alone
+account for 0.08 of the 0.32 cores, which points to wake-ups. The rest was not divided among the three.
+
+On four cores the profile is flat: a quarter is `recvfrom` with its acknowledgements, a quarter the workers' index, a tenth the loads. Two savings were tried there, three runs each.
+
+| | Cores before | After |
+|---|---|---|
+| The indexing and load threads nap three times as long | 0.57 to 0.60 | 0.60 to 0.61 |
+| Reports every 70 ms | 0.66 to 0.73 | 0.58 to 0.60 |
+
+The first cut those threads' wake-ups from 700 a second to 240, and gained nothing. But four cores hid the regression too, so it deserves a run on 32. The second saves 14%, which
+would bring 1.09 to about 0.94. We left it, since staler loads cost the fleet more than a tenth of a router's core is worth.
