@@ -61,3 +61,12 @@ gave up 2,394 of 2,400 streams within a second, their snapshots caused the next 
 not caught up after two minutes (before 7f956bc). Now streams are given up at a pace that would take 4 s for all,
 repairs begin only while the queue is under 25 ms long, and a node whose snapshots recur waits twice as long
 each time.
+
+## A newcomer that never gets there
+
+A restarted router waited for every node that answered. The independent check restarted one while a worker's events were delayed: the worker
+still sent loads, so it held readiness back, and the router began to answer under its 10 s rule while `/ready` said 503.
+
+My first fix (90e7356) waited for a node only while it sent snapshot parts or timely echoes. The check then lost the events instead of delaying
+them, and echoes still came. Echoes cannot be ignored, since most of a large fleet sends nothing else while it waits for its turn. So the rule
+is now about the whole start: the router stops waiting when no newcomer at all has got anywhere for 3 s.

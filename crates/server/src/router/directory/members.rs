@@ -17,6 +17,9 @@ const ROUTER_LISTING: Duration = Duration::from_secs(25);
 const MAX_ROUTERS: usize = 1024;
 /// While nodes join more often than this, more are taken to be on their way.
 const JOINING_LULL: Duration = Duration::from_millis(250);
+/// Newcomers whose events are lost or late may answer and yet never be credited. They are not waited
+/// for once none has got anywhere for so many looks, about 3 s. A count is not misled by a pause.
+const FRUITLESS_LOOKS: u32 = 60;
 
 pub struct Node {
     pub member: Member,
@@ -34,9 +37,11 @@ pub struct Members {
     /// Slots that the index has forgotten. The lowest goes first, to keep its tables dense.
     free: BTreeSet<Slot>,
     slots_made: u32,
-    /// Nodes that the router has yet to catch up with, and whether each is advancing.
+    /// Nodes that the router has yet to catch up with, and whether each answers.
     newcomers: BTreeMap<Slot, bool>,
     last_join: Time,
+    /// The looks since a node joined, sent part of a snapshot or gained credit.
+    fruitless_looks: u32,
     /// The stores that answer.
     stores: BTreeSet<Member>,
     /// When each router was last vouched for.
@@ -74,7 +79,7 @@ impl Members {
         self.slots.insert(node.member.name.clone(), slot);
         self.nodes.insert(slot, node);
         self.newcomers.insert(slot, true);
-        self.last_join = now;
+        (self.last_join, self.fruitless_looks) = (now, 0);
         self.set_answering(slot, true);
         Some(slot)
     }
@@ -93,13 +98,9 @@ impl Members {
         self.free.insert(slot);
     }
 
-    /// A newcomer whose stream gets nowhere is not waited for.
-    pub fn set_advancing(&mut self, slot: Slot, advancing: bool) {
-        self.newcomers.entry(slot).and_modify(|it| *it = advancing);
-    }
-
-    /// A store that does not answer is not listed.
+    /// A node that does not answer is not waited for, nor listed if it is a store.
     pub fn set_answering(&mut self, slot: Slot, answering: bool) {
+        self.newcomers.entry(slot).and_modify(|answers| *answers = answering);
         if let Some(Node { member, role: Role::Store, .. }) = self.nodes.get(&slot) {
             if answering {
                 self.stores.insert(member.clone());
@@ -121,16 +122,26 @@ impl Members {
         self.routers.keys().cloned().collect()
     }
 
-    /// Tells the newcomers that are now credited.
-    pub fn welcome_credited(&mut self, leases: &Leases, now: Time) {
-        for (slot, _) in self.newcomers.extract_if(.., |&slot, _| leases.is_credited(slot, now)) {
-            let _ = self.nodes[&slot].sender.send(&FromRouter::CaughtUp);
+    pub fn note_snapshot(&mut self, slot: Slot) {
+        if self.newcomers.contains_key(&slot) {
+            self.fruitless_looks = 0;
         }
     }
 
-    /// Whether no node is still being caught up with, and none seems on its way.
+    /// Looks for the newcomers that are now credited, and tells them.
+    pub fn welcome_credited(&mut self, leases: &Leases, now: Time) {
+        self.fruitless_looks = self.fruitless_looks.saturating_add(1);
+        for (slot, _) in self.newcomers.extract_if(.., |&slot, _| leases.is_credited(slot, now)) {
+            let _ = self.nodes[&slot].sender.send(&FromRouter::CaughtUp);
+            self.fruitless_looks = 0;
+        }
+    }
+
+    /// Whether no node that answers is still being caught up with, and none seems on its way.
     pub fn is_settled(&self, now: Time) -> bool {
-        now - self.last_join >= JOINING_LULL && !self.newcomers.values().any(|&advancing| advancing)
+        let is_stuck = self.fruitless_looks >= FRUITLESS_LOOKS;
+        now - self.last_join >= JOINING_LULL
+            && (is_stuck || !self.newcomers.values().any(|&answers| answers))
     }
 
     /// Tells every node, if the cluster is not as they were last told.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use quillpath_core::index::Slot;
-use quillpath_core::stream::{LEASE, MAX_SLOTS, PROBE_INTERVAL};
+use quillpath_core::stream::{MAX_SLOTS, PROBE_INTERVAL};
 use quillpath_core::wire::{FromRouter, Report, ReportBody, Role, Ticket, ToRouter};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, oneshot};
@@ -200,16 +200,6 @@ async fn admit(directory: &Directory, node: Node) -> Result<Slot, String> {
     }
 }
 
-/// A node that sends only loads, or whose echoes come too late, can never be credited.
-fn advances(message: &Option<ToRouter>) -> bool {
-    let Some(ToRouter::Report(report)) = message else { return false };
-    match report.body {
-        ReportBody::Echo(sent) => clock::now() - sent < LEASE,
-        ReportBody::Snapshot { .. } => true,
-        ReportBody::Batch(_) => false,
-    }
-}
-
 struct Session<'a> {
     directory: &'a Directory,
     lane: &'a Lane,
@@ -230,8 +220,7 @@ impl Session<'_> {
         let phase = epoch + PROBE_INTERVAL * (slot.0 % PROBE_PHASES) / PROBE_PHASES;
         let mut probes = interval_at(phase, PROBE_INTERVAL);
         probes.set_missed_tick_behavior(MissedTickBehavior::Skip);
-        // The probes since any message, and since one that could lead to credit.
-        let (mut unanswered, mut fruitless) = (0, 0_u32);
+        let mut unanswered = 0;
         loop {
             let message = tokio::select! {
                 biased;
@@ -241,10 +230,7 @@ impl Session<'_> {
                         UNLISTING_PROBES => members.lock().set_answering(slot, false),
                         _ => {}
                     }
-                    if fruitless == UNLISTING_PROBES {
-                        members.lock().set_advancing(slot, false);
-                    }
-                    (unanswered, fruitless) = (unanswered + 1, fruitless.saturating_add(1));
+                    unanswered += 1;
                     let _ = sender.send(&FromRouter::Probe(clock::now()));
                     continue;
                 }
@@ -252,9 +238,6 @@ impl Session<'_> {
             };
             if std::mem::take(&mut unanswered) > UNLISTING_PROBES {
                 members.lock().set_answering(slot, true);
-            }
-            if advances(&message) && std::mem::take(&mut fruitless) > UNLISTING_PROBES {
-                members.lock().set_advancing(slot, true);
             }
             match (message, self.courier) {
                 (Some(ToRouter::Load(load)), Some(courier)) => courier.load(slot, load),
@@ -278,6 +261,7 @@ impl Session<'_> {
                 self.lane.push(self.slot, Input::Report(report, None));
             }
             ReportBody::Snapshot { .. } => {
+                self.directory.members.lock().note_snapshot(self.slot);
                 let place = self.parts.clone().acquire_owned().await.ok();
                 self.lane.push(self.slot, Input::Report(report, place));
             }
