@@ -40,8 +40,8 @@ def test_the_promises_hold_when_links_are_encrypted_and_wall_clocks_disagree():
     assert figures["stale_after_silence_s"] > 0 and figures["tokens_peer"] > 0
 
 
-def test_a_worker_whose_events_are_delayed_does_not_hold_a_restarted_router_up():
-    faults = "restart-router-beside-delay-events"
+def test_a_worker_whose_events_do_not_arrive_does_not_hold_a_restarted_router_up():
+    faults = "restart-router-beside-delay-events,restart-router-beside-lose-events"
     assert harness("--quick", "--only", faults)["credit_due_on_return"] > 0
 
 
@@ -127,13 +127,16 @@ def samples(nature, held, credited):
         pytest.param("planted", True, [(0, 31), (38.2, 40)], True, id="never sent again"),
     ],
 )
+@pytest.mark.parametrize(
+    "reset", [fault("evict", "", 38.1, 38.11), fault("kill", "dead", 38.1, 38.2)]
+)
 def test_a_reset_excuses_only_credit_for_blocks_that_could_have_come_back(
-    tmp_path, nature, is_reset, credited, is_breach
+    tmp_path, reset, nature, is_reset, credited, is_breach
 ):
     """The worker loses a marker at 30 s, and no later sample shows it. The reset is at 38.1 s."""
-    rows = [fault("evict", "", 38.1, 38.11)] * is_reset + samples(nature, [(0, 30)], credited)
+    rows = [reset] * is_reset + samples(nature, [(0, 30)], credited)
     found = breaches(check_credit.check, tmp_path, rows)
-    assert any("after its eviction" in breach for breach in found) == is_breach, found
+    assert any("eviction" in breach for breach in found) == is_breach, found
 
 
 @pytest.mark.parametrize(

@@ -9,6 +9,7 @@ import math
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
+from dataclasses import replace
 from functools import reduce
 from itertools import chain, pairwise
 from operator import or_
@@ -122,6 +123,10 @@ def check(record: Record, verdict: Verdict) -> None:
     evictions: dict[str, list[Fault]] = defaultdict(list)
     for fault in (fault for fault in record.faults if fault.name == "evict"):
         evictions[fault.nodes[0]].append(fault)
+    # A kill empties a worker as a reset does.
+    for fault in (fault for fault in record.faults if fault.effect == "dead"):
+        for node in (node for node in fault.nodes if "worker" in node):
+            evictions[node].append(replace(fault, end=fault.start))
     markers = {
         marker: {node: Holding(rows, answers[node], evictions[node]) for node, rows in by.items()}
         for marker, by in grouped.items()
