@@ -27,3 +27,8 @@ coincided with 446 refusals, left no trace this time.
 
 A router restarted into 5,000 requests a second now answers 503 until it has the index, about 7 s, and then refuses nothing. Its waits stay
 above the limits for another 7 s, while it works off what it was holding with an empty memo.
+
+## Again, at 90e7356
+
+Three runs of three minutes on one fleet refused nothing, with extra wait at p99 within 7 ms across routers and runs. The machines were new
+ones, so this does not show that the cause of the earlier refusals is gone. Routers now count refusals by cause, so the next episode will say.
