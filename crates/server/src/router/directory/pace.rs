@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use quillpath_core::stream::report_interval;
 
 /// A longer nap saves little more CPU. One of 500 µs costs a quarter of a core more.
-const LONGEST_NAP: Duration = Duration::from_micros(3000);
+const LONGEST_NAP: Duration = Duration::from_micros(1500);
 /// The least work between two offers of the processor.
 const SHORTEST_TURN: Duration = Duration::from_micros(40);
 /// A thread that has not run out of work for this long is behind.

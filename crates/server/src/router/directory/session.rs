@@ -27,7 +27,7 @@ const UNLISTING_PROBES: u32 = 3;
 const CLOSING_PROBES: u32 = (STALL_LIMIT.as_millis() / PROBE_INTERVAL.as_millis()) as u32;
 /// Nodes are probed in this many groups. One waking serves a group, and a request may have to wait
 /// behind all of its writes.
-const PROBE_PHASES: u32 = 125;
+const PROBE_PHASES: u32 = 375;
 /// Parts of one snapshot that may wait to be applied. A store's parts take far longer.
 const QUEUED_WORKER_PARTS: usize = 48;
 const QUEUED_STORE_PARTS: usize = 16;
