@@ -110,3 +110,12 @@ On four cores the profile is flat: a quarter is `recvfrom` with its acknowledgem
 
 The first cut those threads' wake-ups from 700 a second to 240, and gained nothing. But four cores hid the regression too, so it deserves a run on 32. The second saves 14%, which
 would bring 1.09 to about 0.94. We left it, since staler loads cost the fleet more than a tenth of a router's core is worth.
+
+**Naps were not the cause.** Doubling them and probing in a third of the groups (36d9e6a), on 32 quiet cores and in turn with dd2ae72:
+
+| | dd2ae72 | Longer naps |
+|---|---|---|
+| Cores at 12M updates/s | 1.01, 1.04, 1.22 | 1.05, 1.02, 0.97 |
+| Decisions' p99 under events, µs | 286, 215, 438 | 327, 315, 729 |
+
+The CPU is within the noise and the tail is worse, so it was reverted. That leaves the yields and the loss of huge pages.
