@@ -123,9 +123,9 @@ def check(record: Record, verdict: Verdict) -> None:
     evictions: dict[str, list[Fault]] = defaultdict(list)
     for fault in (fault for fault in record.faults if fault.name == "evict"):
         evictions[fault.nodes[0]].append(fault)
-    # A kill empties a worker as a reset does.
+    # A kill empties a worker as a reset does, and costs a store its latest writes.
     for fault in (fault for fault in record.faults if fault.effect == "dead"):
-        for node in (node for node in fault.nodes if "worker" in node):
+        for node in fault.nodes:
             evictions[node].append(replace(fault, end=fault.start))
     markers = {
         marker: {node: Holding(rows, answers[node], evictions[node]) for node, rows in by.items()}
