@@ -250,3 +250,11 @@ refusals with room (0.076% under TLS on dd2ae72, against 0.1%), and the 9.75 s a
 add 0.65 s to the deadline.
 Of those 123 refusals, 108 came from one router in the 7 s in which it also carried the clients of one that was cut off.
 Their cause was not looked into.
+
+## A starved stand-in engine
+
+The short run through bridges failed once in a whole test run on two cores: 2 requests of 956 were refused while there was room. I guessed that
+a failover starts its ageing afresh at the next bridge, and changed that. With 16 runs side by side, 14 failed with the change and 10 without it,
+nearly all on the cold start. `top` then showed the cause: the stock engine's workspace had no settings for test builds, so eight unoptimised engines
+took a core and a half and fell below their pace. Built like the product, 16 of 16 held with no refusal, and the longest wait fell from 9.3 s to 6.8.
+The test is unchanged, and the guess was dropped.
