@@ -71,7 +71,11 @@ def question(record: Record, request: Row, attempts: list[Row]) -> Question:
     tenant, salt = request["tenant"], request["salt"]
     if record.setup["bridged"]:
         tenant, salt = "default", attempts[0].get("engine_salt", "")
-    return Question(tenant, salt, request["segments"], request["max_tokens"])
+    tokens = request["max_tokens"]
+    if "stop" not in request and attempts[-1]["end"] != "whole":
+        # The rest of a long answer was never read.
+        tokens = min(tokens, sum(attempt["events"] for attempt in attempts) + 1)
+    return Question(tenant, salt, request["segments"], tokens)
 
 
 def recompute(setup: Row, asked: list[Question]) -> list[list[str]]:

@@ -110,6 +110,8 @@ async def read(response: web.Response, attempt: Row, leave: Row | None) -> str:
         note(json.loads(await response.read()), attempt)
         return "whole"
 
+    if leave and not leave.get("reads", True):
+        await asyncio.Event().wait()
     end, unread, attempt["latest"] = "short", b"", attempt["head"]
     async for chunk in response.chunks():
         now = time.time()
