@@ -288,6 +288,11 @@ impl<K: Kernel> Worker<K> {
         self.cache.blocks()
     }
 
+    /// The blocks that requests and peers are using, out of those that fit.
+    pub fn pinned(&self) -> (usize, usize) {
+        (self.cache.pinned(), self.cache.capacity())
+    }
+
     pub fn counts(&self) -> Counts {
         self.out.counts
     }

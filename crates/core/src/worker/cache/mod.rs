@@ -30,6 +30,8 @@ struct Run {
     extent: ExtentId,
     children: u32,
     pins: u32,
+    /// Its own pins, and its children that a pin keeps.
+    holds: u32,
     usage: Usage,
 }
 
@@ -85,6 +87,7 @@ pub struct Cache {
     capacity: usize,
     record_bytes: usize,
     blocks: usize,
+    pinned: usize,
     runs: Slab<Run>,
     by_first_key: HashMap<BlockKey, RunId>,
     evictable: BTreeSet<(u64, RunId)>,
@@ -99,6 +102,7 @@ impl Cache {
             capacity,
             record_bytes,
             blocks: 0,
+            pinned: 0,
             runs: Slab::new(),
             by_first_key: HashMap::default(),
             evictable: BTreeSet::new(),
@@ -109,6 +113,15 @@ impl Cache {
 
     pub fn blocks(&self) -> usize {
         self.blocks
+    }
+
+    pub fn capacity(&self) -> usize {
+        self.capacity
+    }
+
+    /// The blocks that lie before some pin, and so cannot be evicted.
+    pub fn pinned(&self) -> usize {
+        self.pinned
     }
 
     /// Stays true after eviction only while pins hold more than fits.
@@ -169,6 +182,7 @@ impl Cache {
             run.records.reserve_exact(records.len());
             run.records.extend_from_slice(records);
             pin.position += keys.len();
+            self.pinned += keys.len();
             return;
         }
         let id = self.runs.insert(Run {
@@ -179,6 +193,7 @@ impl Cache {
             extent,
             children: 0,
             pins: 0,
+            holds: 0,
             usage: Usage::default(),
         }) as RunId;
         self.by_first_key.insert(keys[0], id);
@@ -191,6 +206,14 @@ impl Cache {
     pub fn release(&mut self, pin: Pin) {
         if let Some(id) = pin.run {
             self.update(id, |run| run.pins -= 1);
+        }
+        let mut next = pin.run;
+        while let Some(run) = next.map(|id| &mut self.runs[id as usize]) {
+            run.holds -= 1;
+            if run.holds > 0 {
+                break;
+            }
+            (self.pinned, next) = (self.pinned - run.keys.len(), run.parent);
         }
     }
 
@@ -293,6 +316,7 @@ impl Cache {
             records: run.records[..count * self.record_bytes].to_vec(),
             children: 1,
             pins: 0,
+            holds: run.holds.min(1),
             usage: Usage::default(),
             ..*run
         };
@@ -308,6 +332,14 @@ impl Cache {
     fn repin(&mut self, pin: &mut Pin, to: Option<RunId>) {
         if let Some(id) = to {
             self.update(id, |run| run.pins += 1);
+        }
+        let mut next = to;
+        while let Some(run) = next.map(|id| &mut self.runs[id as usize]) {
+            run.holds += 1;
+            if run.holds > 1 {
+                break;
+            }
+            (self.pinned, next) = (self.pinned + run.keys.len(), run.parent);
         }
         let position = to.map_or(0, |id| self.run(id).end());
         self.release(std::mem::replace(pin, Pin { run: to, position }));
