@@ -21,31 +21,75 @@ pub const BLOCK_TOKENS: usize = 16;
 pub const CHUNK_BLOCKS: usize = 64;
 
 /// The unit of cache isolation, decided by the bearer key alone.
+///
+/// A name that is removed or purged goes on in a later generation, which is another tenant.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Tenant(Arc<str>);
+pub struct Tenant {
+    name: Arc<str>,
+    generation: Generation,
+}
 
 impl Tenant {
+    /// The first generation of `name`. [`Ledger::tenant`](crate::ledger::Ledger::tenant) gives the
+    /// current one.
     pub fn new(name: &str) -> Self {
-        Self(name.into())
+        Self::of(name.into(), Generation::FIRST)
     }
 
+    pub fn of(name: Arc<str>, generation: Generation) -> Self {
+        Self { name, generation }
+    }
+
+    /// The name, which is the same in every generation.
     pub fn as_str(&self) -> &str {
-        &self.0
+        &self.name
+    }
+
+    pub fn generation(&self) -> Generation {
+        self.generation
     }
 
     pub fn tag(&self) -> TenantTag {
-        TenantTag(xxhash_rust::xxh3::xxh3_64(self.0.as_bytes()))
+        TenantTag::of(&self.name)
+    }
+
+    pub fn owner(&self) -> Owner {
+        Owner { tag: self.tag(), generation: self.generation }
     }
 }
 
-/// A short hash of a tenant's name. It may decide an order of work, and never what is shared.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TenantTag(u64);
-
 impl fmt::Display for Tenant {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&self.0)
+        f.write_str(&self.name)
     }
+}
+
+/// Tells apart the tenants that have had one name. It changes their block keys, and not their answers.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Generation(pub u64);
+
+impl Generation {
+    pub const FIRST: Self = Self(0);
+}
+
+/// A short hash of a tenant's name. It may decide an order of work or what is dropped, and never
+/// what is shared. Stores keep it on disk, so it must not change between releases.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TenantTag(pub u64);
+
+impl TenantTag {
+    pub fn of(name: &str) -> Self {
+        Self(xxhash_rust::xxh3::xxh3_64(name.as_bytes()))
+    }
+}
+
+/// What a cache keeps with its blocks, to know whose they are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Owner {
+    pub tag: TenantTag,
+    pub generation: Generation,
 }
 
 /// A tenant's cache, or the part of it that a `cache_salt` splits off.
@@ -69,6 +113,10 @@ impl Namespace {
         for field in [&model.name, self.tenant.as_str(), &self.salt] {
             hash.update((field.len() as u64).to_le_bytes());
             hash.update(field);
+        }
+        // The first generation adds nothing, so that blocks stored before there were any stay valid.
+        if self.tenant.generation != Generation::FIRST {
+            hash.update(self.tenant.generation.0.to_le_bytes());
         }
         BlockKey::truncate(hash)
     }

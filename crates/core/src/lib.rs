@@ -5,6 +5,7 @@
 
 pub mod index;
 mod key;
+pub mod ledger;
 mod meter;
 pub mod mirror;
 pub mod model;
@@ -15,7 +16,10 @@ mod time;
 pub mod wire;
 pub mod worker;
 
-pub use key::{BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, Hint, Namespace, Span, Tenant, TenantTag};
+pub use key::{
+    BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, Generation, Hint, Namespace, Owner, Span, Tenant,
+    TenantTag,
+};
 pub use time::Time;
 
 /// The longest prompt that is served, in tokens.

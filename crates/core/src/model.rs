@@ -1,6 +1,7 @@
 //! The stand-in model: blocks are chained hashes of the tokens, paid for in CPU work.
 
 use std::array::from_fn;
+use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use sha2::block_api::compress256;
@@ -26,9 +27,28 @@ pub struct ModelSpec {
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct KeySeed(pub [u8; 32]);
 
-impl std::fmt::Debug for KeySeed {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+impl fmt::Debug for KeySeed {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("..")
+    }
+}
+
+/// What a model's name stands for. Workers with different ones give different answers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Definition {
+    work_per_token: u32,
+    block_bytes: u32,
+}
+
+impl fmt::Display for Definition {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { work_per_token, block_bytes } = self;
+        match *self {
+            it if it == ModelSpec::full("").definition() => f.write_str("--profile full"),
+            it if it == ModelSpec::light("").definition() => f.write_str("--profile light"),
+            it if it == ModelSpec::engine("").definition() => f.write_str("a real engine"),
+            _ => write!(f, "{work_per_token} rounds a token and {block_bytes} bytes a block"),
+        }
     }
 }
 
@@ -54,6 +74,10 @@ impl ModelSpec {
 
     pub fn is_engine(&self) -> bool {
         self.block_bytes == 0
+    }
+
+    pub fn definition(&self) -> Definition {
+        Definition { work_per_token: self.work_per_token, block_bytes: self.block_bytes }
     }
 
     /// Starts the chain of block contents.

@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use quillpath_core::ledger::Retired;
 use quillpath_core::wire::{
     Event, Incarnation, JobId, Load, Member, Order, Role, ToRouter, Update,
 };
@@ -38,6 +39,10 @@ pub trait Holder: Send + Sync + 'static {
 
     /// The link has closed, so the router's jobs are cancelled.
     fn router_lost(&self, _router: RouterId) {}
+
+    /// Drops the blocks of tenants that were removed or purged. Called before the first link, and
+    /// whenever there are more of them.
+    fn retire(&self, _retired: &Retired) {}
 }
 
 /// Names one connection to a router. It is never used again.

@@ -1,0 +1,274 @@
+//! What names stand for: each tenant's current generation, and each model's definition.
+//!
+//! These are the only facts in a cluster that cannot be recomputed. Every node keeps a copy and
+//! merges in what it hears. Merging only moves forward, and in any order gives the same result, so
+//! no consensus is needed, and a node that was down learns what it missed from any other.
+
+use std::cmp::Ordering;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::model::{Definition, ModelSpec};
+use crate::{Generation, Owner, Tenant, TenantTag};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ledger {
+    /// Only the names that have been removed or purged.
+    tenants: BTreeMap<Arc<str>, Retirement>,
+    models: BTreeMap<Arc<str>, Meaning>,
+}
+
+/// A few bits of a bearer key's hash: enough to recognise the key, and too few to find it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct KeyId(pub u32);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Retirement {
+    /// Earlier generations are over. It is even, which leaves the next for `removed_keys`.
+    generation: Generation,
+    /// The keys that the name had when it was removed.
+    removed_keys: BTreeSet<KeyId>,
+    purged: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Meaning {
+    revision: u64,
+    /// More than one if routers that could not hear each other chose differently.
+    definitions: BTreeSet<Definition>,
+}
+
+trait Entry: Clone + Default + PartialEq {
+    fn merge(&mut self, other: &Self);
+}
+
+impl Entry for Retirement {
+    fn merge(&mut self, other: &Self) {
+        self.generation = self.generation.max(other.generation);
+        self.removed_keys.extend(&other.removed_keys);
+        self.purged |= other.purged;
+    }
+}
+
+impl Entry for Meaning {
+    fn merge(&mut self, other: &Self) {
+        match other.revision.cmp(&self.revision) {
+            Ordering::Less => {}
+            Ordering::Equal => self.definitions.extend(&other.definitions),
+            Ordering::Greater => self.clone_from(other),
+        }
+    }
+}
+
+type Table<E> = BTreeMap<Arc<str>, E>;
+
+fn merge<E: Entry>(ours: &mut Table<E>, theirs: &Table<E>) {
+    theirs.iter().for_each(|(name, entry)| ours.entry(name.clone()).or_default().merge(entry));
+}
+
+fn news<E: Entry>(ours: &Table<E>, known: &Table<E>) -> Table<E> {
+    let adds_to = |old: &E, entry: &E| {
+        let mut merged = old.clone();
+        merged.merge(entry);
+        merged != *old
+    };
+    let is_news =
+        |name, entry| known.get(name).is_none_or(|old| old != entry && adds_to(old, entry));
+    let news = ours.iter().filter(|(name, entry)| is_news(*name, *entry));
+    news.map(|(name, entry)| (name.clone(), entry.clone())).collect()
+}
+
+/// A number above `last`. The time makes it win over changes that this copy has not yet heard of.
+fn after(last: u64, unix_time: Duration) -> u64 {
+    (last + 1).max(unix_time.as_millis() as u64)
+}
+
+impl Ledger {
+    pub fn is_empty(&self) -> bool {
+        self.tenants.is_empty() && self.models.is_empty()
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        merge(&mut self.tenants, &other.tenants);
+        merge(&mut self.models, &other.models);
+    }
+
+    /// The part of this ledger that would change `known`.
+    pub fn news_for(&self, known: &Self) -> Self {
+        Self {
+            tenants: news(&self.tenants, &known.tenants),
+            models: news(&self.models, &known.models),
+        }
+    }
+
+    /// The tenant that now has `name` and these `keys`.
+    ///
+    /// A key from before a removal may be the old holder's, at a router whose tenants file is out
+    /// of date. So it gets a generation of its own, which the name's next holder does not share.
+    pub fn tenant(&self, name: Arc<str>, keys: &[KeyId]) -> Tenant {
+        let generation = self.tenants.get(&name).map_or(Generation::FIRST, |entry| {
+            let is_former = keys.iter().any(|key| entry.removed_keys.contains(key));
+            Generation(entry.generation.0 + u64::from(is_former))
+        });
+        Tenant::of(name, generation)
+    }
+
+    /// The tenants that `name` may now stand for, on a node that does not know its keys.
+    pub fn tenants(&self, name: &str) -> Vec<Tenant> {
+        let former = self.tenants.get(name).and_then(|entry| entry.removed_keys.first());
+        let former = former.map(|key| self.tenant(name.into(), &[*key]));
+        [self.tenant(name.into(), &[])].into_iter().chain(former).collect()
+    }
+
+    pub fn is_retired(&self, tenant: &Tenant) -> bool {
+        self.tenants.get(tenant.as_str()).is_some_and(|it| tenant.generation() < it.generation)
+    }
+
+    pub fn retired(&self) -> Retired {
+        let floors = self.tenants.iter().map(|(name, it)| (TenantTag::of(name), it.generation));
+        Retired { floors: floors.collect(), has_purge: self.tenants.values().any(|it| it.purged) }
+    }
+
+    /// Ends the tenant that had `name` and `keys`.
+    pub fn remove(&mut self, name: &str, keys: &[KeyId], unix_time: Duration) {
+        self.retire(name, unix_time).removed_keys.extend(keys);
+    }
+
+    /// Ends the cache of the tenant that has `name`.
+    pub fn purge(&mut self, name: &str, unix_time: Duration) {
+        self.retire(name, unix_time).purged = true;
+    }
+
+    fn retire(&mut self, name: &str, unix_time: Duration) -> &mut Retirement {
+        let entry = self.tenants.entry(name.into()).or_default();
+        entry.generation = Generation(2 * after(entry.generation.0 / 2, unix_time));
+        entry
+    }
+
+    /// What `model` has been taken to mean. It is served only while that is exactly one thing.
+    pub fn definitions(&self, model: &str) -> impl Iterator<Item = Definition> + use<'_> {
+        self.models.get(model).into_iter().flat_map(|meaning| meaning.definitions.iter().copied())
+    }
+
+    /// Whether workers of `spec` may answer under its name.
+    pub fn serves(&self, spec: &ModelSpec) -> bool {
+        self.definitions(&spec.name).eq([spec.definition()])
+    }
+
+    /// Defines a new name by what its workers offer. It overrules nothing: against another such
+    /// proposal it makes a dispute, and against [`define`](Self::define) it loses.
+    pub fn propose(&mut self, spec: &ModelSpec) {
+        let proposal = Meaning { revision: 0, definitions: [spec.definition()].into() };
+        self.models.entry(spec.name.as_str().into()).or_insert(proposal);
+    }
+
+    /// An operator's word on what a name means, which overrules all that came before.
+    pub fn define(&mut self, spec: &ModelSpec, unix_time: Duration) {
+        let meaning = self.models.entry(spec.name.as_str().into()).or_default();
+        let revision = after(meaning.revision, unix_time);
+        *meaning = Meaning { revision, definitions: [spec.definition()].into() };
+    }
+}
+
+/// Whose blocks a cache must drop, and never take again.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Retired {
+    floors: HashMap<TenantTag, Generation>,
+    has_purge: bool,
+}
+
+impl Retired {
+    pub fn covers(&self, owner: Owner) -> bool {
+        self.floors.get(&owner.tag).is_some_and(|&floor| owner.generation < floor)
+    }
+
+    /// Whether an operator has ever purged a tenant. Blocks of unknown owners must then go too.
+    pub fn has_purge(&self) -> bool {
+        self.has_purge
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::Namespace;
+
+    const NOW: Duration = Duration::from_secs(1_800_000_000);
+
+    #[test]
+    fn a_removed_name_gets_new_keys_and_the_same_answers() {
+        let (mut ledger, model) = (Ledger::default(), ModelSpec::light("m"));
+        let old = ledger.tenant("acme".into(), &[KeyId(1)]);
+        assert_eq!(old, Tenant::new("acme"));
+        ledger.remove("acme", &[KeyId(1)], NOW);
+        let [stale, new] = [1, 2].map(|key| ledger.tenant("acme".into(), &[KeyId(key)]));
+
+        let retired = ledger.retired();
+        assert_eq!([&old, &stale, &new].map(|it| retired.covers(it.owner())), [true, false, false]);
+        assert!(!retired.covers(Tenant::new("other").owner()) && !retired.has_purge());
+        let spaces = [old, stale, new].map(|tenant| Namespace { tenant, salt: String::new() });
+        assert_eq!(BTreeSet::from(spaces.each_ref().map(|it| it.root(&model))).len(), 3);
+        assert!(spaces.iter().all(|it| model.first_link(it) == model.first_link(&spaces[0])));
+    }
+
+    #[test]
+    fn a_purge_counts_even_if_the_clock_went_back() {
+        let mut ledger = Ledger::default();
+        ledger.remove("acme", &[KeyId(1)], NOW);
+        let before = ledger.tenants("acme");
+        ledger.purge("acme", Duration::ZERO);
+        assert!(before.len() == 2 && before.iter().all(|tenant| ledger.is_retired(tenant)));
+    }
+
+    #[test]
+    fn rival_proposals_serve_nothing_until_an_operator_decides() {
+        let (light, full) = (ModelSpec::light("m"), ModelSpec::full("m"));
+        let [mut one, mut other] = [Ledger::default(), Ledger::default()];
+        one.propose(&light);
+        one.propose(&full);
+        assert!(one.serves(&light));
+        other.propose(&full);
+        one.merge(&other);
+        assert!(!one.serves(&light) && !one.serves(&full));
+        other.define(&light, NOW);
+        one.merge(&other);
+        assert!(one.serves(&light));
+    }
+
+    fn ledgers() -> impl Strategy<Value = Ledger> {
+        prop::collection::vec((0..4, "[ab]", any::<bool>(), 0..3u32), 0..6).prop_map(|steps| {
+            let mut ledger = Ledger::default();
+            for (step, name, is_light, number) in steps {
+                let spec = if is_light { ModelSpec::light(&name) } else { ModelSpec::full(&name) };
+                let time = Duration::from_millis(number.into());
+                match step {
+                    0 => ledger.remove(&name, &[KeyId(number)], time),
+                    1 => ledger.purge(&name, time),
+                    2 => ledger.propose(&spec),
+                    _ => ledger.define(&spec, time),
+                }
+            }
+            ledger
+        })
+    }
+
+    proptest! {
+        #[test]
+        fn copies_that_trade_news_agree_in_any_order(a in ledgers(), b in ledgers(), c in ledgers()) {
+            let hear = |mut ours: Ledger, others: [&Ledger; 2]| {
+                others.into_iter().for_each(|other| ours.merge(&other.news_for(&ours)));
+                ours
+            };
+            let merged = hear(a.clone(), [&b, &c]);
+            prop_assert_eq!(&merged, &hear(c.clone(), [&b, &a]));
+            prop_assert_eq!(&merged, &hear(b.clone(), [&a, &c]));
+            prop_assert!([a, b, c].iter().all(|old| old.news_for(&merged).is_empty()));
+        }
+    }
+}
