@@ -5,8 +5,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use quillpath_core::ledger::Retired;
 use quillpath_core::model::ModelSpec;
-use quillpath_core::{BLOCK_TOKENS, BlockKey, MAX_PROMPT_TOKENS, Namespace};
+use quillpath_core::{BLOCK_TOKENS, BlockKey, MAX_PROMPT_TOKENS, Namespace, Owner};
 
 use crate::body::Input;
 use crate::memo::{Checkpoint, Lookup, Memo, Page};
@@ -41,6 +42,11 @@ impl Encoder {
         self.memo.bytes()
     }
 
+    /// Forgets the prompts of tenants that were removed or purged. It looks at every page.
+    pub fn retire(&self, retired: &Retired) {
+        self.memo.retire(retired);
+    }
+
     /// Does all the work on this thread.
     pub fn prompt(
         &self,
@@ -71,7 +77,8 @@ impl Encoder {
             // Always rendered afresh: a template may let any message change the text of any other.
             Input::Chat(chat) => text(self.tokenizer.render(chat, body.bytes.len())?.into()),
         };
-        Ok(Pending(Work::Read(Reading::new(root, source, self.memo.clone()).into())))
+        let reading = Reading::new(namespace.tenant.owner(), root, source, self.memo.clone());
+        Ok(Pending(Work::Read(reading.into())))
     }
 }
 
@@ -112,6 +119,7 @@ impl Pending {
 }
 
 struct Reading {
+    owner: Owner,
     root: BlockKey,
     source: Source,
     memo: Arc<Memo>,
@@ -123,12 +131,12 @@ struct Reading {
 }
 
 impl Reading {
-    fn new(root: BlockKey, source: Source, memo: Arc<Memo>) -> Self {
+    fn new(owner: Owner, root: BlockKey, source: Source, memo: Arc<Memo>) -> Self {
         let pages = VecDeque::from(memo.recall(root, &source));
         let mut checkpoints = Vec::with_capacity(pages.len() + 1);
         checkpoints.push(Checkpoint::default());
         let prompt = Prompt::from_tokens(root, Vec::new());
-        let mut reading = Self { root, source, memo, pages, checkpoints, prompt };
+        let mut reading = Self { owner, root, source, memo, pages, checkpoints, prompt };
         let known_keys: usize = reading.known().map(|page| page.keys.len()).sum();
         // A token has two bytes or more, in all but odd text.
         reading.prompt.keys.reserve(known_keys + reading.new_bytes() / (2 * BLOCK_TOKENS) + 1);
@@ -167,7 +175,7 @@ impl Reading {
 
     fn take_page(&mut self) -> Result<(), BadRequest> {
         let mut at = self.at();
-        let Self { root, source, memo, pages, checkpoints, prompt } = self;
+        let Self { owner, root, source, memo, pages, checkpoints, prompt } = self;
         let Lookup { name, range, known } = pages.pop_front().expect("a page is left");
         if let Some(page) = known {
             // Smaller pages inside it may have given some of its keys already.
@@ -184,7 +192,10 @@ impl Reading {
             let from =
                 checkpoints[checkpoints[1..].partition_point(|point| point.offset < range.start)];
             let keys = prompt.keys[from.blocks..].into();
-            memo.insert(name, Page { bytes: at.offset - from.offset, keys, end: at });
+            memo.insert(
+                name,
+                Page { owner: *owner, bytes: at.offset - from.offset, keys, end: at },
+            );
         }
         checkpoints.push(at);
         Ok(())

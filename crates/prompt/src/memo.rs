@@ -14,7 +14,8 @@ use std::sync::Arc;
 
 use quick_cache::sync::Cache;
 use quick_cache::{OptionsBuilder, Weighter};
-use quillpath_core::{BLOCK_TOKENS, BlockKey};
+use quillpath_core::ledger::Retired;
+use quillpath_core::{BLOCK_TOKENS, BlockKey, Owner};
 
 use crate::source::Source;
 
@@ -45,6 +46,7 @@ impl Checkpoint {
 }
 
 pub(crate) struct Page {
+    pub owner: Owner,
     /// Bytes of the source between the checkpoint before the page and its own.
     pub bytes: usize,
     /// The keys of the blocks that end in those bytes.
@@ -119,6 +121,10 @@ impl Memo {
 
     pub fn insert(&self, name: PageName, page: Page) {
         self.0.insert(name, Arc::new(page));
+    }
+
+    pub fn retire(&self, retired: &Retired) {
+        self.0.retain(|_, page| !retired.covers(page.owner));
     }
 
     pub fn bytes(&self) -> usize {

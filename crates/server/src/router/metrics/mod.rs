@@ -41,7 +41,8 @@ pub struct Metrics {
 struct Counts {
     totals: Totals,
     refusals: [u64; RefusalKind::ALL.len()],
-    tenants: HashMap<Tenant, TenantCounts>,
+    /// By name, since a name's generations would otherwise export the same series twice.
+    tenants: HashMap<String, TenantCounts>,
 }
 
 /// One tenant's requests since the router started.
@@ -58,7 +59,7 @@ pub struct TenantCounts {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct TenantTraffic {
-    pub name: Tenant,
+    pub name: String,
     #[serde(flatten)]
     pub counts: TenantCounts,
 }
@@ -135,11 +136,11 @@ impl Metrics {
 
 impl Counts {
     fn tenant(&mut self, tenant: &Tenant) -> Option<&mut TenantCounts> {
-        if self.tenants.len() < MAX_TENANTS {
-            Some(self.tenants.entry(tenant.clone()).or_default())
-        } else {
-            self.tenants.get_mut(tenant)
+        let name = tenant.as_str();
+        if self.tenants.len() < MAX_TENANTS && !self.tenants.contains_key(name) {
+            self.tenants.insert(name.to_owned(), TenantCounts::default());
         }
+        self.tenants.get_mut(name)
     }
 }
 
