@@ -2,11 +2,11 @@
 
 use super::event::Salt;
 use crate::model::ModelSpec;
-use crate::{BlockKey, Namespace};
+use crate::{BlockKey, Namespace, Tenant};
 
 const PREFIX: &str = "quillpath:";
 /// The tenant of requests that carry no key.
-const OPEN_TENANT: &str = "default";
+pub const OPEN_TENANT: &str = "default";
 
 /// A one-to-one mapping that needs no table, so a restarted bridge can read the engine's past.
 ///
@@ -36,7 +36,7 @@ impl Salts {
     }
 
     pub fn for_engine(&mut self, namespace: &Namespace) -> Option<String> {
-        let is_open = self.era == 0 && namespace.tenant.as_str() == OPEN_TENANT;
+        let is_open = self.era == 0 && namespace.tenant == Tenant::new(OPEN_TENANT);
         let salt = if is_open && passes(&namespace.salt) {
             namespace.salt.clone()
         } else {
@@ -61,6 +61,11 @@ impl Salts {
         let root = hex::FromHex::from_hex(root).ok()?;
         (u64::from_str_radix(era, 16) == Ok(self.era)).then_some(BlockKey(root))
     }
+}
+
+/// A salt for the bridge's own trials. No client can spell it, and it earns no credit.
+pub fn trial_salt(random: u64) -> String {
+    format!("{PREFIX}trial:{random:x}")
 }
 
 /// Whether a salt of the open tenant can go to the engine as it is. The limits are vLLM's.

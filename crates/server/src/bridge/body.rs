@@ -10,32 +10,64 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 use serde_json::value::{RawValue, to_raw_value};
 
-/// Fields that would let a client reach past its own tenant, at the top level or in `vllm_xargs`.
+/// Fields that would let a client reach past its own tenant, its share or its account, at the top
+/// level or in `vllm_xargs`. A name is withheld if it has any of these as whole words, so that
+/// engines' variants (`routed_dp_rank`, `disagg_prefill_dp_rank`) and later additions are too.
 const WITHHELD: &[&str] = &[
-    "cache_salt",
-    // Older SGLang joins it to the salt, so with it a client could spell another's.
+    // These decide what is shared. Older SGLang joins `extra_key` to the salt.
+    "salt",
     "extra_key",
-    // When a client hangs up, SGLang aborts every request whose id begins with its own.
+    // These overtake other tenants.
+    "priority",
+    "service_tier",
+    // These replace or add to the prompt that was counted.
+    "input_ids",
+    "prompt_token_ids",
+    "embeds",
+    "mm_payload",
+    // These choose weights, a rank or a slot that the router did not.
+    "lora",
+    "rank",
+    "slot",
+    "routing_key",
+    // These name other requests. When a client hangs up, SGLang aborts every request whose id
+    // begins with its `rid`.
     "rid",
+    "request_id",
+    "session",
+    "conversation_id",
     // These name blocks, hosts or files for the engine to take its state from or send it to.
-    "kv_transfer_params",
-    "ec_transfer_params",
-    "bootstrap_host",
-    "bootstrap_port",
-    "bootstrap_room",
-    "session_params",
+    "transfer",
+    "bootstrap",
+    "disagg",
     // This has vLLM announce hits as if they were new copies.
-    "kv_cache_report_mode",
+    "kv_cache",
+    // These run the client's code in the engine, and write to the operator's metrics.
+    "logit_processor",
+    "logits_processors",
+    "custom_labels",
 ];
+
+fn is_withheld(name: &str) -> bool {
+    let name = format!("_{name}_");
+    // Such a field only asks for more in the response.
+    let asks = name.starts_with("_return_");
+    !asks && WITHHELD.iter().any(|words| name.contains(&format!("_{words}_")))
+}
 
 /// A JSON object whose values stay as they were written. Names are decoded and kept once, so no
 /// spelling or repeat of one can slip past.
 type Object<'a> = BTreeMap<String, Cow<'a, RawValue>>;
 
-fn allowed_fields(json: &[u8]) -> serde_json::Result<Object<'_>> {
+fn object(json: &[u8]) -> serde_json::Result<Object<'_>> {
     let fields: Option<BTreeMap<String, &RawValue>> = serde_json::from_slice(json)?;
-    let allowed = fields.into_iter().flatten().filter(|(name, _)| !WITHHELD.contains(&&**name));
-    Ok(allowed.map(|(name, value)| (name, Cow::Borrowed(value))).collect())
+    Ok(fields.into_iter().flatten().map(|(name, value)| (name, Cow::Borrowed(value))).collect())
+}
+
+fn allowed_fields(json: &[u8]) -> serde_json::Result<Object<'_>> {
+    let mut fields = object(json)?;
+    fields.retain(|name, _| !is_withheld(name));
+    Ok(fields)
 }
 
 fn field<T: DeserializeOwned>(object: &Object, name: &str) -> Option<T> {
@@ -45,6 +77,31 @@ fn field<T: DeserializeOwned>(object: &Object, name: &str) -> Option<T> {
 fn set(object: &mut Object, name: &str, value: &impl Serialize) -> serde_json::Result<()> {
     object.insert(name.to_owned(), Cow::Owned(to_raw_value(value)?));
     Ok(())
+}
+
+/// The messages without their media's `uuid`s, if they have any. vLLM takes one for the media's
+/// hash, in a cache that all tenants share.
+fn without_media_ids(messages: &RawValue) -> Option<Vec<Object<'_>>> {
+    fn objects(list: &RawValue) -> Option<Vec<Object<'_>>> {
+        let list: Vec<&RawValue> = serde_json::from_str(list.get()).ok()?;
+        list.into_iter().map(|item| object(item.get().as_bytes()).ok()).collect()
+    }
+    ["\"uuid\"", "\\u006", "\\u007"].iter().find(|it| messages.get().contains(**it))?;
+    let mut messages = objects(messages)?;
+    for content in messages.iter_mut().filter_map(|message| message.get_mut("content")) {
+        let Ok(parts) = serde_json::from_str::<Vec<&RawValue>>(content.get()) else { continue };
+        let plain = |part: &&RawValue| match object(part.get().as_bytes()) {
+            Ok(mut part) => {
+                part.remove("uuid");
+                to_raw_value(&part).ok()
+            }
+            // Engines take a bare string for a text part.
+            Err(_) => Some((*part).to_owned()),
+        };
+        let parts: Option<Vec<_>> = parts.iter().map(plain).collect();
+        *content = Cow::Owned(to_raw_value(&parts?).ok()?);
+    }
+    Some(messages)
 }
 
 /// A client's request, as the engine is to get it.
@@ -66,6 +123,9 @@ impl Outgoing {
         }
         if let Some(extras) = inner("vllm_xargs") {
             set(&mut fields, "vllm_xargs", &extras?)?;
+        }
+        if let Some(messages) = given.get("messages").and_then(|it| without_media_ids(it)) {
+            set(&mut fields, "messages", &messages)?;
         }
         let stream = field(&given, "stream") == Some(true);
         let mut options = inner("stream_options").transpose()?.unwrap_or_default();
@@ -93,7 +153,9 @@ impl Usage {
         str::from_utf8(json).ok()?.find("\"prompt_tokens\"")?;
         let message: Value = serde_json::from_slice(json).ok()?;
         let number = |path| message.pointer(path)?.as_u64()?.try_into().ok();
-        let counts = Counts { prompt: number("/usage/prompt_tokens")?, cached: number(CACHED) };
+        // The second is llama.cpp's.
+        let cached = number(CACHED).or_else(|| number("/timings/cache_n"));
+        let counts = Counts { prompt: number("/usage/prompt_tokens")?, cached };
         let completion_tokens = number("/usage/completion_tokens").unwrap_or(0);
         Some(Self { message, counts, completion_tokens })
     }
@@ -150,6 +212,29 @@ mod tests {
         let body = r#"{"rid":"a","kv_transfer_params":{"remote_block_ids":[1]},"bootstrap_room":7,
             "vllm_xargs":{"kv_transfer_params":"x"},"top_k":3}"#;
         assert_eq!(sent(body, None), json!({"top_k": 3, "vllm_xargs": {}}));
+    }
+
+    #[test]
+    fn no_client_can_jump_the_queue_or_swap_the_prompt_or_the_weights() {
+        let withheld = "priority input_ids prompt_embeds lora_path lora routed_dp_rank id_slot \
+            data_parallel_rank session_id custom_logit_processor mm_payload request_id";
+        for name in withheld.split_whitespace() {
+            let body = json!({name: 1, "vllm_xargs": {name: 1}}).to_string();
+            assert_eq!(sent(&body, None), json!({"vllm_xargs": {}}), "{name}");
+        }
+        let kept = json!({"return_prompt_token_ids": true, "stop_token_ids": [1], "hybrid": 1});
+        assert_eq!(sent(&kept.to_string(), None), kept);
+    }
+
+    #[test]
+    fn no_client_can_name_the_media_of_another() {
+        for name in ["uuid", r"\u0075uid"] {
+            let part = format!(r#"{{"type":"image_url","image_url":null,"{name}":"theirs"}}"#);
+            let body = format!(r#"{{"messages":[{{"content":"a"}},{{"content":["b",{part}]}}]}}"#);
+            let content = json!(["b", {"type": "image_url", "image_url": null}]);
+            let expected = json!({"messages": [{"content": "a"}, {"content": content}]});
+            assert_eq!(sent(&body, None), expected);
+        }
     }
 
     #[test]

@@ -67,6 +67,9 @@ impl Job {
 
     /// Returns the job's last update.
     async fn serve(&mut self, tokens: oneshot::Receiver<Vec<u32>>) -> anyhow::Result<Update> {
+        if let Err(barred) = self.bridge.state.lock().isolation.admit(&self.relay.namespace) {
+            return Ok(Update::RelayEnd(self.reject_with(403, &barred.to_string())));
+        }
         let salt = self.bridge.state.lock().mirror.salt(&self.relay.namespace);
         let request = match Outgoing::new(&self.relay.body, salt.as_deref()) {
             Ok(request) => request,

@@ -5,6 +5,7 @@ mod engine;
 mod job;
 mod metrics;
 mod relay;
+mod salt_check;
 mod state;
 #[cfg(test)]
 mod tests;
@@ -66,6 +67,11 @@ pub struct Args {
     #[arg(long)]
     pub let_engine_idle: bool,
 
+    /// Serve only this tenant. An engine that ignores cache_salt otherwise serves only requests
+    /// without a key
+    #[arg(long, value_name = "NAME")]
+    pub tenant: Option<String>,
+
     #[command(flatten)]
     pub holder: HolderArgs,
 }
@@ -89,7 +95,7 @@ async fn serve(args: Args, stop: impl Future<Output = ()>) -> anyhow::Result<()>
         () = &mut stop => return Ok(()),
     };
     let uplink = args.holder.uplink(&network, Role::Worker(model.clone()));
-    let bridge = Bridge::new(model, engine, uplink, !args.let_engine_idle);
+    let bridge = Bridge::new(model, engine, uplink, &args);
     bridge.serve_admin(&args).await?;
     bridge.uplink.start(bridge.clone());
 
@@ -98,6 +104,7 @@ async fn serve(args: Args, stop: impl Future<Output = ()>) -> anyhow::Result<()>
         () = bridge.listen(events, connect_to) => {}
         () = bridge.probe(&args.engine_replay) => {}
         () = bridge.check_health() => {}
+        () = bridge.check_salts(!args.let_engine_idle) => {}
         () = bridge.keep_time() => {}
         () = bridge.stir(), if !args.let_engine_idle => {}
         () = bridge.drain_after(stop) => {}

@@ -151,7 +151,11 @@ impl Job {
 
     /// Returns the response's body.
     pub(super) fn reject_as_invalid(&self, message: &str) -> Bytes {
-        self.reject(400, JSON.into());
+        self.reject_with(400, message)
+    }
+
+    pub(super) fn reject_with(&self, status: u16, message: &str) -> Bytes {
+        self.reject(status, JSON.into());
         json!({"error": {"message": message, "type": "invalid_request_error"}}).to_string().into()
     }
 

@@ -5,12 +5,15 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use quillpath_core::Time;
-use quillpath_core::mirror::{Alarm, Entry, Mirror, Pulse, Queue, Ticket, Turn};
+use quillpath_core::mirror::{
+    Alarm, Entry, Isolation, Mirror, Pulse, Queue, SaltCheck, Ticket, Turn,
+};
 use quillpath_core::model::ModelSpec;
 use quillpath_core::wire::{Event, JobId, Load, Order, Relay, Update};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
 
+use super::Args;
 use super::engine::Engine;
 use super::job::Job;
 use super::metrics::Metrics;
@@ -33,6 +36,7 @@ pub struct State {
     pub mirror: Mirror,
     pub queue: Queue,
     pub alarm: Alarm,
+    pub isolation: Isolation,
     pub turns: HashMap<Ticket, mpsc::Sender<Turn>>,
     pub jobs: HashMap<(RouterId, JobId), Handle>,
     /// When each router last sent a request.
@@ -53,15 +57,16 @@ pub struct Handle {
 }
 
 impl State {
-    fn new(model: &ModelSpec, is_stirred: bool) -> Self {
+    fn new(model: &ModelSpec, args: &Args) -> Self {
         Self {
             mirror: Mirror::new(model.clone(), fastrand::u64(..)),
             queue: Queue::default(),
             alarm: Alarm::default(),
+            isolation: Isolation::new(args.tenant.clone()),
             turns: HashMap::new(),
             jobs: HashMap::new(),
             routers: HashMap::new(),
-            pulse: Pulse::new(now(), is_stirred),
+            pulse: Pulse::new(now(), !args.let_engine_idle),
             max_model_len: None,
             counts_hits: false,
             has_probed: false,
@@ -77,11 +82,10 @@ impl State {
 }
 
 impl Bridge {
-    /// The engine `is_stirred` if it is sent requests while it is idle.
-    pub fn new(model: ModelSpec, engine: Engine, uplink: Uplink, is_stirred: bool) -> Arc<Self> {
+    pub fn new(model: ModelSpec, engine: Engine, uplink: Uplink, args: &Args) -> Arc<Self> {
         Arc::new_cyclic(|this| Self {
             this: this.clone(),
-            state: Mutex::new(State::new(&model, is_stirred)),
+            state: Mutex::new(State::new(&model, args)),
             is_up: watch::Sender::new(false),
             signals: Signals::default(),
             metrics: Metrics::default(),
@@ -126,12 +130,19 @@ impl Bridge {
         }
     }
 
+    /// Another process may now stand behind the engine's address, with other settings.
+    pub fn engine_replaced(&self) {
+        self.state.lock().isolation.record(SaltCheck::Pending);
+        self.signals.replaced.notify_waiters();
+    }
+
     pub async fn engine_lost(&self) {
         let _ = self.is_up.subscribe().wait_for(|is_up| !is_up).await;
     }
 
     pub fn takes_jobs(&self, state: &State) -> bool {
-        *self.is_up.borrow() && !state.pulse.declines() && !state.is_stopping
+        let is_tried = state.isolation.check() != SaltCheck::Pending;
+        *self.is_up.borrow() && is_tried && !state.pulse.declines() && !state.is_stopping
     }
 
     pub fn current_load(&self) -> Load {

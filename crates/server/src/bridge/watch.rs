@@ -29,6 +29,7 @@ const TRIAL_TOKENS: u32 = 512;
 pub struct Signals {
     gap: Notify,
     deaf: Notify,
+    pub replaced: Notify,
 }
 
 pub async fn subscribe(endpoint: &str, bind: bool) -> anyhow::Result<SubSocket> {
@@ -113,6 +114,7 @@ impl Bridge {
                 Some(Verdict::Restarted) => {
                     tracing::warn!("the engine has restarted");
                     self.metrics.restarts.inc();
+                    self.engine_replaced();
                     self.signals.gap.notify_one();
                 }
                 Some(Verdict::Lost) => {
@@ -158,7 +160,9 @@ impl Bridge {
                 if let (Err(error), false) = (&result, has_warned) {
                     tracing::warn!("the engine takes no requests: {error:#}");
                 }
-                has_warned = result.is_err();
+                if std::mem::replace(&mut has_warned, result.is_err()) {
+                    self.engine_replaced();
+                }
                 let mut state = self.state.lock();
                 state.pulse.checked(now(), result.is_ok());
                 if result.is_err() {
@@ -191,7 +195,7 @@ impl Bridge {
             let is_trial = is_up && self.state.lock().queue.begin_trial(now());
             let prompt = match is_trial {
                 true => (0..TRIAL_TOKENS).map(|_| fastrand::u32(..256)).collect(),
-                false => vec![0],
+                false => vec![1],
             };
             let (sent, step) = (now(), self.engine.prefill(&self.model.name, None, &prompt));
             if !matches!(timeout(CALL_TIMEOUT, step).await, Ok(Ok(_))) {

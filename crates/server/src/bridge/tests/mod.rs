@@ -79,6 +79,7 @@ async fn credit_agrees_with_every_hit_of_a_recorded_vllm() {
                 let hit = &line["body"]["usage"]["prompt_tokens_details"]["cached_tokens"];
                 compared.push((line["step"].clone(), credit, hit.as_u64().unwrap() as usize));
 
+                eventually("its salts are tried", async || rig.takes_jobs()).await;
                 rig.relay(&namespace, &request, prompt.len(), credit);
                 let (received, respond) = rig.call().await;
                 if line["step"] == "report_mode_full" {
@@ -109,7 +110,7 @@ async fn an_idle_engine_is_made_to_publish_a_withheld_reset() {
     assert_eq!(trial["prompt"].as_array().unwrap().len(), 512);
     respond.send(answer(512, 0)).unwrap();
     let (request, respond) = rig.call().await;
-    assert_eq!(request, json!({"model": "m", "prompt": [0], "max_tokens": 1}));
+    assert_eq!(request, json!({"model": "m", "prompt": [1], "max_tokens": 1}));
     rig.stream.publish(batch(json!({"type": "AllBlocksCleared"}))).await;
     respond.send(answer(1, 0)).unwrap();
     rig.expect_credit(1, 0).await;
@@ -144,6 +145,26 @@ async fn an_engine_that_returns_with_another_model_gets_no_requests() {
     assert!(!rig.takes_jobs());
     *rig.card.lock() = json!({"id": "m"});
     eventually("it is back", async || rig.takes_jobs()).await;
+}
+
+#[tokio::test]
+async fn an_engine_that_returns_ignoring_salts_serves_one_tenant_only() {
+    let mut rig = Rig::start(QUIET).await;
+    let acme = Namespace::new("acme", "");
+    rig.relay(&acme, &json!({}), 10, 0);
+    rig.call().await.1.send(answer(10, 0)).unwrap();
+    assert_eq!(rig.response().await.0, Some(200));
+
+    *rig.is_healthy.lock() = false;
+    eventually("it is out", async || !rig.takes_jobs()).await;
+    *rig.ignores_salts.lock() = true;
+    *rig.is_healthy.lock() = true;
+    eventually("it is back", async || rig.takes_jobs()).await;
+    rig.relay(&acme, &json!({"user": "acme"}), 10, 0);
+    let (status, body, _) = rig.response().await;
+    assert!(status == Some(403) && body.contains("--tenant acme"), "{body}");
+    rig.relay(&open(), &json!({"user": "open"}), 10, 0);
+    assert_eq!(rig.call().await.0["user"], "open");
 }
 
 #[tokio::test]

@@ -1,5 +1,6 @@
 //! A scripted engine on real sockets, a bridge, and a router's directory.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -170,6 +171,7 @@ pub type Call = (Value, oneshot::Sender<Response>);
 pub struct Rig {
     pub stream: Stream,
     pub is_healthy: Arc<Mutex<bool>>,
+    pub ignores_salts: Arc<Mutex<bool>>,
     /// The one model that the engine lists.
     pub card: Arc<Mutex<Value>>,
     calls: mpsc::UnboundedReceiver<Call>,
@@ -193,7 +195,13 @@ impl Rig {
         let health = async move || if *health.lock() { StatusCode::OK } else { StatusCode::GONE };
         let card = Arc::new(Mutex::new(json!({"id": "m", "max_model_len": 40_000})));
         let listed = card.clone();
+        let ignores_salts = Arc::new(Mutex::new(false));
+        let (leaks, tried) = (ignores_salts.clone(), Arc::new(Mutex::new(HashSet::new())));
         let complete = post(async move |Json(body): Json<Value>| {
+            if let Some(salt) = body["cache_salt"].as_str().filter(|it| it.contains(":trial:")) {
+                let key = format!("{}{}", body["prompt"], if *leaks.lock() { "" } else { salt });
+                return super::answer(600, if tried.lock().insert(key) { 0 } else { 592 });
+            }
             let (respond, response) = oneshot::channel();
             call.send((body, respond)).unwrap();
             response.await.unwrap_or_default()
@@ -231,6 +239,7 @@ impl Rig {
         let rig = Self {
             stream,
             is_healthy,
+            ignores_salts,
             card,
             calls,
             updates,

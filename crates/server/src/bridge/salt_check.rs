@@ -1,0 +1,94 @@
+//! Trying whether the engine, and any cache behind it, honours `cache_salt`.
+
+use std::time::Duration;
+
+use anyhow::Context;
+use quillpath_core::mirror::{SaltCheck, trial_salt};
+use tokio::time::{sleep, timeout};
+
+use super::Bridge;
+use super::body::Usage;
+
+/// Two whole chunks of LMCache's, and then longer prompts for hybrid models' large blocks.
+const PROMPT_TOKENS: [u32; 3] = [600, 2400, 9600];
+/// Shared caches are written in the background.
+const WRITE_TIME: Duration = Duration::from_millis(200);
+/// Others are written only later, so the trial is repeated after pauses that double between these.
+const PAUSES: [Duration; 2] = [Duration::from_secs(4), Duration::from_secs(600)];
+/// A trial waits its turn in a full engine.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+impl Bridge {
+    /// Tries each run of the engine before it gets requests, and now and then afterwards.
+    pub(super) async fn check_salts(&self, may_wake: bool) {
+        let mut has_warned = false;
+        loop {
+            let _ = self.is_up.subscribe().wait_for(|is_up| *is_up).await;
+            tokio::select! {
+                Err(error) = self.try_salts(may_wake) => {
+                    if !std::mem::replace(&mut has_warned, true) {
+                        tracing::warn!("cannot try the engine's salts yet: {error:#}");
+                    }
+                    sleep(Duration::from_millis(500)).await;
+                }
+                () = self.signals.replaced.notified() => {}
+            }
+        }
+    }
+
+    async fn try_salts(&self, may_wake: bool) -> anyhow::Result<std::convert::Infallible> {
+        let longest = self.state.lock().max_model_len.map_or(u32::MAX, |window| window / 2);
+        let (mut prompt, mut owner) = (Vec::new(), 0);
+        for tokens in PROMPT_TOKENS {
+            prompt = (0..tokens.min(longest)).map(|_| fastrand::u32(32..256)).collect();
+            let salt = trial_salt(fastrand::u64(..));
+            self.hit(&salt, &prompt).await?;
+            let repeat = self.hit(&salt, &prompt).await?;
+            owner = repeat.unwrap_or(0);
+            if repeat != Some(0) || tokens >= longest {
+                break;
+            }
+        }
+        sleep(WRITE_TIME).await;
+        let mut pause = PAUSES[0];
+        loop {
+            let stranger = self.hit(&trial_salt(fastrand::u64(..)), &prompt).await?;
+            self.record(SaltCheck::judge(owner, stranger.unwrap_or(0)));
+            sleep(pause).await;
+            while !may_wake && self.state.lock().jobs.is_empty() {
+                sleep(PAUSES[0]).await;
+            }
+            pause = PAUSES[1].min(2 * pause);
+        }
+    }
+
+    /// The tokens of a prompt that the engine says it found cached.
+    async fn hit(&self, salt: &str, prompt: &[u32]) -> anyhow::Result<Option<u32>> {
+        let reply = timeout(PATIENCE, self.engine.prefill(&self.model.name, Some(salt), prompt));
+        let usage = Usage::find(&reply.await.context("no answer")??);
+        Ok(usage.and_then(|usage| usage.counts.cached))
+    }
+
+    fn record(&self, check: SaltCheck) {
+        self.change(|state| {
+            let before = state.isolation.check();
+            state.isolation.record(check);
+            let tenant = state.isolation.only_tenant();
+            match state.isolation.check() {
+                now if now == before => {}
+                SaltCheck::Ignored => tracing::warn!(
+                    tenant,
+                    "the engine, or a cache behind it, ignores cache_salt, so it serves one tenant \
+                     only; --tenant says which"
+                ),
+                SaltCheck::Unproven => tracing::warn!(
+                    tenant,
+                    "the engine reports no cache hits, so it cannot show that it keeps tenants \
+                     apart and serves one only; start vLLM with --enable-prompt-tokens-details or \
+                     SGLang with --enable-cache-report"
+                ),
+                SaltCheck::Honoured | SaltCheck::Pending => {}
+            }
+        });
+    }
+}
