@@ -17,6 +17,7 @@ pub struct Feed {
     pub rank: Rank,
     pub pin: Pin,
     span: Span,
+    from: usize,
     /// The position of the first block that has not been given to the link.
     sent_to: usize,
     pub keepalive_at: Time,
@@ -25,7 +26,7 @@ pub struct Feed {
 impl Feed {
     pub fn new(now: Time, caller: Caller, id: FetchId, span: Span, from: u32, rank: Rank) -> Self {
         let (pin, sent_to) = (Pin::before(span.start()), span.start().max(from as usize));
-        Self { caller, id, rank, pin, span, sent_to, keepalive_at: now + KEEPALIVE }
+        Self { caller, id, rank, pin, span, from: sent_to, sent_to, keepalive_at: now + KEEPALIVE }
     }
 
     pub fn advance(&mut self, cache: &mut Cache) {
@@ -54,6 +55,12 @@ impl Feed {
         let records = cache.copy(&self.pin, self.sent_to..self.sent_to + blocks);
         self.sent_to += blocks;
         (FromPeer::Records { id: self.id, records }, blocks)
+    }
+
+    /// Ends a feed that has sent all that it can. Its blocks now have another home.
+    pub fn finish(self, cache: &mut Cache) {
+        cache.note_copy(&self.pin, self.from);
+        cache.release(self.pin);
     }
 
     pub fn keep_alive(&mut self, now: Time, out: &mut Outbox) {

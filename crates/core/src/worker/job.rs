@@ -10,7 +10,7 @@ use super::outbox::{Outbox, Ticket};
 use super::pace::time_for;
 use super::placement::Placement;
 use crate::wire::{self, Claim, Load, Member, Plan, Terms, TokenSources, Update};
-use crate::{BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, Namespace, Span, Time};
+use crate::{BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, Namespace, Owner, Span, Time};
 
 /// The first pause between requests for a new plan. It doubles, since the danger is a twin that
 /// arrived elsewhere at the same moment.
@@ -35,6 +35,7 @@ pub struct Job {
     /// Tells this job from an earlier one with the same ticket.
     pub serial: u64,
     pub namespace: Namespace,
+    pub owner: Owner,
     pub root: BlockKey,
     pub output: Range<u32>,
     pub batch: Duration,
@@ -93,6 +94,7 @@ impl Job {
         Self {
             ticket,
             serial,
+            owner: job.namespace.tenant.owner(),
             namespace: job.namespace,
             root,
             output: job.output,

@@ -37,6 +37,7 @@ use self::pace::Paced;
 use self::placement::Placement;
 use self::prefill::Piece;
 use self::spill::Spill;
+use crate::ledger::Retired;
 use crate::meter::Meter;
 use crate::wire::{Event, FetchId, FromPeer, FromStore, Load, Member, Paces, ToPeer};
 use crate::{BLOCK_TOKENS, BlockKey, Time};
@@ -83,7 +84,7 @@ pub struct Worker<K> {
 impl<K: Kernel> Worker<K> {
     pub fn new(kernel: K, config: Config) -> Self {
         let mut worker = Self {
-            cache: Cache::new(config.blocks, kernel.record_bytes()),
+            cache: Cache::new(config.blocks, kernel.record_bytes(), &Paces::stand_in(config.speed)),
             kernel,
             tactics: config.tactics,
             paces: Paces::default(),
@@ -178,6 +179,11 @@ impl<K: Kernel> Worker<K> {
         self.discard(self.cache.begin_clear());
     }
 
+    /// Drops every block of the tenants that are retired.
+    pub fn retire(&mut self, retired: &Retired) {
+        self.discard(self.cache.begin_retire(|owner| retired.covers(owner)));
+    }
+
     /// Begins to evict everything that is not pinned, no faster than the store can be written.
     pub fn spill_all(&mut self) {
         self.is_emptying = true;
@@ -206,6 +212,7 @@ impl<K: Kernel> Worker<K> {
 
     /// Does all that is due, and returns when to call again.
     pub fn poll(&mut self, now: Time) -> Option<Time> {
+        self.cache.tick(now);
         let progress = self.report_progress(now);
         let prefill = self.poll_prefill(now);
         let decode = self.decoder.poll(now, &mut self.cache, &mut self.out);

@@ -96,8 +96,7 @@ impl Outbound {
         };
         for feed in self.feeds.extract_if(.., is_exhausted) {
             out.send(Output::FromPeer(feed.caller, FromPeer::End(feed.id)));
-            // Being copied is no reason to stay: the blocks now have another home.
-            cache.release(feed.pin);
+            feed.finish(cache);
         }
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 
-use super::cache::{Chunk, Doomed};
+use super::cache::{Chunk, Doomed, Origin};
 use super::decode::{Answer, Timing};
 use super::feed::PIECE_BLOCKS;
 use super::fetch::Source;
@@ -206,7 +206,9 @@ impl<K: Kernel> Worker<K> {
     fn deliver(&mut self, now: Time, piece: Piece) {
         let Some(job) = self.jobs.iter_mut().find(|job| job.serial == piece.job) else { return };
         let start = job.position();
-        let tokens = (self.cache.append(&mut job.pin, &piece.blocks) * BLOCK_TOKENS) as u64;
+        let origin = piece.source.map_or(Origin::Computed, |_| Origin::Fetched);
+        let added = self.cache.append(&mut job.pin, &piece.blocks, job.owner, origin);
+        let tokens = (added * BLOCK_TOKENS) as u64;
         match piece.source {
             Some(Source::Peer) => self.out.counts.tokens_peer += tokens,
             Some(Source::Store) => self.out.counts.tokens_store += tokens,
@@ -269,7 +271,8 @@ impl<K: Kernel> Worker<K> {
     /// this worker.
     pub(super) fn wind_up(&mut self, now: Time, job: &mut Job) {
         job.drop_fetch(&mut self.out);
-        self.cache.note_use(&job.pin);
+        self.cache.tick(now);
+        self.cache.note_use(&job.pin, job.output.end);
         self.load_changed = true;
         self.save(now, job.take_unsaved(&self.cache), job.store_is_damaged);
     }

@@ -3,6 +3,7 @@
 use foldhash::HashSet;
 
 use super::{Cache, Pin, RunId};
+use crate::Owner;
 
 /// Runs that are about to be dropped.
 #[must_use]
@@ -33,6 +34,12 @@ impl Cache {
     /// As [`Self::begin_discard`], for the whole cache.
     pub fn begin_clear(&self) -> Doomed {
         Doomed { runs: self.runs.iter().map(|(id, _)| id as RunId).collect(), survivor: None }
+    }
+
+    /// As [`Self::begin_discard`], for all the blocks of some tenants.
+    pub fn begin_retire(&self, is_retired: impl Fn(Owner) -> bool) -> Doomed {
+        let runs = self.runs.iter().filter(|(_, run)| is_retired(run.owner));
+        Doomed { runs: runs.map(|(id, _)| id as RunId).collect(), survivor: None }
     }
 
     /// Moves `pin` back to the last block that will survive.

@@ -4,21 +4,23 @@
 //! is found by its first key.
 
 mod discard;
+mod eviction;
 mod extents;
+mod returns;
 mod usage;
-
-use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use foldhash::HashMap;
 use slab::Slab;
 
 pub use self::discard::Doomed;
+use self::eviction::{Eviction, Rank};
 use self::extents::{Extents, push_stored};
-use self::usage::Usage;
+pub use self::usage::Origin;
+use self::usage::{AnswerLength, History, Usage};
 use super::kernel::Verified;
-use crate::wire::{Event, ExtentId};
-use crate::{BlockKey, CHUNK_BLOCKS, Span};
+use crate::wire::{Event, ExtentId, Paces};
+use crate::{BlockKey, CHUNK_BLOCKS, Owner, Span, Time};
 
 type RunId = u32;
 
@@ -32,7 +34,10 @@ struct Run {
     pins: u32,
     /// Its own pins, and its children that a pin keeps.
     holds: u32,
+    owner: Owner,
     usage: Usage,
+    /// Its place among the leaves, while it is evictable.
+    rank: Rank,
 }
 
 impl Run {
@@ -81,6 +86,11 @@ pub struct Stretch<'a> {
 pub struct Chunk {
     pub span: Span,
     pub records: Bytes,
+    #[allow(dead_code)]
+    pub owner: Owner,
+    /// The requests that are known to have used its last block.
+    #[allow(dead_code)]
+    pub uses: u8,
 }
 
 pub struct Cache {
@@ -90,14 +100,16 @@ pub struct Cache {
     pinned: usize,
     runs: Slab<Run>,
     by_first_key: HashMap<BlockKey, RunId>,
-    evictable: BTreeSet<(u64, RunId)>,
-    /// Counts blocks added and uses, so that it runs at the speed of the cache's turnover.
-    clock: u64,
+    /// Blocks that are in fast memory outside the tree, on their way into it or to a peer.
+    in_transit: usize,
+    eviction: Eviction,
+    /// The time of the last [`Self::tick`].
+    now: Time,
     extents: Extents,
 }
 
 impl Cache {
-    pub fn new(capacity: usize, record_bytes: usize) -> Self {
+    pub fn new(capacity: usize, record_bytes: usize, paces: &Paces) -> Self {
         Self {
             capacity,
             record_bytes,
@@ -105,8 +117,9 @@ impl Cache {
             pinned: 0,
             runs: Slab::new(),
             by_first_key: HashMap::default(),
-            evictable: BTreeSet::new(),
-            clock: 0,
+            in_transit: 0,
+            eviction: Eviction::new(capacity, paces),
+            now: Time::ZERO,
             extents: Extents::default(),
         }
     }
@@ -126,7 +139,24 @@ impl Cache {
 
     /// Stays true after eviction only while pins hold more than fits.
     pub fn is_over_capacity(&self) -> bool {
-        self.blocks > self.capacity
+        self.blocks + self.in_transit > self.capacity
+    }
+
+    /// Tells the cache the time, which dates its uses and ages its blocks.
+    pub fn tick(&mut self, now: Time) {
+        self.now = now;
+        self.eviction.review(now, &mut self.runs, self.blocks);
+    }
+
+    #[expect(dead_code)]
+    pub fn set_in_transit(&mut self, blocks: usize) {
+        self.in_transit = blocks;
+    }
+
+    /// The store reads that a block of new memory would cause each second, by displacing another.
+    #[expect(dead_code)]
+    pub fn marginal_worth(&self, now: Time) -> f32 {
+        self.eviction.marginal_worth(now)
     }
 
     /// Moves `pin` over as many of `keys` as are held. The first of them is at the pin.
@@ -154,23 +184,43 @@ impl Cache {
 
     /// Adds those of `blocks` that follow a rooted `pin` and are new, moves the pin past them, and
     /// returns their number. The cache may then be over capacity.
-    pub fn append(&mut self, pin: &mut Pin, blocks: &Verified) -> usize {
+    pub fn append(
+        &mut self,
+        pin: &mut Pin,
+        blocks: &Verified,
+        owner: Owner,
+        origin: Origin,
+    ) -> usize {
         if let Some((keys, _)) = blocks.starting_at(pin.position) {
             self.advance(pin, keys);
         }
         let before = pin.position;
         while let Some((keys, records)) = blocks.starting_at(pin.position) {
             let count = keys.len().min(CHUNK_BLOCKS - pin.position % CHUNK_BLOCKS);
-            self.append_within_chunk(pin, &keys[..count], &records[..count * self.record_bytes]);
+            let (keys, records) = (&keys[..count], &records[..count * self.record_bytes]);
+            self.append_within_chunk(
+                pin,
+                Stretch { start: pin.position, keys, records },
+                owner,
+                origin,
+            );
         }
         pin.position - before
     }
 
-    fn append_within_chunk(&mut self, pin: &mut Pin, keys: &[BlockKey], records: &[u8]) {
-        let start = pin.position as u32;
+    fn append_within_chunk(
+        &mut self,
+        pin: &mut Pin,
+        new: Stretch<'_>,
+        owner: Owner,
+        origin: Origin,
+    ) {
+        let (start, keys, records) = (new.start as u32, new.keys, new.records);
         let extent = self.extents.stored(pin.run.map(|id| self.run(id).extent), start, keys);
         self.blocks += keys.len();
-        self.clock += keys.len() as u64;
+        // A false outline may lead into another tenant's blocks, but a tree has one owner.
+        let owner = pin.run.map_or(owner, |id| self.run(id).owner);
+        self.eviction.added(owner, keys.len());
         let within_chunk = !pin.position.is_multiple_of(CHUNK_BLOCKS);
         if let Some(run) = pin.run.map(|id| &mut self.runs[id as usize])
             && within_chunk
@@ -194,7 +244,9 @@ impl Cache {
             children: 0,
             pins: 0,
             holds: 0,
-            usage: Usage::default(),
+            owner,
+            usage: Usage::new(self.now, origin),
+            rank: Rank::default(),
         }) as RunId;
         self.by_first_key.insert(keys[0], id);
         if let Some(parent) = pin.run {
@@ -217,11 +269,28 @@ impl Cache {
         }
     }
 
-    /// Counts a request's use of the blocks before `pin`.
-    pub fn note_use(&mut self, pin: &Pin) {
-        self.clock += 1;
-        if let Some(id) = pin.run {
-            self.runs[id as usize].usage.add(Usage { last: self.clock, count: 1 });
+    /// Counts the use of the blocks before `pin` by a request for so many tokens of answer.
+    pub fn note_use(&mut self, pin: &Pin, answer_tokens: u32) {
+        let (now, answer) = (self.now, AnswerLength::of(answer_tokens));
+        let mut next = pin.run;
+        while let Some(run) = next.map(|id| &mut self.runs[id as usize]) {
+            self.eviction.returns.used(now, &run.usage, run.keys.len());
+            run.usage = run.usage.after_use(now, answer, pin.position as u32);
+            next = run.parent;
+        }
+    }
+
+    /// A peer has copied the blocks from position `from` up to `pin`.
+    pub fn note_copy(&mut self, pin: &Pin, from: usize) {
+        let mut next = pin.run;
+        while let Some(run) =
+            next.map(|id| &mut self.runs[id as usize]).filter(|run| run.end() > from)
+        {
+            if run.usage.uses > 0 && run.usage.history != History::COPIED {
+                self.eviction.returns.left(self.now, &run.usage, run.keys.len());
+                (run.usage.history, run.usage.last) = (History::COPIED, self.now);
+            }
+            next = run.parent;
         }
     }
 
@@ -252,7 +321,7 @@ impl Cache {
 
     /// Evicts the leaf of least worth, and returns its chunk as far as the leaf's end.
     pub fn evict(&mut self) -> Option<Chunk> {
-        let &(_, id) = self.evictable.first()?;
+        let id = self.eviction.victim(self.now, &self.runs)?;
         let chunk = self.chunk_ending_with(id);
         self.remove(id);
         Some(chunk)
@@ -317,7 +386,6 @@ impl Cache {
             children: 1,
             pins: 0,
             holds: run.holds.min(1),
-            usage: Usage::default(),
             ..*run
         };
         run.start += count as u32;
@@ -349,33 +417,31 @@ impl Cache {
     fn update(&mut self, id: RunId, change: impl FnOnce(&mut Run)) {
         let run = &mut self.runs[id as usize];
         if run.is_evictable() {
-            self.evictable.remove(&(run.usage.worth(self.capacity), id));
+            self.eviction.withdraw(id, run);
         }
         change(run);
         if run.is_evictable() {
-            self.evictable.insert((run.usage.worth(self.capacity), id));
+            self.eviction.offer(self.now, id, run);
         }
     }
 
     fn remove(&mut self, id: RunId) {
         let run = self.runs.remove(id as usize);
         debug_assert!(run.is_evictable());
-        self.evictable.remove(&(run.usage.worth(self.capacity), id));
+        self.eviction.removed(self.now, id, &run);
         self.by_first_key.remove(&run.keys[0]);
         self.blocks -= run.keys.len();
         self.extents.evicted(run.extent, run.start);
         if let Some(parent) = run.parent {
-            self.update(parent, |parent| {
-                parent.children -= 1;
-                parent.usage.add(run.usage);
-            });
+            self.update(parent, |parent| parent.children -= 1);
         }
     }
 
     fn chunk_ending_with(&self, id: RunId) -> Chunk {
         let chunk = self.run(id).start as usize / CHUNK_BLOCKS;
         let (keys, records) = self.gather(Some(id), chunk * CHUNK_BLOCKS..self.run(id).end());
-        Chunk { span: Span { chunk: chunk as u32, keys }, records }
+        let (owner, uses) = (self.run(id).owner, self.run(id).usage.known_uses());
+        Chunk { span: Span { chunk: chunk as u32, keys }, records, owner, uses }
     }
 
     fn gather(&self, last: Option<RunId>, range: std::ops::Range<usize>) -> (Vec<BlockKey>, Bytes) {

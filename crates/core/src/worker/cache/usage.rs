@@ -1,25 +1,101 @@
-//! Which run is evicted next.
+//! What a worker remembers of how a run was used.
 
-/// How a run has been used. A use is noted only on the run where it ends, and passes to the parent
-/// on eviction, which is the first moment that the parent's usage matters.
-#[derive(Clone, Copy, Default)]
+use std::time::Duration;
+
+use crate::Time;
+
+/// Where a run's blocks came from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    Computed,
+    /// A peer or the store had them, so some earlier request has used them.
+    Fetched,
+}
+
+/// What has happened to a run so far. Runs with the same history are expected to fare alike.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct History(u8);
+
+impl History {
+    pub const COUNT: usize = 8;
+    /// Computed for one request, and used by no other.
+    pub const USED_ONCE: Self = Self(0);
+    /// Fetched for one request, and used by no other here.
+    pub const FETCHED: Self = Self(1);
+    /// A peer copied it after its last use. Its session has moved, unless it is a shared prefix.
+    pub const COPIED: Self = Self(2);
+
+    /// Used again, usually after so many seconds. Each class spans a factor of three.
+    fn reused(gap_s: f32) -> Self {
+        Self(3 + [1.0, 4.0, 12.0, 36.0].iter().filter(|&&bound| gap_s >= bound).count() as u8)
+    }
+
+    pub fn index(self) -> usize {
+        self.0.into()
+    }
+}
+
+/// The length of the last answer. A client reads an answer before it sends the next turn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AnswerLength(u8);
+
+impl AnswerLength {
+    pub const COUNT: usize = 6;
+    /// No answer was asked for: the client gave notice of a turn.
+    pub const NOTICE: Self = Self(0);
+
+    pub fn of(tokens: u32) -> Self {
+        Self([1, 8, 128, 512, 2048].iter().filter(|&&bound| tokens >= bound).count() as u8)
+    }
+
+    pub fn index(self) -> usize {
+        self.0.into()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Usage {
-    /// The cache's clock at the last use.
-    pub last: u64,
-    pub count: u32,
+    /// When it was last used, or else added.
+    pub last: Time,
+    /// The requests that have used it here.
+    pub uses: u8,
+    pub origin: Origin,
+    pub history: History,
+    pub answer: AnswerLength,
+    /// The blocks in the prompt that last used it.
+    pub prompt_blocks: u32,
+    /// A running geometric mean of the seconds between uses.
+    gap_s: f32,
 }
 
 impl Usage {
-    pub fn add(&mut self, other: Self) {
-        (self.last, self.count) =
-            (self.last.max(other.last), self.count.saturating_add(other.count));
+    pub fn new(now: Time, origin: Origin) -> Self {
+        let history = match origin {
+            Origin::Computed => History::USED_ONCE,
+            Origin::Fetched => History::FETCHED,
+        };
+        let answer = AnswerLength::of(1);
+        Self { last: now, uses: 0, origin, history, answer, prompt_blocks: 0, gap_s: 0.0 }
     }
 
-    /// The lowest is evicted first. A second and a fourth use each keep a run for a quarter of a
-    /// turnover longer, so prompts that are seen once do not flush those that are shared. A larger
-    /// reward would fill the cache with sessions that have ended or moved.
-    pub fn worth(self, capacity: usize) -> u64 {
-        let doublings = (self.count.max(1) as f32).log2().min(2.0);
-        self.last + (doublings * 0.25 * capacity as f32) as u64
+    pub fn age(&self, now: Time) -> Duration {
+        now - self.last
+    }
+
+    /// The requests that are known to have used it, here or elsewhere.
+    pub fn known_uses(&self) -> u8 {
+        self.uses.saturating_add(u8::from(self.origin == Origin::Fetched))
+    }
+
+    pub fn after_use(self, now: Time, answer: AnswerLength, prompt_blocks: u32) -> Self {
+        let mut next = Self { last: now, answer, prompt_blocks, ..self };
+        next.uses = self.uses.saturating_add(1);
+        // A turn and its notice are one return.
+        if self.uses > 0 && self.answer != AnswerLength::NOTICE {
+            let gap_s = self.age(now).as_secs_f32().max(0.1);
+            next.gap_s = if self.gap_s > 0.0 { (self.gap_s * gap_s).sqrt() } else { gap_s };
+            next.history = History::reused(next.gap_s);
+        }
+        next
     }
 }

@@ -1,0 +1,189 @@
+//! Which run is evicted next.
+//!
+//! A run is worth its hit density times what a miss on it would cost. Only leaves are ranked, and
+//! the one of least worth goes, unless that would let one tenant push out another's fair share.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use foldhash::HashMap;
+
+use super::returns::Returns;
+use super::usage::Usage;
+use super::{Run, RunId};
+use crate::wire::Paces;
+use crate::{BLOCK_TOKENS, Owner, Time};
+
+/// Runs age, so they are ranked afresh this often, and whenever this share of the memory is new.
+const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
+const REVIEW_SHARE: f32 = 1.0 / 32.0;
+/// A tenant that holds more than this share of the memory, and more than an equal share, may not
+/// evict from a tenant that holds less than an equal share. Below it, usefulness alone decides:
+/// reserving equal shares on every worker would fill the memory with idle tenants' old blocks.
+const DOMINANT_SHARE: f32 = 0.25;
+/// A tenant's share is kept for blocks that were used this recently.
+const SHARE_LASTS: Duration = Duration::from_secs(3600);
+/// The end of a prompt that can be back within this many seconds is evicted first.
+const TRIM_S: f32 = 0.45;
+/// A relayed block takes this much more of the fleet's inbound links than one read directly.
+const RELAY_COST: f32 = 1.5;
+/// A late turn counts for as much as reading so many times what can be back in time.
+const LATE_COST: f32 = 2.0;
+const MOST_LATE_COST: f32 = 8.0;
+
+/// Orders leaves: by worth, whose bits sort as it does, and then by last use.
+pub type Rank = (u32, Time);
+
+pub struct Eviction {
+    capacity: usize,
+    pub returns: Returns,
+    cost: MissCost,
+    leaves: BTreeSet<(Rank, RunId)>,
+    tenants: HashMap<Owner, Holding>,
+    /// Whose blocks were added last, and so need the room.
+    newest: Option<Owner>,
+    reviewed: Time,
+    added_since: usize,
+    /// The worth of what would be evicted to make room for [`REVIEW_SHARE`], at the last review.
+    marginal_worth: f32,
+}
+
+#[derive(Default)]
+struct Holding {
+    blocks: usize,
+    leaves: BTreeSet<(Rank, RunId)>,
+}
+
+/// What a miss costs, by how much of its prompt is missing with it.
+///
+/// The end of a prompt is cheap to lose, since it can be back within the target. The part before
+/// that is dearer, since bringing it back in time takes relays. Without the rest, a turn is late.
+#[derive(Clone, Copy)]
+struct MissCost {
+    /// The blocks that can be back in time straight from the store, and through relays.
+    direct: f32,
+    relayed: f32,
+}
+
+impl MissCost {
+    fn new(paces: &Paces) -> Self {
+        let blocks = |pace: f32| TRIM_S * (pace + paces.compute) / BLOCK_TOKENS as f32;
+        Self { direct: blocks(paces.store), relayed: blocks(paces.peer) }
+    }
+
+    /// In units of a block's read from the store.
+    fn of(self, position: u32, usage: &Usage) -> f32 {
+        let missing = usage.prompt_blocks.saturating_sub(position) as f32;
+        if missing <= self.direct {
+            1.0
+        } else if missing <= self.relayed {
+            RELAY_COST
+        } else {
+            // The whole head must stay to avoid one late turn, so a short head is worth more.
+            let head = usage.prompt_blocks as f32 - self.relayed;
+            RELAY_COST + (LATE_COST * self.relayed / head).min(MOST_LATE_COST)
+        }
+    }
+}
+
+impl Eviction {
+    pub fn new(capacity: usize, paces: &Paces) -> Self {
+        Self {
+            capacity,
+            returns: Returns::new(capacity),
+            cost: MissCost::new(paces),
+            leaves: BTreeSet::new(),
+            tenants: HashMap::default(),
+            newest: None,
+            reviewed: Time::ZERO,
+            added_since: 0,
+            marginal_worth: 0.0,
+        }
+    }
+
+    pub fn added(&mut self, owner: Owner, blocks: usize) {
+        self.tenants.entry(owner).or_default().blocks += blocks;
+        self.newest = Some(owner);
+        self.added_since += blocks;
+    }
+
+    /// `run` must be a leaf.
+    pub fn removed(&mut self, now: Time, id: RunId, run: &Run) {
+        self.withdraw(id, run);
+        self.returns.left(now, &run.usage, run.keys.len());
+        let holding = self.holding(run.owner);
+        holding.blocks -= run.keys.len();
+        if holding.blocks == 0 {
+            self.tenants.remove(&run.owner);
+        }
+    }
+
+    /// `run` has become a leaf that nothing pins.
+    pub fn offer(&mut self, now: Time, id: RunId, run: &mut Run) {
+        run.rank = (self.worth(now, run).to_bits(), run.usage.last);
+        self.leaves.insert((run.rank, id));
+        self.holding(run.owner).leaves.insert((run.rank, id));
+    }
+
+    pub fn withdraw(&mut self, id: RunId, run: &Run) {
+        self.leaves.remove(&(run.rank, id));
+        self.holding(run.owner).leaves.remove(&(run.rank, id));
+    }
+
+    pub fn victim(&self, now: Time, runs: &slab::Slab<Run>) -> Option<RunId> {
+        let &(_, least) = self.leaves.first()?;
+        let equal_share = self.capacity / self.tenants.len();
+        let run = &runs[least as usize];
+        let is_protected =
+            self.tenants[&run.owner].blocks <= equal_share && run.usage.age(now) < SHARE_LASTS;
+        let dominant = equal_share.max((DOMINANT_SHARE * self.capacity as f32) as usize);
+        let newest = self.newest.and_then(|owner| self.tenants.get(&owner));
+        let own = newest.filter(|it| is_protected && it.blocks > dominant);
+        Some(own.and_then(|it| it.leaves.first()).map_or(least, |&(_, id)| id))
+    }
+
+    /// Learns from what has happened since the last review and ranks the leaves again, if that is due.
+    pub fn review(&mut self, now: Time, runs: &mut slab::Slab<Run>, blocks: usize) {
+        let (elapsed, share) = (now - self.reviewed, REVIEW_SHARE * self.capacity as f32);
+        let room = self.capacity.saturating_sub(blocks) as f32;
+        let is_due = elapsed >= REVIEW_INTERVAL || self.added_since as f32 >= share.max(4096.0);
+        if room >= share {
+            self.marginal_worth = 0.0;
+        }
+        if room >= share || !is_due {
+            return;
+        }
+        (self.reviewed, self.added_since) = (now, 0);
+        self.returns.fit(now, elapsed, runs.iter().map(|(_, run)| (&run.usage, run.keys.len())));
+        let mut worths = Vec::with_capacity(runs.len());
+        for (id, run) in runs.iter_mut().filter(|(_, run)| run.holds == 0) {
+            let worth = self.worth(now, run).to_bits();
+            worths.push((worth, run.keys.len() as u32));
+            if run.is_evictable() && run.rank.0 != worth {
+                self.withdraw(id as RunId, run);
+                self.offer(now, id as RunId, run);
+            }
+        }
+        worths.sort_unstable();
+        let mut freed = room;
+        let marginal = worths.iter().find(|&&(_, blocks)| {
+            freed += blocks as f32;
+            freed >= share
+        });
+        self.marginal_worth = marginal.map_or(1.0, |&(worth, _)| f32::from_bits(worth));
+    }
+
+    /// The worth of the blocks that new ones would displace. Zero while there is room.
+    pub fn marginal_worth(&self, now: Time) -> f32 {
+        // An idle worker holds no reviews, so the figure ages as the prior says.
+        self.marginal_worth / (1.0 + self.marginal_worth * (now - self.reviewed).as_secs_f32())
+    }
+
+    fn worth(&self, now: Time, run: &Run) -> f32 {
+        self.returns.density(now, &run.usage) * self.cost.of(run.start, &run.usage)
+    }
+
+    fn holding(&mut self, owner: Owner) -> &mut Holding {
+        self.tenants.get_mut(&owner).expect("a tenant is known while it has a run")
+    }
+}
