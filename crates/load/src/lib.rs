@@ -7,6 +7,7 @@ mod args;
 mod check;
 mod client;
 pub mod measure;
+mod notice;
 mod report;
 mod request;
 mod sender;
@@ -27,6 +28,7 @@ use anyhow::{Context, ensure};
 
 pub use crate::admin::AdminClient;
 pub use crate::args::{Args, EXAMPLES, positive};
+pub use crate::notice::with_notice;
 pub use crate::report::Report;
 use crate::report::Run;
 pub use crate::request::{Fleet, Request, Segment, mix, tenant_number};

@@ -20,10 +20,15 @@ pub struct Request {
     pub tenant: Tenant,
     /// The prompt is these joined. None is empty.
     pub segments: Vec<Segment>,
+    /// With none, it is notice of a turn, and is not measured.
     pub output_tokens: u32,
 }
 
 impl Request {
+    pub fn is_notice(&self) -> bool {
+        self.output_tokens == 0
+    }
+
     pub fn prompt_tokens(&self) -> u32 {
         self.segments.iter().map(|segment| segment.tokens).sum()
     }

@@ -33,6 +33,8 @@ pub struct Setup {
     /// The routers read one index, which saves memory, but then none of them can be killed.
     pub shares_index: bool,
     pub stores: usize,
+    /// The capacity of all stores together, in multiples of the fleet's fast memory.
+    pub store_multiple: usize,
     /// One way, for every message.
     pub latency: Duration,
     /// On top of that, for events and load.
@@ -143,7 +145,7 @@ impl Cluster {
                 let config = Config { blocks, speed, decode_tokens_per_s, tactics };
                 return Body::Worker(Worker::new(Free, config).into());
             }
-            let share = 4 * self.workers.len() * blocks / self.stores.len();
+            let share = self.setup.store_multiple * self.workers.len() * blocks / self.stores.len();
             Body::Store(Store::new(share as u64).into())
         });
         let routers = self.routers.start..self.clients.start;

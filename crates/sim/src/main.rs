@@ -42,6 +42,15 @@ struct Args {
     /// How many stores there are
     #[arg(long, default_value_t = 2)]
     stores: usize,
+    /// The stores hold so many times the fleet's fast memory
+    #[arg(long, default_value_t = 4)]
+    store_multiple: usize,
+    /// Paces each answer [default: 50 for long-answers, and otherwise decoding is free]
+    #[arg(long, value_parser = positive)]
+    decode_tokens_per_s: Option<f64>,
+    /// Clients give notice of each request so many seconds before it
+    #[arg(long, value_parser = positive)]
+    notice: Option<f64>,
     /// One run at each of these shares of the ceiling; for a burst, of the pace in the busiest 5 s
     #[arg(long, value_delimiter = ',', default_value = "0.5,0.8,0.9", value_parser = positive)]
     shares: Vec<f64>,

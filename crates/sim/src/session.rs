@@ -6,7 +6,7 @@ use std::time::Duration;
 use quillpath_core::worker::{Discipline, Tactics};
 use quillpath_load::measure::{Ledger, Offer, Outcome, Record, Search, Summary, recovery_s};
 use quillpath_load::workload::{Kind, Workload};
-use quillpath_load::{Fleet, Request, Trace};
+use quillpath_load::{Fleet, Request, Trace, with_notice};
 use quillpath_sim::{Cluster, Setup};
 
 use crate::Args;
@@ -54,9 +54,11 @@ impl<'a> Session<'a> {
             routers: args.routers.get(),
             shares_index: true,
             stores: args.stores,
+            store_multiple: args.store_multiple,
             latency: Duration::from_micros(args.latency_us),
             event_delay: Duration::from_millis(args.event_delay_ms),
-            decode_tokens_per_s: (args.workload == Kind::LongAnswers).then_some(50.0),
+            decode_tokens_per_s: (args.decode_tokens_per_s.map(|pace| pace as f32))
+                .or((args.workload == Kind::LongAnswers).then_some(50.0)),
             tactics: Tactics { discipline, write_early: !args.write_late },
             seed: args.seed,
         });
@@ -105,14 +107,23 @@ impl<'a> Session<'a> {
         victims: usize,
     ) -> Summary {
         let kill = (victims > 0).then_some((duration / 3, victims));
-        let mut records = Vec::new();
+        let requests: Box<dyn Iterator<Item = Request>> = match self.args.notice {
+            None => Box::new(requests),
+            Some(lead) => {
+                let (ledger, lead) = (self.ledger.clone(), Duration::from_secs_f64(lead));
+                Box::new(with_notice(requests.collect(), ledger, lead).into_iter())
+            }
+        };
+        let mut entries = Vec::new();
         let requests = requests.inspect(|request| {
-            let (at, tenant) = (request.at, request.tenant.clone());
-            let demand = self.ledger.enter(request);
-            records.push(Record { at, tenant, demand, outcome: Outcome::Failed });
+            let demand = (!request.is_notice()).then(|| self.ledger.enter(request));
+            entries.push((request.at, request.tenant.clone(), demand));
         });
         let outcomes = self.cluster.play(requests, kill);
-        records.iter_mut().zip(outcomes).for_each(|(record, outcome)| record.outcome = outcome);
+        let record = |((at, tenant, demand), outcome): ((_, _, Option<_>), Outcome)| {
+            Some(Record { at, tenant, demand: demand?, outcome })
+        };
+        let records: Vec<_> = entries.into_iter().zip(outcomes).filter_map(record).collect();
         let summary = Summary::of(&records, duration, &self.fleet);
         let setbacks = self.cluster.take_setbacks();
         let recovery = kill.map(|(at, _)| recovery_s(&records, at, &self.fleet));
@@ -157,13 +168,14 @@ fn print_line(summary: &Summary, setbacks: u64) {
     let Summary { offer, extra_wait, cold_extra_wait, .. } = summary;
     let tokens = summary.tokens.unwrap_or_default();
     println!(
-        "{} {:.0}/s, {:.1}% of ceiling, peak {:.0}% | first token p50 {:.3} | extra p90 {:.2} p99 {:.2} \
+        "{} {:.0}/s, {:.1}% of ceiling, peak {:.0}% | first token p50 {:.3} | late {:.1}% extra p90 {:.2} p99 {:.2} \
          cold {:.2} | left {:.2}% answered {:.0}/s refused {} (others {}) setbacks {setbacks} | peer {:.0} store {:.0} computed x{:.3}",
         if summary.sustained { "held  " } else { "missed" },
         offer.rate,
         100.0 * summary.share_of_ceiling,
         100.0 * offer.busiest_share,
         summary.first_token.p50,
+        100.0 * summary.late_share,
         extra_wait.p90,
         extra_wait.p99,
         cold_extra_wait.p90,

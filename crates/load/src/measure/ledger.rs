@@ -7,7 +7,7 @@ use quillpath_core::BLOCK_TOKENS;
 use serde::{Deserialize, Serialize};
 
 use crate::request::tenant_number;
-use crate::{Fleet, Request, mix};
+use crate::{Fleet, Request, Segment, mix};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Demand {
@@ -38,17 +38,19 @@ impl Ledger {
         Self { edges: HashMap::default(), pool }
     }
 
+    /// The part of a request's prompt that earlier requests have had.
+    pub fn seen(&self, request: &Request) -> Vec<Segment> {
+        let seen = |(name, segment): (u64, &Segment)| {
+            let tokens = self.edges.get(&name)?.seen.min(segment.tokens);
+            Some(Segment { tokens, ..*segment })
+        };
+        edge_names(request).into_iter().zip(&request.segments).map_while(seen).collect()
+    }
+
     /// Call this for every request in the order of sending, the warm-up's too. Fillers share
     /// nothing and are older than all else, so they may be left out.
     pub fn enter(&mut self, request: &Request) -> Demand {
-        let mut prefix = tenant_number(&request.tenant);
-        let names: Vec<u64> = (request.segments.iter())
-            .map(|segment| {
-                let name = mix(prefix, segment.id);
-                prefix = mix(name, segment.tokens.into());
-                name
-            })
-            .collect();
+        let names = edge_names(request);
         // An edge exists only under a prefix that was seen whole, so plain sums are prefixes.
         let (mut shared, mut pooled) = (0, 0);
         // Backwards, so that the pool evicts a prompt's end before its start.
@@ -67,6 +69,16 @@ impl Ledger {
             store_reads: whole_blocks(shared) - whole_blocks(pooled),
         }
     }
+}
+
+fn edge_names(request: &Request) -> Vec<u64> {
+    let mut prefix = tenant_number(&request.tenant);
+    let name = |segment: &Segment| {
+        let name = mix(prefix, segment.id);
+        prefix = mix(name, segment.tokens.into());
+        name
+    };
+    request.segments.iter().map(name).collect()
 }
 
 /// A position in the log of uses. Zero is none.
@@ -132,7 +144,6 @@ mod tests {
     use quillpath_core::Tenant;
 
     use super::*;
-    use crate::Segment;
 
     /// Keeps every prefix of every prompt, token by token.
     #[derive(Default)]

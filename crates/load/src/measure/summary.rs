@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use quillpath_core::Tenant;
+use quillpath_core::{MAX_PROMPT_TOKENS, Tenant};
 use serde::Serialize;
 
 use super::{Offer, Outcome, Record};
@@ -17,6 +17,8 @@ const P99_LIMIT: f64 = 3.0;
 const REFUSED_LIMIT: f64 = 0.1;
 /// A request with more never-seen tokens than this is cold.
 const COLD_TOKENS: u32 = 4_000;
+/// Waits are reported apart for prompts of up to so many tokens.
+const PROMPT_SIZES: [u32; 6] = [32_768, 65_536, 98_304, 131_072, 163_840, MAX_PROMPT_TOKENS as u32];
 /// Fewer requests than this say little about a tenant's p99.
 const ENOUGH_FOR_P99: usize = 100;
 
@@ -89,6 +91,15 @@ pub struct TenantFigures {
     pub extra_wait_p99: f64,
 }
 
+/// The requests whose prompts are longer than the class before allows.
+#[derive(Clone, Debug, Serialize)]
+pub struct SizeClass {
+    pub up_to_tokens: u32,
+    pub requests: usize,
+    pub extra_wait: Quantiles,
+    pub late_share: f64,
+}
+
 /// Every tenant but the one that offered the most never-seen tokens.
 #[derive(Clone, Debug, Serialize)]
 pub struct Bystanders {
@@ -113,6 +124,9 @@ pub struct Summary {
     pub wrong: usize,
     pub first_token: Quantiles,
     pub extra_wait: Quantiles,
+    /// The share of requests whose extra wait is over the limit for p90.
+    pub late_share: f64,
+    pub by_prompt_size: Vec<SizeClass>,
     pub cold_requests: usize,
     pub cold_extra_wait: Quantiles,
     /// Shares of the never-seen tokens offered.
@@ -148,6 +162,8 @@ impl Summary {
             wrong: count(|outcome| matches!(outcome, Outcome::Wrong)),
             first_token: Quantiles::of(records.iter().map(Record::first_token)),
             extra_wait: extra_wait(records.iter(), fleet),
+            late_share: late_share(records.iter(), fleet),
+            by_prompt_size: by_prompt_size(records, fleet),
             cold_requests: cold().count(),
             cold_extra_wait: extra_wait(cold(), fleet),
             refused_token_share: never_seen(refused(records.iter())) as f64 / offered,
@@ -218,6 +234,26 @@ fn refused<'a>(records: impl Iterator<Item = &'a Record>) -> impl Iterator<Item 
 
 fn extra_wait<'a>(records: impl Iterator<Item = &'a Record>, fleet: &Fleet) -> Quantiles {
     Quantiles::of(records.map(|record| record.extra_wait(fleet)))
+}
+
+fn late_share<'a>(records: impl Iterator<Item = &'a Record> + Clone, fleet: &Fleet) -> f64 {
+    let late = records.clone().filter(|record| record.extra_wait(fleet) > P90_LIMIT);
+    late.count() as f64 / records.count().max(1) as f64
+}
+
+fn by_prompt_size(records: &[Record], fleet: &Fleet) -> Vec<SizeClass> {
+    let class = |(above, up_to_tokens): (u32, u32)| {
+        let sizes = above + 1..=up_to_tokens;
+        let within = || records.iter().filter(|it| sizes.contains(&it.demand.prompt_tokens));
+        SizeClass {
+            up_to_tokens,
+            requests: within().count(),
+            extra_wait: extra_wait(within(), fleet),
+            late_share: late_share(within(), fleet),
+        }
+    };
+    let classes = [0].into_iter().chain(PROMPT_SIZES).zip(PROMPT_SIZES).map(class);
+    classes.filter(|class| class.requests > 0).collect()
 }
 
 fn worst_tenant(tenants: &BTreeMap<&Tenant, Vec<&Record>>, fleet: &Fleet) -> Option<TenantFigures> {

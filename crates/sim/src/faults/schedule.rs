@@ -83,6 +83,7 @@ impl Schedule {
         // A cache that pins can fill has no room.
         let sizes = if has_room { &[2_500, 4_000][..] } else { &[40, 300, 700, 1_500, 4_000] };
         let setup = Setup {
+            store_multiple: 4,
             fleet: Fleet {
                 workers: rng.u32(2..=4),
                 blocks_per_worker: pick(rng, sizes),
