@@ -1,4 +1,4 @@
-"""A cluster on several hosts of one machine: network namespaces, joined by links that can be capped.
+"""A cluster on several hosts of one machine: network namespaces, joined by capped links.
 
 The caller's own namespace becomes the routers' host, so it must be a fresh one.
 """
