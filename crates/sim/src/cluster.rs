@@ -252,13 +252,24 @@ impl Cluster {
         requests: impl Iterator<Item = Request>,
         mut kill: Option<(Duration, usize)>,
     ) -> Vec<Outcome> {
+        self.play_with(requests, |cluster, elapsed| {
+            if let Some((_, victims)) = kill.take_if(|(at, _)| *at <= elapsed) {
+                (0..victims).for_each(|id| _ = cluster.kill(id));
+            }
+        })
+    }
+
+    /// Calls `meddle` every few milliseconds, with the time since the start.
+    pub(crate) fn play_with(
+        &mut self,
+        requests: impl Iterator<Item = Request>,
+        mut meddle: impl FnMut(&mut Self, Duration),
+    ) -> Vec<Outcome> {
         let (start, first) = (self.world.now(), self.sent);
         let (mut requests, mut outcomes) = (requests.peekable(), Vec::new());
         while requests.peek().is_some() || self.open > 0 {
             let elapsed = self.world.now() - start;
-            if let Some((_, victims)) = kill.take_if(|(at, _)| *at <= elapsed) {
-                (0..victims).for_each(|id| _ = self.kill(id));
-            }
+            meddle(self, elapsed);
             while let Some(request) = requests.next_if(|request| request.at < elapsed + STRIDE) {
                 self.send(start + request.at, request, None);
                 outcomes.push(Outcome::Failed);

@@ -4,11 +4,14 @@
 //! own state machines. What is imitated is the code that joins them to sockets, the network, the
 //! disk and the CPU: messages take a fixed time, and the model keeps its paces but hashes nothing.
 //!
-//! [`Cluster`] plays workloads at any size. [`faults`] runs small clusters through seeded faults.
+//! [`Cluster`] plays workloads at any size. [`faults`] runs small clusters through seeded faults,
+//! and [`congestion`] one whose hosts have finite links and processors.
 
 mod agenda;
 mod cluster;
+pub mod congestion;
 pub mod faults;
+mod hosts;
 mod message;
 mod model;
 mod network;

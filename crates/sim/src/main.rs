@@ -10,7 +10,7 @@ use std::process::ExitCode;
 use clap::{Parser, Subcommand};
 use quillpath_load::workload::Kind;
 use quillpath_load::{Trace, positive};
-use quillpath_sim::faults;
+use quillpath_sim::{congestion, faults};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -100,6 +100,8 @@ enum Command {
         #[arg(long, default_value_t = 10_000)]
         schedules: u64,
     },
+    /// Shows how a fleet on tight hosts gets through a shortage
+    Congestion(congestion::Trial),
 }
 
 fn within(range: RangeInclusive<f64>) -> impl Fn(&str) -> Result<f64, String> + Clone {
@@ -117,6 +119,11 @@ fn main() -> ExitCode {
     let args = Args::parse();
     let findings = match args.command {
         None => return session::play(&args),
+        Some(Command::Congestion(trial)) => {
+            let findings = trial.run();
+            println!("{findings}");
+            return ExitCode::from(u8::from(findings.wrong > 0));
+        }
         Some(Command::Faults { seed: Some(seed), .. }) => {
             print!("{}", faults::Schedule::new(seed));
             faults::run(seed)

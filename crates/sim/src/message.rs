@@ -3,15 +3,16 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use quillpath_core::Time;
 use quillpath_core::model::OutputToken;
 use quillpath_core::wire::{
-    Fleet, FromPeer, FromStore, Incarnation, JobId, Load, Member, Order, Repair, Report, ToPeer,
+    Fleet, FromPeer, FromStore, Incarnation, JobId, Member, Order, Repair, ToPeer, ToRouter,
     ToStore, TokenSources, Update,
 };
 use quillpath_load::Request;
 
-use crate::model::Prompt;
+use crate::model::{Prompt, RECORD_BYTES};
 
 /// A node's number. Workers come first and then stores, and the number of each is also its slot.
 pub type NodeId = usize;
@@ -33,7 +34,7 @@ pub enum Message {
         incarnation: Incarnation,
         is_store: bool,
     },
-    Reports(Incarnation, Vec<Report>, Option<Arc<Load>>),
+    Reports(Incarnation, Vec<Arc<ToRouter>>),
     Update(JobId, Update),
 
     // From a router to a worker or store.
@@ -82,4 +83,40 @@ pub enum Message {
     Place(AskId),
     Watch(JobId),
     Resend(usize),
+    /// A connection has had its turn at one of this host's resources.
+    TurnOver(usize),
+}
+
+/// The size of a light worker's record.
+const REAL_RECORD_BYTES: usize = 80;
+
+impl Message {
+    /// About what the message would take on a real link.
+    pub fn bytes(&self) -> u64 {
+        fn framed(message: &impl serde::Serialize) -> usize {
+            let size = postcard::ser_flavors::Size::default();
+            4 + postcard::serialize_with_flavor::<_, _, usize>(message, size).unwrap_or_default()
+        }
+        let real = |records: &Bytes| records.len() * (REAL_RECORD_BYTES / RECORD_BYTES - 1);
+        let stored = |reply: &FromStore| match reply {
+            FromStore::Records { records, .. } => framed(reply) + real(records),
+            _ => framed(reply),
+        };
+        let bytes = match self {
+            Self::Reports(_, frames) => frames.iter().map(framed).sum(),
+            Self::Update(_, update) => framed(update),
+            Self::Order { order, .. } => framed(order),
+            Self::ToPeer(request) => framed(request),
+            Self::FromPeer(reply @ FromPeer::Records { records, .. }) => {
+                framed(reply) + real(records)
+            }
+            Self::ToStore(request @ ToStore::Write(writes)) => {
+                framed(request) + writes.iter().map(|(_, records)| real(records)).sum::<usize>()
+            }
+            Self::ToStore(request) => framed(request),
+            Self::FromStore(replies) => replies.iter().map(stored).sum(),
+            _ => 16,
+        };
+        bytes as u64
+    }
 }

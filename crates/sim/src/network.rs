@@ -7,6 +7,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use quillpath_core::Time;
 
+use crate::hosts::Resource;
 use crate::message::{Message, NodeId};
 
 pub struct Envelope {
@@ -14,7 +15,15 @@ pub struct Envelope {
     pub to: NodeId,
     /// For a timer, which dies with its node: how often that had been started.
     pub life: Option<u32>,
+    /// What it must still queue for.
+    pub needs: Option<Resource>,
     pub message: Message,
+}
+
+impl Envelope {
+    pub fn new(from: NodeId, to: NodeId, message: Message) -> Self {
+        Self { from, to, life: None, needs: None, message }
+    }
 }
 
 #[derive(Default)]
@@ -32,6 +41,9 @@ impl Network {
 
     /// Until when a message that is due must wait, for a pause or for a cut that came after it left.
     pub fn held_until(&self, envelope: &Envelope, now: Time) -> Option<Time> {
+        if envelope.needs.is_some() {
+            return None;
+        }
         let cut = self.cuts.get(&(envelope.from, envelope.to));
         let pauses = self.pauses.iter().filter(|(node, _)| *node == envelope.to);
         let mut hindrances = cut.into_iter().chain(pauses.map(|(_, time)| time));
@@ -62,11 +74,11 @@ impl Post<'_> {
     /// Later messages may overtake this one.
     pub fn send_late(&mut self, to: NodeId, delay: Duration, message: Message) {
         let at = self.network.arrival(self.now, self.me, to) + delay;
-        self.sent.push((at, Envelope { from: self.me, to, life: None, message }));
+        self.sent.push((at, Envelope::new(self.me, to, message)));
     }
 
     pub fn remind(&mut self, at: Time, message: Message) {
         let life = Some(self.life);
-        self.sent.push((at, Envelope { from: self.me, to: self.me, life, message }));
+        self.sent.push((at, Envelope { life, ..Envelope::new(self.me, self.me, message) }));
     }
 }

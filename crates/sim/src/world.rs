@@ -10,6 +10,7 @@ use quillpath_core::Time;
 use rayon::prelude::*;
 
 use crate::agenda::Agenda;
+use crate::hosts::{Hosts, Resource};
 use crate::message::{Message, NodeId};
 use crate::network::{Envelope, Network, Post};
 use crate::nodes::Node;
@@ -29,6 +30,7 @@ struct Shard {
     number: usize,
     agenda: Agenda<Envelope>,
     seats: Vec<Seat>,
+    hosts: Hosts,
     incoming: Vec<(Time, Envelope)>,
     outgoing: Vec<(Time, Envelope)>,
 }
@@ -48,8 +50,8 @@ pub struct World {
 impl World {
     pub fn new(latency: Duration, shards: usize, readers: usize) -> Self {
         let shard = |number| {
-            let (seats, incoming, outgoing) = Default::default();
-            Shard { number, agenda: Agenda::new(BEGINNING), seats, incoming, outgoing }
+            let (seats, hosts, incoming, outgoing) = Default::default();
+            Shard { number, agenda: Agenda::new(BEGINNING), seats, hosts, incoming, outgoing }
         };
         let network = Network { latency, ..Network::default() };
         let shards = (0..shards).map(shard).collect();
@@ -58,6 +60,11 @@ impl World {
 
     pub fn now(&self) -> Time {
         self.now
+    }
+
+    pub fn hosts(&mut self) -> &mut Hosts {
+        let [only] = &mut self.shards[..] else { panic!("hosts' queues cannot span shards") };
+        &mut only.hosts
     }
 
     /// Makes room for the node with the next number.
@@ -79,7 +86,7 @@ impl World {
     /// Tells `others` that their connections to a node are gone.
     pub fn close_links(&mut self, id: NodeId, others: impl IntoIterator<Item = NodeId>) {
         for to in others {
-            let gone = Envelope { from: id, to, life: None, message: Message::Gone };
+            let gone = Envelope::new(id, to, Message::Gone);
             self.deliver(self.network.arrival(self.now, id, to), gone);
         }
     }
@@ -95,7 +102,7 @@ impl World {
 
     /// Gives a node a message from outside the network.
     pub fn tell(&mut self, at: Time, to: NodeId, message: Message) {
-        self.deliver(at, Envelope { from: to, to, life: None, message });
+        self.deliver(at, Envelope::new(to, to, message));
     }
 
     pub fn run_until(&mut self, limit: Time) {
@@ -132,10 +139,29 @@ impl World {
 }
 
 impl Shard {
+    fn queue(&mut self, resource: Resource, envelope: Envelope) {
+        let now = self.agenda.now();
+        let turn = if let Message::TurnOver(host) = envelope.message {
+            let (finished, next) = self.hosts.end_turn(host, resource);
+            finished.into_iter().for_each(|envelope| self.agenda.add(now, envelope));
+            next.map(|length| (host, length))
+        } else {
+            self.hosts.enter(resource, envelope)
+        };
+        if let Some((host, length)) = turn {
+            let over = Envelope::new(0, 0, Message::TurnOver(host));
+            self.agenda.add(now + length, Envelope { needs: Some(resource), ..over });
+        }
+    }
+
     fn run_until(&mut self, limit: Time, network: &Network, homes: &[Home]) {
         self.incoming.drain(..).for_each(|(at, envelope)| self.agenda.add(at, envelope));
         let (mut sent, mut instant) = (Vec::new(), (Time::ZERO, 0));
         while let Some(envelope) = self.agenda.next(limit, |it, at| network.held_until(it, at)) {
+            if let Some(resource) = envelope.needs {
+                self.queue(resource, envelope);
+                continue;
+            }
             let (now, me) = (self.agenda.now(), envelope.to);
             instant = (now, if instant.0 == now { instant.1 + 1 } else { 0 });
             assert!(instant.1 < MOST_AT_ONCE, "node {me} is in a busy loop");
@@ -149,7 +175,8 @@ impl Shard {
                 }
                 (None, _) => {}
             }
-            for (at, envelope) in sent.drain(..) {
+            for (at, mut envelope) in sent.drain(..) {
+                envelope.needs = self.hosts.first_need(&envelope);
                 if homes[envelope.to].0 == self.number {
                     self.agenda.add(at, envelope);
                 } else {

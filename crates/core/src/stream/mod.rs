@@ -10,7 +10,9 @@
 
 mod intake;
 mod leases;
+mod prober;
 mod publisher;
+mod reporter;
 mod roster;
 mod subscriber;
 
@@ -23,7 +25,9 @@ use std::time::Duration;
 
 pub use intake::Intake;
 pub use leases::{Leases, MAX_SLOTS};
+pub use prober::{Prober, Turn};
 pub use publisher::Publisher;
+pub use reporter::{Link, Reporter, SNAPSHOT_WINDOW_BYTES};
 pub use roster::Roster;
 pub use subscriber::Progress;
 

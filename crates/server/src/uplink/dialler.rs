@@ -228,7 +228,7 @@ impl Dialler {
                         let _ = sender.send(&ToRouter::Routers(addresses));
                     }
                 }
-                FromRouter::Repair(repair) => self.reporter.repair(router, repair),
+                FromRouter::Repair(repair) => self.reporter.repair(router, sender, repair),
                 FromRouter::Fleet(fleet) => self.learn(incarnation, fleet),
                 FromRouter::CaughtUp => self.shared.links.send_modify(|links| {
                     let this = links.iter_mut().filter(|link| link.incarnation == incarnation);

@@ -7,16 +7,12 @@ use std::time::Duration;
 use fastrand::Rng;
 use quillpath_core::index::{Index, Slot};
 use quillpath_core::routing::Pool;
-use quillpath_core::stream::{Intake, Leases, PROBE_INTERVAL, report_interval};
-use quillpath_core::wire::{Fleet, Incarnation, Load, Member, Report, ReportBody};
+use quillpath_core::stream::{Intake, Leases, PROBE_INTERVAL, Prober, Turn, report_interval};
+use quillpath_core::wire::{Fleet, Incarnation, Member, ReportBody, ToRouter};
 
 use super::flights::Flights;
 use crate::message::{Message, NodeId};
 use crate::network::Post;
-
-/// As in the server: the unanswered probes after which a store is not listed, and a link is closed.
-const UNLISTING_PROBES: u32 = 3;
-const CLOSING_PROBES: u32 = 13;
 
 /// What routers know from the streams.
 #[derive(Clone)]
@@ -35,7 +31,8 @@ struct Session {
     incarnation: Incarnation,
     /// `None` for a worker.
     store: Option<Member>,
-    unanswered: u32,
+    prober: Prober,
+    is_listed: bool,
 }
 
 /// One router, or several that hear the same reports at the same moments.
@@ -82,14 +79,20 @@ impl Router {
             Message::Hello { member, incarnation, is_store } => {
                 self.close(from, post);
                 let store = is_store.then(|| member.clone());
-                self.open(from, member, Session { incarnation, store, unanswered: 0 }, post);
+                self.open(
+                    from,
+                    member,
+                    Session { incarnation, store, prober: Prober::default(), is_listed: true },
+                    post,
+                );
             }
             Message::Gone => self.close(from, post),
-            Message::Reports(incarnation, reports, load) => {
+            Message::Reports(incarnation, frames) => {
                 let session = self.sessions[from].as_mut();
                 if let Some(session) = session.filter(|it| it.incarnation == incarnation) {
-                    session.unanswered = 0;
-                    self.take_reports(from, &reports, load.as_deref(), post);
+                    session.is_listed |= session.prober.heard();
+                    frames.iter().for_each(|frame| self.take(from, frame, post));
+                    self.repair(post);
                 }
             }
             message => self.flights.handle(from, message, post),
@@ -127,16 +130,15 @@ impl Router {
 
     fn probe(&mut self, node: NodeId, post: &mut Post<'_>) {
         post.remind(post.now + PROBE_INTERVAL, Message::ProbeDue(node));
-        match &mut self.sessions[node] {
-            Some(Session { unanswered: CLOSING_PROBES, .. }) => {
+        if let Some(session) = &mut self.sessions[node] {
+            let turn = session.prober.tick();
+            session.is_listed &= turn == Turn::Probe;
+            if turn == Turn::Close {
                 post.send(node, Message::Close);
                 self.close(node, post);
-            }
-            Some(session) => {
-                session.unanswered += 1;
+            } else {
                 post.send(node, Message::Probe(post.now));
             }
-            None => {}
         }
         if self.stores.contains(&node) {
             self.list_stores(post);
@@ -146,7 +148,7 @@ impl Router {
 
     fn list_stores(&mut self, post: &mut Post<'_>) {
         let sessions = self.sessions[self.stores.clone()].iter().flatten();
-        let answering = sessions.filter(|session| session.unanswered <= UNLISTING_PROBES);
+        let answering = sessions.filter(|session| session.is_listed);
         let stores: Vec<_> = answering.filter_map(|session| session.store.clone()).collect();
         if stores != self.fleet.stores {
             self.fleet.stores = stores;
@@ -156,26 +158,21 @@ impl Router {
         }
     }
 
-    fn take_reports(
-        &mut self,
-        node: NodeId,
-        reports: &[Report],
-        load: Option<&Load>,
-        post: &mut Post<'_>,
-    ) {
+    fn take(&mut self, node: NodeId, frame: &ToRouter, post: &Post<'_>) {
         let slot = Slot(node as u32);
-        if let Some(load) = load {
-            let pools = &mut self.flights.pools[..self.flights.pools_in_use];
-            pools.iter_mut().for_each(|pool| pool.report(slot, load.clone()));
-        }
-        let Some(intake) = &mut self.intake else { return };
-        for report in reports {
-            if let ReportBody::Echo(sent) = report.body {
-                self.view.leases.answered(slot, sent);
+        match (frame, &mut self.intake) {
+            (ToRouter::Load(load), _) => {
+                let pools = &mut self.flights.pools[..self.flights.pools_in_use];
+                pools.iter_mut().for_each(|pool| pool.report(slot, load.clone()));
             }
-            intake.receive(slot, report, Duration::ZERO, post.now);
+            (ToRouter::Report(report), Some(intake)) => {
+                if let ReportBody::Echo(sent) = report.body {
+                    self.view.leases.answered(slot, sent);
+                }
+                intake.receive(slot, report, Duration::ZERO, post.now);
+            }
+            _ => {}
         }
-        self.repair(post);
     }
 
     fn repair(&mut self, post: &mut Post<'_>) {

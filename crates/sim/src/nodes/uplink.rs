@@ -8,8 +8,8 @@ use std::time::Duration;
 use fastrand::Rng;
 use parking_lot::Mutex;
 use quillpath_core::Time;
-use quillpath_core::stream::{Publisher, Roster};
-use quillpath_core::wire::{Incarnation, Load, Repair, Report};
+use quillpath_core::stream::{self, Reporter, Roster};
+use quillpath_core::wire::{Incarnation, ToRouter};
 use quillpath_core::worker::News;
 
 use super::{Body, Holder};
@@ -34,20 +34,38 @@ pub type Audit = Arc<Mutex<Vec<(Arc<Prompt>, Vec<Time>)>>>;
 struct Link {
     router: Incarnation,
     pools: usize,
-    /// The router keeps an index of its own, so it wants events as well as load.
+    /// The router keeps an index of its own. One that shares an index gets only the loads.
     follows: bool,
-    probe: Option<Time>,
+}
+
+/// What leaves for one router in the next write.
+#[derive(Default)]
+pub struct Outbox(Vec<Arc<ToRouter>>);
+
+impl stream::Link for Outbox {
+    type Frame = Arc<ToRouter>;
+
+    fn frame(message: ToRouter) -> Self::Frame {
+        message.into()
+    }
+
+    fn send(&mut self, frame: &Self::Frame) {
+        self.0.push(frame.clone());
+    }
+
+    fn backlog(&self) -> usize {
+        0
+    }
 }
 
 pub struct Uplink {
     pub routers: Range<NodeId>,
     pub weather: Weather,
     pub audit: Option<Audit>,
-    pub publisher: Publisher,
+    pub reporter: Reporter<NodeId, Outbox>,
     incarnation: Incarnation,
     links: BTreeMap<NodeId, Link>,
     roster: Roster,
-    next_report: Time,
     report_is_due: bool,
     has_changed: bool,
     rng: Rng,
@@ -59,11 +77,10 @@ impl Uplink {
             routers,
             weather: Weather { delay: event_delay, ..Weather::default() },
             audit: None,
-            publisher: Publisher::new(Incarnation(seed)),
+            reporter: Reporter::new(Incarnation(seed)),
             incarnation: Incarnation(seed),
             links: BTreeMap::new(),
             roster: Roster::default(),
-            next_report: Time::ZERO,
             report_is_due: false,
             has_changed: false,
             rng: Rng::with_seed(seed),
@@ -82,7 +99,7 @@ impl Uplink {
         post: &mut Post<'_>,
     ) {
         let now = post.now;
-        match (message, self.links.get_mut(&from)) {
+        match (message, self.links.get(&from)) {
             (Message::Start, _) => {
                 self.routers.clone().for_each(|it| post.remind(now, Message::Dial(it)));
             }
@@ -99,20 +116,31 @@ impl Uplink {
             }
             (Message::Welcome { incarnation, pools, follows }, _) => {
                 self.unlink(from, body, now);
-                self.links.insert(from, Link { router: incarnation, pools, follows, probe: None });
+                self.links.insert(from, Link { router: incarnation, pools, follows });
+                if follows {
+                    self.reporter.add(from, Outbox::default());
+                }
             }
             (Message::Gone, _) | (Message::Close, Some(_)) => {
                 self.unlink(from, body, now);
                 let pause = Duration::from_millis(self.rng.u64(REDIAL_MS));
                 post.remind(now + pause, Message::Dial(from));
             }
-            (Message::Fleet(fleet), Some(link)) => self.roster.told(link.router, fleet, now),
+            (Message::Fleet(fleet), Some(link)) => {
+                self.roster.told(link.router, fleet, now);
+                self.reporter.interval = self.roster.report_interval();
+            }
             (Message::Probe(sent), Some(link)) => {
-                link.probe = Some(sent);
+                self.reporter.probed(from, sent);
                 self.roster.heard(link.router, now);
                 self.report_soon(post);
             }
-            (Message::Repair(repair), Some(_)) => self.repair(from, repair, body, post),
+            (Message::Repair(repair), Some(_)) => {
+                self.note_contents(body, now);
+                self.reporter.repair(from, repair, || (body.take_news(now).0, body.snapshot()));
+                while self.reporter.continue_snapshot(from) {}
+                self.write(post);
+            }
             _ => {}
         }
         if let (Body::Worker(worker), Some(stores)) = (body, self.roster.changed_stores(now)) {
@@ -123,6 +151,7 @@ impl Uplink {
     fn unlink(&mut self, router: NodeId, body: &mut Body, now: Time) {
         if let Some(link) = self.links.remove(&router) {
             self.roster.lost(link.router);
+            self.reporter.remove(router);
             body.router_lost(now, router, link.pools);
         }
     }
@@ -138,59 +167,40 @@ impl Uplink {
 
     fn report_soon(&mut self, post: &mut Post<'_>) {
         if !std::mem::replace(&mut self.report_is_due, true) {
-            post.remind(self.next_report, Message::ReportDue);
+            post.remind(self.reporter.next_report(), Message::ReportDue);
         }
     }
 
-    /// Sends what has changed, and then the echoes that are owed.
-    fn report(&mut self, body: &mut Body, post: &mut Post<'_>) {
+    fn note_contents(&self, body: &Body, now: Time) {
         if let Some(audit) = &self.audit {
             for (prompt, last_held) in audit.lock().iter_mut() {
-                body.ranges(&prompt.keys).into_iter().for_each(|it| last_held[it].fill(post.now));
+                body.ranges(&prompt.keys).into_iter().for_each(|it| last_held[it].fill(now));
             }
         }
+    }
+
+    fn report(&mut self, body: &mut Body, post: &mut Post<'_>) {
+        self.note_contents(body, post.now);
         let (events, load) = body.take_news(post.now);
-        let has_changed = std::mem::take(&mut self.has_changed) || !events.is_empty();
-        if has_changed {
-            self.next_report = post.now + self.roster.report_interval();
-        }
-        let (load, mut batches) = (load.map(Arc::new), Vec::new());
-        self.publisher.publish(events, |batch| batches.push(batch.clone()));
-        let mut links = std::mem::take(&mut self.links);
-        for (&router, link) in &mut links {
-            let echo = link.probe.take().map(|sent| self.publisher.echo(sent));
-            if link.follows && (has_changed || echo.is_some()) {
-                let reports = batches.iter().cloned().chain(echo).collect();
-                self.send(router, reports, load.clone(), post);
-            } else if !link.follows && load.is_some() {
-                self.send(router, Vec::new(), load.clone(), post);
-            }
-        }
-        self.links = links;
+        self.reporter.report(post.now, events, load, std::mem::take(&mut self.has_changed));
+        self.write(post);
     }
 
-    fn repair(&mut self, router: NodeId, repair: Repair, body: &mut Body, post: &mut Post<'_>) {
-        self.report(body, post);
-        let replay = match repair {
-            Repair::Replay(from) => self.publisher.replay(from).map(|it| it.cloned().collect()),
-            Repair::Snapshot => None,
-        };
-        let reports = replay.unwrap_or_else(|| self.publisher.snapshot(body.snapshot()).collect());
-        self.send(router, reports, None, post);
-    }
-
-    fn send(
-        &mut self,
-        router: NodeId,
-        reports: Vec<Report>,
-        load: Option<Arc<Load>>,
-        post: &mut Post<'_>,
-    ) {
+    fn write(&mut self, post: &mut Post<'_>) {
         let Weather { delay, jitter, loss, repeat } = self.weather;
-        let copies = usize::from(self.rng.f32() >= loss) + usize::from(self.rng.f32() < repeat);
-        for (reports, load) in std::iter::repeat_n((reports, load), copies) {
-            let delay = delay + Duration::from_nanos(self.rng.u64(..=jitter.as_nanos() as u64));
-            post.send_late(router, delay, Message::Reports(self.incarnation, reports, load));
+        let mut send = |router, frames: Vec<_>| {
+            let copies = usize::from(self.rng.f32() >= loss) + usize::from(self.rng.f32() < repeat);
+            for frames in std::iter::repeat_n(frames, copies) {
+                let delay = delay + Duration::from_nanos(self.rng.u64(..=jitter.as_nanos() as u64));
+                post.send_late(router, delay, Message::Reports(self.incarnation, frames));
+            }
+        };
+        for (router, Outbox(frames)) in self.reporter.links().filter(|(_, it)| !it.0.is_empty()) {
+            if let Some(load) = frames.iter().find(|frame| matches!(***frame, ToRouter::Load(_))) {
+                let sharers = self.links.iter().filter(|(_, link)| !link.follows);
+                sharers.for_each(|(&router, _)| send(router, vec![load.clone()]));
+            }
+            send(router, std::mem::take(frames));
         }
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use quillpath_core::index::Slot;
-use quillpath_core::stream::{MAX_SLOTS, PROBE_INTERVAL};
+use quillpath_core::stream::{MAX_SLOTS, PROBE_INTERVAL, Prober, Turn};
 use quillpath_core::wire::{FromRouter, Report, ReportBody, Role, Ticket, ToRouter};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, oneshot};
@@ -20,11 +20,6 @@ use super::{Directory, Watcher, WorkerLink, pace};
 use crate::clock;
 use crate::link::{Receiver, STALL_LIMIT, Sender, Urgency};
 
-/// Silence is counted in probes that were really sent, so a router that wakes from a pause blames
-/// nobody. After this many a node is not waited for, and workers stop using it if it is a store.
-const UNLISTING_PROBES: u32 = 3;
-/// After this many the link is closed.
-const CLOSING_PROBES: u32 = (STALL_LIMIT.as_millis() / PROBE_INTERVAL.as_millis()) as u32;
 /// Nodes are probed in this many groups. One waking serves a group, and a request may have to wait
 /// behind all of its writes.
 const PROBE_PHASES: u32 = 375;
@@ -220,23 +215,22 @@ impl Session<'_> {
         let phase = epoch + PROBE_INTERVAL * (slot.0 % PROBE_PHASES) / PROBE_PHASES;
         let mut probes = interval_at(phase, PROBE_INTERVAL);
         probes.set_missed_tick_behavior(MissedTickBehavior::Skip);
-        let mut unanswered = 0;
+        let mut prober = Prober::default();
         loop {
             let message = tokio::select! {
                 biased;
                 _ = probes.tick() => {
-                    match unanswered {
-                        CLOSING_PROBES => return,
-                        UNLISTING_PROBES => members.lock().set_answering(slot, false),
-                        _ => {}
+                    match prober.tick() {
+                        Turn::Close => return,
+                        Turn::Unlist => members.lock().set_answering(slot, false),
+                        Turn::Probe => {}
                     }
-                    unanswered += 1;
                     let _ = sender.send(&FromRouter::Probe(clock::now()));
                     continue;
                 }
                 message = receiver.recv() => message,
             };
-            if std::mem::take(&mut unanswered) > UNLISTING_PROBES {
+            if prober.heard() {
                 members.lock().set_answering(slot, true);
             }
             match (message, self.courier) {
