@@ -17,6 +17,11 @@ FRONT = "http://127.0.0.1:8000"
 ROUTER_ADMIN = "http://127.0.0.1:17000"
 STORES = 2
 BLOCKS = 200_000
+# The forms of the batching engine: vLLM's defaults, and its own means of passing a cold prompt.
+BATCHING = {
+    "batching": [],
+    "chunked": ["--max-num-batched-tokens=2048", "--long-prefill-token-threshold=1024"],
+}
 
 
 def stock_binary() -> Path:
@@ -80,19 +85,23 @@ class Fleet:
         for n in range(STORES):
             self.await_ok(f"http://{local(13_000 + n)}/ready")
 
-    def start_engines(self, improved: bool) -> None:
-        self.is_improved = improved
+    def start_engines(self, form: str) -> None:
+        self.is_improved = form == "improved"
+        flags = ["batching", *BATCHING[form]] if form in BATCHING else self.start_stock_stores()
+        for url, events, replay in zip(self.engines, self.events, self.replays, strict=True):
+            ports = ["--http", url.removeprefix("http://"), "--events", events, "--replay", replay]
+            self.spawn(stock_binary(), *flags, *ports, "--profile=light")
+        for url in self.engines:
+            self.await_ok(f"{url}/health")
+
+    def start_stock_stores(self) -> list[str]:
+        """Returns the command of an engine that uses them."""
         # Stores expect a router to report to. This one gets no requests.
         self.node("router", "idle", 3100, f"--http={local(3101)}")
         self.start_stores(3100)
         stores = ",".join(local(3000 + n) for n in range(STORES))
         flags = [f"--cluster-secret-file={self.secret}", f"--block-secret-file={self.secret}"]
-        flags += ["--profile=light", f"--stores={stores}", *["--improved"] * improved]
-        for url, events, replay in zip(self.engines, self.events, self.replays, strict=True):
-            ports = ["--http", url.removeprefix("http://"), "--events", events, "--replay", replay]
-            self.spawn(stock_binary(), "engine", *ports, *flags)
-        for url in self.engines:
-            self.await_ok(f"{url}/health")
+        return ["engine", *flags, f"--stores={stores}", *["--improved"] * self.is_improved]
 
     def start_quillpath_router(self, binary: str = "") -> None:
         router = self.node("router", "router", 7000, f"--http={local(8000)}", binary=binary)
@@ -215,6 +224,7 @@ CONTESTANTS = {
     "dynamo": Contestant(dynamo, (0.1, 0.3), "dynamo"),
     "dynamo-tuned": Contestant(tuned_dynamo, (0.25, 0.7), "dynamo"),
     "dynamo-eager": Contestant(partial(tuned_dynamo, credits=(1.3, 1)), (0.15, 0.7), "dynamo"),
+    "dynamo-sticky": Contestant(partial(tuned_dynamo, credits=(8, 8)), (0.25, 0.7), "dynamo"),
     "smg": Contestant(smg, (0.04, 0.15), "smg", "chat"),
     "smg-tuned": Contestant(tuned_smg, (0.2, 0.25), "smg", "chat"),
     "vllm-router": Contestant(vllm_router, (0.2, 0.55), "vllm-router"),

@@ -20,6 +20,7 @@ from typing import Any
 
 import cluster
 import peers
+import shapes
 from contestants import CONTESTANTS
 
 TRIAL = Path(__file__).with_name("trial.py")
@@ -27,7 +28,9 @@ TRIAL = Path(__file__).with_name("trial.py")
 ISOLATE = "unshare --map-root-user --net --pid --mount-proc --kill-child"
 # Roughly the ceiling of one worker, in requests a second. It only says where a search begins.
 WORKLOADS = {"steady": 33.0, "flash-crowd": 26.0, "agents": 9.0}
-ENGINES = ["stock", "improved"]
+ENGINES = ["batching", "chunked", "stock", "improved"]
+# On batching engines, 99% of the times between an answer's tokens must be within this many seconds.
+GAP_LIMIT = 0.2
 OURS = ["quillpath", "bridged", "baseline"]
 REFERENCES = ("round-robin", "hashing")
 
@@ -53,12 +56,22 @@ def search_flags(trial: Trial, args: argparse.Namespace) -> list[str]:
     return ["--search", f"--ramp-from={share * WORKLOADS[trial.workload] * args.workers:.1f}"]
 
 
+def traffic_flags(trial: Trial, args: argparse.Namespace, folder: Path) -> list[str]:
+    if trial.workload not in WORKLOADS | shapes.SHAPES:
+        return [f"--trace={args.traces / trial.workload}.jsonl", *args.load_flags]
+    flags = [f"--duration={args.duration}", *(args.load_flags or search_flags(trial, args))]
+    if trial.workload in WORKLOADS:
+        return [f"--workload={trial.workload}", *flags]
+    requests = int(1.1 * max(trial.rates) * args.duration)
+    shapes.write(trial.workload, folder / "trace.jsonl", requests, trial.seed)
+    return [f"--trace={folder}/trace.jsonl", *flags]
+
+
 def run(trial: Trial, args: argparse.Namespace) -> Result:
-    flags = [f"--workload={trial.workload}", f"--seed={trial.seed}", f"--duration={args.duration}"]
-    flags += args.load_flags or search_flags(trial, args)
     script = [sys.executable, str(TRIAL), trial.contestant, trial.engines, str(args.workers)]
     with tempfile.TemporaryDirectory(prefix="quillpath-") as folder:
         environment = {**os.environ, "TMPDIR": folder}
+        flags = [*traffic_flags(trial, args, Path(folder)), f"--seed={trial.seed}"]
         argv = [*ISOLATE.split(), *script, *flags]
         ended = subprocess.run(argv, capture_output=True, text=True, env=environment)
     result = asdict(trial) | (json.loads(ended.stdout) if ended.returncode == 0 else {})
@@ -69,14 +82,23 @@ def run(trial: Trial, args: argparse.Namespace) -> Result:
     return result
 
 
+def long_gaps(step: Result) -> float:
+    """The share of the times between tokens that passed the limit, by the engines' own count."""
+    counts = step.get("fleet", {})
+    gaps: int = counts.get("gaps_to_+Inf", 0)
+    return gaps and 1 - counts.get(f"gaps_to_{GAP_LIMIT}", 0) / gaps
+
+
 def is_broken(step: Result) -> bool:
     """In the short steps of --quick, one cold prompt at the end would be too much left over."""
-    return any(step["seconds"] >= 60 or "left over" not in it for it in step["breaches"])
+    breaches = [it for it in step["breaches"] if step["seconds"] >= 60 or "left over" not in it]
+    return bool(breaches) or long_gaps(step) > 0.01
 
 
 def best_step(result: Result) -> Result:
-    """The fastest step of full length that broke no limit, from full caches."""
-    steps = result.get("steps", []) if result.get("fast_tiers") == "full" else []
+    """The fastest step of full length that broke no limit, from full caches unless of a trace."""
+    is_warm = result.get("fast_tiers") == "full" or result["workload"] not in WORKLOADS
+    steps = result.get("steps", []) if is_warm else []
     whole = max((step["seconds"] for step in steps), default=0)
     passed = [step for step in steps if step["seconds"] == whole and not is_broken(step)]
     return max(passed, key=lambda step: step["rate"], default={"rate": 0.0, "base_rate": 0.0})
@@ -150,14 +172,15 @@ def parse_arguments() -> argparse.Namespace:
     add("--quick", action="store_true", help="4 workers, steps of 10 s, and the best peer alone")
     add("--routers", type=names, help=f"from {', '.join(CONTESTANTS)}")
     add("--only", type=names, default=[], help="runs, as WORKLOAD/ENGINES/ROUTER[/RATE..]")
-    add("--engines", type=names, default=ENGINES, help="stock, improved or both")
+    add("--engines", type=names, default=ENGINES, help=f"from {', '.join(ENGINES)}")
+    add("--traces", type=Path, default=Path(), help="where a WORKLOAD that is a trace lies")
     add("--workloads", type=names, default=list(WORKLOADS))
     add("--workers", type=int, default=24)
     add("--duration", type=float, default=60, help="seconds in a step that confirms a rate")
     add("--repeats", type=int, default=3, help="runs of Quillpath and of the best peer")
     add("--jobs", type=int, default=max(1, (os.cpu_count() or 1) // 4), help="fleets at a time")
     add("--seed", type=int, default=random.randrange(10**6))
-    add("--baseline", help="a quillpath binary built from the tag `baseline`")
+    add("--baseline", help="a quillpath binary of an earlier version")
     add("--out", type=Path, help="append every step of every run to this file, as JSON Lines")
     add("--show", type=Path, nargs="+", help="run nothing, and report on these files")
     add("load_flags", nargs="*", help=argparse.SUPPRESS)

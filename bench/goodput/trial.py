@@ -19,6 +19,7 @@ import cluster
 from contestants import CONTESTANTS, FRONT, ROUTER_ADMIN, Fleet
 
 TOKENS = re.compile(r'^quillpath_worker_tokens_total\{source="(\w+)"\} (\d+)', re.MULTILINE)
+GAPS = re.compile(r'^vllm:inter_token_latency_seconds_bucket.*le="(.+)"\} (\d+)', re.MULTILINE)
 SETBACKS = re.compile(r'^quillpath_\w*setbacks_total\{cause="(\w+)"\} (\d+)', re.MULTILINE)
 
 
@@ -31,8 +32,11 @@ def totals(fleet: Fleet) -> Counter[str]:
     """The workers' own token counts, which no router's report could flatter, and CPU use."""
     counts: Counter[str] = Counter(ms=int(1000 * time.monotonic()))
     for url in fleet.engines:
-        for source, tokens in TOKENS.findall(cluster.request(f"{url}/metrics").text):
+        metrics = cluster.request(f"{url}/metrics").text
+        for source, tokens in TOKENS.findall(metrics):
             counts[source] += int(tokens)
+        for bound, gaps in GAPS.findall(metrics):
+            counts[f"gaps_to_{bound}"] += int(gaps)
     if fleet.is_bridged:
         for cause, count in SETBACKS.findall(cluster.request(f"{ROUTER_ADMIN}/metrics").text):
             counts[f"setbacks_{cause}"] = int(count)
@@ -68,7 +72,7 @@ def main() -> None:
     fleet = Fleet(folder, int(workers))
     try:
         if not contestant.has_own_workers:
-            fleet.start_engines(improved=engines == "improved")
+            fleet.start_engines(engines)
         contestant.start(fleet)
         # Subscriptions to the engines' events take a moment.
         time.sleep(2)

@@ -1,47 +1,36 @@
 //! The product's own worker, with its paces and checks, behind vLLM's interface.
 
 use std::collections::HashMap;
-use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use axum::Router;
 use axum::extract::State;
 use axum::routing::{get, post};
-use axum::{Json, Router};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use quillpath_core::model::ModelSpec;
+use quillpath_core::model::{ModelSpec, OutputToken};
 use quillpath_core::wire::{self, JobId, Member, Order, Outline, Rank, Terms, Update};
 use quillpath_core::worker::{Caller, Config, News, StandIn, Tactics, Worker};
-use quillpath_core::{BLOCK_TOKENS, BlockKey, MAX_PROMPT_TOKENS, Namespace, Span};
-use quillpath_prompt::Tokenizer;
+use quillpath_core::{BLOCK_TOKENS, BlockKey, Namespace, Span};
 use quillpath_server::admin::{self, Failure, Holding};
 use quillpath_server::args::{ModelArgs, positive};
 use quillpath_server::link::{LinkArgs, Network};
 use quillpath_server::worker::{Host, Reply};
-use serde_json::{Value, json};
 use tokio::sync::{Notify, mpsc};
 
 use crate::events::{Prompt, Publisher, Translator};
-use crate::openai;
+use crate::openai::{self, Backend, Sockets, Tokens, number};
 
 /// Events gather for this long, about one step of an engine's scheduler.
 const STEP: Duration = Duration::from_millis(10);
 
 #[derive(clap::Args)]
 pub struct Args {
-    #[arg(long, value_name = "IP:PORT")]
-    http: SocketAddr,
-
-    /// The ZeroMQ endpoint to bind for cache events
-    #[arg(long, value_name = "ENDPOINT")]
-    events: String,
-
-    /// The ZeroMQ endpoint to bind for their replay
-    #[arg(long, value_name = "ENDPOINT")]
-    replay: String,
+    #[command(flatten)]
+    sockets: Sockets,
 
     /// The --listen addresses of Quillpath stores
     #[arg(long, value_delimiter = ',')]
@@ -70,8 +59,7 @@ pub struct Args {
 }
 
 pub struct Engine {
-    pub model: ModelSpec,
-    pub tokenizer: Tokenizer,
+    model: ModelSpec,
     capacity: usize,
     host: Arc<Host>,
     publisher: Publisher,
@@ -105,10 +93,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let held = host.clone();
     let engine = Arc::new(Engine {
         model: args.model.spec(),
-        tokenizer: Tokenizer::load(args.model.tokenizer.as_deref())?,
         capacity: args.blocks_per_worker,
         host,
-        publisher: Publisher::bind(&args.events, &args.replay)?,
+        publisher: args.sockets.publisher()?,
         news,
         withholds: AtomicBool::new(false),
         ids: AtomicU64::new(0),
@@ -117,29 +104,25 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     });
     tokio::spawn(engine.clone().publish());
 
-    let card = json!({"id": engine.model.name, "object": "model", "owned_by": "vllm",
-        "root": engine.model.name, "max_model_len": MAX_PROMPT_TOKENS});
     let explain =
         admin::explain_route(args.model.spec(), args.model.tokenizer.clone(), move |keys| {
             Holding::fast(&"engine".into(), held.inspect(|worker, _| worker.held(keys)))
         });
     let routes = Router::new()
-        .route("/health", get(async || ()))
-        .route("/version", get(async || Json(json!({"version": "0.33.0"}))))
-        .route("/v1/models", get(async move || Json(json!({"object": "list", "data": [card]}))))
         .route("/metrics", get(metrics))
         .route("/reset_prefix_cache", post(reset))
         .route("/test/speed", post(set_speed))
         .route("/test/drop-events", post(drop_events))
-        .merge(openai::routes());
-    crate::serve(args.http, routes.with_state(engine).merge(explain)).await
+        .with_state(engine.clone());
+    let routes = routes.merge(explain).merge(openai::routes(engine, &args.model)?);
+    crate::serve(args.sockets.http, routes).await
 }
 
 /// A request in the worker. Dropping it cancels the request.
 pub struct Job {
     engine: Arc<Engine>,
     id: JobId,
-    pub updates: mpsc::UnboundedReceiver<Update>,
+    updates: mpsc::UnboundedReceiver<Update>,
 }
 
 impl Drop for Job {
@@ -149,9 +132,10 @@ impl Drop for Job {
     }
 }
 
-impl Engine {
-    /// Like an engine, it takes every request however long the queue.
-    pub fn start(self: &Arc<Self>, salt: &str, tokens: Vec<u32>, output: u32) -> Job {
+impl Backend for Engine {
+    type Job = Job;
+
+    fn start(self: &Arc<Self>, salt: &str, tokens: Vec<u32>, output: u32) -> Job {
         let id = JobId(self.ids.fetch_add(1, Relaxed));
         if self.withholds.swap(false, Relaxed) {
             self.news.notify_one();
@@ -179,7 +163,9 @@ impl Engine {
         self.order(id, Order::Run(Box::new(job)));
         Job { engine: self.clone(), id, updates }
     }
+}
 
+impl Engine {
     fn order(&self, id: JobId, order: Order) {
         let listeners = self.listeners.clone();
         let reply = move || -> Reply {
@@ -210,23 +196,30 @@ impl Engine {
     }
 }
 
-impl Job {
-    /// The worker asks if a block that it held at the start has gone.
-    pub fn send_tokens(&self) {
-        let tokens = self.engine.prompts.lock()[&self.id].tokens.clone();
-        self.engine.order(self.id, Order::Tokens(tokens));
+impl Tokens for Job {
+    async fn next(&mut self, cached: &mut u32) -> Option<Vec<OutputToken>> {
+        loop {
+            match self.updates.recv().await? {
+                Update::Began { sources, tokens, .. } => {
+                    *cached = sources.cached();
+                    return Some(tokens);
+                }
+                Update::Tokens(tokens) => return Some(tokens),
+                // The worker asks if a block that it held at the start has gone.
+                Update::NeedTokens => {
+                    let tokens = self.engine.prompts.lock()[&self.id].tokens.clone();
+                    self.engine.order(self.id, Order::Tokens(tokens));
+                }
+                Update::Refused(_) | Update::Failed => return None,
+                _ => {}
+            }
+        }
     }
 }
 
 async fn reset(State(engine): State<Arc<Engine>>) {
     engine.withholds.store(engine.listeners.lock().is_empty(), Relaxed);
     engine.host.change(|worker, _| worker.reset());
-}
-
-/// A test hook's argument. Like a worker's hooks, these take any content type.
-fn number(body: &[u8], name: &str) -> Result<f64, Failure> {
-    let body: Value = serde_json::from_slice(body).map_err(Failure::bad_request)?;
-    body[name].as_f64().ok_or_else(|| Failure::bad_request(format!("`{name}` must be a number")))
 }
 
 async fn set_speed(State(engine): State<Arc<Engine>>, body: Bytes) -> Result<(), Failure> {

@@ -8,7 +8,7 @@ use std::time::SystemTime;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use quillpath_core::wire::{Event, ExtentId, JobId};
-use quillpath_core::{BLOCK_TOKENS, BlockKey};
+use quillpath_core::{BLOCK_TOKENS, BlockKey, Hint};
 use serde::Serialize;
 
 /// vLLM's default `buffer_steps`.
@@ -23,7 +23,7 @@ pub struct Prompt {
 
 #[derive(Serialize)]
 #[serde(tag = "type")]
-enum EngineEvent<'a> {
+pub enum EngineEvent<'a> {
     BlockStored {
         block_hashes: Vec<u64>,
         parent_block_hash: Option<u64>,
@@ -42,22 +42,49 @@ enum EngineEvent<'a> {
     AllBlocksCleared,
 }
 
+impl<'a> EngineEvent<'a> {
+    pub fn stored(parent: Option<Hint>, hints: &[Hint], tokens: &'a [u32], salt: &'a str) -> Self {
+        let mut extra_keys = Vec::new();
+        if parent.is_none() && !salt.is_empty() {
+            extra_keys.push(Some([salt]));
+            extra_keys.resize(hints.len(), None);
+        }
+        Self::BlockStored {
+            block_hashes: hints.iter().map(|hint| hint.0).collect(),
+            parent_block_hash: parent.map(|hint| hint.0),
+            token_ids: tokens,
+            block_size: BLOCK_TOKENS,
+            lora_id: (),
+            lora_name: (),
+            medium: "GPU",
+            extra_keys,
+        }
+    }
+
+    pub fn removed(block_hashes: Vec<u64>) -> Self {
+        Self::BlockRemoved { block_hashes, medium: "GPU" }
+    }
+}
+
+/// One batch's payload, unless there is nothing to say.
+pub fn encode(events: &[EngineEvent]) -> Option<Bytes> {
+    let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
+    let encode = || rmp_serde::to_vec_named(&(time, events, 0)).expect("events are plain data");
+    (!events.is_empty()).then(|| encode().into())
+}
+
 /// Remembers each extent's first position and hashes, since vLLM names every evicted block.
 #[derive(Default)]
 pub struct Translator(HashMap<ExtentId, (u32, Vec<u64>)>);
 
 impl Translator {
-    /// One batch's payload, unless there is nothing to say.
     pub fn translate(
         &mut self,
         events: Vec<Event>,
         prompts: &HashMap<JobId, Prompt>,
     ) -> Option<Bytes> {
         let events: Vec<_> = events.into_iter().filter_map(|e| self.event(e, prompts)).collect();
-        let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
-        let encode =
-            || rmp_serde::to_vec_named(&(time, &events, 0)).expect("events are plain data");
-        (!events.is_empty()).then(|| encode().into())
+        encode(&events)
     }
 
     fn event<'a>(
@@ -65,31 +92,18 @@ impl Translator {
         event: Event,
         prompts: &'a HashMap<JobId, Prompt>,
     ) -> Option<EngineEvent<'a>> {
-        let medium = "GPU";
         match event {
             Event::Stored { extent, start, hints, .. } => {
-                let block_hashes: Vec<u64> = hints.iter().map(|hint| hint.0).collect();
-                self.0.entry(extent).or_insert((start, Vec::new())).1.extend(&block_hashes);
+                let block_hashes = hints.iter().map(|hint| hint.0);
+                self.0.entry(extent).or_insert((start, Vec::new())).1.extend(block_hashes);
                 let (start, end) = (start as usize, start as usize + hints.len());
                 let has_them = |prompt: &&Prompt| {
                     prompt.keys.get(end - 1).map(|key| key.hint()) == hints.last().copied()
                 };
                 let prompt = prompts.values().find(has_them).expect("blocks come from prompts");
-                let mut extra_keys = Vec::new();
-                if start == 0 && !prompt.salt.is_empty() {
-                    extra_keys.push(Some([prompt.salt.as_str()]));
-                    extra_keys.resize(hints.len(), None);
-                }
-                Some(EngineEvent::BlockStored {
-                    block_hashes,
-                    parent_block_hash: prompt.keys[..start].last().map(|key| key.hint().0),
-                    token_ids: &prompt.tokens[start * BLOCK_TOKENS..end * BLOCK_TOKENS],
-                    block_size: BLOCK_TOKENS,
-                    lora_id: (),
-                    lora_name: (),
-                    medium,
-                    extra_keys,
-                })
+                let parent = prompt.keys[..start].last().map(|key| key.hint());
+                let tokens = &prompt.tokens[start * BLOCK_TOKENS..end * BLOCK_TOKENS];
+                Some(EngineEvent::stored(parent, &hints, tokens, &prompt.salt))
             }
             Event::Evicted { extent, from } => {
                 let (start, hashes) = self.0.get_mut(&extent)?;
@@ -97,7 +111,7 @@ impl Translator {
                 if hashes.is_empty() {
                     self.0.remove(&extent);
                 }
-                Some(EngineEvent::BlockRemoved { block_hashes, medium })
+                Some(EngineEvent::removed(block_hashes))
             }
             Event::Cleared => {
                 self.0.clear();

@@ -1,6 +1,7 @@
 //! What other routers need in order to be measured on Quillpath's workloads. None of it is part
 //! of the product.
 
+mod batching;
 mod engine;
 mod events;
 mod front;
@@ -17,6 +18,8 @@ use tokio::runtime::Builder;
 enum Command {
     /// A stand-in worker with vLLM's HTTP API and cache events
     Engine(Box<engine::Args>),
+    /// An engine with continuous batching and limited KV memory, with the same interface
+    Batching(batching::Args),
     /// A proxy that places requests by a simple rule, or as Dynamo's selection service says
     Front(front::Args),
 }
@@ -26,6 +29,9 @@ fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Engine(args) => {
             runtime(&mut Builder::new_current_thread())?.block_on(engine::run(*args))
+        }
+        Command::Batching(args) => {
+            runtime(&mut Builder::new_current_thread())?.block_on(batching::run(args))
         }
         Command::Front(args) => {
             runtime(Builder::new_multi_thread().worker_threads(4))?.block_on(front::run(args))

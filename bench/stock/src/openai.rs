@@ -1,49 +1,105 @@
 //! As much of vLLM's completion API as routers and `quillpath load` use. It ignores `stop`.
 
 use std::fmt::Write;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use axum::routing::post;
+use axum::routing::{get, post};
 use axum::{Json, Router};
 use bytes::Bytes;
 use quillpath_core::MAX_PROMPT_TOKENS;
 use quillpath_core::model::OutputToken;
-use quillpath_core::wire::Update;
-use quillpath_prompt::{Body, Kind};
+use quillpath_prompt::{Body, Kind, Tokenizer};
 use quillpath_server::admin::Failure;
+use quillpath_server::args::ModelArgs;
 use serde_json::{Value, json};
 
-use crate::engine::{Engine, Job};
+use crate::events::Publisher;
 
-pub fn routes() -> Router<Arc<Engine>> {
-    let answer = |kind| post(async move |State(engine), bytes| complete(engine, kind, bytes).await);
-    let tokenize = async |State(engine): State<Arc<Engine>>, bytes| {
-        let (_, tokens) = read(&engine, Kind::Tokenize, bytes)?;
+#[derive(clap::Args)]
+pub struct Sockets {
+    #[arg(long, value_name = "IP:PORT")]
+    pub http: SocketAddr,
+
+    /// The ZeroMQ endpoint to bind for cache events
+    #[arg(long, value_name = "ENDPOINT")]
+    events: String,
+
+    /// The ZeroMQ endpoint to bind for their replay
+    #[arg(long, value_name = "ENDPOINT")]
+    replay: String,
+}
+
+impl Sockets {
+    pub fn publisher(&self) -> zmq::Result<Publisher> {
+        Publisher::bind(&self.events, &self.replay)
+    }
+}
+
+pub trait Backend: Send + Sync + 'static {
+    type Job: Tokens;
+
+    /// Like an engine, it takes every request however long the queue. Dropping the job cancels it.
+    fn start(self: &Arc<Self>, salt: &str, tokens: Vec<u32>, wanted: u32) -> Self::Job;
+}
+
+pub trait Tokens: Send + 'static {
+    /// The tokens that are ready, or `None` if the job has failed.
+    fn next(&mut self, cached: &mut u32) -> impl Future<Output = Option<Vec<OutputToken>>> + Send;
+}
+
+struct Api<B> {
+    backend: Arc<B>,
+    model: String,
+    tokenizer: Tokenizer,
+}
+
+pub fn routes<B: Backend>(backend: Arc<B>, model: &ModelArgs) -> anyhow::Result<Router> {
+    let answer = |kind| post(async move |State(api), bytes| complete::<B>(api, kind, bytes).await);
+    let tokenize = async |State(api): State<Arc<Api<B>>>, bytes| {
+        let (_, tokens) = read(&api.tokenizer, Kind::Tokenize, bytes)?;
         let (count, limit) = (tokens.len(), MAX_PROMPT_TOKENS);
         Ok::<_, Failure>(Json(json!({"count": count, "max_model_len": limit, "tokens": tokens})))
     };
-    Router::new()
+    let card = json!({"id": model.model, "object": "model", "owned_by": "vllm",
+        "root": model.model, "max_model_len": MAX_PROMPT_TOKENS});
+    let tokenizer = Tokenizer::load(model.tokenizer.as_deref())?;
+    Ok(Router::new()
+        .route("/health", get(async || ()))
+        .route("/version", get(async || Json(json!({"version": "0.33.0"}))))
+        .route("/v1/models", get(async move || Json(json!({"object": "list", "data": [card]}))))
         .route("/v1/completions", answer(Kind::Completion))
         .route("/v1/chat/completions", answer(Kind::Chat))
         .route("/tokenize", post(tokenize))
+        .with_state(Arc::new(Api { backend, model: model.model.clone(), tokenizer })))
 }
 
-fn read(engine: &Engine, kind: Kind, bytes: Bytes) -> Result<(Body, Vec<u32>), Failure> {
+/// A test hook's argument. Like a worker's hooks, these take any content type.
+pub fn number(body: &[u8], name: &str) -> Result<f64, Failure> {
+    let body: Value = serde_json::from_slice(body).map_err(Failure::bad_request)?;
+    body[name].as_f64().ok_or_else(|| Failure::bad_request(format!("`{name}` must be a number")))
+}
+
+fn read(tokenizer: &Tokenizer, kind: Kind, bytes: Bytes) -> Result<(Body, Vec<u32>), Failure> {
     let body = Body::parse(kind, bytes).map_err(Failure::bad_request)?;
-    let tokens = engine.tokenizer.encode(&body).map_err(Failure::bad_request)?;
+    let tokens = tokenizer.encode(&body).map_err(Failure::bad_request)?;
     Ok((body, tokens))
 }
 
-async fn complete(engine: Arc<Engine>, kind: Kind, bytes: Bytes) -> Result<Response, Failure> {
-    let (body, tokens) = read(&engine, kind, bytes)?;
+async fn complete<B: Backend>(
+    api: Arc<Api<B>>,
+    kind: Kind,
+    bytes: Bytes,
+) -> Result<Response, Failure> {
+    let (body, tokens) = read(&api.tokenizer, kind, bytes)?;
     let (prompt, wanted) = (tokens.len(), body.max_tokens.unwrap_or(16));
     let mut answer = Answer {
-        job: engine.start(&body.cache_salt, tokens, wanted),
-        model: engine.model.name.clone(),
+        job: api.backend.start(&body.cache_salt, tokens, wanted),
+        model: api.model.clone(),
         salt: body.cache_salt.clone(),
         is_chat: kind == Kind::Chat,
         prompt,
@@ -72,8 +128,8 @@ async fn complete(engine: Arc<Engine>, kind: Kind, bytes: Bytes) -> Result<Respo
     Ok(([(CONTENT_TYPE, "text/event-stream")], events).into_response())
 }
 
-struct Answer {
-    job: Job,
+struct Answer<J> {
+    job: J,
     model: String,
     /// Shown as `system_fingerprint`, because the answer depends on it and a bridge chooses it.
     salt: String,
@@ -84,20 +140,10 @@ struct Answer {
     left: u32,
 }
 
-impl Answer {
+impl<J: Tokens> Answer<J> {
     async fn next(&mut self) -> Result<Vec<OutputToken>, Failure> {
-        let tokens = loop {
-            match self.job.updates.recv().await {
-                Some(Update::Began { sources, tokens, .. }) => {
-                    self.cached = sources.cached();
-                    break tokens;
-                }
-                Some(Update::Tokens(tokens)) => break tokens,
-                Some(Update::NeedTokens) => self.job.send_tokens(),
-                Some(Update::Progress | Update::HeldUp(_) | Update::NeedPlan { .. }) => {}
-                _ => return Err(Failure(StatusCode::SERVICE_UNAVAILABLE, "overloaded".into())),
-            }
-        };
+        let tokens = self.job.next(&mut self.cached).await;
+        let tokens = tokens.ok_or(Failure(StatusCode::SERVICE_UNAVAILABLE, "overloaded".into()))?;
         self.left -= tokens.len() as u32;
         Ok(tokens)
     }

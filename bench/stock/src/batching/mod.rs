@@ -1,0 +1,138 @@
+//! An engine with continuous batching and limited KV memory, behind vLLM's interface. Its answers
+//! are the stand-in model's, and its steps take the time that a GPU's would.
+
+mod pool;
+mod scheduler;
+
+use std::fmt::Write;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::extract::State;
+use axum::routing::{get, post};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use quillpath_core::model::{ModelSpec, OutputToken};
+use quillpath_server::admin::Failure;
+use quillpath_server::args::ModelArgs;
+use tokio::sync::mpsc;
+
+use self::scheduler::{GAPS_S, Limits, Output, Request, Scheduler, Step};
+use crate::events::Publisher;
+use crate::openai::{self, Backend, Sockets, Tokens};
+
+/// A thread that wakes late may catch up by this much, so that a busy host does not slow the model.
+const CATCH_UP: Duration = Duration::from_millis(20);
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    sockets: Sockets,
+
+    #[command(flatten)]
+    limits: Limits,
+
+    #[command(flatten)]
+    model: ModelArgs,
+}
+
+struct Engine {
+    model: ModelSpec,
+    blocks: usize,
+    scheduler: Mutex<Scheduler>,
+    arrivals: std::sync::mpsc::Sender<Request>,
+    speed: Mutex<f64>,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let (arrivals, arrived) = std::sync::mpsc::channel();
+    let engine = Arc::new(Engine {
+        model: args.model.spec(),
+        blocks: args.limits.blocks,
+        scheduler: Scheduler::new(args.model.spec(), args.limits).into(),
+        arrivals,
+        speed: 1.0.into(),
+    });
+    let (stepper, publisher) = (engine.clone(), args.sockets.publisher()?);
+    std::thread::spawn(move || stepper.take_steps(&arrived, &publisher));
+    let set_speed = async |State(engine): State<Arc<Engine>>, body: Bytes| {
+        *engine.speed.lock() = openai::number(&body, "speed")?;
+        Ok::<_, Failure>(())
+    };
+    let routes = axum::Router::new()
+        .route("/metrics", get(async |State(engine): State<Arc<Engine>>| engine.metrics()))
+        .route("/test/speed", post(set_speed))
+        .with_state(engine.clone());
+    crate::serve(args.sockets.http, routes.merge(openai::routes(engine, &args.model)?)).await
+}
+
+impl Engine {
+    /// As in vLLM, each step is planned while the one before it runs.
+    fn take_steps(&self, arrived: &std::sync::mpsc::Receiver<Request>, publisher: &Publisher) {
+        let (mut running, mut ends) = (None::<Step>, Instant::now());
+        loop {
+            let mut scheduler = self.scheduler.lock();
+            scheduler.waiting.extend(arrived.try_iter());
+            let next = scheduler.step();
+            drop(scheduler);
+            if let Some(step) = running.take() {
+                std::thread::sleep(ends.saturating_duration_since(Instant::now()));
+                step.events.into_iter().for_each(|events| publisher.publish(events));
+                step.outputs.into_iter().for_each(|(to, output)| _ = to.send(output));
+            } else if next.is_none() {
+                let Ok(request) = arrived.recv() else { return };
+                self.scheduler.lock().waiting.push_back(request);
+                ends = Instant::now();
+            }
+            if let Some(step) = &next {
+                ends = ends.max(Instant::now() - CATCH_UP) + step.takes.div_f64(*self.speed.lock());
+            }
+            running = next;
+        }
+    }
+
+    /// The series that routers read from vLLM, and those that `quillpath load` reads from workers.
+    fn metrics(&self) -> String {
+        let Scheduler { pool, waiting, running, counts, .. } = &*self.scheduler.lock();
+        let labels = format!("engine=\"0\",model_name=\"{}\"", self.model.name);
+        let mut text = String::new();
+        for (name, kind, value) in [
+            ("num_requests_running", "gauge", running.len() as f64),
+            ("num_requests_waiting", "gauge", waiting.len() as f64),
+            ("kv_cache_usage_perc", "gauge", 1.0 - pool.available() as f64 / self.blocks as f64),
+            ("generation_tokens_total", "counter", counts.generated as f64),
+            ("num_preemptions_total", "counter", counts.preemptions as f64),
+        ] {
+            _ = writeln!(text, "# TYPE vllm:{name} {kind}\nvllm:{name}{{{labels}}} {value}");
+        }
+        let memory = format!("block_size=\"16\",num_gpu_blocks=\"{}\"", self.blocks);
+        _ = writeln!(text, "vllm:cache_config_info{{{labels},{memory}}} 1");
+        for (bound, count) in GAPS_S.iter().zip(counts.gaps) {
+            let labels = format!("{labels},le=\"{bound}\"").replace("\"inf\"", "\"+Inf\"");
+            _ = writeln!(text, "vllm:inter_token_latency_seconds_bucket{{{labels}}} {count}");
+        }
+        for (source, tokens) in [("fast", counts.hit), ("computed", counts.computed)] {
+            _ = writeln!(text, "quillpath_worker_tokens_total{{source=\"{source}\"}} {tokens}");
+        }
+        text + &format!("quillpath_worker_blocks {}\n", pool.occupied())
+    }
+}
+
+impl Backend for Engine {
+    type Job = mpsc::UnboundedReceiver<Output>;
+
+    fn start(self: &Arc<Self>, salt: &str, tokens: Vec<u32>, wanted: u32) -> Self::Job {
+        let (outputs, job) = mpsc::unbounded_channel();
+        _ = self.arrivals.send(Request::new(&self.model, salt, tokens, wanted, outputs));
+        job
+    }
+}
+
+impl Tokens for mpsc::UnboundedReceiver<Output> {
+    async fn next(&mut self, cached: &mut u32) -> Option<Vec<OutputToken>> {
+        let mut outputs = Vec::new();
+        self.recv_many(&mut outputs, usize::MAX).await;
+        *cached = outputs.first()?.1;
+        Some(outputs.into_iter().map(|(token, _)| token).collect())
+    }
+}

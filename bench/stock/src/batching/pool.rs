@@ -1,0 +1,87 @@
+//! KV memory, managed as vLLM's block pool does it.
+
+use std::collections::HashMap;
+
+use hashlink::LinkedHashSet;
+use quillpath_core::Hint;
+use quillpath_core::model::{Link, Reader};
+
+/// Where the stand-in model stands after a block. It takes the place of the block's KV data.
+pub type State = (Link, Reader);
+
+/// Blocks that running requests use are pinned. The rest stay cached until their room is needed,
+/// and then go in the order in which they were freed.
+pub struct Pool {
+    capacity: usize,
+    /// Each cached block's state and its number of users.
+    cached: HashMap<Hint, (State, u32)>,
+    free: LinkedHashSet<Hint>,
+    /// Blocks that no other request can use: partial ones, answers' and second copies.
+    private: usize,
+    pub evicted: Vec<u64>,
+}
+
+impl Pool {
+    pub fn new(capacity: usize) -> Self {
+        let (cached, free, private, evicted) = Default::default();
+        Self { capacity, cached, free, private, evicted }
+    }
+
+    pub fn occupied(&self) -> usize {
+        self.cached.len() + self.private
+    }
+
+    /// The blocks that no request pins.
+    pub fn available(&self) -> usize {
+        self.capacity - self.occupied() + self.free.len()
+    }
+
+    pub fn state(&self, hint: Hint) -> Option<&State> {
+        self.cached.get(&hint).map(|(state, _)| state)
+    }
+
+    /// How many of these cached blocks `available` would lose if they were pinned.
+    pub fn unpinned(&self, hints: &[Hint]) -> usize {
+        hints.iter().filter(|hint| self.cached[hint].1 == 0).count()
+    }
+
+    pub fn pin(&mut self, hint: Hint) {
+        self.cached.entry(hint).and_modify(|(_, users)| *users += 1);
+        self.free.remove(&hint);
+    }
+
+    /// Takes private blocks, evicting others for them, unless there are too few.
+    pub fn allocate(&mut self, blocks: usize) -> bool {
+        if blocks > self.available() {
+            return false;
+        }
+        self.private += blocks;
+        while self.occupied() > self.capacity {
+            let hint = self.free.pop_front().expect("enough blocks are available");
+            self.cached.remove(&hint);
+            self.evicted.push(hint.0);
+        }
+        true
+    }
+
+    /// Turns a private block into a cached and pinned one. Returns whether it is the first copy.
+    pub fn cache(&mut self, hint: Hint, state: &State) -> bool {
+        let is_new = !self.cached.contains_key(&hint);
+        self.cached.entry(hint).or_insert_with(|| (state.clone(), 0));
+        self.private -= 1;
+        self.pin(hint);
+        is_new
+    }
+
+    /// Frees a request's blocks, tail first.
+    pub fn release(&mut self, hints: &[Hint], private: usize) {
+        self.private -= private;
+        for hint in hints.iter().rev() {
+            let (_, users) = self.cached.get_mut(hint).expect("pinned blocks stay");
+            *users -= 1;
+            if *users == 0 {
+                self.free.insert(*hint);
+            }
+        }
+    }
+}

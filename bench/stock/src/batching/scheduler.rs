@@ -1,0 +1,299 @@
+//! Continuous batching in the order of vLLM's scheduler: running requests first, then waiting
+//! ones as they came, while the step's tokens, the seats and the memory last.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use quillpath_core::model::{ModelSpec, OutputToken, Reader, Seed};
+use quillpath_core::{BLOCK_TOKENS, Hint, Namespace};
+use tokio::sync::mpsc;
+
+use super::pool::{Pool, State};
+use crate::events::{EngineEvent, encode};
+
+/// The defaults are a roofline for a dense model of 70 billion 8-bit weights on four H200s, as
+/// docs/benchmarks/peers.md works out. The limits have vLLM's names and defaults.
+#[derive(Clone, clap::Args)]
+pub struct Limits {
+    /// What every step takes
+    #[arg(long, default_value_t = 8.0)]
+    pub step_ms: f64,
+
+    /// The pace of computing tokens, a prompt's or an answer's
+    #[arg(long, default_value_t = 15_000.0)]
+    pub tokens_per_s: f64,
+
+    /// What a step takes for each token of context that it reads
+    #[arg(long, default_value_t = 12.0)]
+    pub context_ns: f64,
+
+    #[arg(long, default_value_t = 200_000)]
+    pub blocks: usize,
+
+    #[arg(long, default_value_t = 256)]
+    pub max_num_seqs: usize,
+
+    #[arg(long, default_value_t = 8192)]
+    pub max_num_batched_tokens: usize,
+
+    /// The most that one prompt takes of a step
+    #[arg(long)]
+    pub long_prefill_token_threshold: Option<usize>,
+}
+
+/// A token, and the tokens of the prompt that hit.
+pub type Output = (OutputToken, u32);
+
+pub struct Request {
+    salt: String,
+    tokens: Vec<u32>,
+    hints: Vec<Hint>,
+    wanted: u32,
+    pub outputs: mpsc::UnboundedSender<Output>,
+    /// The tokens, of the prompt and then the answer, whose KV data is there.
+    computed: usize,
+    /// Its leading blocks that are cached, and its others.
+    shared: usize,
+    private: usize,
+    state: State,
+    hit: Option<u32>,
+    seed: Option<Seed>,
+    answered: u32,
+    /// The step that made its last token, as the time at which that step ends.
+    last_token: Option<Duration>,
+}
+
+impl Request {
+    pub fn new(
+        model: &ModelSpec,
+        salt: &str,
+        tokens: Vec<u32>,
+        wanted: u32,
+        outputs: mpsc::UnboundedSender<Output>,
+    ) -> Self {
+        let namespace = Namespace::new("default", salt);
+        Self {
+            salt: salt.to_owned(),
+            hints: namespace.root(model).chain(&tokens).map(|key| key.hint()).collect(),
+            state: (model.first_link(&namespace), Reader::default()),
+            tokens,
+            wanted,
+            outputs,
+            computed: 0,
+            shared: 0,
+            private: 0,
+            hit: None,
+            seed: None,
+            answered: 0,
+            last_token: None,
+        }
+    }
+
+    fn length(&self) -> usize {
+        self.tokens.len() + self.answered as usize
+    }
+}
+
+#[derive(Default)]
+pub struct Step {
+    pub takes: Duration,
+    pub outputs: Vec<(mpsc::UnboundedSender<Output>, Output)>,
+    pub events: Option<Bytes>,
+}
+
+#[derive(Default)]
+pub struct Counts {
+    pub hit: u64,
+    pub computed: u64,
+    pub generated: u64,
+    pub preemptions: u64,
+    /// Times between an answer's tokens, up to each of [`GAPS_S`].
+    pub gaps: [u64; GAPS_S.len()],
+}
+
+pub const GAPS_S: [f64; 7] = [0.025, 0.05, 0.1, 0.15, 0.2, 0.5, f64::INFINITY];
+
+pub struct Scheduler {
+    model: ModelSpec,
+    limits: Limits,
+    pub pool: Pool,
+    pub waiting: VecDeque<Request>,
+    pub running: Vec<Request>,
+    pub counts: Counts,
+    /// The time of all steps so far.
+    clock: Duration,
+}
+
+impl Scheduler {
+    pub fn new(model: ModelSpec, limits: Limits) -> Self {
+        let (waiting, running, counts, clock) = Default::default();
+        Self { model, pool: Pool::new(limits.blocks), limits, waiting, running, counts, clock }
+    }
+
+    /// Plans the next step and counts it as done, unless there is no work.
+    pub fn step(&mut self) -> Option<Step> {
+        let is_over = |it: &mut Request| it.answered == it.wanted || it.outputs.is_closed();
+        for request in self.running.extract_if(.., is_over) {
+            self.pool.release(&request.hints[..request.shared], request.private);
+        }
+        self.waiting.retain(|request| !request.outputs.is_closed());
+        let (mut budget, mut stored) = (self.limits.max_num_batched_tokens, Vec::new());
+        let (mut index, mut context, mut has_preempted) = (0, 0, false);
+        while budget > 0 && (index < self.running.len() || !has_preempted && self.admit()) {
+            let request = &self.running[index];
+            let most = self.limits.long_prefill_token_threshold.unwrap_or(budget).min(budget);
+            let tokens = most.min(request.length() - request.computed);
+            let blocks = (request.computed + tokens).div_ceil(BLOCK_TOKENS);
+            let lacks = blocks - request.shared - request.private;
+            if self.pool.allocate(lacks) {
+                self.running[index].private += lacks;
+                stored.extend(self.compute(index, tokens).map(|blocks| (index, blocks)));
+                context += self.running[index].computed;
+                (index, budget) = (index + 1, budget - tokens);
+            } else {
+                self.preempt_last();
+                has_preempted = true;
+            }
+        }
+        let tokens = self.limits.max_num_batched_tokens - budget;
+        let Limits { step_ms, tokens_per_s, context_ns, .. } = self.limits;
+        let seconds =
+            step_ms / 1e3 + tokens as f64 / tokens_per_s + context as f64 * context_ns / 1e9;
+        let takes = Duration::from_secs_f64(seconds);
+        self.clock += takes;
+        (index > 0 || has_preempted).then(|| Step {
+            takes,
+            events: self.events(&stored),
+            outputs: (0..index).filter_map(|index| self.sample(index)).collect(),
+        })
+    }
+
+    /// Starts the first waiting request, if there is a seat and memory for all of its prompt.
+    fn admit(&mut self) -> bool {
+        let has_seat = self.running.len() < self.limits.max_num_seqs;
+        let Some(request) = self.waiting.front().filter(|_| has_seat) else { return false };
+        // The last token is always computed.
+        let usable = &request.hints[..(request.tokens.len() - 1) / BLOCK_TOKENS];
+        let hit = usable.iter().take_while(|&&hint| self.pool.state(hint).is_some()).count();
+        let lacks = request.length().div_ceil(BLOCK_TOKENS) - hit;
+        if lacks + self.pool.unpinned(&usable[..hit]) > self.pool.available() {
+            return false;
+        }
+        let mut request = self.waiting.pop_front().expect("it was just seen");
+        request.hints[..hit].iter().for_each(|&hint| self.pool.pin(hint));
+        let last = request.hints[..hit].last().and_then(|&hint| self.pool.state(hint));
+        let root = || self.model.first_link(&Namespace::new("default", &request.salt));
+        request.state = last.cloned().unwrap_or_else(|| (root(), Reader::default()));
+        (request.shared, request.computed) = (hit, hit * BLOCK_TOKENS);
+        request.hit.get_or_insert(request.computed as u32);
+        self.counts.hit += request.computed as u64;
+        self.running.push(request);
+        true
+    }
+
+    /// The newest request gives up its memory, and later computes again whatever was evicted.
+    fn preempt_last(&mut self) {
+        let mut request = self.running.pop().expect("one of them needs memory");
+        self.pool.release(&request.hints[..request.shared], std::mem::take(&mut request.private));
+        self.counts.preemptions += 1;
+        self.waiting.push_front(request);
+    }
+
+    /// Returns the blocks that are new to the cache.
+    fn compute(&mut self, index: usize, tokens: usize) -> Option<std::ops::Range<usize>> {
+        let request = &mut self.running[index];
+        let prompt_left = request.tokens.len().saturating_sub(request.computed);
+        self.counts.computed += tokens.min(prompt_left) as u64;
+        request.computed += tokens;
+        let whole = (request.computed / BLOCK_TOKENS).min(request.hints.len());
+        let mut first_new = None;
+        for block in request.shared..whole {
+            let tokens = &request.tokens[block * BLOCK_TOKENS..][..BLOCK_TOKENS];
+            advance(&self.model, &mut request.state, tokens);
+            if self.pool.cache(request.hints[block], &request.state) {
+                first_new.get_or_insert(block);
+            }
+            (request.shared, request.private) = (block + 1, request.private - 1);
+        }
+        first_new.map(|first| first..whole)
+    }
+
+    /// Makes the next token of a request whose every token is computed.
+    fn sample(&mut self, index: usize) -> Option<(mpsc::UnboundedSender<Output>, Output)> {
+        let request = Some(&mut self.running[index]).filter(|it| it.computed == it.length())?;
+        let seed = request.seed.get_or_insert_with(|| {
+            let mut state = request.state.clone();
+            let rest = &request.tokens[request.hints.len() * BLOCK_TOKENS..];
+            if !rest.is_empty() {
+                advance(&self.model, &mut state, rest);
+            }
+            state.1.seed()
+        });
+        let output = (seed.token(request.answered), request.hit.unwrap_or(0));
+        request.answered += 1;
+        self.counts.generated += 1;
+        if let Some(last) = request.last_token.replace(self.clock) {
+            let gap = (self.clock - last).as_secs_f64();
+            let bounds = GAPS_S.iter().zip(&mut self.counts.gaps);
+            bounds.filter(|(bound, _)| gap <= **bound).for_each(|(_, count)| *count += 1);
+        }
+        Some((request.outputs.clone(), output))
+    }
+
+    fn events(&mut self, stored: &[(usize, std::ops::Range<usize>)]) -> Option<Bytes> {
+        let evicted = std::mem::take(&mut self.pool.evicted);
+        let removed = (!evicted.is_empty()).then(|| EngineEvent::removed(evicted));
+        let stored = stored.iter().map(|(index, blocks)| {
+            let Request { hints, tokens, salt, .. } = &self.running[*index];
+            let parent = hints[..blocks.start].last().copied();
+            let tokens = &tokens[blocks.start * BLOCK_TOKENS..blocks.end * BLOCK_TOKENS];
+            EngineEvent::stored(parent, &hints[blocks.clone()], tokens, salt)
+        });
+        encode(&removed.into_iter().chain(stored).collect::<Vec<_>>())
+    }
+}
+
+fn advance(model: &ModelSpec, (link, reader): &mut State, tokens: &[u32]) {
+    let mut block = Vec::new();
+    *link = model.block(*link, tokens, &mut block);
+    reader.read(&block);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn answers_are_right_through_chunks_hits_evictions_and_preemptions() {
+        let limits = Limits {
+            step_ms: 8.0,
+            tokens_per_s: 15_000.0,
+            context_ns: 12.0,
+            blocks: 40,
+            max_num_seqs: 4,
+            max_num_batched_tokens: 100,
+            long_prefill_token_threshold: Some(60),
+        };
+        let model = ModelSpec::light("m");
+        let mut scheduler = Scheduler::new(model.clone(), limits);
+        let send = |n: u32| {
+            let prompt: Vec<u32> = (0..64).chain(1000 * n..1000 * n + 80 + n).collect();
+            let expected = model.recompute(&Namespace::new("default", ""), &prompt);
+            let (outputs, answer) = mpsc::unbounded_channel();
+            scheduler.waiting.push_back(Request::new(&model, "", prompt, 200, outputs));
+            (expected, answer)
+        };
+        let answers: Vec<_> = (0..20).map(send).collect();
+        while scheduler.step().is_some_and(|step| {
+            step.outputs.into_iter().all(|(to, output)| to.send(output).is_ok())
+        }) {
+            assert!(scheduler.pool.occupied() <= 40);
+        }
+        for (seed, mut answer) in answers {
+            (0..200).for_each(|index| assert_eq!(answer.try_recv().unwrap().0, seed.token(index)));
+        }
+        assert!(scheduler.counts.preemptions > 0 && scheduler.counts.hit > 0);
+        assert_eq!(scheduler.pool.available(), 40);
+    }
+}
