@@ -1,40 +1,30 @@
 //! A store starts from any heads on its disk, takes any requests, and keeps to its capacity.
 #![no_main]
 
-use quillpath_core::store::{Catalog, Head, RunId};
-use quillpath_core::wire::ToStore;
+use quillpath_core::store::{Catalog, Head, InMemory, Place};
+use quillpath_core::wire::{ToStore, WriteRequest};
 
 const CAPACITY: u64 = 100;
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
-    let Ok((heads, rest)) = postcard::take_from_bytes::<Vec<&[u8]>>(bytes) else { return };
-    let mut catalog = Catalog::new(CAPACITY);
-    for (id, bytes) in (0..).zip(heads) {
-        let head = Head::decode(bytes);
-        assert!(head.iter().all(|head| head.encode() == bytes));
-        catalog.restore(RunId(id), head);
-    }
+    let Ok((heads, rest)) = postcard::take_from_bytes::<Vec<Head>>(bytes) else { return };
+    let places = (0..).map(|offset| Place { segment: 0, offset });
+    let mut restored = Catalog::new(CAPACITY);
+    restored.restore(heads.into_iter().zip(places).collect());
+    let mut fresh = InMemory::new(CAPACITY);
     for request in quillpath_fuzz::messages(rest) {
-        match request {
-            ToStore::Read { parts, .. } => {
-                for part in parts {
-                    let blocks: usize = catalog.read(&part).iter().map(|e| e.blocks.len()).sum();
-                    assert!(blocks <= part.span.keys.len().saturating_sub(part.skip.into()));
-                }
+        match &request {
+            ToStore::Read { chunks, .. } | ToStore::Find { chunks, .. } => {
+                chunks.iter().for_each(|read| _ = restored.read(read));
             }
-            ToStore::Offer { chunks, .. } => {
-                for chunk in chunks {
-                    assert!(usize::from(catalog.offer(&chunk)) <= chunk.keys.len());
-                }
+            ToStore::Offer { chunks, .. } | ToStore::HandOver { chunks, .. } => {
+                assert!(restored.offer(chunks).iter().all(|&held| held <= 64));
             }
-            ToStore::Write(parts) => {
-                for (part, records) in parts {
-                    let _ = catalog.write(&part, records.len());
-                }
-            }
+            ToStore::Write(WriteRequest { chunk, .. }) => _ = restored.write(chunk),
         }
-        assert!(catalog.blocks() <= CAPACITY);
+        fresh.serve(request);
+        assert!(restored.blocks().max(fresh.catalog.blocks()) <= CAPACITY);
     }
-    catalog.evict(u64::MAX);
-    assert_eq!((catalog.blocks(), catalog.runs()), (0, 0));
+    restored.evict(u64::MAX);
+    assert_eq!((restored.blocks(), restored.runs()), (0, 0));
 });

@@ -9,8 +9,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Parser;
-use quillpath_core::wire::{ChunkPart, FetchId, FromStore, ToStore};
-use quillpath_core::{BlockKey, Span};
+use quillpath_core::BlockKey;
+use quillpath_core::wire::{
+    ChunkName, ChunkRead, ChunkWrite, FetchId, FromStore, Label, ShortKey, ToStore, WriteRequest,
+};
 use quillpath_server::args::Profile;
 use quillpath_server::link::{LinkArgs, Network, Receiver, Sender};
 use serde_json::{Map, Value};
@@ -34,11 +36,10 @@ struct Args {
 }
 
 /// Run `n`, of 28 blocks on average. Every fifth is a whole chunk.
-fn run(n: u64) -> ChunkPart {
+fn run(n: u64) -> Vec<BlockKey> {
     let mut random = fastrand::Rng::with_seed(n);
     let blocks = if n.is_multiple_of(5) { 64 } else { random.usize(1..38) };
-    let keys = (0..blocks).map(|_| BlockKey(random.u128(..).to_le_bytes())).collect();
-    ChunkPart { span: Span { chunk: 0, keys }, skip: 0 }
+    (0..blocks).map(|_| BlockKey(random.u128(..).to_le_bytes())).collect()
 }
 
 struct Client {
@@ -48,24 +49,32 @@ struct Client {
 }
 
 impl Client {
-    fn records(&self, part: &ChunkPart) -> Vec<u8> {
-        let mut records = Vec::with_capacity(part.span.keys.len() * self.record_bytes);
-        for key in &part.span.keys {
+    fn records(&self, keys: &[BlockKey]) -> Vec<u8> {
+        let mut records = Vec::with_capacity(keys.len() * self.record_bytes);
+        for key in keys {
             (0..self.record_bytes / 16).for_each(|_| records.extend_from_slice(&key.0));
         }
         records
     }
 
     fn write(&self, runs: impl Iterator<Item = u64>) -> Result<()> {
-        let parts = runs.map(run).map(|part| (self.records(&part).into(), part));
-        Ok(self.sender.send(&ToStore::Write(parts.map(|(bytes, part)| (part, bytes)).collect()))?)
+        for keys in runs.map(run) {
+            let chunk = ChunkWrite::new(Label::default(), &keys, 0, self.records(&keys).into());
+            self.sender.send(&ToStore::Write(WriteRequest { id: FetchId(0), chunk }))?;
+        }
+        Ok(())
     }
 
     /// Reads runs that must all be held, or all be absent, and returns the time taken.
     async fn read(&mut self, runs: impl Iterator<Item = u64>, held: bool) -> Result<Duration> {
-        let mut parts: Vec<_> = runs.map(run).collect();
-        parts.iter_mut().zip(0..).for_each(|(part, chunk)| part.span.chunk = chunk);
-        let message = ToStore::Read { id: FetchId(0), parts: parts.clone() };
+        let parts: Vec<_> = runs.map(run).collect();
+        let read = |(keys, chunk): (&Vec<BlockKey>, u32)| {
+            let mark = BlockKey::marks(keys).next().filter(|_| held);
+            let name = mark.map_or_else(|| ChunkName::Keys(ShortKey::of(keys)), ChunkName::Last);
+            ChunkRead { chunk, name, skip: 0 }
+        };
+        let chunks = parts.iter().zip(0..).map(read).collect();
+        let message = ToStore::Read { id: FetchId(0), chunks };
         let (started, mut answers) = (Instant::now(), Vec::new());
         self.sender.send(&message)?;
         while answers.len() < parts.len() {

@@ -1,13 +1,17 @@
-//! Matching, admission and eviction for one store.
+//! Matching, admission and removal for one store.
 
 use std::ops::Range;
 
-use bytemuck::Zeroable;
+use bytes::Bytes;
+use foldhash::HashMap;
+use smallvec::SmallVec;
 
-use super::head::{Fixed, Head, Print};
-use super::runs::{Run, RunId, RunRef, Runs};
-use crate::wire::{ChunkPart, Event};
-use crate::{BlockKey, CHUNK_BLOCKS, Hint, Span};
+use super::eviction::Eviction;
+use super::ghosts::Ghosts;
+use super::head::{Head, Origin, Place, Print, Size};
+use super::runs::{RunId, RunRef, Runs};
+use crate::wire::{ChunkName, ChunkOffer, ChunkRead, ChunkWrite, Event, Label, ShortKey};
+use crate::{BlockKey, CHUNK_BLOCKS, Hint, Owner};
 
 /// Keeps a frame of a snapshot small, however large the store.
 const MARKS_PER_EVENT: usize = 16_384;
@@ -16,9 +20,12 @@ const MARKS_PER_EVENT: usize = 16_384;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Extract {
     pub run: RunRef,
+    pub place: Option<Place>,
     /// Counted from the run's first block.
     pub blocks: Range<usize>,
     pub record_bytes: usize,
+    /// The size of all of the run's records.
+    pub run_bytes: usize,
 }
 
 impl Extract {
@@ -34,154 +41,250 @@ pub struct Written {
     /// Blocks that were held already. They take the new records, so that damage heals.
     pub replaced: Vec<Extract>,
     /// The run that holds the rest.
-    pub added: Option<(RunRef, Head)>,
+    pub added: Option<RunRef>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Rejected {
     #[error("a write needs 1 to 64 keys, and a record of one size for each key after `skip`")]
     Malformed,
-    #[error("the blocks before those written are not held")]
-    Detached,
+    #[error("only {held} of the blocks before those written are held")]
+    Detached { held: u8 },
 }
 
-/// The blocks that a store holds, bounded in number and evicted least recently used first.
+/// A run that has gone, and the disk that it leaves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Removed {
+    pub id: RunId,
+    pub place: Option<Place>,
+    pub size: Size,
+}
+
+/// A run as [`Catalog::list`] found it.
+#[derive(Clone, Copy, Debug)]
+pub struct Listed {
+    pub run: RunRef,
+    /// The hint of the chunk's first key.
+    pub chunk: Hint,
+    /// Higher for runs that are evicted later, and so for a parent than for its children.
+    pub worth: (bool, u64),
+}
+
+/// The runs that hold a chunk's leading blocks, in order, each with its count of those blocks.
+type Path = SmallVec<[(u32, usize); 4]>;
+
+fn blocks_in(path: &Path) -> usize {
+    path.iter().map(|(_, blocks)| blocks).sum()
+}
+
+/// The blocks that a store holds, bounded in number.
 ///
-/// [`read`](Self::read), [`offer`](Self::offer) and [`write`](Self::write) count as uses. Give them
-/// a message's chunks last first, so that a prompt's later chunks are evicted before its earlier
+/// [`read`](Self::read), [`offer`](Self::offer) and [`write`](Self::write) count as uses. Read a
+/// message's chunks last first, so that a prompt's later chunks are evicted before its earlier
 /// ones. After any change, drain [`take_removed`](Self::take_removed) and
 /// [`take_events`](Self::take_events).
 pub struct Catalog {
     runs: Runs,
-    blocks: u64,
+    eviction: Eviction,
+    ghosts: Ghosts,
     capacity: u64,
     next_id: u64,
+    evicted_blocks: u64,
+    missed_evicted_blocks: u64,
     events: Vec<Event>,
-    removed: Vec<RunId>,
+    removed: Vec<Removed>,
 }
 
 impl Catalog {
     pub fn new(capacity: u64) -> Self {
-        let (events, removed) = Default::default();
-        Self { runs: Runs::new(), blocks: 0, capacity, next_id: 0, events, removed }
+        Self {
+            runs: Runs::new(),
+            eviction: Eviction::default(),
+            ghosts: Ghosts::new(capacity),
+            capacity,
+            next_id: 0,
+            evicted_blocks: 0,
+            missed_evicted_blocks: 0,
+            events: Vec::new(),
+            removed: Vec::new(),
+        }
     }
 
     pub fn blocks(&self) -> u64 {
-        self.blocks
+        self.eviction.blocks()
+    }
+
+    pub fn reused_blocks(&self) -> u64 {
+        self.eviction.reused_blocks()
     }
 
     pub fn runs(&self) -> usize {
         self.runs.len()
     }
 
-    /// The runs that hold a chunk's leading `keys`, each with its count of matching blocks.
-    fn path<'a>(&'a self, keys: &'a [BlockKey]) -> impl Iterator<Item = (u32, usize)> + 'a {
-        let (mut at, mut parent) = (0, None);
-        std::iter::from_fn(move || {
-            let slot = self.runs.find(keys.get(at)?)?;
-            let run = &self.runs[slot];
-            let pairs = run.prints.iter().zip(&keys[at..]);
-            let matching = pairs.take_while(|(print, key)| **print == Print::of(key)).count();
-            (usize::from(run.start) == at && run.parent() == parent && matching > 0).then(|| {
-                (at, parent) = (at + matching, Some(slot));
-                (slot, matching)
-            })
-        })
+    /// The blocks that have been evicted to make room.
+    pub fn evicted_blocks(&self) -> u64 {
+        self.evicted_blocks
     }
 
-    /// How many of a chunk's leading `keys` are held, and the run that holds the last of those.
-    fn reach(&self, keys: &[BlockKey]) -> (usize, Option<u32>) {
-        self.path(keys).fold((0, None), |(held, _), (slot, blocks)| (held + blocks, Some(slot)))
+    /// About how many blocks reads have asked for after those were evicted.
+    pub fn missed_evicted_blocks(&self) -> u64 {
+        self.missed_evicted_blocks
     }
 
-    /// How many leading blocks of a chunk are held.
-    pub fn offer(&mut self, chunk: &Span) -> u8 {
-        let (held, last) = self.reach(&chunk.keys);
-        if let Some(last) = last {
-            self.runs.touch(last);
+    fn path_of_keys(&self, keys: &[ShortKey]) -> Path {
+        let (mut path, mut at, mut parent) = (Path::new(), 0, None);
+        while let Some(slot) = keys.get(at).and_then(|&it| self.runs.starting_with(parent, at, it))
+        {
+            let pairs = self.runs[slot].prints.iter().zip(&keys[at..]);
+            let matching = pairs.take_while(|(print, key)| **print == Print::of(**key)).count();
+            path.push((slot, matching));
+            (at, parent) = (at + matching, Some(slot));
         }
-        held as u8
+        path
     }
 
-    /// Where the part's records lie, up to the first block that is not held.
-    pub fn read(&mut self, part: &ChunkPart) -> Vec<Extract> {
-        let mut extracts = Vec::new();
-        let mut last = None;
-        for (slot, matching) in self.path(&part.span.keys) {
-            let run = &self.runs[slot];
-            let blocks = usize::from(part.skip.saturating_sub(run.start))..matching;
-            if !blocks.is_empty() {
-                let record_bytes = run.record_bytes as usize;
-                extracts.push(Extract { run: RunRef { id: run.id, slot }, blocks, record_bytes });
+    fn path_to(&self, last: u32) -> Path {
+        let mut end = self.runs[last].end();
+        let step = |slot| {
+            let start = usize::from(self.runs[slot].start);
+            (slot, std::mem::replace(&mut end, start) - start)
+        };
+        let mut path: Path = self.runs.lineage(last).map(step).collect();
+        path.reverse();
+        path
+    }
+
+    fn path(&self, name: &ChunkName) -> Path {
+        match name {
+            ChunkName::Keys(keys) => self.path_of_keys(keys),
+            ChunkName::Last(last) => {
+                self.runs.ending_with(*last).map_or_else(Path::new, |slot| self.path_to(slot))
             }
-            last = Some(slot);
         }
-        if let Some(last) = last {
-            self.runs.touch(last);
-        }
-        extracts
     }
 
-    /// Takes a part whose records come to `bytes`, which a simulation may leave at 0.
-    pub fn write(&mut self, part: &ChunkPart, bytes: usize) -> Result<Written, Rejected> {
-        let (keys, skip) = (&part.span.keys, usize::from(part.skip));
-        let given = keys.len().saturating_sub(skip);
+    fn touch(&mut self, path: &Path, label: Label) {
+        path.iter().rev().for_each(|&(slot, _)| self.eviction.touch(slot, label));
+    }
+
+    fn extract(&self, slot: u32, blocks: Range<usize>) -> Extract {
+        let run = &self.runs[slot];
+        let (record_bytes, run_bytes) = (run.record_bytes as usize, run.size().bytes());
+        let (run, place) = (self.runs.reference(slot), run.place);
+        Extract { run, place, blocks, record_bytes, run_bytes }
+    }
+
+    fn extracts(&self, path: &Path, skip: u8) -> Vec<Extract> {
+        let extract = |&(slot, blocks): &(u32, usize)| {
+            self.extract(slot, skip.saturating_sub(self.runs[slot].start).into()..blocks)
+        };
+        path.iter().map(extract).filter(|extract| !extract.blocks.is_empty()).collect()
+    }
+
+    /// How many leading blocks of each chunk are held. It takes the chunks last first by itself.
+    pub fn offer(&mut self, chunks: &[ChunkOffer]) -> Vec<u8> {
+        let mut held = vec![0; chunks.len()];
+        for (held, chunk) in held.iter_mut().zip(chunks).rev() {
+            let path = self.path(&chunk.name);
+            self.touch(&path, chunk.label);
+            *held = blocks_in(&path) as u8;
+        }
+        held
+    }
+
+    /// Where the chunk's records lie, up to the first block that is not held.
+    pub fn read(&mut self, read: &ChunkRead) -> Vec<Extract> {
+        let path = self.path(&read.name);
+        self.touch(&path, Label { owner: None, reused: true });
+        if let ChunkName::Keys(keys) = &read.name {
+            let held = blocks_in(&path);
+            let evicted_to = held + self.ghosts.count(&keys[held..]);
+            let missed = evicted_to.saturating_sub(held.max(read.skip.into()));
+            self.missed_evicted_blocks += missed as u64;
+        }
+        self.extracts(&path, read.skip)
+    }
+
+    pub fn write(&mut self, write: &ChunkWrite) -> Result<Written, Rejected> {
+        let ChunkWrite { label, last, ref keys, skip, .. } = *write;
+        let (given, bytes) = (write.blocks(), write.records.len());
         if given == 0 || keys.len() > CHUNK_BLOCKS || !bytes.is_multiple_of(given) {
             return Err(Rejected::Malformed);
         }
         let record_bytes = u32::try_from(bytes / given).map_err(|_| Rejected::Malformed)?;
-        // A key fixes its record's size, so held records of another size are wrong.
-        let wrong = self.path(keys).find(|(slot, _)| self.runs[*slot].record_bytes != record_bytes);
-        if let Some((slot, _)) = wrong {
-            self.remove(slot);
+        let path = self.path_of_keys(keys);
+        let held = blocks_in(&path);
+        // A key fixes its record's size and its place in the trie. Only damage, or keys that are no
+        // true chain, can have filed it otherwise.
+        let mut slots = path.iter().map(|&(slot, _)| slot);
+        let wrong_size = slots.find(|&slot| self.runs[slot].record_bytes != record_bytes);
+        let misplaced = || self.runs.ending_with(last).filter(|_| held < keys.len());
+        if let Some(wrong) = wrong_size.or_else(misplaced) {
+            self.remove(wrong);
+            return self.write(write);
         }
-        let (held, parent) = self.reach(keys);
-        if held < skip {
-            return Err(Rejected::Detached);
+        if held < skip.into() {
+            return Err(Rejected::Detached { held: held as u8 });
         }
-        let replaced = self.read(part);
-        let Some(&first) = keys.get(held) else {
-            return Ok(Written { replaced, added: None });
-        };
-        // Only damage, or keys that are no true chain, can have filed this key elsewhere.
-        if let Some(misplaced) = self.runs.find(&first) {
-            self.remove(misplaced);
-            return self.write(part, bytes);
-        }
-        let (parent_first, parent_id) = parent
-            .map_or((BlockKey::zeroed(), RunId(0)), |at| (self.runs[at].first, self.runs[at].id));
-        let (last, start) = (keys[keys.len() - 1].hint(), held as u32);
-        let head = Head {
-            fixed: Fixed { first, parent_first, parent_id, last, record_bytes, start },
-            prints: keys[held..].iter().map(Print::of).collect(),
-        };
-        let id = RunId(self.next_id);
-        self.next_id += 1;
-        let run = self.insert(id, head.clone(), parent);
-        Ok(Written { replaced, added: self.runs.is_live(run).then_some((run, head)) })
-    }
-
-    /// Takes back a run from before a restart. Runs come in the order of their ids, before any
-    /// write. One that is unreadable, or has lost its parent, is reported as removed.
-    pub fn restore(&mut self, id: RunId, head: Option<Head>) {
-        let Some(head) = head else { return self.removed.push(id) };
-        self.next_id = self.next_id.max(id.0 + 1);
-        let Fixed { first, parent_first, parent_id, start, .. } = head.fixed;
-        let start = start as usize;
-        let parent = self.runs.find(&parent_first).filter(|&slot| {
-            let run = &self.runs[slot];
-            run.id == parent_id && usize::from(run.start) < start && start <= run.end()
+        let replaced = self.extracts(&path, skip);
+        let added = keys.get(held).map(|&first| {
+            let parent = path.last().map(|&(slot, _)| slot);
+            let origin = parent.map_or(Origin::Chunk(write.first), |parent| Origin::Branch {
+                parent: self.runs[parent].id,
+                start: held as u8,
+            });
+            let prints = keys[held..].iter().copied().map(Print::of).collect();
+            let head =
+                Head { id: RunId(self.next_id), origin, first, last, label, record_bytes, prints };
+            self.insert(head, parent, None)
         });
-        if parent.is_some() == (start > 0) && self.runs.find(&first).is_none() {
-            self.insert(id, head, parent);
-        } else {
-            self.removed.push(id);
-        }
+        self.touch(&path, label);
+        self.evict(self.blocks().saturating_sub(self.capacity));
+        Ok(Written { replaced, added: added.filter(|&run| self.runs.get(run).is_some()) })
     }
 
-    fn insert(&mut self, id: RunId, head: Head, parent: Option<u32>) -> RunRef {
-        self.blocks += head.prints.len() as u64;
-        let slot = self.runs.insert(id, head, parent);
+    /// Takes back the runs from before a restart, before any write. Of two copies of a run, the one
+    /// in the later place counts. The other is reported as removed, as is any run that makes no
+    /// sense or has lost its parent.
+    pub fn restore(&mut self, mut found: Vec<(Head, Place)>) {
+        found.sort_unstable_by_key(|(head, place)| (head.id, std::cmp::Reverse(*place)));
+        let mut slots: HashMap<RunId, u32> = HashMap::default();
+        for (head, place) in found {
+            let start = usize::from(head.start());
+            let parent = match head.origin {
+                Origin::Chunk(_) => Some(None),
+                Origin::Branch { parent, .. } => (slots.get(&parent).copied())
+                    .filter(|&it| {
+                        (self.runs[it].start.into()..self.runs[it].end())
+                            .contains(&start.wrapping_sub(1))
+                    })
+                    .map(Some),
+            };
+            let is_new = |parent: &Option<u32>| {
+                !slots.contains_key(&head.id)
+                    && self.runs.starting_with(*parent, start, head.first).is_none()
+                    && self.runs.ending_with(head.last).is_none()
+            };
+            let Some(parent) = parent.filter(|parent| head.is_sound() && is_new(parent)) else {
+                self.removed.push(Removed { id: head.id, place: Some(place), size: head.size() });
+                continue;
+            };
+            let label = head.label;
+            let run = self.insert(head, parent, Some(place));
+            slots.insert(run.id, run.slot);
+            if let Some(parent) = parent {
+                self.touch(&self.path_to(parent), label);
+            }
+        }
+        self.evict(self.blocks().saturating_sub(self.capacity));
+    }
+
+    fn insert(&mut self, head: Head, parent: Option<u32>, place: Option<Place>) -> RunRef {
+        self.next_id = head.id.0 + 1;
+        let (blocks, label) = (head.prints.len() as u8, head.label);
+        let slot = self.runs.insert(head, parent, place);
+        self.eviction.add(slot, blocks, label);
         if let Some(mark) = self.runs[slot].mark() {
             match self.events.last_mut() {
                 Some(Event::ChunksStored(marks)) if marks.len() < MARKS_PER_EVENT => {
@@ -190,26 +293,47 @@ impl Catalog {
                 _ => self.events.push(Event::ChunksStored(vec![mark])),
             }
         }
-        self.evict(self.blocks.saturating_sub(self.capacity));
-        RunRef { id, slot }
+        self.runs.reference(slot)
     }
 
     /// Evicts at least this many blocks, or all.
     pub fn evict(&mut self, blocks: u64) {
-        let keep = self.blocks.saturating_sub(blocks);
-        while self.blocks > keep {
-            self.remove(self.runs.oldest().expect("blocks lie in runs"));
+        let (before, keep) = (self.blocks(), self.blocks().saturating_sub(blocks));
+        while self.blocks() > keep {
+            let slot = self.eviction.victim().expect("blocks lie in runs");
+            self.ghosts.add(self.runs[slot].first, self.runs[slot].prints.len());
+            self.remove(slot);
         }
+        self.evicted_blocks += before - self.blocks();
     }
 
-    /// Removes a run whose records cannot be read, and all that hangs from it. Returns whether it
-    /// was still held.
-    pub fn lose(&mut self, run: RunRef) -> bool {
-        let held = self.runs.is_live(run);
-        if held {
+    /// Call it once an hour, so that tenants that have left lose their shares.
+    pub fn hour_passed(&mut self) {
+        self.eviction.hour_passed();
+    }
+
+    /// Removes about `runs` runs of the owners that are gone, and returns whether any may be left.
+    pub fn purge(&mut self, is_gone: impl Fn(Option<Owner>) -> bool, runs: usize) -> bool {
+        let Some(owner) = self.eviction.owners().find(|&owner| is_gone(owner)) else {
+            return false;
+        };
+        for _ in 0..runs {
+            let Some(slot) = self.eviction.oldest_of(owner) else { break };
+            self.remove(slot);
+        }
+        true
+    }
+
+    /// Removes a run and all that hangs from it. Returns whether it was still held.
+    pub fn discard(&mut self, run: RunRef) -> bool {
+        self.runs.get(run).is_some().then(|| self.remove(run.slot)).is_some()
+    }
+
+    /// Removes a run unless another hangs from it.
+    pub fn discard_leaf(&mut self, run: RunRef) {
+        if self.runs.get(run).is_some() && self.runs.any_child(run.slot).is_none() {
             self.remove(run.slot);
         }
-        held
     }
 
     fn remove(&mut self, slot: u32) {
@@ -218,8 +342,8 @@ impl Catalog {
             self.remove(child);
         }
         let run = self.runs.remove_leaf(slot);
-        self.blocks -= run.prints.len() as u64;
-        self.removed.push(run.id);
+        self.eviction.remove(slot);
+        self.removed.push(Removed { id: run.id, place: run.place, size: run.size() });
         if let Some(mark) = run.mark() {
             match self.events.last_mut() {
                 Some(Event::ChunksEvicted(marks)) if marks.len() < MARKS_PER_EVENT => {
@@ -232,12 +356,13 @@ impl Catalog {
 
     /// Forgets everything, for a disk that starts afresh. Nothing is reported as removed.
     pub fn clear(&mut self) {
-        let (next_id, events) = (self.next_id, vec![Event::Cleared]);
-        *self = Self { next_id, events, ..Self::new(self.capacity) };
+        let (runs, eviction) = (Runs::new(), Eviction::default());
+        (self.runs, self.eviction, self.events) = (runs, eviction, vec![Event::Cleared]);
+        self.removed.clear();
     }
 
     /// The runs that have gone since the last call, children before their parents.
-    pub fn take_removed(&mut self) -> Vec<RunId> {
+    pub fn take_removed(&mut self) -> Vec<Removed> {
         std::mem::take(&mut self.removed)
     }
 
@@ -251,7 +376,7 @@ impl Catalog {
 
     /// Events that rebuild the contents from nothing.
     pub fn snapshot(&self) -> Vec<Event> {
-        let marks: Vec<Hint> = self.runs.iter().filter_map(Run::mark).collect();
+        let marks: Vec<Hint> = self.runs.iter().filter_map(|(_, run)| run.mark()).collect();
         marks.chunks(MARKS_PER_EVENT).map(|marks| Event::ChunksStored(marks.to_vec())).collect()
     }
 
@@ -260,7 +385,7 @@ impl Catalog {
         let mut ranges: Vec<Range<usize>> = Vec::new();
         for (chunk, keys) in prompt.chunks(CHUNK_BLOCKS).enumerate() {
             let start = chunk * CHUNK_BLOCKS;
-            let end = start + self.reach(keys).0;
+            let end = start + blocks_in(&self.path_of_keys(&ShortKey::of(keys)));
             match ranges.last_mut() {
                 Some(last) if last.end == start => last.end = end,
                 _ if start < end => ranges.push(start..end),
@@ -268,5 +393,83 @@ impl Catalog {
             }
         }
         ranges
+    }
+}
+
+/// What moving runs needs, on one disk or between stores. None of it counts as a use.
+impl Catalog {
+    pub fn head(&self, run: RunRef) -> Option<Head> {
+        let held = self.runs.get(run)?;
+        let origin = held.parent().map_or(Origin::Chunk(held.chunk), |parent| Origin::Branch {
+            parent: self.runs[parent].id,
+            start: held.start,
+        });
+        Some(Head {
+            id: run.id,
+            origin,
+            first: held.first,
+            last: held.last,
+            label: self.eviction.label(run.slot),
+            record_bytes: held.record_bytes,
+            prints: held.prints.to_vec(),
+        })
+    }
+
+    /// All of a run's records.
+    pub fn whole(&self, run: RunRef) -> Option<Extract> {
+        self.runs.get(run).map(|held| self.extract(run.slot, 0..held.prints.len()))
+    }
+
+    /// The run that a head on disk describes, if its records still lie at `place`.
+    pub fn run_at(&self, head: &Head, place: Place) -> Option<RunRef> {
+        let slot = self.runs.ending_with(head.last)?;
+        (self.runs[slot].place == Some(place)).then(|| self.runs.reference(slot))
+    }
+
+    /// Notes where a run's records now lie. Returns the place that they leave unused, which is the
+    /// new one if the run has gone meanwhile.
+    pub fn set_place(&mut self, run: RunRef, place: Place) -> Option<Place> {
+        if self.runs.get(run).is_some() {
+            self.runs[run.slot].place.replace(place)
+        } else {
+            Some(place)
+        }
+    }
+
+    /// The runs in a range of [`slots`](Self::slots), so that a long listing can be made in steps.
+    pub fn list(&self, slots: Range<u32>) -> impl Iterator<Item = Listed> + '_ {
+        slots.filter(|&slot| self.runs.has(slot)).map(|slot| Listed {
+            run: self.runs.reference(slot),
+            chunk: self.runs[slot].chunk,
+            worth: (self.eviction.label(slot).reused, self.eviction.last_use(slot)),
+        })
+    }
+
+    /// Above the id of every run so far.
+    pub fn next_id(&self) -> RunId {
+        RunId(self.next_id)
+    }
+
+    pub fn slots(&self) -> u32 {
+        self.runs.slots()
+    }
+
+    /// The write that gives a run to a store that holds its ancestors, less the records.
+    pub fn write_of(&self, run: RunRef) -> Option<ChunkWrite> {
+        let held = self.runs.get(run)?;
+        let mut keys = Vec::with_capacity(held.end());
+        for (slot, blocks) in self.path_to(run.slot) {
+            keys.push(self.runs[slot].first);
+            keys.extend(self.runs[slot].prints[1..blocks].iter().map(|print| print.widen()));
+        }
+        let (label, records) = (self.eviction.label(run.slot), Bytes::new());
+        Some(ChunkWrite {
+            label,
+            first: held.chunk,
+            last: held.last,
+            keys,
+            skip: held.start,
+            records,
+        })
     }
 }

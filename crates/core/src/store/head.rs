@@ -1,55 +1,96 @@
 //! The description of a run that lies on disk beside its records.
 
 use bytemuck::{Pod, Zeroable};
+use serde::{Deserialize, Serialize};
 
 use super::RunId;
-use crate::{BlockKey, CHUNK_BLOCKS, Hint};
+use crate::wire::{Label, ShortKey, hint, packed};
+use crate::{CHUNK_BLOCKS, Hint};
 
-/// A quarter of a key. It only tells where two prompts with the same first key part: a false match
-/// (one parting in 2^32) yields a record that fails the worker's check, never a wrong answer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
+/// The last quarter of a key. It only tells where two prompts with the same first key part: a false
+/// match (one parting in 2^32) yields a record that fails the worker's check.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Pod, Zeroable)]
 #[repr(transparent)]
-pub(super) struct Print(u32);
+pub struct Print([u8; 4]);
 
 impl Print {
-    pub fn of(key: &BlockKey) -> Self {
-        Self(bytemuck::pod_read_unaligned(&key.0[12..]))
+    pub(super) fn of(key: ShortKey) -> Self {
+        bytemuck::cast::<_, [Self; 2]>(key)[1]
+    }
+
+    /// A short key whose other half is zero, for unknown. A store that hands a chunk over has no
+    /// more than that of the keys within its runs.
+    pub(super) fn widen(self) -> ShortKey {
+        bytemuck::cast([Self::zeroed(), self])
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
-#[repr(C)]
-pub(super) struct Fixed {
-    pub first: BlockKey,
-    /// The parent's first key and id, which mean nothing when `start` is 0.
-    pub parent_first: BlockKey,
-    pub parent_id: RunId,
-    /// The hint of the last key: the chunk's mark, if the run reaches the chunk's end.
-    pub last: Hint,
-    pub record_bytes: u32,
-    /// The position of the first block within its chunk.
-    pub start: u32,
+/// Whether two short keys agree as far as both are known.
+pub(super) fn agree(one: ShortKey, other: ShortKey) -> bool {
+    one == other || one == Print::of(other).widen() || other == Print::of(one).widen()
 }
 
-/// All that a [`Catalog`](super::Catalog) needs to take a run back after a restart.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// Where a run's records lie on disk. The catalog only keeps this for its owner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Place {
+    pub segment: u32,
+    pub offset: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Size {
+    pub blocks: u8,
+    pub record_bytes: u32,
+}
+
+impl Size {
+    /// Of all of the run's records.
+    pub fn bytes(self) -> usize {
+        usize::from(self.blocks) * self.record_bytes as usize
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Origin {
+    /// The run begins a chunk, whose first key has this hint.
+    Chunk(#[serde(with = "hint")] Hint),
+    /// The run follows block `start - 1` of the chunk, which lies in `parent`.
+    Branch { parent: RunId, start: u8 },
+}
+
+/// All that a [`Catalog`](super::Catalog) needs to take a run back after a restart. Its encoding in
+/// postcard is part of the format on disk.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Head {
-    pub(super) fixed: Fixed,
-    /// One for each block. Never empty, and never reaches past the chunk's end.
-    pub(super) prints: Box<[Print]>,
+    pub id: RunId,
+    pub origin: Origin,
+    pub first: ShortKey,
+    /// The hint of the last key: the chunk's mark, if the run reaches the chunk's end.
+    #[serde(with = "hint")]
+    pub last: Hint,
+    pub label: Label,
+    pub record_bytes: u32,
+    /// One for each block.
+    #[serde(with = "packed")]
+    pub prints: Vec<Print>,
 }
 
 impl Head {
-    pub fn encode(&self) -> Vec<u8> {
-        [bytemuck::bytes_of(&self.fixed), bytemuck::cast_slice(&self.prints)].concat()
+    /// The position of the first block within its chunk.
+    pub(super) fn start(&self) -> u8 {
+        match self.origin {
+            Origin::Chunk(_) => 0,
+            Origin::Branch { start, .. } => start,
+        }
     }
 
-    pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let (fixed, prints) = bytes.split_at_checked(size_of::<Fixed>())?;
-        let fixed: Fixed = bytemuck::pod_read_unaligned(fixed);
-        let (blocks, spare) = prints.as_chunks::<{ size_of::<Print>() }>();
-        let room = CHUNK_BLOCKS.checked_sub(fixed.start as usize)?;
-        (spare.is_empty() && (1..=room).contains(&blocks.len()))
-            .then(|| Self { fixed, prints: bytemuck::pod_collect_to_vec(prints).into() })
+    pub(super) fn is_sound(&self) -> bool {
+        self.prints.first() == Some(&Print::of(self.first))
+            && usize::from(self.start()) + self.prints.len() <= CHUNK_BLOCKS
+            && self.id.0 < u64::MAX / 2
+    }
+
+    pub fn size(&self) -> Size {
+        Size { blocks: self.prints.len() as u8, record_bytes: self.record_bytes }
     }
 }

@@ -6,11 +6,17 @@
 //! costs the same however many prompts part at one block.
 
 mod catalog;
+mod eviction;
+mod ghosts;
 mod head;
+mod in_memory;
+mod placement;
 mod runs;
 #[cfg(test)]
 mod tests;
 
-pub use catalog::{Catalog, Extract, Rejected, Written};
-pub use head::Head;
+pub use catalog::{Catalog, Extract, Listed, Rejected, Removed, Written};
+pub use head::{Head, Origin, Place, Print, Size};
+pub use in_memory::InMemory;
+pub use placement::Placement;
 pub use runs::{RunId, RunRef};

@@ -1,23 +1,23 @@
-//! The runs of a catalog, linked by first key, by parent and by age.
+//! The runs of a catalog, linked by parent and found by their first or their last key.
 
 use std::hash::BuildHasher;
-use std::ops::Index;
+use std::ops::{Index, IndexMut};
 
-use bytemuck::{Pod, Zeroable};
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
+use serde::{Deserialize, Serialize};
 use slab::Slab;
 
-use super::head::{Head, Print};
-use crate::{BlockKey, CHUNK_BLOCKS, Hint};
+use super::head::{Head, Origin, Place, Print, Size, agree};
+use crate::wire::ShortKey;
+use crate::{CHUNK_BLOCKS, Hint};
 
 /// One table of millions of runs would hold up every read while it grew.
 const TABLES: usize = 256;
 const NONE: u32 = u32::MAX;
 
-/// Names a run's records on disk. A run's id is above its parent's, and is not used again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Pod, Zeroable)]
-#[repr(transparent)]
+/// Names a run on disk. A run's id is above its parent's, and is not used again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RunId(pub u64);
 
 /// Points to a run, and safely outlives it.
@@ -29,22 +29,19 @@ pub struct RunRef {
 
 pub(super) struct Run {
     pub id: RunId,
-    pub first: BlockKey,
+    /// The hint of the chunk's first key.
+    pub chunk: Hint,
+    pub first: ShortKey,
+    pub last: Hint,
     pub prints: Box<[Print]>,
     pub record_bytes: u32,
     pub start: u8,
-    last: Hint,
+    /// Absent until the records are on disk.
+    pub place: Option<Place>,
     parent: u32,
     child: u32,
-    siblings: Links,
-    by_age: Links,
-}
-
-/// A run's neighbours in a list.
-#[derive(Clone, Copy)]
-struct Links {
-    newer: u32,
-    older: u32,
+    next_sibling: u32,
+    previous_sibling: u32,
 }
 
 impl Run {
@@ -60,15 +57,50 @@ impl Run {
     pub fn mark(&self) -> Option<Hint> {
         (self.end() == CHUNK_BLOCKS).then_some(self.last)
     }
+
+    pub fn size(&self) -> Size {
+        Size { blocks: self.prints.len() as u8, record_bytes: self.record_bytes }
+    }
+
+    fn first_hash(&self) -> u64 {
+        first_hash(self.parent, self.first)
+    }
 }
 
-/// Every run is newer than its descendants, so the oldest run is always a leaf.
 pub(super) struct Runs {
     slab: Slab<Run>,
-    by_first: Vec<HashTable<u32>>,
-    hasher: FixedState,
-    newest: u32,
-    oldest: u32,
+    by_first: Tables,
+    by_last: Tables,
+}
+
+struct Tables(Vec<HashTable<u32>>);
+
+impl Tables {
+    /// A table uses a hash's lowest and highest bits, so the middle ones choose it.
+    fn index(hash: u64) -> usize {
+        (hash >> 40) as usize % TABLES
+    }
+
+    fn find(&self, hash: u64, is_wanted: impl Fn(u32) -> bool) -> Option<u32> {
+        self.0[Self::index(hash)].find(hash, |&slot| is_wanted(slot)).copied()
+    }
+
+    fn insert(&mut self, slot: u32, hash: impl Fn(&u32) -> u64) {
+        self.0[Self::index(hash(&slot))].insert_unique(hash(&slot), slot, hash);
+    }
+
+    fn remove(&mut self, hash: u64, slot: u32) {
+        let entry = self.0[Self::index(hash)].find_entry(hash, |&other| other == slot);
+        entry.expect("every run is in both tables").remove();
+    }
+}
+
+fn first_hash(parent: u32, first: ShortKey) -> u64 {
+    FixedState::default().hash_one((parent, Print::of(first)))
+}
+
+fn last_hash(last: Hint) -> u64 {
+    FixedState::default().hash_one(last)
 }
 
 impl Index<u32> for Runs {
@@ -79,127 +111,119 @@ impl Index<u32> for Runs {
     }
 }
 
+impl IndexMut<u32> for Runs {
+    fn index_mut(&mut self, slot: u32) -> &mut Run {
+        &mut self.slab[slot as usize]
+    }
+}
+
 fn some(slot: u32) -> Option<u32> {
     (slot != NONE).then_some(slot)
 }
 
 impl Runs {
     pub fn new() -> Self {
-        Self {
-            slab: Slab::new(),
-            by_first: vec![HashTable::new(); TABLES],
-            hasher: FixedState::default(),
-            newest: NONE,
-            oldest: NONE,
-        }
+        let tables = || Tables(vec![HashTable::new(); TABLES]);
+        Self { slab: Slab::new(), by_first: tables(), by_last: tables() }
     }
 
     pub fn len(&self) -> usize {
         self.slab.len()
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &Run> {
-        self.slab.iter().map(|(_, run)| run)
+    pub fn iter(&self) -> impl Iterator<Item = (u32, &Run)> {
+        self.slab.iter().map(|(slot, run)| (slot as u32, run))
     }
 
-    pub fn is_live(&self, run: RunRef) -> bool {
-        self.slab.get(run.slot as usize).is_some_and(|held| held.id == run.id)
+    /// Above every slot in use.
+    pub fn slots(&self) -> u32 {
+        self.slab.capacity() as u32
     }
 
-    pub fn find(&self, first: &BlockKey) -> Option<u32> {
-        let table = &self.by_first[usize::from(first.0[0])];
-        table.find(self.hasher.hash_one(first), |&slot| self[slot].first == *first).copied()
+    pub fn has(&self, slot: u32) -> bool {
+        self.slab.contains(slot as usize)
     }
 
-    pub fn oldest(&self) -> Option<u32> {
-        some(self.oldest)
+    pub fn reference(&self, slot: u32) -> RunRef {
+        RunRef { id: self[slot].id, slot }
+    }
+
+    pub fn get(&self, run: RunRef) -> Option<&Run> {
+        self.slab.get(run.slot as usize).filter(|held| held.id == run.id)
+    }
+
+    /// The run that hangs from `parent` and begins with `first` at position `start`.
+    pub fn starting_with(&self, parent: Option<u32>, start: usize, first: ShortKey) -> Option<u32> {
+        let parent = parent.unwrap_or(NONE);
+        self.by_first.find(first_hash(parent, first), |slot| {
+            let run = &self[slot];
+            run.parent == parent && usize::from(run.start) == start && agree(run.first, first)
+        })
+    }
+
+    pub fn ending_with(&self, last: Hint) -> Option<u32> {
+        self.by_last.find(last_hash(last), |slot| self[slot].last == last)
+    }
+
+    /// A run and then its ancestors.
+    pub fn lineage(&self, slot: u32) -> impl Iterator<Item = u32> + '_ {
+        std::iter::successors(Some(slot), |&slot| self[slot].parent())
     }
 
     pub fn any_child(&self, slot: u32) -> Option<u32> {
         some(self[slot].child)
     }
 
-    /// Adds a run, whose first key must be new, and counts that as a use.
-    pub fn insert(&mut self, id: RunId, head: Head, parent: Option<u32>) -> u32 {
-        let Head { fixed, prints } = head;
-        let sibling = parent.map_or(NONE, |parent| self[parent].child);
+    /// Adds a run, whose first and last keys must be new. A branch must have a parent.
+    pub fn insert(&mut self, head: Head, parent: Option<u32>, place: Option<Place>) -> u32 {
+        let next_sibling = parent.map_or(NONE, |parent| self[parent].child);
+        let chunk = match head.origin {
+            Origin::Chunk(first) => first,
+            Origin::Branch { .. } => self[parent.expect("a branch has a parent")].chunk,
+        };
         let slot = self.slab.insert(Run {
-            id,
-            first: fixed.first,
-            prints,
-            record_bytes: fixed.record_bytes,
-            start: fixed.start as u8,
-            last: fixed.last,
+            id: head.id,
+            chunk,
+            first: head.first,
+            last: head.last,
+            record_bytes: head.record_bytes,
+            start: head.start(),
+            prints: head.prints.into(),
+            place,
             parent: parent.unwrap_or(NONE),
             child: NONE,
-            siblings: Links { newer: NONE, older: sibling },
-            by_age: Links { newer: NONE, older: NONE },
+            next_sibling,
+            previous_sibling: NONE,
         }) as u32;
-        let Self { slab, by_first, hasher, .. } = self;
-        let hash = |slot: &u32| hasher.hash_one(slab[*slot as usize].first);
-        by_first[usize::from(fixed.first.0[0])].insert_unique(hash(&slot), slot, hash);
-        if let Some(sibling) = self.at(sibling) {
-            sibling.siblings.newer = slot;
+        let Self { slab, by_first, by_last } = self;
+        by_first.insert(slot, |&slot| slab[slot as usize].first_hash());
+        by_last.insert(slot, |&slot| last_hash(slab[slot as usize].last));
+        if let Some(sibling) = self.at(next_sibling) {
+            sibling.previous_sibling = slot;
         }
-        self.link_as_newest(slot);
         if let Some(parent) = parent {
-            self.slab[parent as usize].child = slot;
-            self.touch(parent);
+            self[parent].child = slot;
         }
         slot
     }
 
-    /// Counts a use of a run, and then of its ancestors.
-    pub fn touch(&mut self, mut slot: u32) {
-        while slot != NONE {
-            self.unlink_by_age(slot);
-            self.link_as_newest(slot);
-            slot = self[slot].parent;
-        }
-    }
-
     pub fn remove_leaf(&mut self, slot: u32) -> Run {
-        self.unlink_by_age(slot);
         let run = self.slab.remove(slot as usize);
         debug_assert_eq!(run.child, NONE);
-        let Links { newer, older } = run.siblings;
-        if let Some(sibling) = self.at(older) {
-            sibling.siblings.newer = newer;
+        if let Some(sibling) = self.at(run.next_sibling) {
+            sibling.previous_sibling = run.previous_sibling;
         }
-        if let Some(sibling) = self.at(newer) {
-            sibling.siblings.older = older;
+        if let Some(sibling) = self.at(run.previous_sibling) {
+            sibling.next_sibling = run.next_sibling;
         } else if let Some(parent) = self.at(run.parent) {
-            parent.child = older;
+            parent.child = run.next_sibling;
         }
-        self.by_first[usize::from(run.first.0[0])]
-            .find_entry(self.hasher.hash_one(run.first), |&other| other == slot)
-            .expect("every run is filed under its first key")
-            .remove();
+        self.by_first.remove(run.first_hash(), slot);
+        self.by_last.remove(last_hash(run.last), slot);
         run
     }
 
     fn at(&mut self, slot: u32) -> Option<&mut Run> {
         self.slab.get_mut(slot as usize)
-    }
-
-    fn link_as_newest(&mut self, slot: u32) {
-        let older = std::mem::replace(&mut self.newest, slot);
-        self.slab[slot as usize].by_age = Links { newer: NONE, older };
-        match self.at(older) {
-            Some(run) => run.by_age.newer = slot,
-            None => self.oldest = slot,
-        }
-    }
-
-    fn unlink_by_age(&mut self, slot: u32) {
-        let Links { newer, older } = self[slot].by_age;
-        match self.at(newer) {
-            Some(run) => run.by_age.older = older,
-            None => self.newest = older,
-        }
-        match self.at(older) {
-            Some(run) => run.by_age.newer = newer,
-            None => self.oldest = newer,
-        }
     }
 }

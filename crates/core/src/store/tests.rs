@@ -3,8 +3,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use proptest::prelude::*;
 
 use super::*;
-use crate::wire::{ChunkPart, Event};
-use crate::{BlockKey, CHUNK_BLOCKS, Hint, Span};
+use crate::wire::{
+    ChunkName, ChunkOffer, ChunkRead, ChunkWrite, Event, FetchId, Label, ShortKey, ToStore,
+    WriteRequest,
+};
+use crate::{BlockKey, CHUNK_BLOCKS, Hint, Tenant};
+
+/// With every use counting as a second one, eviction is plainly least recently used first.
+const REUSED: Label = Label { owner: None, reused: true };
 
 /// A chain of keys that takes one branch every 16 blocks.
 fn chain(branches: &[u32], blocks: usize) -> Vec<BlockKey> {
@@ -12,8 +18,17 @@ fn chain(branches: &[u32], blocks: usize) -> Vec<BlockKey> {
     BlockKey([0; 16]).chain(&tokens).collect()
 }
 
-fn part(keys: &[BlockKey], skip: usize) -> ChunkPart {
-    ChunkPart { span: Span { chunk: 0, keys: keys.to_vec() }, skip: skip as u8 }
+fn write(keys: &[BlockKey], skip: usize, bytes: usize) -> ChunkWrite {
+    ChunkWrite::new(REUSED, keys, skip as u8, vec![0; bytes].into())
+}
+
+fn read(keys: &[BlockKey], skip: usize) -> ChunkRead {
+    ChunkRead { chunk: 0, name: ChunkName::Keys(ShortKey::of(keys)), skip: skip as u8 }
+}
+
+fn on_disk(head: Head) -> (Head, Place) {
+    let place = Place { segment: 0, offset: head.id.0 as u32 };
+    (head, place)
 }
 
 fn held(catalog: &Catalog, keys: &[BlockKey]) -> usize {
@@ -89,32 +104,38 @@ proptest! {
         for (action, branches, blocks, skip) in steps {
             let keys = chain(&branches, blocks.min(CHUNK_BLOCKS));
             let skip = skip.max(0) as usize % keys.len();
-            let (part, held) = (part(&keys, skip), naive.held(&keys));
+            let (read, write, held) = (read(&keys, skip), write(&keys, skip, 0), naive.held(&keys));
             let wanted = &keys[skip..held.max(skip)];
             match action {
                 0 => {
-                    prop_assert_eq!(usize::from(catalog.offer(&part.span)), held);
+                    let offer = ChunkOffer { name: read.name, label: REUSED };
+                    prop_assert_eq!(catalog.offer(&[offer]), [held as u8]);
                     naive.touch(&keys);
                 }
                 1 | 2 => {
-                    let extracts = catalog.read(&part);
+                    let extracts = catalog.read(&read);
+                    let name = ChunkName::Last(keys[keys.len() - 1].hint());
+                    let is_an_end = naive.runs.values().any(|run| run.path == keys);
+                    let by_last = catalog.read(&ChunkRead { name, ..read });
+                    prop_assert_eq!(&by_last[..], if is_an_end { &extracts[..] } else { &[] });
                     prop_assert_eq!(naive.keys_of(&extracts), wanted);
                     naive.touch(&keys);
                     if let (2, Some(lost)) = (action, extracts.first()) {
                         let run = &naive.runs[&lost.run.id];
                         let first = run.path[run.start];
                         naive.runs.retain(|_, run| !run.path.contains(&first));
-                        prop_assert!(catalog.lose(lost.run) && !catalog.lose(lost.run));
+                        prop_assert!(catalog.discard(lost.run) && !catalog.discard(lost.run));
                     }
                 }
                 _ if held < skip => {
-                    prop_assert_eq!(catalog.write(&part, 0).unwrap_err(), Rejected::Detached);
+                    let rejected = catalog.write(&write).unwrap_err();
+                    prop_assert_eq!(rejected, Rejected::Detached { held: held as u8 });
                 }
                 _ => {
-                    let written = catalog.write(&part, 0).unwrap();
+                    let written = catalog.write(&write).unwrap();
                     prop_assert_eq!(naive.keys_of(&written.replaced), wanted);
                     prop_assert_eq!(written.added.is_some(), held < keys.len() && {
-                        let id = written.added.as_ref().map_or(RunId(u64::MAX), |(run, _)| run.id);
+                        let id = written.added.map_or(RunId(u64::MAX), |run| run.id);
                         naive.runs.insert(id, NaiveRun { path: keys.clone(), start: held, used: 0 });
                         naive.touch(&keys);
                         while naive.blocks() > capacity {
@@ -124,11 +145,11 @@ proptest! {
                         naive.runs.contains_key(&id)
                     });
                     naive.touch(&keys);
-                    disk.extend(written.added.map(|(run, head)| (run.id, head.encode())));
+                    disk.extend(written.added.map(|run| (run.id, catalog.head(run).unwrap())));
                 }
             }
-            for id in catalog.take_removed() {
-                disk.remove(&id);
+            for run in catalog.take_removed() {
+                disk.remove(&run.id);
             }
             fold(&mut announced, catalog.take_events());
             prop_assert!(disk.keys().eq(naive.runs.keys()));
@@ -136,9 +157,8 @@ proptest! {
             prop_assert_eq!(&announced, &naive.marks());
         }
         let mut restarted = Catalog::new(capacity);
-        for (id, head) in disk {
-            restarted.restore(id, Head::decode(&head));
-        }
+        // A crash while runs are being moved leaves two copies of them.
+        restarted.restore(disk.values().chain(disk.values()).cloned().map(on_disk).collect());
         let mut snapshot = BTreeSet::new();
         fold(&mut snapshot, restarted.snapshot());
         prop_assert_eq!(snapshot, announced);
@@ -155,9 +175,10 @@ proptest! {
     ) {
         let (mut before, mut after) = (Catalog::new(1_000), Catalog::new(capacity));
         let chains = (0..12).map(|n| chain(&[n / 8, n / 4, n / 2, n], CHUNK_BLOCKS));
+        let mut found = Vec::new();
         for (keys, (at, byte, how)) in chains.clone().zip(damage) {
-            let (run, head) = before.write(&part(&keys, 0), 0).unwrap().added.unwrap();
-            let mut bytes = head.encode();
+            let run = before.write(&write(&keys, 0, 0)).unwrap().added.unwrap();
+            let mut bytes = postcard::to_stdvec(&before.head(run).unwrap()).unwrap();
             let at = at % bytes.len();
             match how {
                 0 => bytes[at] = byte,
@@ -165,13 +186,14 @@ proptest! {
                 2 => bytes.resize(bytes.len() + at, byte),
                 _ => {}
             }
-            after.restore(run.id, Head::decode(&bytes));
+            found.extend(postcard::from_bytes(&bytes).ok().map(on_disk));
         }
+        after.restore(found);
         for keys in chains {
-            after.write(&part(&keys, 0), 0).unwrap();
+            after.write(&write(&keys, 0, 0)).unwrap();
             // The new run may give way only to its own ancestors, when they fill the catalog.
             let missing = (CHUNK_BLOCKS - held(&after, &keys)) as u64;
-            let only_ancestors = after.read(&part(&keys, 0)).len() == after.runs();
+            let only_ancestors = after.read(&read(&keys, 0)).len() == after.runs();
             prop_assert!(missing == 0 || only_ancestors && after.blocks() + missing > capacity);
         }
         after.evict(u64::MAX);
@@ -185,7 +207,7 @@ fn fifty_thousand_prompts_may_part_at_one_block() {
     let prompt = |n| [&shared[..], &[shared[22].child(&[n; 16])]].concat();
     let mut catalog = Catalog::new(1 << 20);
     for n in 0..50_000 {
-        catalog.write(&part(&prompt(n), 0), 0).unwrap();
+        catalog.write(&write(&prompt(n), 0, 0)).unwrap();
     }
     assert_eq!(catalog.blocks(), 50_023);
     assert!((0..50_000).all(|n| held(&catalog, &prompt(n)) == 24));
@@ -197,7 +219,7 @@ fn ranges_join_across_chunks_and_show_holes() {
     let keys = chain(&[1], 300);
     let mut catalog = Catalog::new(1_000);
     for blocks in [64..128, 128..150, 256..300] {
-        catalog.write(&part(&keys[blocks], 0), 0).unwrap();
+        catalog.write(&write(&keys[blocks], 0, 0)).unwrap();
     }
     assert_eq!(catalog.ranges(&keys), [64..150, 256..300]);
 }
@@ -206,16 +228,112 @@ fn ranges_join_across_chunks_and_show_holes() {
 fn records_of_another_size_replace_the_run() {
     let keys = chain(&[1], 10);
     let mut catalog = Catalog::new(1_000);
-    catalog.write(&part(&keys, 0), 800).unwrap();
-    assert!(catalog.write(&part(&keys[..5], 0), 5 * 272).unwrap().replaced.is_empty());
-    assert_eq!(catalog.read(&part(&keys, 0))[0].bytes(), 0..5 * 272);
+    catalog.write(&write(&keys, 0, 800)).unwrap();
+    assert!(catalog.write(&write(&keys[..5], 0, 5 * 272)).unwrap().replaced.is_empty());
+    assert_eq!(catalog.read(&read(&keys, 0))[0].bytes(), 0..5 * 272);
 }
 
 #[test]
 fn malformed_writes_are_rejected() {
     let keys = chain(&[1], 65);
     for (blocks, skip, bytes) in [(0, 0, 0), (65, 0, 65), (3, 3, 0), (3, 9, 80), (3, 0, 80)] {
-        let result = Catalog::new(100).write(&part(&keys[..blocks], skip), bytes);
+        let result = Catalog::new(100).write(&ChunkWrite {
+            keys: ShortKey::of(&keys[..blocks]),
+            ..write(&keys, skip, bytes)
+        });
         assert_eq!(result.unwrap_err(), Rejected::Malformed);
+    }
+}
+
+/// Writes chunks of ten blocks, each named by a number, for a tenant.
+fn fill(catalog: &mut Catalog, tenant: &str, reused: bool, chunks: std::ops::Range<u32>) {
+    let label = Label { owner: Some(Tenant::new(tenant).owner()), reused };
+    for n in chunks {
+        catalog.write(&ChunkWrite { label, ..write(&chain(&[n], 10), 0, 0) }).unwrap();
+    }
+}
+
+fn count_held(catalog: &Catalog, chunks: std::ops::Range<u32>) -> usize {
+    chunks.filter(|&n| held(catalog, &chain(&[n], 10)) == 10).count()
+}
+
+#[test]
+fn no_flood_takes_another_tenants_share_until_that_has_left() {
+    for flood_is_reused in [false, true] {
+        let mut catalog = Catalog::new(3_000);
+        fill(&mut catalog, "small", false, 0..40);
+        fill(&mut catalog, "large", false, 100..360);
+        fill(&mut catalog, "flood", flood_is_reused, 1_000..4_000);
+        assert_eq!(count_held(&catalog, 0..40), 40);
+        assert!((99..=100).contains(&count_held(&catalog, 100..360)));
+
+        (0..24).for_each(|_| catalog.hour_passed());
+        fill(&mut catalog, "flood", flood_is_reused, 4_000..4_300);
+        assert_eq!(count_held(&catalog, 4_000..4_300), 300);
+    }
+}
+
+#[test]
+fn what_was_used_once_goes_first_but_keeps_half_of_the_store() {
+    let mut catalog = Catalog::new(3_000);
+    fill(&mut catalog, "acme", true, 0..50);
+    fill(&mut catalog, "acme", false, 50..100);
+    (50..75).for_each(|n| _ = catalog.read(&read(&chain(&[n], 10), 0)));
+    fill(&mut catalog, "acme", false, 1_000..4_000);
+    assert_eq!([0..75, 75..100].map(|chunks| count_held(&catalog, chunks)), [75, 0]);
+
+    fill(&mut catalog, "acme", true, 4_000..4_300);
+    fill(&mut catalog, "acme", false, 5_000..5_140);
+    assert_eq!(count_held(&catalog, 5_000..5_140), 140);
+}
+
+#[test]
+fn only_misses_of_evicted_blocks_count_against_capacity() {
+    let mut catalog = Catalog::new(100);
+    fill(&mut catalog, "acme", false, 0..13);
+    for (n, skip) in [(0, 0), (1, 4), (12, 0), (99, 0)] {
+        catalog.read(&read(&chain(&[n], 16), skip));
+    }
+    assert_eq!((catalog.evicted_blocks(), catalog.missed_evicted_blocks()), (30, 16));
+}
+
+#[test]
+fn an_offer_gives_an_owner_to_blocks_that_had_none() {
+    let mut catalog = Catalog::new(100);
+    let chunks = [1, 2].map(|n| chain(&[n], 10));
+    chunks.iter().for_each(|keys| _ = catalog.write(&write(keys, 0, 0)));
+    let label = Label { owner: Some(Tenant::new("acme").owner()), reused: false };
+    catalog.offer(&[ChunkOffer { name: read(&chunks[0], 0).name, label }]);
+    while catalog.purge(|owner| owner.is_none(), 1) {}
+    assert_eq!(chunks.map(|keys| held(&catalog, &keys)), [10, 0]);
+}
+
+proptest! {
+    /// The receiver may have cut the same chunks into other runs.
+    #[test]
+    fn runs_that_are_handed_over_are_found_by_their_true_keys(
+        steps in prop::collection::vec(
+            (0..2_usize, prop::array::uniform4(0..2_u32), 1..=64_usize), 1..30),
+    ) {
+        let records = |keys: &[BlockKey]| bytemuck::cast_slice::<_, u8>(keys).to_vec();
+        let mut stores = [(); 2].map(|()| InMemory::new(10_000));
+        let chunks: Vec<_> = steps.iter().map(|(_, path, blocks)| chain(path, *blocks)).collect();
+        for ((store, ..), keys) in steps.iter().zip(&chunks) {
+            let write = ChunkWrite::new(REUSED, keys, 0, records(keys).into());
+            stores[*store].serve(ToStore::Write(WriteRequest { id: FetchId(0), chunk: write }));
+        }
+        let [from, to] = &mut stores;
+        let mut runs: Vec<_> = from.catalog.list(0..from.catalog.slots()).collect();
+        runs.sort_by_key(|listed| std::cmp::Reverse(listed.worth));
+        for Listed { run, .. } in runs {
+            let records = from.records[run.slot as usize].clone().into();
+            let write = ChunkWrite { records, ..from.catalog.write_of(run).unwrap() };
+            prop_assert_eq!(to.serve(ToStore::Write(WriteRequest { id: FetchId(0), chunk: write })), []);
+        }
+        for keys in &chunks {
+            let extracts = to.catalog.read(&read(keys, 0));
+            let bytes = |it: &Extract| to.records[it.run.slot as usize][it.bytes()].to_vec();
+            prop_assert_eq!(extracts.iter().flat_map(bytes).collect::<Vec<_>>(), records(keys));
+        }
     }
 }

@@ -3,11 +3,12 @@
 //! Blocks travel as *records*: a block's bytes and then its digest. Records lie end to end, and
 //! prove nothing until a worker has checked each against the key that it asked for.
 
+use bytemuck::{Pod, Zeroable};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::Rank;
-use crate::Span;
+use super::{Rank, packed};
+use crate::{BlockKey, Hint, Owner, Span};
 
 /// Names one request among those that a worker sends to peers and stores.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -36,22 +37,108 @@ pub enum FromPeer {
     End(FetchId),
 }
 
-/// The first blocks of one chunk, and how many of them to leave out.
+/// The second half of a key, which is all that a store needs to find a block. A false match yields
+/// a record that fails the worker's check, never a wrong answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Pod, Zeroable, Serialize, Deserialize)]
+#[repr(transparent)]
+pub struct ShortKey(pub [u8; 8]);
+
+impl ShortKey {
+    pub fn of(keys: &[BlockKey]) -> Vec<Self> {
+        keys.iter().map(|key| bytemuck::pod_read_unaligned(&key.0[8..])).collect()
+    }
+}
+
+/// Names the leading blocks of one chunk.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ChunkPart {
-    /// One to 64 keys.
-    pub span: Span,
+pub enum ChunkName {
+    /// The hint of the last block, which stands for all before it. It finds them only if a write
+    /// ended with that block, as one always has at a chunk's end.
+    Last(#[serde(with = "hint")] Hint),
+    /// One to 64 keys. They find as many leading blocks as the store holds.
+    Keys(#[serde(with = "packed")] Vec<ShortKey>),
+}
+
+/// What decides how long a store keeps blocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Label {
+    /// Unknown only for blocks that release 0.1.0 stored.
+    pub owner: Option<Owner>,
+    /// More than one request has used them.
+    pub reused: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ChunkRead {
+    /// The chunk's position in its prompt, which the reply repeats.
+    pub chunk: u32,
+    pub name: ChunkName,
+    /// The leading blocks to leave out.
     pub skip: u8,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ChunkOffer {
+    pub name: ChunkName,
+    pub label: Label,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ChunkWrite {
+    pub label: Label,
+    /// The hint of the first key, which decides the store that the chunk belongs on.
+    #[serde(with = "hint")]
+    pub first: Hint,
+    #[serde(with = "hint")]
+    pub last: Hint,
+    /// One to 64 keys, from the chunk's first on.
+    #[serde(with = "packed")]
+    pub keys: Vec<ShortKey>,
+    /// The leading blocks that the store is known to hold.
+    pub skip: u8,
+    /// Those of the blocks after `skip`.
+    pub records: Bytes,
+}
+
+impl ChunkWrite {
+    /// `keys` must not be empty.
+    pub fn new(label: Label, keys: &[BlockKey], skip: u8, records: Bytes) -> Self {
+        let (first, last) = (keys[0].hint(), keys[keys.len() - 1].hint());
+        Self { label, first, last, keys: ShortKey::of(keys), skip, records }
+    }
+
+    /// The blocks whose records it carries.
+    pub fn blocks(&self) -> usize {
+        self.keys.len().saturating_sub(self.skip.into())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WriteRequest {
+    pub id: FetchId,
+    pub chunk: ChunkWrite,
+}
+
+impl WriteRequest {
+    pub fn iter(&self) -> impl Iterator<Item = (FetchId, &Bytes)> {
+        std::iter::once((self.id, &self.chunk.records))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToStore {
-    /// Asks for each part's records. Every part gets one [`FromStore::Records`].
-    Read { id: FetchId, parts: Vec<ChunkPart> },
+    /// Asks for each chunk's records. Every chunk gets one [`FromStore::Records`]. A store looks
+    /// on the other stores for a chunk that is named by its last block and that it lacks.
+    Read { id: FetchId, chunks: Vec<ChunkRead> },
     /// Asks how many leading blocks of each chunk the store holds, and counts as a use of those.
-    Offer { id: FetchId, chunks: Vec<Span> },
-    /// Gives the records of each part's blocks after `skip`. There is no reply.
-    Write(Vec<(ChunkPart, Bytes)>),
+    Offer { id: FetchId, chunks: Vec<ChunkOffer> },
+    /// There is no reply, unless it skips more than the store holds. Then it counts as an offer.
+    Write(WriteRequest),
+    /// A read from another store, which is not passed on again.
+    Find { id: FetchId, chunks: Vec<ChunkRead> },
+    /// An offer from another store. The reply waits until there is room for the writes, and has no
+    /// counts at all if this store cannot take them.
+    HandOver { id: FetchId, chunks: Vec<ChunkOffer> },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -60,4 +147,19 @@ pub enum FromStore {
     Records { id: FetchId, chunk: u32, records: Bytes },
     /// One count for each chunk offered.
     Held { id: FetchId, blocks: Vec<u8> },
+}
+
+/// Eight plain bytes, where a variable-length integer would take nine or ten.
+pub(crate) mod hint {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use crate::Hint;
+
+    pub fn serialize<S: Serializer>(hint: &Hint, serializer: S) -> Result<S::Ok, S::Error> {
+        hint.0.to_le_bytes().serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Hint, D::Error> {
+        <[u8; 8]>::deserialize(deserializer).map(|bytes| Hint(u64::from_le_bytes(bytes)))
+    }
 }

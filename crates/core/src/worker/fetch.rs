@@ -8,7 +8,7 @@ use bytes::Bytes;
 use super::outbox::{Outbox, Output};
 use super::pace::time_for;
 use super::placement::Placement;
-use crate::wire::{ChunkPart, FetchId, Member, Rank, ToPeer, ToStore};
+use crate::wire::{FetchId, Member, Rank, ToPeer, ToStore};
 use crate::{BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, Span, Time};
 
 /// A peer that works on a fetch says so at least this often.
@@ -76,16 +76,10 @@ impl Fetch {
         out: &mut Outbox,
     ) -> Self {
         let id = out.fetch_id();
-        let parts = (wanted.keys.chunks(CHUNK_BLOCKS).zip(wanted.from / CHUNK_BLOCKS..)).map(
-            |(keys, chunk)| ChunkPart {
-                span: Span { chunk: chunk as u32, keys: keys.to_vec() },
-                skip: wanted.from.saturating_sub(chunk * CHUNK_BLOCKS) as u8,
-            },
-        );
         let mut awaited = BTreeSet::new();
-        for (store, parts) in placement.group(parts, |part| part.span.keys[0]) {
-            awaited.extend(parts.iter().map(|part| part.span.chunk));
-            out.send(Output::ToStore(store, ToStore::Read { id, parts }));
+        for (store, chunks) in placement.reads(wanted.keys, wanted.from, 0) {
+            awaited.extend(chunks.iter().map(|read| read.chunk));
+            out.send(Output::ToStore(store, ToStore::Read { id, chunks }));
         }
         let recompute = time_for(wanted.keys.len() * BLOCK_TOKENS, compute_pace);
         let race_at = now + (recompute / 4).clamp(HEAD_START[0], HEAD_START[1]);

@@ -6,7 +6,7 @@ use super::job::Job;
 use super::outbox::{Caller, Outbox, Output};
 use super::pace::Paced;
 use super::spill::Spill;
-use crate::wire::{FetchId, FromPeer, Paces, ToStore};
+use crate::wire::{FetchId, FromPeer, Paces};
 use crate::{BLOCK_TOKENS, Time};
 
 /// With more seconds of copying than this ahead of it, a peer is better off at the store.
@@ -72,11 +72,7 @@ impl Outbound {
                 let (piece, blocks) = feed.take_piece(cache);
                 let piece = Output::FromPeer(feed.caller, piece);
                 self.link.begin(now, blocks * BLOCK_TOKENS, paces.peer, piece);
-            } else if let Some(write) = spill.next_write() {
-                let blocks = write.blocks();
-                out.counts.blocks_written += blocks as u64;
-                let message = ToStore::Write(vec![(write.part, write.records)]);
-                let message = Output::ToStore(write.store, message);
+            } else if let Some((message, blocks)) = spill.next_write(out) {
                 self.link.begin(now, blocks * BLOCK_TOKENS, paces.store, message);
             } else {
                 break;

@@ -1,58 +1,102 @@
 //! Chunks on their way to the store.
 //!
-//! Each is offered by its keys first, so the outbound link carries only what the store lacks.
+//! The outbound link should carry only what the store lacks, and asking should cost little. So the
+//! ends of a job's new blocks are written unasked, and all else is first offered by its last block.
 //! Nothing waits for a spill: what does not fit in the queue is dropped and counted.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use bytes::Bytes;
-
 use super::cache::Chunk;
 use super::outbox::{Outbox, Output};
 use super::placement::Placement;
-use crate::Time;
-use crate::wire::{ChunkPart, FetchId, Member, ToStore};
+use crate::wire::{
+    ChunkName, ChunkOffer, ChunkWrite, FetchId, Label, Member, ShortKey, ToStore, WriteRequest,
+};
+use crate::{CHUNK_BLOCKS, Hint, Time};
 
 /// Room for the longest prompt and a quarter more: about four seconds of the outbound link.
 const QUEUE_BLOCKS: usize = 20_480;
-/// Offers gather for this long, so that a busy worker sends few messages.
-const GATHER: Duration = Duration::from_millis(50);
-/// An offer is sent early once this many blocks have gathered.
-const GATHER_BLOCKS: usize = 1024;
+/// New blocks gather for this long, so that a busy worker sends few messages.
+const GATHER_NEW: Duration = Duration::from_millis(50);
+/// The store nearly always holds evicted blocks already, so their offers can wait longer.
+const GATHER_EVICTED: Duration = Duration::from_millis(500);
+/// Everything is sent early once this many blocks have gathered.
+const GATHER_BLOCKS: usize = 2_048;
+/// While a store has left an offer unanswered for this long, its writes wait. The network or the
+/// store is then congested, and requests need it more.
+const OFFER_LATE: Duration = Duration::from_millis(200);
 const OFFER_TIMEOUT: Duration = Duration::from_secs(1);
+/// The latest unasked writes are kept, in case the store lacks the blocks before them.
+const KEPT_WRITES: usize = 32;
 
 struct Offer {
     id: FetchId,
     store: Member,
-    expires: Time,
+    sent: Time,
+    is_late: bool,
+    /// Whether the chunks were named by all of their keys, or by their last blocks alone.
+    by_keys: bool,
     chunks: Vec<Chunk>,
 }
 
-pub struct Write {
-    pub store: Member,
-    pub part: ChunkPart,
-    pub records: Bytes,
+struct Write {
+    store: Member,
+    chunk: Chunk,
+    skip: u8,
 }
 
-impl Write {
-    pub fn blocks(&self) -> usize {
-        self.part.span.keys.len() - usize::from(self.part.skip)
+#[derive(Default)]
+struct Gathering {
+    chunks: Vec<Chunk>,
+    blocks: usize,
+    due: Option<Time>,
+}
+
+impl Gathering {
+    fn push(&mut self, now: Time, wait: Duration, chunk: Chunk) {
+        self.blocks += blocks_in(&chunk);
+        self.chunks.push(chunk);
+        self.due =
+            if self.blocks >= GATHER_BLOCKS { Some(now) } else { self.due.or(Some(now + wait)) };
+    }
+
+    fn take_if_due(&mut self, now: Time) -> Vec<Chunk> {
+        if self.due.is_some_and(|due| due <= now) {
+            std::mem::take(self).chunks
+        } else {
+            Vec::new()
+        }
     }
 }
 
 #[derive(Default)]
 pub struct Spill {
-    gathered: Vec<Chunk>,
-    offer_at: Option<Time>,
+    new: Gathering,
+    evicted: Gathering,
     offers: VecDeque<Offer>,
+    /// Evicted chunks that a store did not find by their last blocks. It may hold part of them.
+    unfound: Vec<(Member, Vec<Chunk>)>,
     writes: VecDeque<Write>,
-    /// The blocks in all three stages.
+    kept: VecDeque<(FetchId, Write)>,
+    /// The blocks in every stage but `kept`.
     blocks: usize,
 }
 
-fn blocks_in(chunks: &[Chunk]) -> usize {
-    chunks.iter().map(|chunk| chunk.span.keys.len()).sum()
+fn blocks_in(chunk: &Chunk) -> usize {
+    chunk.span.keys.len()
+}
+
+fn first(chunk: &Chunk) -> Hint {
+    chunk.span.keys[0].hint()
+}
+
+fn last(chunk: &Chunk) -> Hint {
+    chunk.span.keys[blocks_in(chunk) - 1].hint()
+}
+
+fn label(chunk: &Chunk) -> Label {
+    Label { owner: Some(chunk.owner), reused: chunk.uses > 1 }
 }
 
 impl Spill {
@@ -66,17 +110,16 @@ impl Spill {
 
     pub fn offer(&mut self, now: Time, chunk: Chunk, out: &mut Outbox) {
         if self.admit(&chunk, out) {
-            self.gathered.push(chunk);
-            let due = self.offer_at.get_or_insert(now + GATHER);
-            if blocks_in(&self.gathered) >= GATHER_BLOCKS {
-                *due = now;
+            match chunk.fresh_from {
+                Some(_) => self.new.push(now, GATHER_NEW, chunk),
+                None => self.evicted.push(now, GATHER_EVICTED, chunk),
             }
         }
     }
 
     /// Writes chunks whatever the store holds, because its copies failed their check.
     pub fn overwrite(&mut self, chunks: Vec<Chunk>, placement: &Placement, out: &mut Outbox) {
-        for (store, chunks) in placement.group(chunks, |chunk| chunk.span.keys[0]) {
+        for (store, chunks) in placement.group(chunks, first) {
             for chunk in chunks {
                 if self.admit(&chunk, out) {
                     self.queue_write(&store, chunk, 0);
@@ -86,63 +129,133 @@ impl Spill {
     }
 
     fn admit(&mut self, chunk: &Chunk, out: &mut Outbox) -> bool {
-        let blocks = chunk.span.keys.len();
-        let fits = self.blocks + blocks <= QUEUE_BLOCKS;
+        let fits = self.blocks + blocks_in(chunk) <= QUEUE_BLOCKS;
         if fits {
-            self.blocks += blocks;
+            self.blocks += blocks_in(chunk);
         } else {
-            out.counts.blocks_spill_dropped += blocks as u64;
+            out.counts.blocks_spill_dropped += blocks_in(chunk) as u64;
         }
         fits
     }
 
-    /// Sends the offers that are due, and gives up on those that a store has not answered.
+    fn give_up(&mut self, chunks: impl IntoIterator<Item = Chunk>, out: &mut Outbox) {
+        let blocks: usize = chunks.into_iter().map(|chunk| blocks_in(&chunk)).sum();
+        self.blocks -= blocks;
+        out.counts.blocks_spill_dropped += blocks as u64;
+    }
+
+    /// Sends what is due, and gives up on a store that has not answered.
     pub fn poll(&mut self, now: Time, placement: &Placement, out: &mut Outbox) {
-        let mut dropped = 0;
-        while let Some(offer) = self.offers.pop_front_if(|offer| offer.expires <= now) {
-            dropped += blocks_in(&offer.chunks);
+        while let Some(offer) = self.offers.pop_front_if(|it| it.sent + OFFER_TIMEOUT <= now) {
+            let writes = std::mem::take(&mut self.writes).into_iter();
+            let (lost, others): (VecDeque<_>, _) = writes.partition(|it| it.store == offer.store);
+            self.writes = others;
+            self.give_up(offer.chunks.into_iter().chain(lost.into_iter().map(|it| it.chunk)), out);
         }
-        if self.offer_at.take_if(|due| *due <= now).is_some() {
-            if placement.is_empty() {
-                dropped += blocks_in(&self.gathered);
-            }
-            let gathered = std::mem::take(&mut self.gathered);
-            for (store, chunks) in placement.group(gathered, |chunk| chunk.span.keys[0]) {
-                let id = out.fetch_id();
-                let spans = chunks.iter().map(|chunk| chunk.span.clone()).collect();
-                out.send(Output::ToStore(store.clone(), ToStore::Offer { id, chunks: spans }));
-                self.offers.push_back(Offer { id, store, expires: now + OFFER_TIMEOUT, chunks });
-            }
+        let late = self.offers.iter_mut().take_while(|offer| offer.sent + OFFER_LATE <= now);
+        late.for_each(|offer| offer.is_late = true);
+        for (store, chunks) in std::mem::take(&mut self.unfound) {
+            self.send_offer(now, store, chunks, true, out);
         }
-        self.blocks -= dropped;
-        out.counts.blocks_spill_dropped += dropped as u64;
+        let mut gathered = self.new.take_if_due(now);
+        gathered.extend(self.evicted.take_if_due(now));
+        if placement.is_empty() {
+            return self.give_up(gathered, out);
+        }
+        for (store, chunks) in placement.group(gathered, first) {
+            let mut offered = Vec::new();
+            for chunk in chunks {
+                // The whole chunks between a job's first and last new blocks may be the store's own.
+                match chunk.fresh_from {
+                    Some(from) if blocks_in(&chunk) - usize::from(from) < CHUNK_BLOCKS => {
+                        self.queue_write(&store, chunk, from);
+                    }
+                    _ => offered.push(chunk),
+                }
+            }
+            self.send_offer(now, store, offered, false, out);
+        }
+    }
+
+    fn send_offer(
+        &mut self,
+        now: Time,
+        store: Member,
+        chunks: Vec<Chunk>,
+        by_keys: bool,
+        out: &mut Outbox,
+    ) {
+        if chunks.is_empty() {
+            return;
+        }
+        let offer = |chunk: &Chunk| {
+            let keys = || ChunkName::Keys(ShortKey::of(&chunk.span.keys));
+            let name = if by_keys { keys() } else { ChunkName::Last(last(chunk)) };
+            ChunkOffer { name, label: label(chunk) }
+        };
+        let (id, offers) = (out.fetch_id(), chunks.iter().map(offer).collect());
+        out.send(Output::ToStore(store.clone(), ToStore::Offer { id, chunks: offers }));
+        self.offers.push_back(Offer { id, store, sent: now, is_late: false, by_keys, chunks });
     }
 
     pub fn due(&self) -> Option<Time> {
-        self.offer_at.into_iter().chain(self.offers.front().map(|offer| offer.expires)).min()
+        let expiry = self.offers.front().map(|offer| offer.sent + OFFER_TIMEOUT);
+        [self.new.due, self.evicted.due, expiry].into_iter().flatten().min()
     }
 
-    /// The store answered an offer with how much of each chunk it holds.
+    /// The store answered an offer or a write with how much of each chunk it holds.
     pub fn held(&mut self, id: FetchId, held: &[u8]) {
+        let index = self.kept.iter().position(|(kept, _)| *kept == id);
+        if let Some((_, write)) = index.and_then(|index| self.kept.remove(index)) {
+            return self.write_again(write, held.first().copied().unwrap_or(0));
+        }
         let index = self.offers.iter().position(|offer| offer.id == id);
         let Some(offer) = index.and_then(|index| self.offers.remove(index)) else { return };
+        let mut unfound = Vec::new();
         for (index, chunk) in offer.chunks.into_iter().enumerate() {
-            self.queue_write(&offer.store, chunk, held.get(index).copied().unwrap_or(0));
+            match held.get(index).copied().unwrap_or(0) {
+                0 if !offer.by_keys && chunk.fresh_from.is_none() => unfound.push(chunk),
+                held => self.queue_write(&offer.store, chunk, held),
+            }
+        }
+        self.unfound.push((offer.store, unfound));
+    }
+
+    /// The store could not take a write, because it holds only `held` of the blocks before it.
+    fn write_again(&mut self, Write { store, chunk, skip }: Write, held: u8) {
+        if held < skip && self.blocks + blocks_in(&chunk) <= QUEUE_BLOCKS {
+            self.blocks += blocks_in(&chunk);
+            self.queue_write(&store, chunk, held);
         }
     }
 
     fn queue_write(&mut self, store: &Member, chunk: Chunk, skip: u8) {
-        let blocks = chunk.span.keys.len();
-        let skipped = usize::from(skip).min(blocks);
-        self.blocks -= skipped;
-        if skipped < blocks {
-            let records = chunk.records.slice(skipped * (chunk.records.len() / blocks)..);
-            let part = ChunkPart { span: chunk.span, skip };
-            self.writes.push_back(Write { store: store.clone(), part, records });
+        if usize::from(skip) < blocks_in(&chunk) {
+            self.writes.push_back(Write { store: store.clone(), chunk, skip });
+        } else {
+            self.blocks -= blocks_in(&chunk);
         }
     }
 
-    pub fn next_write(&mut self) -> Option<Write> {
-        self.writes.pop_front().inspect(|write| self.blocks -= write.blocks())
+    /// The next message for the outbound link, and the blocks that it carries.
+    pub fn next_write(&mut self, out: &mut Outbox) -> Option<(Output, usize)> {
+        let late = || self.offers.iter().take_while(|offer| offer.is_late);
+        let index =
+            self.writes.iter().position(|it| late().all(|offer| offer.store != it.store))?;
+        let next = self.writes.remove(index)?;
+        let Write { store, chunk, skip } = &next;
+        self.blocks -= blocks_in(chunk);
+        let skipped = usize::from(*skip) * (chunk.records.len() / blocks_in(chunk));
+        let records = chunk.records.slice(skipped..);
+        let write = ChunkWrite::new(label(chunk), &chunk.span.keys, *skip, records);
+        let (id, blocks) = (out.fetch_id(), write.blocks());
+        out.counts.blocks_written += blocks as u64;
+        let message =
+            Output::ToStore(store.clone(), ToStore::Write(WriteRequest { id, chunk: write }));
+        if next.skip > 0 {
+            self.kept.truncate(KEPT_WRITES - 1);
+            self.kept.push_front((id, next));
+        }
+        Some((message, blocks))
     }
 }

@@ -1,12 +1,10 @@
 //! Workers with the real model, joined by links that lose nothing and take no time.
 
-use std::collections::HashMap;
 use std::time::Duration;
-
-use bytes::Bytes;
 
 use super::*;
 use crate::model::{ModelSpec, OutputToken};
+use crate::store::InMemory;
 use crate::wire::{self, JobId, Order, Outline, Plan, Rank, Terms, ToStore, TokenSources, Update};
 use crate::{Namespace, Span};
 
@@ -36,7 +34,7 @@ struct Fleet {
     /// The request whose router never sends the tokens that it left out.
     orphan: Option<usize>,
     overload: Option<crate::TenantTag>,
-    store: HashMap<BlockKey, Bytes>,
+    store: InMemory,
     mood: StoreMood,
     requests: Vec<Request>,
 }
@@ -72,7 +70,7 @@ impl Fleet {
             frozen: None,
             orphan: None,
             overload: None,
-            store: HashMap::new(),
+            store: InMemory::new(1 << 20),
             mood: StoreMood::Honest,
             requests: Vec::new(),
         }
@@ -159,30 +157,13 @@ impl Fleet {
     }
 
     fn serve(&mut self, request: ToStore) -> Vec<FromStore> {
-        let held = |keys: &[BlockKey]| -> Vec<Bytes> {
-            keys.iter().map_while(|key| self.store.get(key).cloned()).collect()
-        };
-        match request {
-            ToStore::Read { id, parts } => (parts.iter())
-                .map(|part| {
-                    let skip =
-                        usize::from(part.skip) + usize::from(self.mood == StoreMood::Swapping);
-                    let records = held(&part.span.keys[skip..]).concat().into();
-                    FromStore::Records { id, chunk: part.span.chunk, records }
-                })
-                .collect(),
-            ToStore::Offer { id, chunks } => {
-                let blocks = chunks.iter().map(|span| held(&span.keys).len() as u8).collect();
-                vec![FromStore::Held { id, blocks }]
-            }
-            ToStore::Write(writes) => {
-                for (part, records) in writes {
-                    let keys = part.span.keys[part.skip.into()..].iter().copied();
-                    self.store.extend(keys.zip(records.chunks(80).map(Bytes::copy_from_slice)));
-                }
-                Vec::new()
+        let mut replies = self.store.serve(request);
+        for reply in replies.iter_mut().filter(|_| self.mood == StoreMood::Swapping) {
+            if let FromStore::Records { records, .. } = reply {
+                *records = records.slice(records.len().min(80)..);
             }
         }
+        replies
     }
 
     /// Lets the fleet settle, checks a request's answer, and returns its wait and sources.
@@ -306,7 +287,7 @@ fn a_lying_or_silent_store_costs_about_one_recompute() {
 fn damage_in_the_store_heals() {
     let prompt = prompt(&[(1, 4_000)]);
     let mut fleet = Fleet::warm(3, &prompt);
-    fleet.store.values_mut().for_each(|record| *record = vec![0; 80].into());
+    fleet.store.records.iter_mut().for_each(|records| records.fill(0));
     assert_eq!(fleet.ask(1, &prompt, 0, Plan::default()).1.computed, 4_000);
     assert_eq!(fleet.ask(2, &prompt, 0, Plan::default()).1.store, 4_000);
 }

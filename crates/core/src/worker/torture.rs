@@ -12,7 +12,10 @@ use proptest::sample::Index as Pick;
 use super::*;
 use crate::index::{Index, Slot};
 use crate::model::{ModelSpec, OutputToken, Seed};
-use crate::wire::{self, JobId, Order, Outline, Plan, Rank, Terms, ToStore, Update};
+use crate::wire::{
+    self, ChunkName, ChunkRead, JobId, Order, Outline, Plan, Rank, ShortKey, Terms, ToStore,
+    Update, WriteRequest,
+};
 use crate::{CHUNK_BLOCKS, Namespace, Span};
 
 const RECORD_BYTES: usize = 80;
@@ -46,6 +49,15 @@ static PROMPTS: LazyLock<Vec<Prompt>> = LazyLock::new(|| {
     };
     prompts.as_flattened().iter().map(prompt).collect()
 });
+
+/// The keys that a read names, or none if the worker made them from a false outline.
+fn keys_named(name: &ChunkName) -> &'static [BlockKey] {
+    let named = |keys: &'static [BlockKey]| match name {
+        ChunkName::Last(mark) => BlockKey::marks(keys).eq([*mark]).then_some(keys),
+        ChunkName::Keys(short) => keys.get(..short.len()).filter(|it| ShortKey::of(it) == *short),
+    };
+    PROMPTS.iter().flat_map(|it| it.keys.chunks(CHUNK_BLOCKS)).find_map(named).unwrap_or_default()
+}
 
 /// How a message departs from the truth.
 #[derive(Clone, Copy, Debug)]
@@ -267,10 +279,9 @@ impl Bench {
                     worker.handle_peer_reply(now, FromPeer::End(id));
                 }
             }
-            Some(&Output::ToStore(_, ToStore::Read { id, ref parts })) => {
-                for part in parts.iter().rev() {
-                    let (chunk, skip) = (part.span.chunk, part.skip.into());
-                    let records = lie.records(&part.span.keys, skip);
+            Some(&Output::ToStore(_, ToStore::Read { id, ref chunks })) => {
+                for &ChunkRead { chunk, ref name, skip } in chunks.iter().rev() {
+                    let records = lie.records(keys_named(name), skip.into());
                     worker.handle_store_reply(FromStore::Records { id, chunk, records });
                 }
             }
@@ -303,9 +314,8 @@ impl Bench {
                 Output::FromPeer(_, FromPeer::Records { records, .. }) => {
                     self.outbound_s += paces.copy_s(tokens_in(records), 0);
                 }
-                Output::ToStore(_, ToStore::Write(writes)) => {
-                    self.outbound_s +=
-                        paces.copy_s(0, writes.iter().map(|w| tokens_in(&w.1)).sum());
+                Output::ToStore(_, ToStore::Write(WriteRequest { chunk, .. })) => {
+                    self.outbound_s += paces.copy_s(0, tokens_in(&chunk.records));
                 }
                 _ => self.requests.push(output),
             }

@@ -1,6 +1,7 @@
 //! Links between nodes: typed messages over TCP, once both ends have proved the cluster secret.
 
 mod channel;
+mod dialler;
 mod handshake;
 mod tls;
 
@@ -26,6 +27,7 @@ use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
 pub use self::channel::{Closed, Frame, MAX_BACKLOG_BYTES, Receiver, STALL_LIMIT, Sender};
+pub use self::dialler::Dialler;
 use self::handshake::{Credentials, Proved, Side};
 
 /// The time allowed for connecting and proving the secret.

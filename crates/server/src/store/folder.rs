@@ -1,5 +1,6 @@
 //! A store's folder: its files, its lock, and the room that it may take.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -8,10 +9,13 @@ use anyhow::{Context, Result, bail, ensure};
 use quillpath_core::model::ModelSpec;
 use quillpath_core::worker::DIGEST_BYTES;
 
-/// The format's version is in the file's name, where damage to the file cannot change it.
+/// A format's version is in its files' names, where damage to a file cannot change it.
+const ANY_FORMAT: &str = "blocks-v";
+const SEGMENT: &str = "blocks-v2-";
+/// What release 0.1.0 wrote. SQLite's own files begin with this too.
 const DATABASE: &str = "blocks-v1.sqlite";
 
-/// The disk that a store of this many blocks may use, its log included.
+/// The disk that a store of this many blocks may use.
 pub fn disk_bytes(blocks: u64, model: &ModelSpec) -> u64 {
     Room::new(blocks, model).total()
 }
@@ -19,29 +23,33 @@ pub fn disk_bytes(blocks: u64, model: &ModelSpec) -> u64 {
 /// How a store divides its disk.
 #[derive(Clone, Copy, Debug)]
 pub struct Room {
-    /// For pages in use. Past it the store evicts, even if it holds fewer blocks than it may.
-    pub pages: u64,
+    /// For the segments. Past it, the store moves the runs out of the emptiest and deletes that.
+    pub log: u64,
 }
 
 impl Room {
     pub fn new(blocks: u64, model: &ModelSpec) -> Self {
-        // Heads take about 7 bytes a block, and pages settle at about three quarters full.
+        // Heads take about 8 bytes a block. The spare third keeps the moving of runs rare.
         let per_block = (u64::from(model.block_bytes) + DIGEST_BYTES as u64 + 8) * 3 / 2;
-        Self { pages: blocks.saturating_mul(per_block).saturating_add(1 << 20) }
+        Self { log: blocks.saturating_mul(per_block).saturating_add(1 << 20) }
     }
 
-    /// The size at which the log is copied into the database.
-    pub fn log(self) -> u64 {
-        (self.pages / 32).clamp(1 << 20, 32 << 20)
+    pub fn segment(self) -> u64 {
+        (self.log / 128).clamp(256 << 10, 256 << 20)
     }
 
-    /// For the log at its largest, and for the one batch by which pages can overshoot.
+    /// The records that are written at a time.
+    pub fn batch(self) -> usize {
+        (self.segment() / 4).min(2 << 20) as usize
+    }
+
+    /// For one batch past the limit, and for the runs that are moved before their segment goes.
     pub fn spare(self) -> u64 {
-        4 * self.log() + (32 << 20).min(2 * self.pages.min(1 << 30))
+        2 * self.segment() + (2 << 20)
     }
 
     pub fn total(self) -> u64 {
-        self.pages.saturating_add(self.spare())
+        self.log.saturating_add(self.spare())
     }
 }
 
@@ -58,16 +66,15 @@ impl Folder {
         let handle = fs::create_dir_all(path).and_then(|()| File::open(path));
         let handle = handle.with_context(|| format!("cannot open the --data folder {shown}"))?;
         handle.try_lock().with_context(|| format!("another store is using {shown}"))?;
-        for entry in fs::read_dir(path)? {
-            let name = entry?.file_name().to_string_lossy().into_owned();
-            if name.starts_with("blocks-v") && !name.starts_with(DATABASE) {
-                bail!(
-                    "{shown} holds {name}, but this version of Quillpath reads only {DATABASE}. \
-                     It is a cache: empty the folder to go on"
-                );
-            }
-        }
         let disk = rustix::fs::fstatvfs(&handle)?;
+        let folder = Self { path: path.to_owned(), handle };
+        let is_known = |name: &String| name.starts_with(SEGMENT) || name.starts_with(DATABASE);
+        if let Some(name) = folder.names(ANY_FORMAT)?.iter().find(|name| !is_known(name)) {
+            bail!(
+                "{shown} holds {name}, which this version of Quillpath cannot read. \
+                 It is a cache: empty the folder to go on"
+            );
+        }
         let size = disk.f_blocks * disk.f_frsize;
         ensure!(
             room.total() <= size,
@@ -75,32 +82,51 @@ impl Folder {
             room.total() / 1_000_000,
             size / 1_000_000,
         );
-        Ok(Self { path: path.to_owned(), handle })
+        Ok(folder)
+    }
+
+    /// The names that begin with `prefix`, in order.
+    fn names(&self, prefix: &str) -> io::Result<BTreeSet<String>> {
+        let name = |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().display().to_string());
+        let names = fs::read_dir(&self.path)?.map(name);
+        names.filter(|name| name.as_ref().map_or(true, |it| it.starts_with(prefix))).collect()
+    }
+
+    /// A segment's records and its heads.
+    pub fn segment_files(&self, number: u32) -> [PathBuf; 2] {
+        ["records", "heads"].map(|kind| self.path.join(format!("{SEGMENT}{number:08}.{kind}")))
+    }
+
+    pub fn segments(&self) -> io::Result<BTreeSet<u32>> {
+        let number = |name: &String| name[SEGMENT.len()..].split_once('.')?.0.parse().ok();
+        Ok(self.names(SEGMENT)?.iter().filter_map(number).filter(|&it| it < u32::MAX / 2).collect())
     }
 
     pub fn database(&self) -> PathBuf {
         self.path.join(DATABASE)
     }
 
-    pub fn log(&self) -> PathBuf {
-        self.path.join(format!("{DATABASE}-wal"))
-    }
-
-    fn files(&self) -> [PathBuf; 3] {
-        [self.log(), self.path.join(format!("{DATABASE}-shm")), self.database()]
-    }
-
-    pub fn file_bytes(&self) -> u64 {
-        self.files().iter().flat_map(fs::metadata).map(|file| file.len()).sum()
-    }
-
     pub fn free_bytes(&self) -> u64 {
         rustix::fs::fstatvfs(&self.handle).map_or(0, |disk| disk.f_bavail * disk.f_frsize)
     }
 
-    /// Deletes the database, which must be closed.
-    pub fn empty(&self) -> io::Result<()> {
+    /// Makes the creation and deletion of files durable.
+    pub fn sync(&self) -> io::Result<()> {
+        self.handle.sync_all()
+    }
+
+    pub fn delete_segments(&self) -> io::Result<()> {
         fs::create_dir_all(&self.path)?;
-        self.files().iter().filter(|file| file.exists()).try_for_each(fs::remove_file)
+        self.delete(SEGMENT)
+    }
+
+    /// The database itself goes first, so a crash cannot leave it without its log.
+    pub fn delete_database(&self) -> io::Result<()> {
+        self.delete(DATABASE)
+    }
+
+    fn delete(&self, prefix: &str) -> io::Result<()> {
+        self.names(prefix)?.iter().try_for_each(|name| fs::remove_file(self.path.join(name)))?;
+        self.sync()
     }
 }

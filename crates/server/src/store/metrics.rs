@@ -20,6 +20,15 @@ pub struct Metrics {
     pub removed_runs: Counter,
     pub damaged_runs: Counter,
     pub disk_failures: Counter,
+    pub reused_blocks: Gauge,
+    pub purging: Gauge,
+    pub evicted_blocks: Counter,
+    pub missed_evicted_blocks: Counter,
+    pub found_elsewhere: Counter,
+    pub handed_over_blocks: Counter,
+    pub new_bytes: Counter,
+    pub moved_bytes: Counter,
+    pub dropped_retired: Counter,
     pub dropped_busy: Counter,
     pub dropped_no_disk: Counter,
     pub dropped_detached: Counter,
@@ -34,8 +43,8 @@ impl Metrics {
         let by_reason: Family<[(&str, &str); 1], Counter> =
             plain(registry, "dropped_writes", "Chunks given but not stored");
         let dropped = |reason| by_reason.get_or_create(&[("reason", reason)]).clone();
-        let [dropped_busy, dropped_no_disk, dropped_detached, dropped_malformed] =
-            ["busy", "no_disk", "detached", "malformed"].map(dropped);
+        let [dropped_busy, dropped_no_disk, dropped_detached, dropped_malformed, dropped_retired] =
+            ["busy", "no_disk", "detached", "malformed", "retired"].map(dropped);
         let limit: Gauge = plain(registry, "capacity_blocks", "The most blocks that may be held");
         limit.set(capacity as i64);
         let seconds = || Histogram::new(exponential_buckets(25e-6, 4.0, 10));
@@ -65,12 +74,45 @@ impl Metrics {
                 "disk_failures",
                 "Times that the disk failed and was emptied",
             ),
+            reused_blocks: plain(
+                registry,
+                "reused_blocks",
+                "Blocks held that more than one request has used",
+            ),
+            purging: plain(
+                registry,
+                "purging",
+                "1 while blocks of removed or purged tenants may be on disk",
+            ),
+            evicted_blocks: plain(registry, "evicted_blocks", "Blocks evicted to make room"),
+            missed_evicted_blocks: plain(
+                registry,
+                "missed_evicted_blocks",
+                "Blocks asked for after their eviction, estimated",
+            ),
+            found_elsewhere: plain(
+                registry,
+                "found_elsewhere",
+                "Chunks read from another store for a worker",
+            ),
+            handed_over_blocks: plain(
+                registry,
+                "handed_over_blocks",
+                "Blocks sent to the store that they belong on",
+            ),
+            new_bytes: plain(registry, "disk_new_bytes", "Bytes written to disk for new blocks"),
+            moved_bytes: plain(
+                registry,
+                "disk_moved_bytes",
+                "Bytes written to disk again to free a segment",
+            ),
+            dropped_retired,
             dropped_busy,
             dropped_no_disk,
             dropped_detached,
             dropped_malformed,
             read_seconds: add(registry, "disk_read_seconds", "Wait for a disk read", seconds()),
-            commit_seconds: add(registry, "commit_seconds", "Time to commit a batch", seconds()),
+            commit_seconds: add(registry, "commit_seconds", "Time to write a batch", seconds()),
         }
     }
 }

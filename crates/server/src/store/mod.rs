@@ -1,37 +1,39 @@
 //! The store node: one shard of the slower, shared tier.
 //!
-//! The catalog in memory decides everything, and the disk only keeps records by run id. A store
+//! The catalog in memory decides everything, and the disk only keeps each run's records. A store
 //! holds no block secret, so records are opaque here and workers check them.
 
-mod disk;
 mod folder;
+mod handover;
+mod log;
 mod metrics;
+mod migrate;
+mod peers;
 mod pending;
 mod reader;
+mod segment;
+mod service;
 mod shard;
 #[cfg(test)]
 mod tests;
 mod writer;
 
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use quillpath_core::wire::{FromStore, Role, ToStore};
+use quillpath_core::wire::Role;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::task::JoinSet;
 
 pub use self::folder::disk_bytes;
-pub use self::reader::Reply;
-pub use self::shard::Shard;
+use self::peers::Peers;
+use self::service::Service;
+use self::shard::Shard;
 use crate::admin::{self, Holding, Tier};
 use crate::args::{HolderArgs, ModelArgs};
-use crate::link::{Network, Receiver, Sender};
+use crate::link::Network;
 use crate::shutdown;
 
-/// A worker with this much of its answers unread is not listened to until it catches up.
-const MAX_UNREAD_BYTES: usize = 8 << 20;
 const DRAIN_LIMIT: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Debug, clap::Args)]
@@ -50,10 +52,14 @@ pub struct Args {
     #[arg(long, value_name = "B", default_value_t = 10_000_000)]
     #[arg(value_parser = clap::value_parser!(u64).range(1..1 << 32))]
     pub store_blocks: u64,
+
+    /// On SIGTERM, the most seconds to spend copying blocks to the stores that stay
+    #[arg(long, value_name = "S", default_value_t = 20)]
+    pub handover_s: u32,
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let mut stop = std::pin::pin!(shutdown::requested());
+    let stop = shutdown::requested();
     // Unhandled, a limit on file size would end the process. Handled, it is a full disk.
     let _too_large = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
     let network = Network::new(&args.holder.node.link)?;
@@ -63,7 +69,9 @@ pub async fn run(args: Args) -> Result<()> {
     let (spec, reporter) = (network.keyed(args.model.spec()), uplink.clone());
     let changed = move || reporter.changed();
     let shard = Shard::open(&args.data, args.store_blocks, &spec, &mut registry, changed)?;
-    let mut listener = network.listen().await?;
+    let listener = network.listen().await?;
+    let peers = Peers::new(&network, &args.holder.name(), uplink.stores());
+    let service = Service::new(shard.clone(), peers);
     uplink.start(shard.clone());
 
     let (name, held) = (args.holder.name(), shard.clone());
@@ -79,18 +87,7 @@ pub async fn run(args: Args) -> Result<()> {
     admin::serve(&args.holder.node, registry, move || uplink.is_ready(), explain).await?;
     tracing::info!(blocks = shard.metrics.blocks.get(), "the store is open");
 
-    let mut workers = JoinSet::new();
-    loop {
-        tokio::select! {
-            (sender, receiver) = listener.accept() => {
-                workers.spawn(serve(shard.clone(), sender, receiver));
-            }
-            Some(_) = workers.join_next() => {}
-            () = &mut stop => break,
-        }
-    }
-    drop(listener);
-    workers.shutdown().await;
+    service.run(listener, stop, Duration::from_secs(args.handover_s.into())).await;
     // Not `spawn_blocking`: the runtime would wait for that without limit on a disk that hangs.
     let (closed, drained) = tokio::sync::oneshot::channel();
     std::thread::spawn(move || {
@@ -101,14 +98,4 @@ pub async fn run(args: Args) -> Result<()> {
         tracing::warn!("the disk is too slow to drain, so the latest writes are lost");
     }
     Ok(())
-}
-
-async fn serve(shard: Arc<Shard>, sender: Sender<FromStore>, mut receiver: Receiver<ToStore>) {
-    let link = sender.clone();
-    // A closed link ends the loop below.
-    let reply: Reply = Arc::new(move |answer| _ = link.send(&answer));
-    while let Some(message) = receiver.recv().await {
-        shard.handle(message, &reply);
-        sender.drain_to(MAX_UNREAD_BYTES).await;
-    }
 }

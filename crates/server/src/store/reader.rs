@@ -1,18 +1,23 @@
-//! Answering reads: misses and recent writes at once, the rest from a pool of threads.
+//! Answering reads. Misses, recent writes and what the page cache holds are answered at once, with
+//! no other thread to wake. The rest goes to a pool of threads.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use quillpath_core::store::Extract;
-use quillpath_core::wire::{ChunkPart, FetchId, FromStore};
+use quillpath_core::wire::{ChunkName, ChunkRead, FetchId, FromStore};
+use smallvec::SmallVec;
 
-use super::pending::Change;
-use super::shard::Shard;
+use super::pending::Changes;
+use super::segment::Records;
+use super::shard::{Shard, State};
 
+/// How many jobs may wait for the disk side by side.
+pub const READERS: usize = 8;
 pub const MAX_QUEUED_JOBS: usize = 4_096;
 /// A long read is shared among the readers, and cannot keep a short one waiting for long.
-const CHUNKS_PER_JOB: usize = 8;
+const CHUNKS_PER_JOB: usize = 32;
 /// By now the worker has computed the blocks instead, so the disk's time is better spent elsewhere.
 const MAX_WAIT: Duration = Duration::from_secs(2);
 
@@ -25,53 +30,80 @@ pub(super) struct Job {
     asked: Instant,
 }
 
-struct Chunk {
+pub(super) struct Chunk {
     number: u32,
-    pieces: Vec<Piece>,
+    pieces: SmallVec<[Piece; 1]>,
 }
 
-/// Records of one run, with the changes that the disk may not have yet.
-struct Piece {
-    extract: Extract,
-    changes: Vec<Change>,
+/// Records of one run as it was when the catalog was asked, whatever happens to it since.
+pub(super) struct Piece {
+    pub extract: Extract,
+    /// The changes that the disk may not have yet. Without a place, the first is the whole run.
+    pub changes: Changes,
+    pub file: Option<Records>,
 }
 
 impl Piece {
-    fn needs_disk(&self) -> bool {
-        self.changes.first().is_none_or(|change| change.head.is_none())
+    pub fn new(state: &State, extract: Extract) -> Self {
+        let file = extract.place.and_then(|place| state.files.get(&place.segment).cloned());
+        Self { changes: state.pending.of(extract.run.id), file, extract }
     }
 
-    fn records(&self, from_disk: impl FnOnce() -> Option<Vec<u8>>) -> Option<Bytes> {
-        let records = match &self.changes[..] {
-            [only] if !self.needs_disk() => only.records.clone(),
-            changes => {
-                let mut records =
-                    if self.needs_disk() { from_disk()? } else { changes[0].records.to_vec() };
-                for change in changes {
-                    records.get_mut(change.bytes())?.copy_from_slice(&change.records);
-                }
-                records.into()
-            }
+    pub fn prefetch(&self) {
+        self.file.iter().for_each(|file| file.prefetch(&self.extract));
+    }
+
+    /// `read` gives the run's records from its file.
+    pub fn records(&self, read: impl FnOnce(&Records, &Extract) -> Option<Bytes>) -> Option<Bytes> {
+        let (mut records, changes) = match self.extract.place {
+            Some(_) => (read(self.file.as_ref()?, &self.extract)?, &self.changes[..]),
+            None => self.changes.split_first().map(|(all, rest)| (all.records.clone(), rest))?,
         };
-        let wanted = self.extract.bytes();
-        (wanted.end <= records.len()).then(|| records.slice(wanted))
+        if !changes.is_empty() {
+            let mut changed = Vec::from(records);
+            for change in changes {
+                changed[change.offset..][..change.records.len()].copy_from_slice(&change.records);
+            }
+            records = changed.into();
+        }
+        Some(records.slice(self.extract.bytes()))
     }
 }
 
 impl Shard {
-    pub(super) fn read(&self, id: FetchId, parts: &[ChunkPart], reply: &Reply) {
-        let found: Vec<Chunk> = parts.iter().rev().map(|part| self.find(part)).collect();
-        let mut slow = Vec::new();
-        for chunk in found.into_iter().rev() {
-            if chunk.pieces.iter().any(Piece::needs_disk) {
-                slow.push(chunk);
-            } else {
-                reply(self.answer(id, &chunk, |_| None));
+    /// Returns, unanswered, the chunks that are named by their last block and are not held.
+    pub(super) fn read(&self, id: FetchId, reads: Vec<ChunkRead>, reply: &Reply) -> Vec<ChunkRead> {
+        let found: Vec<Chunk> = reads.iter().rev().map(|read| self.find(read)).collect();
+        let (mut slow, mut elsewhere) = (Vec::new(), Vec::new());
+        for (chunk, read) in found.into_iter().rev().zip(reads) {
+            if chunk.pieces.is_empty() && matches!(read.name, ChunkName::Last(_)) {
+                elsewhere.push(read);
+                continue;
+            }
+            let cached = chunk.pieces.iter().map(|piece| piece.records(Records::read_cached));
+            match cached.collect::<Option<_>>() {
+                Some(records) => reply(self.answer(id, &chunk, records)),
+                None => slow.push(chunk),
             }
         }
-        let mut slow = slow.into_iter().peekable();
-        while slow.peek().is_some() {
-            let chunks = slow.by_ref().take(CHUNKS_PER_JOB).collect();
+        self.queue(id, slow, reply);
+        elsewhere
+    }
+
+    pub(super) fn find(&self, read: &ChunkRead) -> Chunk {
+        let state = &mut *self.state.lock();
+        let missed = state.catalog.missed_evicted_blocks();
+        let extracts = state.catalog.read(read);
+        if extracts.is_empty() { &self.metrics.misses } else { &self.metrics.hits }.inc();
+        self.metrics.missed_evicted_blocks.inc_by(state.catalog.missed_evicted_blocks() - missed);
+        let pieces = extracts.into_iter().map(|extract| Piece::new(state, extract)).collect();
+        Chunk { number: read.chunk, pieces }
+    }
+
+    pub(super) fn queue(&self, id: FetchId, chunks: Vec<Chunk>, reply: &Reply) {
+        let mut chunks = chunks.into_iter().peekable();
+        while chunks.peek().is_some() {
+            let chunks = chunks.by_ref().take(CHUNKS_PER_JOB).collect();
             let job = Job { id, chunks, reply: reply.clone(), asked: Instant::now() };
             if let Some(job) =
                 self.reads.0.try_send(Some(job)).err().and_then(|full| full.into_inner())
@@ -81,61 +113,49 @@ impl Shard {
         }
     }
 
-    fn find(&self, part: &ChunkPart) -> Chunk {
-        let state = &mut *self.state.lock();
-        let piece = |extract: Extract| Piece {
-            changes: state.pending.of(extract.run.id).to_vec(),
-            extract,
-        };
-        let pieces: Vec<Piece> = state.catalog.read(part).into_iter().map(piece).collect();
-        if pieces.is_empty() { &self.metrics.misses } else { &self.metrics.hits }.inc();
-        Chunk { number: part.span.chunk, pieces }
-    }
-
-    pub(super) fn serve_reads(&self, reader: usize) {
+    pub(super) fn serve_reads(&self) {
         while let Ok(Some(job)) = self.reads.1.recv() {
             if job.asked.elapsed() > MAX_WAIT {
                 self.give_up(&job);
                 continue;
             }
-            for chunk in &job.chunks {
-                (job.reply)(self.answer(job.id, chunk, |extract| {
-                    let records = self.disk.read().as_ref()?.records(reader, extract.run.id);
-                    records.inspect_err(|error| tracing::debug!(%error, "a read failed")).ok()?
-                }));
-            }
+            job.chunks.iter().flat_map(|chunk| &chunk.pieces).for_each(Piece::prefetch);
+            // Replies that are queued together leave in one write.
+            let answers: Vec<_> = (job.chunks.iter())
+                .map(|chunk| {
+                    let records = chunk.pieces.iter().map_while(|piece| self.read_or_lose(piece));
+                    self.answer(job.id, chunk, records.collect())
+                })
+                .collect();
+            answers.into_iter().for_each(|answer| (job.reply)(answer));
             self.metrics.read_seconds.observe(job.asked.elapsed().as_secs_f64());
         }
     }
 
-    /// The chunk's records, up to the first run that cannot be read.
-    fn answer(
-        &self,
-        id: FetchId,
-        chunk: &Chunk,
-        from_disk: impl Fn(&Extract) -> Option<Vec<u8>>,
-    ) -> FromStore {
-        let mut found = Vec::new();
-        for piece in &chunk.pieces {
-            let Some(records) = piece.records(|| from_disk(&piece.extract)) else {
-                self.lose(piece.extract.run);
-                break;
-            };
-            self.metrics.read_blocks.inc_by(piece.extract.blocks.len() as u64);
-            found.push(records);
+    /// Waits for the disk, and stops claiming a run that cannot be read back.
+    pub(super) fn read_or_lose(&self, piece: &Piece) -> Option<Bytes> {
+        let records = piece.records(Records::read);
+        if records.is_none() && self.update(|state| state.catalog.discard(piece.extract.run)) {
+            self.metrics.damaged_runs.inc();
         }
+        records
+    }
+
+    /// `found` are the records of the chunk's leading pieces.
+    fn answer(&self, id: FetchId, chunk: &Chunk, mut found: SmallVec<[Bytes; 4]>) -> FromStore {
+        let blocks = chunk.pieces[..found.len()].iter().map(|piece| piece.extract.blocks.len());
+        self.metrics.read_blocks.inc_by(blocks.sum::<usize>() as u64);
         let records = if found.len() == 1 { found.remove(0) } else { found.concat().into() };
         FromStore::Records { id, chunk: chunk.number, records }
     }
 
     fn give_up(&self, job: &Job) {
         self.metrics.dropped_reads.inc_by(job.chunks.len() as u64);
-        for chunk in &job.chunks {
-            (job.reply)(FromStore::Records {
-                id: job.id,
-                chunk: chunk.number,
-                records: Bytes::new(),
-            });
-        }
+        job.chunks.iter().for_each(|chunk| (job.reply)(nothing(job.id, chunk.number)));
     }
+}
+
+/// The answer for a chunk that cannot be had.
+pub(super) fn nothing(id: FetchId, chunk: u32) -> FromStore {
+    FromStore::Records { id, chunk, records: Bytes::new() }
 }

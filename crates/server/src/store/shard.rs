@@ -9,32 +9,32 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
 use anyhow::Result;
-use bytes::Bytes;
-use parking_lot::{Condvar, Mutex, RwLock};
+use foldhash::HashMap;
+use parking_lot::{Condvar, Mutex};
 use prometheus_client::registry::Registry;
-use quillpath_core::BlockKey;
+use quillpath_core::ledger::Retired;
 use quillpath_core::model::ModelSpec;
-use quillpath_core::store::{Catalog, Rejected, RunRef};
-use quillpath_core::wire::{ChunkPart, Event, FromStore, ToStore};
+use quillpath_core::store::{Catalog, Rejected};
+use quillpath_core::wire::{ChunkOffer, ChunkWrite, Event};
+use quillpath_core::{BlockKey, Owner};
 
-use super::disk::{Disk, READERS};
 use super::folder::{Folder, Room};
 use super::metrics::Metrics;
 use super::pending::{Change, Pending};
-use super::reader::{self, Job, Reply};
+use super::reader::{self, Job, READERS};
+use super::segment::Records;
+use super::writer::Disk;
 use crate::uplink::Holder;
 
 /// Writes past this are dropped. It is several seconds of a busy store's traffic.
-const MAX_QUEUED_BYTES: usize = 128 << 20;
+pub(super) const MAX_QUEUED_BYTES: usize = 128 << 20;
 /// Keeps a whole chunk's records well within a frame.
 const MAX_RECORD_BYTES: usize = 64 << 10;
 
 pub struct Shard {
     pub(super) state: Mutex<State>,
     pub(super) wake_writer: Condvar,
-    /// Absent while the disk cannot be used. Locked for writing only to replace it.
-    pub(super) disk: RwLock<Option<Disk>>,
-    pub(super) folder: Folder,
+    pub(super) folder: Arc<Folder>,
     pub(super) room: Room,
     pub(super) reads: (flume::Sender<Option<Job>>, flume::Receiver<Option<Job>>),
     pub(super) metrics: Metrics,
@@ -45,8 +45,24 @@ pub struct Shard {
 pub(super) struct State {
     pub catalog: Catalog,
     pub pending: Pending,
+    /// By the numbers of their segments.
+    pub files: HashMap<u32, Records>,
+    pub gone: Gone,
+    /// The catalog or the disk may still have blocks of owners that are gone.
+    pub is_purging: bool,
     pub has_disk: bool,
     pub stopping: bool,
+}
+
+/// Whose blocks the store must not keep.
+#[derive(Clone, Default, PartialEq)]
+pub(super) struct Gone(Arc<Retired>);
+
+impl Gone {
+    /// Blocks of an unknown owner might be those of any tenant that was purged.
+    pub fn covers(&self, owner: Option<Owner>) -> bool {
+        owner.map_or(self.0.has_purge(), |owner| self.0.covers(owner))
+    }
 }
 
 impl Shard {
@@ -58,27 +74,42 @@ impl Shard {
         registry: &mut Registry,
         changed: impl Fn() + Send + Sync + 'static,
     ) -> Result<Arc<Self>> {
+        let shard = Self::new(data, blocks, model, registry, Box::new(changed))?;
+        shard.start(shard.open_disk())?;
+        Ok(shard)
+    }
+
+    pub(super) fn new(
+        data: &Path,
+        blocks: u64,
+        model: &ModelSpec,
+        registry: &mut Registry,
+        changed: Box<dyn Fn() + Send + Sync>,
+    ) -> Result<Arc<Self>> {
         let room = Room::new(blocks, model);
-        let (catalog, pending) = (Catalog::new(blocks), Pending::default());
-        let shard = Arc::new(Self {
-            state: Mutex::new(State { catalog, pending, has_disk: false, stopping: false }),
+        Ok(Arc::new(Self {
+            folder: Arc::new(Folder::open(data, room)?),
+            state: Mutex::new(State {
+                catalog: Catalog::new(blocks),
+                pending: Pending::default(),
+                files: HashMap::default(),
+                gone: Gone::default(),
+                is_purging: false,
+                has_disk: false,
+                stopping: false,
+            }),
             wake_writer: Condvar::new(),
-            disk: RwLock::new(None),
-            folder: Folder::open(data, room)?,
             room,
             reads: flume::bounded(reader::MAX_QUEUED_JOBS),
             metrics: Metrics::new(blocks, registry),
-            changed: Box::new(changed),
+            changed,
             threads: Mutex::default(),
-        });
-        if let Err(error) = shard.open_disk() {
-            shard.start_afresh(&error);
-        }
-        for reader in 0..READERS {
-            shard.spawn("reader", move |shard| shard.serve_reads(reader))?;
-        }
-        shard.spawn("writer", Self::serve_writes)?;
-        Ok(shard)
+        }))
+    }
+
+    pub(super) fn start(self: &Arc<Self>, disk: Option<Disk>) -> Result<()> {
+        (0..READERS).try_for_each(|_| self.spawn("reader", Self::serve_reads))?;
+        self.spawn("writer", |shard| shard.serve_writes(disk))
     }
 
     fn spawn(
@@ -93,7 +124,7 @@ impl Shard {
         Ok(())
     }
 
-    /// Withdraws from the routers, answers the queued reads, commits the writes, and closes the disk.
+    /// Withdraws from the routers, answers the queued reads, and makes the writes durable.
     pub fn close(&self) {
         self.state.lock().stopping = true;
         (self.changed)();
@@ -104,93 +135,69 @@ impl Shard {
         for thread in self.threads.lock().drain(..) {
             thread.join().expect("a disk thread panicked");
         }
-        *self.disk.write() = None;
-    }
-
-    /// Never waits for the disk. `reply` is called now, or later from another thread.
-    pub fn handle(&self, message: ToStore, reply: &Reply) {
-        // Chunks go last first, which leaves a prompt's earlier chunks the more recently used.
-        match message {
-            ToStore::Read { id, parts } => self.read(id, &parts, reply),
-            ToStore::Offer { id, chunks } => {
-                let held = chunks.iter().rev().map(|chunk| self.state.lock().catalog.offer(chunk));
-                let mut blocks: Vec<u8> = held.collect();
-                blocks.reverse();
-                reply(FromStore::Held { id, blocks });
-            }
-            ToStore::Write(parts) => self.write(parts),
-        }
     }
 
     pub fn ranges(&self, prompt: &[BlockKey]) -> Vec<Range<usize>> {
         self.state.lock().catalog.ranges(prompt)
     }
 
-    fn write(&self, parts: Vec<(ChunkPart, Bytes)>) {
-        let metrics = &self.metrics;
-        if self.state.lock().pending.bytes() > MAX_QUEUED_BYTES {
-            metrics.dropped_busy.inc_by(parts.len() as u64);
-            return;
-        }
-        for (part, records) in parts.into_iter().rev() {
-            match self.update(|state| state.has_disk.then(|| self.admit(state, &part, records))) {
-                Some(Ok(())) => continue,
-                Some(Err(Rejected::Detached)) => metrics.dropped_detached.inc(),
-                Some(Err(Rejected::Malformed)) => metrics.dropped_malformed.inc(),
-                None => metrics.dropped_no_disk.inc(),
-            };
-        }
+    /// How many leading blocks of each chunk are held.
+    pub(super) fn offer(&self, chunks: &[ChunkOffer]) -> Vec<u8> {
+        self.state.lock().catalog.offer(chunks)
     }
 
-    fn admit(
-        &self,
-        state: &mut State,
-        part: &ChunkPart,
-        mut records: Bytes,
-    ) -> Result<(), Rejected> {
-        let given = part.span.keys.len().saturating_sub(part.skip.into());
-        if !(1..=given * MAX_RECORD_BYTES).contains(&records.len()) {
+    /// Returns how many blocks are held, if that is fewer than the write skips.
+    pub(super) fn write(&self, write: ChunkWrite) -> Option<u8> {
+        let metrics = &self.metrics;
+        let (dropped, held) = self.update(|state| match state {
+            _ if !state.has_disk => Some((&metrics.dropped_no_disk, None)),
+            _ if state.pending.bytes() > MAX_QUEUED_BYTES => Some((&metrics.dropped_busy, None)),
+            _ if state.gone.covers(write.label.owner) => Some((&metrics.dropped_retired, None)),
+            _ => Some(match self.admit(state, write).err()? {
+                Rejected::Detached { held } => (&metrics.dropped_detached, Some(held)),
+                Rejected::Malformed => (&metrics.dropped_malformed, None),
+            }),
+        })?;
+        dropped.inc();
+        held
+    }
+
+    fn admit(&self, state: &mut State, write: ChunkWrite) -> Result<(), Rejected> {
+        if !(1..=write.blocks() * MAX_RECORD_BYTES).contains(&write.records.len()) {
             return Err(Rejected::Malformed);
         }
-        let written = state.catalog.write(part, records.len())?;
-        let mut new_blocks = given;
+        let written = state.catalog.write(&write)?;
+        let (mut new_blocks, mut records) = (write.blocks(), write.records);
         for old in written.replaced {
             new_blocks -= old.blocks.len();
             self.metrics.replaced_blocks.inc_by(old.blocks.len() as u64);
             let (offset, records) = (old.bytes().start, records.split_to(old.bytes().len()));
-            state.pending.push(Change { run: old.run, head: None, offset, records });
+            state.pending.push(old.run, Change { offset, records });
         }
-        if let Some((run, head)) = written.added {
+        if let Some(run) = written.added {
             self.metrics.written_blocks.inc_by(new_blocks as u64);
-            state.pending.push(Change {
-                run,
-                head: Some(head.encode().into()),
-                offset: 0,
-                records,
-            });
+            state.pending.push(run, Change { offset: 0, records });
         }
         Ok(())
     }
 
-    /// Stops claiming a run that cannot be read back.
-    pub(super) fn lose(&self, run: RunRef) {
-        if self.update(|state| state.catalog.lose(run)) {
-            self.metrics.damaged_runs.inc();
-        }
-    }
-
     /// Changes the state, and passes the consequences on to the writer and the routers.
     pub(super) fn update<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
-        let mut state = self.state.lock();
+        let (mut state, metrics) = (self.state.lock(), &self.metrics);
+        let evicted = state.catalog.evicted_blocks();
         let result = change(&mut state);
-        for id in state.catalog.take_removed() {
-            state.pending.remove(id);
-            self.metrics.removed_runs.inc();
+        for run in state.catalog.take_removed() {
+            state.pending.remove(run);
+            metrics.removed_runs.inc();
         }
-        self.metrics.blocks.set(state.catalog.blocks() as i64);
-        self.metrics.runs.set(state.catalog.runs() as i64);
-        self.metrics.queued_bytes.set(state.pending.bytes() as i64);
-        let (has_batch, has_events) = (state.pending.fills_a_batch(), state.catalog.has_events());
+        metrics.evicted_blocks.inc_by(state.catalog.evicted_blocks() - evicted);
+        metrics.blocks.set(state.catalog.blocks() as i64);
+        metrics.reused_blocks.set(state.catalog.reused_blocks() as i64);
+        metrics.runs.set(state.catalog.runs() as i64);
+        metrics.queued_bytes.set(state.pending.bytes() as i64);
+        metrics.purging.set(state.is_purging.into());
+        let has_batch = state.pending.bytes() >= self.room.batch();
+        let has_events = state.catalog.has_events();
         drop(state);
         if has_batch {
             self.wake_writer.notify_one();
@@ -215,5 +222,13 @@ impl Holder for Shard {
             return (vec![Event::Cleared], Vec::new());
         }
         (state.catalog.take_events(), state.catalog.snapshot())
+    }
+
+    fn retire(&self, retired: &Retired) {
+        let gone = Gone(Arc::new(retired.clone()));
+        self.update(|state| {
+            state.is_purging |= std::mem::replace(&mut state.gone, gone.clone()) != gone
+        });
+        self.wake_writer.notify_one();
     }
 }

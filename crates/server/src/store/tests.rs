@@ -1,16 +1,21 @@
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use proptest::prelude::*;
+use quillpath_core::ledger::Ledger;
 use quillpath_core::model::ModelSpec;
-use quillpath_core::wire::{ChunkPart, Event, FetchId, FromStore, ToStore};
-use quillpath_core::{BlockKey, Span};
+use quillpath_core::wire::{
+    ChunkName, ChunkOffer, ChunkRead, ChunkWrite, Event, FetchId, FromStore, Label, ShortKey,
+};
+use quillpath_core::{BlockKey, Tenant};
 use tempfile::tempdir;
 
-use super::{Reply, Shard, disk_bytes};
+use super::reader::{MAX_QUEUED_JOBS, Reply};
+use super::shard::State;
+use super::{Shard, disk_bytes};
 use crate::uplink::Holder;
 
 const RECORD_BYTES: usize = 80;
@@ -33,27 +38,22 @@ impl Store {
         Self::try_open(data, blocks).unwrap()
     }
 
-    fn ask(&self, message: ToStore) -> mpsc::Receiver<FromStore> {
-        let (sender, answers) = mpsc::channel();
-        let reply: Reply = Arc::new(move |answer| _ = sender.send(answer));
-        self.0.handle(message, &reply);
-        answers
-    }
-
     fn write_as(&self, keys: &[BlockKey], skip: usize, records: Vec<u8>) {
-        self.ask(ToStore::Write(vec![(part(keys, skip), records.into())]));
+        self.0.write(ChunkWrite::new(Label::default(), keys, skip as u8, records.into()));
     }
 
     fn write(&self, keys: &[BlockKey]) {
         self.write_as(keys, 0, records(keys));
     }
 
-    fn ask_to_read(&self, keys: &[BlockKey], skip: usize) -> mpsc::Receiver<FromStore> {
-        self.ask(ToStore::Read { id: FetchId(1), parts: vec![part(keys, skip)] })
+    fn write_for(&self, tenant: &str, keys: &[BlockKey]) {
+        self.0.write(ChunkWrite::new(label(tenant), keys, 0, records(keys).into()));
     }
 
     fn read(&self, keys: &[BlockKey], skip: usize) -> Bytes {
-        match self.ask_to_read(keys, skip).recv_timeout(PATIENCE).unwrap() {
+        let (reply, answers) = replies();
+        self.0.read(FetchId(1), vec![read(keys, skip)], &reply);
+        match answers.recv_timeout(PATIENCE).unwrap() {
             FromStore::Records { records, .. } => records,
             other => panic!("unexpected {other:?}"),
         }
@@ -65,7 +65,8 @@ impl Store {
 
     fn settle(&self) {
         let started = Instant::now();
-        while !self.0.state.lock().pending.is_empty() {
+        let is_busy = |state: &State| !state.pending.is_empty() || state.is_purging;
+        while is_busy(&self.0.state.lock()) {
             assert!(started.elapsed() < PATIENCE);
             self.0.wake_writer.notify_one();
             std::thread::sleep(Duration::from_millis(1));
@@ -79,8 +80,27 @@ fn chunk(family: u32, member: u32, blocks: usize) -> Vec<BlockKey> {
     BlockKey([0; 16]).chain(&(0..blocks * 16).map(token).collect::<Vec<_>>()).collect()
 }
 
-fn part(keys: &[BlockKey], skip: usize) -> ChunkPart {
-    ChunkPart { span: Span { chunk: 0, keys: keys.to_vec() }, skip: skip as u8 }
+fn read(keys: &[BlockKey], skip: usize) -> ChunkRead {
+    ChunkRead { chunk: 0, name: ChunkName::Keys(ShortKey::of(keys)), skip: skip as u8 }
+}
+
+fn label(tenant: &str) -> Label {
+    Label { owner: Some(Tenant::new(tenant).owner()), reused: false }
+}
+
+fn replies() -> (Reply, mpsc::Receiver<FromStore>) {
+    let (sender, answers) = mpsc::channel();
+    (Arc::new(move |answer| _ = sender.send(answer)), answers)
+}
+
+fn files(data: &Path) -> Vec<PathBuf> {
+    let mut paths: Vec<_> = fs::read_dir(data).unwrap().map(|it| it.unwrap().path()).collect();
+    paths.sort();
+    paths
+}
+
+fn size_on_disk(data: &Path) -> u64 {
+    files(data).iter().flat_map(fs::metadata).map(|file| file.len()).sum()
 }
 
 fn records(keys: &[BlockKey]) -> Vec<u8> {
@@ -128,8 +148,9 @@ fn a_prompts_later_chunks_are_evicted_first() {
     let dir = tempdir().unwrap();
     let keys = chunk(1, 1, 192);
     let store = Store::open(dir.path(), 192);
-    let parts = keys.chunks(64).map(|keys| (part(keys, 0), records(keys).into()));
-    store.ask(ToStore::Write(parts.collect()));
+    keys.chunks(64).for_each(|keys| store.write(keys));
+    let offer = |keys| ChunkOffer { name: read(keys, 0).name, label: Label::default() };
+    store.0.offer(&keys.chunks(64).map(offer).collect::<Vec<_>>());
     store.write(&chunk(2, 1, 64));
     assert_eq!(store.held(&keys), 128);
 }
@@ -137,22 +158,26 @@ fn a_prompts_later_chunks_are_evicted_first() {
 #[test]
 fn a_stuck_disk_delays_nothing_but_its_own_hits_and_the_queues_stay_bounded() {
     let dir = tempdir().unwrap();
-    let store = Store::open(dir.path(), 100_000);
     let (old, new) = (chunk(1, 1, 64), chunk(2, 1, 64));
-    store.write(&old);
-    store.settle();
-    let stuck = store.0.disk.write();
-    let waiting: Vec<_> = (0..5_000).map(|_| store.ask_to_read(&old, 0)).collect();
+    Store::open(dir.path(), 100_000).write(&old);
+    // Its disk's threads do not run yet.
+    let model = ModelSpec::light("m");
+    let shard = Shard::new(dir.path(), 100_000, &model, &mut <_>::default(), Box::new(|| ()));
+    let store = Store(shard.unwrap());
+    let (stuck, (reply, answers)) = (store.0.open_disk(), replies());
+    for _ in 0..=MAX_QUEUED_JOBS {
+        store.0.queue(FetchId(1), vec![store.0.find(&read(&old, 0))], &reply);
+    }
     assert!(store.0.metrics.dropped_reads.get() > 0);
     assert!(store.read(&new, 0).is_empty());
     let large = Bytes::from(vec![1; 64 << 16]);
     for _ in 0..40 {
-        store.ask(ToStore::Write(vec![(part(&new, 0), large.clone())]));
+        store.0.write(ChunkWrite::new(Label::default(), &new, 0, large.clone()));
     }
     assert!(store.0.metrics.dropped_busy.get() > 0);
     assert_eq!(store.read(&new, 0), large);
-    drop(stuck);
-    assert!(waiting.iter().all(|answers| answers.recv_timeout(PATIENCE).is_ok()));
+    store.0.start(stuck).unwrap();
+    assert!((0..=MAX_QUEUED_JOBS).all(|_| answers.recv_timeout(PATIENCE).is_ok()));
 }
 
 #[test]
@@ -167,9 +192,7 @@ fn the_disk_stays_bounded_through_turnovers_even_with_records_of_a_larger_profil
             store.write_as(&keys, 0, records(&keys).repeat(scale));
             if family % 300 == 0 {
                 store.settle();
-                let files = store.0.folder.file_bytes();
-                assert!(files <= disk_bytes(BLOCKS, &ModelSpec::light("m")));
-                assert!(fs::metadata(store.0.folder.database()).unwrap().len() < 12 << 20);
+                assert!(size_on_disk(dir.path()) <= disk_bytes(BLOCKS, &ModelSpec::light("m")));
             }
         }
         store.settle();
@@ -180,13 +203,11 @@ fn the_disk_stays_bounded_through_turnovers_even_with_records_of_a_larger_profil
 }
 
 #[test]
-fn a_full_disk_withdraws_everything_and_the_store_carries_on() {
+fn a_failed_write_withdraws_everything_and_the_store_carries_on() {
     let dir = tempdir().unwrap();
     let store = Store::open(dir.path(), 100_000);
-    let stuck = store.0.disk.write();
-    stuck.as_ref().unwrap().forbid_growth();
-    (0..20).for_each(|family| store.write(&chunk(family, 0, 64)));
-    drop(stuck);
+    std::os::unix::fs::symlink("no/such/folder", &store.0.folder.segment_files(0)[0]).unwrap();
+    store.write(&chunk(0, 0, 64));
     let started = Instant::now();
     while store.0.take_events() != [Event::Cleared] || store.held(&chunk(0, 0, 64)) > 0 {
         assert!(started.elapsed() < PATIENCE);
@@ -237,9 +258,9 @@ fn unusable_folders_and_sizes_are_refused_by_name() {
     let dir = tempdir().unwrap();
     let refusal = |blocks| Store::try_open(dir.path(), blocks).err().unwrap().to_string();
     assert!(refusal(u64::MAX).contains("--store-blocks cannot fit"));
-    fs::write(dir.path().join("blocks-v2.sqlite"), "").unwrap();
-    assert!(refusal(100).contains("holds blocks-v2.sqlite"));
-    fs::remove_file(dir.path().join("blocks-v2.sqlite")).unwrap();
+    fs::write(dir.path().join("blocks-v3.log"), "").unwrap();
+    assert!(refusal(100).contains("holds blocks-v3.log"));
+    fs::remove_file(dir.path().join("blocks-v3.log")).unwrap();
     let _first = Store::open(dir.path(), 100);
     assert!(refusal(100).contains("another store is using"));
 }
@@ -247,22 +268,22 @@ fn unusable_folders_and_sizes_are_refused_by_name() {
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(48))]
 
-    /// Offsets lean towards the starts of pages, where SQLite keeps its structure.
     #[test]
     fn a_damaged_file_opens_serves_only_right_records_and_heals(
-        flips in prop::collection::vec((0..32_usize, prop_oneof![0..120_usize, 0..16_384_usize], 1..=255_u8), 0..40),
+        flips in prop::collection::vec((any::<usize>(), 1..=255_u8), 0..40),
+        which in 0..2_usize,
         cut in prop::option::weighted(0.2, any::<usize>()),
     ) {
         let dir = tempdir().unwrap();
         let chunks: Vec<_> = (0..60).map(|n| chunk(n / 3, n, 64)).collect();
         let store = Store::open(dir.path(), 10_000);
         chunks.iter().for_each(|keys| store.write(keys));
-        let path = store.0.folder.database();
         drop(store);
+        let path = files(dir.path()).swap_remove(which);
         let mut file = fs::read(&path).unwrap();
         let size = file.len();
-        for (page, at, bits) in flips {
-            file[(page * 16_384 + at) % size] ^= bits;
+        for (at, bits) in flips {
+            file[at % size] ^= bits;
         }
         file.truncate(cut.map_or(size, |cut| cut % size));
         fs::write(&path, file).unwrap();
@@ -273,15 +294,69 @@ proptest! {
             prop_assert!(records(keys).starts_with(&read));
             prop_assert!(store.held(keys) <= read.len() / RECORD_BYTES);
         }
-        // Damage that a write runs into costs the data, so healing may take several rounds.
-        let healed = (0..5).any(|_| {
-            chunks.iter().for_each(|keys| store.write(keys));
-            store.settle();
-            chunks.iter().all(|keys| store.read(keys, 0) == records(keys)) || {
-                std::thread::sleep(Duration::from_millis(200));
-                false
-            }
-        });
-        prop_assert!(healed);
+        chunks.iter().for_each(|keys| store.write(keys));
+        drop(store);
+        let store = Store::open(dir.path(), 10_000);
+        prop_assert!(chunks.iter().all(|keys| store.read(keys, 0) == records(keys)));
     }
+}
+
+#[test]
+fn runs_that_stay_in_use_are_moved_whole_and_cheaply_and_outlast_a_restart() {
+    let dir = tempdir().unwrap();
+    let store = Store::open(dir.path(), 64_000);
+    let (mut random, mut kept) = (fastrand::Rng::with_seed(1), Vec::new());
+    for family in 0..6_000 {
+        let keys = chunk(family, 0, 64);
+        store.write(&keys);
+        // Runs die at random, which leaves no segment empty by itself.
+        kept.push(keys);
+        if kept.len() > 900 {
+            let keys = kept.swap_remove(random.usize(..900));
+            store.0.update(|it| {
+                it.catalog.read(&read(&keys, 0)).pop().map(|e| it.catalog.discard(e.run))
+            });
+        }
+        if family % 50 == 0 {
+            store.settle();
+        }
+    }
+    store.settle();
+    let (new, moved) = (store.0.metrics.new_bytes.get(), store.0.metrics.moved_bytes.get());
+    assert!(moved > 0 && new + moved < 2 * 6_000 * 64 * RECORD_BYTES as u64, "{new} {moved}");
+    drop(store);
+    let store = Store::open(dir.path(), 64_000);
+    assert_eq!(store.0.metrics.blocks.get(), 900 * 64);
+    assert!(kept.iter().all(|keys| store.read(keys, 0) == records(keys)));
+}
+
+#[test]
+fn a_purge_wipes_a_tenant_and_unknown_owners_from_disk_even_after_a_restart() {
+    let dir = tempdir().unwrap();
+    let chunks = [0, 1, 2, 3].map(|family| chunk(family, 0, 64));
+    let [evicted, purged, unknown, other] = &chunks;
+    let store = Store::open(dir.path(), 192);
+    store.write_for("acme", evicted);
+    store.settle();
+    store.write_for("acme", purged);
+    store.write(unknown);
+    store.write_for("globex", other);
+    drop(store);
+    let on_disk = || {
+        let bytes: Vec<u8> = files(dir.path()).iter().flat_map(fs::read).flatten().collect();
+        let has = |part: &[u8]| memchr::memmem::find(&bytes, part).is_some();
+        chunks.each_ref().map(|keys| has(&keys[30].0) || has(&keys[0].0[8..]))
+    };
+    assert_eq!(on_disk(), [true; 4]);
+
+    let (store, mut ledger) = (Store::open(dir.path(), 192), Ledger::default());
+    assert_eq!(store.held(evicted), 0);
+    ledger.purge("acme", Duration::ZERO);
+    store.0.retire(&ledger.retired());
+    store.write_for("acme", evicted);
+    store.settle();
+    assert_eq!(chunks.each_ref().map(|keys| store.held(keys)), [0, 0, 0, 64]);
+    assert_eq!(on_disk(), [false, false, false, true]);
+    drop(store);
+    assert_eq!(Store::open(dir.path(), 192).read(other, 0), records(other));
 }

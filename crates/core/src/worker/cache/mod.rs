@@ -86,11 +86,11 @@ pub struct Stretch<'a> {
 pub struct Chunk {
     pub span: Span,
     pub records: Bytes,
-    #[allow(dead_code)]
     pub owner: Owner,
     /// The requests that are known to have used its last block.
-    #[allow(dead_code)]
     pub uses: u8,
+    /// Where the new blocks begin within the chunk, unless it is being evicted.
+    pub fresh_from: Option<u8>,
 }
 
 pub struct Cache {
@@ -316,6 +316,9 @@ impl Cache {
             .filter(|(_, run)| run.end() == pin.position || run.end().is_multiple_of(CHUNK_BLOCKS));
         let mut chunks: Vec<_> = ends.map(|(id, _)| self.chunk_ending_with(id)).collect();
         chunks.reverse();
+        for chunk in &mut chunks {
+            chunk.fresh_from = Some(from.saturating_sub(chunk.span.start()) as u8);
+        }
         chunks
     }
 
@@ -441,7 +444,7 @@ impl Cache {
         let chunk = self.run(id).start as usize / CHUNK_BLOCKS;
         let (keys, records) = self.gather(Some(id), chunk * CHUNK_BLOCKS..self.run(id).end());
         let (owner, uses) = (self.run(id).owner, self.run(id).usage.known_uses());
-        Chunk { span: Span { chunk: chunk as u32, keys }, records, owner, uses }
+        Chunk { span: Span { chunk: chunk as u32, keys }, records, owner, uses, fresh_from: None }
     }
 
     fn gather(&self, last: Option<RunId>, range: std::ops::Range<usize>) -> (Vec<BlockKey>, Bytes) {

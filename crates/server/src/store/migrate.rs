@@ -1,0 +1,119 @@
+//! Turns the SQLite database of release 0.1.0 into segments.
+//!
+//! The database is deleted only once every segment is durable. While it exists, any segments are
+//! from an attempt that did not finish, and the work begins again.
+
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use bytemuck::{Pod, Zeroable};
+use bytes::Bytes;
+use quillpath_core::store::{Head, Origin, RunId};
+use quillpath_core::wire::{Label, ShortKey};
+use quillpath_core::{BlockKey, CHUNK_BLOCKS, Hint};
+use rusqlite::types::ValueRef;
+use rusqlite::{Connection, ErrorCode, OptionalExtension};
+
+use super::folder::{Folder, Room};
+use super::log::Log;
+use super::segment::checksum;
+
+/// How a head begins in the database. Four bytes of each block's key follow.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct OldHead {
+    first: BlockKey,
+    parent_first: BlockKey,
+    parent: u64,
+    last: Hint,
+    record_bytes: u32,
+    start: u32,
+}
+
+/// After an error the database is as it was.
+pub fn run(folder: &Arc<Folder>, room: Room) -> Result<()> {
+    if let Ok(database) = folder.database().metadata() {
+        folder.delete_segments()?;
+        ensure!(
+            folder.free_bytes() >= database.len(),
+            "converting {} needs {} MB of free disk. It is a cache, so you may delete it instead",
+            folder.database().display(),
+            database.len().div_ceil(1_000_000),
+        );
+        tracing::info!("converting {} to the current format", folder.database().display());
+        let (mut log, _) = Log::open(folder.clone(), room.segment())?;
+        match copy(folder, &mut log, room) {
+            Err(error) if is_damage(&error) => {
+                tracing::error!("the rest of the old database is damaged, and is lost: {error:#}");
+            }
+            outcome => outcome?,
+        }
+        log.sync()?;
+    }
+    Ok(folder.delete_database()?)
+}
+
+/// Whether trying again could not help.
+fn is_damage(error: &anyhow::Error) -> bool {
+    use ErrorCode::{CannotOpen, DatabaseBusy, DiskFull, OutOfMemory, ReadOnly, SystemIoFailure};
+    error.downcast_ref::<rusqlite::Error>().is_some_and(|error| {
+        !matches!(
+            error.sqlite_error_code(),
+            Some(CannotOpen | DatabaseBusy | DiskFull | OutOfMemory | ReadOnly | SystemIoFailure)
+        )
+    })
+}
+
+fn copy(folder: &Folder, log: &mut Log, room: Room) -> Result<()> {
+    let database = Connection::open(folder.database())?;
+    database.execute_batch("PRAGMA cell_size_check = on")?;
+    let mut heads = database.prepare("SELECT id, value FROM heads ORDER BY id")?;
+    let mut records = database.prepare("SELECT value FROM records WHERE id = ?")?;
+    let (mut rows, mut batch, mut bytes) = (heads.query([])?, Vec::new(), 0);
+    while let Some(row) = rows.next()? {
+        let id = RunId(row.get::<_, i64>(0)? as u64);
+        let Some(head) = unseal(id, row.get_ref(1)?).and_then(|it| convert(id, it)) else {
+            continue;
+        };
+        let copy =
+            |row: &rusqlite::Row| Ok(unseal(id, row.get_ref(0)?).map(Bytes::copy_from_slice));
+        let found = match records.query_row([id.0 as i64], copy).optional().map_err(Into::into) {
+            Err(error) if is_damage(&error) => None,
+            found => found?.flatten(),
+        };
+        if let Some(records) = found.filter(|records| records.len() == head.size().bytes()) {
+            bytes += records.len();
+            batch.push((head, records));
+        }
+        if bytes >= room.batch() {
+            log.append(std::mem::take(&mut batch))?;
+            bytes = 0;
+        }
+    }
+    log.append(batch)?;
+    Ok(())
+}
+
+fn unseal(id: RunId, sealed: ValueRef<'_>) -> Option<&[u8]> {
+    let (value, sum) = sealed.as_blob().ok()?.split_last_chunk()?;
+    (checksum(id, value) == *sum).then_some(value)
+}
+
+fn convert(id: RunId, bytes: &[u8]) -> Option<Head> {
+    let (old, prints) = bytes.split_at_checked(size_of::<OldHead>())?;
+    let old: OldHead = bytemuck::pod_read_unaligned(old);
+    let prints = bytemuck::try_cast_slice(prints).ok().filter(|it| it.len() <= CHUNK_BLOCKS)?;
+    let origin = match u8::try_from(old.start).ok()? {
+        0 => Origin::Chunk(old.first.hint()),
+        start => Origin::Branch { parent: RunId(old.parent), start },
+    };
+    Some(Head {
+        id,
+        origin,
+        first: ShortKey::of(&[old.first])[0],
+        last: old.last,
+        label: Label::default(),
+        record_bytes: old.record_bytes,
+        prints: prints.to_vec(),
+    })
+}

@@ -1,0 +1,127 @@
+//! A store's connections from workers and from other stores.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use quillpath_core::wire::{ChunkRead, FetchId, FromStore, ToStore, WriteRequest};
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use super::handover;
+use super::peers::Peers;
+use super::reader::{Reply, nothing};
+use super::shard::{MAX_QUEUED_BYTES, Shard};
+use crate::link::{Listener, Receiver, Sender};
+
+/// A worker with this much of its answers unread is not listened to until it catches up.
+const MAX_UNREAD_BYTES: usize = 8 << 20;
+/// The most reads that are being looked for on other stores. More of them simply miss.
+const MAX_SEARCHES: usize = 1_024;
+
+pub struct Service {
+    shard: Arc<Shard>,
+    peers: Arc<Peers>,
+    searches: Arc<Semaphore>,
+    is_leaving: AtomicBool,
+}
+
+impl Service {
+    pub fn new(shard: Arc<Shard>, peers: Arc<Peers>) -> Arc<Self> {
+        let searches = Arc::new(Semaphore::new(MAX_SEARCHES));
+        Arc::new(Self { shard, peers, searches, is_leaving: AtomicBool::new(false) })
+    }
+
+    /// Serves until `stop`, and then for as long as handing the blocks over takes, up to `limit`.
+    pub async fn run(
+        self: Arc<Self>,
+        mut listener: Listener<FromStore, ToStore>,
+        stop: impl Future<Output = ()>,
+        limit: Duration,
+    ) {
+        let mut life = std::pin::pin!(async {
+            tokio::select! {
+                () = stop => {}
+                () = handover::rebalance(&self.shard, &self.peers) => {}
+            }
+            self.is_leaving.store(true, Ordering::Relaxed);
+            let left = timeout(limit, handover::leave(&self.shard, &self.peers)).await;
+            if left.is_err() && !limit.is_zero() {
+                tracing::warn!("--handover-s ran out, so the least used blocks were not copied");
+            }
+        });
+        let mut links = JoinSet::new();
+        loop {
+            tokio::select! {
+                (sender, receiver) = listener.accept() => {
+                    links.spawn(self.clone().serve(sender, receiver));
+                }
+                Some(_) = links.join_next() => {}
+                () = &mut life => break,
+            }
+        }
+        drop(listener);
+        links.shutdown().await;
+    }
+
+    async fn serve(self: Arc<Self>, sender: Sender<FromStore>, mut receiver: Receiver<ToStore>) {
+        let link = sender.clone();
+        // A closed link ends the loop below.
+        let reply: Reply = Arc::new(move |answer| _ = link.send(&answer));
+        while let Some(message) = receiver.recv().await {
+            self.handle(message, &reply).await;
+            sender.drain_to(MAX_UNREAD_BYTES).await;
+        }
+    }
+
+    async fn handle(&self, message: ToStore, reply: &Reply) {
+        let shard = &self.shard;
+        match message {
+            ToStore::Read { id, chunks } => self.search(id, shard.read(id, chunks, reply), reply),
+            ToStore::Find { id, chunks } => {
+                shard.read(id, chunks, reply).iter().for_each(|it| reply(nothing(id, it.chunk)));
+            }
+            ToStore::Offer { id, chunks } => {
+                reply(FromStore::Held { id, blocks: shard.offer(&chunks) });
+            }
+            ToStore::HandOver { id, chunks } => {
+                // Workers' writes keep most of the queue.
+                while shard.state.lock().pending.bytes() > MAX_QUEUED_BYTES / 4 {
+                    sleep(Duration::from_millis(5)).await;
+                }
+                let takes = !self.is_leaving.load(Ordering::Relaxed) && shard.state.lock().has_disk;
+                let blocks = if takes { shard.offer(&chunks) } else { Vec::new() };
+                reply(FromStore::Held { id, blocks });
+            }
+            ToStore::Write(WriteRequest { id, chunk }) => {
+                if let Some(held) = shard.write(chunk) {
+                    reply(FromStore::Held { id, blocks: vec![held] });
+                }
+            }
+        }
+    }
+
+    /// A router credits these chunks to some store. If the stores have changed since they were
+    /// written, that is another one.
+    fn search(&self, id: FetchId, chunks: Vec<ChunkRead>, reply: &Reply) {
+        if chunks.is_empty() {
+            return;
+        }
+        let Ok(permit) = self.searches.clone().try_acquire_owned() else {
+            return chunks.iter().for_each(|read| reply(nothing(id, read.chunk)));
+        };
+        let (peers, reply) = (self.peers.clone(), reply.clone());
+        let found = self.shard.metrics.found_elsewhere.clone();
+        tokio::spawn(async move {
+            let pass_on = |chunk, records| {
+                found.inc();
+                reply(FromStore::Records { id, chunk, records });
+            };
+            for chunk in peers.find(chunks, pass_on).await {
+                reply(nothing(id, chunk));
+            }
+            drop(permit);
+        });
+    }
+}
