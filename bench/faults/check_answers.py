@@ -2,6 +2,7 @@
 
 import math
 import os
+from bisect import bisect_left
 from concurrent.futures import ProcessPoolExecutor
 from itertools import repeat
 from typing import NamedTuple
@@ -16,6 +17,8 @@ COMPUTE_PACE = 15_000
 SETTLING = 10
 """How long a fault's effects may outlast it: links notice a healed network only on a retry."""
 BAD_LINKS = {"cut", "slowed"}
+NOTICING = 3
+"""How long a router may take to notice that a stream's worker is silent."""
 TOKEN_CHARACTERS = 9
 REFUSALS = {429: "overloaded", 503: "no_worker"}
 BRIDGED_SECONDS_PER_TOKEN = 0.2
@@ -46,6 +49,8 @@ def check(record: Record, verdict: Verdict) -> None:
     if len(hints) > 50 and len(set(hints)) < 10:
         verdict.breach("waits", f"{len(hints)} hints of when to retry had no jitter: {set(hints)}")
 
+    if not record.setup["bridged"]:
+        check_precedence(record, verdict)
     answers = [(r, attempts) for r in record.requests for attempts in split_answers(record, r)]
     truths = recompute(record.setup, [question(record, *answer) for answer in answers])
     for (request, attempts), tokens in zip(answers, truths, strict=True):
@@ -124,6 +129,8 @@ def check_text(
             verdict.breach("answers", f"a request's digest changed between attempts {where}")
     if last["end"] == "whole":
         verdict.count("stopped_answers", finish == "stop")
+        if last.get("summary", answer) != answer:
+            verdict.breach("answers", f"a response's last event had another text {where}")
         sources, usage = last["sources"], last.get("usage", [])
         expected = [prompt, count, prompt - sources["computed"]]
         if is_bridged and request["stream"]:
@@ -173,6 +180,22 @@ def check_ending(record: Record, request: Row, attempt: Row, verdict: Verdict) -
         verdict.breach("answers", f"an attempt ended {end} with no cause {where}")
 
 
+def check_precedence(record: Record, verdict: Verdict) -> None:
+    """An accepted answer goes ahead of all new work. So its router may not give it up after having
+    accepted requests that came while it was known to be stalled."""
+    attempts = sorted((a for r in record.requests for a in r["attempts"]), key=lambda a: a["sent"])
+    for lost in (attempt for attempt in attempts if attempt["end"] == "error"):
+        stalled, ended = lost.get("last", lost["head"]) + NOTICING, lost["ended"]
+        start, end = (bisect_left(attempts, at, key=lambda a: a["sent"]) for at in (stalled, ended))
+        ahead = sum(
+            new["router"] == lost["router"] and new.get("status") == 200 and new["head"] < ended
+            for new in attempts[start:end]
+        )
+        if ahead:
+            what = f"{lost['router']} accepted {ahead} new requests and ended a stream in an error"
+            verdict.breach("answers", f"{what} {record.when(ended)}: {lost.get('message')}")
+
+
 def decoding(record: Record, request: Row, attempt: Row) -> float:
     """The time from an unstreamed answer's first token to its last, which is no wait."""
     if record.setup["bridged"]:
@@ -203,9 +226,13 @@ def check_wait(record: Record, request: Row, attempt: Row, verdict: Verdict) -> 
     frozen = [f for f in faults if attempt["router"] in f.nodes and f.effect == "frozen"]
     aside = sum(min(fault.end, ended) - max(fault.start, sent) for fault in frozen)
     speed = record.setup["speed"] * min([1, *(fault.speed for fault in faults)])
-    if length(request["segments"]) > SMALL_PROMPT * min(1, speed):
-        aside += length(request["segments"]) / (COMPUTE_PACE * speed)
+    prompt, computing = length(request["segments"]), 0.0
+    if prompt > SMALL_PROMPT * min(1, speed):
+        # Where nobody measured it, this is the most that it can have been.
+        computing = record.progress.get(request["segments"][-1][0], prompt / COMPUTE_PACE / speed)
+    aside += computing
     for name, wait in waits.items():
         verdict.worst(f"wait_{name}_s", wait - aside)
         if wait - aside > WAIT_LIMIT:
-            verdict.breach("waits", f"{name} took {wait:.2f} s, sent {record.when(sent)}")
+            what = f"at {attempt['router']}, for {prompt} tokens with {aside:.1f} s aside"
+            verdict.breach("waits", f"{name} took {wait:.2f} s {what}, sent {record.when(sent)}")

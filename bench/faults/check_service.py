@@ -2,13 +2,13 @@
 
 import math
 from collections import Counter
+from itertools import groupby
 from statistics import median
 
 from check_answers import SETTLING, outcome
+from prompts import length
 from record import Fault, Record, Row, Verdict
 
-# The share of refusals that the sustained rate allows.
-REFUSALS = 0.001
 OVERLOAD_GOODPUT = 0.9
 FAIR_SHARE_ANSWERED = 0.9
 RECOVERY_SECONDS = 2
@@ -19,6 +19,8 @@ MOST_ATTEMPTS = 1.1
 
 def check(record: Record, verdict: Verdict) -> None:
     requests = [r for r in record.requests if outcome(r) not in ("invalid", "abandoned")]
+    # These are over their tenant's share, or otherwise meant to be refused.
+    requests = [r for r in requests if "is_hog" not in r]
     note_load(record, verdict)
     if record.knows_faults:
         check_refusals(record, requests, verdict)
@@ -55,7 +57,9 @@ def answered(requests: list[Row]) -> float:
 def note_load(record: Record, verdict: Verdict) -> None:
     """Never-seen tokens offered, over the fleet's pace: "room" rests on this being under 1."""
     seen, offered = set(), Counter[int]()
-    for request in (request for request in record.requests if "invalid" not in request):
+    for request in (
+        request for request in record.requests if not {"invalid", "is_hog"} & request.keys()
+    ):
         for id, tokens in request["segments"]:
             key = (request["tenant"], request["salt"], id)
             offered[int(request["at"] // 10) * 10] += 0 if key in seen else tokens
@@ -71,7 +75,7 @@ def note_load(record: Record, verdict: Verdict) -> None:
 
 
 def check_refusals(record: Record, requests: list[Row], verdict: Verdict) -> None:
-    """While the fleet has room, failures cause no more refusals than a healthy fleet may make."""
+    """While the fleet has room, no request is refused, whatever fails."""
     refused = []
     for request in requests:
         last = request["attempts"][-1]
@@ -81,12 +85,21 @@ def check_refusals(record: Record, requests: list[Row], verdict: Verdict) -> Non
         ]
         if all(f.room and not (f.effect and last["router"] in f.nodes) for f in faults):
             verdict.count("requests_with_room")
-            refused += [request["at"]] if outcome(request) != "answered" else []
+            refused += [request] if outcome(request) != "answered" or met_429(request) else []
     verdict.count("refused_with_room", len(refused))
-    if len(refused) > REFUSALS * verdict.figures.get("requests_with_room", 0):
-        worst = Counter(int(at) for at in refused).most_common(6)
-        where = "; ".join(f"{count} {record.when(second)}" for second, count in worst)
-        verdict.breach("service", f"{len(refused)} were refused while there was room: {where}")
+    for _, group in groupby(refused, key=lambda request: int(request["at"] // 5)):
+        first, *others = group
+        last = next(a for a in reversed(first["attempts"]) if a["end"] != "whole")
+        what = f"{1 + len(others)} were refused while there was room {record.when(first['at'])}"
+        which = f"{first['tenant']}'s {length(first['segments'])} tokens"
+        how = f"after {last['ended'] - last['sent']:.1f} s at {last['router']}"
+        verdict.breach(
+            "service", f"{what}, first {which} {how}: {last.get('message', last['end'])}"
+        )
+
+
+def met_429(request: Row) -> bool:
+    return any(attempt.get("status") == 429 for attempt in request["attempts"])
 
 
 def check_overload(record: Record, fault: Fault, requests: list[Row], verdict: Verdict) -> None:

@@ -78,16 +78,19 @@ def has_moved(record: Record, attempt: Row, losses: list[Row]) -> bool:
         faults = record.faults_between(since, head)
         return {f.effect for f in faults if f.effect and not all("store" in n for n in f.nodes)}
 
-    met_fault = not record.knows_faults or bool(effects(sent - 1))
+    # Links with little to spare are a fault that lasts the whole run.
+    met_fault = not record.knows_faults or record.setup.get("congested") or effects(sent - 1)
     met_backoff = bool(BAD_LINKS & effects(sent - SETTLING) and attempt["text"])
     before = bisect_right(losses, sent, key=lambda row: row["answered"]) - 1
     after = bisect_left(losses, head, key=lambda row: row["asked"])
     if before >= 0 and after < len(losses):
         faults = record.faults_between(losses[before]["asked"], losses[after]["answered"])
         if not any(f.effect == "starting" and attempt["router"] in f.nodes for f in faults):
-            return losses[before]["count"] != losses[after]["count"] and (met_fault or met_backoff)
+            return losses[before]["count"] != losses[after]["count"] and bool(
+                met_fault or met_backoff
+            )
     # The router's count began again, or ended, before it could be read.
-    return met_fault
+    return bool(met_fault)
 
 
 def check_salts(record: Record, verdict: Verdict) -> None:

@@ -6,11 +6,13 @@ Run as a program, it reads its settings and then one request a line from standar
 import asyncio
 import gc
 import json
+import random
 import sys
 import time
 from functools import lru_cache
 from pathlib import Path
 
+import formats
 import web
 from prompts import Segment, Spelling
 from record import Recorder, Row
@@ -18,12 +20,8 @@ from record import Recorder, Row
 # Far past every promise, so that a request that hangs is seen to.
 GIVE_UP_SECONDS = 40
 ATTEMPTS = 6
-# Each form's endpoint, and the member of the body that holds the prompt.
-FORMS = {
-    "ids": ("/v1/completions", b'"prompt":[%s]'),
-    "text": ("/v1/completions", b'"prompt":"%s"'),
-    "chat": ("/v1/chat/completions", b'"messages":[%s]'),
-}
+# The OpenAI SDK's defaults.
+SDK_RETRIES, SDK_FIRST_WAIT, SDK_LONGEST_HINT = 2, 0.5, 60
 
 
 class Client:
@@ -43,27 +41,24 @@ class Client:
     ) -> bytes:
         """If the prompt comes first, bodies of other salts or tools differ only at their end."""
         *shared, last = ((id, tokens) for id, tokens in segments)
-        prompt = b"".join([*(self.spell(s, form) for s in shared), self.spellings[form](last)])
-        members = [FORMS[form][1] % prompt.removesuffix(b","), json.dumps(fields)[1:-1].encode()]
+        how = "chat" if form in formats.CHATS else form
+        prompt = b"".join([*(self.spell(s, how) for s in shared), self.spellings[how](last)])
+        members = [formats.prompt_members(form, prompt.removesuffix(b","))]
+        members.append(json.dumps(fields)[1:-1].encode())
         return b"{%s}" % b",".join(members[::-1] if ends_with_prompt else members)
 
     async def send(self, request: Row) -> Row:
         """Takes a request to its end, and records it."""
-        fields = {"model": self.settings["model"], "max_tokens": request["max_tokens"]}
-        fields |= {"stream": request["stream"], "cache_salt": request["salt"]}
-        if request["stream"]:
-            fields["stream_options"] = {"include_usage": True}
-        fields |= request.get("fields", {})
-        if "stop" in request:
-            fields["stop"] = request["stop"]
-        headers = {"authorization": f"Bearer {self.settings['keys'][request['tenant']]}"}
+        form, key = request["form"], request.get("key") or self.settings["keys"][request["tenant"]]
+        fields = {"model": self.settings["model"]} | formats.other_members(request)
+        headers = formats.credentials(form, key)
         routers = request.get("via") or self.routers
         request |= {"at": time.time(), "attempts": []}
         for number in range(ATTEMPTS):
             name = list(routers)[(request["spin"] + number) % len(routers)]
             # A resumed request is spelt differently, which must not change its digest.
             ends_with_prompt = (request["spin"] // 6 + number) % 3 == 0
-            body = self.body(request["segments"], request["form"], fields, ends_with_prompt)
+            body = self.body(request["segments"], form, fields, ends_with_prompt)
             attempt: Row = {"router": name, "sent": time.time(), "text": "", "gap": 0}
             attempt |= {"events": 0, "ids": []}
             request["attempts"].append(attempt)
@@ -71,9 +66,9 @@ class Client:
             patience = leave and leave.get("seconds")
             try:
                 async with asyncio.timeout(patience or GIVE_UP_SECONDS):
-                    url = routers[name] + FORMS[request["form"]][0]
+                    url = routers[name] + formats.PATHS[form]
                     async with web.send(url, body, headers) as response:
-                        attempt["end"] = await read(response, attempt, leave)
+                        attempt["end"] = await read(form, response, attempt, leave)
             except TimeoutError:
                 attempt["end"] = "left" if patience else "hung"
             except web.BROKEN:
@@ -85,6 +80,11 @@ class Client:
                 attempt["gap"] = max(attempt["gap"], attempt["ended"] - attempt.pop("latest"))
             if attempt["ids"]:
                 headers["last-event-id"] = f"{attempt['digest']}:{attempt['ids'][-1]}"
+            if self.settings.get("retries_as_sdk") and attempt["end"] == "refused":
+                if number >= SDK_RETRIES or attempt["status"] not in (429, 503):
+                    break
+                await asyncio.sleep(sdk_wait(attempt["retry"][1], number))
+                continue
             resumes = attempt["end"] == "left" and leave and leave.get("resume")
             if not (
                 resumes or attempt["end"] in ("broken", "error") or attempt.get("status") == 503
@@ -95,19 +95,25 @@ class Client:
         return request
 
 
-async def read(response: web.Response, attempt: Row, leave: Row | None) -> str:
+def sdk_wait(hint_ms: str | None, retries: int) -> float:
+    if hint_ms and 0 < (seconds := float(hint_ms) / 1000) <= SDK_LONGEST_HINT:
+        return seconds
+    return float(SDK_FIRST_WAIT * 2**retries * random.uniform(0.75, 1))
+
+
+async def read(form: str, response: web.Response, attempt: Row, leave: Row | None) -> str:
     """Notes a response in `attempt`, and says how it ended."""
     headers = response.headers
     attempt |= {"sent": response.sent, "status": response.status, "head": time.time()}
     if response.status != 200:
         attempt["retry"] = [headers.get("retry-after"), headers.get("retry-after-ms")]
-        attempt["error"] = json.loads(await response.read())["error"]["code"]
+        formats.note_error(form, json.loads(await response.read()), attempt)
         return "refused"
     pairs = (pair.split("=") for pair in headers["x-quillpath-tokens"].split(","))
     attempt["sources"] = {source: int(count) for source, count in pairs}
     attempt["worker"] = headers["x-quillpath-worker"]
     if not headers["content-type"].startswith("text/event-stream"):
-        note(json.loads(await response.read()), attempt)
+        formats.note_whole(form, json.loads(await response.read()), attempt)
         return "whole"
 
     if leave and not leave.get("reads", True):
@@ -122,40 +128,18 @@ async def read(response: web.Response, attempt: Row, leave: Row | None) -> str:
             fields = dict(line.split(": ", 1) for line in event.decode().split("\n"))
             if end != "short":
                 raise ValueError("an event follows the stream's end")
-            if fields.get("event") == "error":
-                end = "error"
-            elif fields["data"] == "[DONE]":
-                end = "whole"
-            elif note(json.loads(fields["data"]), attempt):
+            meaning = formats.note_event(form, fields.get("event", ""), fields["data"], attempt)
+            if meaning in ("whole", "error"):
+                end = meaning
+            elif meaning == "token":
                 attempt["events"] += 1
+                attempt["last"] = now
                 if "id" in fields:
                     attempt["digest"], sent = fields["id"].rsplit(":", 1)
                     attempt["ids"].append(int(sent))
                 if leave and attempt["events"] == leave.get("tokens"):
                     return "left"
     return end
-
-
-def note(completion: Row, attempt: Row) -> bool:
-    """Adds a completion, or a chunk of one, to the attempt. Returns whether it stood for a token,
-    which has no text if a `stop` string cut it."""
-    if usage := completion.get("usage"):
-        cached = usage["prompt_tokens_details"]["cached_tokens"]
-        attempt["usage"] = [usage["prompt_tokens"], usage["completion_tokens"], cached]
-    # A stand-in engine says here which salt its bridge gave it.
-    if salt := completion.get("system_fingerprint"):
-        attempt["engine_salt"] = salt
-    is_token = False
-    for choice in completion["choices"]:
-        if completion["object"].startswith("chat"):
-            text = choice["delta" if "chunk" in completion["object"] else "message"].get("content")
-        else:
-            text = choice["text"]
-        attempt["text"] += text or ""
-        if choice["finish_reason"]:
-            attempt.setdefault("finish", []).append(choice["finish_reason"])
-        is_token = bool(text) or not choice["finish_reason"]
-    return is_token
 
 
 async def main() -> None:

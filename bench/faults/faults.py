@@ -14,14 +14,15 @@ from pathlib import Path
 import disks
 import web
 from fleet import Fleet, Node
+from links import Link
 from record import Fault
-from traffic import COMPUTE_PACE, SALT, Traffic
+from traffic import SALT, Traffic
 from watch import Marker, Watch
 
 DRAIN_SECONDS = {"router": 25, "worker": 20, "store": 8}
 READY_SECONDS = 12
-# The longest that gets no time for its compute, one between, and the longest that is served.
-LONG_PROMPTS = [45_000, 120_000, 262_144]
+# A throttled link queues two seconds of packets, and drops the rest.
+THROTTLED_BITS, THROTTLED_QUEUE_BYTES = 256_000, 64_000
 TAP_MODES = ["lose-events", "lose-some-events", "repeat-events", "delay-events"]
 
 
@@ -36,6 +37,7 @@ class Faults:
         self.sustained_rate = 0.0
         self.spread = 0.0
         self.busy: set[str] = set()
+        self.capped: list[Link] = []
 
     async def hold(self, seconds: float = 0) -> None:
         """Lets a fault last past the five seconds, and with `spread` past the links' timeouts."""
@@ -200,12 +202,13 @@ class Faults:
         """A link that is slow and loses packets, so that the node is neither well nor gone."""
         async with self.victim(role) as node:
             with self.during(Fault("throttle", [node.name], "slowed")):
-                async with self.fleet.throttled(node) as held_up:
+                async with Link(node).shaped() as link:
+                    await link.cap(THROTTLED_BITS, THROTTLED_QUEUE_BYTES)
                     await asyncio.sleep(3)
                     if role == "worker":
                         await self.evict(node.name)
                     await self.hold(12)
-                    self.audit("harness", "a throttle holds packets up", await held_up() > 0)
+                    self.audit("harness", "a throttle holds packets up", await link.held_up() > 0)
 
     async def meddle(self, role: str, mode: str) -> None:
         async with self.victim(role, tapped=True) as node:
@@ -238,22 +241,6 @@ class Faults:
         async with self.victim("worker") as node:
             await self.evict(node.name, path)
             await asyncio.sleep(2)
-
-    async def interrupt_long_prompts(self) -> None:
-        """The worker of a cold prompt fails a third of the way through it."""
-        mix, router = self.traffic.mix, self.fleet.of("router")[0].name
-        for tokens, fail in product(LONG_PROMPTS, (self.killed, self.paused)):
-            marker = Marker(mix.tenants[0], mix.fresh(tokens))
-            asking = asyncio.create_task(self.watch.ask(marker.tenant, marker.segment))
-            await asyncio.sleep(tokens / COMPUTE_PACE / 3)
-            coming = (await self.watch.explain(router, self.watch.question(marker)))["coming"]
-            self.audit("harness", "a long prompt is being computed", bool(coming), tokens)
-            async with fail([self.fleet.nodes[name] for name, _, _ in coming[:1]], "interrupt"):
-                await self.hold()
-            attempt = await asking
-            detail = f"{tokens} tokens, {attempt['ended'] - attempt['sent']:.1f} s"
-            is_whole = attempt["end"] == "whole"
-            self.audit("answers", "a long prompt outlives its worker", is_whole, detail)
 
     async def lose_engine_events(self) -> None:
         """The batches around a reset reach only the engine's replay buffer."""

@@ -9,13 +9,12 @@ import asyncio
 import contextlib
 import os
 import random
-import re
 import signal
 import subprocess
 import sys
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
-from dataclasses import dataclass
+from collections.abc import AsyncIterator, Iterable
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import web
@@ -23,13 +22,13 @@ from watch import Endpoint
 
 HTTP, ADMIN, LINK = 8000, 8001, 8002
 TENANTS = ["acme", "globex", "initech", "umbrella"]
+HOG = "hog"
+"""A tenant that sends nothing unless a fault has it do so."""
 DECODE_TOKENS_PER_S = 12
 BLOCKS_PER_WORKER = 20_000
 STORED_PER_WORKER = 40_000
 DISK_BYTES_PER_BLOCK = {"light": 140, "full": 430}
 ENGINE_EVENTS, ENGINE_REPLAY = "tcp://127.0.0.1:5557", "tcp://127.0.0.1:5558"
-# A throttled link queues two seconds of packets, and drops the rest.
-THROTTLED_KBIT, THROTTLED_QUEUE_BYTES = 256, 64_000
 PIPE = asyncio.subprocess.PIPE
 
 
@@ -53,6 +52,10 @@ class Node:
     net: str
     """The first three numbers of its address."""
     is_spare: bool
+    host: str
+    """Its network namespace."""
+    slot: int = 0
+    """Its place among the nodes of its host."""
     process: asyncio.subprocess.Process | None = None
     tap: asyncio.subprocess.Process | None = None
     unready_at: float = 0.0
@@ -61,7 +64,7 @@ class Node:
 
     @property
     def ip(self) -> str:
-        return f"{self.net}.2"
+        return f"{self.net}.{2 + 2 * self.slot}"
 
     @property
     def seat(self) -> str:
@@ -70,7 +73,7 @@ class Node:
 
     @property
     def enter(self) -> list[str]:
-        return ["nsenter", f"--net=/run/netns/{self.seat}"]
+        return ["nsenter", f"--net=/run/netns/{self.host}"]
 
     @property
     def has_https(self) -> bool:
@@ -99,6 +102,12 @@ class Design:
     """A tap cannot read such links, so there is none."""
     has_skew: bool
     """Each process's wall clock is ahead by a time of its own, of up to an hour."""
+    workers_per_host: int = 1
+    """Those of one host share its link, and cannot be cut off or tapped one by one."""
+
+    @property
+    def has_taps(self) -> bool:
+        return not self.has_tls_links and self.workers_per_host == 1
 
 
 class Fleet:
@@ -106,18 +115,19 @@ class Fleet:
         self.program, self.folder, self.design = program, folder, design
         counts = design.counts
         self.store_blocks = STORED_PER_WORKER * counts["worker"] // max(1, counts["store"])
-        self.keys = {tenant: f"sk-{os.urandom(12).hex()}" for tenant in TENANTS}
+        self.keys = {tenant: f"sk-{os.urandom(12).hex()}" for tenant in [*TENANTS, HOG]}
         self.secrets = {name: os.urandom(16).hex() for name in ("cluster", "block", "admin")}
         # Each role has one node more, which joins later.
-        self.nodes = {
-            f"{role}-{n}": Node(role, f"{role}-{n}", f"10.{kind}.{n}", n == count)
-            for kind, (role, count) in enumerate(counts.items())
-            for n in range(count + 1 if count else 0)
-        }
+        self.nodes: dict[str, Node] = {}
+        for kind, (role, count) in enumerate(counts.items()):
+            for n in range(count + 1 if count else 0):
+                slot = n % design.workers_per_host if role == "worker" else 0
+                name, net, host = f"{role}-{n}", f"10.{kind}.{n - slot}", f"{role}-{n - slot}"
+                self.nodes[name] = Node(role, name, net, n == count, host, slot)
         for node in list(self.nodes.values()):
             if design.is_bridged and node.role == "worker":
                 name = node.name.replace("worker", "engine")
-                self.nodes[name] = Node("engine", name, node.net, node.is_spare)
+                self.nodes[name] = replace(node, role="engine", name=name)
 
     def engines(self, workers: Iterable[Node]) -> list[Node]:
         seats = {worker.name for worker in workers}
@@ -125,7 +135,7 @@ class Fleet:
 
     @property
     def hosts(self) -> list[Node]:
-        """One node for each namespace."""
+        """One node for each address."""
         return [node for node in self.nodes.values() if node.role != "engine"]
 
     def of(self, role: str) -> list[Node]:
@@ -159,8 +169,7 @@ class Fleet:
         (self.folder / "logs").mkdir(parents=True)
         for name, secret in self.secrets.items():
             (self.folder / f"{name}.secret").write_text(secret)
-        entries = (f'[tenants.{name}]\nkeys = ["{key}"]\n' for name, key in self.keys.items())
-        (self.folder / "tenants.toml").write_text("".join(entries))
+        self.write_tenants(self.keys)
         await self.certify()
         if self.design.has_skew:
             source = Path(__file__).with_name("skew.c")
@@ -170,6 +179,9 @@ class Fleet:
         )
         for node in self.hosts:
             name, net = node.name, node.net
+            if node.slot:
+                await shell(f"{' '.join(node.enter)} ip address add {node.ip}/24 dev eth0")
+                continue
             await shell(f"""
                 ip netns add {name}
                 ip link add {name} type veth peer name eth0 netns {name}
@@ -181,9 +193,14 @@ class Fleet:
                 self.disk(node).mkdir(parents=True)
                 size = DISK_BYTES_PER_BLOCK[self.design.profile] * self.store_blocks + (96 << 20)
                 await shell(f"mount -t tmpfs -o size={size} none '{self.disk(node)}'")
-        if not self.design.has_tls_links:
+        if self.design.has_taps:
             for node in self.of("worker")[::8] + self.of("store")[:1]:
                 await self.add_tap(node)
+
+    def write_tenants(self, keys: dict[str, str]) -> None:
+        entries = (f'[tenants.{name}]\nkeys = ["{key}"]\n' for name, key in keys.items())
+        (self.folder / "tenants.new").write_text("".join(entries))
+        (self.folder / "tenants.new").replace(self.folder / "tenants.toml")
 
     async def certify(self) -> None:
         """Makes one certificate for links and routers, and has the clients trust it."""
@@ -296,29 +313,3 @@ class Fleet:
             yield
         finally:
             await change("del")
-
-    @contextlib.asynccontextmanager
-    async def throttled(self, node: Node) -> AsyncIterator[Callable[[], Awaitable[int]]]:
-        """Slows what a node and the others send each other, but not the harness's own traffic.
-
-        Yields a way to count the packets that have been held up.
-        """
-        ends = [("tc", node.name, "src"), (f"{' '.join(node.enter)} tc", "eth0", "dst")]
-
-        async def held_up() -> int:
-            script = ";".join(f"{tc} -s qdisc show dev {device}" for tc, device, _ in ends)
-            process = await asyncio.create_subprocess_shell(script, stdout=PIPE)
-            text = (await process.communicate())[0].decode()
-            return sum(map(int, re.findall(r"overlimits (\d+)", text)))
-
-        for tc, device, side in ends:
-            await shell(f"""
-                {tc} qdisc add dev {device} root handle 1: htb default 1
-                {tc} class add dev {device} parent 1: classid 1:1 htb rate {THROTTLED_KBIT}kbit
-                {tc} qdisc add dev {device} parent 1:1 bfifo limit {THROTTLED_QUEUE_BYTES}
-                {tc} filter add dev {device} parent 1: protocol ip u32 \
-                    match ip {side} {node.net}.1/32 flowid 1:0""")
-        try:
-            yield held_up
-        finally:
-            await shell(";".join(f"{tc} qdisc del dev {device} root" for tc, device, _ in ends))

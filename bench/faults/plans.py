@@ -5,6 +5,8 @@ import time
 from collections.abc import Awaitable, Callable
 from functools import partial
 
+import congestion
+import pressure
 from faults import TAP_MODES, Faults
 
 Step = Callable[[], Awaitable[None]]
@@ -24,13 +26,15 @@ def catalogue(faults: Faults) -> dict[str, dict[str, Step]]:
         for way in ("both", "in", "out"):
             of_role[f"cut-{role}-{way}"] = partial(faults.partition, role, way)
         of_role[f"flap-{role}"] = partial(faults.flap, role)
+        of_role[f"starve-{role}"] = partial(pressure.starve, faults, role)
+        of_role[f"lossy-{role}"] = partial(pressure.lose_packets_of, faults, role)
         if role != "router":
             of_role[f"cut-{role}-from-router"] = partial(faults.partition_from_router, role)
         if role != "router" and not design.is_bridged:
             of_role[f"cut-{role}-from-peers"] = partial(faults.partition_from_peers, role)
-        if role != "router" and not design.has_tls_links:
+        if role != "router" and design.has_taps:
             of_role |= {f"{mode}-{role}": partial(faults.meddle, role, mode) for mode in TAP_MODES}
-    if not design.has_tls_links:
+    if design.has_taps:
         steps["worker"] |= {
             "mute-worker": partial(faults.meddle, "worker", "lose-answers"),
             "freeze-load-reports": partial(faults.meddle, "worker", "lose-loads"),
@@ -47,6 +51,8 @@ def catalogue(faults: Faults) -> dict[str, dict[str, Step]]:
         "disconnect": faults.disconnect,
         "kill-all-routers": partial(faults.outage, "router"),
         "cold-start": faults.cold_start,
+        "lossy-fleet": partial(pressure.lose_packets, faults),
+        **{f"hog-{kind}": partial(pressure.beside_hog, faults, kind) for kind in pressure.HOGS},
     }
     if design.is_bridged:
         for action in (faults.kill, faults.restart, faults.pause):
@@ -66,18 +72,28 @@ def catalogue(faults: Faults) -> dict[str, dict[str, Step]]:
         "swap-blocks": faults.swap_blocks,
     }
     steps["fleet"]["kill-all-stores"] = partial(faults.outage, "store")
+    for fail in (faults.killed, faults.paused):
+        name = f"stores-and-workers-{fail.__name__}"
+        steps["fleet"][name] = partial(pressure.fail_together, faults, fail)
+    steps["fleet"] |= {
+        "long-prompts-in-overload": partial(pressure.long_prompts_in_overload, faults),
+        "long-prompts-with-no-store": partial(pressure.long_prompts_with_no_store, faults),
+        "starve-busy-worker": partial(pressure.starve_busy_worker, faults),
+    }
     return steps
 
 
 def by_name(faults: Faults) -> dict[str, Step]:
     """The catalogue, and the steps that are only for `--only`."""
+    if faults.fleet.design.workers_per_host > 1:
+        return congestion.steps(faults)
     steps = {name: step for group in catalogue(faults).values() for name, step in group.items()}
     roles = [role for role in ROLES if faults.fleet.design.counts[role]]
     steps |= {f"throttle-{role}": partial(faults.throttle, role) for role in roles}
-    for mode in [] if faults.fleet.design.has_tls_links else ["delay-events", "lose-events"]:
+    for mode in ["delay-events", "lose-events"] if faults.fleet.design.has_taps else []:
         steps[f"restart-router-beside-{mode}"] = partial(faults.restart_router_beside, mode)
     if not faults.fleet.design.is_bridged:
-        steps["long-prompts"] = faults.interrupt_long_prompts
+        steps["long-prompts"] = partial(pressure.interrupt_long_prompts, faults)
     return steps | {"calm": faults.calm, "long-pause-router": partial(faults.pause, "router", 13)}
 
 

@@ -7,6 +7,7 @@ holding  a worker's or store's /explain for it; `ranges` is null if the node did
 losses   how many attempts a router has lost to a failed or silent worker, so far
 unready  a time in which a router had started and did not yet say that it was ready
 fault    something that was done to the fleet, as `Fault` describes
+progress how long the blocks of a large prompt were really being computed
 jobs     how many jobs the workers took while they were slow
 audit    a check that only the harness can make, such as a search of the logs
 """
@@ -37,6 +38,10 @@ class Fault:
     """Whether the fleet can still carry its load, so that nothing should be refused."""
     speed: float = 1.0
     """The factor by which workers were slowed."""
+    carries: float = 0.0
+    """In a lasting shortage, the requests a second that the scarce resource could carry."""
+    recovery: float = 0.0
+    """For how long after its end, or if there is room its start, recovery is judged."""
     start: float = 0.0
     end: float = 0.0
 
@@ -77,6 +82,11 @@ class Record:
         self.faults = sorted((Fault(**row) for row in self.rows["fault"]), key=lambda f: f.start)
         # Without a list of the faults, nobody can say whether a refusal or a miss had a cause.
         self.knows_faults = bool(self.faults) or self.setup["own_fleet"]
+        self.progress = {row["segment"]: row["seconds"] for row in self.rows["progress"]}
+        self._lag: dict[int, float] = defaultdict(float)
+        for request in (request for request in self.requests if "due" in request):
+            second = int(request["at"])
+            self._lag[second] = max(self._lag[second], request["at"] - request["due"])
         self._by_second: dict[int, list[Fault]] = defaultdict(list)
         for fault in self.faults:
             for second in range(int(fault.start), int(fault.end) + 1):
@@ -88,9 +98,11 @@ class Record:
         return [fault for fault in near.values() if fault.start <= end and start <= fault.end]
 
     def when(self, at: float) -> str:
-        """A time in the run, and the faults around it."""
+        """A time in the run, the faults around it, and how late the clients ran if they did."""
         faults = (" ".join([f.name, *f.nodes[:2]]) for f in self.faults_between(at - 3, at + 1))
-        return f"at {at - self.setup['at']:.1f} s [{', '.join(faults)}]"
+        lag = max(self._lag[int(at) + second] for second in range(-3, 11))
+        late = f" with clients {lag:.1f} s behind" if lag > 0.25 else ""
+        return f"at {at - self.setup['at']:.1f} s [{', '.join(faults)}]{late}"
 
 
 @dataclass

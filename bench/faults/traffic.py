@@ -20,6 +20,7 @@ COMPUTE_PACE = 15_000
 SUSTAINED = {"light": 0.93, "full": 0.77, "bridged": 0.7}
 """The part of its ceiling that each kind of fleet sustains."""
 SYSTEM_TOKENS = 6000
+LONG_ANSWER = 120
 SALT = "salt-that-must-stay-private"
 
 
@@ -29,7 +30,12 @@ class Mix:
         self.random = random.Random(seed)
         # How requests are worded has its own draws, so that it has no effect on the load.
         self.wording = random.Random(f"{seed}/wording")
+        self.apis: list[str] = []
+        """The other APIs in which a chat may be sent."""
+        self.choice_of_api = random.Random(f"{seed}/api")
         self.has_chats = self.has_stops = False
+        self.long_answers = 0.0
+        """The share of requests that are streams of `LONG_ANSWER` tokens."""
         self.system: Segment = (f"open<{seed}/system", SYSTEM_TOKENS)
         # Each kind's tokens, its chance of being new, and how many of the latest are in use.
         self.kinds = {
@@ -77,6 +83,8 @@ class Mix:
             request["form"] = "chat" if can_chat and self.wording.random() < 0.6 else "text"
         if self.has_stops and self.wording.random() < 0.15:
             request["stop"] = self.stops()
+        if self.long_answers and self.wording.random() < self.long_answers:
+            request |= {"max_tokens": LONG_ANSWER, "stream": True}
         match rng.randrange(100):
             case 0:
                 request["leave"] = {"seconds": rng.uniform(0.001, 0.3)}
@@ -88,7 +96,15 @@ class Mix:
                 request["salt"] = SALT
             case 7 | 8:
                 request["fields"] = {"tenant": self.tenants[-1], "user": self.tenants[-1]}
+        if request["form"] == "chat" and "fields" not in request:
+            request["form"] = self.api_for(request)
         return request
+
+    def api_for(self, chat: Row) -> str:
+        """Messages need one from a user, and Responses have no `stop`."""
+        has_user = any(id.startswith("turn<") for id, _ in chat["segments"])
+        fits = {"messages": has_user, "responses": "stop" not in chat}
+        return self.choice_of_api.choice(["chat", *(api for api in self.apis if fits[api])])
 
     def never_seen_mean(self, requests: int = 40_000) -> float:
         """Uses the mix up. The first quarter warms an imaginary cache."""
