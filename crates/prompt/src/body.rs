@@ -1,60 +1,87 @@
-//! The body of a completion, chat or tokenize request.
+//! The body of a request, in any of the formats that a router takes.
 
-use std::fmt;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use minijinja::Value;
-use quillpath_core::{MAX_OUTPUT_TOKENS, MAX_PROMPT_TOKENS};
-use serde::de::{self, IgnoredAny, SeqAccess, Visitor};
-use serde::{Deserialize, Deserializer};
-use serde_json::Map;
+use quillpath_core::MAX_OUTPUT_TOKENS;
 
-use crate::BadRequest;
-use crate::chat::{Chat, Message, Tool};
+use crate::chat::Chat;
+use crate::cost::{self, Effort};
+use crate::error::Fault;
+use crate::formats::{Translation, anthropic, openai, responses};
 use crate::ids::UnreadIds;
-use crate::text::Text;
-use crate::texts::Texts;
+use crate::json::read::{self, Read, flag, integer, string};
+use crate::json::{self, ParseError, Parser, Record};
+use crate::text::{Text, utf8};
+use crate::{BadRequest, Dialect, ToolAlias};
 
 const MAX_STOP_STRINGS: usize = 64;
 const MAX_STOP_BYTES: usize = 1024;
-const MAX_SALT_BYTES: usize = 1024;
-/// Reading and hashing this much text takes about 0.5 ms.
-const LIGHT_BYTES: usize = 1024 * 1024;
-/// So does parsing and rendering this much of whatever is not a long text or a list of ids.
-const LIGHT_STRUCTURE_BYTES: usize = 32 * 1024;
+/// For a salt, a model's name and a session's id, which outlive the body.
+const MAX_NAME_BYTES: usize = 1024;
 
 /// The endpoint that a body was sent to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
     Completion,
     Chat,
+    /// A completion's prompt or a chat's messages.
     Tokenize,
+    /// Anthropic's Messages API.
+    Messages,
+    /// The same, with no need of `max_tokens`.
+    CountTokens,
+    /// OpenAI's Responses API.
+    Responses,
 }
 
-/// A request whose fields are valid. Fields that do not affect an answer are ignored.
+/// A request that some model might serve. Engines take more than stand-ins do, so what only a
+/// stand-in would refuse is refused when the prompt is encoded for one.
 pub struct Body {
     pub model: Option<String>,
     pub stream: bool,
-    /// `max_completion_tokens`, or else `max_tokens`: from 1 to [`MAX_OUTPUT_TOKENS`].
+    /// From 1 to [`MAX_OUTPUT_TOKENS`]. An engine is sent the client's own number.
     pub max_tokens: Option<u32>,
-    /// None of them is empty.
+    /// None of them is empty. A list that a stand-in would refuse is left out.
     pub stop: Vec<String>,
     /// Empty if there is none.
     pub cache_salt: String,
     pub stream_options: StreamOptions,
-    /// The body as it was sent.
+    /// How many answers it asks for: `n` for each prompt of a batch.
+    pub answers: u32,
+    /// `prompt_cache_key`, or Anthropic's `metadata.user_id`.
+    pub session: Option<String>,
+    /// For the Responses API, the tools whose calls have to be converted back.
+    pub aliases: Vec<ToolAlias>,
+    /// For the Responses API, the members that the response repeats, as JSON with no braces.
+    pub echo: String,
+    /// The body as it was sent, but for a byte-order mark and halves of surrogate pairs.
     pub bytes: Bytes,
-    pub(crate) input: Input,
-    pub(crate) add_special_tokens: bool,
+    /// How the model's engines prepare a chat. Set it before encoding the prompt for SGLang.
+    pub dialect: Dialect,
+    pub(crate) content: Arc<Content>,
+    pub(crate) effort: Effort,
 }
 
-#[derive(Clone, Copy, Debug, Default, Deserialize)]
-#[serde(expecting = "an object")]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct StreamOptions {
-    #[serde(default, deserialize_with = "null_as_default")]
     pub include_usage: bool,
-    #[serde(default, deserialize_with = "null_as_default")]
     pub continuous_usage_stats: bool,
+}
+
+/// What a body's prompt is made from.
+pub(crate) struct Content {
+    pub input: Input,
+    pub add_special_tokens: bool,
+    /// Whether the input is known not to be what an engine will read.
+    pub is_approximate: bool,
+    /// Why a stand-in cannot serve it.
+    pub objection: Option<BadRequest>,
+    /// The other fields of its chat completion, if it came in a format that engines are not sent.
+    pub settings: Option<Record>,
+    pub body_bytes: usize,
+    pub structure_bytes: usize,
 }
 
 pub(crate) enum Input {
@@ -64,272 +91,231 @@ pub(crate) enum Input {
     Chat(Box<Chat>),
 }
 
-#[derive(Deserialize)]
-#[serde(expecting = "a JSON object")]
-struct Fields {
-    model: Option<String>,
-    stream: Option<bool>,
-    stream_options: Option<StreamOptions>,
-    max_tokens: Option<i64>,
-    max_completion_tokens: Option<i64>,
-    n: Option<i64>,
-    stop: Option<Stop>,
-    cache_salt: Option<String>,
-    add_special_tokens: Option<bool>,
-    prompt: Option<Input>,
-    messages: Option<Vec<Message>>,
-    tools: Option<Vec<Tool>>,
-    documents: Option<Value>,
-    reasoning_effort: Option<String>,
-    add_generation_prompt: Option<bool>,
-    continue_final_message: Option<bool>,
-    chat_template_kwargs: Option<Map<String, serde_json::Value>>,
-    chat_template: Option<IgnoredAny>,
-}
-
-#[derive(Deserialize)]
-#[serde(untagged, expecting = "expected a string or a list of strings")]
-enum Stop {
-    One(String),
-    Many(Vec<String>),
-}
-
 impl Body {
     /// A fault inside a list of token ids may be found only when the prompt is encoded.
     pub fn parse(kind: Kind, bytes: Bytes) -> Result<Self, BadRequest> {
-        let shortcut = Fields::parse_by_shortcut(kind, &bytes, usize::MAX);
-        Self::check(kind, shortcut.map_or_else(|| Fields::parse(&bytes), Ok)?, bytes)
+        Self::parse_with(kind, bytes, Effort::Full)?
+            .ok_or_else(|| ParseError::TooLarge.describe(b""))
     }
 
     /// The same, unless parsing the body and beginning its prompt might hold up the other requests
     /// of an I/O thread.
     pub fn parse_if_light(kind: Kind, bytes: &Bytes) -> Result<Option<Self>, BadRequest> {
-        if bytes.len() > LIGHT_BYTES {
+        Self::parse_with(kind, bytes.clone(), Effort::Light)
+    }
+
+    /// It is none if the body takes more than `effort`.
+    fn parse_with(kind: Kind, bytes: Bytes, effort: Effort) -> Result<Option<Self>, BadRequest> {
+        if bytes.len() > effort.body_bytes() {
             return Ok(None);
         }
-        let fields = match Fields::parse_by_shortcut(kind, bytes, LIGHT_STRUCTURE_BYTES) {
-            Some(fields) => fields,
-            None if bytes.len() <= LIGHT_STRUCTURE_BYTES => Fields::parse(bytes)?,
-            None => return Ok(None),
+        let (bytes, mut parser) = (json::without_bom(bytes), Parser::new(effort));
+        // `/tokenize` takes no shortcut, so that the others can be checked against it.
+        let cut = (kind == Kind::Completion).then(|| UnreadIds::cut_from(&bytes)).flatten();
+        let parsed = parser.parse(cut.as_ref().map_or(&bytes[..], |(_, rest)| rest));
+        let value = match parsed {
+            Ok(value) => value,
+            Err(ParseError::TooLarge) => return Ok(None),
+            Err(error) => {
+                return match json::replace_lone_surrogates(&bytes) {
+                    Some(repaired) => Self::parse_with(kind, repaired.into(), effort),
+                    None => Err(error.describe(&bytes)),
+                };
+            }
         };
-        Self::check(kind, fields, bytes.clone()).map(Some)
-    }
-
-    fn check(kind: Kind, mut fields: Fields, bytes: Bytes) -> Result<Self, BadRequest> {
-        if fields.n.is_some_and(|n| n != 1) {
-            return Err(BadRequest::field("n", "only 1 is supported"));
-        }
-        let input = fields.take_input(kind)?;
-        Ok(Self {
-            max_tokens: fields.max_tokens()?,
-            stop: fields.take_stop()?,
-            cache_salt: fields.take_salt()?,
-            model: fields.model,
-            stream: fields.stream.unwrap_or(false),
-            stream_options: fields.stream_options.unwrap_or_default(),
-            // A chat template writes its own.
-            add_special_tokens: (fields.add_special_tokens)
-                .unwrap_or(!matches!(input, Input::Chat(_))),
-            input,
+        let fields = read::object(&value)
+            .map_err(|_| BadRequest::new("the body is not valid JSON: expected an object"))?;
+        let body = Reader { kind, fields, parser: &mut parser, objection: None }.body(
             bytes,
-        })
+            cut.map(|(ids, _)| ids),
+            effort,
+        );
+        if parser.is_over_limit() { Ok(None) } else { Ok(Some(body?)) }
     }
 }
 
-/// Says what is wrong with a body whose token ids could not be read.
-pub(crate) fn fault_in_ids(json: &[u8]) -> BadRequest {
-    Fields::parse(json).err().unwrap_or_else(|| BadRequest::field("prompt", "is not valid"))
+struct Reader<'a> {
+    kind: Kind,
+    fields: &'a Record,
+    parser: &'a mut Parser,
+    objection: Option<Fault>,
 }
 
-impl Fields {
-    /// Gives up on anything unusual, or if over `limit` bytes are left for the ordinary parser.
-    fn parse_by_shortcut(kind: Kind, json: &Bytes, limit: usize) -> Option<Self> {
-        let around_texts = || Self::parse_around_texts(json, limit);
-        match kind {
-            Kind::Completion => Self::parse_around_ids(json, limit).or_else(around_texts),
-            Kind::Chat => around_texts(),
-            // It takes no shortcut, so that the others can be checked against it.
-            Kind::Tokenize => None,
-        }
-    }
-
-    fn parse_around_ids(json: &Bytes, limit: usize) -> Option<Self> {
-        let (ids, rest) = UnreadIds::cut_from(json, limit)?;
-        Some(Self { prompt: Some(Input::UnreadIds(ids)), ..Self::parse(&rest).ok()? })
-    }
-
-    fn parse_around_texts(json: &[u8], limit: usize) -> Option<Self> {
-        let (texts, rest) = Texts::cut_from(json, limit)?;
-        let mut fields = Self::parse(&rest).ok()?;
-        let prompt = match &mut fields.prompt {
-            Some(Input::Text(text)) => Some(text),
-            _ => None,
+impl Reader<'_> {
+    fn body(mut self, bytes: Bytes, ids: Option<UnreadIds>, effort: Effort) -> Read<Body> {
+        let (kind, fields) = (self.kind, self.fields);
+        let (mut aliases, mut echo, mut prompts) = (Vec::new(), String::new(), 1);
+        let translated =
+            |Translation { chat, settings }| (Input::Chat(chat.into()), Some(settings));
+        let (input, settings) = match (kind, ids) {
+            (_, Some(ids)) => (Input::UnreadIds(ids), None),
+            (Kind::Messages | Kind::CountTokens, _) => translated(anthropic::translate(fields)?),
+            (Kind::Responses, _) => {
+                let translation;
+                (translation, aliases) = responses::translate(fields, self.parser)?;
+                echo = responses::echo(fields);
+                translated(translation)
+            }
+            _ => (self.native_input(&mut prompts), None),
         };
-        let messages = fields.messages.iter_mut().flatten();
-        texts.restore(messages.flat_map(|message| &mut message.content.0).chain(prompt))?;
-        Some(fields)
-    }
-
-    fn parse(json: &[u8]) -> Result<Self, BadRequest> {
-        // Serde would also read a struct from a list of its fields.
-        if !json.trim_ascii_start().starts_with(b"{") {
-            return Err(BadRequest::new("the body is not valid JSON: expected an object"));
+        if let Input::Chat(chat) = &input {
+            self.check_chat(chat);
         }
-        serde_json::from_slice(json).map_err(|error| {
-            if !error.is_data() {
-                return BadRequest::new(format_args!("the body is not valid JSON: {error}"));
-            }
-            // Tracking the path slows parsing, so only bad requests pay for it.
-            let mut parser = serde_json::Deserializer::from_slice(json);
-            match serde_path_to_error::deserialize::<_, Self>(&mut parser) {
-                Err(at) if at.path().iter().len() > 0 => BadRequest::field(at.path(), error),
-                _ => BadRequest::new(error),
-            }
+        let is_approximate = self.objection.is_some();
+
+        let is_native = settings.is_none();
+        let choices = if is_native { fields.read("n", integer)?.unwrap_or(1) } else { 1 };
+        if choices != 1 {
+            self.object(Fault::new("only 1 is supported").at("n"));
+        }
+        let option = |name| Ok(fields.read_inner(["stream_options", name], flag)?.unwrap_or(false));
+        let user = || fields.get("metadata").and_then(Record::of)?.get("user_id");
+        let session = fields.get("prompt_cache_key").or_else(user);
+        Ok(Body {
+            model: fields.read("model", name)?,
+            stream: fields.read("stream", flag)?.unwrap_or(false),
+            max_tokens: self.max_tokens()?,
+            stop: self.stop()?,
+            cache_salt: fields.read("cache_salt", name)?.unwrap_or_default(),
+            stream_options: StreamOptions {
+                include_usage: option("include_usage")?,
+                continuous_usage_stats: option("continuous_usage_stats")?,
+            },
+            answers: choices.saturating_mul(prompts as i64).clamp(1, u32::MAX.into()) as u32,
+            session: session.and_then(|session| name(session).ok()),
+            aliases,
+            echo,
+            content: Arc::new(Content {
+                // A chat template writes its own.
+                add_special_tokens: (fields
+                    .read("add_special_tokens", flag)?
+                    .filter(|_| is_native))
+                .unwrap_or(!matches!(input, Input::Chat(_))),
+                input,
+                is_approximate,
+                objection: self.objection.map(BadRequest::from),
+                settings,
+                body_bytes: bytes.len(),
+                structure_bytes: self.parser.used_bytes(),
+            }),
+            bytes,
+            dialect: Dialect::default(),
+            effort,
         })
     }
 
-    fn take_input(&mut self, kind: Kind) -> Result<Input, BadRequest> {
-        if kind == Kind::Completion || (kind == Kind::Tokenize && self.messages.is_none()) {
-            return match self.prompt.take() {
-                Some(Input::Text(text)) if text.is_empty() && kind == Kind::Completion => {
-                    Err(BadRequest::field("prompt", "must not be empty"))
+    /// Notes a reason for a stand-in to refuse the request. An engine will judge for itself.
+    fn object(&mut self, fault: Fault) {
+        self.objection.get_or_insert(fault);
+    }
+
+    /// An engine may well understand what this cannot read. The fields that its prompt will be made
+    /// from then stand in for it, as JSON.
+    fn native_input(&mut self, prompts: &mut usize) -> Input {
+        let has_messages = self.fields.get("messages").is_some();
+        let input = match self.kind == Kind::Chat || self.kind == Kind::Tokenize && has_messages {
+            true => openai::chat(self.fields, self.parser).map(|chat| Input::Chat(chat.into())),
+            false => self.fields.need("prompt", openai::prompts).map(|(input, count)| {
+                *prompts = count;
+                input
+            }),
+        };
+        if *prompts > 1 {
+            self.object(Fault::new("expected one prompt, not a batch").at("prompt"));
+        }
+        if self.kind == Kind::Completion
+            && matches!(&input, Ok(Input::Text(text)) if text.is_empty())
+        {
+            self.object(Fault::new("must not be empty").at("prompt"));
+        }
+        input.unwrap_or_else(|fault| {
+            self.object(fault);
+            let sources =
+                Record::default().with_fields(self.fields, &["tools", "messages", "prompt"]);
+            Input::Text(utf8(&json::compact(&sources.into(), 0)).into())
+        })
+    }
+
+    fn check_chat(&mut self, chat: &Chat) {
+        if let Some((position, part)) = chat.first_opaque_part() {
+            let kind = Record::of(part).and_then(|part| part.get("type")?.as_str());
+            let fault = Fault::new(format_args!(
+                "this model takes only text, not a part of type `{}`",
+                kind.unwrap_or("null")
+            ));
+            self.object(match self.kind {
+                Kind::Chat | Kind::Tokenize => {
+                    fault.at(format_args!("messages[{position}].content"))
                 }
-                Some(input) => Ok(input),
-                None => Err(BadRequest::field("prompt", "is required")),
-            };
+                Kind::Responses => fault.at("input"),
+                _ => fault.at("messages"),
+            });
         }
-        let messages = match self.messages.take() {
-            Some(messages) if !messages.is_empty() => messages,
-            Some(_) => return Err(BadRequest::field("messages", "must not be empty")),
-            None => return Err(BadRequest::field("messages", "is required")),
-        };
-        if self.chat_template.is_some() {
-            return Err(BadRequest::field("chat_template", "only the model's own can be used"));
+        if self.fields.get("chat_template").is_some() {
+            self.object(Fault::new("only the model's own can be used").at("chat_template"));
         }
-        let chat = Chat {
-            messages,
-            tools: self.tools.take(),
-            documents: self.documents.take(),
-            reasoning_effort: self.reasoning_effort.take(),
-            add_generation_prompt: self.add_generation_prompt.unwrap_or(true),
-            continue_final_message: self.continue_final_message.unwrap_or(false),
-            variables: self.chat_template_kwargs.take().unwrap_or_default(),
-        };
         if chat.continue_final_message && chat.add_generation_prompt {
-            let problem = "needs `add_generation_prompt` to be false";
-            return Err(BadRequest::field("continue_final_message", problem));
-        }
-        Ok(Input::Chat(chat.into()))
-    }
-
-    fn max_tokens(&self) -> Result<Option<u32>, BadRequest> {
-        let (name, count) = match (self.max_completion_tokens, self.max_tokens) {
-            (Some(count), _) => ("max_completion_tokens", count),
-            (None, Some(count)) => ("max_tokens", count),
-            (None, None) => return Ok(None),
-        };
-        match u32::try_from(count) {
-            Ok(count @ 1..=MAX_OUTPUT_TOKENS) => Ok(Some(count)),
-            _ => Err(BadRequest::field(name, format!("must be from 1 to {MAX_OUTPUT_TOKENS}"))),
+            self.object(
+                Fault::new("needs `add_generation_prompt` to be false")
+                    .at("continue_final_message"),
+            );
         }
     }
 
-    fn take_stop(&mut self) -> Result<Vec<String>, BadRequest> {
-        let stop = match self.stop.take() {
-            Some(Stop::One(text)) => vec![text],
-            Some(Stop::Many(texts)) => texts,
-            None => Vec::new(),
-        };
-        let fits = |text: &String| (1..=MAX_STOP_BYTES).contains(&text.len());
-        if stop.len() > MAX_STOP_STRINGS || !stop.iter().all(fits) {
-            let limit =
-                format!("at most {MAX_STOP_STRINGS} strings of 1 to {MAX_STOP_BYTES} bytes");
-            return Err(BadRequest::field("stop", format!("must be {limit}")));
-        }
-        Ok(stop)
-    }
-
-    fn take_salt(&mut self) -> Result<String, BadRequest> {
-        let salt = self.cache_salt.take().unwrap_or_default();
-        if salt.len() > MAX_SALT_BYTES {
-            let problem = format!("must be at most {MAX_SALT_BYTES} bytes");
-            return Err(BadRequest::field("cache_salt", problem));
-        }
-        Ok(salt)
-    }
-}
-
-fn null_as_default<'de, D: Deserializer<'de>>(parser: D) -> Result<bool, D::Error> {
-    Ok(Option::deserialize(parser)?.unwrap_or_default())
-}
-
-/// A `prompt` field, or an item of one: OpenAI lets it be a list of prompts.
-enum Item {
-    Id(u32),
-    Prompt(Input),
-}
-
-const EXPECTED_PROMPT: &str = "a string or a list of token ids";
-
-impl<'de> Deserialize<'de> for Input {
-    fn deserialize<D: Deserializer<'de>>(parser: D) -> Result<Self, D::Error> {
-        match Item::deserialize(parser)? {
-            Item::Prompt(input) => Ok(input),
-            Item::Id(id) => {
-                Err(de::Error::invalid_type(de::Unexpected::Unsigned(id.into()), &EXPECTED_PROMPT))
+    fn max_tokens(&mut self) -> Read<Option<u32>> {
+        let name = match self.kind {
+            Kind::Responses => "max_output_tokens",
+            Kind::Messages => {
+                return self
+                    .fields
+                    .need("max_tokens", integer)
+                    .map(|count| Some(self.within_limit("max_tokens", count)));
             }
+            _ if self.fields.get("max_completion_tokens").is_some() => "max_completion_tokens",
+            _ => "max_tokens",
+        };
+        Ok(self.fields.read(name, integer)?.map(|count| self.within_limit(name, count)))
+    }
+
+    fn within_limit(&mut self, name: &str, count: i64) -> u32 {
+        let allowed = count.clamp(1, MAX_OUTPUT_TOKENS.into());
+        if allowed != count {
+            self.object(Fault::new(format_args!("must be from 1 to {MAX_OUTPUT_TOKENS}")).at(name));
         }
+        allowed as u32
+    }
+
+    fn stop(&mut self) -> Read<Vec<String>> {
+        let name = match self.kind {
+            Kind::Messages | Kind::CountTokens => "stop_sequences",
+            _ => "stop",
+        };
+        let stop = self.fields.read(name, |stop| match (stop.as_str(), read::items(stop)) {
+            (Some(text), _) => Ok(vec![text]),
+            (None, Ok(_)) => read::each(stop, string),
+            _ => Err(read::expected("a string or a list of strings", stop)),
+        });
+        let stop = stop?.unwrap_or_default();
+        let fits = |text: &&str| (1..=MAX_STOP_BYTES).contains(&text.len());
+        if stop.len() <= MAX_STOP_STRINGS && stop.iter().all(fits) {
+            return Ok(stop.into_iter().map(str::to_owned).collect());
+        }
+        let limit = format!("at most {MAX_STOP_STRINGS} strings of 1 to {MAX_STOP_BYTES} bytes");
+        self.object(Fault::new(format_args!("must be {limit}")).at(name));
+        Ok(Vec::new())
     }
 }
 
-impl<'de> Deserialize<'de> for Item {
-    fn deserialize<D: Deserializer<'de>>(parser: D) -> Result<Self, D::Error> {
-        parser.deserialize_any(ItemVisitor)
-    }
+fn name(value: &Value) -> Read<String> {
+    let too_long = || Fault::new(format_args!("must be at most {MAX_NAME_BYTES} bytes"));
+    Some(string(value)?)
+        .filter(|name| name.len() <= MAX_NAME_BYTES)
+        .map(str::to_owned)
+        .ok_or_else(too_long)
 }
 
-struct ItemVisitor;
-
-impl<'de> Visitor<'de> for ItemVisitor {
-    type Value = Item;
-
-    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str(EXPECTED_PROMPT)
-    }
-
-    fn visit_str<E>(self, text: &str) -> Result<Item, E> {
-        Ok(Item::Prompt(Input::Text(text.into())))
-    }
-
-    fn visit_i64<E: de::Error>(self, id: i64) -> Result<Item, E> {
-        self.visit_i128(id.into())
-    }
-
-    fn visit_u64<E: de::Error>(self, id: u64) -> Result<Item, E> {
-        self.visit_i128(id.into())
-    }
-
-    fn visit_i128<E: de::Error>(self, id: i128) -> Result<Item, E> {
-        let problem = |_| E::custom(format_args!("token id {id} is not from 0 to {}", u32::MAX));
-        u32::try_from(id).map(Item::Id).map_err(problem)
-    }
-
-    fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<Item, A::Error> {
-        let mut ids = Vec::new();
-        while let Some(item) = items.next_element()? {
-            match item {
-                // One past the limit is enough to refuse the prompt later.
-                Item::Id(_) if ids.len() > MAX_PROMPT_TOKENS => {}
-                Item::Id(id) => ids.push(id),
-                only if ids.is_empty() && items.next_element::<IgnoredAny>()?.is_none() => {
-                    return Ok(only);
-                }
-                _ => {
-                    let problem = format!("expected one prompt, as {EXPECTED_PROMPT}");
-                    return Err(de::Error::custom(problem));
-                }
-            }
-        }
-        Ok(Item::Prompt(Input::Ids(ids)))
+impl Content {
+    pub fn max_rendered_bytes(&self) -> usize {
+        cost::rendered_bytes(self.body_bytes, self.structure_bytes)
     }
 }

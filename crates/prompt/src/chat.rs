@@ -1,201 +1,194 @@
-//! A chat request's messages and tools, and the shape in which vLLM hands them to a template.
-//!
-//! A router's tokens must equal an engine's, or its block keys name nothing that the engine holds.
+//! The one chat request that every format is read into.
 
-use std::borrow::Cow;
-use std::fmt;
+use std::hash::{Hash, Hasher};
 
 use minijinja::Value;
-use minijinja::value::ValueKind;
-use serde::de::{self, SeqAccess, Visitor};
-use serde::{Deserialize, Deserializer};
-use serde_json::Map;
 use smallvec::{SmallVec, smallvec};
+use xxhash_rust::xxh3::Xxh3Default;
 
-use crate::json::{Json, Record, with_field};
+use crate::json::{self, Record};
 use crate::text::Text;
 
-#[derive(Default)]
+/// Claude Code opens its system prompt with such a line, which is different in every request.
+const BILLING_LINE: &str = "x-anthropic-billing-header";
+
+#[derive(Clone, Default)]
 pub(crate) struct Chat {
     pub messages: Vec<Message>,
     pub tools: Option<Vec<Tool>>,
+    /// As a chat completion spells it.
+    pub tool_choice: Option<Value>,
     pub documents: Option<Value>,
-    pub reasoning_effort: Option<String>,
+    pub reasoning_effort: Option<Text>,
     pub add_generation_prompt: bool,
     pub continue_final_message: bool,
     /// `chat_template_kwargs`.
-    pub variables: Map<String, serde_json::Value>,
+    pub variables: Record,
+    /// Whether system messages after the first have to be moved if the template cannot take them.
+    pub has_reminders: bool,
 }
 
-/// How a template wants a message's content.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum ContentFormat {
-    Text,
-    Parts,
-}
-
-#[derive(Clone, Deserialize)]
-#[serde(expecting = "a message with `role` and `content`")]
+#[derive(Clone, Default)]
 pub(crate) struct Message {
-    role: Text,
-    #[serde(default)]
+    pub role: Text,
     pub content: Content,
-    name: Option<Text>,
-    tool_calls: Option<Vec<ToolCall>>,
-    tool_call_id: Option<Text>,
-    reasoning: Option<Text>,
-    reasoning_content: Option<Text>,
+    pub calls: Vec<Call>,
+    pub reasoning: Option<Text>,
+    pub name: Option<Text>,
+    pub tool_call_id: Option<Text>,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Content {
+    /// A string is one part, and null is none.
+    pub parts: SmallVec<[Part; 1]>,
+    pub is_list: bool,
+}
+
+#[derive(Clone)]
+pub(crate) enum Part {
+    Text(Text),
+    Thinking(Text),
+    /// The name of a tool whose definition the template is to print.
+    ToolReference(Text),
+    /// An image or anything else that only an engine can turn into tokens, as a chat spells it.
+    Opaque(Value),
+}
+
+/// A call that the assistant made.
+#[derive(Clone)]
+pub(crate) struct Call {
+    pub id: Text,
+    pub name: Text,
+    /// An object.
+    pub arguments: Value,
+}
+
+#[derive(Clone)]
+pub(crate) struct Tool {
+    /// An object with a `name`, in the order that it was sent in.
+    pub function: Value,
+    pub defer_loading: Option<bool>,
 }
 
 impl Chat {
-    /// For a template that does not know the `developer` role: if it is used, it counts as
-    /// `system`, and all system messages become one at the start.
-    pub fn without_developer_role(&self) -> Cow<'_, [Message]> {
-        if self.messages.iter().all(|message| &*message.role != "developer") {
-            return Cow::Borrowed(&self.messages);
+    pub fn new(messages: Vec<Message>) -> Self {
+        Self { messages, add_generation_prompt: true, ..Self::default() }
+    }
+
+    /// The first part that only an engine can read, and the position of its message.
+    pub fn first_opaque_part(&self) -> Option<(usize, &Value)> {
+        self.messages.iter().enumerate().find_map(|(position, message)| {
+            message.content.parts.iter().find_map(|part| match part {
+                Part::Opaque(value) => Some((position, value)),
+                _ => None,
+            })
+        })
+    }
+
+    /// The same chat with each later system message as text from the user. Moving them to the top
+    /// would suit the same templates, but every new one would then change the whole prompt.
+    pub fn with_reminders_from_user(&self) -> Self {
+        let mut messages: Vec<Message> = Vec::with_capacity(self.messages.len());
+        let mut last_was_reminder = false;
+        for message in &self.messages {
+            let is_reminder = message.is("system") && !messages.is_empty();
+            let is_joined = is_reminder || last_was_reminder && message.is("user");
+            // Some templates want the user and the assistant to take turns.
+            match messages.last_mut().filter(|last| is_joined && last.is("user")) {
+                Some(last) => {
+                    last.content.parts.extend(message.content.parts.iter().cloned());
+                    last.content.is_list = true;
+                }
+                None if is_reminder => messages.push(Message::new("user", message.content.clone())),
+                None => messages.push(message.clone()),
+            }
+            last_was_reminder = is_reminder;
         }
-        let instructs = |message: &Message| matches!(&*message.role, "developer" | "system");
-        let (system, others): (Vec<_>, Vec<_>) = self.messages.iter().cloned().partition(instructs);
-        let mut first = Message { role: "system".into(), ..system[0].clone() };
-        if self.messages[1..].iter().any(instructs) {
-            let texts = system.iter().map(|message| message.content.0.join("\n"));
-            let texts: Vec<_> = texts.filter(|text| !text.is_empty()).collect();
-            first.content = Content(smallvec![texts.join("\n\n").as_str().into()]);
+        Self { messages, has_reminders: false, ..self.clone() }
+    }
+
+    /// Stands in for a template's text. As with that, a session's later turns only add to it.
+    pub fn outline(&self) -> Vec<u8> {
+        let mut text = Vec::new();
+        let mut line = |bytes: &[u8]| [bytes, b"\n"].map(|bytes| text.extend_from_slice(bytes));
+        for tool in self.tools.iter().flatten() {
+            line(&json::compact(&tool.function, 0));
         }
-        std::iter::once(first).chain(others).collect()
+        for message in &self.messages {
+            line(message.role.as_bytes());
+            for text in message.reasoning.iter().cloned().chain(message.texts()) {
+                line(text.as_bytes());
+            }
+            for call in &message.calls {
+                line(call.name.as_bytes());
+                line(&json::compact(&call.arguments, 0));
+            }
+        }
+        text
     }
 }
 
 impl Message {
-    pub fn to_value(&self, format: ContentFormat) -> Value {
-        let mut fields: SmallVec<_> =
-            smallvec![("role", (&self.role).into()), ("content", self.content.to_value(format))];
-        if &*self.role == "assistant" {
-            if let Some(calls) = self.tool_calls.as_ref().filter(|calls| !calls.is_empty()) {
-                fields.push(("tool_calls", calls.iter().map(|call| &call.0).collect()));
+    pub fn new(role: &str, content: impl Into<Content>) -> Self {
+        Self { role: role.into(), content: content.into(), ..Self::default() }
+    }
+
+    pub fn tool_result(call_id: Text, content: impl Into<Content>) -> Self {
+        Self { tool_call_id: Some(call_id), ..Self::new("tool", content) }
+    }
+
+    pub fn is(&self, role: &str) -> bool {
+        *self.role == *role
+    }
+
+    /// The text of each part, without Claude Code's changing line.
+    pub fn texts(&self) -> impl Iterator<Item = Text> {
+        let (texts, is_system) = (self.content.parts.iter().map(Part::text), self.is("system"));
+        texts
+            .filter_map(move |text| if is_system { without_billing_line(text) } else { Some(text) })
+    }
+}
+
+/// It is none if that line is all there is.
+pub(crate) fn without_billing_line(text: Text) -> Option<Text> {
+    if !text.starts_with(BILLING_LINE) {
+        return Some(text);
+    }
+    text.split_once('\n').map(|(_, rest)| rest).filter(|rest| !rest.is_empty()).map(Text::from)
+}
+
+impl From<Text> for Content {
+    fn from(text: Text) -> Self {
+        Self { parts: smallvec![Part::Text(text)], is_list: false }
+    }
+}
+
+impl FromIterator<Part> for Content {
+    fn from_iter<I: IntoIterator<Item = Part>>(parts: I) -> Self {
+        Self { parts: parts.into_iter().collect(), is_list: true }
+    }
+}
+
+impl Part {
+    pub fn image(url: Text) -> Self {
+        let image = Record::default().with("url", url);
+        Self::Opaque(json::typed("image_url").with("image_url", image).into())
+    }
+
+    /// An opaque part gives a hash of itself, so that prompts with different images differ.
+    pub fn text(&self) -> Text {
+        match self {
+            Self::Text(text) | Self::Thinking(text) | Self::ToolReference(text) => text.clone(),
+            Self::Opaque(part) => {
+                let mut hash = Xxh3Default::new();
+                // Clients move this marker to the latest message on every turn.
+                let fields = Record::of(part).into_iter().flat_map(Record::fields);
+                fields
+                    .filter(|(name, _)| &**name != "cache_control")
+                    .for_each(|(_, value)| value.hash(&mut hash));
+                format!("<{:016x}>", hash.finish()).into()
             }
-            if let Some(text) = self.reasoning.as_ref().or(self.reasoning_content.as_ref()) {
-                fields.extend([("reasoning", text.into()), ("reasoning_content", text.into())]);
-            }
         }
-        if let Some(id) = self.tool_call_id.as_ref().filter(|_| &*self.role == "tool") {
-            fields.push(("tool_call_id", id.into()));
-        }
-        fields.extend(self.name.iter().map(|name| ("name", name.into())));
-        Value::from_object(Record(fields))
-    }
-}
-
-/// The text parts of a message. A string is one part, and null is none.
-#[derive(Clone, Default)]
-pub(crate) struct Content(pub SmallVec<[Text; 1]>);
-
-impl Content {
-    fn to_value(&self, format: ContentFormat) -> Value {
-        let part = |text: &Text| {
-            Value::from_object(Record(smallvec![("type", "text".into()), ("text", text.into())]))
-        };
-        match (format, &self.0[..]) {
-            (ContentFormat::Text, [text]) => text.into(),
-            (ContentFormat::Text, parts) => parts.join("\n").into(),
-            (ContentFormat::Parts, parts) => parts.iter().map(part).collect(),
-        }
-    }
-}
-
-#[derive(Deserialize)]
-#[serde(expecting = "a content part with `type` and `text`")]
-struct Part {
-    #[serde(rename = "type")]
-    kind: Text,
-    #[serde(alias = "refusal", alias = "thinking")]
-    text: Option<Text>,
-}
-
-impl<'de> Deserialize<'de> for Content {
-    fn deserialize<D: Deserializer<'de>>(parser: D) -> Result<Self, D::Error> {
-        parser.deserialize_any(ContentVisitor)
-    }
-}
-
-struct ContentVisitor;
-
-impl<'de> Visitor<'de> for ContentVisitor {
-    type Value = Content;
-
-    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str("a string, a list of text parts or null")
-    }
-
-    fn visit_unit<E>(self) -> Result<Content, E> {
-        Ok(Content::default())
-    }
-
-    fn visit_str<E>(self, text: &str) -> Result<Content, E> {
-        Ok(Content(smallvec![text.into()]))
-    }
-
-    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Content, A::Error> {
-        let mut texts = SmallVec::new();
-        while let Some(Part { kind, text }) = parts.next_element()? {
-            if !matches!(&*kind, "text" | "input_text" | "output_text" | "refusal" | "thinking") {
-                let problem = format!("only text is supported, not a part of type `{}`", &*kind);
-                return Err(de::Error::custom(problem));
-            }
-            texts.push(text.ok_or_else(|| de::Error::missing_field("text"))?);
-        }
-        Ok(Content(texts))
-    }
-}
-
-/// A call that the assistant made. Its arguments arrive as a string of JSON, and templates expect
-/// them parsed.
-#[derive(Clone, Deserialize)]
-#[serde(try_from = "Json")]
-struct ToolCall(Value);
-
-impl TryFrom<Json> for ToolCall {
-    type Error = String;
-
-    fn try_from(Json(call): Json) -> Result<Self, String> {
-        let function = call.get_attr("function").ok().filter(|it| it.kind() == ValueKind::Map);
-        let function = function.ok_or("a tool call needs a `function` object")?;
-        let given = function.get_attr("arguments").unwrap_or_default();
-        let json = match given.as_str() {
-            Some("") => "{}",
-            Some(json) => json,
-            None if given.is_none() || given.is_undefined() => "{}",
-            None => return Ok(Self(call)),
-        };
-        let Json(arguments) = serde_json::from_str(json)
-            .map_err(|error| format!("`function.arguments` is not valid JSON ({error})"))?;
-        Ok(Self(with_field(&call, "function", with_field(&function, "arguments", arguments))))
-    }
-}
-
-/// A tool on offer. Templates print it as JSON, so the order of its fields matters.
-#[derive(Clone, Deserialize)]
-#[serde(expecting = "a tool with a `function`")]
-pub(crate) struct Tool {
-    function: Function,
-}
-
-#[derive(Clone, Deserialize)]
-#[serde(expecting = "a function with a `name`")]
-struct Function {
-    name: Text,
-    description: Option<Text>,
-    parameters: Option<Json>,
-}
-
-impl Tool {
-    pub fn to_value(&self) -> Value {
-        let Function { name, description, parameters } = &self.function;
-        let function = Value::from_object(Record(smallvec![
-            ("name", name.into()),
-            ("description", description.as_ref().into()),
-            ("parameters", parameters.clone().map(|json| json.0).into()),
-        ]));
-        Value::from_object(Record(smallvec![("type", "function".into()), ("function", function)]))
     }
 }

@@ -7,13 +7,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use quillpath_core::ledger::Retired;
 use quillpath_core::model::ModelSpec;
-use quillpath_core::{BLOCK_TOKENS, BlockKey, MAX_PROMPT_TOKENS, Namespace, Owner};
+use quillpath_core::{BLOCK_TOKENS, BlockKey, Namespace, Owner};
 
-use crate::body::Input;
+use crate::body::Content;
+use crate::cost::Effort;
 use crate::memo::{Checkpoint, Lookup, Memo, Page};
 use crate::prompt::Head;
+use crate::rendering::{Reader, Rendering};
 use crate::source::Source;
-use crate::{BadRequest, Body, Prompt, Tokenizer};
+use crate::{BadRequest, Body, Dialect, Prompt, Tokenizer};
 
 /// Tokenising more bytes than this takes over about 0.2 ms.
 const LIGHT_BYTES: usize = 24 * 1024;
@@ -64,28 +66,67 @@ impl Encoder {
         model: &ModelSpec,
         namespace: &Namespace,
     ) -> Result<Pending, BadRequest> {
-        let root = namespace.root(model);
-        let text = |text| Source::Text {
-            text,
-            add_special_tokens: body.add_special_tokens,
-            tokenizer: self.tokenizer.clone(),
+        let request = Request {
+            encoder: self.clone(),
+            content: body.content.clone(),
+            dialect: body.dialect,
+            reader: Reader::of(model),
+            owner: namespace.tenant.owner(),
+            root: namespace.root(model),
         };
-        let source = match &body.input {
-            Input::Ids(ids) => return Ok(Pending(Work::Chain(root, ids.to_vec()))),
-            Input::UnreadIds(ids) => Source::Ids(ids.clone()),
-            Input::Text(prompt) => text(Bytes::from_owner(prompt.clone())),
-            // Always rendered afresh: a template may let any message change the text of any other.
-            Input::Chat(chat) => text(self.tokenizer.render(chat, body.bytes.len())?.into()),
+        request.begin(body.effort)
+    }
+
+    /// What an engine is to be sent: a completion or a chat completion that renders as `body` does.
+    pub fn engine_json(&self, body: &Body, model: &ModelSpec) -> Bytes {
+        self.tokenizer.engine_json(body, Reader::of(model))
+    }
+}
+
+struct Request {
+    encoder: Encoder,
+    content: Arc<Content>,
+    dialect: Dialect,
+    reader: Reader,
+    owner: Owner,
+    root: BlockKey,
+}
+
+impl Request {
+    fn begin(self, effort: Effort) -> Result<Pending, BadRequest> {
+        let Self { encoder: Encoder { tokenizer, memo }, content, reader, .. } = &self;
+        let Some((rendering, is_rendered)) =
+            tokenizer.render(content, *reader, self.dialect, effort)?
+        else {
+            return Ok(Pending { reader: *reader, is_rendered: false, work: Work::Render(self) });
         };
-        let reading = Reading::new(namespace.tenant.owner(), root, source, self.memo.clone());
-        Ok(Pending(Work::Read(reading.into())))
+        let read = |source| {
+            Work::Read(Reading::new(self.owner, self.root, source, *reader, memo.clone()).into())
+        };
+        let work = match rendering {
+            Rendering::Ids(ids) => Work::Chain(self.root, ids),
+            Rendering::UnreadIds(ids) => read(Source::Ids(ids)),
+            Rendering::Text(text) => read(Source::Text {
+                text,
+                add_special_tokens: content.add_special_tokens,
+                tokenizer: tokenizer.clone(),
+                reader: *reader,
+            }),
+        };
+        Ok(Pending { work, reader: *reader, is_rendered })
     }
 }
 
 /// A prompt whose new parts are yet to be tokenised.
-pub struct Pending(Work);
+pub struct Pending {
+    work: Work,
+    reader: Reader,
+    is_rendered: bool,
+}
 
 enum Work {
+    /// The template has more to do than an I/O thread should.
+    Render(Request),
     Chain(BlockKey, Vec<u32>),
     Read(Box<Reading>),
 }
@@ -93,28 +134,45 @@ enum Work {
 impl Pending {
     /// Whether finishing would hold up the other requests of an I/O thread.
     pub fn is_heavy(&self) -> bool {
-        match &self.0 {
+        match &self.work {
+            Work::Render(_) => true,
             Work::Chain(_, tokens) => tokens.len() > LIGHT_BYTES,
             Work::Read(reading) => reading.new_bytes() > LIGHT_BYTES,
+        }
+    }
+
+    /// About the most memory that it keeps in use until it is finished.
+    pub fn held_bytes(&self) -> usize {
+        match &self.work {
+            Work::Render(request) => 2 * request.content.max_rendered_bytes(),
+            Work::Chain(_, tokens) => size_of_val(&**tokens),
+            // New text comes to about its own size in tokens, and a quarter of that in keys.
+            Work::Read(reading) => {
+                reading.source.bytes().len() + 2 * reading.new_bytes() + reading.prompt.held_bytes()
+            }
         }
     }
 
     /// Does a part of the work that is small enough for an I/O thread, and says whether there may be
     /// another. Text that has no cuts cannot be divided, and is left for [`Pending::finish`].
     pub fn step(&mut self) -> Result<bool, BadRequest> {
-        match &mut self.0 {
-            Work::Chain(..) => Ok(false),
+        match &mut self.work {
+            Work::Render(_) | Work::Chain(..) => Ok(false),
             Work::Read(reading) => reading.step(),
         }
     }
 
     pub fn finish(self) -> Result<Prompt, BadRequest> {
-        let prompt = match self.0 {
+        let prompt = match self.work {
+            Work::Render(request) => return request.begin(Effort::Full)?.finish(),
             Work::Chain(root, tokens) => Prompt::from_tokens(root, tokens),
             Work::Read(reading) => reading.finish()?,
         };
-        BadRequest::check_length(prompt.token_count())?;
-        Ok(prompt)
+        if prompt.token_count() == 0 {
+            return Err(BadRequest::new("the prompt is empty"));
+        }
+        self.reader.check_length(prompt.token_count())?;
+        Ok(Prompt { is_rendered: self.is_rendered, ..prompt })
     }
 }
 
@@ -122,6 +180,7 @@ struct Reading {
     owner: Owner,
     root: BlockKey,
     source: Source,
+    reader: Reader,
     memo: Arc<Memo>,
     /// Those that are yet to be taken.
     pages: VecDeque<Lookup>,
@@ -131,12 +190,12 @@ struct Reading {
 }
 
 impl Reading {
-    fn new(owner: Owner, root: BlockKey, source: Source, memo: Arc<Memo>) -> Self {
+    fn new(owner: Owner, root: BlockKey, source: Source, reader: Reader, memo: Arc<Memo>) -> Self {
         let pages = VecDeque::from(memo.recall(root, &source));
         let mut checkpoints = Vec::with_capacity(pages.len() + 1);
         checkpoints.push(Checkpoint::default());
         let prompt = Prompt::from_tokens(root, Vec::new());
-        let mut reading = Self { owner, root, source, memo, pages, checkpoints, prompt };
+        let mut reading = Self { owner, root, source, reader, memo, pages, checkpoints, prompt };
         let known_keys: usize = reading.known().map(|page| page.keys.len()).sum();
         // A token has two bytes or more, in all but odd text.
         reading.prompt.keys.reserve(known_keys + reading.new_bytes() / (2 * BLOCK_TOKENS) + 1);
@@ -175,7 +234,7 @@ impl Reading {
 
     fn take_page(&mut self) -> Result<(), BadRequest> {
         let mut at = self.at();
-        let Self { owner, root, source, memo, pages, checkpoints, prompt } = self;
+        let Self { owner, root, source, reader, memo, pages, checkpoints, prompt } = self;
         let Lookup { name, range, known } = pages.pop_front().expect("a page is left");
         if let Some(page) = known {
             // Smaller pages inside it may have given some of its keys already.
@@ -186,7 +245,7 @@ impl Reading {
             at = page.end;
         } else {
             if let Some(cut) = source.last_cut(range.clone()).filter(|&cut| cut > at.offset) {
-                at = extend(prompt, *root, source, at.offset..cut)?;
+                at = extend(prompt, *root, source, *reader, at.offset..cut)?;
             }
             // The last checkpoint that no byte of this page had a part in.
             let from =
@@ -206,8 +265,8 @@ impl Reading {
             self.take_page()?;
         }
         let rest = self.at().offset..self.source.bytes().len();
-        let Self { root, source, checkpoints, mut prompt, .. } = self;
-        extend(&mut prompt, root, &source, rest)?;
+        let Self { root, source, reader, checkpoints, mut prompt, .. } = self;
+        extend(&mut prompt, root, &source, reader, rest)?;
         prompt.head = (prompt.tail().0 > 0).then_some(Head { source, checkpoints });
         Ok(prompt)
     }
@@ -218,15 +277,14 @@ fn extend(
     prompt: &mut Prompt,
     root: BlockKey,
     source: &Source,
+    reader: Reader,
     piece: Range<usize>,
 ) -> Result<Checkpoint, BadRequest> {
     let Prompt { keys, tail, .. } = prompt;
     let whole_blocks = |tokens: &[u32]| tokens.len() - tokens.len() % BLOCK_TOKENS;
     let keyed = whole_blocks(tail);
     source.read(piece.clone(), tail)?;
-    if keys.len() * BLOCK_TOKENS + tail.len() - keyed > MAX_PROMPT_TOKENS {
-        return Err(BadRequest::too_long());
-    }
+    reader.check_length(keys.len() * BLOCK_TOKENS + tail.len() - keyed)?;
     let parent = keys.last().copied().unwrap_or(root);
     keys.extend(parent.chain(&tail[keyed..]));
     Ok(Checkpoint::new(piece.end, keys.len(), &tail[whole_blocks(tail)..]))

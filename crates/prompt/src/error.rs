@@ -24,21 +24,38 @@ impl BadRequest {
         Self { param: Some(param.clone()), ..Self::new(format_args!("`{param}`: {problem}")) }
     }
 
-    pub(crate) fn check_length(tokens: usize) -> Result<(), Self> {
-        match tokens {
-            0 => Err(Self::new("the prompt is empty")),
-            1..=MAX_PROMPT_TOKENS => Ok(()),
-            _ => Err(Self::too_long()),
-        }
-    }
-
     pub(crate) fn too_long() -> Self {
         let message = format!("the prompt is longer than the limit of {MAX_PROMPT_TOKENS} tokens");
         Self { code: Some("context_length_exceeded"), ..Self::new(message) }
     }
 }
 
-/// Parsers quote the offending value, which may be megabytes long, before saying what they wanted.
+/// What is wrong with a value in a body. Its path is filled in on the way out of the values around it.
+#[derive(Debug)]
+pub(crate) struct Fault {
+    path: String,
+    problem: String,
+}
+
+impl Fault {
+    pub fn new(problem: impl Display) -> Self {
+        Self { path: String::new(), problem: problem.to_string() }
+    }
+
+    /// `step` is a field's name, or an index in brackets.
+    pub fn at(self, step: impl Display) -> Self {
+        let dot = if self.path.is_empty() || self.path.starts_with('[') { "" } else { "." };
+        Self { path: format!("{step}{dot}{}", self.path), ..self }
+    }
+}
+
+impl From<Fault> for BadRequest {
+    fn from(Fault { path, problem }: Fault) -> Self {
+        if path.is_empty() { Self::new(problem) } else { Self::field(path, problem) }
+    }
+}
+
+/// A message may quote a value that is megabytes long.
 fn abridge(mut message: String) -> String {
     const KEPT: usize = 200;
     if message.len() > 2 * KEPT {

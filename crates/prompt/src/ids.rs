@@ -1,6 +1,7 @@
 //! A prompt's list of token ids, left as JSON: reading numbers costs several times more than hashing
 //! their text.
 
+use std::fmt::Display;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -9,8 +10,8 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 
 use crate::BadRequest;
-use crate::body::fault_in_ids;
 use crate::digits::read_plain_ids;
+use crate::error::Fault;
 
 #[derive(Clone)]
 pub(crate) struct UnreadIds {
@@ -21,22 +22,24 @@ pub(crate) struct UnreadIds {
 
 impl UnreadIds {
     /// Finds a `prompt` that is a list beginning with a digit. Also returns the body with that
-    /// list emptied, if that is at most `limit` bytes.
+    /// list emptied, if little else is in it.
     ///
     /// Such a list is valid only if it holds nothing but numbers, so it ends at the first `]`.
-    pub fn cut_from(body: &Bytes, limit: usize) -> Option<(Self, Vec<u8>)> {
+    pub fn cut_from(body: &Bytes) -> Option<(Self, Vec<u8>)> {
         #[derive(Deserialize)]
         struct Located<'a> {
             #[serde(borrow)]
             prompt: &'a RawValue,
         }
 
+        const MAX_REST_BYTES: usize = 128 * 1024;
         const KEY: &[u8] = br#""prompt""#;
         let value = body[memmem::find(body, KEY)? + KEY.len()..].trim_ascii_start();
         let list = value.strip_prefix(b":")?.trim_ascii_start().strip_prefix(b"[")?;
         list.trim_ascii_start().first().filter(|byte| byte.is_ascii_digit())?;
         let start = body.len() - list.len();
-        let end = start + memchr(b']', list).filter(|length| body.len() - length <= limit)?;
+        let end =
+            start + memchr(b']', list).filter(|length| body.len() - length <= MAX_REST_BYTES)?;
 
         let rest = [&body[..start], &body[end..]].concat();
         // The key that was found could belong to a nested object.
@@ -60,14 +63,22 @@ impl UnreadIds {
         let Some(items) = self.bytes()[range.clone()].get(usize::from(range.start > 0)..) else {
             return Ok(());
         };
-        let rest = [b"[", read_plain_ids(items, ids), b"]"].concat();
-        match serde_json::from_slice::<Vec<u32>>(&rest) {
-            // Nothing is left only after a comma too many.
-            Ok(rest) if !rest.is_empty() || range.is_empty() => ids.extend(rest),
-            _ => return Err(fault_in_ids(&self.body)),
+        for item in read_plain_ids(items, ids).split(|&byte| byte == b',') {
+            match serde_json::from_slice(item) {
+                Ok(id) => ids.push(id),
+                Err(_) if range.is_empty() => {}
+                Err(_) => {
+                    let item = String::from_utf8_lossy(&item[..item.len().min(64)]);
+                    return Err(bad_id(item.trim()).at("prompt").into());
+                }
+            }
         }
         Ok(())
     }
+}
+
+pub(crate) fn bad_id(id: impl Display) -> Fault {
+    Fault::new(format_args!("token id {id} is not a whole number from 0 to {}", u32::MAX))
 }
 
 #[cfg(test)]
@@ -89,7 +100,7 @@ mod tests {
             let mut list = valid;
             list.insert_str(flaw_at.index(list.len() + 1), &flaw);
             let body = Bytes::from(format!(r#"{{"prompt":[1,{list}]}}"#));
-            let (unread, _) = UnreadIds::cut_from(&body, usize::MAX).unwrap();
+            let (unread, _) = UnreadIds::cut_from(&body).unwrap();
             let end = unread.bytes().len();
             let cut = unread.last_cut(0..cut_before.index(end + 1)).unwrap_or(0);
             let mut ids = Vec::new();

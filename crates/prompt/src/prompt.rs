@@ -10,6 +10,7 @@ pub struct Prompt {
     pub(crate) tail: Vec<u32>,
     /// Where the tokens before the tail come from, if there are any.
     pub(crate) head: Option<Head>,
+    pub(crate) is_rendered: bool,
 }
 
 pub(crate) struct Head {
@@ -20,11 +21,28 @@ pub(crate) struct Head {
 
 impl Prompt {
     pub fn from_tokens(root: BlockKey, tokens: Vec<u32>) -> Self {
-        Self { keys: root.chain(&tokens).collect(), tail: tokens, head: None }
+        Self { keys: root.chain(&tokens).collect(), tail: tokens, head: None, is_rendered: true }
     }
 
     pub fn token_count(&self) -> usize {
         self.keys.len() * BLOCK_TOKENS + self.tail.len() % BLOCK_TOKENS
+    }
+
+    /// False if the tokens are known not to be an engine's, as with an image. The count is then an
+    /// estimate, but the keys of a session's later turns still begin with those of earlier ones.
+    pub fn is_rendered(&self) -> bool {
+        self.is_rendered
+    }
+
+    /// The memory that it keeps in use.
+    pub fn held_bytes(&self) -> usize {
+        let head = self
+            .head
+            .as_ref()
+            .map(|head| head.source.bytes().len() + size_of_val(&*head.checkpoints));
+        self.keys.capacity() * size_of::<BlockKey>()
+            + self.tail.capacity() * size_of::<u32>()
+            + head.unwrap_or(0)
     }
 
     /// The key of every whole block.

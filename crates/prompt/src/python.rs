@@ -1,157 +1,82 @@
 //! Values spelt as Python spells them, where minijinja's spelling differs.
 
-use std::io::{self, Write};
-
 use minijinja::value::{Kwargs, ValueKind};
-use minijinja::{Error, ErrorKind, Value};
+use minijinja::{Error, State, Value};
 
-use crate::json::Record;
-use crate::text::{Text, utf8};
+use crate::json::{self, Layout};
+use crate::text::utf8;
+
+/// The variable that holds the longest text that the request may be rendered to.
+pub(crate) const MAX_BYTES: &str = "__max_bytes";
 
 /// Python's `str`, which is how a template prints a value.
 pub(crate) fn str(value: &Value) -> Result<Value, Error> {
     match value.kind() {
         ValueKind::String => Ok(value.clone()),
-        ValueKind::Number | ValueKind::Seq | ValueKind::Map => Writer::new().finish(value),
+        ValueKind::Number | ValueKind::Seq | ValueKind::Map => {
+            let mut text = String::new();
+            repr(value, &mut text)?;
+            Ok(text.into())
+        }
         _ => Ok(value.to_string().into()),
     }
 }
 
+fn repr(value: &Value, text: &mut String) -> Result<(), Error> {
+    let is_map = match value.kind() {
+        ValueKind::Map => true,
+        ValueKind::Seq | ValueKind::Iterable => false,
+        ValueKind::Number if !value.is_integer() => {
+            *text += &float(value.clone().try_into()?);
+            return Ok(());
+        }
+        _ => {
+            *text += &format!("{value:?}");
+            return Ok(());
+        }
+    };
+    text.push(if is_map { '{' } else { '[' });
+    for (position, item) in value.try_iter()?.enumerate() {
+        *text += if position > 0 { ", " } else { "" };
+        repr(&item, text)?;
+        if is_map {
+            *text += ": ";
+            repr(&value.get_item(&item)?, text)?;
+        }
+    }
+    text.push(if is_map { '}' } else { ']' });
+    Ok(())
+}
+
+/// Rust and Python switch to an exponent at the same sizes, but Python signs and pads it.
+pub(crate) fn float(number: f64) -> String {
+    let text = format!("{number:?}");
+    match text.split_once('e').and_then(|(digits, e)| Some((digits, e.parse::<i32>().ok()?))) {
+        Some((digits, exponent)) => format!("{digits}e{exponent:+03}"),
+        None => text,
+    }
+}
+
 /// Python's `json.dumps`, which Hugging Face puts in place of the filter that escapes HTML.
-pub(crate) fn tojson(value: &Value, options: Kwargs) -> Result<Value, Error> {
-    let mut writer = Writer { is_json: true, ..Writer::new() };
+pub(crate) fn tojson(state: &State, value: &Value, options: Kwargs) -> Result<Value, Error> {
+    let write = |layout| Ok(utf8(&json::write(value, layout)?).into());
     // Asking for an option allocates, even if none was given, and this runs for every tool call.
-    if options.args().next().is_some() {
-        writer.configure(&options)?;
+    if options.args().next().is_none() {
+        return write(Layout::python());
     }
-    writer.finish(value)
-}
+    let is_set = |name| Ok::<_, Error>(options.get::<Option<bool>>(name)?.unwrap_or(false));
+    let (is_ascii, sort_keys) = (is_set("ensure_ascii")?, is_set("sort_keys")?);
+    let indent = options.get::<Option<u8>>("indent")?.map(|width| " ".repeat(width.into()));
+    let separators = options.get::<Option<Vec<String>>>("separators")?;
+    options.assert_all_used()?;
 
-#[derive(Default)]
-struct Writer {
-    text: Vec<u8>,
-    is_json: bool,
-    indent: Option<usize>,
-    /// Between items, and after a key, in place of Python's defaults.
-    separators: Option<[String; 2]>,
-    sort_keys: bool,
-    ensure_ascii: bool,
-}
-
-impl Writer {
-    fn new() -> Self {
-        Self { text: Vec::with_capacity(1024), ..Self::default() }
+    let mut format = Layout::python().format.ensure_ascii(is_ascii).escape_delete(is_ascii);
+    if let Some(indent) = &indent {
+        format = format.separators(",", ": ").indent(indent);
     }
-
-    fn configure(&mut self, options: &Kwargs) -> Result<(), Error> {
-        self.indent = options.get("indent")?;
-        let given = options.get::<Option<Vec<String>>>("separators")?;
-        self.separators = (given.and_then(|given| given.try_into().ok()))
-            .or_else(|| self.indent.map(|_| [",".into(), ": ".into()]));
-        self.sort_keys = options.get::<Option<bool>>("sort_keys")?.unwrap_or(false);
-        self.ensure_ascii = options.get::<Option<bool>>("ensure_ascii")?.unwrap_or(false);
-        options.assert_all_used()
+    if let Some([comma, colon]) = separators.as_deref() {
+        format = format.separators(comma, colon);
     }
-
-    fn finish(mut self, value: &Value) -> Result<Value, Error> {
-        self.value(value, 0)?;
-        Ok(utf8(&self.text).into())
-    }
-
-    fn value(&mut self, value: &Value, depth: usize) -> Result<(), Error> {
-        let written = match value.kind() {
-            ValueKind::Number if value.is_integer() => write!(self.text, "{value}"),
-            ValueKind::Number => self.float(f64::try_from(value.clone())?),
-            ValueKind::Seq | ValueKind::Iterable => {
-                return self.items(*b"[]", value.try_iter()?, depth, |writer, item| {
-                    writer.value(&item, depth + 1)
-                });
-            }
-            ValueKind::Map => return self.map(value, depth),
-            _ if !self.is_json => write!(self.text, "{value:?}"),
-            ValueKind::None => self.text.write_all(b"null"),
-            ValueKind::Bool => write!(self.text, "{}", value.is_true()),
-            ValueKind::String => self.string(value.as_str().unwrap_or_default()),
-            kind => {
-                let problem = format!("cannot write a value of kind `{kind}` as JSON");
-                return Err(Error::new(ErrorKind::InvalidOperation, problem));
-            }
-        };
-        written.expect("writing to memory cannot fail");
-        Ok(())
-    }
-
-    fn map(&mut self, map: &Value, depth: usize) -> Result<(), Error> {
-        let field = |writer: &mut Self, key: &Value, value: &Value| {
-            writer.value(key, depth + 1)?;
-            match &writer.separators {
-                Some([_, colon]) => writer.text.extend_from_slice(colon.as_bytes()),
-                None => writer.text.extend_from_slice(b": "),
-            }
-            writer.value(value, depth + 1)
-        };
-        // Tools' schemas are most of what is printed, and need no look-ups.
-        if let Some(record) = map.downcast_object_ref::<Record<Text>>().filter(|_| !self.sort_keys)
-        {
-            return self.items(*b"{}", &record.0, depth, |writer, (key, value)| {
-                field(writer, &key.into(), value)
-            });
-        }
-        let mut keys: Vec<Value> = map.try_iter()?.collect();
-        if self.sort_keys {
-            keys.sort();
-        }
-        self.items(*b"{}", keys, depth, |writer, key| field(writer, &key, &map.get_item(&key)?))
-    }
-
-    fn items<T>(
-        &mut self,
-        [opening, closing]: [u8; 2],
-        items: impl IntoIterator<Item = T>,
-        depth: usize,
-        write: impl Fn(&mut Self, T) -> Result<(), Error>,
-    ) -> Result<(), Error> {
-        self.text.push(opening);
-        let mut is_empty = true;
-        for item in items {
-            match &self.separators {
-                _ if std::mem::take(&mut is_empty) => {}
-                Some([comma, _]) => self.text.extend_from_slice(comma.as_bytes()),
-                None => self.text.extend_from_slice(b", "),
-            }
-            self.new_line(depth + 1);
-            write(self, item)?;
-        }
-        if !is_empty {
-            self.new_line(depth);
-        }
-        self.text.push(closing);
-        Ok(())
-    }
-
-    fn new_line(&mut self, depth: usize) {
-        if let Some(indent) = self.indent {
-            self.text.push(b'\n');
-            self.text.extend(std::iter::repeat_n(b' ', indent * depth));
-        }
-    }
-
-    fn string(&mut self, text: &str) -> io::Result<()> {
-        if !self.ensure_ascii {
-            return Ok(serde_json::to_writer(&mut self.text, text)?);
-        }
-        serde_json::to_string(text)?.encode_utf16().try_for_each(|unit| match u8::try_from(unit) {
-            Ok(byte @ ..0x7f) => self.text.write_all(&[byte]),
-            _ => write!(self.text, "\\u{unit:04x}"),
-        })
-    }
-
-    /// Rust and Python switch to an exponent at the same sizes, but Python signs and pads it.
-    fn float(&mut self, number: f64) -> io::Result<()> {
-        let text = format!("{number:?}");
-        match text.split_once('e').and_then(|(digits, e)| Some((digits, e.parse::<i32>().ok()?))) {
-            Some((digits, exponent)) => write!(self.text, "{digits}e{exponent:+03}"),
-            None => self.text.write_all(text.as_bytes()),
-        }
-    }
+    let max_bytes = state.lookup(MAX_BYTES).and_then(|most| most.as_usize()).unwrap_or(usize::MAX);
+    write(Layout { format, sort_keys, max_bytes })
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use crate::ids::UnreadIds;
+use crate::rendering::Reader;
 use crate::text::utf8;
 use crate::{BadRequest, Tokenizer};
 
@@ -15,6 +16,7 @@ pub(crate) enum Source {
         text: Bytes,
         add_special_tokens: bool,
         tokenizer: Arc<Tokenizer>,
+        reader: Reader,
     },
     Ids(UnreadIds),
 }
@@ -49,13 +51,13 @@ impl Source {
     /// Appends the tokens from the start or a cut, to a cut or the end.
     pub fn read(&self, range: Range<usize>, tokens: &mut Vec<u32>) -> Result<(), BadRequest> {
         match self {
-            Self::Text { text, add_special_tokens, tokenizer } => {
+            Self::Text { text, add_special_tokens, tokenizer, reader } => {
                 let [before, after] =
                     if *add_special_tokens { tokenizer.frame() } else { Default::default() };
                 if range.start == 0 {
                     tokens.extend(before);
                 }
-                tokens.extend(tokenizer.tokens(utf8(&text[range.clone()]), false)?);
+                tokens.extend(tokenizer.tokens(utf8(&text[range.clone()]), false, *reader)?);
                 if range.end == text.len() {
                     tokens.extend(after);
                 }

@@ -1,23 +1,36 @@
 //! A model's chat template, in the environment that Hugging Face gives it.
 
-use std::borrow::Cow;
+use std::io;
 
 use anyhow::Context;
 use minijinja::syntax::SyntaxConfig;
-use minijinja::value::Serde;
 use minijinja::{Environment, Error, ErrorKind, Value};
 use regex_lite::Regex;
 
-use crate::BadRequest;
-use crate::chat::{Chat, ContentFormat};
-use crate::{python, sums};
+use crate::chat::{Chat, Message};
+use crate::cost::Effort;
+use crate::json::{Record, list, read};
+use crate::needs::Needs;
+use crate::text::{Text, utf8};
+use crate::{BadRequest, Dialect, python};
 
 const NAME: &str = "chat";
 
 pub(crate) struct Template {
-    environment: Environment<'static>,
-    format: ContentFormat,
-    knows_developer_role: bool,
+    /// They differ only in their fuel.
+    light: Environment<'static>,
+    full: Environment<'static>,
+    needs: Needs,
+    /// Whether it prints a system message that follows other messages, and in its place.
+    pub takes_reminders: bool,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Bounds {
+    pub effort: Effort,
+    /// The text is copied only once if it fits in this.
+    pub expected_bytes: usize,
+    pub max_bytes: usize,
 }
 
 impl Template {
@@ -25,13 +38,12 @@ impl Template {
     pub fn new(source: &str, special_tokens: &[(String, String)]) -> anyhow::Result<Self> {
         let mut environment = Environment::new();
         environment.set_debug(false);
-        let syntax = SyntaxConfig::builder().trim_blocks(true).lstrip_blocks(true).build()?;
-        environment.set_syntax(syntax.clone());
+        environment
+            .set_syntax(SyntaxConfig::builder().trim_blocks(true).lstrip_blocks(true).build()?);
         environment
             .set_unknown_method_callback(minijinja_contrib::pycompat::unknown_method_callback);
         environment.add_filter("tojson", python::tojson);
         environment.add_filter("string", python::str);
-        environment.add_filter(sums::TERM, sums::term);
         environment.set_formatter(|out, _, value| match value.as_str() {
             Some(text) => Ok(out.write_str(text)?),
             None => Ok(write!(out, "{}", python::str(value)?)?),
@@ -47,69 +59,121 @@ impl Template {
         // These tags mark the assistant's text for training, and print what they enclose.
         let source =
             Regex::new(r"(\{%[-+]?\s*(?:end)?)generation\b")?.replace_all(source, "${1}with");
-        let format = content_format(&source)?;
-        let knows_developer_role = Regex::new(r#"["']developer["']"#)?.is_match(&source);
-        environment
-            .add_template_owned(NAME, source.to_string())
-            .context("the chat template is not valid")?;
-        // Where text is escaped, `+` does more than join.
-        if !source.contains("autoescape") {
-            environment.add_template_owned(NAME, sums::split(&source, syntax)?)?;
-        }
-        Ok(Self { environment, format, knows_developer_role })
+        // Jinja reads every kind of line break in a template as a line feed.
+        let source = source.replace("\r\n", "\n");
+        let needs = Needs::of(&source);
+        environment.add_template_owned(NAME, source).context("the chat template is not valid")?;
+        let [light, full] = [Effort::Light, Effort::Full].map(|effort| {
+            let mut environment = environment.clone();
+            environment.set_fuel(Some(effort.fuel()));
+            environment
+        });
+        let mut template = Self { light, full, needs, takes_reminders: false };
+        template.takes_reminders = template.keeps_later_system_message();
+        Ok(template)
     }
 
-    /// The text is UTF-8. It is copied only once if it fits in `expected_bytes`.
-    pub fn render(&self, chat: &Chat, expected_bytes: usize) -> Result<Vec<u8>, BadRequest> {
-        let mut variables = vec![
-            ("add_generation_prompt", chat.add_generation_prompt.into()),
-            ("documents", chat.documents.clone().into()),
-        ];
-        let tools = chat
-            .tools
-            .as_ref()
-            .map(|tools| Value::from_iter(tools.iter().map(|tool| tool.to_value())));
-        variables.push(("tools", Value::from(tools)));
-        variables
-            .extend(chat.reasoning_effort.iter().map(|effort| ("reasoning_effort", effort.into())));
-        variables.extend(chat.variables.iter().map(|(name, value)| (&**name, Serde(value).into())));
-        let messages = match self.knows_developer_role {
-            true => Cow::Borrowed(&chat.messages[..]),
-            false => chat.without_developer_role(),
+    fn keeps_later_system_message(&self) -> bool {
+        let turns = [("system", "<1>"), ("user", "<2>"), ("system", "<3>"), ("user", "<4>")];
+        let chat = Chat::new(turns.map(|(role, text)| Message::new(role, Text::from(text))).into());
+        let bounds = Bounds { effort: Effort::Full, expected_bytes: 0, max_bytes: usize::MAX };
+        let text = self.render(&chat, Dialect::Vllm, bounds).ok().flatten().unwrap_or_default();
+        let places = turns.map(|(_, marker)| utf8(&text).find(marker));
+        places[0].is_some() && places.is_sorted()
+    }
+
+    /// The text is UTF-8. It is none if light effort was not enough.
+    pub fn render(
+        &self,
+        chat: &Chat,
+        dialect: Dialect,
+        bounds: Bounds,
+    ) -> Result<Option<Vec<u8>>, BadRequest> {
+        let variables =
+            dialect.variables(chat, &self.needs).with(python::MAX_BYTES, bounds.max_bytes);
+        let outcome = match dialect {
+            Dialect::Vllm => self.run(variables, bounds),
+            // SGLang tries again with tools as bare functions, which some templates expect.
+            Dialect::Sglang => self.run(variables.clone(), bounds).or_else(|error| {
+                let tools = variables.get("tools").and_then(|tools| read::items(tools).ok());
+                let tools = tools.filter(|_| error.kind() != ErrorKind::OutOfFuel).ok_or(error)?;
+                let bare = list(tools.iter().flat_map(|tool| tool.get_attr("function")));
+                self.run(variables.clone().with("tools", bare), bounds)
+            }),
         };
-        let messages = messages.iter().map(|message| message.to_value(self.format));
-        variables.push(("messages", messages.collect()));
-
-        let mut text = Vec::with_capacity(expected_bytes);
-        (self.environment.get_template(NAME))
-            .and_then(|template| {
-                template.render_captured_to(Value::from_pairs(variables), &mut text)
-            })
-            .map_err(|error| {
-                BadRequest::field(
-                    "messages",
-                    format_args!("the model's chat template refused them: {error}"),
-                )
-            })?;
-        if chat.continue_final_message {
-            text.truncate(end_of_final_message(chat, &text).ok_or_else(|| {
-                BadRequest::field("continue_final_message", "the template drops the final message")
-            })?);
+        let refuse = |problem: &str| Err(BadRequest::field("messages", problem));
+        let mut text = match outcome {
+            Ok(text) => text,
+            Err(error) => {
+                return match root_cause(&error) {
+                    ErrorKind::OutOfFuel if bounds.effort == Effort::Light => Ok(None),
+                    ErrorKind::OutOfFuel => refuse(&format!(
+                        "there are too many: the chat template ran past the limit of {} steps",
+                        bounds.effort.fuel()
+                    )),
+                    ErrorKind::WriteFailure => refuse(&format!(
+                        "the chat template made them longer than this body's limit of {} bytes",
+                        bounds.max_bytes
+                    )),
+                    _ => refuse(&format!("the model's chat template refused them: {error}")),
+                };
+            }
+        };
+        if let Some(last) = chat.messages.last().filter(|_| chat.continue_final_message) {
+            let last = last.texts().last().unwrap_or_default();
+            match dialect {
+                Dialect::Vllm => text.truncate(end_of(&last, utf8(&text)).ok_or_else(|| {
+                    BadRequest::field(
+                        "continue_final_message",
+                        "the template drops the final message",
+                    )
+                })?),
+                Dialect::Sglang => text.extend_from_slice(last.as_bytes()),
+            }
         }
-        Ok(text)
+        Ok(Some(text))
+    }
+
+    fn run(&self, variables: Record, bounds: Bounds) -> Result<Vec<u8>, Error> {
+        let environment = match bounds.effort {
+            Effort::Light => &self.light,
+            Effort::Full => &self.full,
+        };
+        let mut text = Output {
+            bytes: Vec::with_capacity(bounds.expected_bytes),
+            max_bytes: bounds.max_bytes,
+        };
+        environment.get_template(NAME)?.render_captured_to(Value::from(variables), &mut text)?;
+        Ok(text.bytes)
     }
 }
 
-/// Like vLLM, gives parts to a template that loops over a message's content, and text to others.
-fn content_format(source: &str) -> anyhow::Result<ContentFormat> {
-    let content = r#"(content\b|\w+\.content\b|\w+\[["']content["']\])"#;
-    let loops = Regex::new(&format!(r"\{{%[-+]?\s*for\s+\w+\s+in\s+{content}"))?;
-    Ok(if loops.is_match(source) { ContentFormat::Parts } else { ContentFormat::Text })
+struct Output {
+    bytes: Vec<u8>,
+    max_bytes: usize,
 }
 
-fn end_of_final_message(chat: &Chat, text: &[u8]) -> Option<usize> {
-    let text = crate::text::utf8(text);
-    let message = chat.messages.last()?.content.0.last()?.trim_start();
+impl io::Write for Output {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.bytes.len() + bytes.len() > self.max_bytes {
+            return Err(io::ErrorKind::QuotaExceeded.into());
+        }
+        self.bytes.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+fn root_cause(error: &Error) -> ErrorKind {
+    let inner = std::error::Error::source(error).and_then(|source| source.downcast_ref());
+    inner.map_or(error.kind(), root_cause)
+}
+
+/// Where the last copy of `message` ends in `text`.
+fn end_of(message: &str, text: &str) -> Option<usize> {
+    let message = message.trim_start();
     let start = text.rfind(message.trim_end())?;
     // The template may have trimmed it.
     let kept = if text[start..].starts_with(message) { message } else { message.trim_end() };

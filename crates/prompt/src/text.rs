@@ -1,13 +1,9 @@
 //! A request's string, held as a template takes it: a short one in place, and a long one shared.
 
-use std::borrow::Borrow;
-use std::fmt;
 use std::ops::Deref;
-use std::sync::Arc;
 
 use minijinja::Value;
-use serde::de::Visitor;
-use serde::{Deserialize, Deserializer};
+use smallvec::SmallVec;
 
 /// Rendered text is kept as bytes, so that only the parts that are tokenised are checked again.
 pub(crate) fn utf8(text: &[u8]) -> &str {
@@ -18,8 +14,36 @@ pub(crate) fn utf8(text: &[u8]) -> &str {
 pub(crate) struct Text(Value);
 
 impl Text {
-    pub fn new(text: Arc<str>) -> Self {
-        Self(text.into())
+    pub fn of(value: &Value) -> Option<Self> {
+        value.as_str().map(|_| Self(value.clone()))
+    }
+
+    /// A single text is not copied.
+    pub fn join<'a>(texts: impl IntoIterator<Item = &'a Self>, separator: &str) -> Self {
+        match texts.into_iter().collect::<SmallVec<[_; 4]>>()[..] {
+            [text] => text.clone(),
+            ref texts => {
+                texts.iter().map(|text| &***text).collect::<Vec<_>>().join(separator).into()
+            }
+        }
+    }
+}
+
+impl Default for Text {
+    fn default() -> Self {
+        "".into()
+    }
+}
+
+impl From<String> for Text {
+    fn from(text: String) -> Self {
+        text.as_str().into()
+    }
+}
+
+impl From<Text> for Value {
+    fn from(text: Text) -> Self {
+        text.0
     }
 }
 
@@ -43,34 +67,8 @@ impl Deref for Text {
     }
 }
 
-impl Borrow<str> for Text {
-    fn borrow(&self) -> &str {
-        self
-    }
-}
-
 impl AsRef<[u8]> for Text {
     fn as_ref(&self) -> &[u8] {
         self.as_bytes()
-    }
-}
-
-impl<'de> Deserialize<'de> for Text {
-    fn deserialize<D: Deserializer<'de>>(parser: D) -> Result<Self, D::Error> {
-        parser.deserialize_str(TextVisitor)
-    }
-}
-
-struct TextVisitor;
-
-impl Visitor<'_> for TextVisitor {
-    type Value = Text;
-
-    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str("a string")
-    }
-
-    fn visit_str<E>(self, text: &str) -> Result<Text, E> {
-        Ok(text.into())
     }
 }

@@ -4,24 +4,54 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::{fs, io};
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
 use quillpath_core::MAX_PROMPT_TOKENS;
-use serde::Deserialize;
+use quillpath_core::model::ModelSpec;
 use serde_json::Value;
 use tokenizers::{EncodeOptions, Override};
 
-use crate::body::Input;
-use crate::chat::Chat;
+use crate::cost::Effort;
 use crate::cuts::Cuts;
+use crate::rendering::{Reader, Rendering};
 use crate::template::Template;
 use crate::text::utf8;
-use crate::{BadRequest, Body};
+use crate::{BadRequest, Body, Kind};
+
+const VOCABULARY: &str = include_str!("../vocabulary/tokenizer.json");
+/// Engines can serve a model with one of these in place of `tokenizer.json`.
+const OTHER_VOCABULARIES: [&str; 6] = [
+    "tiktoken.model",
+    "tokenizer.model",
+    "tekken.json",
+    "vocab.json",
+    "tokenizer_config.json",
+    "config.json",
+];
 
 pub struct Tokenizer {
     vocabulary: tokenizers::Tokenizer,
-    /// By name. Most models have only `default`, and some `tool_use` too.
-    templates: BTreeMap<String, Template>,
+    pub(crate) origin: Origin,
+    /// By name. Most models have only `default`, and some `tool_use` too. One that is not valid
+    /// here keeps its error, as an engine may still be able to run it.
+    pub(crate) templates: BTreeMap<String, Result<Template, String>>,
     pub(crate) cuts: Option<Cuts>,
+}
+
+/// Where a vocabulary comes from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Origin {
+    /// No folder was given.
+    Embedded,
+    Model,
+    /// The model's is in a format that cannot be read, and the embedded one stands in for it.
+    Substitute,
+}
+
+/// A whole prompt.
+pub struct Tokens {
+    pub ids: Vec<u32>,
+    /// As in [`Prompt::is_rendered`](crate::Prompt::is_rendered).
+    pub is_rendered: bool,
 }
 
 impl Tokenizer {
@@ -29,8 +59,7 @@ impl Tokenizer {
     pub fn load(dir: Option<&Path>) -> anyhow::Result<Self> {
         let Some(dir) = dir else {
             let template = include_str!("../vocabulary/chat_template.jinja");
-            let vocabulary = include_str!("../vocabulary/tokenizer.json");
-            return Self::new(vocabulary, &Value::Null, Some(template));
+            return Self::new(Origin::Embedded, VOCABULARY, &Value::Null, Some(template));
         };
         Self::read(dir).with_context(|| format!("cannot load a tokenizer from {}", dir.display()))
     }
@@ -38,16 +67,32 @@ impl Tokenizer {
     fn read(dir: &Path) -> anyhow::Result<Self> {
         let read = |name: &'static str| match fs::read_to_string(dir.join(name)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            result => result.map(Some).context(name),
+            text => Ok::<_, anyhow::Error>(Some(
+                text.context(name)?.trim_start_matches('\u{feff}').to_owned(),
+            )),
         };
-        let vocabulary = read("tokenizer.json")?.context("there is no tokenizer.json")?;
         let config =
             serde_json::from_str(read("tokenizer_config.json")?.as_deref().unwrap_or("{}"))
                 .context("tokenizer_config.json is not valid")?;
-        Self::new(&vocabulary, &config, read("chat_template.jinja")?.as_deref())
+        let template = read("chat_template.jinja")?;
+        if let Some(vocabulary) = read("tokenizer.json")? {
+            return Self::new(Origin::Model, &vocabulary, &config, template.as_deref());
+        }
+        let is_a_model = OTHER_VOCABULARIES.iter().any(|name| dir.join(name).exists());
+        ensure!(is_a_model, "there is no tokenizer.json");
+        let dir = dir.display();
+        tracing::warn!(
+            "{dir} has no tokenizer.json: only engines can serve its model, and token counts are estimates"
+        );
+        Self::new(Origin::Substitute, VOCABULARY, &config, template.as_deref())
     }
 
-    fn new(vocabulary: &str, config: &Value, template: Option<&str>) -> anyhow::Result<Self> {
+    fn new(
+        origin: Origin,
+        vocabulary: &str,
+        config: &Value,
+        template: Option<&str>,
+    ) -> anyhow::Result<Self> {
         let vocabulary = tokenizers::from_str(vocabulary)
             .map_err(|error| anyhow!("tokenizer.json is not valid: {error}"))?;
         let special_tokens = special_tokens(config);
@@ -59,42 +104,50 @@ impl Tokenizer {
                     .collect(),
                 (None, _) => Vec::new(),
             };
-        let templates = (sources.into_iter())
-            .map(|(name, source)| Ok((name.to_owned(), Template::new(source, &special_tokens)?)))
-            .collect::<anyhow::Result<_>>()?;
-        Ok(Self { cuts: Cuts::of(&vocabulary), vocabulary, templates })
+        let compile = |source| {
+            let template =
+                Template::new(source, &special_tokens).map_err(|error| format!("{error:#}"));
+            template.inspect_err(|error| tracing::warn!("only engines can serve chats: {error}"))
+        };
+        let templates =
+            sources.into_iter().map(|(name, source)| (name.to_owned(), compile(source))).collect();
+        Ok(Self { cuts: Cuts::of(&vocabulary), vocabulary, origin, templates })
     }
 
-    /// The tokens of a request's prompt, with no memo and no cuts. There may be none, but not more
-    /// than the limit.
+    /// The tokens of a request's prompt on a stand-in, with no memo and no cuts. There may be none,
+    /// but not more than the limit.
     pub fn encode(&self, body: &Body) -> Result<Vec<u32>, BadRequest> {
-        let tokens = match &body.input {
-            Input::Text(text) => self.tokens(text, body.add_special_tokens)?,
-            Input::Ids(ids) => ids.to_vec(),
-            Input::UnreadIds(ids) => {
-                let mut tokens = Vec::new();
-                ids.read(0..ids.bytes().len(), &mut tokens)?;
-                tokens
+        Ok(self.encode_as(body, Reader::StandIn)?.ids)
+    }
+
+    /// The same on `model`, which takes any prompt if an engine serves it.
+    pub fn encode_for(&self, body: &Body, model: &ModelSpec) -> Result<Tokens, BadRequest> {
+        self.encode_as(body, Reader::of(model))
+    }
+
+    fn encode_as(&self, body: &Body, reader: Reader) -> Result<Tokens, BadRequest> {
+        let rendered = self.render(&body.content, reader, body.dialect, Effort::Full)?;
+        let (rendering, is_rendered) = rendered.expect("full effort is always enough");
+        let mut ids = Vec::new();
+        match rendering {
+            Rendering::Text(text) => {
+                ids = self.tokens(utf8(&text), body.content.add_special_tokens, reader)?
             }
-            Input::Chat(chat) => {
-                self.tokens(utf8(&self.render(chat, body.bytes.len())?), body.add_special_tokens)?
-            }
-        };
-        BadRequest::check_length(tokens.len().max(1))?;
-        Ok(tokens)
+            Rendering::Ids(given) => ids = given,
+            Rendering::UnreadIds(unread) => unread.read(0..unread.bytes().len(), &mut ids)?,
+        }
+        reader.check_length(ids.len())?;
+        Ok(Tokens { ids, is_rendered })
     }
 
     /// The tokens of a completion request whose `prompt` is `text`.
     pub fn encode_text(&self, text: &str) -> Result<Vec<u32>, BadRequest> {
-        self.tokens(text, true)
+        self.tokens(text, true, Reader::StandIn)
     }
 
     /// The tokens of a chat request with these `messages` and no other field.
     pub fn encode_chat(&self, messages: &Value) -> Result<Vec<u32>, BadRequest> {
-        let messages =
-            Vec::deserialize(messages).map_err(|error| BadRequest::field("messages", error))?;
-        let chat = Chat { messages, add_generation_prompt: true, ..Chat::default() };
-        self.tokens(utf8(&self.render(&chat, 0)?), false)
+        self.encode(&Body::parse(Kind::Chat, format!(r#"{{"messages":{messages}}}"#).into())?)
     }
 
     /// What `add_special_tokens` puts before a text, and after it.
@@ -104,23 +157,14 @@ impl Tokenizer {
             .map(|side| side.iter().map(|(token, _)| token.id()).collect())
     }
 
-    pub(crate) fn render(&self, chat: &Chat, body_bytes: usize) -> Result<Vec<u8>, BadRequest> {
-        let for_tools = chat.tools.as_ref().and_then(|_| self.templates.get("tool_use"));
-        let template = for_tools.or(self.templates.get("default")).ok_or_else(|| {
-            BadRequest::field("messages", "the model has no chat template: send a `prompt`")
-        })?;
-        // A template adds about as much as JSON does, and some instructions of its own.
-        template.render(chat, body_bytes + 2048)
-    }
-
-    /// One word of 16 MiB takes seconds to tokenise, so this counts in slices and stops early. A
-    /// slice's end adds a few tokens at most, and the margin allows for over a hundred at each.
+    /// Tokens take several times the memory of their text, so this counts in slices and stops early.
+    /// A slice's end adds a few tokens at most, and the margin allows for over a hundred at each.
     fn refuse_if_far_too_long(&self, mut text: &str) -> Result<(), BadRequest> {
         let mut count = 0;
         while !text.is_empty() {
             let slice;
             (slice, text) = text.split_at(text.floor_char_boundary(64 * 1024));
-            count += self.tokens(slice, false)?.len();
+            count += self.tokens(slice, false, Reader::StandIn)?.len();
             if count > MAX_PROMPT_TOKENS + MAX_PROMPT_TOKENS / 8 {
                 return Err(BadRequest::too_long());
             }
@@ -132,8 +176,9 @@ impl Tokenizer {
         &self,
         text: &str,
         add_special_tokens: bool,
+        reader: Reader,
     ) -> Result<Vec<u32>, BadRequest> {
-        if text.len() > 6 * MAX_PROMPT_TOKENS {
+        if reader == Reader::StandIn && text.len() > 6 * MAX_PROMPT_TOKENS {
             self.refuse_if_far_too_long(text)?;
         }
         let mut options = EncodeOptions::default().with_add_special_tokens(add_special_tokens);

@@ -1,3 +1,6 @@
+mod bounds;
+mod engines;
+mod formats;
 mod memo;
 mod real;
 mod requests;

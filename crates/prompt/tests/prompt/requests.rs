@@ -8,12 +8,12 @@ use quillpath_core::{MAX_PROMPT_TOKENS, Namespace};
 use quillpath_prompt::{BadRequest, Body, Encoder, Kind, Tokenizer};
 use serde_json::{Value, json};
 
-fn embedded() -> Tokenizer {
+pub fn embedded() -> Tokenizer {
     Tokenizer::load(None).unwrap()
 }
 
 /// The embedded vocabulary with another `tokenizer_config.json`.
-fn configured(config: Value) -> Tokenizer {
+pub fn configured(config: Value) -> Tokenizer {
     let dir = tempfile::tempdir().unwrap();
     fs::write(dir.path().join("tokenizer.json"), include_str!("../../vocabulary/tokenizer.json"))
         .unwrap();
@@ -21,7 +21,7 @@ fn configured(config: Value) -> Tokenizer {
     Tokenizer::load(Some(dir.path())).unwrap()
 }
 
-fn encode(tokenizer: &Tokenizer, kind: Kind, body: Value) -> Result<Vec<u32>, BadRequest> {
+pub fn encode(tokenizer: &Tokenizer, kind: Kind, body: Value) -> Result<Vec<u32>, BadRequest> {
     tokenizer.encode(&Body::parse(kind, body.to_string().into())?)
 }
 
@@ -96,18 +96,37 @@ fn a_template_that_objects_or_is_missing_says_so() {
 }
 
 #[test]
-fn long_texts_stay_where_they_were_sent() {
-    let tokenizer = embedded();
-    let (long, stub) = ("a \"line\"\n".repeat(20), "\u{0}0");
-    let tool = json!({"function": {"name": "f", "parameters": {"content": long}}});
-    for body in [
-        json!({"messages": [{"role": "user", "content": long}], "tools": [tool]}),
-        json!({"messages": [{"role": "user", "content": stub}], "ignored": {"text": long}}),
-        json!({"messages": [{"name": "content", "role": long, "content": [{"text": long, "type": "text"}]}]}),
+fn a_byte_order_mark_and_half_an_emoji_are_read_as_clean_input_is() {
+    let parse = |json: &str| Body::parse(Kind::Completion, json.to_owned().into()).unwrap();
+    for (sloppy, clean) in [
+        ("\u{feff}{\"prompt\":[1,2]}", r#"{"prompt":[1,2]}"#),
+        (r#"{"prompt":"a\ud83d"}"#, r#"{"prompt":"a\ufffd"}"#),
+        (
+            r#"{"prompt":"\uDE00\ud83d\ud83d\ude00\\ud83d"}"#,
+            r#"{"prompt":"\ufffd\ufffd\ud83d\ude00\\ud83d"}"#,
+        ),
     ] {
-        let expected = encode(&tokenizer, Kind::Tokenize, body.clone()).unwrap();
-        assert_eq!(encode(&tokenizer, Kind::Chat, body).unwrap(), expected);
+        assert_eq!(parse(sloppy).bytes, clean);
+        assert_eq!(embedded().encode(&parse(sloppy)), embedded().encode(&parse(clean)));
     }
+    let cut = Body::parse(Kind::Completion, b"{\"prompt\":\"\xf0\x9f\"}"[..].into());
+    assert_eq!(cut.err().unwrap().message, "the body is not valid UTF-8 at byte 11");
+}
+
+#[test]
+fn a_models_files_may_be_saved_on_windows() {
+    let dir = tempfile::tempdir().unwrap();
+    for (name, text) in [
+        ("tokenizer.json", include_str!("../../vocabulary/tokenizer.json")),
+        ("chat_template.jinja", include_str!("../../vocabulary/chat_template.jinja")),
+        ("tokenizer_config.json", "{\n}"),
+    ] {
+        fs::write(dir.path().join(name), format!("\u{feff}{}", text.replace('\n', "\r\n")))
+            .unwrap();
+    }
+    let (saved, chat) =
+        (Tokenizer::load(Some(dir.path())).unwrap(), json!([{"role": "user", "content": "a"}]));
+    assert_eq!(saved.encode_chat(&chat), embedded().encode_chat(&chat));
 }
 
 #[test]
@@ -155,7 +174,9 @@ fn bad_requests_name_their_cause() {
         (Kind::Completion, &long_text, "262144"),
         (Kind::Completion, &long_word, "262144"),
         (Kind::Chat, r#"{"messages": []}"#, "empty"),
-        (Kind::Chat, r#"{"messages": [{"content": "a"}]}"#, "`messages[0]`: missing field `role`"),
+        (Kind::Chat, r#"{"messages": [{"content": "a"}]}"#, "`messages[0].role`: is required"),
+        (Kind::Chat, r#"{"messages": [{"role": "user", "content": 1}]}"#, "a list of parts"),
+        (Kind::Chat, "\u{0}{", "UTF-16"),
         (Kind::Chat, image, "`image_url`"),
     ] {
         let error = Body::parse(kind, body.to_owned().into())
@@ -166,19 +187,4 @@ fn bad_requests_name_their_cause() {
             .unwrap_or_else(|| panic!("accepted a request that should fail with {cause}"));
         assert!(error.message.contains(cause) && error.message.len() < 500, "{cause}: {error}");
     }
-}
-
-#[test]
-fn a_long_body_is_light_only_if_nearly_all_of_it_is_text_or_ids() {
-    let is_light = |kind, json: String| Body::parse_if_light(kind, &json.into()).unwrap().is_some();
-    let chat = |text: &str, more: &str| {
-        format!(r#"{{"messages":[{{"role":"user","content":"{text}"}}{more}}}"#)
-    };
-    let (numbers, text) = ("1,".repeat(100_000), "a: 1, ".repeat(100_000));
-    assert!(is_light(Kind::Chat, chat(&text, "]")));
-    assert!(is_light(Kind::Completion, format!(r#"{{"prompt":[{numbers}1]}}"#)));
-    assert!(!is_light(Kind::Chat, chat(&text.repeat(2), "]")));
-    assert!(!is_light(Kind::Chat, chat("", &format!(r#"],"x":[{numbers}1]"#))));
-    assert!(!is_light(Kind::Chat, chat("", &(r#",{"role" : "user"}"#.repeat(5000) + "]"))));
-    assert!(!is_light(Kind::Completion, format!(r#"{{"prompt":[1],"x":[{numbers}1]}}"#)));
 }

@@ -1,0 +1,217 @@
+//! The shape in which each engine hands a chat to the model's template.
+//!
+//! A router's tokens should equal an engine's, so that the engine's events name the router's keys.
+
+use std::iter::once;
+
+use minijinja::Value;
+use smallvec::SmallVec;
+
+use crate::chat::{Call, Chat, Message, Part, Tool};
+use crate::json::{Record, list, typed};
+use crate::needs::Needs;
+use crate::text::Text;
+
+/// Whose way of preparing a chat to follow. Stand-ins and other engines take vLLM's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Dialect {
+    #[default]
+    Vllm,
+    Sglang,
+}
+
+impl Dialect {
+    /// A template's variables.
+    pub(crate) fn variables(self, chat: &Chat, needs: &Needs) -> Record {
+        match self {
+            Self::Vllm => vllm::variables(chat, needs),
+            Self::Sglang => sglang::variables(chat, needs),
+        }
+    }
+}
+
+/// Adds `chat_template_kwargs`, and the `switches` for thinking that follow from the effort.
+fn with_settings(mut variables: Record, chat: &Chat, switches: &[&str]) -> Record {
+    if let Some(effort) = &chat.reasoning_effort {
+        variables = variables.with("reasoning_effort", effort);
+        for &switch in switches {
+            variables = variables.with(switch, &**effort != "none");
+        }
+    }
+    for (name, value) in chat.variables.fields() {
+        variables.set(name.clone(), value.clone());
+    }
+    variables
+}
+
+fn part_value(part: &Part) -> Record {
+    match part {
+        Part::ToolReference(name) => typed("tool_reference").with("name", name),
+        _ => typed("text").with("text", part.text()),
+    }
+}
+
+fn has_references(message: &Message) -> bool {
+    message.content.parts.iter().any(|part| matches!(part, Part::ToolReference(_)))
+}
+
+/// `order` gives the fields of the function. Of those that it lacks, the flags are left out.
+fn tool_value<'a>(tool: &'a Tool, order: impl Iterator<Item = &'a str>) -> Record {
+    let given = Record::of(&tool.function).expect("a tool's function is an object");
+    let function = order.fold(Record::default(), |function, name| match name {
+        "name" | "description" | "parameters" => function.with(name, given.get(name).cloned()),
+        "strict" => function.with_some(name, given.get(name).cloned()),
+        "defer_loading" => function
+            .with_some(name, given.get(name).cloned().or(tool.defer_loading.map(Value::from))),
+        _ => function,
+    });
+    typed("function").with("function", function).with_some("defer_loading", tool.defer_loading)
+}
+
+mod vllm {
+    use super::*;
+
+    const TOOL_ORDER: [&str; 5] = ["name", "description", "parameters", "strict", "defer_loading"];
+
+    pub fn variables(chat: &Chat, needs: &Needs) -> Record {
+        let tools = (chat.tools.as_ref())
+            .map(|tools| list(tools.iter().map(|tool| tool_value(tool, TOOL_ORDER.into_iter()))));
+        let variables = Record::default()
+            .with("messages", messages(&chat.messages, needs))
+            .with("tools", tools)
+            .with("documents", chat.documents.clone());
+        with_settings(variables, chat, &["enable_thinking"])
+            .with_some("reasoning_effort", chat.reasoning_effort.as_ref())
+            .with("add_generation_prompt", chat.add_generation_prompt)
+    }
+
+    /// If a template lacks the `developer` role and a chat uses it, it counts as `system`, and all
+    /// system messages become one at the start.
+    fn messages(messages: &[Message], needs: &Needs) -> Value {
+        let value = |it: &Message| message(it, needs.parts_for_vllm);
+        if needs.knows_developer_role || !messages.iter().any(|it| it.is("developer")) {
+            return list(messages.iter().map(value));
+        }
+        let instructs = |message: &&Message| message.is("developer") || message.is("system");
+        let first = if messages[1..].iter().any(|it| instructs(&it)) {
+            let texts = messages.iter().filter(instructs).map(joined);
+            let texts: Vec<_> = texts.filter(|text| !text.is_empty()).collect();
+            message(&Message::new("system", Text::join(&texts, "\n\n")), false)
+        } else {
+            value(&messages[0]).with("role", "system")
+        };
+        list(once(first).chain(messages.iter().filter(|it| !instructs(it)).map(value)))
+    }
+
+    fn joined(message: &Message) -> Text {
+        let texts: SmallVec<[_; 2]> = message.texts().filter(|text| !text.is_empty()).collect();
+        Text::join(&texts, "\n")
+    }
+
+    fn message(message: &Message, wants_parts: bool) -> Record {
+        let content = match wants_parts && (!message.is("tool") || has_references(message)) {
+            true if message.is("system") => {
+                list(message.texts().map(|text| part_value(&Part::Text(text))))
+            }
+            true => list(message.content.parts.iter().map(part_value)),
+            false => joined(message).into(),
+        };
+        let mut record = Record::default().with("role", &message.role).with("content", content);
+        if message.is("assistant") {
+            let calls = (!message.calls.is_empty()).then(|| list(message.calls.iter().map(call)));
+            record = (record.with_some("tool_calls", calls))
+                .with_some("reasoning", message.reasoning.as_ref())
+                .with_some("reasoning_content", message.reasoning.as_ref());
+        }
+        (record.with_some(
+            "tool_call_id",
+            message.tool_call_id.as_ref().filter(|_| message.is("tool")),
+        ))
+        .with_some("name", message.name.as_ref())
+    }
+
+    fn call(call: &Call) -> Record {
+        let function =
+            Record::default().with("arguments", call.arguments.clone()).with("name", &call.name);
+        Record::default().with("id", &call.id).with("function", function).with("type", "function")
+    }
+}
+
+mod sglang {
+    use super::*;
+
+    const TOOL_ORDER: [&str; 5] = ["description", "name", "parameters", "strict", "defer_loading"];
+
+    pub fn variables(chat: &Chat, needs: &Needs) -> Record {
+        let mut messages: Vec<_> =
+            chat.messages.iter().map(|it| message(it, needs.parts_for_sglang)).collect();
+        // It reads a final answer as the user's, unless the answer is to be continued.
+        if let Some(last) = messages.last_mut().filter(|_| ends_with_answer(chat))
+            && let Some(text) = last.get("content").and_then(Text::of)
+        {
+            if chat.continue_final_message {
+                messages.pop();
+            } else if last.get("reasoning_content").is_none() {
+                *last = Record::default().with("role", "user").with("content", text);
+            }
+        }
+        let variables = (Record::default().with("messages", list(messages)))
+            .with("tools", tools(chat))
+            .with("documents", ());
+        with_settings(variables, chat, &["thinking", "enable_thinking"])
+            .with("add_generation_prompt", true)
+    }
+
+    fn ends_with_answer(chat: &Chat) -> bool {
+        chat.messages.last().is_some_and(|message| message.is("assistant"))
+    }
+
+    /// Only the tools that `tool_choice` allows, with their fields in the client's order.
+    fn tools(chat: &Chat) -> Option<Value> {
+        let choice = chat.tool_choice.clone().unwrap_or_default();
+        let name = |function: &Value| function.get_attr("name").ok();
+        let chosen = choice.get_attr("function").ok().and_then(|function| name(&function));
+        let is_allowed = |tool: &&Tool| {
+            choice.as_str() != Some("none") && (chosen.is_none() || name(&tool.function) == chosen)
+        };
+        let tools: Vec<_> = (chat.tools.iter().flatten().filter(is_allowed))
+            .map(|tool| {
+                let given = Record::of(&tool.function).into_iter().flat_map(Record::fields);
+                tool_value(tool, given.map(|(name, _)| &**name).chain(TOOL_ORDER))
+            })
+            .collect();
+        (!tools.is_empty()).then(|| list(tools))
+    }
+
+    fn message(message: &Message, wants_parts: bool) -> Record {
+        let parts = &message.content.parts;
+        let is_thought = |part: &&Part| matches!(part, Part::Thinking(_));
+        let shown = || parts.iter().filter(|part| !is_thought(part));
+        let is_structured = !message.is("tool") || has_references(message);
+        let content = match wants_parts && message.content.is_list && is_structured {
+            true => list(shown().map(part_value)),
+            false => {
+                let texts = shown().filter(|part| !matches!(part, Part::ToolReference(_)));
+                Text::join(&texts.map(Part::text).collect::<SmallVec<[_; 2]>>(), " ").into()
+            }
+        };
+        let record = Record::default().with("role", &message.role).with("content", content);
+        if message.is("user") {
+            return record;
+        }
+        let thoughts: Vec<_> = parts.iter().filter(is_thought).map(Part::text).collect();
+        let thought = (!thoughts.is_empty()).then(|| Text::join(&thoughts, ""));
+        let calls = (!message.calls.is_empty()).then(|| list(message.calls.iter().map(call)));
+        (record.with_some("tool_call_id", message.tool_call_id.as_ref()))
+            .with_some("name", message.name.as_ref())
+            .with_some("reasoning_content", message.reasoning.clone().or(thought))
+            .with_some("tool_calls", calls)
+    }
+
+    fn call(call: &Call) -> Record {
+        let function =
+            Record::default().with("name", &call.name).with("arguments", call.arguments.clone());
+        let record = Record::default().with("id", &call.id).with("index", ());
+        record.with("type", "function").with("function", function)
+    }
+}

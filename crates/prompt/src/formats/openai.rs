@@ -1,0 +1,153 @@
+//! OpenAI's completions and chat completions, with vLLM's extra fields.
+
+use minijinja::Value;
+
+use super::arguments;
+use crate::body::Input;
+use crate::chat::{Call, Chat, Content, Message, Part, Tool};
+use crate::error::Fault;
+use crate::ids::bad_id;
+use crate::json::read::{self, Read, each, flag, object, string, text};
+use crate::json::{self, Parser, Record, list, typed};
+use crate::text::{Text, utf8};
+
+/// A completion's `prompt`, and how many prompts it holds. Those of a batch are joined, so that the
+/// first decides where it goes and all count as work.
+pub(crate) fn prompts(prompt: &Value) -> Read<(Input, usize)> {
+    let ids = |value| {
+        let id = |id: &Value| id.as_i64().filter(|_| id.is_integer())?.try_into().ok();
+        read::items(value)?.iter().map(|item| id(item).ok_or_else(|| bad_id(item))).collect()
+    };
+    if let Some(text) = Text::of(prompt) {
+        return Ok((Input::Text(text), 1));
+    }
+    let items = read::items(prompt)
+        .map_err(|_| read::expected("a string or a list of token ids", prompt))?;
+    Ok(match items.first() {
+        Some(first) if first.as_str().is_some() => {
+            (Input::Text(Text::join(&each::<_, Vec<_>>(prompt, text)?, "")), items.len())
+        }
+        Some(first) if read::items(first).is_ok() => {
+            (Input::Ids(each::<Vec<u32>, Vec<_>>(prompt, ids)?.concat()), items.len())
+        }
+        _ => (Input::Ids(ids(prompt)?), 1),
+    })
+}
+
+pub(crate) fn chat(body: &Record, parser: &mut Parser) -> Read<Chat> {
+    let chat = Chat {
+        messages: body.need("messages", |all| each(all, |it| message(object(it)?, parser)))?,
+        tools: body.read("tools", |all| each(all, |it| tool(object(it)?)))?,
+        tool_choice: body.get("tool_choice").cloned(),
+        documents: body.get("documents").cloned(),
+        reasoning_effort: body.read("reasoning_effort", text)?,
+        add_generation_prompt: body.read("add_generation_prompt", flag)?.unwrap_or(true),
+        continue_final_message: body.read("continue_final_message", flag)?.unwrap_or(false),
+        variables: body.read("chat_template_kwargs", object)?.cloned().unwrap_or_default(),
+        has_reminders: false,
+    };
+    match chat.messages.is_empty() {
+        true => Err(Fault::new("must not be empty").at("messages")),
+        false => Ok(chat),
+    }
+}
+
+fn message(given: &Record, parser: &mut Parser) -> Read<Message> {
+    let mut message = Message {
+        role: given.need("role", text)?,
+        content: given.read("content", content)?.unwrap_or_default(),
+        name: given.read("name", text)?,
+        tool_call_id: given.read("tool_call_id", text)?,
+        ..Message::default()
+    };
+    if message.is("assistant") {
+        let calls = given.read("tool_calls", |all| each(all, |it| call(object(it)?, parser)))?;
+        message.calls = calls.unwrap_or_default();
+        message.reasoning =
+            given.read("reasoning", text)?.or(given.read("reasoning_content", text)?);
+        if let Some(refusal) = given.read("refusal", text)?.filter(|text| !text.is_empty())
+            && message.texts().all(|text| text.is_empty())
+        {
+            message.content = refusal.into();
+        }
+    }
+    Ok(message)
+}
+
+fn content(value: &Value) -> Read<Content> {
+    match (Text::of(value), read::items(value)) {
+        (Some(text), _) => Ok(text.into()),
+        (None, Ok(_)) => each(value, part),
+        _ => Err(read::expected("a string or a list of parts", value)),
+    }
+}
+
+fn part(value: &Value) -> Read<Part> {
+    if let Some(text) = Text::of(value) {
+        return Ok(Part::Text(text));
+    }
+    let part = object(value)?;
+    Ok(match part.read("type", string)? {
+        Some("text" | "input_text" | "output_text") => Part::Text(part.need("text", text)?),
+        Some("refusal") => Part::Text(part.need("refusal", text)?),
+        Some("thinking") => Part::Thinking(part.need("thinking", text)?),
+        Some("tool_reference") => Part::ToolReference(part.need("name", text)?),
+        _ => Part::Opaque(value.clone()),
+    })
+}
+
+fn call(call: &Record, parser: &mut Parser) -> Read<Call> {
+    let id = call.read("id", text)?.unwrap_or_default();
+    call.need("function", |function| {
+        let function = object(function)?;
+        let arguments = arguments(function.get("arguments"), parser);
+        Ok(Call { id, name: function.need("name", text)?, arguments })
+    })
+}
+
+fn tool(tool: &Record) -> Read<Tool> {
+    let function = tool.need("function", |function| {
+        object(function)?.need("name", string)?;
+        Ok(function.clone())
+    })?;
+    Ok(Tool { function, defer_loading: tool.read("defer_loading", flag)? })
+}
+
+/// The chat completion that [`chat`] reads back as `chat`.
+pub(crate) fn write_chat(chat: &Chat, settings: Record) -> Value {
+    let tools = chat.tools.as_ref().map(|tools| {
+        list(tools.iter().map(|tool| typed("function").with("function", tool.function.clone())))
+    });
+    let variables = (!chat.variables.fields().is_empty()).then(|| chat.variables.clone());
+    let mut body = (settings.with_some("tools", tools))
+        .with_some("tool_choice", chat.tool_choice.clone())
+        .with_some("reasoning_effort", chat.reasoning_effort.as_ref())
+        .with_some("chat_template_kwargs", variables);
+    if chat.continue_final_message {
+        body = body.with("add_generation_prompt", false).with("continue_final_message", true);
+    }
+    body.with("messages", list(chat.messages.iter().map(write_message))).into()
+}
+
+fn write_message(message: &Message) -> Record {
+    let content = match &message.content.parts[..] {
+        [] => Value::from(""),
+        [Part::Text(text)] if !message.content.is_list => text.into(),
+        parts => list(parts.iter().map(|part| match part {
+            Part::Opaque(part) => part.clone(),
+            Part::ToolReference(name) => typed("tool_reference").with("name", name).into(),
+            Part::Text(text) | Part::Thinking(text) => typed("text").with("text", text).into(),
+        })),
+    };
+    let calls = message.calls.iter().map(|call| {
+        let arguments = json::compact(&call.arguments, 0);
+        let function =
+            Record::default().with("name", &call.name).with("arguments", utf8(&arguments));
+        typed("function").with("id", &call.id).with("function", function)
+    });
+    (Record::default().with("role", &message.role).with("content", content))
+        // Every engine knows this name. Only some know `reasoning`.
+        .with_some("reasoning_content", message.reasoning.as_ref())
+        .with_some("tool_calls", (!message.calls.is_empty()).then(|| list(calls)))
+        .with_some("tool_call_id", message.tool_call_id.as_ref())
+}

@@ -1,0 +1,154 @@
+//! Parses JSON within a limit on the memory that its lists and objects take.
+
+use bytes::Bytes;
+use jiter::{Jiter, JiterError, Peek};
+use memchr::memchr;
+use minijinja::Value;
+
+use super::Record;
+use crate::BadRequest;
+use crate::cost::{CONTAINER_BYTES, Effort, MAX_STRUCTURE_BYTES, VALUE_BYTES};
+use crate::text::{Text, utf8};
+
+/// Parsing, printing and dropping a value all recurse.
+const MAX_DEPTH: usize = 128;
+
+#[derive(Debug)]
+pub(crate) enum ParseError {
+    Syntax(JiterError),
+    TooDeep,
+    TooLarge,
+}
+
+impl From<JiterError> for ParseError {
+    fn from(error: JiterError) -> Self {
+        Self::Syntax(error)
+    }
+}
+
+impl ParseError {
+    pub fn describe(self, json: &[u8]) -> BadRequest {
+        BadRequest::new(match (self, simdutf8::compat::from_utf8(json)) {
+            (Self::TooLarge, _) => format!(
+                "the body has too many JSON values: its lists and objects would take over the limit \
+                 of {} MiB of memory",
+                MAX_STRUCTURE_BYTES >> 20
+            ),
+            (Self::TooDeep, _) => format!("the body nests deeper than the limit of {MAX_DEPTH}"),
+            _ if json.starts_with(b"\x1f\x8b") => {
+                "the body is compressed, but has no `Content-Encoding: gzip` header".to_owned()
+            }
+            _ if matches!(json, [0xff, 0xfe, ..] | [0xfe, 0xff, ..] | [b'{', 0, ..] | [0, ..]) => {
+                "the body is encoded as UTF-16 or UTF-32: send it as UTF-8".to_owned()
+            }
+            (_, Err(error)) => {
+                format!("the body is not valid UTF-8 at byte {}", error.valid_up_to())
+            }
+            (Self::Syntax(error), Ok(_)) => {
+                format!("the body is not valid JSON: {}", error.description(&Jiter::new(json)))
+            }
+        })
+    }
+}
+
+/// One request's body, and the JSON inside its strings, share a parser and so a limit.
+pub(crate) struct Parser {
+    used: usize,
+    limit: usize,
+}
+
+impl Parser {
+    pub fn new(effort: Effort) -> Self {
+        Self { used: 0, limit: effort.structure_bytes() }
+    }
+
+    pub fn used_bytes(&self) -> usize {
+        self.used
+    }
+
+    pub fn is_over_limit(&self) -> bool {
+        self.used > self.limit
+    }
+
+    pub fn parse(&mut self, json: &[u8]) -> Result<Value, ParseError> {
+        // Strings with escapes are put together here, and growing it would copy them again.
+        let mut jiter = Jiter::with_tape(json, Vec::with_capacity(json.len()));
+        let first = jiter.peek()?;
+        let value = self.value(&mut jiter, first, 0)?;
+        jiter.finish()?;
+        Ok(value)
+    }
+
+    fn count(&mut self, bytes: usize) -> Result<(), ParseError> {
+        self.used += bytes;
+        if self.is_over_limit() { Err(ParseError::TooLarge) } else { Ok(()) }
+    }
+
+    fn value(&mut self, jiter: &mut Jiter, peek: Peek, depth: usize) -> Result<Value, ParseError> {
+        self.count(VALUE_BYTES)?;
+        Ok(match peek {
+            Peek::String => jiter.known_str()?.into(),
+            Peek::Null => jiter.known_null()?.into(),
+            Peek::True | Peek::False => jiter.known_bool(peek)?.into(),
+            Peek::Array | Peek::Object if depth == MAX_DEPTH => return Err(ParseError::TooDeep),
+            Peek::Array => {
+                self.count(CONTAINER_BYTES)?;
+                let (mut items, mut next) = (Vec::new(), jiter.known_array()?);
+                while let Some(peek) = next {
+                    items.push(self.value(jiter, peek, depth + 1)?);
+                    next = jiter.array_step()?;
+                }
+                Value::from_object(items)
+            }
+            Peek::Object => {
+                self.count(CONTAINER_BYTES)?;
+                let (mut record, mut next) =
+                    (Record::default(), jiter.known_object()?.map(Text::from));
+                while let Some(name) = next {
+                    self.count(VALUE_BYTES)?;
+                    let peek = jiter.peek()?;
+                    record.set(name, self.value(jiter, peek, depth + 1)?);
+                    next = jiter.next_key()?.map(Text::from);
+                }
+                record.into()
+            }
+            _ => number(utf8(jiter.known_number_bytes(peek)?)),
+        })
+    }
+}
+
+fn number(digits: &str) -> Value {
+    (digits.parse::<i64>().map(Value::from))
+        .or_else(|_| digits.parse::<i128>().map(Value::from))
+        .unwrap_or_else(|_| digits.parse::<f64>().unwrap_or(f64::NAN).into())
+}
+
+/// Editors and shells on Windows begin a file with a byte-order mark.
+pub(crate) fn without_bom(bytes: Bytes) -> Bytes {
+    bytes.strip_prefix("\u{feff}".as_bytes()).map_or(bytes.clone(), |rest| bytes.slice_ref(rest))
+}
+
+/// `json` with U+FFFD for each escape that is half of a surrogate pair, if it has any.
+///
+/// JavaScript writes one when a string is cut in the middle of an emoji. It then stays in the chat's
+/// history, so refusing it would end the session.
+pub(crate) fn replace_lone_surrogates(json: &[u8]) -> Option<Vec<u8>> {
+    let unit_at = |at: usize| {
+        let digits = json.get(at..at + 6)?.strip_prefix(br"\u")?;
+        u16::from_str_radix(str::from_utf8(digits).ok()?, 16).ok()
+    };
+    let (mut repaired, mut at) = (None, 0);
+    while let Some(skipped) = json.get(at..).and_then(|rest| memchr(b'\\', rest)) {
+        at += skipped;
+        at += match unit_at(at) {
+            Some(0xd800..0xdc00) if matches!(unit_at(at + 6), Some(0xdc00..0xe000)) => 12,
+            Some(0xd800..0xe000) => {
+                repaired.get_or_insert_with(|| json.to_vec())[at..at + 6]
+                    .copy_from_slice(br"\ufffd");
+                6
+            }
+            _ => 2,
+        };
+    }
+    repaired
+}

@@ -1,0 +1,149 @@
+//! From a request to the text or ids that its keys are made from.
+//!
+//! A stand-in's prompt is whatever the router renders, so a request that cannot be rendered is
+//! refused. An engine renders for itself, and its keys only decide where a request goes. They need
+//! no more than to be alike for a session's turns, so there is always something to key.
+
+use std::borrow::Cow;
+
+use bytes::Bytes;
+use quillpath_core::MAX_PROMPT_TOKENS;
+use quillpath_core::model::ModelSpec;
+
+use crate::body::{Content, Input};
+use crate::chat::Chat;
+use crate::cost::{self, Effort, MAX_KEYED_BYTES, WORD_WINDOW_BYTES};
+use crate::formats::openai;
+use crate::ids::UnreadIds;
+use crate::template::{Bounds, Template};
+use crate::text::utf8;
+use crate::tokenizer::Origin;
+use crate::{BadRequest, Body, Dialect, Tokenizer, json};
+
+/// What will read a prompt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Reader {
+    StandIn,
+    Engine,
+}
+
+impl Reader {
+    pub fn of(model: &ModelSpec) -> Self {
+        if model.is_engine() { Self::Engine } else { Self::StandIn }
+    }
+
+    /// An engine applies its own window.
+    pub fn check_length(self, tokens: usize) -> Result<(), BadRequest> {
+        match self == Self::StandIn && tokens > MAX_PROMPT_TOKENS {
+            true => Err(BadRequest::too_long()),
+            false => Ok(()),
+        }
+    }
+}
+
+pub(crate) enum Rendering {
+    Text(Bytes),
+    Ids(Vec<u32>),
+    UnreadIds(UnreadIds),
+}
+
+impl Tokenizer {
+    /// Also says whether the result is meant to be what `reader` reads. It is none if light effort
+    /// was not enough.
+    pub(crate) fn render(
+        &self,
+        content: &Content,
+        reader: Reader,
+        dialect: Dialect,
+        effort: Effort,
+    ) -> Result<Option<(Rendering, bool)>, BadRequest> {
+        let is_strict = reader == Reader::StandIn;
+        if let Some(objection) = content.objection.as_ref().filter(|_| is_strict) {
+            return Err(objection.clone());
+        }
+        let mut is_rendered = !content.is_approximate;
+        let text = match &content.input {
+            Input::Ids(ids) => return Ok(Some((Rendering::Ids(ids.clone()), is_rendered))),
+            Input::UnreadIds(ids) => {
+                return Ok(Some((Rendering::UnreadIds(ids.clone()), is_rendered)));
+            }
+            _ if is_strict && self.origin == Origin::Substitute => {
+                return Err(BadRequest::new(
+                    "the model's folder has no tokenizer.json: send token ids",
+                ));
+            }
+            Input::Text(text) => Bytes::from_owner(text.clone()),
+            // Always rendered afresh: a template may let any message change the text of any other.
+            Input::Chat(chat) => {
+                let chat = self.arranged(chat, reader);
+                // A template adds about as much as JSON does, and some instructions of its own.
+                let expected_bytes = content.body_bytes + 2048;
+                let bounds =
+                    Bounds { effort, expected_bytes, max_bytes: content.max_rendered_bytes() };
+                match self
+                    .template(&chat)
+                    .and_then(|template| template.render(&chat, dialect, bounds))
+                {
+                    Ok(Some(text)) => text.into(),
+                    Ok(None) => return Ok(None),
+                    Err(error) if is_strict => return Err(error),
+                    Err(_) => {
+                        is_rendered = false;
+                        chat.outline().into()
+                    }
+                }
+            }
+        };
+        let keyed = match (cost::first_giant_word(&text), reader) {
+            (None, Reader::StandIn) => text.len(),
+            (Some(_), Reader::StandIn) => return Err(giant_word()),
+            (None, Reader::Engine) => text.len().min(MAX_KEYED_BYTES),
+            (Some(start), Reader::Engine) => (start + WORD_WINDOW_BYTES / 16).min(MAX_KEYED_BYTES),
+        };
+        is_rendered &= keyed == text.len() && self.origin != Origin::Substitute;
+        let end = if keyed < text.len() { utf8(&text).floor_char_boundary(keyed) } else { keyed };
+        Ok(Some((Rendering::Text(text.slice(..end)), is_rendered)))
+    }
+
+    /// The body to send an engine: a completion or a chat completion that renders as `body` does.
+    pub(crate) fn engine_json(&self, body: &Body, reader: Reader) -> Bytes {
+        let (Input::Chat(chat), Some(settings)) = (&body.content.input, &body.content.settings)
+        else {
+            return body.bytes.clone();
+        };
+        let request = openai::write_chat(&self.arranged(chat, reader), settings.clone());
+        json::compact(&request, body.bytes.len() + 2048).into()
+    }
+
+    fn arranged<'a>(&self, chat: &'a Chat, reader: Reader) -> Cow<'a, Chat> {
+        // With no folder given, the router knows nothing of an engine's template.
+        let is_known = reader == Reader::StandIn || self.origin != Origin::Embedded;
+        let takes_reminders = || is_known && self.template(chat).is_ok_and(|it| it.takes_reminders);
+        match chat.has_reminders && !takes_reminders() {
+            true => Cow::Owned(chat.with_reminders_from_user()),
+            false => Cow::Borrowed(chat),
+        }
+    }
+
+    fn template(&self, chat: &Chat) -> Result<&Template, BadRequest> {
+        let for_tools = chat.tools.as_ref().and_then(|_| self.templates.get("tool_use"));
+        match for_tools.or(self.templates.get("default")) {
+            Some(template) => {
+                template.as_ref().map_err(|error| BadRequest::field("messages", error))
+            }
+            None => Err(BadRequest::field(
+                "messages",
+                "the model has no chat template: send a `prompt`",
+            )),
+        }
+    }
+}
+
+fn giant_word() -> BadRequest {
+    let message = format!(
+        "the prompt has one word, or one run of white space, of over {} KiB; a prompt may have \
+         {MAX_PROMPT_TOKENS} tokens",
+        WORD_WINDOW_BYTES >> 10
+    );
+    BadRequest { message, ..BadRequest::too_long() }
+}
