@@ -4,6 +4,7 @@ pub mod admin;
 pub mod args;
 pub mod bridge;
 pub mod clock;
+pub mod host;
 mod http;
 pub mod link;
 pub mod router;

@@ -1,20 +1,19 @@
 //! Decides who may use the admin API.
 
-use std::net::IpAddr;
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use axum::extract::{Request, State};
-use axum::http::uri::Authority;
-use axum::http::{HeaderMap, HeaderName, Method, StatusCode, header};
+use axum::http::{Method, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::Response;
 use sha2::{Digest, Sha256};
 
 use super::Failure;
 use crate::args::NodeArgs;
+use crate::http::is_from_another_site;
 
 const SHORTEST_TOKEN: usize = 16;
 
@@ -41,11 +40,11 @@ impl Guard {
         Ok(Self::Token(Sha256::digest(read_token(path)?).into()))
     }
 
-    fn admit(&self, headers: &HeaderMap) -> Result<(), Failure> {
-        let text = |name: HeaderName| headers.get(name).and_then(|value| value.to_str().ok());
+    fn admit(&self, request: &Request) -> Result<(), Failure> {
         match self {
             Self::Token(digest) => {
-                let shown = text(header::AUTHORIZATION)
+                let shown = (request.headers().get(header::AUTHORIZATION))
+                    .and_then(|value| value.to_str().ok())
                     .and_then(|value| value.split_once(' '))
                     .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
                     .map_or("", |(_, token)| token.trim());
@@ -54,15 +53,8 @@ impl Guard {
                     Failure(StatusCode::UNAUTHORIZED, message.into())
                 })
             }
-            // Any web page in the operator's browser can reach loopback too, either directly or
-            // by pointing its own name there.
+            Self::Loopback if !is_from_another_site(request) => Ok(()),
             Self::Loopback => {
-                let host = text(header::HOST);
-                let is_same_origin = text(header::ORIGIN)
-                    .is_none_or(|origin| origin.strip_prefix("http://") == host);
-                if is_same_origin && host.is_none_or(is_literal_host) {
-                    return Ok(());
-                }
                 let message = "without --admin-token-file, the admin API answers only at \
                                localhost or an IP address, and not to pages of other sites";
                 Err(Failure(StatusCode::FORBIDDEN, message.into()))
@@ -75,7 +67,7 @@ impl Guard {
 pub fn read_token(path: &Path) -> anyhow::Result<String> {
     let text = std::fs::read_to_string(path)
         .with_context(|| format!("cannot read --admin-token-file {}", path.display()))?;
-    let token = text.trim();
+    let token = text.trim_start_matches('\u{feff}').trim();
     ensure!(
         token.len() >= SHORTEST_TOKEN && token.bytes().all(|byte| byte.is_ascii_graphic()),
         "{} must hold a token of at least {SHORTEST_TOKEN} ASCII characters, with no spaces",
@@ -84,11 +76,9 @@ pub fn read_token(path: &Path) -> anyhow::Result<String> {
     Ok(token.to_owned())
 }
 
-fn is_literal_host(host: &str) -> bool {
-    host.parse::<Authority>().is_ok_and(|authority| {
-        let name = authority.host().trim_matches(['[', ']']);
-        name.eq_ignore_ascii_case("localhost") || name.parse::<IpAddr>().is_ok()
-    })
+pub(super) fn is_open<B>(request: &Request<B>) -> bool {
+    let reads = matches!(*request.method(), Method::GET | Method::HEAD);
+    reads && OPEN_PATHS.contains(&request.uri().path())
 }
 
 pub(super) async fn check(
@@ -96,9 +86,8 @@ pub(super) async fn check(
     request: Request,
     next: Next,
 ) -> Result<Response, Failure> {
-    let reads = matches!(*request.method(), Method::GET | Method::HEAD);
-    if !(reads && OPEN_PATHS.contains(&request.uri().path())) {
-        guard.admit(request.headers())?;
+    if !is_open(&request) {
+        guard.admit(&request)?;
     }
     Ok(next.run(request).await)
 }
@@ -108,10 +97,9 @@ mod tests {
     use super::*;
 
     fn refusal(guard: &Guard, headers: &[(&'static str, &str)]) -> Option<u16> {
-        let headers = headers
-            .iter()
-            .map(|(name, value)| (HeaderName::from_static(name), value.parse().unwrap()));
-        guard.admit(&headers.collect()).err().map(|failure| failure.0.as_u16())
+        let request = Request::builder();
+        let request = headers.iter().fold(request, |it, &(name, value)| it.header(name, value));
+        guard.admit(&request.body(().into()).unwrap()).err().map(|failure| failure.0.as_u16())
     }
 
     #[test]
@@ -127,8 +115,6 @@ mod tests {
         let guard = Guard::Loopback;
         let host = ("host", "127.0.0.1:8001");
         assert_eq!(refusal(&guard, &[host]), None);
-        assert_eq!(refusal(&guard, &[("host", "[::1]:8001")]), None);
-        assert_eq!(refusal(&guard, &[host, ("origin", "http://127.0.0.1:8001")]), None);
         assert_eq!(refusal(&guard, &[host, ("origin", "http://site.example")]), Some(403));
         assert_eq!(refusal(&guard, &[("host", "site.example:8001")]), Some(403));
     }

@@ -20,6 +20,8 @@ use hyper::body::Incoming;
 use prometheus_client::encoding::{prometheus_text, text};
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
+use quillpath_core::Tenant;
+use tokio::sync::Semaphore;
 use tower_service::Service;
 
 pub use explain::{Holding, Question, Tier, explain_route, explain_with};
@@ -27,17 +29,10 @@ pub use guard::read_token;
 pub use scrape::{Scrape, on_scrape};
 
 use crate::args::NodeArgs;
-use crate::http::{self, Handler, Limits};
+use crate::host::OpenFiles;
+use crate::http::{self, Connection, Handler, Limits};
 use guard::Guard;
 
-const LIMITS: Limits = Limits {
-    connections: 256,
-    // Longer than Prometheus's default interval, so that it can keep its connection.
-    head_time: Duration::from_secs(75),
-    write_time: Duration::from_secs(30),
-    // The admin API is served until the process ends.
-    drain_time: Duration::ZERO,
-};
 /// For a request's body to arrive and be answered.
 const REQUEST_TIME: Duration = Duration::from_secs(30);
 const NO_SUCH_PATH: &str = "no such path here; only routers have /status and the live page, only \
@@ -67,34 +62,59 @@ pub async fn serve(
         .route("/ready", get(async move || readiness(ready())))
         .fallback(async || Failure(StatusCode::NOT_FOUND, NO_SUCH_PATH.into()))
         .layer(from_fn_with_state(guard, guard::check));
-    tokio::spawn(http::serve(listener, None, LIMITS, Routes(app), std::future::pending::<()>()));
+    let limits = Limits {
+        connections: OpenFiles::of_process().admin,
+        // Longer than Prometheus's default interval, so that it can keep its connection.
+        head_time: Duration::from_secs(75),
+        write_time: Duration::from_secs(30),
+        // The admin API is served until the process ends.
+        drain_time: Duration::ZERO,
+    };
+    let routes = Routes { app, in_flight: Semaphore::new(limits.connections / 2) };
+    tokio::spawn(http::serve(listener, None, limits, routes, std::future::pending::<()>()));
     Ok(())
 }
 
 /// Serves axum's routes within the bounds of [`http::serve`].
-struct Routes(Router);
+struct Routes {
+    app: Router,
+    /// Limits the requests that are not probes, so that a probe always finds a connection.
+    in_flight: Semaphore,
+}
 
-impl Handler for Routes {
-    type Body = Full<Bytes>;
-
-    async fn handle(&self, request: Request<Incoming>) -> Response<Self::Body> {
-        let response = match tokio::time::timeout(REQUEST_TIME, self.0.clone().call(request)).await
-        {
+impl Routes {
+    async fn call(&self, request: Request<Incoming>, connection: Arc<Connection>) -> Response {
+        let _held = match guard::is_open(&request) {
+            true => None,
+            false => match self.in_flight.try_acquire() {
+                Ok(permit) => Some((permit, connection.claim(&Tenant::new("admin")))),
+                Err(_) => {
+                    let message = "too many admin requests are in flight".into();
+                    return Failure(StatusCode::SERVICE_UNAVAILABLE, message).into_response();
+                }
+            },
+        };
+        match tokio::time::timeout(REQUEST_TIME, self.app.clone().call(request)).await {
             Ok(Ok(response)) => response,
             Err(_) => {
                 let message = format!("the request took over {REQUEST_TIME:?}");
                 Failure(StatusCode::REQUEST_TIMEOUT, message).into_response()
             }
-        };
-        let (head, body) = response.into_parts();
+        }
+    }
+}
+
+impl Handler for Routes {
+    type Body = Full<Bytes>;
+
+    async fn handle(
+        &self,
+        request: Request<Incoming>,
+        connection: Arc<Connection>,
+    ) -> Response<Self::Body> {
+        let (head, body) = self.call(request, connection).await.into_parts();
         let body = body.collect().await.expect("admin replies are whole in memory");
         Response::from_parts(head, body.to_bytes().into())
-    }
-
-    fn turn_away(&self) -> Response<Self::Body> {
-        let mut response = Response::new("too many admin connections\n".into());
-        *response.status_mut() = StatusCode::SERVICE_UNAVAILABLE;
-        response
     }
 }
 

@@ -20,6 +20,10 @@ pub trait Backend: Send + Sync + 'static {
 
     fn is_ready(&self) -> bool;
 
+    fn has_workers(&self) -> bool {
+        true
+    }
+
     /// Resolves when the first token is ready. Dropping the future cancels the request.
     fn start(&self, request: Request)
     -> impl Future<Output = Result<Self::Answer, Refusal>> + Send;

@@ -7,6 +7,7 @@ use hyper::header::{self, HeaderMap, HeaderValue};
 use hyper::{Response, StatusCode};
 use serde_json::json;
 
+use super::share::Shortfall;
 use super::{Outcome, Refusal, RefusalKind, Reply};
 
 /// Clients treat a hint of zero as no hint, and the `openai` SDK gives up at one above 120 s.
@@ -33,6 +34,10 @@ impl ApiError {
 
     pub fn bad_request(message: impl Into<Cow<'static, str>>) -> Self {
         Self::new(StatusCode::BAD_REQUEST, "invalid_request", message)
+    }
+
+    pub fn too_large(message: String) -> Self {
+        Self::new(StatusCode::PAYLOAD_TOO_LARGE, "request_too_large", message)
     }
 
     pub fn unavailable(message: &'static str) -> Self {
@@ -91,6 +96,19 @@ impl From<Refusal> for ApiError {
 impl From<RefusalKind> for ApiError {
     fn from(kind: RefusalKind) -> Self {
         Refusal::from(kind).into()
+    }
+}
+
+/// Of memory.
+impl From<Shortfall> for ApiError {
+    fn from(shortfall: Shortfall) -> Self {
+        match shortfall {
+            Shortfall::ForNow => RefusalKind::Memory.into(),
+            Shortfall::Always(most) => Self::too_large(format!(
+                "the request needs more than the {} MiB of this router's memory that one may take",
+                most >> 20
+            )),
+        }
     }
 }
 

@@ -3,6 +3,7 @@
 //! [`service`] checks a request and has it tokenised, a [`Backend`] gets the answer from a worker,
 //! and [`reply`] sends it. Nothing is kept between requests, so any router can resume any stream.
 
+mod account;
 mod backend;
 mod batch;
 mod error;
@@ -37,11 +38,11 @@ pub use backend::{Answer, Backend, Piece, Request};
 pub use observer::{Observer, Outcome};
 pub use refusal::{Refusal, RefusalKind};
 
+use self::account::Accounts;
 use self::batch::Batching;
-use self::intake::Intake;
-use self::offload::Offload;
 use self::reply::Reply;
 use self::service::Service;
+use crate::host::{self, OpenFiles};
 use crate::http::{self, Limits};
 use crate::tenants::Tenants;
 
@@ -81,12 +82,13 @@ pub struct ApiArgs {
     #[arg(long, value_name = "FILE", requires = "tls_cert")]
     pub tls_key: Option<PathBuf>,
 
-    /// Memory for remembering what prompts' openings tokenised to
-    #[arg(long, value_name = "MIB", default_value_t = 1900)]
-    pub memo_mib: u32,
+    /// Memory for remembering what prompts' openings tokenised to [default: an eighth of the
+    /// host's or cgroup's memory, up to 1900]
+    #[arg(long, value_name = "MIB")]
+    pub memo_mib: Option<u32>,
 
-    /// Total size of the requests in flight. More get a 429 [default: a quarter of the host's
-    /// memory, up to 8192]
+    /// Memory for the requests in flight and their answers. More get a 429 [default: a third of
+    /// the host's or cgroup's memory, up to 24576]
     #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u32).range(32..))]
     pub request_mib: Option<u32>,
 
@@ -95,9 +97,10 @@ pub struct ApiArgs {
     #[arg(long, value_name = "MS", default_value_t = 50, value_parser = clap::value_parser!(u32).range(..=1000))]
     pub token_batch_ms: u32,
 
-    /// Client connections open at once. Requests on further ones get a 429
-    #[arg(long, value_name = "N", default_value_t = 100_000, value_parser = clap::value_parser!(u32).range(1..))]
-    pub max_connections: u32,
+    /// Client connections open at once. Idle ones are closed to make room, and requests past it
+    /// get a 429 [default: 100000, or what memory allows; never over 3/4 of `ulimit -n`]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    pub max_connections: Option<u32>,
 }
 
 fn model_tokenizer(text: &str) -> Result<(String, PathBuf), &'static str> {
@@ -105,10 +108,28 @@ fn model_tokenizer(text: &str) -> Result<(String, PathBuf), &'static str> {
     Ok((model.to_owned(), folder.into()))
 }
 
-/// 8 GiB holds 50,000 streams with prompts of 140 KB.
-fn default_request_bytes() -> usize {
-    let host = rustix::system::sysinfo();
-    (host.totalram as usize * host.mem_unit as usize / 4).min(8 << 30)
+/// What the flags come to on one machine. The defaults leave two fifths of its memory to the index
+/// and the allocator.
+#[derive(Debug, PartialEq, Eq)]
+struct Sizes {
+    memo_bytes: usize,
+    request_bytes: usize,
+    connections: usize,
+}
+
+impl Sizes {
+    fn new(args: &ApiArgs, memory: usize, open_files: usize) -> Self {
+        let bytes = |mib: Option<u32>, default| mib.map_or(default, |mib| (mib as usize) << 20);
+        let affordable = (memory / 8 / http::BUFFER_BYTES).min(100_000);
+        let connections = args.max_connections.map_or(affordable, |count| count as usize);
+        Self {
+            memo_bytes: bytes(args.memo_mib, (memory / 8).min(1900 << 20)),
+            // The most holds 50,000 streams with prompts of 140 KB.
+            request_bytes: bytes(args.request_mib, (memory / 3).min(24 << 30)),
+            // Fewer could not be divided between tenants.
+            connections: connections.min(open_files).max(16),
+        }
+    }
 }
 
 pub struct Api {
@@ -120,13 +141,10 @@ pub struct Api {
     tenants: Tenants,
     /// From then on the router answers even if it is not ready.
     warm_by: Instant,
-    intake: Intake,
-    /// For parsing and hashing long bodies, which even a prompt that is remembered needs.
-    readers: Offload,
-    /// For text that is new. It has a line of its own, so that it never delays a hit.
-    steppers: Offload,
-    /// For new text that cannot be taken in steps.
-    tokenisers: Offload,
+    body_time: Duration,
+    accounts: Accounts,
+    /// Without a tenants file any key is served, so only its address protects the port.
+    takes_any_key: bool,
     batching: Batching,
     default_encoder: Encoder,
     model_encoders: Vec<(String, Encoder)>,
@@ -143,36 +161,33 @@ impl Api {
         let tenants = Tenants::open(args.tenants.as_deref())?;
         let tls = args.tls_cert.as_deref().zip(args.tls_key.as_deref());
         let tls = tls.map(|(certificate, key)| http::tls_acceptor(certificate, key)).transpose()?;
-        let memo_bytes = ((args.memo_mib as usize) << 20) / (1 + args.model_tokenizer.len());
+        let sizes = Sizes::new(args, host::memory_bytes(), OpenFiles::of_process().clients);
+        tracing::info!(?sizes, "sized the client port");
+        let memo_bytes = sizes.memo_bytes / (1 + args.model_tokenizer.len());
         let encoder =
             |folder| anyhow::Ok(Encoder::new(Arc::new(Tokenizer::load(folder)?), memo_bytes));
         let default_encoder = encoder(args.tokenizer.as_deref())?;
         let model_encoders = (args.model_tokenizer.iter())
             .map(|(model, folder)| Ok((model.clone(), encoder(Some(folder))?)))
             .collect::<anyhow::Result<_>>()?;
-        let request_bytes =
-            args.request_mib.map_or_else(default_request_bytes, |mib| (mib as usize) << 20);
         let listener = http::bind(args.http)
             .with_context(|| format!("cannot listen for clients on {}", args.http))?;
         let cores = std::thread::available_parallelism()?.get();
-        // So that cold prompts cannot starve the streams in flight.
-        let half_the_cores = cores.div_ceil(2);
         Ok(Arc::new(Self {
             address: listener.local_addr()?,
             listener: Mutex::new(Some(listener)),
             tls,
             limits: Limits {
-                connections: args.max_connections as usize,
+                connections: sizes.connections,
                 head_time: HEAD_TIME,
                 write_time: WRITE_TIME,
                 drain_time: DRAIN_TIME,
             },
             tenants,
             warm_by: Instant::now() + WARM_UP_TIME,
-            intake: Intake::new(request_bytes, BODY_TIME),
-            readers: Offload::new(half_the_cores),
-            steppers: Offload::new(2 * cores),
-            tokenisers: Offload::new(half_the_cores),
+            body_time: BODY_TIME,
+            accounts: Accounts::new(sizes.request_bytes, sizes.connections, cores),
+            takes_any_key: args.tenants.is_none(),
             batching: Batching::new(Duration::from_millis(args.token_batch_ms.into())),
             default_encoder,
             model_encoders,

@@ -7,8 +7,8 @@ use hyper::{Response, StatusCode};
 use quillpath_core::Tenant;
 use quillpath_core::wire::TokenSources;
 
+use super::account::Reservation;
 use super::error::ApiError;
-use super::share::Room;
 use super::{RefusalKind, Reply};
 
 /// Hears of completion and chat requests. It is called on the I/O threads, so it must be quick.
@@ -64,13 +64,20 @@ pub(super) struct Tally {
     pub outcome: Outcome,
     pub output_tokens: u32,
     /// Held here because a tally lasts exactly as long as its request.
-    pub room: Option<Room>,
+    pub room: Option<Reservation>,
 }
 
 impl Tally {
     pub fn open(observer: Arc<dyn Observer>) -> Self {
         observer.received();
         Self { observer, tenant: None, outcome: Outcome::Cancelled, output_tokens: 0, room: None }
+    }
+
+    /// To be called between pieces of a long answer.
+    pub async fn give_way(&self) {
+        if let Some(room) = &self.room {
+            room.account.turns.writing.give_way().await;
+        }
     }
 
     pub fn began(&self, wait: Duration, sources: TokenSources) {

@@ -1,61 +1,102 @@
-//! Keeps long computations from holding up the threads that serve sockets.
+//! Shares a router's CPU between tenants, and keeps long computations off the sockets' threads.
+//!
+//! The runtime serves tasks in order, so a tenant with a thousand busy connections would get a
+//! thousand turns to another's one. Its work therefore waits in lines of its own, and only a few
+//! pieces at a time go on to compete with other tenants'.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use quillpath_core::Tenant;
 use quillpath_prompt::BadRequest;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::yield_now;
 use tokio::time::Instant;
 
 use super::RefusalKind;
 use super::error::ApiError;
-use super::share::PerTenant;
 
 /// For all of a request's waits in the API. It leaves most of the ten seconds to the worker.
 pub const MAX_WAIT: Duration = Duration::from_secs(3);
 
-/// A line for computations, of which a few have their turn at once.
-pub struct Offload {
-    turns: Arc<Semaphore>,
-    /// Places in the line. A tenant with more work waits behind only itself.
-    places: PerTenant<Semaphore>,
+/// Long computations. Each kind has a line of its own, so that new text never delays a hit.
+#[derive(Clone, Copy)]
+pub enum Line {
+    /// Parsing and hashing a long body, which even a prompt that is remembered needs.
+    Parse,
+    /// Tokenising new text in steps.
+    Steps,
+    /// Tokenising new text that cannot be taken in steps.
+    Tokenise,
 }
 
-impl Offload {
-    pub fn new(turns: usize) -> Self {
-        Self {
-            turns: Arc::new(Semaphore::new(turns)),
-            places: PerTenant::new(|| Semaphore::new(turns)),
+/// The turns of all tenants together: twice what one may have, so that one never takes the last.
+pub struct Lines {
+    cores: usize,
+    all: [Arc<Semaphore>; 3],
+}
+
+/// One tenant's turns.
+pub struct Turns {
+    lines: Arc<Lines>,
+    own: [Arc<Semaphore>; 3],
+    pub reading: Throttle,
+    pub writing: Throttle,
+}
+
+/// For short pieces of work on the sockets' threads.
+pub struct Throttle(Semaphore);
+
+impl Throttle {
+    /// Lets other tenants' tasks run first, however many of this tenant's are ready.
+    pub async fn give_way(&self) {
+        let _turn = self.0.acquire().await;
+        yield_now().await;
+    }
+}
+
+/// In the order of [`Line`]. Threads get half the cores, so that cold prompts cannot starve the
+/// streams in flight.
+fn one_tenants_turns(cores: usize) -> [usize; 3] {
+    [cores.div_ceil(2), 2 * cores, cores.div_ceil(2)]
+}
+
+impl Lines {
+    pub fn new(cores: usize) -> Arc<Self> {
+        let all = one_tenants_turns(cores).map(|turns| Semaphore::new(2 * turns).into());
+        Arc::new(Self { cores, all })
+    }
+
+    pub fn turns(self: &Arc<Self>) -> Turns {
+        Turns {
+            lines: self.clone(),
+            own: one_tenants_turns(self.cores).map(|turns| Semaphore::new(turns).into()),
+            reading: Throttle(Semaphore::new(2 * self.cores)),
+            writing: Throttle(Semaphore::new(2 * self.cores)),
         }
     }
+}
 
-    async fn turn(
+impl Turns {
+    async fn take(
         &self,
-        tenant: &Tenant,
+        line: Line,
         since: Instant,
-    ) -> Result<OwnedSemaphorePermit, ApiError> {
+    ) -> Result<[OwnedSemaphorePermit; 2], ApiError> {
         let turn = tokio::time::timeout_at(since + MAX_WAIT, async {
-            let _place = self.places.of(tenant).acquire().await;
-            self.turns.clone().acquire_owned().await.ok()
+            let own = self.own[line as usize].clone().acquire_owned().await.ok()?;
+            Some([own, self.lines.all[line as usize].clone().acquire_owned().await.ok()?])
         });
-        let turn = turn.await.ok().flatten();
-        turn.ok_or_else(|| RefusalKind::Tokenising.into())
+        turn.await.ok().flatten().ok_or_else(|| RefusalKind::Tokenising.into())
     }
 
-    /// Runs heavy work on another thread. Light work runs in place, since a change of threads would
-    /// cost more. `since` is when the request began to wait, in this line or an earlier one.
-    pub async fn run<T: Send + 'static>(
+    /// Runs `work` on another thread. `since` is when the request began to wait, in any line.
+    pub async fn on_thread<T: Send + 'static>(
         &self,
-        tenant: &Tenant,
+        line: Line,
         since: Instant,
-        is_heavy: bool,
         work: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
     ) -> Result<T, ApiError> {
-        if !is_heavy {
-            return work();
-        }
-        let turn = self.turn(tenant, since).await?;
+        let turn = self.take(line, since).await?;
         let done = tokio::task::spawn_blocking(move || {
             let _turn = turn;
             work()
@@ -69,13 +110,12 @@ impl Offload {
     /// it run for milliseconds at a time.
     pub async fn in_steps(
         &self,
-        tenant: &Tenant,
         since: Instant,
         mut step: impl FnMut() -> Result<bool, BadRequest>,
     ) -> Result<(), ApiError> {
-        let _turn = self.turn(tenant, since).await?;
+        let _turn = self.take(Line::Steps, since).await?;
         while step()? {
-            tokio::task::yield_now().await;
+            yield_now().await;
         }
         Ok(())
     }
@@ -83,25 +123,36 @@ impl Offload {
 
 #[cfg(test)]
 mod tests {
-    use futures_util::future::join_all;
+    use futures_util::FutureExt;
     use parking_lot::Mutex;
 
     use super::*;
 
     #[tokio::test]
-    async fn a_tenant_passes_another_tenants_backlog() {
-        let (offload, order) = (Offload::new(1), Arc::new(Mutex::new(Vec::new())));
-        let tenants = [&["noisy"; 20][..], &["quiet"]].concat();
-        let job = async |name: &'static str| {
-            let order = order.clone();
-            let work = move || {
-                std::thread::sleep(Duration::from_millis(5));
-                order.lock().push(name);
-                Ok(())
-            };
-            offload.run(&Tenant::new(name), Instant::now(), true, work).await.unwrap();
-        };
-        join_all(tenants.into_iter().map(job)).await;
-        assert!(order.lock()[..10].contains(&"quiet"), "{order:?}");
+    async fn a_tenant_whose_work_never_ends_takes_no_turn_from_another() {
+        let lines = Lines::new(2);
+        let (noisy, quiet) = (lines.turns(), lines.turns());
+        for line in [Line::Parse, Line::Steps, Line::Tokenise] {
+            let take = |turns: &Turns| turns.take(line, Instant::now()).now_or_never();
+            let taken: Vec<_> = std::iter::from_fn(|| take(&noisy)).collect();
+            assert!(!taken.is_empty() && take(&quiet).is_some());
+        }
+    }
+
+    #[tokio::test]
+    async fn a_tenant_passes_another_tenants_backlog_on_the_sockets_threads() {
+        let (lines, order) = (Lines::new(1), Arc::new(Mutex::new(Vec::new())));
+        let mut tasks = tokio::task::JoinSet::new();
+        for (name, count) in [("noisy", 40), ("quiet", 1)] {
+            for turns in vec![Arc::new(lines.turns()); count] {
+                let order = order.clone();
+                tasks.spawn(async move {
+                    turns.reading.give_way().await;
+                    order.lock().push(name);
+                });
+            }
+        }
+        tasks.join_all().await;
+        assert!(order.lock()[..5].contains(&"quiet"), "{order:?}");
     }
 }

@@ -54,7 +54,7 @@ impl Output {
     }
 
     pub fn finish(&self) -> Option<Finish> {
-        match self.scanner.has_stopped() {
+        match self.scanner.stopped_by().is_some() {
             true => Some(Finish::Stop),
             false => self.wanted.is_empty().then_some(Finish::Length),
         }

@@ -4,13 +4,15 @@
 //! finished ends with an error event.
 
 use std::convert::Infallible;
+use std::pin::Pin;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt, stream};
 use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt, Full, StreamBody};
-use hyper::body::Frame;
+use hyper::body::{Body, Frame, SizeHint};
 use hyper::header::{CACHE_CONTROL, CONTENT_TYPE, HeaderValue};
 use hyper::{Response, StatusCode};
 use quillpath_core::model::OutputToken;
@@ -21,17 +23,60 @@ use super::format::{Envelope, Events};
 use super::observer::Tally;
 use super::output::Output;
 use super::{Answer, Outcome, Piece};
+use crate::http::BUFFER_BYTES;
 
 /// The most tokens formatted ahead of a client that reads slowly.
 const BATCH_TOKENS: usize = 128;
 /// The longest unstreamed response that is taken from an engine.
 const MAX_RELAYED_BYTES: usize = 64 << 20;
+/// Other tenants get a turn after this many tokens, which take up to 0.2 ms to scan and send.
+const TURN_TOKENS: usize = 1024;
 const EVENT_STREAM: &str = "text/event-stream";
 
 pub type Reply = UnsyncBoxBody<Bytes, Infallible>;
 
 pub fn json(body: impl Into<Bytes>) -> Response<Reply> {
-    let mut response = Response::new(Full::new(body.into()).boxed_unsync());
+    json_of(Full::new(body.into()).boxed_unsync())
+}
+
+/// A response that may be long. It keeps `held` until the client has taken the end of it.
+pub fn long_json(body: impl Into<Bytes>, held: impl Send + Unpin + 'static) -> Response<Reply> {
+    json_of(Sliced { rest: body.into(), _held: held }.boxed_unsync())
+}
+
+/// The server asks for the next slice only when its buffer has room.
+struct Sliced<T> {
+    rest: Bytes,
+    _held: T,
+}
+
+impl<T: Unpin> Body for Sliced<T> {
+    type Data = Bytes;
+    type Error = Infallible;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        _: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
+        let slice = match self.rest.len() {
+            0 => return Poll::Ready(None),
+            // A copy, since a slice would keep the whole alive after it has ceased to be counted.
+            length => Bytes::copy_from_slice(&self.rest.split_to(length.min(BUFFER_BYTES))),
+        };
+        Poll::Ready(Some(Ok(Frame::data(slice))))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.rest.is_empty()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        SizeHint::with_exact(self.rest.len() as u64)
+    }
+}
+
+fn json_of(body: Reply) -> Response<Reply> {
+    let mut response = Response::new(body);
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
     response
 }
@@ -67,21 +112,34 @@ async fn next_relayed(answer: &mut impl Answer) -> Result<Option<Bytes>, ApiErro
     }
 }
 
+fn is_turn_over(in_turn: &mut usize, tokens: usize) -> bool {
+    *in_turn += tokens;
+    let is_over = *in_turn >= TURN_TOKENS;
+    *in_turn %= TURN_TOKENS;
+    is_over
+}
+
 pub async fn whole(
     mut answer: impl Answer,
     mut output: Output,
     envelope: Envelope<'_>,
     mut tally: Tally,
 ) -> Response<Reply> {
-    let mut text = Vec::new();
+    let (mut text, mut in_turn) = (Vec::new(), 0);
     loop {
-        match next_tokens(&mut answer).await {
-            Ok(tokens) => output.push(&tokens, |_, token| text.extend_from_slice(token)),
+        let tokens = match next_tokens(&mut answer).await {
+            Ok(tokens) => tokens,
             Err(error) => return tally.refuse(error),
+        };
+        for slice in tokens.chunks(TURN_TOKENS) {
+            if is_turn_over(&mut in_turn, slice.len()) {
+                tally.give_way().await;
+            }
+            output.push(slice, |_, token| text.extend_from_slice(token));
         }
         if let Some(finish) = output.finish() {
             (tally.outcome, tally.output_tokens) = (Outcome::Answered, output.sent());
-            return json(envelope.whole(&text, finish, output.settled()));
+            return long_json(envelope.whole(&text, finish, output.settled()), tally);
         }
     }
 }
@@ -101,6 +159,7 @@ pub fn streamed(
         _counted: batching.clone(),
         tokens: Vec::new(),
         taken: 0,
+        in_turn: 0,
     };
     let body = stream::unfold(Some(Box::new(state)), |state| async {
         let mut state = state?;
@@ -119,6 +178,7 @@ struct Streaming<A> {
     /// The latest piece, of which the first `taken` tokens are dealt with.
     tokens: Vec<OutputToken>,
     taken: usize,
+    in_turn: usize,
 }
 
 impl<A: Answer> Streaming<A> {
@@ -134,6 +194,9 @@ impl<A: Answer> Streaming<A> {
             }
         }
         let batch = &self.tokens[self.taken..self.tokens.len().min(self.taken + BATCH_TOKENS)];
+        if is_turn_over(&mut self.in_turn, batch.len()) {
+            self.tally.give_way().await;
+        }
         self.taken += batch.len();
         let closing_events = if batch.len() >= self.output.wanted().len() { 3 } else { 0 };
         let mut out =
@@ -167,7 +230,7 @@ pub async fn relayed(
             match collect_relayed(&mut answer).await {
                 Ok(body) => {
                     tally.outcome = Outcome::of(status);
-                    json(body)
+                    long_json(body, tally)
                 }
                 Err(error) => return tally.refuse(error),
             }

@@ -6,29 +6,34 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use bytes::Bytes;
 use hyper::body::{Body as _, Incoming};
 use hyper::header::{ALLOW, CONNECTION, HeaderName, HeaderValue};
-use hyper::{Method, Response, StatusCode};
+use hyper::{Method, Response, StatusCode, Version};
 use percent_encoding::percent_decode_str;
-use quillpath_core::model::ModelSpec;
-use quillpath_core::wire::TokenSources;
+use quillpath_core::model::{ModelSpec, OutputToken};
+use quillpath_core::wire::{TokenSources, Update};
 use quillpath_core::{MAX_PROMPT_TOKENS, Namespace, Tenant};
 use quillpath_prompt::{Body, Kind, Pending, Prompt, StreamOptions};
 use serde_json::json;
 use tokio::time::Instant;
 
+use super::account::{Account, Reservation};
 use super::error::ApiError;
 use super::format::{Envelope, Shape, Usage, UsageEvents};
 use super::head::{Head, header_value};
+use super::intake::Upload;
 use super::observer::Tally;
-use super::offload::MAX_WAIT;
+use super::offload::{Line, MAX_WAIT, Turns};
 use super::output::Output;
 use super::resume::Digest;
-use super::share::Room;
+use super::stop::TOKEN_BYTES;
 use super::{Answer, Api, Backend, Observer, RefusalKind, Reply, Request, reply};
-use crate::{clock, http};
+use crate::clock;
+use crate::http::{self, Connection};
 
 const DEFAULT_MAX_TOKENS: u32 = 16;
 /// Tokenising more bytes than this would hold up the other requests of an I/O thread.
 const LIGHT_TOKENIZE_BYTES: usize = 16 * 1024;
+/// A body this short costs no more than reading it did.
+const TINY_BYTES: usize = 2048;
 /// A model's name follows it.
 const MODEL_PATH: &str = "/v1/models/";
 const WORKER: HeaderName = HeaderName::from_static("x-quillpath-worker");
@@ -80,7 +85,12 @@ impl<B: Backend> http::Handler for Service<B> {
     type Body = Reply;
 
     // Boxed, because a connection keeps room for this future for as long as it is open.
-    fn handle(&self, request: hyper::Request<Incoming>) -> impl Future<Output = Response<Reply>> {
+    fn handle(
+        &self,
+        request: hyper::Request<Incoming>,
+        connection: Arc<Connection>,
+    ) -> impl Future<Output = Response<Reply>> {
+        let is_forbidden = self.api.takes_any_key && http::is_from_another_site(&request);
         let (parts, body) = request.into_parts();
         let head = Head::read(&parts.headers, &self.api.tenants);
         let endpoint = Endpoint::at(parts.uri.path());
@@ -90,19 +100,25 @@ impl<B: Backend> http::Handler for Service<B> {
             .strip_prefix(MODEL_PATH)
             .map(|name| percent_decode_str(name).decode_utf8_lossy().into_owned());
         let method = if parts.method == Method::HEAD { Method::GET } else { parts.method };
+        let may_leave_unread = !body.is_end_stream() && parts.version != Version::HTTP_2;
+        let body = Upload::new(&parts.headers, body);
         Box::pin(async move {
-            let has_body = !body.is_end_stream();
             let mut response = match endpoint {
+                _ if is_forbidden => forbidden().response(),
                 None => not_found().response(),
                 Some((_, allowed)) if allowed != method => wrong_method(&allowed),
-                Some((Endpoint::Generate(shape), _)) => self.generate(shape, &head, body).await,
-                Some((Endpoint::Tokenize, _)) => or_error(self.tokenize(&head, body).await),
+                Some((Endpoint::Generate(shape), _)) => {
+                    self.generate(shape, &head, body, &connection).await
+                }
+                Some((Endpoint::Tokenize, _)) => {
+                    or_error(self.tokenize(&head, body, &connection).await)
+                }
                 Some((Endpoint::Models, _)) => or_error(self.models(&head, model.as_deref())),
                 Some((Endpoint::Health, _)) => or_error(self.health()),
             };
             // The body may be unread, which ends the connection. Say so, or the client might
             // send its next request on it.
-            if has_body && response.status().is_client_error() {
+            if may_leave_unread && response.status().is_client_error() {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }
             tracing::debug!(status = response.status().as_u16(), trace = ?head.trace, "responding");
@@ -110,14 +126,16 @@ impl<B: Backend> http::Handler for Service<B> {
             response
         })
     }
-
-    fn turn_away(&self) -> Response<Reply> {
-        Tally::open(self.observer.clone()).refuse(RefusalKind::Connections.into())
-    }
 }
 
 fn or_error(result: Result<Response<Reply>, ApiError>) -> Response<Reply> {
     result.unwrap_or_else(|error| error.response())
+}
+
+fn forbidden() -> ApiError {
+    let message = "without --tenants, a router answers only at localhost or an IP address, and \
+                   not to pages of other sites";
+    ApiError::new(StatusCode::FORBIDDEN, "forbidden_origin", message)
 }
 
 fn not_found() -> ApiError {
@@ -149,7 +167,7 @@ struct Begun {
 /// A request that is ready for a backend, and what its response will need.
 struct Prepared {
     request: Request,
-    room: Room,
+    room: Reservation,
     output: Output,
     /// `None` if the answer is not streamed.
     stream: Option<(Digest, UsageEvents)>,
@@ -157,7 +175,7 @@ struct Prepared {
 
 impl<B: Backend> Service<B> {
     fn health(&self) -> Result<Response<Reply>, ApiError> {
-        match self.backend.is_ready() {
+        match self.backend.is_ready() && self.backend.has_workers() {
             true => Ok(reply::json(r#"{"status":"ok"}"#)),
             false => Err(RefusalKind::NotReady.into()),
         }
@@ -176,9 +194,14 @@ impl<B: Backend> Service<B> {
         Ok(reply::json(json!({"object": "list", "data": data}).to_string()))
     }
 
-    async fn tokenize(&self, head: &Head, body: Incoming) -> Result<Response<Reply>, ApiError> {
-        let tenant = head.tenant()?;
-        let (bytes, _room) = self.api.intake.read(tenant, body).await?;
+    async fn tokenize(
+        &self,
+        head: &Head,
+        body: Upload,
+        connection: &Arc<Connection>,
+    ) -> Result<Response<Reply>, ApiError> {
+        let mut room = self.api.accounts.reserve(head.tenant()?, connection)?;
+        let bytes = self.receive(body, &mut room).await?;
         let (service, is_heavy) = (self.clone(), bytes.len() > LIGHT_TOKENIZE_BYTES);
         let work = move || {
             let body = Body::parse(Kind::Tokenize, bytes)?;
@@ -186,7 +209,22 @@ impl<B: Backend> Service<B> {
             let tokens = service.api.encoder(&model.name).tokenizer().encode(&body)?;
             Ok(super::format::token_list(&tokens))
         };
-        self.api.tokenisers.run(tenant, Instant::now(), is_heavy, work).await.map(reply::json)
+        let list = match is_heavy {
+            true => room.account.turns.on_thread(Line::Tokenise, Instant::now(), work).await?,
+            false => work()?,
+        };
+        room.hold(list.capacity())?;
+        Ok(reply::long_json(list, room))
+    }
+
+    /// Reads a body, and makes room for parsing it.
+    async fn receive(&self, body: Upload, room: &mut Reservation) -> Result<Bytes, ApiError> {
+        let bytes = body.read(room, self.api.body_time).await?;
+        if bytes.len() > TINY_BYTES {
+            room.account.turns.reading.give_way().await;
+        }
+        room.hold(3 * bytes.len())?;
+        Ok(bytes)
     }
 
     fn model(&self, name: Option<&str>) -> Result<Arc<ModelSpec>, ApiError> {
@@ -218,16 +256,17 @@ impl<B: Backend> Service<B> {
     async fn read(
         &self,
         shape: Shape,
-        tenant: &Tenant,
+        account: &Account,
         since: Instant,
         bytes: Bytes,
     ) -> Result<(Begun, Pending), ApiError> {
+        let tenant = &account.tenant;
         if let Some(body) = Body::parse_if_light(shape.kind(), &bytes)? {
             return self.begin(tenant.clone(), body);
         }
         let (service, owner) = (self.clone(), tenant.clone());
         let work = move || service.begin(owner, Body::parse(shape.kind(), bytes)?);
-        self.api.readers.run(tenant, since, true, work).await
+        account.turns.on_thread(Line::Parse, since, work).await
     }
 
     fn begin(&self, tenant: Tenant, body: Body) -> Result<(Begun, Pending), ApiError> {
@@ -247,14 +286,17 @@ impl<B: Backend> Service<B> {
 
     async fn finish(
         &self,
-        tenant: &Tenant,
+        turns: &Turns,
         since: Instant,
         mut pending: Pending,
     ) -> Result<Prompt, ApiError> {
         if pending.is_heavy() {
-            self.api.steppers.in_steps(tenant, since, || pending.step()).await?;
+            turns.in_steps(since, || pending.step()).await?;
         }
-        self.api.tokenisers.run(tenant, since, pending.is_heavy(), || Ok(pending.finish()?)).await
+        match pending.is_heavy() {
+            true => turns.on_thread(Line::Tokenise, since, || Ok(pending.finish()?)).await,
+            false => Ok(pending.finish()?),
+        }
     }
 
     /// Holds a request at a router that has just started, until `is_over`.
@@ -273,14 +315,16 @@ impl<B: Backend> Service<B> {
         &self,
         shape: Shape,
         head: &Head,
-        body: Incoming,
+        body: Upload,
+        connection: &Arc<Connection>,
     ) -> Result<Prepared, ApiError> {
-        let tenant = head.tenant()?;
-        let (bytes, room) = self.api.intake.read(tenant, body).await?;
+        let mut room = self.api.accounts.reserve(head.tenant()?, connection)?;
+        let bytes = self.receive(body, &mut room).await?;
+        let body_bytes = bytes.len();
         let (arrived, since) = (clock::now(), Instant::now());
         self.hold(since, || self.backend.is_ready() || !self.backend.models().is_empty()).await?;
         let (Begun { model, namespace, max_tokens: asked, stop, stream, body }, pending) =
-            self.read(shape, tenant, since, bytes).await?;
+            self.read(shape, &room.account, since, bytes).await?;
         let max_tokens = asked.unwrap_or(DEFAULT_MAX_TOKENS);
         if head.last_event_id.is_some() && (model.is_engine() || stream.is_none()) {
             return Err(ApiError::bad_request(match stream {
@@ -291,7 +335,7 @@ impl<B: Backend> Service<B> {
             }));
         }
         let headers = if model.is_engine() { head.engine_headers() } else { Vec::new() };
-        let prompt = Arc::new(self.finish(tenant, since, pending).await?);
+        let prompt = Arc::new(self.finish(&room.account.turns, since, pending).await?);
         // With part of the index, it would have workers compute again what others hold. The wait
         // comes after tokenising, so that the memo fills meanwhile.
         self.hold(since, || self.backend.is_ready() || Instant::now() >= self.api.warm_by).await?;
@@ -303,6 +347,9 @@ impl<B: Backend> Service<B> {
             (Some((digest, _)), Some(id)) => digest.position(id, max_tokens)?,
             _ => 0,
         };
+        let answer_bytes = answer_bytes(&model, max_tokens, stream.is_some());
+        let prompt_bytes = size_of_val(prompt.keys()) + size_of_val(prompt.tail().1);
+        room.hold(body_bytes + body.len() + prompt_bytes + answer_bytes)?;
         let output = Output::new(max_tokens, stop, resumed_at);
         let (wanted, path) = (output.wanted(), shape.path());
         let request = Request {
@@ -321,14 +368,20 @@ impl<B: Backend> Service<B> {
         Ok(Prepared { request, room, output, stream })
     }
 
-    async fn generate(&self, shape: Shape, head: &Head, body: Incoming) -> Response<Reply> {
+    async fn generate(
+        &self,
+        shape: Shape,
+        head: &Head,
+        body: Upload,
+        connection: &Arc<Connection>,
+    ) -> Response<Reply> {
         let mut tally = Tally::open(self.observer.clone());
         tally.tenant.clone_from(&head.tenant);
-        let Prepared { request, room, output, stream } = match self.prepare(shape, head, body).await
-        {
-            Ok(prepared) => prepared,
-            Err(error) => return tally.refuse(error),
-        };
+        let Prepared { request, room, output, stream } =
+            match self.prepare(shape, head, body, connection).await {
+                Ok(prepared) => prepared,
+                Err(error) => return tally.refuse(error),
+            };
         tally.room = Some(room);
         let (model, arrived) = (request.model.clone(), request.arrived);
         let prompt_tokens = request.prompt.token_count() as u32;
@@ -361,6 +414,17 @@ impl<B: Backend> Service<B> {
         let sources = format!("fast={fast},peer={peer},store={store},computed={computed}");
         response.headers_mut().extend([(WORKER, worker), (TOKENS, header_value(sources))]);
         response
+    }
+}
+
+/// The most that an answer takes while its client does not read it.
+fn answer_bytes(model: &ModelSpec, max_tokens: u32, is_streamed: bool) -> usize {
+    let tokens = max_tokens as usize;
+    match (model.is_engine(), is_streamed) {
+        (true, _) => 0,
+        (false, true) => tokens * size_of::<OutputToken>() + tokens.min(4096) * size_of::<Update>(),
+        // The text, and the response that it is copied into.
+        (false, false) => tokens * (size_of::<OutputToken>() + 2 * TOKEN_BYTES),
     }
 }
 

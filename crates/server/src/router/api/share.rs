@@ -1,67 +1,99 @@
-//! Keeps one tenant from taking all of a router's memory or tokeniser threads.
+//! Divides something that runs out, such as memory, so that no tenant can take all of it.
 
-use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use quillpath_core::Tenant;
-
-/// A value for each tenant, in fixed memory. Tenants whose names collide share one, which costs
-/// them only some fairness.
-pub struct PerTenant<T>(Box<[T]>);
-
-impl<T> PerTenant<T> {
-    pub fn new(make: impl FnMut() -> T) -> Self {
-        Self(std::iter::repeat_with(make).take(4096).collect())
-    }
-
-    pub fn of(&self, tenant: &Tenant) -> &T {
-        let hash = foldhash::quality::FixedState::default().hash_one(tenant);
-        &self.0[hash as usize % self.0.len()]
-    }
-}
-
-/// A tenant may hold this many times what it leaves free. Alone, it gets seven eighths.
+/// A tenant may hold this many times what it leaves free. Alone, it gets seven eighths. As others
+/// take the rest, it is the first to be refused.
 const GREED: usize = 7;
 
-/// Bytes that the requests in flight share.
+/// What the requests in flight of all tenants share.
 pub struct Budget {
     total: usize,
-    used: AtomicUsize,
-    used_by: PerTenant<AtomicUsize>,
+    free: AtomicUsize,
 }
 
-/// One request's part of a [`Budget`], given back when dropped.
-pub struct Room {
+/// What one tenant holds of a [`Budget`].
+pub struct Share {
     budget: Arc<Budget>,
-    tenant: Tenant,
-    bytes: usize,
+    held: AtomicUsize,
+}
+
+/// One request's part of a [`Share`], given back when dropped.
+pub struct Room {
+    share: Arc<Share>,
+    amount: usize,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Shortfall {
+    /// Until other requests end.
+    ForNow,
+    /// No request may hold more than this.
+    Always(usize),
 }
 
 impl Budget {
     pub fn new(total: usize) -> Arc<Self> {
-        Arc::new(Self { total, used: 0.into(), used_by: PerTenant::new(AtomicUsize::default) })
+        Arc::new(Self { total, free: total.into() })
     }
 
-    pub fn room(self: &Arc<Self>, tenant: &Tenant) -> Room {
-        Room { budget: self.clone(), tenant: tenant.clone(), bytes: 0 }
+    pub fn share(self: &Arc<Self>) -> Arc<Share> {
+        Arc::new(Share { budget: self.clone(), held: 0.into() })
+    }
+}
+
+impl Share {
+    pub fn take(self: &Arc<Self>, amount: usize) -> Result<Room, Shortfall> {
+        let mut room = Room { share: self.clone(), amount: 0 };
+        room.resize(amount).map(|()| room)
     }
 }
 
 impl Room {
-    /// Takes more bytes. If that overdraws the budget, it returns false and must be dropped.
-    pub fn grow(&mut self, bytes: usize) -> bool {
-        self.bytes += bytes;
-        let used = self.budget.used.fetch_add(bytes, Relaxed) + bytes;
-        let own = self.budget.used_by.of(&self.tenant).fetch_add(bytes, Relaxed) + bytes;
-        own <= GREED * self.budget.total.saturating_sub(used)
+    /// Changes nothing if it fails, and never fails to shrink.
+    pub fn resize(&mut self, amount: usize) -> Result<(), Shortfall> {
+        let Share { budget, held } = &*self.share;
+        if amount <= self.amount {
+            budget.free.fetch_add(self.amount - amount, Relaxed);
+            held.fetch_sub(self.amount - amount, Relaxed);
+        } else {
+            let most = budget.total / (GREED + 1) * GREED;
+            if amount > most {
+                return Err(Shortfall::Always(most));
+            }
+            let more = amount - self.amount;
+            let own = held.load(Relaxed) + more;
+            let take = |free: usize| free.checked_sub(more).filter(|left| own <= GREED * left);
+            budget.free.try_update(Relaxed, Relaxed, take).map_err(|_| Shortfall::ForNow)?;
+            held.fetch_add(more, Relaxed);
+        }
+        self.amount = amount;
+        Ok(())
     }
 }
 
 impl Drop for Room {
     fn drop(&mut self) {
-        self.budget.used.fetch_sub(self.bytes, Relaxed);
-        self.budget.used_by.of(&self.tenant).fetch_sub(self.bytes, Relaxed);
+        _ = self.resize(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_tenant_that_has_taken_all_it_may_leaves_room_for_another() {
+        let budget = Budget::new(800);
+        let (greedy, quiet) = (budget.share(), budget.share());
+        let mut rooms: Vec<_> = std::iter::from_fn(|| greedy.take(10).ok()).collect();
+        assert_eq!(rooms.len(), 70);
+        let _room = quiet.take(80).unwrap();
+        rooms.truncate(65);
+        assert_eq!(greedy.take(10).err(), Some(Shortfall::ForNow));
+        assert!(quiet.take(40).is_ok());
+        assert_eq!(quiet.take(701).err(), Some(Shortfall::Always(700)));
     }
 }

@@ -1,3 +1,4 @@
+use futures_util::future::join_all;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::crypto::aws_lc_rs;
 use tokio_rustls::rustls::{ClientConfig, RootCertStore};
@@ -79,8 +80,7 @@ async fn a_slow_or_long_head_and_a_slow_body_end_the_connection() {
     let router = Router::configured(Script::Whole, &[], |api| api.limits.head_time = BRIEF);
     read_to_close(router.connect().await).await;
     read_to_close(router.send("POST /v1/comp").await).await;
-    let router =
-        Router::configured(Script::Whole, &[], |api| api.intake = Intake::new(LIMIT, BRIEF));
+    let router = Router::configured(Script::Whole, &[], |api| api.body_time = BRIEF);
     let slow = router.send(&format!("POST {CHAT} HTTP/1.1\r\ncontent-length: 9\r\n\r\n{{")).await;
     assert!(read_to_close(slow).await.starts_with("HTTP/1.1 408"));
     let long = format!("GET /health HTTP/1.1\r\ncookie: {}\r\n\r\n", "a".repeat(1 << 20));
@@ -88,28 +88,64 @@ async fn a_slow_or_long_head_and_a_slow_body_end_the_connection() {
 }
 
 #[tokio::test]
-async fn connections_past_the_limit_are_told_to_retry() {
-    let router = Router::configured(Script::Whole, &["--max-connections=1"], |_| {});
-    let idle = router.connect().await;
-    router.complete(json!({})).await.assert_error(429, "connections");
-    drop(idle);
-    eventually("there is room", async || router.complete(json!({})).await.status == 200).await;
+async fn idle_connections_make_way_for_a_request() {
+    let router = Router::configured(Script::Whole, &["--max-connections=16"], |_| {});
+    let mut idle = join_all((0..40).map(|_| router.send("POST /v1/comp"))).await;
+    assert_eq!(router.complete(json!({})).await.status, 200);
+    assert_eq!(read_to_close(idle.remove(0)).await, "");
 }
 
 #[tokio::test]
-async fn requests_in_flight_share_one_budget_that_no_tenant_can_empty() {
-    let router = Router::configured(Script::PauseAt(2), &["--request-mib=32"], |_| {});
-    let big = json!({"stream": true, "padding": " ".repeat(13 << 20)});
-    let holders = [router.begin(big.clone()).await, router.begin(big).await];
-    eventually("they start", async || router.in_flight() == 2).await;
+async fn one_tenants_streams_cannot_take_every_connection() {
+    let router = Router::configured(Script::PauseAt(2), &["--max-connections=16"], |_| {});
+    let _streams = join_all((0..40).map(|_| router.begin(json!({"stream": true})))).await;
+    let settled = async || router.in_flight() + router.fleet.ended.lock().len() == 40;
+    eventually("each is accepted or refused", settled).await;
     *router.fleet.script.lock() = Script::Whole;
-    let (body, stranger) = (padded("stand-in", 3 << 20), [("authorization", "Bearer b")]);
-    router.post(CHAT, &[], &body).await.assert_error(429, "memory");
-    assert_eq!(router.post(CHAT, &stranger, &body).await.status, 200);
-    router.post(CHAT, &stranger, padded("stand-in", 7 << 20)).await.assert_error(429, "memory");
-    drop(holders);
-    eventually("they end", async || router.fleet.ended.lock().len() == 5).await;
-    assert_eq!(router.post(CHAT, &[], padded("stand-in", LIMIT)).await.status, 200);
+    router.complete(json!({})).await.assert_error(429, "connections");
+    assert_eq!(router.post(COMPLETIONS, STRANGER, completion(json!({}))).await.status, 200);
+    assert_eq!(router.in_flight(), 13);
+}
+
+#[tokio::test]
+async fn unread_answers_count_against_their_tenants_share_of_memory() {
+    for stream in [false, true] {
+        let router = Router::configured(Script::Whole, &["--request-mib=32"], |_| {});
+        let long = json!({"stream": stream, "max_tokens": 131_072});
+        let mut unread = Vec::new();
+        let refusal = loop {
+            let mut socket = router.begin(long.clone()).await;
+            let mut status = [0; 12];
+            socket.read_exact(&mut status).await.unwrap();
+            if !status.ends_with(b"200") {
+                break read_to_close(socket).await;
+            }
+            assert!(unread.len() < 56, "32 MiB cannot hold so many");
+            unread.push(socket);
+        };
+        assert!(refusal.contains("request memory is full"), "{refusal}");
+        assert_eq!(router.post(COMPLETIONS, STRANGER, completion(long.clone())).await.status, 200);
+        drop(unread);
+        eventually("there is room", async || router.complete(long.clone()).await.status == 200)
+            .await;
+    }
+}
+
+#[tokio::test]
+async fn a_request_that_could_never_fit_is_not_told_to_retry() {
+    let router = Router::configured(Script::Whole, &["--request-mib=32"], |_| {});
+    let body =
+        json!({"model": "engine", "messages": [{"role": "user", "content": "a".repeat(15 << 20)}]});
+    router.post(CHAT, &[], body).await.assert_error(413, "28 MiB");
+}
+
+#[test]
+fn defaults_follow_the_memory_and_open_files_that_the_process_may_use() {
+    let sizes = |memory, files| Sizes::new(&args(&[]), memory, files);
+    let small = Sizes { memo_bytes: 96 << 20, request_bytes: 256 << 20, connections: 3072 };
+    assert_eq!(sizes(768 << 20, 10_000), small);
+    let large = Sizes { memo_bytes: 1900 << 20, request_bytes: 24 << 30, connections: 512 };
+    assert_eq!(sizes(512 << 30, 512), large);
 }
 
 #[tokio::test]

@@ -96,3 +96,12 @@ async fn listening_beyond_loopback_needs_a_tenants_file() {
     let error = api(&["--http=0.0.0.0:0"]).err().unwrap();
     assert!(error.to_string().contains("--tenants"));
 }
+
+#[tokio::test]
+async fn without_a_tenants_file_no_web_page_is_served() {
+    let router = Router::start(Script::Whole);
+    for header in [("origin", "https://site.example"), ("host", "site.example:8000")] {
+        router.post(COMPLETIONS, &[header], completion(json!({}))).await.assert_error(403, "sites");
+    }
+    assert_eq!(router.fleet.received.load(SeqCst), 0);
+}

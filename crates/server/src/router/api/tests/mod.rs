@@ -4,6 +4,7 @@ mod answers;
 mod bounds;
 mod errors;
 mod relay;
+mod transport;
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -28,6 +29,7 @@ use super::*;
 
 const COMPLETIONS: &str = "/v1/completions";
 const CHAT: &str = "/v1/chat/completions";
+const STRANGER: &[(&str, &str)] = &[("authorization", "Bearer stranger")];
 const NO_WORKER: Refusal = Refusal { kind: RefusalKind::NoWorker, retry_after: Duration::ZERO };
 
 /// How the backend's answers go.
@@ -164,13 +166,17 @@ fn completion(fields: Value) -> Value {
 }
 
 fn api(flags: &[&str]) -> anyhow::Result<Arc<Api>> {
+    Api::new(&args(flags))
+}
+
+fn args(flags: &[&str]) -> ApiArgs {
     #[derive(Parser)]
     #[command(args_override_self = true)]
     struct Line {
         #[command(flatten)]
         api: ApiArgs,
     }
-    Api::new(&Line::parse_from(["router", "--http=127.0.0.1:0"].iter().chain(flags)).api)
+    Line::parse_from(["router", "--http=127.0.0.1:0"].iter().chain(flags)).api
 }
 
 struct Router {
@@ -239,7 +245,7 @@ async fn exchange(
     method: &str,
     path: &str,
     headers: &[(&str, &str)],
-    body: String,
+    body: impl Into<Bytes>,
 ) -> Got {
     let (mut sender, connection) =
         hyper::client::conn::http1::handshake(TokioIo::new(socket)).await.unwrap();
@@ -247,7 +253,7 @@ async fn exchange(
     let request = hyper::Request::builder().method(method).uri(path);
     let request =
         headers.iter().fold(request, |request, &(name, value)| request.header(name, value));
-    let request = request.body(Full::new(Bytes::from(body))).unwrap();
+    let request = request.body(Full::new(body.into())).unwrap();
     let (head, body) = sender.send_request(request).await.unwrap().into_parts();
     let body = String::from_utf8(body.collect().await.unwrap().to_bytes().into()).unwrap();
     Got { status: head.status, headers: head.headers, body }

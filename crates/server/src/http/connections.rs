@@ -1,0 +1,183 @@
+//! Keeps open connections within a limit, by closing idle ones and never by turning a new one away.
+//!
+//! Nobody knows whose a connection is until its first request, so a limit that refused newcomers
+//! would let anyone shut out everyone.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use quillpath_core::Tenant;
+use slab::Slab;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, sleep_until, timeout};
+
+/// A connection is left this long to send a request, or to take the end of a response.
+const GRACE: Duration = Duration::from_millis(100);
+/// Finding the idlest takes a pass over all connections, so one in this many is closed at a time.
+const CLOSED_AT_ONCE: usize = 32;
+
+pub(super) struct Connections {
+    limit: usize,
+    vacancies: Arc<Semaphore>,
+    open: Mutex<Slab<Arc<Connection>>>,
+}
+
+/// A connection's place among them, given up when dropped.
+pub(super) struct Entry {
+    connections: Arc<Connections>,
+    key: usize,
+    connection: Arc<Connection>,
+    _vacancy: OwnedSemaphorePermit,
+}
+
+pub struct Connection {
+    state: Mutex<State>,
+    evicted: Notify,
+}
+
+struct State {
+    /// Whose request it carried last.
+    tenant: Option<Tenant>,
+    claims: usize,
+    used_at: Instant,
+    /// HTTP/2 responses that the client has yet to take.
+    untaken: usize,
+}
+
+/// Keeps a connection open until it is dropped.
+pub struct Claim(Arc<Connection>);
+
+impl Connections {
+    pub fn new(limit: usize) -> Arc<Self> {
+        Arc::new(Self { limit, vacancies: Semaphore::new(limit).into(), open: Mutex::default() })
+    }
+
+    pub async fn enter(self: &Arc<Self>) -> Entry {
+        let vacancy = loop {
+            if self.vacancies.available_permits() == 0 {
+                self.evict();
+            }
+            if let Ok(vacancy) = timeout(GRACE / 4, self.vacancies.clone().acquire_owned()).await {
+                break vacancy.expect("the semaphore is never closed");
+            }
+        };
+        let state = State { tenant: None, claims: 0, used_at: Instant::now(), untaken: 0 };
+        let connection = Arc::new(Connection { state: state.into(), evicted: Notify::new() });
+        let key = self.open.lock().insert(connection.clone());
+        Entry { connections: self.clone(), key, connection, _vacancy: vacancy }
+    }
+
+    /// Closes the longest idle connections of whoever has the most. All that have shown no valid
+    /// key count as one owner's.
+    fn evict(&self) {
+        let mut idle = Vec::new();
+        for (_, connection) in self.open.lock().iter() {
+            let state = connection.state.lock();
+            if state.claims == 0 {
+                idle.push((state.tenant.clone(), state.used_at, connection.clone()));
+            }
+        }
+        idle.sort_unstable_by(|a, b| (&a.0, b.1).cmp(&(&b.0, a.1)));
+        let mut ranked: Vec<_> =
+            idle.chunk_by(|a, b| a.0 == b.0).flat_map(|own| own.iter().enumerate()).collect();
+        ranked.sort_unstable_by_key(|&(rank, (_, used_at, _))| (Reverse(rank), *used_at));
+        // One that is still in its grace is waited for, or a flood of new connections would close
+        // the settled ones of others.
+        let count = self.limit.div_ceil(CLOSED_AT_ONCE).min(idle.len().div_ceil(2));
+        for (_, (_, used_at, connection)) in ranked.into_iter().take(count) {
+            if used_at.elapsed() >= GRACE {
+                connection.evicted.notify_one();
+            }
+        }
+    }
+}
+
+impl Entry {
+    pub fn connection(&self) -> &Arc<Connection> {
+        &self.connection
+    }
+}
+
+impl Drop for Entry {
+    fn drop(&mut self) {
+        self.connections.open.lock().remove(self.key);
+    }
+}
+
+impl Connection {
+    pub fn claim(self: &Arc<Self>, tenant: &Tenant) -> Claim {
+        let mut state = self.state.lock();
+        state.claims += 1;
+        state.tenant = Some(tenant.clone());
+        Claim(self.clone())
+    }
+
+    pub(super) fn touch(&self) {
+        self.state.lock().used_at = Instant::now();
+    }
+
+    /// Counts a response as waiting, and says how many do so without a claim.
+    pub(super) fn await_client(&self) -> usize {
+        let mut state = self.state.lock();
+        state.untaken += 1;
+        state.untaken.saturating_sub(state.claims)
+    }
+
+    pub(super) fn client_took(&self) {
+        self.state.lock().untaken -= 1;
+    }
+
+    /// Resolves when the connection has been idle for `limit`, or is idle and must make way.
+    pub(super) async fn expired(&self, limit: Duration) {
+        let idle_since = || {
+            let state = self.state.lock();
+            if state.claims == 0 { state.used_at } else { Instant::now() }
+        };
+        loop {
+            let allowed = tokio::select! {
+                () = sleep_until(idle_since() + limit) => limit,
+                () = self.evicted.notified() => GRACE,
+            };
+            if idle_since().elapsed() >= allowed {
+                return;
+            }
+        }
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        let mut state = self.0.state.lock();
+        state.claims -= 1;
+        state.used_at = Instant::now();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_closes_its_own_connections_and_no_quiet_or_busy_one() {
+        let connections = Connections::new(16);
+        let open = async || {
+            let entry = connections.enter().await;
+            let connection = entry.connection().clone();
+            let hour = Duration::from_secs(3600);
+            (connection, tokio::spawn(async move { entry.connection().expired(hour).await }))
+        };
+        let (quiet, busy) = (open().await, open().await);
+        drop(quiet.0.claim(&Tenant::new("quiet")));
+        let _claim = busy.0.claim(&Tenant::new("noisy"));
+        for turn in 0..200 {
+            let (connection, _) = open().await;
+            if turn % 2 == 0 {
+                drop(connection.claim(&Tenant::new("noisy")));
+            }
+        }
+        assert!(!quiet.1.is_finished() && !busy.1.is_finished());
+        assert!(connections.open.lock().len() <= 16);
+    }
+}

@@ -1,0 +1,280 @@
+//! Serves HTTP/1.1 and HTTP/2, with a bound on everything that a connection can hold.
+
+mod connections;
+mod origin;
+mod streams;
+
+use std::convert::Infallible;
+use std::io;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use bytes::Bytes;
+use futures_util::FutureExt;
+use hyper::body::{Body, Incoming};
+use hyper::server::conn::{http1, http2};
+use hyper::service::service_fn;
+use hyper::{Request, Response};
+use hyper_util::rt::TokioIo;
+use socket2::SockRef;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::time::timeout;
+use tokio_io_timeout::TimeoutWriter;
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::ServerConfig;
+use tokio_rustls::rustls::crypto::aws_lc_rs;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+pub use self::connections::{Claim, Connection};
+pub use self::origin::is_from_another_site;
+
+use self::connections::Connections;
+use self::streams::{StreamTasks, Watched};
+
+/// The longest request body, for clients and the admin API alike.
+pub const MAX_BODY_BYTES: usize = 16 << 20;
+/// What is buffered for one connection in each direction. A head of this length is always served.
+pub const BUFFER_BYTES: usize = 32 * 1024;
+/// What the kernel queues for a client that does not read. Left alone, it takes up to 4 MB, which
+/// counts against a container's memory.
+pub const UNSENT_BYTES: usize = 32 * 1024;
+/// Requests in flight on one HTTP/2 connection.
+const STREAMS: u32 = 256;
+/// How long the rest of a refused request is read and discarded.
+const LINGER: Duration = Duration::from_secs(5);
+/// The kernel lowers this to `net.core.somaxconn`.
+const BACKLOG: u32 = 65_535;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// At this many, idle connections are closed to let new ones in.
+    pub connections: usize,
+    /// For a TLS handshake or a request's head, idle time before it included.
+    pub head_time: Duration,
+    /// For a client to take any of the bytes that wait for it.
+    pub write_time: Duration,
+    /// For requests in flight to end, once the server is told to stop.
+    pub drain_time: Duration,
+}
+
+pub trait Handler: Send + Sync + 'static {
+    type Body: Body<Data = Bytes, Error = Infallible> + Send + Unpin;
+
+    /// The future, and then the body, are dropped as soon as the client disconnects.
+    ///
+    /// A request that takes time must [claim](Connection::claim) its connection. Handlers must
+    /// leave some connections unclaimed, or no new one could be accepted.
+    fn handle(
+        &self,
+        request: Request<Incoming>,
+        connection: Arc<Connection>,
+    ) -> impl Future<Output = Response<Self::Body>> + Send;
+}
+
+pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    // Accepted sockets inherit these two.
+    socket.set_nodelay(true)?;
+    // Some sandboxes lack the option, and then the kernel's own limit applies.
+    _ = SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES as u32);
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}
+
+pub fn tls_acceptor(certificate: &Path, key: &Path) -> anyhow::Result<TlsAcceptor> {
+    let chain = CertificateDer::pem_file_iter(certificate)
+        .and_then(Iterator::collect)
+        .with_context(|| format!("cannot read PEM certificates from {}", certificate.display()))?;
+    let private = PrivateKeyDer::from_pem_file(key)
+        .with_context(|| format!("cannot read a PEM private key from {}", key.display()))?;
+    let mut config = ServerConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()))
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(chain, private)
+        .with_context(|| format!("cannot use {} with {}", certificate.display(), key.display()))?;
+    config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+    Ok(Arc::new(config).into())
+}
+
+/// Serves until `stop`, then lets the requests in flight end.
+pub async fn serve<H: Handler>(
+    listener: TcpListener,
+    tls: Option<TlsAcceptor>,
+    limits: Limits,
+    handler: H,
+    stop: impl Future,
+) {
+    let server = Arc::new(Server {
+        handler,
+        limits,
+        connections: Connections::new(limits.connections),
+        draining: CancellationToken::new(),
+        serving: TaskTracker::new(),
+    });
+    tokio::select! {
+        never = server.accept(listener, tls) => match never {},
+        _ = stop => {}
+    }
+    server.draining.cancel();
+    server.serving.close();
+    if timeout(limits.drain_time, server.serving.wait()).await.is_err() {
+        tracing::warn!(connections = server.serving.len(), "gave up waiting for requests to end");
+    }
+}
+
+struct Server<H> {
+    handler: H,
+    limits: Limits,
+    connections: Arc<Connections>,
+    draining: CancellationToken,
+    serving: TaskTracker,
+}
+
+impl<H: Handler> Server<H> {
+    async fn accept(
+        self: &Arc<Self>,
+        listener: TcpListener,
+        tls: Option<TlsAcceptor>,
+    ) -> Infallible {
+        loop {
+            let socket = match listener.accept().await {
+                Ok((socket, _)) => socket,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a client");
+                    tokio::time::sleep(Duration::from_millis(100)).await;
+                    continue;
+                }
+            };
+            let (server, entry) = (self.clone(), self.connections.enter().await);
+            // Separate tasks, so that a plain connection does not carry room for a TLS session.
+            match tls.clone() {
+                None => tokio::spawn(async move { server.plain(socket, entry.connection()).await }),
+                Some(tls) => {
+                    tokio::spawn(
+                        async move { server.secure(socket, tls, entry.connection()).await },
+                    )
+                }
+            };
+        }
+    }
+
+    fn timed(&self, socket: TcpStream) -> Pin<Box<TimeoutWriter<TcpStream>>> {
+        let mut socket = TimeoutWriter::new(socket);
+        socket.set_timeout(Some(self.limits.write_time));
+        Box::pin(socket)
+    }
+
+    async fn plain(self: &Arc<Self>, socket: TcpStream, connection: &Arc<Connection>) {
+        let mut opening = [0; 4];
+        if self.opening(socket.peek(&mut opening), connection).await.is_some() {
+            self.converse(self.timed(socket), opening == *b"PRI ", connection).await;
+        }
+    }
+
+    async fn secure(
+        self: &Arc<Self>,
+        socket: TcpStream,
+        tls: TlsAcceptor,
+        connection: &Arc<Connection>,
+    ) {
+        if let Some(session) = self.opening(tls.accept(self.timed(socket)), connection).await {
+            let is_http2 = session.get_ref().1.alpn_protocol() == Some(b"h2");
+            self.converse(Box::new(session), is_http2, connection).await;
+        }
+    }
+
+    /// Waits for what tells a connection's protocol.
+    async fn opening<T>(
+        &self,
+        opening: impl Future<Output = io::Result<T>>,
+        connection: &Connection,
+    ) -> Option<T> {
+        let draining = self.draining.child_token();
+        tokio::select! {
+            biased;
+            opened = opening => opened.ok(),
+            () = connection.expired(self.limits.head_time) => None,
+            () = draining.cancelled() => None,
+        }
+    }
+
+    async fn converse(
+        self: &Arc<Self>,
+        mut socket: impl AsyncRead + AsyncWrite + Unpin + Send,
+        is_http2: bool,
+        connection: &Arc<Connection>,
+    ) {
+        let service = service_fn(|request: Request<Incoming>| {
+            let (server, connection) = (self.clone(), connection.clone());
+            async move {
+                connection.touch();
+                let response = server.handler.handle(request, connection.clone()).await;
+                Watched::response(response, is_http2.then_some(connection))
+            }
+        });
+        let io = TokioIo::new(&mut socket);
+        let ended = if is_http2 {
+            let protocol = http2::Builder::new(StreamTasks { write_time: self.limits.write_time })
+                .max_concurrent_streams(STREAMS)
+                .max_header_list_size(BUFFER_BYTES as u32)
+                .max_send_buf_size(BUFFER_BYTES)
+                .serve_connection(io, service);
+            // Boxed, or every HTTP/1 connection would carry room for it.
+            self.drive(Box::pin(protocol).as_mut(), |it| it.graceful_shutdown(), connection).await
+        } else {
+            let protocol = http1::Builder::new()
+                .header_read_timeout(None)
+                .max_buf_size(BUFFER_BYTES)
+                .serve_connection(io, service);
+            self.drive(pin!(protocol), |it| it.graceful_shutdown(), connection).await
+        };
+        // Closing with input unread resets the connection. A client that writes its whole request
+        // before it reads would then see the reset, and not the 401 or 413 that explains it.
+        if ended.is_some_and(|ended| ended.err().is_none_or(|error| error.is_parse())) {
+            connection.touch();
+            let discard = async {
+                _ = socket.shutdown().await;
+                tokio::io::copy(&mut socket, &mut tokio::io::sink()).await
+            };
+            tokio::select! {
+                _ = discard => {}
+                () = connection.expired(LINGER) => {}
+            }
+        }
+    }
+
+    /// Gives how the protocol ended, or `None` if the connection is to be closed for being idle.
+    async fn drive<P: Future>(
+        &self,
+        mut protocol: Pin<&mut P>,
+        wind_down: impl Fn(Pin<&mut P>),
+        connection: &Connection,
+    ) -> Option<P::Output> {
+        let _serving = self.serving.token();
+        // A token of its own, because polling a shared one takes a shared lock.
+        let draining = self.draining.child_token();
+        tokio::select! {
+            biased;
+            ended = &mut protocol => Some(ended),
+            () = draining.cancelled() => {
+                wind_down(protocol.as_mut());
+                Some(protocol.await)
+            }
+            () = connection.expired(self.limits.head_time) => {
+                // This tells an HTTP/2 client to send no more.
+                wind_down(protocol.as_mut());
+                protocol.now_or_never();
+                None
+            }
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! Bounds what a client holds by not reading its HTTP/2 streams.
+//!
+//! It can stall one stream and go on reading the socket, so the socket's own timeout never fires.
+
+use std::cell::Cell;
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use hyper::Response;
+use hyper::body::{Body, Frame, SizeHint};
+use tokio::time::{Instant, sleep_until};
+
+use super::Connection;
+
+/// Short responses, such as errors, that may wait on one connection. Nobody is charged for them.
+const UNCLAIMED_RESPONSES: usize = 16;
+
+tokio::task_local! {
+    /// Since when this task's stream has waited for its client, if it does.
+    static WAITING: Cell<Option<Instant>>;
+}
+
+/// Runs each stream as a task, which resets the stream if it stalls for `write_time`.
+#[derive(Clone)]
+pub(super) struct StreamTasks {
+    pub write_time: Duration,
+}
+
+impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for StreamTasks {
+    fn execute(&self, stream: F) {
+        let write_time = self.write_time;
+        let stalled = async move {
+            let since = || WAITING.with(Cell::get).unwrap_or_else(Instant::now);
+            while since().elapsed() < write_time {
+                sleep_until(since() + write_time).await;
+            }
+        };
+        tokio::spawn(WAITING.scope(Cell::new(None), async {
+            tokio::select! {
+                biased;
+                () = stream => {}
+                () = stalled => {}
+            }
+        }));
+    }
+}
+
+/// A response's body, which tells its task whether the client or the body is being waited for.
+pub(super) struct Watched<B> {
+    body: B,
+    /// `None` for HTTP/1.
+    connection: Option<Arc<Connection>>,
+}
+
+impl<B> Watched<B> {
+    /// An error resets the stream.
+    pub fn response(
+        response: Response<B>,
+        connection: Option<Arc<Connection>>,
+    ) -> io::Result<Response<Self>> {
+        let unclaimed = connection.as_deref().map_or(0, Connection::await_client);
+        let response = response.map(|body| Self { body, connection });
+        response.body().note(true);
+        match unclaimed <= UNCLAIMED_RESPONSES {
+            true => Ok(response),
+            false => Err(io::Error::other("the client takes no responses")),
+        }
+    }
+
+    fn note(&self, waits_for_client: bool) {
+        if self.connection.is_some() {
+            WAITING.with(|since| since.set(waits_for_client.then(Instant::now)));
+        }
+    }
+}
+
+impl<B: Body + Unpin> Body for Watched<B> {
+    type Data = B::Data;
+    type Error = B::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<B::Data>, B::Error>>> {
+        let polled = Pin::new(&mut self.body).poll_frame(cx);
+        self.note(polled.is_ready());
+        polled
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
+    }
+}
+
+impl<B> Drop for Watched<B> {
+    fn drop(&mut self) {
+        self.connection.iter().for_each(|connection| connection.client_took());
+    }
+}

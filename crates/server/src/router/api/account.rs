@@ -1,0 +1,87 @@
+//! What each tenant is using of one router.
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use parking_lot::RwLock;
+use quillpath_core::Tenant;
+
+use super::RefusalKind;
+use super::error::ApiError;
+use super::offload::{Lines, Turns};
+use super::share::{Budget, Room, Share};
+use crate::http::{self, Claim, Connection};
+
+/// A request's tasks and state, and the buffers of its connection here and in the kernel.
+const REQUEST_BYTES: usize = 2 * http::BUFFER_BYTES + http::UNSENT_BYTES;
+
+pub struct Accounts {
+    memory: Arc<Budget>,
+    connections: Arc<Budget>,
+    lines: Arc<Lines>,
+    open: RwLock<HashMap<Tenant, Arc<Account>>>,
+}
+
+pub struct Account {
+    pub tenant: Tenant,
+    pub turns: Turns,
+    pub memory: Arc<Share>,
+    connections: Arc<Share>,
+}
+
+/// All that the router has set aside for one request. It is kept until the response's last byte.
+pub struct Reservation {
+    pub account: Arc<Account>,
+    memory: Room,
+    _connection: (Room, Claim),
+}
+
+impl Accounts {
+    pub fn new(memory_bytes: usize, connections: usize, cores: usize) -> Self {
+        Self {
+            memory: Budget::new(memory_bytes),
+            // The rest are for new connections, whose tenant is not yet known.
+            connections: Budget::new(connections - connections.div_ceil(16)),
+            lines: Lines::new(cores),
+            open: RwLock::default(),
+        }
+    }
+
+    fn of(&self, tenant: &Tenant) -> Arc<Account> {
+        if let Some(account) = self.open.read().get(tenant) {
+            return account.clone();
+        }
+        let mut open = self.open.write();
+        // Without a tenants file there is no end to their number.
+        if open.len() == open.capacity() && open.len() >= 4096 {
+            open.retain(|_, account| Arc::strong_count(account) > 1);
+            let in_use = open.len();
+            open.reserve(in_use);
+        }
+        let new = || Account {
+            tenant: tenant.clone(),
+            turns: self.lines.turns(),
+            memory: self.memory.share(),
+            connections: self.connections.share(),
+        };
+        open.entry(tenant.clone()).or_insert_with(|| new().into()).clone()
+    }
+
+    pub fn reserve(
+        &self,
+        tenant: &Tenant,
+        connection: &Arc<Connection>,
+    ) -> Result<Reservation, ApiError> {
+        let account = self.of(tenant);
+        let seat = account.connections.take(1).map_err(|_| RefusalKind::Connections)?;
+        let memory = account.memory.take(REQUEST_BYTES)?;
+        Ok(Reservation { account, memory, _connection: (seat, connection.claim(tenant)) })
+    }
+}
+
+impl Reservation {
+    /// Sets the memory that the request holds from now on, besides what every request does.
+    pub fn hold(&mut self, bytes: usize) -> Result<(), ApiError> {
+        Ok(self.memory.resize(REQUEST_BYTES + bytes)?)
+    }
+}
