@@ -144,7 +144,7 @@ mod tests {
         let (lines, order) = (Lines::new(1), Arc::new(Mutex::new(Vec::new())));
         let mut tasks = tokio::task::JoinSet::new();
         for (name, count) in [("noisy", 40), ("quiet", 1)] {
-            for turns in vec![Arc::new(lines.turns()); count] {
+            for turns in std::iter::repeat_n(Arc::new(lines.turns()), count) {
                 let order = order.clone();
                 tasks.spawn(async move {
                     turns.reading.give_way().await;
