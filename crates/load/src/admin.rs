@@ -29,7 +29,8 @@ impl AdminClient {
     pub fn new(token_file: Option<&Path>) -> anyhow::Result<Self> {
         let authorization = token_file.map(|path| {
             let cause = || format!("cannot use --admin-token-file {}", path.display());
-            bearer(std::fs::read_to_string(path).with_context(cause)?.trim()).with_context(cause)
+            let token = std::fs::read_to_string(path).with_context(cause)?;
+            bearer(token.trim_start_matches('\u{feff}').trim()).with_context(cause)
         });
         // Idle connections to a thousand nodes would only use up files.
         let http = Client::builder(TokioExecutor::new()).pool_max_idle_per_host(0).build_http();
@@ -39,6 +40,11 @@ impl AdminClient {
     /// The body of a successful `GET` of `path` from the admin API at the URL `admin`.
     pub async fn get(&self, admin: &str, path: &str) -> anyhow::Result<Bytes> {
         self.call(Method::GET, admin, path, "").await
+    }
+
+    /// As [`get`](Self::get), for a `POST` of JSON.
+    pub async fn post(&self, admin: &str, path: &str, body: &str) -> anyhow::Result<Bytes> {
+        self.call(Method::POST, admin, path, body).await
     }
 
     async fn call(

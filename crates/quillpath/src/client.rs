@@ -1,8 +1,42 @@
-//! What `up` and `status` ask of a router.
+//! How commands reach a router's admin API.
+
+use std::path::PathBuf;
 
 use anyhow::Context;
 use quillpath_load::AdminClient;
 use quillpath_server::router::admin::Status;
+
+use crate::up;
+
+#[derive(clap::Args)]
+pub struct RouterArgs {
+    /// A router's admin address
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:8001")]
+    admin: String,
+
+    /// Use the routers that `quillpath up` started in this folder instead
+    #[arg(long, conflicts_with = "admin")]
+    dir: Option<PathBuf>,
+
+    /// File with the admin API's bearer token [default: with --dir, the routers' own]
+    #[arg(long, value_name = "FILE")]
+    admin_token_file: Option<PathBuf>,
+}
+
+impl RouterArgs {
+    /// A client, and the URL of each router's admin API.
+    pub fn connect(&self) -> anyhow::Result<(AdminClient, Vec<String>)> {
+        let listed = self.dir.as_deref().map(up::routers_in).transpose()?.unwrap_or_default();
+        let their_token = listed.first().and_then(up::Node::admin_token_file);
+        let client = AdminClient::new(self.admin_token_file.as_deref().or(their_token))?;
+        let routers = match self.dir {
+            Some(_) => listed.into_iter().map(|router| router.admin).collect(),
+            None if self.admin.contains("://") => vec![self.admin.clone()],
+            None => vec![format!("http://{}", self.admin)],
+        };
+        Ok((client, routers))
+    }
+}
 
 /// The status of the router whose admin API is at the URL `admin`.
 pub async fn router_status(client: &AdminClient, admin: &str) -> anyhow::Result<Status> {

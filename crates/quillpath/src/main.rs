@@ -4,6 +4,7 @@ mod cli;
 mod client;
 mod cores;
 mod demo;
+mod names;
 mod process;
 mod status;
 mod up;

@@ -2,15 +2,12 @@
 
 use std::fmt::{self, Display, Formatter};
 use std::io::{ErrorKind, Write};
-use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
-use quillpath_load::AdminClient;
 use quillpath_server::router::admin::{NodeStatus, Status};
 use quillpath_server::router::metrics::Traffic;
 
-use crate::client::router_status;
-use crate::up;
+use crate::client::{RouterArgs, router_status};
 
 pub const EXAMPLES: &str = "\
 Examples:
@@ -24,17 +21,8 @@ const ROWS: usize = 5;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A router's admin address
-    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:8001")]
-    admin: String,
-
-    /// Ask every router that `quillpath up` started in this folder instead
-    #[arg(long, conflicts_with = "admin")]
-    dir: Option<PathBuf>,
-
-    /// File with the admin API's bearer token [default: with --dir, the routers' own]
-    #[arg(long, value_name = "FILE")]
-    admin_token_file: Option<PathBuf>,
+    #[command(flatten)]
+    routers: RouterArgs,
 
     /// Print one line of JSON for each router
     #[arg(long)]
@@ -42,14 +30,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let listed = args.dir.as_deref().map(up::routers_in).transpose()?.unwrap_or_default();
-    let their_token = listed.first().and_then(up::Node::admin_token_file);
-    let client = AdminClient::new(args.admin_token_file.as_deref().or(their_token))?;
-    let routers = match args.dir {
-        Some(_) => listed.into_iter().map(|router| router.admin).collect(),
-        None if args.admin.contains("://") => vec![args.admin],
-        None => vec![format!("http://{}", args.admin)],
-    };
+    let (client, routers) = args.routers.connect()?;
     let mut problems = Vec::new();
     for admin in &routers {
         let status = match router_status(&client, admin).await {
@@ -75,7 +56,7 @@ struct Report<'a>(&'a Status);
 
 impl Display for Report<'_> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let Status { name, version, ready, models, traffic, index, nodes } = self.0;
+        let Status { name, version, ready, models, traffic, index, nodes, misconfigured } = self.0;
         let ready = if *ready { "ready" } else { "NOT READY" };
         let uptime = time(traffic.since_start.seconds);
         writeln!(f, "{name}: {ready}, version {version}, up {uptime}")?;
@@ -100,6 +81,12 @@ impl Display for Report<'_> {
             index.store_blocks,
             index.memory_bytes.div_ceil(1 << 20),
         )?;
+        for (worker, problem) in misconfigured.iter().take(ROWS) {
+            writeln!(f, "  MISCONFIGURED {worker}: {}", problem.escape_debug())?;
+        }
+        if misconfigured.len() > ROWS {
+            writeln!(f, "  MISCONFIGURED and {} more", misconfigured.len() - ROWS)?;
+        }
         write_nodes(f, nodes)?;
         write_tenants(f, traffic)
     }

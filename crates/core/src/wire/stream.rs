@@ -9,6 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{JobId, Load, Order, Update, packed};
+use crate::ledger::Ledger;
 use crate::model::ModelSpec;
 use crate::{Hint, Time};
 
@@ -25,6 +26,10 @@ pub enum Role {
     Worker(ModelSpec),
     Store,
 }
+
+/// A few bits that follow from a block secret: enough to show that two differ, and no more.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SecretId(pub u32);
 
 /// Names a chain of consecutive blocks within one worker's stream. Ids are small, and are used
 /// again once their extent is gone.
@@ -135,8 +140,17 @@ pub enum ToRouter {
         member: Member,
         role: Role,
         incarnation: Incarnation,
+        /// Only a stand-in worker has one.
+        block_secret: Option<SecretId>,
+        /// The node's copy, so that a router knows all that the node does before it uses it.
+        ledger: Box<Ledger>,
     },
-    /// These addresses are live routers'. A router that joins sends only this, about itself.
+    /// What the node has learnt from other routers.
+    Ledger(Box<Ledger>),
+    /// The node has acted on one [`FromRouter::Ledger`], and a store has it on disk.
+    Noted,
+    /// These addresses are live routers'. A router that joins sends only this, about itself, and
+    /// gets a [`Fleet`] with the other's address in return.
     Routers(Vec<Arc<str>>),
     Report(Report),
     Load(Load),
@@ -153,7 +167,11 @@ pub enum FromRouter {
     },
     /// The last message, with the reason.
     TurnedAway(String),
+    /// Something for the node's log, about how it is set up.
+    Warning(String),
     Fleet(Fleet),
+    /// The entries that the node may lack.
+    Ledger(Box<Ledger>),
     /// A reading of the router's clock, for the node to echo.
     Probe(Time),
     Repair(Repair),

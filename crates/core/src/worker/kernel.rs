@@ -4,6 +4,7 @@ use bytes::Bytes;
 use sha2::{Digest, Sha256};
 
 use crate::model::{Link, ModelSpec, Reader, Seed};
+use crate::wire::SecretId;
 use crate::{BLOCK_TOKENS, BlockKey, Namespace};
 
 /// A record is a block followed by a digest of this size.
@@ -91,20 +92,33 @@ pub struct StandIn {
     /// SHA-256 after one block of secret. Every message that follows has the same length and the
     /// result is halved, so the hash cannot be extended, and HMAC's outer hash would add nothing.
     keyed: Sha256,
+    /// The same for a secret whose digests are still accepted, and no longer made.
+    former: Option<Sha256>,
+}
+
+fn keyed(block_secret: &[u8]) -> Sha256 {
+    let secret = Sha256::new_with_prefix(b"quillpath-block-digest-1").chain_update(block_secret);
+    Sha256::new_with_prefix(secret.finalize()).chain_update([0; 32])
+}
+
+/// The digest covers the parent too, so a chain can be followed from its last key to its root.
+fn digest(keyed: &Sha256, parent: BlockKey, key: BlockKey, block: &[u8]) -> [u8; DIGEST_BYTES] {
+    let hash = keyed.clone().chain_update(parent.0).chain_update(key.0);
+    bytemuck::pod_read_unaligned(&hash.chain_update(block).finalize()[..DIGEST_BYTES])
 }
 
 impl StandIn {
     pub fn new(model: ModelSpec, block_secret: &[u8]) -> Self {
-        let secret =
-            Sha256::new_with_prefix(b"quillpath-block-digest-1").chain_update(block_secret);
-        let keyed = Sha256::new_with_prefix(secret.finalize()).chain_update([0; 32]);
-        Self { model, keyed }
+        Self { model, keyed: keyed(block_secret), former: None }
     }
 
-    /// The digest covers the parent too, so a chain can be followed from its last key to its root.
-    fn digest(&self, parent: BlockKey, key: BlockKey, block: &[u8]) -> [u8; DIGEST_BYTES] {
-        let hash = self.keyed.clone().chain_update(parent.0).chain_update(key.0);
-        bytemuck::pod_read_unaligned(&hash.chain_update(block).finalize()[..DIGEST_BYTES])
+    pub fn also_accepting(self, block_secret: &[u8]) -> Self {
+        Self { former: Some(keyed(block_secret)), ..self }
+    }
+
+    /// No record is this short, so it is no record's digest.
+    pub fn secret_id(&self) -> SecretId {
+        SecretId(bytemuck::pod_read_unaligned(&self.keyed.clone().finalize()[..4]))
     }
 
     fn block<'a>(&self, record: &'a [u8]) -> &'a [u8] {
@@ -135,8 +149,10 @@ impl Kernel for StandIn {
 
     fn count_genuine(&self, mut parent: BlockKey, keys: &[BlockKey], records: &[u8]) -> usize {
         let is_genuine = |&(&key, record): &(&BlockKey, &[u8])| {
-            let (block, digest) = record.split_at(self.model.block_bytes as usize);
-            self.digest(std::mem::replace(&mut parent, key), key, block) == digest
+            let (block, found) = record.split_at(self.model.block_bytes as usize);
+            let parent = std::mem::replace(&mut parent, key);
+            let is_by = |keyed| digest(keyed, parent, key, block) == found;
+            is_by(&self.keyed) || self.former.as_ref().is_some_and(is_by)
         };
         keys.iter().zip(records.chunks_exact(self.record_bytes())).take_while(is_genuine).count()
     }
@@ -148,7 +164,7 @@ impl Kernel for StandIn {
         for (&key, tokens) in keys.iter().zip(tokens.chunks_exact(BLOCK_TOKENS)) {
             let start = records.len();
             link = self.model.block(link, tokens, &mut records);
-            let digest = self.digest(parent, key, &records[start..]);
+            let digest = digest(&self.keyed, parent, key, &records[start..]);
             records.extend_from_slice(&digest);
             parent = key;
         }

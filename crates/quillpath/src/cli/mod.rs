@@ -7,7 +7,7 @@ use std::ffi::OsString;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
 use crate::process::{self, LogArgs};
-use crate::{demo, status, up};
+use crate::{demo, names, status, up};
 
 /// A prefix-aware request router and tiered cache for model fleets
 #[derive(Parser)]
@@ -46,6 +46,12 @@ Example:
     /// Show a router's view of the cluster
     #[command(after_help = status::EXAMPLES)]
     Status(status::Args),
+    /// Delete one tenant's blocks from every tier and memo, disk included
+    #[command(after_help = names::PURGE_EXAMPLES)]
+    Purge(names::PurgeArgs),
+    /// Change what a model's name stands for
+    #[command(after_help = names::REDEFINE_EXAMPLES)]
+    Redefine(names::RedefineArgs),
     /// Run a router, which serves clients and picks a worker for each request
     #[command(after_help = "\
 Example:
@@ -77,6 +83,8 @@ impl Command {
                 quillpath_load::run(*args, quillpath_server::shutdown::requested()).await
             }),
             Self::Status(args) => process::on_one_thread(status::run(args)),
+            Self::Purge(args) => process::on_one_thread(names::purge(args)),
+            Self::Redefine(args) => process::on_one_thread(names::redefine(args)),
             Self::Router(args) => process::as_router(quillpath_server::router::run(*args)),
             Self::Worker(args) => process::on_one_thread(quillpath_server::worker::run(*args)),
             Self::Store(args) => process::on_every_core(quillpath_server::store::run(*args)),

@@ -1,4 +1,4 @@
-//! The cluster's folder: secrets, logs, the stores' data and `cluster.json`.
+//! The cluster's folder: secrets, logs, the routers' and stores' data, and `cluster.json`.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{ErrorKind, Write};
@@ -98,6 +98,10 @@ impl Folder {
 
     pub fn log(&self, node: &str) -> PathBuf {
         self.path.join(format!("logs/{node}.log"))
+    }
+
+    pub fn router(&self, name: &str) -> PathBuf {
+        self.path.join("routers").join(name)
     }
 
     pub fn stores(&self) -> PathBuf {

@@ -15,7 +15,7 @@ use anyhow::{anyhow, bail, ensure};
 use quillpath_load::AdminClient;
 use quillpath_prompt::Tokenizer;
 use quillpath_server::tenants::Tenants;
-use quillpath_server::{admin, shutdown};
+use quillpath_server::{admin, ledger, shutdown};
 
 pub use args::{Args, EXAMPLES};
 pub use folder::{Node, Role, routers_in};
@@ -88,6 +88,9 @@ impl Cluster {
                 }
             }
         }
+        if args.hosts.join.is_empty() {
+            define_model(&nodes)?;
+        }
 
         let mut cluster = Self { nodes, children: Children::new()?, folder, _ports: ports };
         for node in &mut cluster.nodes {
@@ -148,6 +151,24 @@ fn check(args: &Args) -> anyhow::Result<()> {
     Tenants::open(args.tenants.as_deref())?;
     Tokenizer::load(args.model.tokenizer.as_deref())?;
     capacity::check_open_files(args)?;
+    Ok(())
+}
+
+/// Tells the routers what the workers' model is, so that it does not depend on who arrives first.
+///
+/// An `up` that joins a cluster has no such say.
+fn define_model(nodes: &[Node]) -> anyhow::Result<()> {
+    let worker = nodes.iter().find(|node| node.role == Role::Worker);
+    let Some(Command::Worker(worker)) = worker.map(parse_command_line).transpose()? else {
+        return Ok(());
+    };
+    for node in nodes.iter().filter(|node| node.role == Role::Router) {
+        if let Command::Router(router) = parse_command_line(node)?
+            && let Some(folder) = &router.data
+        {
+            ledger::define_in(folder, &worker.model.spec())?;
+        }
+    }
     Ok(())
 }
 

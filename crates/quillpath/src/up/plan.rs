@@ -40,9 +40,6 @@ pub fn plan(args: &Args, folder: &Folder) -> anyhow::Result<(Vec<Node>, Ports)> 
             let (admin, link) = (port(), port());
             let address = outside.reach(link);
             let data = (role == Role::Store).then(|| folder.stores().join(&name));
-            if role == Role::Router && !routers.contains(&address) {
-                routers.push(address.clone());
-            }
 
             let mut argv = Argv(vec![absolute(&program)?, role.as_str().into()]);
             argv.flag("name", &name);
@@ -51,6 +48,14 @@ pub fn plan(args: &Args, folder: &Folder) -> anyhow::Result<(Vec<Node>, Ports)> 
             argv.flag("listen", outside.bind(link));
             argv.optional("advertise", args.hosts.advertise.as_ref().map(|_| &address));
             argv.path("data", data.as_deref())?;
+            if role == Role::Router {
+                argv.path("data", Some(&folder.router(&name)))?;
+                // Joining works both ways, so each pair is named once.
+                argv.optional("join", (!routers.is_empty()).then(|| routers.join(",")));
+                if !routers.contains(&address) {
+                    routers.push(address.clone());
+                }
+            }
             argv.0.extend_from_slice(&shared.0);
             nodes.push(Node {
                 role,
@@ -103,7 +108,6 @@ fn role_flags(
     let extra = match role {
         Role::Router => {
             argv.path("tenants", args.tenants.as_deref())?;
-            argv.optional("join", (!routers.is_empty()).then(|| routers.join(",")));
             &args.router_arg
         }
         Role::Worker => {

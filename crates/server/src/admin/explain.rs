@@ -18,6 +18,7 @@ use tokio::sync::Semaphore;
 
 use super::Failure;
 use crate::http::MAX_BODY_BYTES;
+use crate::ledger::SharedLedger;
 
 /// Questions that are worked on at once. Others wait, so that they cannot crowd out real work.
 const MAX_QUESTIONS: usize = 2;
@@ -109,6 +110,7 @@ pub fn explain_with<A: Serialize + Send + 'static>(
 /// The `/explain` of a worker or store. `holds` says which of a prompt's blocks it really has.
 pub fn explain_route(
     spec: ModelSpec,
+    ledger: SharedLedger,
     folder: Option<std::path::PathBuf>,
     holds: impl Fn(&[BlockKey]) -> Vec<Holding> + Send + Sync + 'static,
 ) -> Router {
@@ -121,7 +123,12 @@ pub fn explain_route(
                 .as_ref()
                 .map_err(|error| Failure(StatusCode::INTERNAL_SERVER_ERROR, format!("{error:#}")))
         })?;
-        Ok(serde_json::json!({"holders": holds(&question.keys(&spec, &tokens))}))
+        let mut holders = Vec::new();
+        for tenant in ledger.get().tenants(question.namespace.tenant.as_str()) {
+            question.namespace.tenant = tenant;
+            holders.extend(holds(&question.keys(&spec, &tokens)));
+        }
+        Ok(serde_json::json!({"holders": holders}))
     };
     Router::new().route("/explain", explain_with(answer))
 }

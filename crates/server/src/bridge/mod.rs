@@ -151,7 +151,12 @@ impl Bridge {
             let state = bridge.state.lock();
             Holding::fast(&node, keys.partition_point(|key| state.mirror.credits(key.hint())))
         };
-        let routes = admin::explain_route(self.model.clone(), args.tokenizer.clone(), holds);
+        let routes = admin::explain_route(
+            self.model.clone(),
+            self.uplink.ledger().clone(),
+            args.tokenizer.clone(),
+            holds,
+        );
         let bridge = self.clone();
         let is_ready = move || bridge.takes_jobs(&bridge.state.lock()) && bridge.uplink.is_ready();
         admin::serve(&args.holder.node, registry, is_ready, routes).await

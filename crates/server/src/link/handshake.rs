@@ -19,12 +19,12 @@ use tokio::runtime::Handle;
 
 use super::tls::Tls;
 use super::{LinkArgs, Urgency};
+use crate::secret::Secret;
 
 /// The magic and the version stay at the front of the greeting in every release.
 const MAGIC: &[u8; 9] = b"quillpath";
 const CHALLENGE_BYTES: usize = 32;
 const PROOF_BYTES: usize = 32;
-const MIN_SECRET_BYTES: usize = 16;
 const WRONG_SECRET: &str = "it does not hold the same --cluster-secret-file as this node";
 
 pub trait Duplex: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
@@ -59,18 +59,18 @@ impl Credentials {
     }
 
     pub fn load(args: &LinkArgs) -> Result<Self> {
-        let mut secret = Vec::new();
-        if let Some(path) = &args.cluster_secret_file {
-            let flag = format!("--cluster-secret-file {}", path.display());
-            let contents = std::fs::read(path).with_context(|| format!("cannot read {flag}"))?;
-            secret = contents.trim_ascii().to_vec();
-            ensure!(
-                secret.len() >= MIN_SECRET_BYTES,
-                "{flag} must hold at least {MIN_SECRET_BYTES} bytes, such as `openssl rand -hex 32` prints"
+        let path = args.cluster_secret_file.as_deref();
+        let secret = path.map(|path| Secret::read("--cluster-secret-file", path)).transpose()?;
+        // Block keys follow from it, so leaving the mark out would empty the stores of a cluster
+        // whose copies all have one.
+        if secret.as_ref().and_then(Secret::unmarked).is_some() {
+            tracing::warn!(
+                "--cluster-secret-file begins with a byte-order mark, which counts as part of the \
+                 secret: this node links only to those whose copy has one too"
             );
         }
-        let key = hmac::Key::new(hmac::HMAC_SHA256, &secret);
-        Ok(Self { key, has_secret: !secret.is_empty(), tls: Tls::load(args)? })
+        let key = hmac::Key::new(hmac::HMAC_SHA256, secret.as_ref().map_or(&[], Secret::as_saved));
+        Ok(Self { key, has_secret: secret.is_some(), tls: Tls::load(args)? })
     }
 
     pub fn has_secret(&self) -> bool {

@@ -69,21 +69,23 @@ pub async fn run(args: Args) -> Result<()> {
     let (spec, reporter) = (network.keyed(args.model.spec()), uplink.clone());
     let changed = move || reporter.changed();
     let shard = Shard::open(&args.data, args.store_blocks, &spec, &mut registry, changed)?;
+    uplink.ledger().keep_in(&args.data)?;
     let listener = network.listen().await?;
     let peers = Peers::new(&network, &args.holder.name(), uplink.stores());
     let service = Service::new(shard.clone(), peers);
     uplink.start(shard.clone());
 
     let (name, held) = (args.holder.name(), shard.clone());
-    let explain = admin::explain_route(spec, args.model.tokenizer, move |prompt| {
-        let holding = |blocks: std::ops::Range<usize>| Holding {
-            node: name.clone(),
-            tier: Tier::Store,
-            from_block: blocks.start,
-            to_block: blocks.end,
-        };
-        held.ranges(prompt).into_iter().map(holding).collect()
-    });
+    let explain =
+        admin::explain_route(spec, uplink.ledger().clone(), args.model.tokenizer, move |prompt| {
+            let holding = |blocks: std::ops::Range<usize>| Holding {
+                node: name.clone(),
+                tier: Tier::Store,
+                from_block: blocks.start,
+                to_block: blocks.end,
+            };
+            held.ranges(prompt).into_iter().map(holding).collect()
+        });
     admin::serve(&args.holder.node, registry, move || uplink.is_ready(), explain).await?;
     tracing::info!(blocks = shard.metrics.blocks.get(), "the store is open");
 

@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 use quillpath_core::Time;
+use quillpath_core::ledger::Ledger;
 use quillpath_core::stream::Roster;
 use quillpath_core::wire::{Fleet, FromRouter, Incarnation, ToRouter};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, timeout};
@@ -41,13 +42,19 @@ pub struct Dialler {
     /// Every address that has a task dialling it, and when it was last named or reached.
     targets: Mutex<HashMap<Arc<str>, Time>>,
     next_id: AtomicU64,
+    /// Keeps the holder from hearing an older ledger after a newer one.
+    retiring: Mutex<()>,
 }
 
 impl Dialler {
     pub fn start(shared: Arc<Shared>, holder: Arc<dyn Holder>, reporter: Arc<Reporter>) {
         let seeds: HashSet<Arc<str>> = shared.seeds.iter().map(|seed| (&**seed).into()).collect();
-        let (roster, targets, next_id) = Default::default();
-        let dialler = Arc::new(Self { shared, holder, reporter, roster, targets, next_id });
+        let (roster, targets, next_id, retiring) = Default::default();
+        let dialler =
+            Arc::new(Self { shared, holder, reporter, roster, targets, next_id, retiring });
+        dialler.retire();
+        let sweeper = dialler.clone();
+        tokio::spawn(dialler.shared.ledger.clone().follow_retirements(move |_| sweeper.retire()));
         for seed in seeds {
             if seed.parse::<SocketAddr>().is_ok() {
                 dialler.target(seed);
@@ -146,7 +153,14 @@ impl Dialler {
         }
 
         let (member, role) = (shared.member.clone(), shared.role.clone());
-        let _ = sender.send(&ToRouter::Hello { member, role, incarnation: shared.incarnation });
+        let told = shared.ledger.get();
+        let _ = sender.send(&ToRouter::Hello {
+            member,
+            role,
+            incarnation: shared.incarnation,
+            block_secret: shared.block_secret.get().copied(),
+            ledger: Ledger::clone(&told).into(),
+        });
         let _ = jobs.send(&ToRouter::Jobs(ticket));
         let id = RouterId(self.next_id.fetch_add(1, Ordering::Relaxed));
         let router = RouterLink { id, sender: jobs };
@@ -161,6 +175,7 @@ impl Dialler {
         };
         let outcome = tokio::select! {
             never = log_recovery => never,
+            outcome = self.pass_ledger_on(&sender, told) => outcome,
             outcome = self.take_orders(&router, orders) => outcome,
             outcome = self.serve(id, incarnation, &sender, receiver) => outcome,
         };
@@ -178,6 +193,40 @@ impl Dialler {
             return Ok(());
         }
         Err(reason).with_context(|| format!("the link to {dialled} ended"))
+    }
+
+    /// Routers have no links to each other, so one learns of another's changes from the nodes.
+    async fn pass_ledger_on(
+        &self,
+        sender: &Sender<ToRouter>,
+        mut told: Arc<Ledger>,
+    ) -> Result<Infallible> {
+        let mut ledger = self.shared.ledger.subscribe();
+        loop {
+            let current = ledger.wait_for(|current| !Arc::ptr_eq(current, &told)).await?.clone();
+            let _ = sender.send(&ToRouter::Ledger(current.news_for(&told).into()));
+            told = current;
+        }
+    }
+
+    fn note(&self, news: &Ledger, sender: &Sender<ToRouter>) {
+        let (ledger, sender) = (self.shared.ledger.clone(), sender.clone());
+        ledger.merge(news);
+        if news.has_retirements() {
+            self.retire();
+        }
+        tokio::spawn(async move {
+            ledger.saved().await;
+            let _ = sender.send(&ToRouter::Noted);
+        });
+    }
+
+    fn retire(&self) {
+        let _in_order = self.retiring.lock();
+        let ledger = self.shared.ledger.get();
+        if ledger.has_retirements() {
+            self.holder.retire(&ledger.retired());
+        }
     }
 
     async fn take_orders(
@@ -230,6 +279,8 @@ impl Dialler {
                 }
                 FromRouter::Repair(repair) => self.reporter.repair(router, sender, repair),
                 FromRouter::Fleet(fleet) => self.learn(incarnation, fleet),
+                FromRouter::Ledger(news) => self.note(&news, sender),
+                FromRouter::Warning(problem) => warn!("this node is misconfigured: {problem}"),
                 FromRouter::CaughtUp => self.shared.links.send_modify(|links| {
                     let this = links.iter_mut().filter(|link| link.incarnation == incarnation);
                     this.for_each(|link| link.caught_up = true);

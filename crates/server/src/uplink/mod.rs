@@ -7,19 +7,20 @@ mod reporter;
 mod tests;
 
 use std::collections::HashSet;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use quillpath_core::ledger::Retired;
 use quillpath_core::wire::{
-    Event, Incarnation, JobId, Load, Member, Order, Role, ToRouter, Update,
+    Event, Incarnation, JobId, Load, Member, Order, Role, SecretId, ToRouter, Update,
 };
 use tokio::sync::{Notify, watch};
 
 use self::dialler::Dialler;
 use self::reporter::Reporter;
+use crate::ledger::SharedLedger;
 use crate::link::{Network, Sender};
 
 /// A node that holds blocks. Its methods may call any of [`Uplink`]'s.
@@ -40,8 +41,8 @@ pub trait Holder: Send + Sync + 'static {
     /// The link has closed, so the router's jobs are cancelled.
     fn router_lost(&self, _router: RouterId) {}
 
-    /// Drops the blocks of tenants that were removed or purged. Called before the first link, and
-    /// whenever there are more of them.
+    /// Drops the blocks of tenants that were removed or purged. Called before the first link, if
+    /// there are any, and whenever there are more of them. It may be called again with the same.
     fn retire(&self, _retired: &Retired) {}
 }
 
@@ -73,6 +74,8 @@ struct Shared {
     member: Member,
     role: Role,
     incarnation: Incarnation,
+    block_secret: OnceLock<SecretId>,
+    ledger: SharedLedger,
     /// The holder has changed since the last report.
     changed: AtomicBool,
     report_due: Notify,
@@ -105,6 +108,8 @@ impl Uplink {
             member,
             role,
             incarnation: Incarnation(fastrand::u64(..)),
+            block_secret: OnceLock::new(),
+            ledger: SharedLedger::default(),
             changed: AtomicBool::new(false),
             report_due: Notify::new(),
             report_urgent: Notify::new(),
@@ -113,6 +118,15 @@ impl Uplink {
             links: watch::Sender::default(),
             started: AtomicBool::new(false),
         }))
+    }
+
+    /// Lets routers see if this worker's block secret is not the others'. Call before `start`.
+    pub fn declare_block_secret(&self, id: SecretId) {
+        self.0.block_secret.get_or_init(|| id);
+    }
+
+    pub fn ledger(&self) -> &SharedLedger {
+        &self.0.ledger
     }
 
     /// Dials the routers and reports to them, for as long as the runtime lives. Call once.

@@ -8,17 +8,18 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
+use quillpath_core::ledger::Retired;
 use quillpath_core::wire::{Event, JobId, Load, Order, Role};
 use quillpath_core::worker::{Caller, Config, News, StandIn, Tactics, Worker};
 
 pub use self::host::{Host, Reply};
 use crate::args::{HolderArgs, ModelArgs, positive};
 use crate::link::Network;
+use crate::secret::Secret;
 use crate::uplink::{Holder, RouterId, RouterLink, Uplink};
 use crate::{admin, shutdown};
 
-const MIN_SECRET_BYTES: usize = 16;
 /// Routers finish elsewhere whatever a worker has not finished by then.
 const DRAIN_LIMIT: Duration = Duration::from_secs(20);
 
@@ -53,11 +54,7 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let stop = shutdown::requested();
-    let path = args.block_secret_file.display();
-    let secret = std::fs::read(&args.block_secret_file)
-        .with_context(|| format!("cannot read the block secret {path}"))?;
-    let secret = secret.trim_ascii();
-    ensure!(secret.len() >= MIN_SECRET_BYTES, "{path} holds fewer than {MIN_SECRET_BYTES} bytes");
+    let secret = Secret::read("--block-secret-file", &args.block_secret_file)?;
     let config = Config {
         blocks: args.blocks_per_worker as usize,
         speed: args.speed,
@@ -66,9 +63,14 @@ pub async fn run(args: Args) -> Result<()> {
     };
     let network = Network::new(&args.holder.node.link)?;
     let model = network.keyed(args.model.spec());
-    let worker = Worker::new(StandIn::new(model.clone(), secret), config);
-
+    let kernel = match secret.unmarked() {
+        Some(unmarked) => StandIn::new(model.clone(), unmarked).also_accepting(secret.as_saved()),
+        None => StandIn::new(model.clone(), secret.as_saved()),
+    };
     let uplink = args.holder.uplink(&network, Role::Worker(model.clone()));
+    uplink.declare_block_secret(kernel.secret_id());
+    let worker = Worker::new(kernel, config);
+
     let reporter = uplink.clone();
     let host = Host::start(worker, &network, move |news| match news {
         News::None => {}
@@ -127,5 +129,9 @@ impl Holder for Host {
 
     fn router_lost(&self, router: RouterId) {
         Host::router_lost(self, Caller(router.0));
+    }
+
+    fn retire(&self, retired: &Retired) {
+        self.change(|worker, _| worker.retire(retired));
     }
 }

@@ -31,9 +31,12 @@ fn parse<T: DeserializeOwned>(body: &Bytes) -> Result<T, Failure> {
 
 pub fn routes(args: &Args, model: ModelSpec, host: &Arc<Host>, uplink: &Uplink) -> Router {
     let (node, held, reset) = (args.holder.name(), host.clone(), host.clone());
-    let routes = admin::explain_route(model, args.model.tokenizer.clone(), move |keys| {
-        Holding::fast(&node, held.inspect(|worker, _| worker.held(keys)))
-    })
+    let routes = admin::explain_route(
+        model,
+        uplink.ledger().clone(),
+        args.model.tokenizer.clone(),
+        move |keys| Holding::fast(&node, held.inspect(|worker, _| worker.held(keys))),
+    )
     .route("/reset_prefix_cache", post(async move || reset.change(|worker, _| worker.reset())));
     if args.test_hooks { routes.merge(test_hooks(host, uplink.clone())) } else { routes }
 }

@@ -39,6 +39,7 @@ struct Scored {
 
 impl Parts {
     pub(super) fn explain(&self, mut question: Question) -> Result<Explanation, Failure> {
+        question.namespace.tenant = self.api.tenants().named(question.namespace.tenant.as_str());
         let models = self.dispatcher.models();
         let model = choose(&models, question.body.model.as_deref())?;
         let name = model.map_or(DEFAULT_NAME, |model| &model.name);

@@ -1,6 +1,7 @@
-//! The router's admin API: `/explain`, `/status`, metrics and the live page.
+//! The router's admin API: `/explain`, `/status`, operators' commands, metrics and the live page.
 
 mod explain;
+mod names;
 mod status;
 
 use std::fmt;
@@ -17,6 +18,7 @@ use quillpath_core::wire::{Load, TokenSources};
 use quillpath_core::{BlockKey, Namespace};
 use tokio::time::{MissedTickBehavior, interval};
 
+pub use names::{Purge, Purged, Redefine, Redefined};
 pub use status::{IndexStatus, NodeStatus, Status, WorkerLoad};
 
 use super::api::Api;
@@ -87,6 +89,7 @@ pub async fn serve(node: &NodeArgs, parts: Parts, mut registry: Registry) -> any
 
     let (explained, reported, name) = (parts.clone(), parts.clone(), node.name.clone());
     let routes = page::routes()
+        .merge(names::routes(&parts))
         .route("/explain", admin::explain_with(move |question| explained.explain(question)))
         .route("/status", get(async move || Json(reported.status(name))));
     admin::serve(node, registry, move || parts.dispatcher.is_ready(), routes).await
@@ -109,6 +112,11 @@ impl Parts {
             "memo_bytes",
             "Memory that the prompt memo uses",
             self.api.memo_bytes() as f64,
+        )?;
+        scrape.gauge(
+            "misconfigured_workers",
+            "Workers whose model or block secret is not the cluster's; /status names them",
+            self.directory.problems().len() as f64,
         )?;
         // A series for each worker from each router would number tens of thousands.
         let loads = self.dispatcher.loads();

@@ -1,5 +1,6 @@
 //! `GET /status`: one router's view of the cluster, for the live page and `quillpath status`.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use foldhash::HashMap;
@@ -23,6 +24,9 @@ pub struct Status {
     pub index: IndexStatus,
     /// Every worker and store that is linked to this router.
     pub nodes: Vec<NodeStatus>,
+    /// What is wrong with each misconfigured worker, by its name. Some have been turned away.
+    #[serde(default)]
+    pub misconfigured: BTreeMap<Arc<str>, String>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -93,6 +97,7 @@ impl Parts {
                 memory_bytes: index.memory_bytes(),
             },
             nodes: self.directory.nodes().into_iter().map(describe).collect(),
+            misconfigured: self.directory.problems(),
         }
     }
 }

@@ -29,6 +29,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use parking_lot::Mutex;
+use quillpath_core::ledger::Retired;
 use quillpath_prompt::{Encoder, Tokenizer};
 use tokio::net::TcpListener;
 use tokio::time::Instant;
@@ -152,13 +153,12 @@ pub struct Api {
 
 impl Api {
     /// Reads the files that `args` name and binds the port, so that mistakes show at once.
-    pub fn new(args: &ApiArgs) -> anyhow::Result<Arc<Self>> {
+    pub fn new(args: &ApiArgs, tenants: Tenants) -> anyhow::Result<Arc<Self>> {
         ensure!(
             args.tenants.is_some() || args.http.ip().is_loopback(),
             "--http {} is beyond loopback, so it needs --tenants: without that file any key is served",
             args.http
         );
-        let tenants = Tenants::open(args.tenants.as_deref())?;
         let tls = args.tls_cert.as_deref().zip(args.tls_key.as_deref());
         let tls = tls.map(|(certificate, key)| http::tls_acceptor(certificate, key)).transpose()?;
         let sizes = Sizes::new(args, host::memory_bytes(), OpenFiles::of_process().clients);
@@ -203,9 +203,22 @@ impl Api {
         own.map_or(&self.default_encoder, |(_, encoder)| encoder)
     }
 
+    pub fn tenants(&self) -> &Tenants {
+        &self.tenants
+    }
+
     pub fn memo_bytes(&self) -> usize {
+        self.encoders().map(Encoder::memo_bytes).sum()
+    }
+
+    /// Drops these tenants from the memos. It may take a while.
+    pub fn retire(&self, retired: &Retired) {
+        self.encoders().for_each(|encoder| encoder.retire(retired));
+    }
+
+    fn encoders(&self) -> impl Iterator<Item = &Encoder> {
         let own = self.model_encoders.iter().map(|(_, encoder)| encoder);
-        own.chain([&self.default_encoder]).map(Encoder::memo_bytes).sum()
+        own.chain([&self.default_encoder])
     }
 
     /// Serves until `stop`, and returns once the requests in flight have ended. Call it once.

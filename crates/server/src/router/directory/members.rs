@@ -6,10 +6,12 @@ use std::time::Duration;
 
 use quillpath_core::Time;
 use quillpath_core::index::Slot;
+use quillpath_core::ledger::{Applicant, Ledger, Vetting};
 use quillpath_core::stream::{Leases, MAX_SLOTS, report_interval};
-use quillpath_core::wire::{Fleet, FromRouter, Incarnation, Member, Role};
+use quillpath_core::wire::{Fleet, FromRouter, Incarnation, Member, Role, SecretId};
 use tokio_util::sync::CancellationToken;
 
+use super::Receipt;
 use crate::link::{Frame, Sender};
 
 /// A router is listed for this long after a node last vouched for it, which nodes do every 10 s.
@@ -25,13 +27,34 @@ pub struct Node {
     pub member: Member,
     pub role: Role,
     pub incarnation: Incarnation,
+    pub block_secret: Option<SecretId>,
     pub sender: Sender<FromRouter>,
+    /// Changes to the ledger that it has been sent, and has not yet confirmed.
+    pub unconfirmed: u32,
     /// Cancelled once the node is removed, and the watcher has been told.
     pub gone: CancellationToken,
 }
 
+impl Node {
+    pub fn applicant(&self) -> Option<Applicant> {
+        let Role::Worker(spec) = &self.role else { return None };
+        let name = self.member.name.clone();
+        Some(Applicant { name, spec: spec.clone(), block_secret: self.block_secret })
+    }
+
+    /// Sends a node that has just said hello whatever its copy of the ledger lacks.
+    fn catch_up(&mut self, ours: &Ledger, theirs: &Ledger) {
+        let news = ours.news_for(theirs);
+        if !news.is_empty() {
+            self.unconfirmed += 1;
+            let _ = self.sender.send(&FromRouter::Ledger(news.into()));
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct Members {
+    pub vetting: Vetting,
     slots: BTreeMap<Arc<str>, Slot>,
     nodes: BTreeMap<Slot, Node>,
     /// Slots that the index has forgotten. The lowest goes first, to keep its tables dense.
@@ -48,6 +71,7 @@ pub struct Members {
     routers: BTreeMap<Arc<str>, Time>,
     /// What every node has been told.
     told: Fleet,
+    told_ledger: Arc<Ledger>,
 }
 
 impl Members {
@@ -67,25 +91,36 @@ impl Members {
         self.slots.values().map(|slot| (*slot, &self.nodes[slot]))
     }
 
-    /// Gives a slot to a node whose name is free, unless there is none left.
-    pub fn insert(&mut self, node: Node, now: Time) -> Option<Slot> {
+    /// Gives a slot to a node whose name is free, or the reason why it gets none.
+    pub fn insert(&mut self, mut node: Node, its: &Ledger, now: Time) -> Result<Slot, String> {
+        // Even one that is turned away, which then tells a router that has forgotten.
+        node.catch_up(&self.told_ledger, its);
+        let applicant = node.applicant();
+        if let Some(worker) = &applicant {
+            self.vetting.check(worker, &self.told_ledger, now)?;
+        }
         let slot = self.free.pop_first().or_else(|| {
             (self.slots_made < MAX_SLOTS).then(|| {
                 self.slots_made += 1;
                 Slot(self.slots_made - 1)
             })
-        })?;
+        });
+        let slot = slot.ok_or_else(|| format!("a router follows at most {MAX_SLOTS} nodes"))?;
+        if let Some(worker) = applicant {
+            self.vetting.joined(slot, worker, now);
+        }
         let _ = node.sender.send(&FromRouter::Fleet(self.told.clone()));
         self.slots.insert(node.member.name.clone(), slot);
         self.nodes.insert(slot, node);
         self.newcomers.insert(slot, true);
         (self.last_join, self.fruitless_looks) = (now, 0);
         self.set_answering(slot, true);
-        Some(slot)
+        Ok(slot)
     }
 
     /// The slot stays taken until it is [`free`](Self::free)d.
-    pub fn remove(&mut self, slot: Slot) {
+    pub fn remove(&mut self, slot: Slot, now: Time) {
+        self.vetting.left(slot, now);
         self.set_answering(slot, false);
         self.newcomers.remove(&slot);
         if let Some(node) = self.nodes.remove(&slot) {
@@ -128,10 +163,15 @@ impl Members {
         }
     }
 
-    /// Looks for the newcomers that are now credited, and tells them.
+    /// Looks for the newcomers that are now credited and can be used, and tells them.
     pub fn welcome_credited(&mut self, leases: &Leases, now: Time) {
         self.fruitless_looks = self.fruitless_looks.saturating_add(1);
-        for (slot, _) in self.newcomers.extract_if(.., |&slot, _| leases.is_credited(slot, now)) {
+        let is_usable = |slot: &Slot| match &self.nodes[slot].role {
+            Role::Worker(spec) => self.told_ledger.serves(spec),
+            Role::Store => true,
+        };
+        let is_due = |slot: &Slot, _: &mut _| leases.is_credited(*slot, now) && is_usable(slot);
+        for (slot, _) in self.newcomers.extract_if(.., is_due) {
             let _ = self.nodes[&slot].sender.send(&FromRouter::CaughtUp);
             self.fruitless_looks = 0;
         }
@@ -142,6 +182,40 @@ impl Members {
         let is_stuck = self.fruitless_looks >= FRUITLESS_LOOKS;
         now - self.last_join >= JOINING_LULL
             && (is_stuck || !self.newcomers.values().any(|&answers| answers))
+    }
+
+    /// Tells every node what is new in the ledger, and says whether anything was.
+    pub fn tell_ledger(&mut self, ledger: Arc<Ledger>) -> bool {
+        if Arc::ptr_eq(&ledger, &self.told_ledger) {
+            return false;
+        }
+        if let Ok(frame) =
+            Frame::new(&FromRouter::Ledger(ledger.news_for(&self.told_ledger).into()))
+        {
+            for node in self.nodes.values_mut() {
+                node.unconfirmed += 1;
+                let _ = node.sender.send_frame(&frame);
+            }
+        }
+        self.told_ledger = ledger;
+        true
+    }
+
+    pub fn noted(&mut self, slot: Slot) {
+        self.nodes
+            .entry(slot)
+            .and_modify(|node| node.unconfirmed = node.unconfirmed.saturating_sub(1));
+    }
+
+    /// Which nodes have acted on all of the ledger that they were told.
+    pub fn receipt(&self) -> Receipt {
+        let (done, pending): (Vec<_>, Vec<_>) =
+            self.iter().map(|(_, node)| node).partition(|node| node.unconfirmed == 0);
+        Receipt {
+            confirmed: done.len(),
+            pending: pending.iter().map(|node| node.member.name.clone()).collect(),
+            durable: done.iter().any(|node| node.role == Role::Store),
+        }
     }
 
     /// Tells every node, if the cluster is not as they were last told.

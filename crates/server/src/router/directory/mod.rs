@@ -8,6 +8,7 @@ mod courier;
 mod indexer;
 mod members;
 mod metrics;
+mod names;
 mod pace;
 mod reader;
 mod session;
@@ -16,7 +17,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
@@ -30,13 +31,16 @@ use tracing::warn;
 
 use self::indexer::{LANES, Lane};
 use self::members::Members;
+pub use self::names::Receipt;
 use self::pace::Pace;
 use self::session::Reception;
 use crate::admin::on_scrape;
 use crate::clock;
-use crate::link::{Closed, Network, Sender};
+use crate::ledger::SharedLedger;
+use crate::link::{Closed, Network, STALL_LIMIT, Sender};
 
 const ANNOUNCE_INTERVAL: Duration = Duration::from_secs(2);
+const QUIET_FAILURES: u32 = 8;
 const CHORE_INTERVAL: Duration = Duration::from_millis(50);
 /// Nodes redial twice a second or more, so by now all that are alive have dialled.
 const SHORTEST_START: Duration = Duration::from_secs(1);
@@ -48,7 +52,7 @@ pub struct DirectoryArgs {
     /// Memory for the prefix index, in MiB. Past it, the router gives less credit
     #[arg(long, value_name = "MIB", default_value_t = Self::default().index_memory_mib)]
     pub index_memory_mib: usize,
-    /// Running routers' --listen addresses. Their workers and stores then dial this router too
+    /// Running routers' --listen addresses. The nodes of either router then find both
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = crate::args::host_and_port)]
     pub join: Vec<String>,
 }
@@ -105,6 +109,7 @@ pub struct Directory {
     join: Vec<String>,
     index: Arc<Index>,
     leases: Arc<Leases>,
+    ledger: SharedLedger,
     members: Mutex<Members>,
     lanes: [Lane; LANES],
     stores_joined: AtomicUsize,
@@ -122,6 +127,7 @@ impl Directory {
                 pace::give_way,
             )),
             leases: Arc::default(),
+            ledger: SharedLedger::default(),
             members: Mutex::default(),
             lanes: Default::default(),
             stores_joined: AtomicUsize::new(0),
@@ -143,7 +149,7 @@ impl Directory {
         self.spawn_indexers()?;
         tokio::spawn(self.clone().keep_house());
         for router in &self.join {
-            tokio::spawn(announce(network.clone(), router.clone()));
+            tokio::spawn(self.clone().announce(network.clone(), router.clone()));
         }
         tokio::spawn(async move {
             let _reading = reading;
@@ -161,6 +167,8 @@ impl Directory {
             let (mut members, now) = (self.members.lock(), clock::now());
             // In this order, workers have been told of a store by the time that it is ready.
             members.tell(now);
+            self.vet(&mut members, now);
+            self.spread(&mut members, now);
             members.welcome_credited(&self.leases, now);
             self.pace.suit(members.count());
             let age = now - started;
@@ -215,23 +223,38 @@ impl Directory {
         let directory = self.clone();
         on_scrape(registry, move |scrape| metrics::write(&directory, scrape));
     }
-}
 
-/// Tells another router of this one, so that it tells its nodes.
-async fn announce(network: Network, router: String) {
-    let mut failing = false;
-    loop {
-        match network.dial::<_, FromRouter>(&router).await {
-            Ok((sender, _)) => {
-                failing = false;
-                let _ = sender.send(&ToRouter::Routers(vec![network.advertised()]));
-            }
-            Err(error) if !failing => {
-                failing = true;
-                warn!("--join: {error:#}");
-            }
-            Err(_) => {}
+    /// Makes this router and another known to each other, so that the nodes of either find both.
+    async fn announce(self: Arc<Self>, network: Network, router: String) {
+        let mut failures = 0;
+        loop {
+            let pause = match self.meet(&network, &router).await {
+                Ok(()) => {
+                    failures = 0;
+                    ANNOUNCE_INTERVAL
+                }
+                Err(error) => {
+                    failures += 1;
+                    // Routers that start together miss each other at first.
+                    if failures == QUIET_FAILURES {
+                        warn!("--join: {error:#}");
+                    }
+                    ANNOUNCE_INTERVAL / QUIET_FAILURES
+                }
+            };
+            tokio::time::sleep(pause).await;
         }
-        tokio::time::sleep(ANNOUNCE_INTERVAL).await;
+    }
+
+    async fn meet(&self, network: &Network, router: &str) -> Result<()> {
+        let (sender, mut receiver) = network.dial(router).await?;
+        let _ = sender.send(&ToRouter::Routers(vec![network.advertised()]));
+        let Ok(Some(FromRouter::Fleet(fleet))) =
+            tokio::time::timeout(STALL_LIMIT, receiver.recv()).await
+        else {
+            bail!("{router} did not answer: is it a router's --listen address?");
+        };
+        self.members.lock().vouch(fleet.routers, clock::now());
+        Ok(())
     }
 }

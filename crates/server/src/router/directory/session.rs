@@ -6,8 +6,9 @@ use std::time::Duration;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use quillpath_core::index::Slot;
-use quillpath_core::stream::{MAX_SLOTS, PROBE_INTERVAL, Prober, Turn};
-use quillpath_core::wire::{FromRouter, Report, ReportBody, Role, Ticket, ToRouter};
+use quillpath_core::ledger::Ledger;
+use quillpath_core::stream::{PROBE_INTERVAL, Prober, Turn};
+use quillpath_core::wire::{Fleet, FromRouter, Report, ReportBody, Role, Ticket, ToRouter};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
@@ -79,23 +80,29 @@ impl Reception {
             }
             Ok(Some(ToRouter::Routers(routers))) => {
                 self.directory.members.lock().vouch(routers, clock::now());
+                let routers = vec![self.address.clone()];
+                let _ = link.0.send(&FromRouter::Fleet(Fleet { routers, ..Fleet::default() }));
             }
             _ => {}
         }
     }
 
     /// Welcomes a node, and waits for its hello and its job link.
-    async fn greet(&self, (sender, receiver): &mut Link) -> Option<(Node, Link)> {
+    async fn greet(&self, (sender, receiver): &mut Link) -> Option<(Node, Box<Ledger>, Link)> {
         let (ticket, (waiting, jobs)) = (Ticket(fastrand::u64(..)), oneshot::channel());
         self.tickets.lock().insert(ticket, waiting);
         let (incarnation, address) = (self.directory.incarnation, self.address.clone());
         let _ = sender.send(&FromRouter::Welcome { incarnation, address, ticket });
         let greeted = timeout(STALL_LIMIT, async {
-            let ToRouter::Hello { member, role, incarnation } = receiver.recv().await? else {
+            let ToRouter::Hello { member, role, incarnation, block_secret, ledger } =
+                receiver.recv().await?
+            else {
                 return None;
             };
             let (sender, gone) = (sender.clone(), Default::default());
-            Some((Node { member, role, incarnation, sender, gone }, jobs.await.ok()?))
+            let node =
+                Node { member, role, incarnation, block_secret, sender, unconfirmed: 0, gone };
+            Some((node, ledger, jobs.await.ok()?))
         });
         let greeted = greeted.await;
         self.tickets.lock().remove(&ticket);
@@ -104,7 +111,7 @@ impl Reception {
 
     async fn run(self: Arc<Self>, mut link: Link) {
         let (directory, welcomed) = (&*self.directory, clock::now());
-        let Some((node, (orders, updates))) = self.greet(&mut link).await else { return };
+        let Some((node, ledger, (orders, updates))) = self.greet(&mut link).await else { return };
         let (member, role, incarnation) =
             (node.member.clone(), node.role.clone(), node.incarnation);
         let (name, (sender, receiver)) = (member.name.clone(), link);
@@ -112,7 +119,7 @@ impl Reception {
             debug!("turned {name} away: {reason}");
             let _ = sender.send(&FromRouter::TurnedAway(reason));
         };
-        let slot = match admit(directory, node).await {
+        let slot = match admit(directory, node, ledger).await {
             Ok(slot) => slot,
             Err(reason) => return turn_away(reason),
         };
@@ -154,7 +161,7 @@ impl Reception {
                 turn_away(reason);
             }
         }
-        directory.members.lock().remove(slot);
+        directory.members.lock().remove(slot, clock::now());
         lane.push(slot, Input::Left);
     }
 }
@@ -173,13 +180,14 @@ async fn pass_updates(
 }
 
 /// Gives the node a slot, once any older link of that name is gone.
-async fn admit(directory: &Directory, node: Node) -> Result<Slot, String> {
+async fn admit(directory: &Directory, node: Node, ledger: Box<Ledger>) -> Result<Slot, String> {
+    directory.ledger.merge(&ledger);
     loop {
         let gone = {
             let mut members = directory.members.lock();
             let Some((slot, old)) = members.named(&node.member.name) else {
-                let full = || format!("a router follows at most {MAX_SLOTS} nodes");
-                return members.insert(node, clock::now()).ok_or_else(full);
+                directory.spread(&mut members, clock::now());
+                return members.insert(node, &ledger, clock::now());
             };
             // Two live nodes of one name would otherwise replace each other without end.
             if old.incarnation != node.incarnation
@@ -240,6 +248,8 @@ impl Session<'_> {
                 (Some(ToRouter::Routers(routers)), _) => {
                     members.lock().vouch(routers, clock::now())
                 }
+                (Some(ToRouter::Ledger(news)), _) => self.directory.ledger.merge(&news),
+                (Some(ToRouter::Noted), _) => members.lock().noted(slot),
                 _ => return,
             }
             pace::give_way();

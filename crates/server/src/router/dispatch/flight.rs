@@ -8,7 +8,8 @@ use quillpath_core::wire::{Job, Order, Rank, Relay, TokenSources, Update};
 use quillpath_core::{BLOCK_TOKENS, BlockKey, Time};
 
 use super::Shared;
-use super::workers::{Attempt, Model};
+use super::models::Model;
+use super::workers::Attempt;
 use crate::clock;
 use crate::router::api::{Answer, Piece, Refusal, RefusalKind, Request};
 

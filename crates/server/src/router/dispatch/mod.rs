@@ -1,6 +1,7 @@
 //! Gets each request's answer from the fleet.
 
 mod flight;
+mod models;
 mod workers;
 
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use quillpath_core::wire::Load;
 use quillpath_core::{BlockKey, Namespace};
 
 use self::flight::Flight;
+use self::models::Models;
 use self::workers::Workers;
 use super::admin::{Candidate, Inspect, Reasons};
 use super::api::{Backend, Refusal, RefusalKind, Request};
@@ -51,7 +53,8 @@ impl Shared {
 
 impl Dispatcher {
     pub fn new(directory: Arc<Directory>, registry: &mut Registry) -> Self {
-        let (workers, setbacks, prompts_resent) = Default::default();
+        let (setbacks, prompts_resent) = Default::default();
+        let workers = Arc::new(Workers::new(Models::new(directory.ledger().clone())));
         let shared = Shared {
             directory,
             workers,
@@ -88,15 +91,19 @@ impl Backend for Dispatcher {
     type Answer = Flight;
 
     fn models(&self) -> Vec<Arc<ModelSpec>> {
-        self.0.workers.models().iter().map(|model| model.spec.clone()).collect()
+        self.0.workers.models.specs()
     }
 
     fn is_ready(&self) -> bool {
         self.0.directory.is_ready()
     }
 
+    fn has_workers(&self) -> bool {
+        self.0.workers.models.has_workers()
+    }
+
     async fn start(&self, request: Request) -> Result<Flight, Refusal> {
-        let model = self.0.workers.model(&request.model).ok_or(RefusalKind::NoWorker)?;
+        let model = self.0.workers.models.served(&request.model).ok_or(RefusalKind::NoWorker)?;
         Flight::start(self.0.clone(), model, request).await
     }
 }
@@ -112,7 +119,7 @@ impl Inspect for Dispatcher {
 
     fn loads(&self) -> Vec<(Slot, Load)> {
         let mut loads = Vec::new();
-        for model in self.0.workers.models() {
+        for model in self.0.workers.models.all() {
             loads.extend(model.pool.loads());
         }
         loads
@@ -125,7 +132,7 @@ impl Inspect for Dispatcher {
         keys: &[BlockKey],
         tokens: usize,
     ) -> Reasons {
-        let Some(model) = self.0.workers.model(model) else { return Reasons::default() };
+        let Some(model) = self.0.workers.models.served(model) else { return Reasons::default() };
         let (in_flight, candidates) =
             self.0.query(namespace, keys, tokens, |query| model.pool.explain(query));
         let candidates = candidates.into_iter().map(|candidate| Candidate {

@@ -7,20 +7,14 @@ use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
 use quillpath_core::index::Slot;
 use quillpath_core::model::ModelSpec;
-use quillpath_core::routing::Pool;
 use quillpath_core::wire::{JobId, Load, Member, Order, Update};
 use tokio::sync::mpsc;
 
+use super::models::{Model, Models};
 use crate::router::directory::{Watcher, WorkerLink};
 
 /// A job whose client lets this many updates go unread is dropped, like one on a lost worker.
 const UNREAD_UPDATES: usize = 4096;
-const MAX_MODELS: usize = 256;
-
-pub struct Model {
-    pub spec: Arc<ModelSpec>,
-    pub pool: Pool,
-}
 
 pub struct Worker {
     pub name: Arc<str>,
@@ -30,21 +24,15 @@ pub struct Worker {
     jobs: Mutex<Option<HashMap<JobId, mpsc::Sender<Update>>>>,
 }
 
-#[derive(Default)]
 pub struct Workers {
-    models: RwLock<Vec<Arc<Model>>>,
+    pub models: Models,
     by_slot: RwLock<HashMap<Slot, Arc<Worker>>>,
     jobs_begun: AtomicU64,
 }
 
 impl Workers {
-    /// A model stays known when its workers are gone, so that its clients hear 503 and not 404.
-    pub fn models(&self) -> Vec<Arc<Model>> {
-        self.models.read().clone()
-    }
-
-    pub fn model(&self, spec: &ModelSpec) -> Option<Arc<Model>> {
-        self.models.read().iter().find(|model| *model.spec == *spec).cloned()
+    pub fn new(models: Models) -> Self {
+        Self { models, by_slot: RwLock::default(), jobs_begun: AtomicU64::new(0) }
     }
 
     /// Sends the order that starts a job, unless the slot no longer holds a worker of `model`.
@@ -71,28 +59,8 @@ impl Watcher for Workers {
         spec: ModelSpec,
         link: WorkerLink,
     ) -> Result<(), String> {
-        let mut models = self.models.write();
-        let is_full = models.len() >= MAX_MODELS;
-        let is_rival = |model: &Model| model.spec.name == spec.name && *model.spec != spec;
-        models.retain(|model| !((is_full || is_rival(model)) && model.pool.is_empty()));
-        if let Some(rival) = models.iter().find(|model| is_rival(model)) {
-            return Err(format!(
-                "other workers serve this model as {:?}, which gives other answers: check --profile",
-                rival.spec
-            ));
-        }
-        let model = match models.iter().find(|model| *model.spec == spec) {
-            Some(model) => model.clone(),
-            None if models.len() >= MAX_MODELS => {
-                return Err(format!("a cluster serves at most {MAX_MODELS} models"));
-            }
-            None => {
-                let pool = Pool::new(fastrand::u64(..));
-                models.push_mut(Arc::new(Model { spec: spec.into(), pool })).clone()
-            }
-        };
         let name = member.name.clone();
-        model.pool.join(slot, member);
+        let model = self.models.enrol(spec, |pool| pool.join(slot, member))?;
         let worker = Worker { name, model, link, jobs: Mutex::new(Some(HashMap::default())) };
         self.by_slot.write().insert(slot, worker.into());
         Ok(())

@@ -166,7 +166,8 @@ fn completion(fields: Value) -> Value {
 }
 
 fn api(flags: &[&str]) -> anyhow::Result<Arc<Api>> {
-    Api::new(&args(flags))
+    let args = args(flags);
+    Api::new(&args, Tenants::open(args.tenants.as_deref())?)
 }
 
 fn args(flags: &[&str]) -> ApiArgs {

@@ -4,6 +4,8 @@
 //! merges in what it hears. Merging only moves forward, and in any order gives the same result, so
 //! no consensus is needed, and a node that was down learns what it missed from any other.
 
+mod vetting;
+
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,6 +14,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
+pub use self::vetting::{Applicant, Verdict, Vetting};
 use crate::model::{Definition, ModelSpec};
 use crate::{Generation, Owner, Tenant, TenantTag};
 
@@ -126,6 +129,10 @@ impl Ledger {
 
     pub fn is_retired(&self, tenant: &Tenant) -> bool {
         self.tenants.get(tenant.as_str()).is_some_and(|it| tenant.generation() < it.generation)
+    }
+
+    pub fn has_retirements(&self) -> bool {
+        !self.tenants.is_empty()
     }
 
     pub fn retired(&self) -> Retired {

@@ -1,0 +1,278 @@
+//! Which workers a router may use, and which ones an operator should hear about.
+//!
+//! A worker is used only if the ledger says that its model's name means what it offers. A new name
+//! is proposed once its workers have had time to arrive, and only if they all agree.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::Ledger;
+use crate::Time;
+use crate::index::Slot;
+use crate::model::ModelSpec;
+use crate::wire::SecretId;
+
+/// Nodes redial twice a second or more, so by then all that are alive have had their say.
+const HEARING: Duration = Duration::from_secs(1);
+/// A worker that was turned away, and has not tried again for this long, is gone.
+const REFUSAL_LIFE: Duration = Duration::from_secs(3);
+
+/// What a worker says of itself.
+#[derive(Clone, Debug)]
+pub struct Applicant {
+    pub name: Arc<str>,
+    pub spec: ModelSpec,
+    /// A bridge has none.
+    pub block_secret: Option<SecretId>,
+}
+
+/// Something that a router must do, after a review.
+#[derive(Debug, PartialEq)]
+pub enum Verdict {
+    /// Put this definition in the ledger.
+    Propose(ModelSpec),
+    /// The worker's model has been defined otherwise since it joined.
+    TurnAway(Slot, String),
+    /// A worker has a problem that it did not have before. It has no slot if it was turned away.
+    Report { name: Arc<str>, slot: Option<Slot>, problem: String },
+}
+
+#[derive(Default)]
+pub struct Vetting {
+    /// With the time at which each joined.
+    linked: BTreeMap<Slot, (Applicant, Time)>,
+    /// With the time at which each last tried.
+    refused: BTreeMap<Arc<str>, (Applicant, Time)>,
+    problems: BTreeMap<Arc<str>, String>,
+    review_at: Option<Time>,
+}
+
+impl Vetting {
+    /// An error turns the worker away with that reason.
+    pub fn check(&mut self, worker: &Applicant, ledger: &Ledger, now: Time) -> Result<(), String> {
+        self.review_by(now + HEARING);
+        let Some(reason) = misfit(&worker.spec, ledger) else {
+            self.refused.remove(&worker.name);
+            return Ok(());
+        };
+        self.refused.insert(worker.name.clone(), (worker.clone(), now));
+        Err(reason)
+    }
+
+    pub fn joined(&mut self, slot: Slot, worker: Applicant, now: Time) {
+        self.linked.insert(slot, (worker, now));
+        self.review_by(now + HEARING);
+    }
+
+    pub fn left(&mut self, slot: Slot, now: Time) {
+        self.linked.remove(&slot);
+        self.review_by(now + HEARING);
+    }
+
+    /// Call it with the present time when the ledger has changed.
+    pub fn review_by(&mut self, time: Time) {
+        self.review_at = Some(self.review_at.map_or(time, |due| due.min(time)));
+    }
+
+    /// What is wrong with each worker, by name, as of the last review.
+    pub fn problems(&self) -> &BTreeMap<Arc<str>, String> {
+        &self.problems
+    }
+
+    /// What the worker of this name offers, even if it was turned away.
+    pub fn offer_of(&self, name: &str) -> Option<&ModelSpec> {
+        let mut workers = self.linked.values().chain(self.refused.values());
+        workers.find(|(worker, _)| *worker.name == *name).map(|(worker, _)| &worker.spec)
+    }
+
+    /// It costs nothing unless something has changed.
+    pub fn review(&mut self, ledger: &Ledger, now: Time) -> Vec<Verdict> {
+        if self.review_at.take_if(|due| *due <= now).is_none() {
+            return Vec::new();
+        }
+        self.refused.retain(|_, (_, tried)| now - *tried < REFUSAL_LIFE);
+        let mut again = (!self.refused.is_empty()).then_some(now + HEARING);
+        let (mut verdicts, mut problems) = (Vec::new(), BTreeMap::new());
+        for (worker, _) in self.refused.values() {
+            let problem = misfit(&worker.spec, ledger);
+            problems.extend(problem.map(|problem| (worker.name.clone(), (None, problem))));
+        }
+
+        let mut models: BTreeMap<&str, Vec<_>> = BTreeMap::new();
+        for (&slot, (worker, joined)) in &self.linked {
+            match misfit(&worker.spec, ledger) {
+                Some(reason) => verdicts.push(Verdict::TurnAway(slot, reason)),
+                None => models.entry(&worker.spec.name).or_default().push((slot, worker, *joined)),
+            }
+        }
+        for (model, workers) in &models {
+            let mut blame = |odd: Vec<(usize, usize)>, problem: &dyn Fn(&ModelSpec, usize) -> _| {
+                for (index, others) in odd {
+                    let (slot, worker, _) = workers[index];
+                    problems
+                        .insert(worker.name.clone(), (Some(slot), problem(&worker.spec, others)));
+                }
+            };
+            let secrets = minority(workers.iter().map(|(_, worker, _)| worker.block_secret));
+            blame(secrets, &|_, others| {
+                format!(
+                    "its --block-secret-file differs from that of {others} other worker(s), so it \
+                     can use none of their blocks"
+                )
+            });
+
+            let rivals = minority(workers.iter().map(|(_, worker, _)| worker.spec.definition()));
+            let (_, first, _) = workers[0];
+            let heard_by = workers.iter().map(|(.., joined)| *joined + HEARING).min();
+            match ledger.definitions(model).count() {
+                1 => {}
+                0 if !rivals.is_empty() => blame(rivals, &|spec, others| {
+                    format!(
+                        "it offers `{model}` as {}, unlike {others} other worker(s), so that model \
+                         is not served until they agree",
+                        spec.definition()
+                    )
+                }),
+                0 if heard_by <= Some(now) => verdicts.push(Verdict::Propose(first.spec.clone())),
+                0 => again = again.into_iter().chain(heard_by).min(),
+                _ => blame((0..workers.len()).map(|index| (index, 0)).collect(), &|spec, _| {
+                    format!(
+                        "it offers `{model}` as {}, but routers have taken that name in different \
+                         ways, so it is not served until `quillpath redefine` settles it",
+                        spec.definition()
+                    )
+                }),
+            }
+        }
+
+        self.review_at = again;
+        let known = std::mem::take(&mut self.problems);
+        for (name, (slot, problem)) in problems {
+            // Counts change with every worker that joins, and that is no news.
+            let gist = |text: &str| text.replace(|c: char| c.is_ascii_digit(), "");
+            if known.get(&name).is_none_or(|old| gist(old) != gist(&problem)) {
+                verdicts.push(Verdict::Report {
+                    name: name.clone(),
+                    slot,
+                    problem: problem.clone(),
+                });
+            }
+            self.problems.insert(name, problem);
+        }
+        verdicts
+    }
+}
+
+/// Why `spec` cannot be served, if its name has one meaning and that is another.
+fn misfit(spec: &ModelSpec, ledger: &Ledger) -> Option<String> {
+    let mut definitions = ledger.definitions(&spec.name);
+    let (Some(defined), None) = (definitions.next(), definitions.next()) else { return None };
+    (defined != spec.definition()).then(|| {
+        format!(
+            "it offers `{}` as {}, but that name stands for {defined}, which gives other answers. \
+             Correct the worker, or run `quillpath redefine`",
+            spec.name,
+            spec.definition()
+        )
+    })
+}
+
+/// The places of the values that are not the one most common, each with how many others differ
+/// from it. In a tie nobody is right.
+fn minority<T: Ord + Copy>(values: impl Iterator<Item = T> + Clone) -> Vec<(usize, usize)> {
+    let mut counts = BTreeMap::<T, usize>::new();
+    values.clone().for_each(|value| *counts.entry(value).or_default() += 1);
+    let total: usize = counts.values().sum();
+    let most = counts.values().max();
+    let mut leaders = counts.iter().filter(|(_, count)| Some(*count) == most);
+    let winner = leaders.next().filter(|_| leaders.next().is_none()).map(|(value, _)| *value);
+    let odd = values.enumerate().filter(|(_, value)| Some(*value) != winner);
+    odd.map(|(index, value)| (index, total - counts[&value])).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(Default)]
+    struct Router {
+        vetting: Vetting,
+        ledger: Ledger,
+        now: Time,
+        turned_away: Vec<Slot>,
+    }
+
+    impl Router {
+        fn arrive(&mut self, number: u32, spec: &ModelSpec, secret: u32) -> Result<(), String> {
+            let (name, spec) = (format!("w{number}").into(), spec.clone());
+            let worker = Applicant { name, spec, block_secret: Some(SecretId(secret)) };
+            self.vetting.check(&worker, &self.ledger, self.now)?;
+            self.vetting.joined(Slot(number), worker, self.now);
+            Ok(())
+        }
+
+        fn wait(&mut self, millis: u64) {
+            for _ in 0..millis / 50 {
+                self.now += Duration::from_millis(50);
+                for verdict in self.vetting.review(&self.ledger, self.now) {
+                    match verdict {
+                        Verdict::Propose(spec) => self.ledger.propose(&spec),
+                        Verdict::TurnAway(slot, _) => self.turned_away.push(slot),
+                        Verdict::Report { .. } => {}
+                    }
+                }
+            }
+        }
+
+        fn blamed(&self) -> Vec<&str> {
+            self.vetting.problems().keys().map(|name| &**name).collect()
+        }
+    }
+
+    #[test]
+    fn a_new_name_is_not_served_while_its_workers_disagree_in_whatever_order() {
+        let (light, full) = (ModelSpec::light("m"), ModelSpec::full("m"));
+        for odd in 0..3 {
+            let mut router = Router::default();
+            for number in 0..3 {
+                router.arrive(number, if number == odd { &full } else { &light }, 0).unwrap();
+                router.wait(300);
+            }
+            router.wait(5000);
+            assert!(router.ledger.is_empty());
+            assert_eq!(router.blamed(), [format!("w{odd}")]);
+            router.vetting.left(Slot(odd), router.now);
+            router.wait(1000);
+            assert!(router.ledger.serves(&light) && router.blamed().is_empty());
+        }
+    }
+
+    #[test]
+    fn a_defined_name_holds_against_any_number_of_workers_until_it_is_redefined() {
+        let (light, full) = (ModelSpec::light("m"), ModelSpec::full("m"));
+        let mut router = Router::default();
+        router.arrive(0, &light, 0).unwrap();
+        router.wait(1000);
+        assert!((1..4).all(|number| router.arrive(number, &full, 0).is_err()));
+        router.wait(1000);
+        assert_eq!(router.blamed(), ["w1", "w2", "w3"]);
+
+        router.ledger.define(router.vetting.offer_of("w1").unwrap(), Duration::ZERO);
+        router.vetting.review_by(router.now);
+        router.wait(50);
+        assert_eq!(router.turned_away, [Slot(0)]);
+        assert!(router.arrive(1, &full, 0).is_ok() && router.blamed().is_empty());
+    }
+
+    #[test]
+    fn a_worker_with_another_block_secret_is_used_and_named() {
+        let (mut router, spec) = (Router::default(), ModelSpec::light("m"));
+        for (number, secret, blamed) in [(0, 7, &[][..]), (1, 8, &["w0", "w1"]), (2, 8, &["w0"])] {
+            router.arrive(number, &spec, secret).unwrap();
+            router.wait(1000);
+            assert_eq!(router.blamed(), blamed);
+        }
+        assert!(router.ledger.serves(&spec));
+    }
+}

@@ -1,0 +1,85 @@
+//! `quillpath purge` and `quillpath redefine`, which change what a name stands for on every node.
+
+use anyhow::{Context, ensure};
+use quillpath_server::router::admin::{Purge, Purged, Redefine, Redefined};
+use quillpath_server::router::directory::Receipt;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::client::RouterArgs;
+
+pub const PURGE_EXAMPLES: &str = "\
+Example:
+  quillpath purge acme --dir cluster
+
+The tenant's requests end, and its keys go on working with an empty cache. A node that is down drops
+the tenant's blocks when it returns. It exits with 1 if a node that is linked has not confirmed.";
+
+pub const REDEFINE_EXAMPLES: &str = "\
+Example:
+  quillpath redefine --like worker-3 --dir cluster
+
+Workers that offer another definition under the same name are turned away from then on.";
+
+#[derive(clap::Args)]
+pub struct PurgeArgs {
+    /// The tenant's name
+    tenant: String,
+
+    #[command(flatten)]
+    routers: RouterArgs,
+}
+
+#[derive(clap::Args)]
+pub struct RedefineArgs {
+    /// A running worker that offers the model as it should be, even one that is being turned away
+    #[arg(long, value_name = "WORKER")]
+    like: String,
+
+    #[command(flatten)]
+    routers: RouterArgs,
+}
+
+pub async fn purge(PurgeArgs { tenant, routers }: PurgeArgs) -> anyhow::Result<()> {
+    let Purged { unlisted, receipt } =
+        ask(&routers, "/purge", &Purge { tenant: tenant.clone() }).await?;
+    let note = if unlisted { ", which is not in the tenants file" } else { "" };
+    println!("Purged {tenant:?}{note}.");
+    report(&receipt)
+}
+
+pub async fn redefine(RedefineArgs { like, routers }: RedefineArgs) -> anyhow::Result<()> {
+    let Redefined { model, definition, receipt } =
+        ask(&routers, "/redefine", &Redefine { like }).await?;
+    println!("{model:?} now stands for {definition}.");
+    report(&receipt)
+}
+
+/// One router is enough, since the nodes tell the others.
+async fn ask<T: DeserializeOwned>(
+    routers: &RouterArgs,
+    path: &str,
+    body: &impl Serialize,
+) -> anyhow::Result<T> {
+    let ((client, admins), body) = (routers.connect()?, serde_json::to_string(body)?);
+    let mut failures = Vec::new();
+    for admin in &admins {
+        match client.post(admin, path, &body).await {
+            Ok(reply) => return serde_json::from_slice(&reply).context("not a router's answer"),
+            Err(error) => failures.push(format!("{error:#}")),
+        }
+    }
+    anyhow::bail!("{}", failures.join("\n       "))
+}
+
+fn report(Receipt { confirmed, pending, durable }: &Receipt) -> anyhow::Result<()> {
+    println!(
+        "{confirmed} workers and stores have confirmed. Any that are down follow when they return."
+    );
+    ensure!(pending.is_empty(), "not yet confirmed by {}", pending.join(", "));
+    ensure!(
+        *durable,
+        "it is on no disk, as no store confirmed and the router has no usable --data"
+    );
+    Ok(())
+}

@@ -1,0 +1,122 @@
+//! A node's copy of the cluster's [`Ledger`], and the file in which routers and stores keep it.
+
+use std::path::Path;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use anyhow::Result;
+use quillpath_core::ledger::{Ledger, Retired};
+use quillpath_core::model::ModelSpec;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::state::StateFile;
+
+const FILE: &str = "ledger.json";
+/// Work that was under way when its tenant was retired may add to a cache afterwards. By this time
+/// its router has cancelled it, or has lost its link.
+const STRAGGLERS: Duration = Duration::from_secs(12);
+const SAVE_RETRY: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Default)]
+pub struct SharedLedger {
+    current: watch::Sender<Arc<Ledger>>,
+    /// What the file holds, if there is one.
+    saved: Arc<OnceLock<watch::Receiver<Arc<Ledger>>>>,
+}
+
+impl SharedLedger {
+    pub fn get(&self) -> Arc<Ledger> {
+        self.current.borrow().clone()
+    }
+
+    pub fn subscribe(&self) -> watch::Receiver<Arc<Ledger>> {
+        self.current.subscribe()
+    }
+
+    pub fn change(&self, change: impl FnOnce(&mut Ledger)) {
+        self.current.send_modify(|ledger| change(Arc::make_mut(ledger)));
+    }
+
+    /// Takes in what another node knows. Subscribers wake only if some of it is new.
+    pub fn merge(&self, heard: &Ledger) {
+        let news = heard.news_for(&self.get());
+        if !news.is_empty() {
+            self.change(|ledger| ledger.merge(&news));
+        }
+    }
+
+    /// Calls `sweep` whenever tenants are removed or purged, and once more a little later.
+    pub async fn follow_retirements(self, sweep: impl Fn(Retired)) {
+        let (mut changes, mut swept, mut again) = (self.subscribe(), Retired::default(), None);
+        loop {
+            let retired = changes.borrow_and_update().retired();
+            if retired != swept {
+                (swept, again) = (retired, Some(Instant::now() + STRAGGLERS));
+                sweep(swept.clone());
+            }
+            match again {
+                Some(due) if timeout_at(due, changes.changed()).await.is_err() => {
+                    again = None;
+                    sweep(swept.clone());
+                }
+                Some(_) => {}
+                None => _ = changes.changed().await,
+            }
+        }
+    }
+
+    /// Reads the copy in `folder`, and writes every change to it from now on. Call once.
+    pub fn keep_in(&self, folder: &Path) -> Result<()> {
+        let file = StateFile::new(folder, FILE);
+        let found: Ledger = file.load()?;
+        self.merge(&found);
+        let (saved, watcher) = watch::channel(Arc::new(found));
+        self.saved.set(watcher).expect("a ledger has one file");
+        tokio::spawn(keep_saved(self.subscribe(), file, saved));
+        Ok(())
+    }
+
+    /// Waits until all that is known now would outlast a restart. False if the node has no file.
+    pub async fn saved(&self) -> bool {
+        let Some(mut saved) = self.saved.get().cloned() else { return false };
+        let wanted = self.get();
+        saved.wait_for(|saved| wanted.news_for(saved).is_empty()).await.is_ok()
+    }
+}
+
+async fn keep_saved(
+    mut current: watch::Receiver<Arc<Ledger>>,
+    file: StateFile,
+    saved: watch::Sender<Arc<Ledger>>,
+) {
+    let mut is_failing = false;
+    loop {
+        let unsaved = current.wait_for(|ledger| *ledger != *saved.borrow()).await;
+        let Ok(ledger) = unsaved.map(|ledger| ledger.clone()) else { return };
+        match file.save_in_background(ledger.clone()).await {
+            Ok(()) => {
+                is_failing = false;
+                saved.send_replace(ledger);
+            }
+            Err(error) => {
+                if !std::mem::replace(&mut is_failing, true) {
+                    tracing::error!("{error:#}; trying again every second");
+                }
+                sleep(SAVE_RETRY).await;
+            }
+        }
+    }
+}
+
+/// Records what a model's name stands for, in the folder of a router that is not running.
+pub fn define_in(folder: &Path, spec: &ModelSpec) -> Result<()> {
+    let file = StateFile::new(folder, FILE);
+    let mut ledger: Ledger = file.load()?;
+    ledger.define(spec, unix_time());
+    file.save(&ledger)
+}
+
+pub fn unix_time() -> Duration {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default()
+}

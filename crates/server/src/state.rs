@@ -1,0 +1,84 @@
+//! Small JSON files that a node replaces whole, and reads again after a restart.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+
+#[derive(Clone)]
+pub struct StateFile {
+    folder: PathBuf,
+    path: PathBuf,
+}
+
+/// Nodes pass on what they load, so damage that still parses must not go unnoticed.
+#[derive(Serialize, Deserialize)]
+struct Checked {
+    crc32: u32,
+    contents: Box<RawValue>,
+}
+
+impl StateFile {
+    pub fn new(folder: &Path, name: &str) -> Self {
+        Self { folder: folder.to_owned(), path: folder.join(name) }
+    }
+
+    /// A file that is missing or damaged gives the default. Other nodes have what it held.
+    pub fn load<T: DeserializeOwned + Default>(&self) -> Result<T> {
+        let shown = self.path.display();
+        let bytes = match fs::create_dir_all(&self.folder).and_then(|()| fs::read(&self.path)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(T::default()),
+            read => read.with_context(|| format!("cannot read {shown}"))?,
+        };
+        let value = (serde_json::from_slice(&bytes).ok())
+            .filter(|file: &Checked| crc32fast::hash(file.contents.get().as_bytes()) == file.crc32)
+            .and_then(|file| serde_json::from_str(file.contents.get()).ok());
+        Ok(value.unwrap_or_else(|| {
+            tracing::error!("{shown} is damaged, so this node starts without it");
+            T::default()
+        }))
+    }
+
+    pub fn save(&self, value: &impl Serialize) -> Result<()> {
+        let write = || -> io::Result<()> {
+            let contents = serde_json::value::to_raw_value(value)?;
+            let checked = Checked { crc32: crc32fast::hash(contents.get().as_bytes()), contents };
+            let draft = self.path.with_extension("draft");
+            fs::create_dir_all(&self.folder)?;
+            let mut file = File::create(&draft)?;
+            file.write_all(&serde_json::to_vec(&checked)?)?;
+            file.sync_all()?;
+            fs::rename(draft, &self.path)?;
+            File::open(&self.folder)?.sync_all()
+        };
+        write().with_context(|| format!("cannot write {}", self.path.display()))
+    }
+
+    /// Not `spawn_blocking`: a node that stops would wait for that on a disk that hangs.
+    pub async fn save_in_background(&self, value: impl Serialize + Send + 'static) -> Result<()> {
+        let (file, (done, outcome)) = (self.clone(), tokio::sync::oneshot::channel());
+        std::thread::Builder::new().spawn(move || done.send(file.save(&value)))?;
+        outcome.await?
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn damage_that_still_parses_is_not_believed() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = StateFile::new(&folder.path().join("new"), "state.json");
+        assert_eq!(file.load::<Vec<String>>().unwrap(), [""; 0]);
+        file.save(&["acme"]).unwrap();
+        assert_eq!(file.load::<Vec<String>>().unwrap(), ["acme"]);
+        let damaged = fs::read_to_string(&file.path).unwrap().replace("acme", "acne");
+        fs::write(&file.path, damaged).unwrap();
+        assert_eq!(file.load::<Vec<String>>().unwrap(), [""; 0]);
+    }
+}

@@ -1,0 +1,94 @@
+use super::*;
+
+fn open(text: impl AsRef<[u8]>) -> anyhow::Result<Tenants> {
+    let file = tempfile::NamedTempFile::new()?;
+    std::fs::write(&file, text)?;
+    Tenants::open(Some(file.path()))
+}
+
+#[test]
+fn only_listed_keys_are_served_from_a_file_saved_on_windows() {
+    let tenants = open("\u{feff}[tenants.acme]\r\n\r\nkeys = [\"sk-1\", \"sk-2\"]\r\n").unwrap();
+    assert_eq!(tenants.identify(Some(b"sk-2")), Some(Tenant::new("acme")));
+    assert_eq!(tenants.identify(Some(b"sk-3")), None);
+    assert_eq!(tenants.identify(None), None);
+}
+
+#[test]
+fn without_a_file_the_tenant_is_the_start_of_the_keys_hash() {
+    let tenants = Tenants::open(None).unwrap();
+    assert_eq!(tenants.identify(Some(b"abc")), Some(Tenant::new("ba7816bf8f01cfea")));
+    assert_eq!(tenants.identify(None), Some(Tenant::new("default")));
+}
+
+#[test]
+fn another_encoding_is_named_with_its_line() {
+    let error = open(b"[tenants.a]\nkeys = []\n# M\xfcnchen").err().unwrap();
+    assert!(format!("{error:#}").contains("line 3: TOML must be saved as UTF-8"), "{error:#}");
+}
+
+#[test]
+fn a_mistake_names_its_line_and_never_a_key() {
+    for (text, expected) in [
+        ("[tenants.a]\nkeys = [SECRET]", "line 2: string values must be quoted"),
+        ("[tenants.a]\nkeys = [\"SECRET\n", "line 2"),
+        ("[tenants.a]\nkeys = \"SECRET\"", "line 2: `keys` must be a list"),
+        ("[tenants.a]\nkeys = [\"SECRET \"]", "line 2: a key must be"),
+        ("[tenants.a]\nkeys = [\"\"]", "line 2: a key must be"),
+        ("[tenants.a]\n\nSECRET = 1", "line 3: unknown setting"),
+        ("[tenants.a]\nSECRET = 1\nSECRET = 2", "line 3: duplicate"),
+        ("[tenants]\nSECRET = \"a\"", "line 2: expected [tenants.NAME]"),
+        ("\n[tenant.a]\nkeys = [\"SECRET\"]", "line 2: expected a heading"),
+        ("[tenants.a]\nkeys=[\"SECRET\"]\n[tenants.b]\nkeys=[\"SECRET\"]", "line 4: this key"),
+        ("", "no tenants"),
+    ] {
+        let message = format!("{:#}", open(text).err().expect(text));
+        assert!(message.contains(expected) && !message.contains("SECRET"), "{message}");
+    }
+}
+
+/// Replaces the file's contents, as a reload does.
+fn reload(tenants: &Tenants, text: &str) {
+    let (path, listing) = tenants.file.as_ref().unwrap();
+    tenants.replace(listing, file::parse(path, Ok(text.into())).unwrap());
+}
+
+const OTHER: &str = "[tenants.other]\nkeys = ['other']\n";
+
+fn acme_with(key: &str) -> String {
+    format!("{OTHER}[tenants.acme]\nkeys = ['{key}']")
+}
+
+#[tokio::test]
+async fn removal_ends_requests_and_rotation_does_not() {
+    let tenants = open(acme_with("first")).unwrap();
+    let acme = tenants.identify(Some(b"first")).unwrap();
+    let (watch, bystander) = (tenants.watch(&acme), tenants.watch(&Tenant::new("other")));
+    let look = || _ = futures_util::FutureExt::now_or_never(tenants.end_requests());
+
+    reload(&tenants, &acme_with("second"));
+    look();
+    assert!(!watch.is_cancelled());
+    assert_eq!(tenants.identify(Some(b"second")).as_ref(), Some(&acme));
+
+    reload(&tenants, OTHER);
+    look();
+    assert!(watch.is_cancelled() && tenants.watch(&acme).is_cancelled());
+    assert!(!bystander.is_cancelled());
+    reload(&tenants, &acme_with("third"));
+    let newcomer = tenants.identify(Some(b"third")).unwrap();
+    assert!(newcomer != acme && !tenants.watch(&newcomer).is_cancelled());
+}
+
+#[test]
+fn a_router_whose_file_lags_keeps_the_old_holder_out_of_the_newcomers_cache() {
+    let ledger = SharedLedger::default();
+    let router = || open(acme_with("old")).unwrap().in_cluster(ledger.clone(), None).unwrap();
+    let (prompt, lagging) = (router(), router());
+    reload(&prompt, OTHER);
+    reload(&prompt, &acme_with("new"));
+    let newcomer = prompt.identify(Some(b"new")).unwrap();
+    assert_ne!(lagging.identify(Some(b"old")).unwrap(), newcomer);
+    reload(&lagging, &acme_with("new"));
+    assert_eq!(lagging.identify(Some(b"new")).unwrap(), newcomer);
+}

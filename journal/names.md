@@ -1,0 +1,65 @@
+# What a name stands for
+
+**The problem.** Two names had no fixed meaning.
+
+- A model's name meant whatever the first worker to reach a router offered. One worker with the wrong
+  `--profile` won that race after a restart, and the router then gave wrong answers with status 200
+  and turned the right workers away.
+- A tenant's cache followed its name. A name that was removed and given out again hit all 8,192 tokens
+  of its former holder's prompt.
+
+Both faults are a router forgetting something that cannot be recomputed. Until then the design had no
+such fact, and so no place to keep one.
+
+## Options
+
+These were weighed by argument, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| Serve a model only while all linked workers agree | One odd worker takes the model down. A restarted router that can reach only the odd one still guesses |
+| The majority of linked workers decides | Routers with different views disagree, and the majority flips when the right workers die |
+| Declare the model in each router's flags | Nothing makes two routers' flags agree, and clusters that were started by hand have no such flag |
+| Derive the cache from a tenant's keys | Rotating a key would empty the cache |
+| An `id` for each tenant in the file | Whoever forgets to change it leaks, and a default must be safe |
+| Each router remembers removals | One that was down sees a new key under an old name, which is just what a rotation looks like |
+| **A small ledger that every node copies and merges** | Routers and stores gain a file. Changing a model's definition now takes a command |
+
+The ledger needs no consensus, because merging is commutative: a tenant's generation only rises, and a
+model's later revision wins. A node's hello carries its copy. So a router knows whatever a worker knows
+before it can send that worker anything, and a worker that is turned away is sent the ledger first, so
+that it reports itself to the next router that has forgotten.
+
+## Details that were not obvious
+
+- **Generations are times, not counts.** With counts, a router that missed one purge would raise the
+  generation to a number that is already in use, and its removal would do nothing. The clock only breaks
+  such ties: a new generation is always above the last one known.
+- **A router's file can lag.** Under Kubernetes one router may still list the old key after another has
+  seen both the removal and the newcomer. It would then fill the newcomer's cache with the old holder's
+  prompts. Refusing removed keys for good would stop an operator from undoing a mistake, so those keys get
+  a generation of their own. The cost is one cold start when a restored tenant later rotates its key.
+- **A half-written file can parse.** That was harmless while removal could be undone. Now new contents
+  must stand for 0.2 s.
+- **Sweeps run twice.** A job that is running when its tenant is purged adds blocks until its router
+  cancels it. A second sweep after 12 s needed no check on the request path.
+- **Answers do not depend on the generation**, only block keys do. The first generation adds nothing to
+  the hash, so stores from 0.1.0 keep their keys.
+- **Two proposals make a dispute, not a winner.** If routers that cannot hear each other define a new name
+  differently, each has already answered. Picking one would silently change the other's answers.
+
+## Block secrets
+
+A worker with another block secret gives right answers and shares no blocks, so it is used and reported
+rather than turned away. Workers send 32 bits derived from the secret, and the router names the minority.
+
+Dropping a byte-order mark would have changed the secret of a cluster whose copies all have one, and
+emptied its store. A worker with a marked file therefore seals with the clean secret and accepts both. The
+cluster secret cannot do that, since block keys follow from it, so there the mark stays and is logged.
+
+## What is still open
+
+- With no `--data`, a restarted router that reaches only a freshly started odd worker for a whole second
+  takes that worker's word. When it meets the rest, the name is in dispute.
+- A name that is removed and listed again before any router has read the file is a rotation.
+- A real engine cannot drop one tenant. Its old blocks become unreachable, and age out.
