@@ -19,7 +19,7 @@ from record import Fault
 from traffic import SALT, Traffic
 from watch import Marker, Watch
 
-DRAIN_SECONDS = {"router": 25, "worker": 20, "store": 8}
+DRAIN_SECONDS = {"router": 25, "worker": 20, "store": 28}
 READY_SECONDS = 12
 # A throttled link queues two seconds of packets, and drops the rest.
 THROTTLED_BITS, THROTTLED_QUEUE_BYTES = 256_000, 64_000
@@ -308,10 +308,16 @@ class Faults:
     async def swap_blocks(self) -> None:
         """Two tenants' prompts are left only in the store, whose records are then shuffled."""
         segment, tenants = self.traffic.mix.fresh(12 * 1024 + 5), self.traffic.mix.tenants[:2]
+
+        def swap(data: Path) -> None:
+            swapped.append(disks.swap(data, self.rng))
+
+        swapped: list[int] = []
         async with self.victim("store") as node:
             first = await asyncio.gather(*(self.watch.ask(tenant, segment) for tenant in tenants))
             await asyncio.sleep(1)
-            await self.restart_on("swap blocks", node, lambda data: disks.swap(data, self.rng))
+            await self.restart_on("swap blocks", node, swap)
+            self.audit("harness", "a store's records are swapped", swapped[0] > 0)
             for worker in {attempt["worker"] for attempt in first if "worker" in attempt}:
                 await self.evict(worker)
             await asyncio.sleep(1)
