@@ -1,5 +1,5 @@
-//! `bench/run store`: one store process under bursts, steady traffic, long reads and a crash.
-//! Every record that comes back is checked.
+//! `bench/run store`: one store process under bursts, steady traffic, warm and cold reads, churn
+//! and a crash. Every record that comes back is checked.
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
@@ -11,7 +11,8 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Parser;
 use quillpath_core::BlockKey;
 use quillpath_core::wire::{
-    ChunkName, ChunkRead, ChunkWrite, FetchId, FromStore, Label, ShortKey, ToStore, WriteRequest,
+    ChunkName, ChunkOffer, ChunkRead, ChunkWrite, FetchId, FromStore, Label, ShortKey, ToStore,
+    WriteRequest,
 };
 use quillpath_server::args::Profile;
 use quillpath_server::link::{LinkArgs, Network, Receiver, Sender};
@@ -65,6 +66,15 @@ impl Client {
         Ok(())
     }
 
+    /// Uses runs as a worker that evicts them does, whether or not they are held.
+    async fn offer(&mut self, runs: impl Iterator<Item = u64>) -> Result<()> {
+        let last = |keys: Vec<BlockKey>| ChunkName::Last(keys[keys.len() - 1].hint());
+        let offer = |name| ChunkOffer { name, label: Label::default() };
+        let chunks = runs.map(run).map(last).map(offer).collect();
+        self.sender.send(&ToStore::Offer { id: FetchId(0), chunks })?;
+        self.receiver.recv().await.map(drop).context("the store hung up")
+    }
+
     /// Reads runs that must all be held, or all be absent, and returns the time taken.
     async fn read(&mut self, runs: impl Iterator<Item = u64>, held: bool) -> Result<Duration> {
         let parts: Vec<_> = runs.map(run).collect();
@@ -93,6 +103,11 @@ impl Client {
     async fn read_long(&mut self, first: u64, runs: u64) -> Result<Duration> {
         let start = (first + fastrand::u64(..runs)).div_ceil(5);
         self.read((start..start + LONG_CHUNKS).map(|n| n * 5), true).await
+    }
+
+    /// The same, but the chunks lie far apart, as those of a conversation's many turns do.
+    async fn read_scattered(&mut self, first: u64, runs: u64) -> Result<Duration> {
+        self.read((0..LONG_CHUNKS).map(|_| (first + fastrand::u64(..runs)) / 5 * 5), true).await
     }
 }
 
@@ -155,6 +170,21 @@ impl Store {
         Ok((self.stat(14)? + self.stat(15)?) / 100.0)
     }
 
+    /// What the kernel has counted under `name`, such as the bytes for the device.
+    fn io(&self, name: &str) -> Result<f64> {
+        let io = std::fs::read_to_string(format!("/proc/{}/io", self.process.id()))?;
+        let line = io.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(": "));
+        Ok(line.context("a short io file")?.parse()?)
+    }
+
+    /// Waits until no more than `bytes` are queued for the disk.
+    async fn settle(&self, bytes: f64) -> Result<()> {
+        while self.metric("queued_bytes")? > bytes {
+            sleep(Duration::from_millis(2)).await;
+        }
+        Ok(())
+    }
+
     fn memory_bytes(&self) -> Result<f64> {
         Ok(self.stat(24)? * 4096.0)
     }
@@ -199,10 +229,7 @@ async fn burst(store: &Store, runs: u64, figures: &mut Figures) -> Result<()> {
             client.write(message..message + 20)?;
         }
         client.read([first + 999].into_iter(), true).await?;
-        let allowed = if first + 1_000 < runs { 64e6 } else { 0.0 };
-        while store.metric("queued_bytes")? > allowed {
-            sleep(Duration::from_millis(2)).await;
-        }
+        store.settle(if first + 1_000 < runs { 64e6 } else { 0.0 }).await?;
     }
     let written = store.metric("written_blocks_total")?;
     figures.add("burst_million_blocks_per_s", written / started.elapsed().as_secs_f64() / 1e6);
@@ -250,6 +277,65 @@ async fn long_reads(store: &Store, next: u64, recent: u64, figures: &mut Figures
     Ok(())
 }
 
+/// Long reads from four clients, with the store's files dropped from the page cache so often that
+/// under a hundredth of them is ever there.
+async fn cold_reads(
+    store: &Store,
+    data: &Path,
+    (next, recent): (u64, u64),
+    figures: &mut Figures,
+) -> Result<()> {
+    let mut clients = futures_util::future::try_join_all([(); 4].map(|()| store.connect())).await?;
+    let (cpu, device) = (store.cpu_seconds()?, store.io("read_bytes")?);
+    let (mut times, mut busy) = (Vec::new(), Duration::ZERO);
+    for _ in 0..250 {
+        for entry in std::fs::read_dir(data)? {
+            let file = std::fs::File::open(entry?.path())?;
+            file.sync_data()?;
+            rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
+        }
+        let started = Instant::now();
+        let reads = clients.iter_mut().map(|client| client.read_scattered(next - recent, recent));
+        times.extend(futures_util::future::try_join_all(reads).await?);
+        busy += started.elapsed();
+    }
+    let blocks = (times.len() as u64 * LONG_CHUNKS * 64) as f64;
+    figures.add("cold_million_blocks_per_s", blocks / busy.as_secs_f64() / 1e6);
+    figures.add("cold_cpu_us_per_block", (store.cpu_seconds()? - cpu) * 1e6 / blocks);
+    figures.add("cold_device_bytes_per_block", (store.io("read_bytes")? - device) / blocks);
+    figures.add_latency("cold_30_chunk_read", times);
+    Ok(())
+}
+
+/// Turnovers in which each new run brings one use of an older one, so that runs die out of order.
+/// Only the last two are measured, by when the disk's allowance is used up.
+async fn churn(store: &Store, next: u64, held: u64, figures: &mut Figures) -> Result<()> {
+    let (mut client, mut random) = (store.connect().await?, fastrand::Rng::with_seed(1));
+    let totals = || {
+        anyhow::Ok([
+            store.metric("written_blocks_total")?,
+            store.io("write_bytes")?,
+            store.cpu_seconds()?,
+        ])
+    };
+    let mut before = [0.0; 3];
+    for turnover in 0..TURNOVERS {
+        if turnover == TURNOVERS - 2 {
+            before = totals()?;
+        }
+        for first in (next + turnover * held..next + (turnover + 1) * held).step_by(1_000) {
+            client.write(first..first + 1_000)?;
+            client.offer((0..1_000).map(|_| first - random.u64(..2 * held))).await?;
+            store.settle(4e6).await?;
+        }
+    }
+    let after = totals()?;
+    let [blocks, bytes, cpu] = std::array::from_fn(|at| after[at] - before[at]);
+    figures.add("churn_written_bytes_per_block", bytes / blocks);
+    figures.add("churn_cpu_us_per_block", cpu * 1e6 / blocks);
+    Ok(())
+}
+
 async fn measure(binary: &Path, blocks: u64, profile: Profile) -> Result<Figures> {
     // Stands where a router would, and never answers.
     let router = TcpListener::bind("127.0.0.1:0")?;
@@ -266,13 +352,16 @@ async fn measure(binary: &Path, blocks: u64, profile: Profile) -> Result<Figures
     burst(&store, runs, &mut figures).await?;
     steady(&store, runs, recent, &mut figures).await?;
     long_reads(&store, runs, recent, &mut figures).await?;
+    cold_reads(&store, data.path(), (runs, recent), &mut figures).await?;
+    let turnover = runs / TURNOVERS / 1_000 * 1_000;
+    churn(&store, runs, turnover, &mut figures).await?;
+    let runs = runs + TURNOVERS * turnover;
     figures.add(
         "dropped",
         store.metric("dropped_writes_total")? + store.metric("dropped_reads_total")?,
     );
 
     let held = store.metric("blocks")?;
-    // The database never shrinks, so this is its peak.
     figures.add("disk_bytes_per_block", store.metric("disk_bytes")? / held);
     figures.add("held_percent", 100.0 * held / blocks as f64);
     // The kill lands while these are being committed.

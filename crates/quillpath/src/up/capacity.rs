@@ -1,17 +1,16 @@
 //! Whether this host has room for a cluster.
 
-use std::fs;
-use std::os::unix::fs::MetadataExt;
-use std::path::Path;
-
-use anyhow::{Context, ensure};
-use quillpath_server::store;
+use anyhow::ensure;
+use quillpath_server::{host, store};
 use rustix::process::{Resource, getrlimit};
 
 use super::Args;
 
 /// A router has two connections to each worker and store. This is for its clients and own files.
 const SPARE_FILES: u64 = 256;
+/// The contexts of as many coding agents as a worker can compute for are 15 times its fast memory,
+/// and the store also holds contexts that have ended, until they age out.
+const TIMES_FAST_MEMORY: u64 = 32;
 
 pub fn check_open_files(args: &Args) -> anyhow::Result<()> {
     let needed = 2 * (u64::from(args.workers) + u64::from(args.stores)) + SPARE_FILES;
@@ -25,23 +24,7 @@ pub fn check_open_files(args: &Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// The disk that stores under `folder` may use: what is free, and what they hold already.
-pub fn disk_for_stores(folder: &Path) -> anyhow::Result<u64> {
-    let measure = || -> std::io::Result<u64> {
-        fs::create_dir_all(folder)?;
-        let disk = rustix::fs::statvfs(folder)?;
-        Ok(disk.f_bavail * disk.f_frsize + bytes_under(folder)?)
-    };
-    measure().with_context(|| format!("cannot measure the disk at {}", folder.display()))
-}
-
-fn bytes_under(path: &Path) -> std::io::Result<u64> {
-    let metadata = path.symlink_metadata()?;
-    if !metadata.is_dir() {
-        return Ok(metadata.blocks() * 512);
-    }
-    fs::read_dir(path)?.map(|entry| bytes_under(&entry?.path())).sum()
-}
+pub use store::available_disk as disk_for_stores;
 
 /// Each store's capacity in blocks, given `disk` bytes for all of them.
 pub fn blocks_per_store(args: &Args, disk: u64) -> anyhow::Result<u64> {
@@ -61,13 +44,12 @@ pub fn blocks_per_store(args: &Args, disk: u64) -> anyhow::Result<u64> {
     let wanted = match u64::from(args.workers) {
         // The workers are on other hosts, so their memory is unknown.
         0 => u64::MAX,
-        workers => (4 * workers * u64::from(args.blocks_per_worker)).div_ceil(stores),
+        workers => {
+            (TIMES_FAST_MEMORY * workers * u64::from(args.blocks_per_worker)).div_ceil(stores)
+        }
     };
-    // The largest share that takes half the disk, found bit by bit.
-    let bits = (0..u32::BITS).rev().map(|bit| 1 << bit);
-    let fit = bits.fold(0, |fit, bit| if needs(fit | bit) <= disk / 2 { fit | bit } else { fit });
-    ensure!(fit > 0, "the stores cannot fit: the disk has only {} MB free", megabytes(disk));
-    Ok(wanted.min(fit))
+    let memory = host::memory_bytes() as u64;
+    Ok(wanted.min(store::default_blocks(disk / stores, memory / stores, &model)?))
 }
 
 #[cfg(test)]
@@ -85,10 +67,10 @@ mod tests {
     }
 
     #[test]
-    fn the_store_is_four_times_fast_memory_or_half_the_disk() {
-        assert_eq!(share("--workers 10", 100_000_000).unwrap(), 4_000_000);
+    fn the_store_is_32_times_fast_memory_or_half_the_disk() {
+        assert_eq!(share("--workers 1", 10_000_000).unwrap(), 3_200_000);
         for flags in ["--workers 1000", "--workers 0"] {
-            assert!((49_000_000..=50_000_000).contains(&share(flags, 100_000_000).unwrap()));
+            assert!((4_900_000..=5_000_000).contains(&share(flags, 10_000_000).unwrap()));
         }
     }
 

@@ -6,52 +6,14 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use quillpath_core::model::ModelSpec;
-use quillpath_core::worker::DIGEST_BYTES;
+
+use super::room::Room;
 
 /// A format's version is in its files' names, where damage to a file cannot change it.
 const ANY_FORMAT: &str = "blocks-v";
 const SEGMENT: &str = "blocks-v2-";
 /// What release 0.1.0 wrote. SQLite's own files begin with this too.
 const DATABASE: &str = "blocks-v1.sqlite";
-
-/// The disk that a store of this many blocks may use.
-pub fn disk_bytes(blocks: u64, model: &ModelSpec) -> u64 {
-    Room::new(blocks, model).total()
-}
-
-/// How a store divides its disk.
-#[derive(Clone, Copy, Debug)]
-pub struct Room {
-    /// For the segments. Past it, the store moves the runs out of the emptiest and deletes that.
-    pub log: u64,
-}
-
-impl Room {
-    pub fn new(blocks: u64, model: &ModelSpec) -> Self {
-        // Heads take about 8 bytes a block. The spare third keeps the moving of runs rare.
-        let per_block = (u64::from(model.block_bytes) + DIGEST_BYTES as u64 + 8) * 3 / 2;
-        Self { log: blocks.saturating_mul(per_block).saturating_add(1 << 20) }
-    }
-
-    pub fn segment(self) -> u64 {
-        (self.log / 128).clamp(256 << 10, 256 << 20)
-    }
-
-    /// The records that are written at a time.
-    pub fn batch(self) -> usize {
-        (self.segment() / 4).min(2 << 20) as usize
-    }
-
-    /// For one batch past the limit, and for the runs that are moved before their segment goes.
-    pub fn spare(self) -> u64 {
-        2 * self.segment() + (2 << 20)
-    }
-
-    pub fn total(self) -> u64 {
-        self.log.saturating_add(self.spare())
-    }
-}
 
 pub struct Folder {
     path: PathBuf,

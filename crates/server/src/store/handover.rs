@@ -24,8 +24,8 @@ const OVERLAP: Duration = Duration::from_secs(1);
 const RUNS_PER_STEP: usize = 512;
 const BYTES_PER_STEP: usize = 4 << 20;
 const SLOTS_PER_STEP: u32 = 16_384;
-/// Workers keep writing to a store that is leaving, so it could chase their writes for ever.
-const LEAVING_ROUNDS: usize = 3;
+/// A store that has left the routers' lists serves for this long, until every worker has heard.
+const LINGER: Duration = Duration::from_secs(1);
 
 /// After each change to the list of stores, moves away what belongs elsewhere. It never ends.
 pub async fn rebalance(shard: &Arc<Shard>, peers: &Peers) {
@@ -66,21 +66,41 @@ async fn move_strays(shard: &Arc<Shard>, peers: &Peers) -> bool {
     refused.is_empty()
 }
 
-/// Copies everything to the stores that stay, the most used first. This store keeps its own copy,
-/// because it may only be restarting.
-pub async fn leave(shard: &Arc<Shard>, peers: &Peers) {
-    let (mut stores, mut from, mut rounds) = (peers.others(), RunId(0), 0);
-    while !stores.is_empty() && rounds < LEAVING_ROUNDS {
+/// Copies everything to the stores that stay, the most used first, for `limit` at most. This store
+/// keeps its own copy, because it may only be restarting. `withdraw` takes it off the routers' lists.
+pub async fn leave(shard: &Arc<Shard>, peers: &Peers, limit: Duration, withdraw: impl FnOnce()) {
+    let (mut stores, mut from) = (peers.others(), RunId(0));
+    // The second round takes what was written during the first.
+    let rounds = async {
+        for _ in 0..2 {
+            copy_all(shard, peers, &mut stores, &mut from).await;
+        }
+    };
+    if timeout(limit, rounds).await.is_err() {
+        tracing::warn!("--handover-s ran out, so the least used blocks were not copied");
+    }
+    if !stores.is_empty() && shard.metrics.blocks.get() > 0 {
+        withdraw();
+        sleep(LINGER).await;
+        _ = timeout(LINGER, copy_all(shard, peers, &mut stores, &mut from)).await;
+    }
+}
+
+/// Copies the runs with ids from `from` on, and moves that past them if all arrived.
+async fn copy_all(shard: &Arc<Shard>, peers: &Peers, stores: &mut Vec<Member>, from: &mut RunId) {
+    while !stores.is_empty() {
         let next = shard.state.lock().catalog.next_id();
-        let mut runs = list(shard, |listed| listed.run.id >= from).await;
+        let mut runs = list(shard, |listed| listed.run.id >= *from).await;
         runs.sort_unstable_by_key(|listed| Reverse(listed.worth));
         let (copied, refused) = send(shard, peers, &Placement::new(stores.clone()), &runs).await;
+        if copied.len() == runs.len() {
+            *from = next;
+        }
+        if refused.is_empty() {
+            return;
+        }
         // A store that is leaving too has no share, so its runs belong on the others.
         stores.retain(|store| !refused.contains(store));
-        if refused.is_empty() {
-            rounds += 1;
-            from = if copied.len() == runs.len() { next } else { from };
-        }
     }
 }
 

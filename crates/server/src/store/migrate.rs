@@ -14,8 +14,9 @@ use quillpath_core::{BlockKey, CHUNK_BLOCKS, Hint};
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, ErrorCode, OptionalExtension};
 
-use super::folder::{Folder, Room};
+use super::folder::Folder;
 use super::log::Log;
+use super::room::Room;
 use super::segment::checksum;
 
 /// How a head begins in the database. Four bytes of each block's key follow.
@@ -42,12 +43,14 @@ pub fn run(folder: &Arc<Folder>, room: Room) -> Result<()> {
         );
         tracing::info!("converting {} to the current format", folder.database().display());
         let (mut log, _) = Log::open(folder.clone(), room.segment())?;
-        match copy(folder, &mut log, room) {
+        let mut batch = Vec::new();
+        match copy(folder, &mut log, &mut batch, room) {
             Err(error) if is_damage(&error) => {
                 tracing::error!("the rest of the old database is damaged, and is lost: {error:#}");
             }
             outcome => outcome?,
         }
+        log.append(batch)?;
         log.sync()?;
     }
     Ok(folder.delete_database()?)
@@ -64,12 +67,13 @@ fn is_damage(error: &anyhow::Error) -> bool {
     })
 }
 
-fn copy(folder: &Folder, log: &mut Log, room: Room) -> Result<()> {
+/// Leaves the last runs in `batch`, even after an error.
+fn copy(folder: &Folder, log: &mut Log, batch: &mut Vec<(Head, Bytes)>, room: Room) -> Result<()> {
     let database = Connection::open(folder.database())?;
     database.execute_batch("PRAGMA cell_size_check = on")?;
     let mut heads = database.prepare("SELECT id, value FROM heads ORDER BY id")?;
     let mut records = database.prepare("SELECT value FROM records WHERE id = ?")?;
-    let (mut rows, mut batch, mut bytes) = (heads.query([])?, Vec::new(), 0);
+    let (mut rows, mut bytes) = (heads.query([])?, 0);
     while let Some(row) = rows.next()? {
         let id = RunId(row.get::<_, i64>(0)? as u64);
         let Some(head) = unseal(id, row.get_ref(1)?).and_then(|it| convert(id, it)) else {
@@ -86,11 +90,10 @@ fn copy(folder: &Folder, log: &mut Log, room: Room) -> Result<()> {
             batch.push((head, records));
         }
         if bytes >= room.batch() {
-            log.append(std::mem::take(&mut batch))?;
+            log.append(std::mem::take(batch))?;
             bytes = 0;
         }
     }
-    log.append(batch)?;
     Ok(())
 }
 
@@ -116,4 +119,67 @@ fn convert(id: RunId, bytes: &[u8]) -> Option<Head> {
         record_bytes: old.record_bytes,
         prints: prints.to_vec(),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use quillpath_core::model::ModelSpec;
+
+    use super::*;
+
+    const RUNS: u64 = 200;
+
+    /// Whole chunks, each of whose bytes is the run's id.
+    fn old_database(folder: &Folder) -> Vec<u8> {
+        let database = Connection::open(folder.database()).unwrap();
+        database.execute_batch("BEGIN").unwrap();
+        for table in ["heads", "records"] {
+            let create = format!("CREATE TABLE {table} (id INTEGER PRIMARY KEY, value BLOB)");
+            database.execute_batch(&create).unwrap();
+            for id in 0..RUNS {
+                let head = OldHead { record_bytes: 80, ..OldHead::zeroed() };
+                let head = [bytemuck::bytes_of(&head), &[0; 256]].concat();
+                let mut value = if table == "heads" { head } else { vec![id as u8; 64 * 80] };
+                value.extend(checksum(RunId(id), &value));
+                let insert = format!("INSERT INTO {table} VALUES (?, ?)");
+                database.execute(&insert, (id as i64, value)).unwrap();
+            }
+        }
+        database.execute_batch("COMMIT").unwrap();
+        fs::read(folder.database()).unwrap()
+    }
+
+    #[test]
+    fn a_crash_at_any_stage_loses_nothing_and_damage_only_what_it_touches() {
+        let (dir, room) = (tempfile::tempdir().unwrap(), Room::new(1, &ModelSpec::light("m")));
+        let folder = Arc::new(Folder::open(dir.path(), room).unwrap());
+        let converted = || {
+            run(&folder, room).unwrap();
+            assert!(!folder.database().exists());
+            Log::open(folder.clone(), room.segment()).unwrap().1.len() as u64
+        };
+        let mut database = old_database(&folder);
+        assert_eq!(converted(), RUNS);
+
+        // After the database was deleted, and before its log was.
+        let wal = folder.database().with_extension("sqlite-wal");
+        fs::write(&wal, "stale").unwrap();
+        assert!(converted() == RUNS && !wal.exists());
+        // After the last segment was written.
+        fs::write(folder.database(), &database).unwrap();
+        assert_eq!(converted(), RUNS);
+        // In the middle of a segment.
+        fs::write(folder.database(), &database).unwrap();
+        fs::write(&folder.segment_files(1)[0], "torn").unwrap();
+        assert_eq!(converted(), RUNS);
+
+        let record = memchr::memmem::find(&database, &[77; 1_000]).unwrap();
+        database[record + 500] ^= 1;
+        fs::write(folder.database(), &database).unwrap();
+        assert_eq!(converted(), RUNS - 1);
+        fs::write(folder.database(), [7; 4_096]).unwrap();
+        assert_eq!(converted(), 0);
+    }
 }

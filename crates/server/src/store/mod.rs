@@ -11,6 +11,7 @@ mod migrate;
 mod peers;
 mod pending;
 mod reader;
+mod room;
 mod segment;
 mod service;
 mod shard;
@@ -19,20 +20,22 @@ mod tests;
 mod writer;
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use quillpath_core::wire::Role;
 use tokio::signal::unix::{SignalKind, signal};
 
-pub use self::folder::disk_bytes;
 use self::peers::Peers;
+pub use self::room::{available_disk, default_blocks, disk_bytes};
 use self::service::Service;
 use self::shard::Shard;
 use crate::admin::{self, Holding, Tier};
 use crate::args::{HolderArgs, ModelArgs};
 use crate::link::Network;
-use crate::shutdown;
+use crate::uplink::Uplink;
+use crate::{host, shutdown};
 
 const DRAIN_LIMIT: Duration = Duration::from_secs(8);
 
@@ -48,10 +51,11 @@ pub struct Args {
     #[arg(long, value_name = "DIR")]
     pub data: PathBuf,
 
-    /// The most blocks that this node holds
-    #[arg(long, value_name = "B", default_value_t = 10_000_000)]
+    /// The most blocks that this node holds [default: as many as fit in half the free disk and a
+    /// quarter of the memory]
+    #[arg(long, value_name = "B")]
     #[arg(value_parser = clap::value_parser!(u64).range(1..1 << 32))]
-    pub store_blocks: u64,
+    pub store_blocks: Option<u64>,
 
     /// On SIGTERM, the most seconds to spend copying blocks to the stores that stay
     #[arg(long, value_name = "S", default_value_t = 20)]
@@ -68,12 +72,16 @@ pub async fn run(args: Args) -> Result<()> {
     let mut registry = admin::registry();
     let (spec, reporter) = (network.keyed(args.model.spec()), uplink.clone());
     let changed = move || reporter.changed();
-    let shard = Shard::open(&args.data, args.store_blocks, &spec, &mut registry, changed)?;
+    let blocks = match args.store_blocks {
+        Some(blocks) => blocks,
+        None => default_blocks(available_disk(&args.data)?, host::memory_bytes() as u64, &spec)?,
+    };
+    let shard = Shard::open(&args.data, blocks, &spec, &mut registry, changed)?;
     uplink.ledger().keep_in(&args.data)?;
     let listener = network.listen().await?;
     let peers = Peers::new(&network, &args.holder.name(), uplink.stores());
     let service = Service::new(shard.clone(), peers);
-    uplink.start(shard.clone());
+    let withdraw = link_to_routers(&uplink, shard.clone())?;
 
     let (name, held) = (args.holder.name(), shard.clone());
     let explain =
@@ -89,7 +97,7 @@ pub async fn run(args: Args) -> Result<()> {
     admin::serve(&args.holder.node, registry, move || uplink.is_ready(), explain).await?;
     tracing::info!(blocks = shard.metrics.blocks.get(), "the store is open");
 
-    service.run(listener, stop, Duration::from_secs(args.handover_s.into())).await;
+    service.run(listener, stop, Duration::from_secs(args.handover_s.into()), withdraw).await;
     // Not `spawn_blocking`: the runtime would wait for that without limit on a disk that hangs.
     let (closed, drained) = tokio::sync::oneshot::channel();
     std::thread::spawn(move || {
@@ -100,4 +108,18 @@ pub async fn run(args: Args) -> Result<()> {
         tracing::warn!("the disk is too slow to drain, so the latest writes are lost");
     }
     Ok(())
+}
+
+/// Links on a thread of their own, where no flood of reads can make a heartbeat late. Calling the
+/// result closes them.
+fn link_to_routers(uplink: &Uplink, shard: Arc<Shard>) -> Result<impl FnOnce() + use<>> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let (uplink, (withdraw, withdrawn)) = (uplink.clone(), tokio::sync::oneshot::channel::<()>());
+    std::thread::Builder::new().name("uplink".into()).spawn(move || {
+        runtime.block_on(async {
+            uplink.start(shard);
+            _ = withdrawn.await;
+        });
+    })?;
+    Ok(|| drop(withdraw))
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use quillpath_core::wire::{ChunkRead, FetchId, FromStore, ToStore, WriteRequest};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::handover;
 use super::peers::Peers;
@@ -34,11 +34,13 @@ impl Service {
     }
 
     /// Serves until `stop`, and then for as long as handing the blocks over takes, up to `limit`.
+    /// `withdraw` takes the store off the routers' lists.
     pub async fn run(
         self: Arc<Self>,
         mut listener: Listener<FromStore, ToStore>,
         stop: impl Future<Output = ()>,
         limit: Duration,
+        withdraw: impl FnOnce(),
     ) {
         let mut life = std::pin::pin!(async {
             tokio::select! {
@@ -46,9 +48,8 @@ impl Service {
                 () = handover::rebalance(&self.shard, &self.peers) => {}
             }
             self.is_leaving.store(true, Ordering::Relaxed);
-            let left = timeout(limit, handover::leave(&self.shard, &self.peers)).await;
-            if left.is_err() && !limit.is_zero() {
-                tracing::warn!("--handover-s ran out, so the least used blocks were not copied");
+            if !limit.is_zero() {
+                handover::leave(&self.shard, &self.peers, limit, withdraw).await;
             }
         });
         let mut links = JoinSet::new();

@@ -18,10 +18,11 @@ use quillpath_core::store::{Catalog, Rejected};
 use quillpath_core::wire::{ChunkOffer, ChunkWrite, Event};
 use quillpath_core::{BlockKey, Owner};
 
-use super::folder::{Folder, Room};
+use super::folder::Folder;
 use super::metrics::Metrics;
 use super::pending::{Change, Pending};
 use super::reader::{self, Job, READERS};
+use super::room::Room;
 use super::segment::Records;
 use super::writer::Disk;
 use crate::uplink::Holder;

@@ -1,0 +1,79 @@
+//! How many blocks a store holds, and the disk that they take.
+
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::{fs, io};
+
+use anyhow::{Context, Result, ensure};
+use quillpath_core::model::ModelSpec;
+use quillpath_core::worker::DIGEST_BYTES;
+
+/// What the catalog takes for a block, with runs of about 28 blocks and room for tables to grow.
+const MEMORY_PER_BLOCK: u64 = 12;
+
+/// The disk that a store of this many blocks may use.
+pub fn disk_bytes(blocks: u64, model: &ModelSpec) -> u64 {
+    Room::new(blocks, model).total()
+}
+
+/// The disk that stores under `folder` may use: what is free, and what they hold already.
+pub fn available_disk(folder: &Path) -> Result<u64> {
+    let measure = || -> io::Result<u64> {
+        fs::create_dir_all(folder)?;
+        let disk = rustix::fs::statvfs(folder)?;
+        Ok(disk.f_bavail * disk.f_frsize + bytes_under(folder))
+    };
+    measure().with_context(|| format!("cannot measure the disk at {}", folder.display()))
+}
+
+/// What cannot be read, such as a volume's `lost+found`, is not the stores'.
+fn bytes_under(path: &Path) -> u64 {
+    let Ok(metadata) = path.symlink_metadata() else { return 0 };
+    if !metadata.is_dir() {
+        return metadata.blocks() * 512;
+    }
+    fs::read_dir(path).into_iter().flatten().flatten().map(|entry| bytes_under(&entry.path())).sum()
+}
+
+/// The most blocks that fit in half of `disk` and a quarter of `memory`. The rest of the memory is
+/// for the page cache and for other programs.
+pub fn default_blocks(disk: u64, memory: u64, model: &ModelSpec) -> Result<u64> {
+    let fits = |blocks| disk_bytes(blocks, model) <= disk / 2;
+    let bits = (0..u32::BITS).rev().map(|bit| 1 << bit);
+    let fit = bits.fold(0, |fit, bit| if fits(fit | bit) { fit | bit } else { fit });
+    ensure!(fit > 0, "a store cannot fit: it has only {} MB of free disk", disk / 1_000_000);
+    Ok(fit.min(memory / 4 / MEMORY_PER_BLOCK))
+}
+
+/// How a store divides its disk.
+#[derive(Clone, Copy, Debug)]
+pub struct Room {
+    /// For the segments. Past it, the store moves the runs out of the emptiest and deletes that.
+    pub log: u64,
+}
+
+impl Room {
+    pub fn new(blocks: u64, model: &ModelSpec) -> Self {
+        // Heads take about 8 bytes a block. The spare third keeps the moving of runs rare.
+        let per_block = (u64::from(model.block_bytes) + DIGEST_BYTES as u64 + 8) * 3 / 2;
+        Self { log: blocks.saturating_mul(per_block).saturating_add(1 << 20) }
+    }
+
+    pub fn segment(self) -> u64 {
+        (self.log / 128).clamp(256 << 10, 256 << 20)
+    }
+
+    /// The records that are written at a time.
+    pub fn batch(self) -> usize {
+        (self.segment() / 4).min(2 << 20) as usize
+    }
+
+    /// For one batch past the limit, and for the runs that are moved before their segment goes.
+    pub fn spare(self) -> u64 {
+        2 * self.segment() + (2 << 20)
+    }
+
+    pub fn total(self) -> u64 {
+        self.log.saturating_add(self.spare())
+    }
+}
