@@ -24,7 +24,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
 
     let (ticket, hour) = ((Caller(0), JobId(0)), Duration::from_secs(3600));
     let prompt = Outline { span: Span { chunk: 0, keys: Vec::new() }, tokens };
-    let terms = Terms { max_wait: hour, deadline: hour, ..Terms::default() };
+    let terms = Terms { max_wait: hour, ..Terms::default() };
     let job = Job { namespace, prompt, output: 0..1, batch: Duration::ZERO, plan, terms };
     let mut now = Time::ZERO;
     worker.handle_order(now, ticket, Order::Run(Box::new(job)));

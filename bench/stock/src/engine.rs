@@ -145,8 +145,7 @@ impl Backend for Engine {
         let (listener, updates) = mpsc::unbounded_channel();
         self.listeners.lock().insert(id, listener);
         let forever = Duration::from_secs(3600);
-        let terms =
-            Terms { rank: Rank(id.0), max_wait: forever, deadline: forever, ..Terms::default() };
+        let terms = Terms { rank: Rank(id.0), max_wait: forever, ..Terms::default() };
         // Naming the held blocks by key saves the worker from hashing them a second time.
         let held = self.host.inspect(|worker, _| worker.held(&keys));
         let span = Span { chunk: 0, keys: keys[..held].to_vec() };

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use quillpath_core::index::Slot;
 use quillpath_core::model::ModelSpec;
-use quillpath_core::routing::{Journey, Pool, Query};
+use quillpath_core::routing::{Pool, Query, Search};
 use quillpath_core::wire::{JobId, Load, Member, Rank, Update};
 use quillpath_core::{BLOCK_TOKENS, BlockKey, Hint, Tenant};
 use quillpath_server::clock;
@@ -69,9 +69,8 @@ impl Router {
         let (lookup, leases) = (&self.directory.index().lookup(keys), self.directory.leases());
         let tokens = keys.len() * BLOCK_TOKENS;
         let query = Query { now, tenant: &self.tenant, keys, tokens, lookup, leases };
-        let holders = query.holders(fastrand::u64(..));
         let pool = &self.pool;
-        let route = pool.route(&query, &holders, &mut Journey::new(now, Rank(0))).ok();
+        let route = pool.route(&query, &Search::new(Rank(0)), |_| true).ok();
         let ended = Instant::now();
         // The job is taken back, or it would pile up in the runs in which workers report nothing.
         route.iter().for_each(|route| pool.report(route.slot, feeder::idle_load()));

@@ -8,7 +8,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use quillpath_core::wire::{Claim, Event, ExtentId, Load, Member, Paces, Rank, Role};
+use quillpath_core::TenantTag;
+use quillpath_core::scheduler::{Demand, Share};
+use quillpath_core::wire::{
+    Event, ExtentId, InFlightPrefix, Load, Member, Paces, Rank, Role, TokenSources,
+};
 use quillpath_core::{BLOCK_TOKENS, CHUNK_BLOCKS, Hint, Namespace};
 use quillpath_server::link::{LinkArgs, Network};
 use quillpath_server::uplink::{Holder, Uplink};
@@ -113,8 +117,14 @@ impl State {
                 self.owed -= blocks as f64;
                 // One job, that is bringing in three chunks.
                 let marks = std::iter::repeat_with(|| Hint(rng.u64(..))).take(3).collect();
-                let claims = vec![Claim { rank: Rank(rng.u64(..)), marks }];
-                self.load = Some(Load { backlog: vec![rng.u32(..900)], claims, ..idle_load() });
+                let in_flight = vec![InFlightPrefix { rank: Rank(rng.u64(..)), marks }];
+                let load = self.load.insert(Load { in_flight, ..idle_load() });
+                let tokens = TokenSources { computed: rng.u32(..900), ..TokenSources::default() };
+                load.add(&Demand {
+                    tenant: TenantTag(rng.u64(..)),
+                    share: Share::default(),
+                    tokens,
+                });
                 blocks
             }
             Contents::Store(held) => {

@@ -6,10 +6,10 @@
 pub mod index;
 mod key;
 pub mod ledger;
-mod meter;
 pub mod mirror;
 pub mod model;
 pub mod routing;
+pub mod scheduler;
 pub mod store;
 pub mod stream;
 mod time;

@@ -81,7 +81,6 @@ pub enum Message {
     ProbeDue(NodeId),
     StallTick,
     Place(AskId),
-    Watch(JobId),
     Resend(usize),
     /// A connection has had its turn at one of this host's resources.
     TurnOver(usize),

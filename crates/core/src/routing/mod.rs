@@ -1,13 +1,9 @@
 //! Choosing a worker for a request, and where that worker should get the blocks that it lacks.
 
-mod admission;
-mod claims;
-pub mod excuse;
-mod journey;
-mod overload;
+mod endpoints;
+mod in_flight;
+mod request;
 mod score;
-mod seats;
-mod shares;
 mod stalls;
 mod survey;
 
@@ -20,24 +16,20 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-pub use claims::Claimant;
-pub use journey::{Journey, PATIENCE, Setback, Shortage};
+pub use request::{Action, AttemptError, DEADLINE, Head, Input, Request, Step, Surroundings};
 pub use score::Candidate;
 pub use stalls::Stalls;
-pub use survey::Holders;
 
-use self::admission::Admission;
-use self::claims::Claims;
-use self::overload::Fleet;
-use self::seats::{Seat, Seats};
-use self::shares::Shares;
+use self::endpoints::{Endpoint, Endpoints};
+use self::in_flight::InFlight;
 use self::survey::Survey;
 use crate::index::{Lookup, Slot};
+use crate::scheduler::{Demand, SHORT_TOKENS, Share};
 use crate::stream::Leases;
-use crate::wire::{Claim, Load, Member, Outline, Paces, Plan, Rank, Terms};
+use crate::wire::{InFlightPrefix, Load, Member, Outline, Plan, Rank, Terms};
 use crate::{BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, Span, Tenant, Time};
 
-/// The most holders, and the most claimants, that are weighed for one request.
+/// The most holders, and the most producers, that are weighed for one request.
 const SOURCES: usize = 8;
 /// The other workers that are looked at for a short job and for a long one. Only long jobs are
 /// worth a wide search, and a sample keeps routers from all picking the same worker.
@@ -46,10 +38,38 @@ const SAMPLES: [usize; 2] = [4, 96];
 const SHORTLIST: usize = 4;
 /// How long a worker is avoided after a job fell silent on it. It doubles while that goes on.
 const SUSPICION: Duration = Duration::from_secs(2);
-/// Added to the score of a worker that is to be used only if there is no other.
-const LAST_RESORT: f32 = 1000.0;
-/// How often the fleet's loads are added up for the shares.
-const TALLY_INTERVAL: Duration = Duration::from_millis(100);
+/// A worker hands a job back if it would wait this much longer than the router predicted.
+const SURPRISE_S: f32 = 0.4;
+
+/// Why a request is not placed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Shortage {
+    Busy { retry_after: Duration, is_over_share: bool },
+    NoWorker,
+}
+
+impl Shortage {
+    const BUSY: Self = Self::Busy { retry_after: Duration::from_secs(1), is_over_share: false };
+}
+
+/// The terms on which a request looks for a worker.
+#[derive(Clone, Copy)]
+pub struct Search<'a> {
+    pub rank: Rank,
+    pub share: Share,
+    /// The time until its deadline.
+    pub left: Duration,
+    /// Whether a worker should hand the job back if it is much busier than the router thinks.
+    pub is_choosy: bool,
+    pub failed: &'a [Slot],
+}
+
+impl Search<'_> {
+    /// That of a request which has just arrived.
+    pub fn new(rank: Rank) -> Self {
+        Self { rank, share: Share::default(), left: DEADLINE, is_choosy: true, failed: &[] }
+    }
+}
 
 /// One prompt, and the router's knowledge at one moment.
 pub struct Query<'a> {
@@ -62,11 +82,6 @@ pub struct Query<'a> {
 }
 
 impl Query<'_> {
-    /// `spin` picks among holders of equal depth.
-    pub fn holders(&self, spin: u64) -> Holders {
-        Holders { deepest: self.lookup.deepest(SOURCES, spin, |slot| self.is_credited(slot)) }
-    }
-
     fn is_credited(&self, slot: Slot) -> bool {
         self.leases.is_credited(slot, self.now)
     }
@@ -111,26 +126,29 @@ impl Route {
 /// other, like those of two routers, and workers settle that in the same way. One worker's `join`
 /// and `leave` must not overlap.
 pub struct Pool {
-    seats: Seats,
-    claims: Claims,
-    /// Every decision takes this lock, so no seat, claim or index is searched under it.
+    endpoints: Endpoints,
+    in_flight: InFlight,
+    /// Every decision takes this lock, so no endpoint or index is searched under it.
     common: Mutex<Common>,
 }
 
 struct Common {
     /// Copied on change, so that a decision can go on sampling the old list.
     slots: Arc<Vec<Slot>>,
-    shares: Shares,
-    tallied: Time,
     rng: fastrand::Rng,
+    /// The whole fleet is not searched again before this.
+    search_at: Time,
 }
 
 impl Pool {
     pub fn new(seed: u64) -> Self {
-        let (seats, claims, slots, shares, tallied) = Default::default();
-        let common =
-            Mutex::new(Common { slots, shares, tallied, rng: fastrand::Rng::with_seed(seed) });
-        Self { seats, claims, common }
+        let (endpoints, in_flight, slots) = Default::default();
+        let common = Mutex::new(Common {
+            slots,
+            rng: fastrand::Rng::with_seed(seed),
+            search_at: Time::ZERO,
+        });
+        Self { endpoints, in_flight, common }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -140,7 +158,7 @@ impl Pool {
     /// The worker gets no requests until it has reported its load.
     pub fn join(&self, slot: Slot, member: Member) {
         self.leave(slot);
-        self.seats.fill(slot, Seat::new(member));
+        self.endpoints.fill(slot, Endpoint::new(member));
         let Common { slots, rng, .. } = &mut *self.common.lock();
         // Samples are runs of this list, and workers that join together tend to fail together.
         let at = rng.usize(..=slots.len());
@@ -148,18 +166,18 @@ impl Pool {
     }
 
     pub fn leave(&self, slot: Slot) {
-        if let Some(seat) = self.seats.empty(slot) {
-            self.claims.replace(slot, &seat.load.claims, &[]);
+        if let Some(endpoint) = self.endpoints.empty(slot) {
+            self.in_flight.replace(slot, &endpoint.load.in_flight, &[]);
             Arc::make_mut(&mut self.common.lock().slots).retain(|&other| other != slot);
         }
     }
 
     pub fn report(&self, slot: Slot, load: Load) {
         if load.is_plausible() {
-            let _freed_outside_the_lock = self.seats.write(slot, |seat| {
-                self.claims.replace(slot, &seat.load.claims, &load.claims);
-                seat.took_job |= load.short_share > seat.load.short_share;
-                Some(std::mem::replace(&mut seat.load, load))
+            let _freed_outside_the_lock = self.endpoints.write(slot, |endpoint| {
+                self.in_flight.replace(slot, &endpoint.load.in_flight, &load.in_flight);
+                endpoint.took_job |= load.compute.short_share > endpoint.load.compute.short_share;
+                Some(std::mem::replace(&mut endpoint.load, load))
             });
         }
     }
@@ -167,188 +185,189 @@ impl Pool {
     /// A job fell silent. A worker that answers probes but not jobs looks idle, and would draw
     /// every request if it were not avoided.
     pub fn suspect(&self, now: Time, slot: Slot) {
-        self.seats.write(slot, |seat| {
-            (seat.suspect_until <= now).then(|| {
-                let is_again = now - seat.suspect_until < 2 * SUSPICION + SUSPICION;
-                seat.silences = if is_again { (seat.silences + 1).min(3) } else { 0 };
-                seat.suspect_until = now + SUSPICION * (1 << seat.silences);
-                seat.took_job = false;
+        self.endpoints.write(slot, |endpoint| {
+            (endpoint.suspect_until <= now).then(|| {
+                let is_again = now - endpoint.suspect_until < 2 * SUSPICION + SUSPICION;
+                endpoint.silences = if is_again { (endpoint.silences + 1).min(3) } else { 0 };
+                endpoint.suspect_until = now + SUSPICION * (1 << endpoint.silences);
+                endpoint.took_job = false;
             })
         });
     }
 
     pub fn loads(&self) -> impl Iterator<Item = (Slot, Load)> {
         let slots = Arc::clone(&self.common.lock().slots);
-        let load = |slot| self.seats.read(slot, |seat| Some((slot, seat.load.clone())));
+        let load = |slot| self.endpoints.read(slot, |endpoint| Some((slot, endpoint.load.clone())));
         (0..slots.len()).filter_map(move |at| load(slots[at]))
     }
 
-    /// Places a request, and counts it against its worker until that reports again.
+    /// The tokens a second that a worker computes, or zero if it has left.
+    pub fn pace(&self, slot: Slot) -> f32 {
+        self.endpoints.read(slot, |endpoint| Some(endpoint.load.paces.compute)).unwrap_or(0.0)
+    }
+
+    /// Places a request on a worker that is wanted, and counts it there until that reports again.
     pub fn route(
         &self,
         query: &Query<'_>,
-        holders: &Holders,
-        journey: &mut Journey,
+        search: &Search<'_>,
+        is_wanted: impl Fn(&Candidate) -> bool,
     ) -> Result<Route, Shortage> {
-        if journey.is_tired() {
-            return Err(Shortage::BUSY);
-        }
-        let (mut rng, slots, is_tally_due) = {
-            let Common { slots, tallied, rng, .. } = &mut *self.common.lock();
-            let is_due = query.now - *tallied >= TALLY_INTERVAL;
-            *tallied = if is_due { query.now } else { *tallied };
-            (rng.fork(), Arc::clone(slots), is_due)
+        let (mut rng, slots) = {
+            let Common { slots, rng, .. } = &mut *self.common.lock();
+            (rng.fork(), Arc::clone(slots))
         };
-        if is_tally_due {
-            self.tally(query, &slots);
+        let survey = self.survey(query, search.rank, rng.u64(..));
+        let admits = |it: &Candidate| it.admits(search.left) && is_wanted(it);
+        let mut candidates = self.candidates(query, &survey, search, &slots, &mut rng);
+        if !candidates.iter().any(|it| admits(it) && !it.is_suspect)
+            && self.may_search_all(query.now)
+        {
+            let all = self.sample(query, &survey, search, &slots, &mut rng);
+            let others = all.filter(admits).take(SAMPLES[1]);
+            candidates.extend(self.weigh(query, &survey, search, shortlist(others).collect()));
         }
-        let survey = self.survey(query, holders, journey.rank, rng.u64(..));
-        let standing = self.common.lock().shares.standing(query.tenant, survey.uncached(query));
-        journey.over_share = standing.over_share && !journey.is_failing_over();
-        let candidates = self.candidates(query, &survey, journey, &slots, &mut rng);
-        let admission = Admission::new(query.now, journey, standing);
-        let allowed = candidates.iter().filter(|candidate| admission.allows(candidate));
-        let Some(best) = allowed.min_by(|a, b| a.score.total_cmp(&b.score)) else {
-            let retry_after = admission.retry_after(&candidates).ok_or(Shortage::NoWorker)?;
-            let shares = &mut self.common.lock().shares;
-            if !journey.was_placed {
-                shares.charge_refused(query.tenant, query.keys, survey.uncached(query));
-            }
-            shares.press(query.now);
-            return Err(Shortage::Busy { retry_after });
+        let Some(best) = candidates.iter().filter(|it| admits(it)).min_by(|a, b| a.order(b)) else {
+            let excess =
+                candidates.iter().map(|it| it.estimate.wait() - it.max_wait_s(search.left));
+            let seconds = excess.reduce(f32::min).ok_or(Shortage::NoWorker)?.clamp(0.5, 5.0);
+            let is_over_share = candidates.iter().any(|it| it.estimate.is_over_share);
+            return Err(Shortage::Busy {
+                retry_after: Duration::from_secs_f32(seconds),
+                is_over_share,
+            });
         };
-        let terms = admission.terms(best);
-        let Some((route, paces)) = self.commit(query, &survey, best, terms) else {
-            // The worker has left since it was weighed.
-            return self.route(query, holders, journey);
-        };
-        let shares = &mut self.common.lock().shares;
-        if admission.is_strained(best) {
-            shares.press(query.now);
+        // Without a route, the worker has left since it was weighed.
+        self.commit(query, &survey, search, best)
+            .map_or_else(|| self.route(query, search, is_wanted), Ok)
+    }
+
+    /// A sample can miss the few workers that have room. A search of all takes about a tenth of a
+    /// microsecond for each, and so gets at most a tenth of a core however much is being refused.
+    fn may_search_all(&self, now: Time) -> bool {
+        let Common { slots, search_at, .. } = &mut *self.common.lock();
+        if *search_at <= now {
+            *search_at = now + Duration::from_micros(slots.len() as u64);
+            return true;
         }
-        if !journey.was_placed {
-            shares.charge(query.tenant, best.tokens.computed, journey.over_share);
-        }
-        journey.placed(query.now, excuse::on_worker(query.tokens, best, &paces, &candidates));
-        Ok(route)
+        slots.len() <= SAMPLES[1]
     }
 
     /// A new plan for a job that has `held` blocks, if a job of lower rank has begun on the rest.
-    pub fn replan(
-        &self,
-        query: &Query<'_>,
-        holders: &Holders,
-        (slot, held): (Slot, u32),
-        rank: Rank,
-    ) -> Option<Plan> {
+    pub fn replan(&self, query: &Query<'_>, (slot, held): (Slot, u32), rank: Rank) -> Option<Plan> {
         let spin = self.common.lock().rng.u64(..);
-        let survey = self.survey(query, holders, rank, spin);
+        let survey = self.survey(query, rank, spin);
         let is_worth_it = survey.peer_to as usize >= held as usize + CHUNK_BLOCKS;
-        let paces = self.seats.read(slot, |seat| is_worth_it.then_some(seat.load.paces))?;
-        let (plan, source) = survey.plan(query, (slot, held), &paces, &self.seats);
+        let paces =
+            self.endpoints.read(slot, |endpoint| is_worth_it.then_some(endpoint.load.paces))?;
+        let (plan, source) = survey.plan(query, (slot, held), &paces, &self.endpoints, &[]);
         self.book_copy(source?, plan.peer_to - held);
         Some(plan)
     }
 
     /// The work in flight that routing would credit, and the candidates, best first.
     pub fn explain(&self, query: &Query<'_>) -> (Vec<(Slot, Range<u32>)>, Vec<Candidate>) {
-        let journey = Journey::new(query.now, Rank(u64::MAX));
-        let survey = self.survey(query, &query.holders(0), journey.rank, 0);
+        let search = Search::new(Rank(u64::MAX));
+        let survey = self.survey(query, search.rank, 0);
         let common = self.common.lock();
         let (slots, mut rng) = (Arc::clone(&common.slots), common.rng.clone());
         drop(common);
-        let mut candidates = self.candidates(query, &survey, &journey, &slots, &mut rng);
-        candidates.sort_by(|a, b| a.score.total_cmp(&b.score));
-        let claimants =
-            self.claims.deepest(query.keys, usize::MAX, 0, |slot, _| query.is_credited(slot));
-        let in_flight = claimants.iter().map(|c| (c.slot, query.lookup.overlap(c.slot)..c.to));
+        let mut candidates = self.candidates(query, &survey, &search, &slots, &mut rng);
+        candidates.sort_by(Candidate::order);
+        let producers =
+            self.in_flight.deepest(query.keys, usize::MAX, 0, |slot, _| query.is_credited(slot));
+        let in_flight = producers.iter().map(|c| (c.slot, query.lookup.overlap(c.slot)..c.to));
         (in_flight.filter(|(_, blocks)| !blocks.is_empty()).collect(), candidates)
     }
 
-    /// Shows `read` the worker's seat, if it takes requests.
-    fn if_open<R>(
+    /// `spin` picks among sources of equal depth.
+    fn survey(&self, query: &Query<'_>, rank: Rank, spin: u64) -> Survey {
+        let holders = query.lookup.deepest(SOURCES, spin, |slot| query.is_credited(slot));
+        let usable = |slot, other| other < rank && query.is_credited(slot);
+        Survey::new(query, holders, self.in_flight.deepest(query.keys, SOURCES, spin, usable))
+    }
+
+    /// The request on one worker, if that takes requests.
+    fn candidate(
         &self,
         query: &Query<'_>,
-        slot: Slot,
-        read: impl FnOnce(&Seat) -> R,
-    ) -> Option<R> {
+        search: &Search<'_>,
+        (slot, held): (Slot, u32),
+        demand: impl FnOnce(&Load) -> Demand,
+    ) -> Option<Candidate> {
         if !query.leases.is_responsive(slot, query.now) {
             return None;
         }
-        self.seats.read(slot, |seat| seat.is_open().then(|| read(seat)))
+        self.endpoints.read(slot, |endpoint| {
+            let load = endpoint.is_open().then_some(&endpoint.load)?;
+            let is_suspect = query.now < endpoint.suspect_until || search.failed.contains(&slot);
+            Some(Candidate::new(slot, held, &demand(load), load, is_suspect))
+        })
     }
 
-    fn tally(&self, query: &Query<'_>, slots: &[Slot]) {
-        let mut fleet = Fleet::default();
-        for &slot in slots {
-            self.if_open(query, slot, |seat| fleet.add(&seat.load));
-        }
-        self.common.lock().shares.tick(query.now, fleet);
-    }
-
-    fn survey(&self, query: &Query<'_>, holders: &Holders, rank: Rank, spin: u64) -> Survey {
-        let usable = |slot, other| other < rank && query.is_credited(slot);
-        Survey::new(query, holders, self.claims.deepest(query.keys, SOURCES, spin, usable))
-    }
-
+    /// The holders, the producers, and the least busy of a sample of the rest.
     fn candidates(
         &self,
         query: &Query<'_>,
         survey: &Survey,
-        journey: &Journey,
+        search: &Search<'_>,
         slots: &[Slot],
         rng: &mut fastrand::Rng,
     ) -> Vec<Candidate> {
-        let over_share = journey.over_share;
-        let weigh = |(slot, held): (Slot, u32)| {
-            self.if_open(query, slot, |seat| {
-                let tokens = survey.tokens(query, survey.coming(slot, held), &seat.load.paces);
-                let mut candidate = Candidate::new(slot, held, tokens, &seat.load, over_share);
-                if query.now < seat.suspect_until || journey.was_failed_by(slot) {
-                    candidate.score += LAST_RESORT;
-                }
-                candidate
-            })
-        };
-        let idle = self.least_busy(query, survey, journey, slots, rng);
-        let mut others = Vec::with_capacity(SOURCES + SHORTLIST);
-        for slot in survey.claimants.iter().map(|claimant| claimant.slot).chain(idle) {
-            if survey.holders.iter().chain(&others).all(|&(other, _)| other != slot) {
-                others.push((slot, 0));
+        let own = survey.holders.first().map_or(0, |&(_, held)| held);
+        let is_thorough =
+            query.tokens as u32 - own * BLOCK_TOKENS as u32 >= SHORT_TOKENS || !search.is_choosy;
+        let sample =
+            self.sample(query, survey, search, slots, rng).take(SAMPLES[usize::from(is_thorough)]);
+        let mut workers = survey.holders.clone();
+        for other in
+            survey.producers.iter().map(|producer| (producer.slot, 0)).chain(shortlist(sample))
+        {
+            if workers.iter().all(|&(slot, _)| slot != other.0) {
+                workers.push(other);
             }
         }
-        query.find_held(&mut others);
-        survey.holders.iter().copied().chain(others).filter_map(weigh).collect()
+        self.weigh(query, survey, search, workers)
     }
 
-    /// The least busy of a random sample of the workers that take requests.
-    fn least_busy(
+    /// Weighs workers in full. Those that are given with no blocks are looked up first.
+    fn weigh(
         &self,
         query: &Query<'_>,
         survey: &Survey,
-        journey: &Journey,
-        slots: &[Slot],
-        rng: &mut fastrand::Rng,
-    ) -> impl Iterator<Item = Slot> + use<> {
-        let (over_share, count) = (journey.over_share, slots.len());
-        let own = survey.holders.first().map_or(0, |&(_, held)| held);
-        let is_thorough = query.tokens as u32 - own * BLOCK_TOKENS as u32 >= Load::SHORT_TOKENS
-            || !journey.is_choosy();
-        let (first, last) = slots.split_at(rng.usize(..count.max(1)));
-        let mut tokens = None;
-        let busyness = |&slot: &Slot| {
-            self.if_open(query, slot, |seat| {
-                let is_avoided = query.now < seat.suspect_until || journey.was_failed_by(slot);
-                let tokens =
-                    *tokens.get_or_insert_with(|| survey.tokens(query, 0, &seat.load.paces));
-                let score = Candidate::new(slot, 0, tokens, &seat.load, over_share).score;
-                (score + if is_avoided { LAST_RESORT } else { 0.0 }, slot)
+        search: &Search<'_>,
+        mut workers: Vec<(Slot, u32)>,
+    ) -> Vec<Candidate> {
+        let known = workers.partition_point(|&(_, held)| held > 0);
+        query.find_held(&mut workers[known..]);
+        let (tenant, share) = (query.tenant.tag(), search.share);
+        let weigh = |(slot, held)| {
+            self.candidate(query, search, (slot, held), |load| Demand {
+                tenant,
+                share,
+                tokens: survey.tokens(query, survey.coming(slot, held), &load.paces),
             })
         };
-        let sample = last.iter().chain(first).filter_map(busyness);
-        let mut sample: Vec<_> = sample.take(SAMPLES[usize::from(is_thorough)]).collect();
-        sample.sort_by(|a, b| a.0.total_cmp(&b.0));
-        sample.into_iter().take(SHORTLIST).map(|(_, slot)| slot)
+        workers.into_iter().filter_map(weigh).collect()
+    }
+
+    /// Every worker from a random one on, as if it held none of the prompt.
+    fn sample<'a>(
+        &'a self,
+        query: &'a Query<'_>,
+        survey: &'a Survey,
+        search: &'a Search<'_>,
+        slots: &'a [Slot],
+        rng: &mut fastrand::Rng,
+    ) -> impl Iterator<Item = Candidate> + 'a {
+        let (first, last) = slots.split_at(rng.usize(..slots.len().max(1)));
+        let (tenant, share, mut tokens) = (query.tenant.tag(), search.share, None);
+        last.iter().chain(first).filter_map(move |&slot| {
+            self.candidate(query, search, (slot, 0), |load| {
+                let tokens = *tokens.get_or_insert_with(|| survey.tokens(query, 0, &load.paces));
+                Demand { tenant, share, tokens }
+            })
+        })
     }
 
     /// Returns `None`, and changes nothing, if the worker no longer takes requests.
@@ -356,41 +375,52 @@ impl Pool {
         &self,
         query: &Query<'_>,
         survey: &Survey,
+        search: &Search<'_>,
         best: &Candidate,
-        terms: Terms,
-    ) -> Option<(Route, Paces)> {
+    ) -> Option<Route> {
         let Candidate { slot, held, tokens, .. } = *best;
+        let Search { rank, share, .. } = *search;
         let own = tokens.fast / BLOCK_TOKENS as u32;
-        let claim =
-            Claim::of(terms.rank, &query.keys[own as usize / CHUNK_BLOCKS * CHUNK_BLOCKS..]);
-        let paces = self.seats.write(slot, |seat| {
-            let load = seat.is_open().then_some(&mut seat.load)?;
-            load.inbound += load.paces.copy_s(tokens.peer as usize, tokens.store as usize);
-            load.enqueue(tokens.computed, terms.over_share);
-            if let Some(claim) = claim {
-                self.claims.add(slot, &claim);
-                load.claims.push(claim);
+        let prefix =
+            InFlightPrefix::of(rank, &query.keys[own as usize / CHUNK_BLOCKS * CHUNK_BLOCKS..]);
+        let paces = self.endpoints.write(slot, |endpoint| {
+            let load = endpoint.is_open().then_some(&mut endpoint.load)?;
+            load.add(&Demand { tenant: best.estimate.compute.tenant, share, tokens });
+            if let Some(prefix) = prefix {
+                self.in_flight.add(slot, &prefix);
+                load.in_flight.push(prefix);
             }
             Some(load.paces)
         })?;
         let (plan, source) = match tokens.peer + tokens.store {
             0 => (Plan::default(), None),
-            _ => survey.plan(query, (slot, own), &paces, &self.seats),
+            _ => survey.plan(query, (slot, own), &paces, &self.endpoints, search.failed),
         };
         if let Some(source) = source {
             self.book_copy(source, plan.peer_to - own);
         }
+        let expected =
+            if search.is_choosy { best.estimate.wait() + SURPRISE_S } else { f32::INFINITY };
+        let max_wait = Duration::try_from_secs_f32(expected.min(best.max_wait_s(search.left)));
+        let terms = Terms { rank, max_wait: max_wait.unwrap_or(Duration::MAX), share };
         let compute_from = own.max(plan.peer_to).max(plan.store_to);
         let held_anywhere = survey.holders.first().map_or(0, |&(_, held)| held);
-        Some((Route { slot, held, held_anywhere, plan, terms, compute_from }, paces))
+        Some(Route { slot, held, held_anywhere, plan, terms, compute_from })
     }
 
     fn book_copy(&self, source: Slot, blocks: u32) {
-        self.seats.write(source, |seat| {
-            // Another worker, that cannot copy, may have taken the seat since the plan was made.
-            let load = (seat.load.paces.peer > 0.0).then_some(&mut seat.load)?;
+        self.endpoints.write(source, |endpoint| {
+            // Another worker, that cannot copy, may have taken the endpoint since the plan was made.
+            let load = (endpoint.load.paces.peer > 0.0).then_some(&mut endpoint.load)?;
             load.outbound += load.paces.copy_s(blocks as usize * BLOCK_TOKENS, 0);
             Some(())
         });
     }
+}
+
+/// The best few of a sample, which are worth a look at the index.
+fn shortlist(sample: impl Iterator<Item = Candidate>) -> impl Iterator<Item = (Slot, u32)> {
+    let mut sample: Vec<_> = sample.map(|it| (it.is_suspect, it.score, it.slot)).collect();
+    sample.sort_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
+    sample.into_iter().take(SHORTLIST).map(|(.., slot)| (slot, 0))
 }

@@ -1,20 +1,27 @@
-//! What a request would cost on one worker, in seconds.
+//! What a request would cost on one worker, in seconds, and whether it may go there.
 //!
 //! The score is the request's own predicted time to its first token, plus the time that it takes
-//! from others. Everything is in seconds at the worker's reported paces, so there is nothing to tune.
-//!
-//! The effect is that short jobs leave a worker while it computes a long one, and gather on the
-//! rest. Long jobs then run at nearly full pace, and no lane idles while one waits.
+//! from others. The effect is that short jobs leave a worker while it computes a long one, and gather
+//! on the rest. Long jobs then run at nearly full pace, and no worker idles while one waits.
+
+use std::time::Duration;
 
 use crate::index::Slot;
+use crate::scheduler::{Demand, Estimate, Priority, knob};
 use crate::wire::{Load, TokenSources};
 
-/// A copy goes ahead of longer ones on the link, so it waits at most about this many times its
-/// own length however long the queue is.
-const COPY_STRETCH: f32 = 10.0;
 /// Short jobs answer for no more than this much of the long work that they hold up. Without the
 /// cap, a fleet full of long work would drive them all onto too few workers.
 const MOST_HELD_UP_S: f32 = 1.0;
+/// The price of a worker whose memory or seats are all taken. It grows with the square of their
+/// use, so a prefix is copied to an empty worker long before its holder is full.
+const FULL_S: f32 = 2.0;
+/// The part of a request's remaining time that a predicted wait may use up: 6 s at first. The rest
+/// covers a small prompt's compute, and the prediction's error.
+const AFFORDABLE: f32 = 0.65;
+/// The longest predicted wait for a heavy hitter's short jobs, so that little is left to drain
+/// when its flood ends.
+const HEAVY_WAIT_S: f32 = 2.0;
 
 /// One worker that a request could go to.
 #[derive(Clone, Copy, Debug)]
@@ -24,31 +31,51 @@ pub struct Candidate {
     pub held: u32,
     /// Where it would get the prompt. `fast` includes blocks that it is already getting.
     pub tokens: TokenSources,
-    /// Seconds that the request would wait for the compute lane.
-    pub lane_wait: f32,
-    /// Seconds that it would then compute.
-    pub compute: f32,
-    /// Seconds to the first token.
-    pub time: f32,
+    pub estimate: Estimate,
+    /// The tokens a second that it computes.
+    pub pace: f32,
+    /// It has lately failed this request or others, and is used only if no other worker has room.
+    pub is_suspect: bool,
     /// Lowest wins.
     pub score: f32,
 }
 
 impl Candidate {
-    pub fn new(slot: Slot, held: u32, tokens: TokenSources, load: &Load, over_share: bool) -> Self {
-        let copy = load.paces.copy_s(tokens.peer as usize, tokens.store as usize);
-        let link_wait = load.inbound.min(copy * COPY_STRETCH);
-        let lane_wait = load.wait_s(tokens.computed, over_share);
-        let compute = tokens.computed as f32 / load.paces.compute;
-        let time = link_wait + copy + lane_wait + compute;
+    pub fn new(slot: Slot, held: u32, demand: &Demand, load: &Load, is_suspect: bool) -> Self {
+        let estimate = load.estimate(demand);
         // A copy takes the same time from the link's other users.
-        let mut score = time + copy;
-        if tokens.computed < Load::SHORT_TOKENS {
+        let mut score = estimate.first_token() + estimate.copy.seconds;
+        if !estimate.compute.is_long {
             // One short job delays others little, but the rest of its session follows it here. So
             // it answers for the delay that this worker's short jobs cause together.
-            let (short, long) = load.backlog_s();
-            score += short + load.short_share * long.min(MOST_HELD_UP_S);
+            let [short, long] = estimate.lane.rivals;
+            score += short + load.compute.short_share * long.min(MOST_HELD_UP_S);
         }
-        Self { slot, held, tokens, lane_wait, compute, time, score }
+        score += knob(6, FULL_S)
+            * load.memory.share().max(load.seats.share()).min(1.0).powf(knob(7, 2.0));
+        let (tokens, pace) = (demand.tokens, load.paces.compute);
+        Self { slot, held, tokens, estimate, pace, is_suspect, score }
+    }
+
+    pub fn order(&self, other: &Self) -> std::cmp::Ordering {
+        self.is_suspect.cmp(&other.is_suspect).then(self.score.total_cmp(&other.score))
+    }
+
+    /// The longest wait at which a request with so much time `left` is taken here.
+    pub fn max_wait_s(&self, left: Duration) -> f32 {
+        let Estimate { compute, lane, copy, .. } = self.estimate;
+        let affordable = (AFFORDABLE * left.as_secs_f32()).max(1.0);
+        match compute.share.priority {
+            // It has no other hope.
+            Priority::Accepted => f32::INFINITY,
+            _ if lane.is_heavy && !compute.is_long => {
+                affordable.min(knob(9, HEAVY_WAIT_S) + copy.seconds)
+            }
+            _ => affordable,
+        }
+    }
+
+    pub fn admits(&self, left: Duration) -> bool {
+        self.estimate.has_room && self.estimate.wait() <= self.max_wait_s(left)
     }
 }

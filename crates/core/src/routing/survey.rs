@@ -1,22 +1,17 @@
 //! Where in the fleet one prompt's blocks are, or are about to be.
 
 use super::Query;
-use super::claims::Claimant;
-use super::seats::Seats;
+use super::endpoints::Endpoints;
+use super::in_flight::Producer;
 use crate::BLOCK_TOKENS;
 use crate::index::Slot;
 use crate::wire::{Paces, Plan, TokenSources};
 
-/// What the index says of one prompt.
-pub struct Holders {
-    /// Credited workers by the blocks that they hold, deepest first.
-    pub(super) deepest: Vec<(Slot, u32)>,
-}
-
-/// The holders and claimants of one prompt.
+/// The holders and producers of one prompt.
 pub(super) struct Survey {
+    /// Credited workers by the blocks that they hold, deepest first.
     pub holders: Vec<(Slot, u32)>,
-    pub claimants: Vec<Claimant>,
+    pub producers: Vec<Producer>,
     /// How far the best of them reaches.
     pub peer_to: u32,
     /// How far the store reaches on from there.
@@ -24,28 +19,22 @@ pub(super) struct Survey {
 }
 
 impl Survey {
-    pub fn new(query: &Query<'_>, holders: &Holders, claimants: Vec<Claimant>) -> Self {
-        let mut survey =
-            Self { holders: holders.deepest.clone(), claimants, peer_to: 0, store_to: 0 };
+    pub fn new(query: &Query<'_>, holders: Vec<(Slot, u32)>, producers: Vec<Producer>) -> Self {
+        let mut survey = Self { holders, producers, peer_to: 0, store_to: 0 };
         survey.peer_to = survey.sources().map(|(_, to)| to).max().unwrap_or(0);
         survey.store_to = query.stored_to(survey.peer_to);
         survey
     }
 
     pub fn sources(&self) -> impl Iterator<Item = (Slot, u32)> {
-        let claimants = self.claimants.iter().map(|claimant| (claimant.slot, claimant.to));
-        self.holders.iter().copied().chain(claimants)
-    }
-
-    /// The tokens that nobody holds or is getting.
-    pub fn uncached(&self, query: &Query<'_>) -> u32 {
-        query.tokens as u32 - self.store_to * BLOCK_TOKENS as u32
+        let producers = self.producers.iter().map(|producer| (producer.slot, producer.to));
+        self.holders.iter().copied().chain(producers)
     }
 
     /// How far a worker that holds `held` blocks will get without this request.
     pub fn coming(&self, slot: Slot, held: u32) -> u32 {
-        let claimed = self.claimants.iter().find(|claimant| claimant.slot == slot);
-        claimed.map_or(held, |claimant| claimant.to.max(held))
+        let producer = self.producers.iter().find(|producer| producer.slot == slot);
+        producer.map_or(held, |producer| producer.to.max(held))
     }
 
     /// Where a worker with the first `own` blocks would get a prompt.
@@ -63,7 +52,8 @@ impl Survey {
         query: &Query<'_>,
         (to, own): (Slot, u32),
         paces: &Paces,
-        seats: &Seats,
+        endpoints: &Endpoints,
+        failed: &[Slot],
     ) -> (Plan, Option<Slot>) {
         let tokens = |from: u32, to: u32| to.saturating_sub(from) as usize * BLOCK_TOKENS;
         // What a peer leaves over comes from the store as far as that reaches, and is then computed.
@@ -73,9 +63,12 @@ impl Survey {
                 + tokens(stored_to, self.store_to) as f32 / paces.compute
         };
         let mut best = (f32::INFINITY, None);
-        for (slot, reach) in self.sources().filter(|&(slot, reach)| slot != to && reach > own) {
-            let Some((outbound, source)) = seats.read(slot, |seat| {
-                seat.is_good_source(query.now).then(|| (seat.load.outbound, seat.member.clone()))
+        let others = self.sources().filter(|(slot, _)| *slot != to && !failed.contains(slot));
+        for (slot, reach) in others.filter(|&(_, reach)| reach > own) {
+            let Some((outbound, source)) = endpoints.read(slot, |endpoint| {
+                endpoint
+                    .is_good_source(query.now)
+                    .then(|| (endpoint.load.outbound, endpoint.member.clone()))
             }) else {
                 continue;
             };
@@ -89,10 +82,12 @@ impl Survey {
             (seconds, Some((slot, source, peer_to)))
                 if paces.peer > 0.0 && seconds < rest_s(own) =>
             {
-                let peer = Some(source);
-                (Plan { peer, peer_to, store_to: query.stored_to(peer_to) }, Some(slot))
+                let held = self.holders.first().map_or(0, |&(_, held)| held);
+                let computing_from = Some(query.stored_to(held)).filter(|&from| from < peer_to);
+                let store_to = query.stored_to(peer_to);
+                (Plan { peer: Some(source), peer_to, store_to, computing_from }, Some(slot))
             }
-            _ => (Plan { peer: None, peer_to: 0, store_to: query.stored_to(own) }, None),
+            _ => (Plan { store_to: query.stored_to(own), ..Plan::default() }, None),
         }
     }
 }

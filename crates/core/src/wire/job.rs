@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Load, Member, packed};
 use crate::model::OutputToken;
-use crate::{BLOCK_TOKENS, Hint, Namespace, Span, TenantTag};
+use crate::scheduler::Share;
+use crate::{BLOCK_TOKENS, Hint, Namespace, Span};
 
 /// Names one attempt at a request, among those of one router.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -46,19 +47,23 @@ pub enum Update {
         held: u32,
     },
     /// The job is alive. Sent at least every [`PROGRESS_INTERVAL`] while nothing else is.
-    Progress,
+    ///
+    /// It carries the time so far that does not count as waiting: that in which blocks that the
+    /// job needs were really computed, or in which an engine that shows life was answering it. A
+    /// small prompt's first token is due regardless, so until then it carries zero.
+    Progress(Duration),
+    /// The worker is short of CPU, and expects the job to lose this much more time if it stays.
+    Lagging(Duration),
     /// The answer's first tokens. The job is over once all that were asked for are sent.
     Began {
         sources: TokenSources,
         tokens: Vec<OutputToken>,
         /// The time to decode each token. Whatever they take beyond that is a wait.
         token_time: Duration,
+        /// As in [`Update::Progress`].
+        own: Duration,
     },
     Tokens(Vec<OutputToken>),
-    /// The worker was too busy to decode at its pace, and has lost this much time.
-    HeldUp(Duration),
-    /// An unstreamed request has left the bridge's queue for the engine.
-    RelaySent,
     /// An engine's response begins. Sent only once its first token, or its error, has arrived.
     RelayHead {
         status: u16,
@@ -114,35 +119,17 @@ pub struct Plan {
     pub peer_to: u32,
     /// Past the peer's blocks, the store holds those before this position.
     pub store_to: u32,
+    /// The peer is still computing the blocks from this position on, if any.
+    pub computing_from: Option<u32>,
 }
 
 /// The conditions on which a worker may take a job.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Terms {
     pub rank: Rank,
-    /// The worker refuses at once if it expects the job to wait longer for the compute lane.
+    /// The worker refuses at once if it expects the job to wait longer, its own compute aside.
     pub max_wait: Duration,
-    /// The router gives up on the first token after this long.
-    pub deadline: Duration,
-    /// The tenant is asking for more than its share of the fleet, so others go first.
-    pub over_share: bool,
-    /// The fleet is overloaded, and this tenant asks for the most.
-    pub overload: Option<TenantTag>,
-    /// The request has lost a worker. It may have been accepted, so it is never held to a share.
-    pub is_failing_over: bool,
-}
-
-impl Terms {
-    /// Applies a `newer` job's news to one of `tenant` that has `tokens` left to compute.
-    ///
-    /// Routers need a moment to notice an overload. The long jobs that its cause got in meanwhile
-    /// would keep everyone else waiting, or have them refused, so they go last too.
-    pub fn follow(&mut self, newer: &Self, tenant: TenantTag, tokens: u32) {
-        self.over_share |= newer.overload == Some(tenant)
-            && self.overload.is_none()
-            && !self.is_failing_over
-            && tokens >= Load::SHORT_TOKENS;
-    }
+    pub share: Share,
 }
 
 /// A client's request, whole, for a real engine.

@@ -7,17 +7,18 @@ use std::time::Duration;
 use super::cache::{Cache, Pin};
 use super::outbox::{Outbox, Ticket};
 use super::pace::time_for;
-use crate::Time;
 use crate::model::{OutputToken, Seed};
+use crate::scheduler::Efficiency;
 use crate::wire::{PROGRESS_INTERVAL, Update};
+use crate::{TenantTag, Time};
 
 /// Tokens leave on ticks of this length, never early, so that many answers share one write.
 const TICK: Duration = Duration::from_millis(5);
-/// Delays of up to the second of these are a busy worker's decoding, and are reported once they add
-/// up to the first. A longer one is a fault, which its client waits for.
-const HELD_UP: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(250)];
+/// A job that has lost this much time to its worker's want of CPU may do better elsewhere.
+pub const LAGGING_AFTER: Duration = Duration::from_secs(1);
 
 pub struct Answer {
+    pub tenant: TenantTag,
     pub seed: Seed,
     pub unsent: Range<u32>,
     pub pin: Pin,
@@ -52,7 +53,7 @@ impl Timing {
         // A worker that was held up does not make up for it with a burst.
         let late = now - 2 * TICK - self.held - self.next_at;
         self.next_at += late;
-        self.slip += late.min(HELD_UP[1]);
+        self.slip += late;
         let mut due = 0;
         while self.next_at <= now && due < unsent {
             due += 1;
@@ -91,6 +92,8 @@ pub struct Decoder {
     ticks: BTreeSet<(Time, Ticket)>,
     /// When it was first used. Workers that share a clock would otherwise all send at once.
     epoch: Option<Time>,
+    polled: Time,
+    pub efficiency: Efficiency,
 }
 
 impl Decoder {
@@ -114,15 +117,23 @@ impl Decoder {
     }
 
     pub fn poll(&mut self, now: Time, cache: &mut Cache, out: &mut Outbox) -> Option<Time> {
+        let elapsed = now - std::mem::replace(&mut self.polled, now);
+        if let Some(&(tick, _)) = self.ticks.first() {
+            let lost = (now - 2 * TICK - tick).min(elapsed);
+            self.efficiency.add(now, (elapsed - lost).min(PROGRESS_INTERVAL), lost);
+        }
         while let Some(&(_, ticket)) = self.ticks.first().filter(|&&(tick, _)| tick <= now) {
             self.ticks.pop_first();
             let (_, mut answer) = self.answers.remove(&ticket).expect("a tick has its answer");
             let tokens = answer.take_due(now);
-            if answer.timing.slip >= HELD_UP[0] {
-                out.update(ticket, Update::HeldUp(std::mem::take(&mut answer.timing.slip)));
+            let progress = Update::Progress(Duration::ZERO);
+            out.update(ticket, if tokens.is_empty() { progress } else { Update::Tokens(tokens) });
+            if answer.timing.slip >= LAGGING_AFTER && !answer.unsent.is_empty() {
+                answer.timing.slip = Duration::ZERO;
+                let decoding = answer.timing.gap * answer.unsent.len() as u32;
+                let left = decoding.mul_f32(1.0 / self.efficiency.share(now) - 1.0);
+                out.update(ticket, Update::Lagging(left));
             }
-            let update = if tokens.is_empty() { Update::Progress } else { Update::Tokens(tokens) };
-            out.update(ticket, update);
             self.carry_on(now, ticket, answer, cache);
         }
         self.ticks.first().map(|&(tick, _)| tick)
@@ -133,6 +144,11 @@ impl Decoder {
             self.ticks.remove(&(tick, ticket));
             cache.release(answer.pin);
         }
+    }
+
+    /// Each answer's tenant, and the blocks that it pins.
+    pub fn holdings(&self) -> impl Iterator<Item = (TenantTag, usize)> {
+        self.answers.values().map(|(_, answer)| (answer.tenant, answer.pin.position()))
     }
 
     pub fn pins(&mut self) -> impl Iterator<Item = &mut Pin> {
@@ -181,6 +197,6 @@ mod tests {
         assert_eq!(timing.slip, Duration::ZERO);
         assert_eq!(timing.next_tick(at(1051), 93, at(0)), at(1100));
         assert!(timing.take_due(at(3000), 93) <= 6);
-        assert_eq!(timing.slip, HELD_UP[1]);
+        assert!(timing.slip > LAGGING_AFTER);
     }
 }

@@ -9,7 +9,8 @@ use super::kernel::Kernel;
 use super::outbox::{Outbox, Ticket};
 use super::pace::time_for;
 use super::placement::Placement;
-use crate::wire::{self, Claim, Load, Member, Plan, Terms, TokenSources, Update};
+use crate::scheduler::{Admitted, SHORT_TOKENS};
+use crate::wire::{self, InFlightPrefix, Member, Plan, Terms, TokenSources, Update};
 use crate::{BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, Namespace, Owner, Span, Time};
 
 /// The first pause between requests for a new plan. It doubles, since the danger is a twin that
@@ -52,7 +53,7 @@ pub struct Job {
     /// The short last block, which is never cached, has had its time on the lane.
     pub rest_paid: bool,
     pub need: Need,
-    plan: Plan,
+    pub plan: Plan,
     pub fetch: Option<Fetch>,
     tried_peers: Vec<Member>,
     /// Another job here is getting the blocks before this position.
@@ -61,6 +62,12 @@ pub struct Job {
     replan_pause: Duration,
     /// `fast` is left at zero: it is whatever remains at the end.
     pub got: TokenSources,
+    /// The tokens that were computed for it since it arrived, by whichever job or worker.
+    pub own_tokens: usize,
+    /// The time that it has lost to the worker's want of CPU.
+    pub lag: Duration,
+    /// Its places in the queues of the lane and of the inbound link.
+    pub admitted: Option<[Admitted; 2]>,
     /// The first position that this job computed and has not yet sent to the store.
     pub unsaved_from: Option<usize>,
     /// From the first position that this job computed to the last.
@@ -115,6 +122,9 @@ impl Job {
             replan_at: now + FIRST_REPLAN,
             replan_pause: FIRST_REPLAN,
             got: TokenSources::default(),
+            own_tokens: 0,
+            lag: Duration::ZERO,
+            admitted: None,
             unsaved_from: None,
             made: 0..0,
             store_is_damaged: false,
@@ -272,9 +282,10 @@ impl Job {
         missing.saturating_sub(peer + store) * BLOCK_TOKENS + rest
     }
 
-    pub fn claim(&self) -> Option<Claim> {
+    pub fn in_flight(&self) -> Option<InFlightPrefix> {
         let from = self.position().max(self.shared_to);
-        self.is_located().then(|| Claim::of(self.terms.rank, self.keys_from_chunk_of(from)))?
+        self.is_located()
+            .then(|| InFlightPrefix::of(self.terms.rank, self.keys_from_chunk_of(from)))?
     }
 
     fn keys_from_chunk_of(&self, position: usize) -> &[BlockKey] {
@@ -328,7 +339,7 @@ impl Job {
             return self.ask_for_tokens(now, out);
         }
         self.need = Need::Lane;
-        if self.tokens_to_compute() < Load::SHORT_TOKENS as usize {
+        if self.tokens_to_compute() < SHORT_TOKENS as usize {
             return None;
         }
         if self.replan_at <= now {

@@ -10,6 +10,7 @@ mod feed;
 mod fetch;
 mod job;
 mod kernel;
+mod load;
 mod orders;
 mod outbound;
 mod outbox;
@@ -38,9 +39,9 @@ use self::placement::Placement;
 use self::prefill::Piece;
 use self::spill::Spill;
 use crate::ledger::Retired;
-use crate::meter::Meter;
-use crate::wire::{Event, FetchId, FromPeer, FromStore, Load, Member, Paces, ToPeer};
-use crate::{BLOCK_TOKENS, BlockKey, Time};
+use crate::scheduler::{Efficiency, FairQueue};
+use crate::wire::{Event, FetchId, FromPeer, FromStore, Member, Paces, ToPeer};
+use crate::{BlockKey, Time};
 
 /// How soon routers should hear from the worker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,14 +65,13 @@ pub struct Worker<K> {
     lane: Paced<Piece>,
     /// The lane has had work ever since its last slice ended, so any gap is for want of CPU.
     lane_is_eager: bool,
-    /// The count of computed tokens when age last decided who got the lane.
-    overdue_turn_at: u64,
-    meter: Meter,
+    lane_queue: FairQueue,
+    efficiency: Efficiency,
     inbound: Paced<Piece>,
+    inbound_queue: FairQueue,
     outbound: Outbound,
     spill: Spill,
     placement: Placement,
-    routers: Vec<(Caller, Time)>,
     is_emptying: bool,
     is_draining: bool,
     progress_at: Time,
@@ -94,13 +94,13 @@ impl<K: Kernel> Worker<K> {
             decoder: Decoder::default(),
             lane: Paced::default(),
             lane_is_eager: false,
-            overdue_turn_at: 0,
-            meter: Meter::default(),
+            lane_queue: FairQueue::default(),
+            efficiency: Efficiency::default(),
+            inbound_queue: FairQueue::default(),
             inbound: Paced::default(),
             outbound: Outbound::default(),
             spill: Spill::default(),
             placement: Placement::default(),
-            routers: Vec::new(),
             is_emptying: false,
             is_draining: false,
             progress_at: Time::ZERO,
@@ -170,7 +170,7 @@ impl<K: Kernel> Worker<K> {
     pub fn set_speed(&mut self, speed: f32) {
         self.paces = Paces::stand_in(speed);
         self.decode_pace = self.base_decode_pace.map(|pace| pace * speed);
-        self.meter = Meter::default();
+        self.efficiency = Efficiency::default();
         self.load_changed = true;
     }
 
@@ -215,7 +215,9 @@ impl<K: Kernel> Worker<K> {
         self.cache.tick(now);
         let progress = self.report_progress(now);
         let prefill = self.poll_prefill(now);
+        let answers = self.decoder.len();
         let decode = self.decoder.poll(now, &mut self.cache, &mut self.out);
+        self.load_changed |= self.decoder.len() != answers;
         self.make_room(now);
         self.spill.poll(now, &self.placement, &mut self.out);
         let held = (&mut self.cache, &mut self.spill);
@@ -262,30 +264,6 @@ impl<K: Kernel> Worker<K> {
         self.cache.snapshot()
     }
 
-    /// What the lane achieves on this machine.
-    fn compute_pace(&self, now: Time) -> f32 {
-        self.paces.compute * self.meter.efficiency(now)
-    }
-
-    pub fn load(&self, now: Time) -> Load {
-        let mut load = Load {
-            paces: Paces { compute: self.compute_pace(now), ..self.paces },
-            short_share: self.meter.short_share(now),
-            taken_share: self.meter.taken_share(now),
-            outbound: self.outbound.promised_s(&self.paces),
-            claims: self.jobs.iter().filter_map(Job::claim).collect(),
-            routers: self.routers.len() as u16,
-            draining: self.is_draining,
-            ..Load::default()
-        };
-        for job in &self.jobs {
-            let (peer, store) = job.blocks_to_copy();
-            load.inbound += self.paces.copy_s(peer * BLOCK_TOKENS, store * BLOCK_TOKENS);
-            load.enqueue(job.tokens_to_compute() as u32, job.terms.over_share);
-        }
-        load
-    }
-
     /// How many of a prompt's leading blocks the fast memory holds.
     pub fn held(&self, keys: &[BlockKey]) -> usize {
         self.cache.held(keys)
@@ -293,11 +271,6 @@ impl<K: Kernel> Worker<K> {
 
     pub fn blocks(&self) -> usize {
         self.cache.blocks()
-    }
-
-    /// The blocks that requests and peers are using, out of those that fit.
-    pub fn pinned(&self) -> (usize, usize) {
-        (self.cache.pinned(), self.cache.capacity())
     }
 
     pub fn counts(&self) -> Counts {

@@ -1,15 +1,20 @@
 //! A worker's dealings with routers: taking jobs, showing that they are alive, and dropping them.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
+use super::decode::LAGGING_AFTER;
 use super::job::Job;
+use super::pace::time_for;
 use super::{Caller, Kernel, Ticket, Worker};
-use crate::wire::{self, JobId, Load, Order, PROGRESS_INTERVAL, Update};
-use crate::{MAX_OUTPUT_TOKENS, MAX_PROMPT_TOKENS, Time};
+use crate::routing::DEADLINE;
+use crate::scheduler::Priority;
+use crate::wire::{self, JobId, Order, PROGRESS_INTERVAL, Paces, Update};
+use crate::{BLOCK_TOKENS, MAX_OUTPUT_TOKENS, MAX_PROMPT_TOKENS, Time};
 
-/// The most jobs that may wait for their first token, and the most answers in progress.
-const MAX_JOBS: usize = 1024;
-const MAX_ANSWERS: usize = 65_536;
+/// A prompt of up to so many tokens, or fewer in proportion below speed 1, is promised its first
+/// token by the deadline with its own compute included.
+const SMALL_PROMPT: f32 = 45_000.0;
 
 impl<K: Kernel> Worker<K> {
     pub fn handle_order(&mut self, now: Time, ticket: Ticket, order: Order) {
@@ -36,33 +41,32 @@ impl<K: Kernel> Worker<K> {
         if job.prompt.token_count() > MAX_PROMPT_TOKENS || job.output.end > MAX_OUTPUT_TOKENS {
             return self.out.update(ticket, Update::Failed);
         }
-        self.routers
-            .retain(|&(router, heard)| router != ticket.0 && now - heard < Load::ROUTER_MEMORY);
-        self.routers.push((ticket.0, now));
-        for other in self.jobs.iter_mut().filter(|_| job.terms.overload.is_some()) {
-            let tokens = other.tokens_to_compute() as u32;
-            other.terms.follow(&job.terms, other.namespace.tenant.tag(), tokens);
-        }
         let mut job = Job::new(now, ticket, self.out.counts.jobs_taken, job, &self.kernel);
+        // Before its own pin counts, so that a prompt which fills the memory can run alone.
+        let mut load = self.load(now);
+        let pinned = self.cache.pinned();
         job.advance(&mut self.cache);
+        if load.memory.used > 0 {
+            load.memory.used += (self.cache.pinned() - pinned) as u32;
+        }
         let others = self.jobs.iter().filter(|other| !other.is_stuck(now));
         job.shared_to = others.map(|other| job.common_blocks(other)).max().unwrap_or(0);
-        let load = self.load(now);
-        let is_full = self.jobs.len() >= MAX_JOBS
-            || self.decoder.len() >= MAX_ANSWERS
-            || self.cache.is_over_capacity();
-        let tokens = job.tokens_to_compute() as u32;
-        let wait = load.wait_s(tokens, job.terms.over_share);
-        if self.is_draining || is_full || wait > job.terms.max_wait.as_secs_f32() {
+        let estimate = load.estimate(&job.demand());
+        if self.is_draining
+            || !estimate.has_room
+            || estimate.wait() > job.terms.max_wait.as_secs_f32()
+        {
             self.cache.release(job.pin);
             self.out.counts.jobs_refused += 1;
-            return self.out.update(ticket, Update::Refused(Box::new(load)));
+            return self.out.update(ticket, Update::Refused(Box::new(self.load(now))));
         }
-        let is_short = tokens < Load::SHORT_TOKENS && !job.terms.over_share;
-        self.meter.job(now, tokens as f32 / load.paces.compute, is_short);
+        job.admitted = Some([
+            self.lane_queue.admit(now, &estimate.compute, estimate.lane.is_heavy),
+            self.inbound_queue.admit(now, &estimate.copy, estimate.link.is_heavy),
+        ]);
         self.out.counts.jobs_taken += 1;
         self.load_changed = true;
-        self.is_urgent |= job.claim().is_some();
+        self.is_urgent |= job.in_flight().is_some();
         if self.jobs.is_empty() {
             self.progress_at = now + PROGRESS_INTERVAL;
         }
@@ -83,30 +87,41 @@ impl<K: Kernel> Worker<K> {
             self.out.counts.jobs_abandoned += 1;
         }
         self.decoder.cancel(tickets, &mut self.cache);
+        self.load_changed = true;
     }
 
     /// A router's connection closed, so nobody waits for its jobs.
     pub fn router_lost(&mut self, now: Time, router: Caller) {
-        // Its clients go to the other routers, which must not take that for an overload.
-        self.routers.retain(|&(other, _)| other != router);
-        self.load_changed = true;
         self.abandon(now, (router, JobId(0))..=(router, JobId(u64::MAX)));
     }
 
-    /// Shows routers that waiting jobs are alive, and drops those that they have given up on. A
-    /// stuck job falls silent, so that its router takes it elsewhere.
+    /// Shows routers that waiting jobs are alive. A stuck job falls silent, so that its router takes
+    /// it elsewhere.
     pub(super) fn report_progress(&mut self, now: Time) -> Option<Time> {
         if self.progress_at <= now {
             self.progress_at = now + PROGRESS_INTERVAL;
-            let (pace, mut late) = (self.compute_pace(now), Vec::new());
-            for job in &self.jobs {
-                if job.waited(now, pace) > job.terms.deadline {
-                    late.push(job.ticket);
-                } else if !job.is_stuck(now) {
-                    self.out.update(job.ticket, Update::Progress);
+            let small = SMALL_PROMPT * (self.paces.compute / Paces::stand_in(1.0).compute).min(1.0);
+            let pace = self.measured_paces(now).compute;
+            for job in self.jobs.iter().filter(|job| !job.is_stuck(now)) {
+                let is_large = (job.end() * BLOCK_TOKENS + job.rest().len()) as f32 > small;
+                let counts = is_large || job.terms.share.priority == Priority::Accepted;
+                let own = if counts {
+                    time_for(job.own_tokens, self.paces.compute)
+                } else {
+                    Duration::ZERO
+                };
+                self.out.update(job.ticket, Update::Progress(own));
+                if job.lag >= LAGGING_AFTER {
+                    let left = time_for(job.tokens_to_compute(), pace);
+                    self.out.update(job.ticket, Update::Lagging(left));
                 }
             }
-            late.into_iter().for_each(|ticket| self.fail(now, ticket));
+            // Its router has long given up on such a job, but may be unable to say so.
+            while let Some(job) = self.jobs.iter().find(|job| job.is_stuck(now - DEADLINE)) {
+                self.fail(now, job.ticket);
+            }
+            // Routers compare this worker's pace with others' before they move a job.
+            self.is_urgent |= self.jobs.iter().any(|job| job.lag >= LAGGING_AFTER);
         }
         Some(self.progress_at)
     }

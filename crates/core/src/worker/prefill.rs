@@ -5,6 +5,7 @@ use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use foldhash::HashMap;
+use smallvec::SmallVec;
 
 use super::cache::{Chunk, Doomed, Origin};
 use super::decode::{Answer, Timing};
@@ -15,13 +16,12 @@ use super::kernel::{After, Kernel, Verified};
 use super::pace::time_for;
 use super::{Discipline, Worker};
 use crate::model::Seed;
-use crate::wire::{Load, TokenSources, Update};
+use crate::scheduler::Work;
+use crate::wire::{TokenSources, Update};
 use crate::{BLOCK_TOKENS, BlockKey, Time};
 
 /// The lane looks for more urgent work this often.
 const SLICE: Duration = Duration::from_millis(8);
-/// Under overload, age counts for one slice in this many, and length alone for the others.
-const OVERDUE_TURN: u32 = 2;
 /// A long job's blocks go to the store so many at a time, about a second's worth. If its worker is
 /// lost, there would be no time to compute a whole large prompt again.
 const UNSAVED_BLOCKS: usize = 1024;
@@ -49,7 +49,7 @@ impl<K: Kernel> Worker<K> {
         loop {
             let lane_was_busy = !self.lane.is_free();
             for piece in [self.lane.finish(now), self.inbound.finish(now)].into_iter().flatten() {
-                self.deliver(now, piece);
+                self.deliver_and_count(now, piece);
             }
             self.answer_complete_jobs(now);
             let (waiters, wake) = self.steer_jobs(now);
@@ -110,34 +110,17 @@ impl<K: Kernel> Worker<K> {
         (waiters, wake)
     }
 
-    /// Shortest remaining first, where work that several wait for counts as shorter in proportion.
-    /// Under overload, overdue jobs get only a part of the lane, or in a flood of long jobs every
-    /// short one would wait for seconds.
-    fn next_for_lane(&mut self, now: Time, waiters: &HashMap<BlockKey, Waiters>) -> Option<usize> {
+    fn next_for_lane(&self, now: Time, waiters: &HashMap<BlockKey, Waiters>) -> Option<usize> {
         let mut ready = self.jobs.iter().enumerate().filter(|(_, job)| job.need == Need::Lane);
         if self.tactics.discipline == Discipline::FirstCome {
             return ready.next().map(|(index, _)| index);
         }
-        let computed = self.out.counts.tokens_computed;
-        let round = (OVERDUE_TURN * SLICE).as_secs_f32() * self.paces.compute;
-        let is_overloaded =
-            self.jobs.iter().any(|job| job.terms.overload.is_some() && !job.terms.over_share);
-        let counts_age = !is_overloaded || (computed - self.overdue_turn_at) as f32 >= round;
-        if counts_age {
-            self.overdue_turn_at = computed;
-        }
-        let urgency = |(index, job): (usize, &Job)| {
+        let work = |(index, job): (usize, &Job)| {
             let waiting = job.next_key().and_then(|key| waiters.get(&key));
-            let count = waiting.filter(|w| w.leader == index).map_or(1, |w| w.count);
-            let remaining = job.tokens_to_compute() as f32 / self.paces.compute / count as f32;
-            let waited =
-                if counts_age { job.waited(now, self.paces.compute) } else { Duration::ZERO };
-            let overdue = waited.saturating_sub(Load::AGEING_AFTER);
-            let goes_last = job.terms.over_share && (is_overloaded || overdue < Load::AGEING_AFTER);
-            (goes_last, remaining - overdue.as_secs_f32(), index)
+            let waiters = waiting.filter(|w| w.leader == index).map_or(1, |w| w.count);
+            (index, Work { waiters, ..job.lane_work(now, &self.paces) })
         };
-        let first = ready.map(urgency).min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
-        first.map(|(.., index)| index)
+        self.lane_queue.next(now, ready.map(work))
     }
 
     fn begin_compute(&mut self, now: Time, index: usize) {
@@ -159,7 +142,8 @@ impl<K: Kernel> Worker<K> {
         let piece = Piece { job: job.serial, blocks, source: None, pays_rest };
         let unused = self.lane.begin(now, tokens, self.paces.compute, piece);
         let lost = if self.lane_is_eager { unused } else { Duration::ZERO };
-        self.meter.slice(now, time_for(tokens, self.paces.compute), lost);
+        self.efficiency.add(now, time_for(tokens, self.paces.compute), lost);
+        self.jobs.iter_mut().for_each(|job| job.lag += lost);
         self.out.counts.tokens_computed += tokens as u64;
     }
 
@@ -177,14 +161,12 @@ impl<K: Kernel> Worker<K> {
         }
     }
 
-    /// Gives the inbound link to the job with the least left to copy. Returns whether any has.
+    /// Gives the inbound link to the next job. Returns whether any needs it.
     fn begin_copy(&mut self, now: Time) -> bool {
-        let ready = self.jobs.iter_mut().filter(|job| job.need == Need::Link);
-        let left = |job: &&mut Job| {
-            let (peer, store) = job.blocks_to_copy();
-            (job.terms.over_share, peer + 2 * store)
-        };
-        let Some(job) = ready.min_by_key(left) else { return false };
+        let ready = self.jobs.iter().enumerate().filter(|(_, job)| job.need == Need::Link);
+        let ready = ready.map(|(index, job)| (index, job.link_work(now, &self.paces)));
+        let Some(index) = self.inbound_queue.next(now, ready) else { return false };
+        let job = &mut self.jobs[index];
         let fetch = job.fetch.as_ref().expect("a job needs the link only for records it has");
         let (start, records) = fetch.first_arrived().expect("as above");
         let count = (records.len() / self.kernel.record_bytes()).min(PIECE_BLOCKS);
@@ -201,6 +183,22 @@ impl<K: Kernel> Worker<K> {
         let piece = Piece { job: job.serial, blocks, source: Some(source), pays_rest: false };
         self.inbound.begin(now, count * BLOCK_TOKENS, pace, piece);
         true
+    }
+
+    /// Blocks that were computed just now count as the own compute of every job that they move on.
+    fn deliver_and_count(&mut self, now: Time, piece: Piece) {
+        let job = self.jobs.iter().find(|job| job.serial == piece.job);
+        let computed_from = match piece.source {
+            None => Some(0),
+            Some(Source::Peer) => job.and_then(|job| job.plan.computing_from),
+            Some(Source::Store) => None,
+        };
+        let from = computed_from.map_or(usize::MAX, |from| from as usize);
+        let before: SmallVec<[_; 8]> = self.jobs.iter().map(Job::position).collect();
+        self.deliver(now, piece);
+        for (job, before) in self.jobs.iter_mut().zip(before) {
+            job.own_tokens += job.position().saturating_sub(before.max(from)) * BLOCK_TOKENS;
+        }
     }
 
     fn deliver(&mut self, now: Time, piece: Piece) {
@@ -260,10 +258,12 @@ impl<K: Kernel> Worker<K> {
         let sources =
             TokenSources { fast, computed: computed + job.rest().len() as u32, ..job.got };
         let timing = Timing::new(now, self.decode_pace, job.batch);
-        let mut answer = Answer { seed, unsent: job.output, pin: job.pin, timing };
+        let mut answer =
+            Answer { tenant: job.owner.tag, seed, unsent: job.output, pin: job.pin, timing };
         let tokens = answer.take_due(now);
         let token_time = answer.timing.gap();
-        self.out.update(job.ticket, Update::Began { sources, tokens, token_time });
+        let own = time_for(job.own_tokens, self.paces.compute);
+        self.out.update(job.ticket, Update::Began { sources, tokens, token_time, own });
         self.decoder.carry_on(now, job.ticket, answer, &mut self.cache);
     }
 
@@ -271,6 +271,7 @@ impl<K: Kernel> Worker<K> {
     /// this worker.
     pub(super) fn wind_up(&mut self, now: Time, job: &mut Job) {
         job.drop_fetch(&mut self.out);
+        self.charge(now, job);
         self.cache.tick(now);
         self.cache.note_use(&job.pin, job.output.end);
         self.load_changed = true;

@@ -6,7 +6,7 @@ use super::*;
 use crate::model::{ModelSpec, OutputToken};
 use crate::store::InMemory;
 use crate::wire::{self, JobId, Order, Outline, Plan, Rank, Terms, ToStore, TokenSources, Update};
-use crate::{Namespace, Span};
+use crate::{BLOCK_TOKENS, Namespace, Span};
 
 const ROUTER: Caller = Caller(u64::MAX);
 
@@ -25,6 +25,7 @@ struct Request {
     first_token: Option<(Duration, TokenSources)>,
     tokens: Vec<OutputToken>,
     was_refused: bool,
+    own: Duration,
 }
 
 struct Fleet {
@@ -33,7 +34,6 @@ struct Fleet {
     frozen: Option<usize>,
     /// The request whose router never sends the tokens that it left out.
     orphan: Option<usize>,
-    overload: Option<crate::TenantTag>,
     store: InMemory,
     mood: StoreMood,
     requests: Vec<Request>,
@@ -52,7 +52,7 @@ fn prompt(parts: &[(u32, u32)]) -> Vec<u32> {
 }
 
 fn from_peer(worker: usize, to: u32) -> Plan {
-    Plan { peer: Some(member(worker)), peer_to: to, store_to: 0 }
+    Plan { peer: Some(member(worker)), peer_to: to, ..Plan::default() }
 }
 
 impl Fleet {
@@ -69,7 +69,6 @@ impl Fleet {
             workers: (0..workers).map(worker).collect(),
             frozen: None,
             orphan: None,
-            overload: None,
             store: InMemory::new(1 << 20),
             mood: StoreMood::Honest,
             requests: Vec::new(),
@@ -90,18 +89,20 @@ impl Fleet {
             output: 0..4,
             batch: Duration::ZERO,
             plan,
-            terms: Terms {
-                rank: Rank(id as u64),
-                max_wait: long / 2,
-                deadline: long,
-                overload: self.overload,
-                ..Terms::default()
-            },
+            terms: Terms { rank: Rank(id as u64), max_wait: long / 2, ..Terms::default() },
         };
         self.workers[to].handle_order(self.now, (ROUTER, JobId(id as u64)), Order::Run(job.into()));
         let (prompt, sent) = (prompt.to_vec(), self.now);
         let (first_token, tokens, was_refused) = (None, Vec::new(), false);
-        self.requests.push(Request { namespace, prompt, sent, first_token, tokens, was_refused });
+        self.requests.push(Request {
+            namespace,
+            prompt,
+            sent,
+            first_token,
+            tokens,
+            was_refused,
+            own: Duration::ZERO,
+        });
         id
     }
 
@@ -132,6 +133,7 @@ impl Fleet {
                         request.first_token = Some((now - request.sent, sources));
                         request.tokens = tokens;
                     }
+                    Update::Progress(own) => request.own = own,
                     Update::NeedTokens if self.orphan != Some(ticket.1.0 as usize) => {
                         let tokens = Order::Tokens(request.prompt.clone());
                         self.workers[from].handle_order(now, ticket, tokens);
@@ -243,7 +245,7 @@ fn an_outline_of_another_tenants_blocks_gets_no_answer_from_them() {
         output: 0..4,
         batch: Duration::ZERO,
         plan: Plan::default(),
-        terms: Terms { deadline: Duration::from_secs(9), ..Terms::default() },
+        terms: Terms::default(),
     };
     let (worker, ticket) = (&mut fleet.workers[0], (ROUTER, JobId(9)));
     worker.handle_order(fleet.now, ticket, Order::Run(job.into()));
@@ -368,15 +370,18 @@ fn a_twin_of_lower_rank_that_comes_later_is_not_counted_twice() {
         fleet.workers[0].handle_order(fleet.now, (ROUTER, JobId(rank)), Order::Run(job.into()));
         fleet.workers[0].poll(fleet.now);
     }
-    assert_eq!(fleet.workers[0].load(fleet.now).backlog, [16_000]);
+    assert_eq!(fleet.workers[0].load(fleet.now).compute.seconds(), 16_000.0 / 15_000.0);
 }
 
 #[test]
-fn a_jobs_own_compute_does_not_count_against_its_deadline() {
+fn only_a_large_prompt_reports_its_own_compute_and_not_its_time_in_the_queue() {
     let mut fleet = Fleet::new(1, 200_000);
-    let id = fleet.send(0, "acme", &prompt(&[(1, 180_000)]), 0, Plan::default());
-    fleet.run_for(Duration::from_secs(3));
-    assert_near(fleet.outcome(id).0, 12.0);
+    let small = fleet.send(0, "acme", &prompt(&[(1, 45_000)]), 0, Plan::default());
+    let large = fleet.send(0, "acme", &prompt(&[(2, 180_000)]), 0, Plan::default());
+    fleet.run_for(Duration::from_secs(8));
+    assert_eq!(fleet.requests[small].own, Duration::ZERO);
+    assert!((4.4..5.1).contains(&fleet.requests[large].own.as_secs_f32()));
+    assert_near(fleet.outcome(large).0, 15.0);
 }
 
 #[test]
@@ -399,13 +404,12 @@ fn a_job_that_would_wait_too_long_is_refused_at_once() {
 }
 
 #[test]
-fn what_a_flood_got_in_before_it_was_noticed_holds_up_nobody() {
+fn a_flood_holds_up_nobody() {
     let mut fleet = Fleet::new(1, 200_000);
     for id in 1..=3 {
         fleet.send(0, "noisy", &prompt(&[(id, 30_000)]), 0, Plan::default());
     }
     fleet.run_for(Duration::from_secs(1));
-    fleet.overload = Some(Namespace::new("noisy", "").tenant.tag());
     assert_near(fleet.ask(0, &prompt(&[(4, 60_000)]), 0, Plan::default()).0, 4.0);
 }
 
@@ -418,7 +422,7 @@ fn a_cancelled_job_stops_computing() {
     fleet.run_for(Duration::from_secs(3));
     assert!(fleet.workers[0].counts().tokens_computed < 2_000);
     let load = fleet.workers[0].load(fleet.now);
-    assert_eq!((load.backlog, load.routers), (Vec::new(), 0));
+    assert_eq!((load.compute.seconds(), load.memory.used), (0.0, 0));
 }
 
 #[test]

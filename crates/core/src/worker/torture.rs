@@ -12,14 +12,15 @@ use proptest::sample::Index as Pick;
 use super::*;
 use crate::index::{Index, Slot};
 use crate::model::{ModelSpec, OutputToken, Seed};
+use crate::routing::DEADLINE;
+use crate::scheduler::{Priority, Share};
 use crate::wire::{
     self, ChunkName, ChunkRead, JobId, Order, Outline, Plan, Rank, ShortKey, Terms, ToStore,
     Update, WriteRequest,
 };
-use crate::{CHUNK_BLOCKS, Namespace, Span};
+use crate::{BLOCK_TOKENS, CHUNK_BLOCKS, Namespace, Span};
 
 const RECORD_BYTES: usize = 80;
-const DEADLINE: Duration = Duration::from_secs(2);
 
 struct Prompt {
     namespace: Namespace,
@@ -118,16 +119,15 @@ fn step() -> impl Strategy<Value = Step> {
             peer,
             peer_to,
             store_to,
+            computing_from: Some(peer_to / 2),
         })
     };
+    let priorities = [Priority::Accepted, Priority::Interactive, Priority::Batch];
     let terms =
-        (0..4_u64, 0..2_000_u64, any::<bool>()).prop_map(|(rank, wait, over_share)| Terms {
-            overload: (wait % 2 == 0).then(|| crate::Tenant::new("a").tag()),
+        (0..4_u64, 0..2_000_u64, 0..3_usize).prop_map(move |(rank, wait, priority)| Terms {
             rank: Rank(rank),
             max_wait: Duration::from_millis(wait),
-            deadline: DEADLINE,
-            over_share,
-            is_failing_over: wait % 3 == 0,
+            share: Share { weight: 1.0, priority: priorities[priority] },
         });
     prop_oneof![
         8 => (job(), pick(), pick(), pick(), plan(), terms, lie()).prop_map(
@@ -380,14 +380,14 @@ proptest! {
         bench.take(Step::Stores(1));
         steps.into_iter().for_each(|step| bench.take(step));
 
-        bench.run_for(3 * DEADLINE);
+        bench.run_for(DEADLINE + Duration::from_secs(4));
         prop_assert!(bench.owed.is_empty() && bench.worker.jobs() == 0, "a job never ended");
         for prompt in PROMPTS.iter() {
             let credited = bench.index.lookup(&prompt.keys).overlap(Slot(0));
             prop_assert_eq!(credited as usize, bench.worker.held(&prompt.keys));
         }
         bench.worker.spill_all();
-        bench.run_for(2 * DEADLINE);
+        bench.run_for(Duration::from_secs(4));
         prop_assert_eq!(bench.worker.blocks(), 0, "blocks are still pinned");
         prop_assert_eq!(bench.worker.poll(bench.now), None);
     }

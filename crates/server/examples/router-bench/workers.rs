@@ -64,7 +64,15 @@ impl Books {
         let computed = job.prompt.token_count() as u32 - fast;
         let sources = TokenSources { fast, computed, ..TokenSources::default() };
         let token = answers::token(parent(job), &job.prompt.tokens);
-        router.send(id, Update::Began { sources, tokens: vec![token], token_time: Duration::ZERO });
+        router.send(
+            id,
+            Update::Began {
+                sources,
+                tokens: vec![token],
+                token_time: Duration::ZERO,
+                own: Duration::ZERO,
+            },
+        );
         self.decoder.carry_on(router, id, job, token);
     }
 }

@@ -1,12 +1,12 @@
 //! One request's way through the queue to the engine.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
 use hyper::Method;
 use quillpath_core::mirror::{Cause, Ticket, Turn};
-use quillpath_core::routing::excuse;
+use quillpath_core::routing::DEADLINE;
 use quillpath_core::wire::{JobId, PROGRESS_INTERVAL, Relay, Update};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
@@ -19,6 +19,9 @@ use crate::uplink::RouterLink;
 
 /// How long a router may take to send a prompt's tokens before the prompt goes whole.
 const TOKENS_WAIT: Duration = Duration::from_millis(500);
+
+/// A prompt is large if it lacks more tokens than this, or needs longer for them.
+const LARGE: (u32, Duration) = (45_000, Duration::from_secs(6));
 
 /// An admitted request. Dropping it frees its place in the queue.
 pub struct Job {
@@ -46,15 +49,17 @@ impl Drop for Job {
 impl Job {
     pub async fn run(mut self, tokens: oneshot::Receiver<Vec<u32>>) {
         let (router, id) = (self.router.clone(), self.id);
+        let (own, arrived, sent) = (self.own_compute(), self.arrived, OnceLock::<Instant>::new());
         let show_progress = async {
             loop {
                 sleep(PROGRESS_INTERVAL).await;
-                router.send(id, Update::Progress);
+                let at_engine = sent.get().map_or(Duration::ZERO, Instant::elapsed);
+                router.send(id, Update::Progress(own.min(arrived.elapsed()) + at_engine));
             }
         };
         let outcome = tokio::select! {
             biased;
-            outcome = self.serve(tokens) => outcome,
+            outcome = self.serve(tokens, &sent) => outcome,
             never = show_progress => never,
         };
         let last = outcome.unwrap_or_else(|error| {
@@ -66,7 +71,11 @@ impl Job {
     }
 
     /// Returns the job's last update.
-    async fn serve(&mut self, tokens: oneshot::Receiver<Vec<u32>>) -> anyhow::Result<Update> {
+    async fn serve(
+        &mut self,
+        tokens: oneshot::Receiver<Vec<u32>>,
+        sent: &OnceLock<Instant>,
+    ) -> anyhow::Result<Update> {
         if let Err(barred) = self.bridge.state.lock().isolation.admit(&self.relay.namespace) {
             return Ok(Update::RelayEnd(self.reject_with(403, &barred.to_string())));
         }
@@ -87,8 +96,7 @@ impl Job {
             let response = self.bridge.before(self.deadline(), response).await?;
             self.relay_stream(response, forecast, request.wants_usage).await?
         } else {
-            // The router cancels it if it takes too long.
-            self.router.send(self.id, Update::RelaySent);
+            _ = sent.set(Instant::now());
             self.bridge.unless_lost(self.relay_whole(response, forecast)).await?
         };
         Ok(Update::RelayEnd(last))
@@ -96,8 +104,12 @@ impl Job {
 
     /// When the first token is due. A large prompt's own compute is set aside, at the latest speed.
     pub(super) fn deadline(&self) -> Instant {
-        let own = excuse::on_engine(self.uncached, self.bridge.state.lock().queue.speed());
-        self.arrived + self.relay.terms.deadline + own
+        self.arrived + DEADLINE + self.own_compute()
+    }
+
+    fn own_compute(&self) -> Duration {
+        let time = self.bridge.state.lock().queue.time_for(self.uncached);
+        if self.uncached > LARGE.0 || time > LARGE.1 { time } else { Duration::ZERO }
     }
 
     /// Waits until the request itself may be sent, computing slices of its prompt on the way.

@@ -4,7 +4,6 @@ use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use quillpath_core::Time;
 use quillpath_core::mirror::{
     Alarm, Entry, Isolation, Mirror, Pulse, Queue, SaltCheck, Ticket, Turn,
 };
@@ -39,8 +38,6 @@ pub struct State {
     pub isolation: Isolation,
     pub turns: HashMap<Ticket, mpsc::Sender<Turn>>,
     pub jobs: HashMap<(RouterId, JobId), Handle>,
-    /// When each router last sent a request.
-    routers: HashMap<RouterId, Time>,
     pub pulse: Pulse,
     pub max_model_len: Option<u32>,
     /// Whether the engine has ever counted a request's hits. If so, no count means none.
@@ -65,7 +62,6 @@ impl State {
             isolation: Isolation::new(args.tenant.clone()),
             turns: HashMap::new(),
             jobs: HashMap::new(),
-            routers: HashMap::new(),
             pulse: Pulse::new(now(), !args.let_engine_idle),
             max_model_len: None,
             counts_hits: false,
@@ -116,7 +112,6 @@ impl Bridge {
         let is_up = state.has_probed && state.pulse.is_alive(now, state.queue.given());
         let is_vouched = is_up && !state.pulse.declines() && state.pulse.has_published(now);
         let credit_changed = state.mirror.expire(now, is_vouched);
-        state.routers.retain(|_, &mut heard| now - heard < Load::ROUTER_MEMORY);
         self.metrics.sample(&state, is_up);
         drop(state);
         let up_changed = self.is_up.send_if_modified(|up| std::mem::replace(up, is_up) != is_up);
@@ -147,8 +142,7 @@ impl Bridge {
 
     pub fn current_load(&self) -> Load {
         let state = self.state.lock();
-        let (draining, routers) = (!self.takes_jobs(&state), state.routers.len() as u16);
-        Load { draining, routers, ..state.queue.load(now()) }
+        Load { draining: !self.takes_jobs(&state), ..state.queue.load(now()) }
     }
 
     fn start(&self, router: &RouterLink, id: JobId, mut relay: Box<Relay>) {
@@ -163,7 +157,6 @@ impl Bridge {
         };
         let bridge = self.this.upgrade().expect("the bridge is in use");
         let mut state = self.state.lock();
-        state.routers.insert(router.id(), now());
         entry.correct(|mark| state.mirror.holds(mark));
         let uncached = entry.remaining();
         let admitted = self.takes_jobs(&state).then(|| state.queue.admit(now(), entry));
@@ -223,6 +216,5 @@ impl Holder for Bridge {
     fn router_lost(&self, router: RouterId) {
         let mut state = self.state.lock();
         state.jobs.retain(|&(sender, _), _| sender != router);
-        state.routers.remove(&router);
     }
 }

@@ -100,7 +100,7 @@ impl Holder for Memory {
     }
 
     fn order(&self, router: &RouterLink, id: JobId, _: Order) {
-        router.send(id, Update::Progress);
+        router.send(id, Update::Progress(Duration::ZERO));
     }
 
     fn router_lost(&self, _: RouterId) {
@@ -229,11 +229,11 @@ impl Router {
 fn events_loads_and_jobs_flow_until_the_worker_dies() {
     let routers = [&Router::start(), &Router::start()];
     let worker = Node::ready("worker", &routers);
-    worker.memory.load.lock().backlog = vec![7];
+    worker.memory.load.lock().queue.used = 7;
     worker.change(stored(0));
     for router in routers {
         soon(|| router.credits(0));
-        soon(|| router.log.load.lock().as_ref().is_some_and(|load| load.backlog == [7]));
+        soon(|| router.log.load.lock().as_ref().is_some_and(|load| load.queue.used == 7));
         router.log.links.lock()[0].send(JobId(3), Order::Cancel).unwrap();
         soon(|| router.lines().len() == 2);
     }
@@ -251,13 +251,13 @@ fn a_watcher_that_is_stuck_on_a_load_costs_no_lease_and_then_gets_the_newest() {
     let worker = Node::ready("worker", &[&router]);
     let stuck = router.log.load.lock();
     for prompt in 0..8 {
-        worker.memory.load.lock().backlog = vec![prompt];
+        worker.memory.load.lock().queue.used = prompt;
         worker.change(stored(prompt));
         soon(|| router.credits(prompt));
         sleep(Duration::from_millis(500));
     }
     drop(stuck);
-    soon(|| router.log.load.lock().as_ref().is_some_and(|load| load.backlog == [7]));
+    soon(|| router.log.load.lock().as_ref().is_some_and(|load| load.queue.used == 7));
 }
 
 #[test]

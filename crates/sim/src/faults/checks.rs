@@ -234,9 +234,13 @@ impl<'a> Checker<'a> {
         {
             let is_credited = |node| router.view.leases.is_credited(Slot(node as u32), now);
             let idle = router.flights.pools[0].loads().filter(|(_, load)| {
-                let is_empty = load.backlog.is_empty() && load.deferred.is_empty();
+                let is_empty = load.compute.is_empty() && load.inbound.is_empty();
                 let is_open = load.paces.compute > 0.0 && !load.draining;
-                is_open && is_empty && load.claims.is_empty() && load.inbound + load.outbound == 0.0
+                is_open
+                    && is_empty
+                    && load.in_flight.is_empty()
+                    && load.outbound == 0.0
+                    && load.memory.used + load.seats.used == 0
             });
             if idle.count() < cluster.workers.len() || !router.flights.is_empty() {
                 return Some(format!("router {id} still counted load"));

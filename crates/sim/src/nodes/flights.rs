@@ -1,4 +1,4 @@
-//! Requests in flight, handled as a router's dispatcher handles them.
+//! Drives each request's [state machine](Request) on the virtual network.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -7,8 +7,8 @@ use fastrand::Rng;
 use foldhash::HashMap;
 use quillpath_core::Time;
 use quillpath_core::index::{Lookup, Slot};
-use quillpath_core::model::OutputToken;
-use quillpath_core::routing::{Holders, Journey, Pool, Query, Setback, Stalls};
+use quillpath_core::routing::{Action, Input, Pool, Query, Request, Stalls, Step, Surroundings};
+use quillpath_core::scheduler::Share;
 use quillpath_core::wire::{Job, JobId, Order, Rank, Update};
 
 use super::View;
@@ -20,24 +20,40 @@ struct Flight {
     client: NodeId,
     pool: usize,
     prompt: Arc<Prompt>,
-    output: Range<u32>,
-    journey: Journey,
-    attempt: Option<Attempt>,
+    request: Request,
+    attempt: Option<(JobId, Slot)>,
     attempts: u32,
-}
-
-#[derive(Clone, Copy)]
-struct Attempt {
-    job: JobId,
-    slot: Slot,
-    heard: Time,
+    /// When its timer is set for. An earlier one makes a later one void.
+    wake: Option<Time>,
 }
 
 impl Flight {
     fn order(&self, order: Order, post: &mut Post<'_>) {
-        if let Some(Attempt { job, slot, .. }) = self.attempt {
+        if let Some((job, slot)) = self.attempt {
             post.send(slot.0 as NodeId, Message::Order { pool: self.pool, job, order });
         }
+    }
+}
+
+struct Context<'a> {
+    now: Time,
+    view: &'a View,
+    stalls: &'a Stalls,
+    pool: &'a Pool,
+    prompt: &'a Prompt,
+}
+
+impl Surroundings for Context<'_> {
+    fn now(&self) -> Time {
+        self.now
+    }
+
+    fn stall(&self, now: Time) -> Range<Time> {
+        self.stalls.woke(now)
+    }
+
+    fn query<T>(&mut self, ask: impl FnOnce(&Pool, &Query<'_>) -> T) -> T {
+        self.view.query(self.now, self.prompt, |query| ask(self.pool, query))
     }
 }
 
@@ -98,21 +114,25 @@ impl Flights {
             Message::Ask(ask, prompt, output) => {
                 let arrived = self.stalls.arrival(post.now, post.now);
                 let rank = Rank(post.now.as_nanos().saturating_add_signed(self.skew));
-                let (journey, pool) =
-                    (Journey::new(arrived, rank), self.rng.usize(..self.pools_in_use));
-                let (client, attempt, attempts) = (from, None, 0);
-                let flight = Flight { client, pool, prompt, output, journey, attempt, attempts };
-                self.flights.insert(ask, flight);
-                self.place(ask, post);
+                let request = Request::new(arrived, rank, Share::default(), output, true);
+                let (client, pool) = (from, self.rng.usize(..self.pools_in_use));
+                let (attempt, attempts, wake) = Default::default();
+                self.flights
+                    .insert(ask, Flight { client, pool, prompt, request, attempt, attempts, wake });
+                self.step(ask, Input::Timer, post);
             }
-            Message::Place(ask) if self.flights.contains_key(&ask) => self.place(ask, post),
+            Message::Place(ask)
+                if let Some(flight) = self.flights.get_mut(&ask)
+                    && flight.wake.take_if(|wake| *wake <= post.now).is_some() =>
+            {
+                self.step(ask, Input::Timer, post);
+            }
             Message::Leave(ask) => {
                 self.land(ask).inspect(|flight| flight.order(Order::Cancel, post));
             }
             Message::Update(job, update) if let Some(&ask) = self.jobs.get(&job) => {
-                self.take_update(ask, update, post);
+                self.step(ask, Input::Update(update), post);
             }
-            Message::Watch(job) if let Some(&ask) = self.jobs.get(&job) => self.watch(ask, post),
             _ => {}
         }
     }
@@ -120,141 +140,71 @@ impl Flights {
     /// Fails over every request on a worker whose links have closed.
     pub fn lose(&mut self, slot: Slot, post: &mut Post<'_>) {
         self.pools.iter_mut().for_each(|pool| pool.leave(slot));
-        let is_lost = |flight: &Flight| flight.attempt.is_some_and(|it| it.slot == slot);
+        let is_lost = |flight: &Flight| flight.attempt.is_some_and(|it| it.1 == slot);
         let lost = self.flights.iter().filter(|(_, flight)| is_lost(flight));
         let mut lost: Vec<_> = lost.map(|(&ask, _)| ask).collect();
         lost.sort_unstable();
-        lost.into_iter().for_each(|ask| self.set_back(ask, Setback::LinkLost, post));
+        lost.into_iter().for_each(|ask| self.step(ask, Input::LinkLost, post));
     }
 
-    fn flight(&mut self, ask: AskId) -> &mut Flight {
-        self.flights.get_mut(&ask).expect("every caller has seen the flight")
-    }
-
-    /// Returns when the router last woke from a stall.
-    fn note_stall(&mut self, ask: AskId, now: Time) -> Time {
-        let stall = self.stalls.woke(now);
-        self.flight(ask).journey.router_woke(&stall);
-        stall.end
-    }
-
-    fn with_pool<T>(
-        &mut self,
-        ask: AskId,
-        now: Time,
-        decide: impl FnOnce(&Pool, &Query<'_>, &Holders, &mut Journey) -> T,
-    ) -> T {
-        let flight = self.flights.get_mut(&ask).expect("every caller has seen the flight");
-        self.view.query(now, &flight.prompt, |query| {
-            let holders = query.holders(self.rng.u64(..));
-            decide(&self.pools[flight.pool], query, &holders, &mut flight.journey)
-        })
-    }
-
-    fn place(&mut self, ask: AskId, post: &mut Post<'_>) {
-        let (now, job) = (post.now, JobId(self.rng.u64(..)));
-        let route = self.with_pool(ask, now, Pool::route);
-        self.note_stall(ask, now);
-        let flight = self.flight(ask);
-        let route = match route.map_err(|shortage| flight.journey.retry_at(now, shortage)) {
-            Ok(route) => route,
-            Err(Some(at)) => return post.remind(at, Message::Place(ask)),
-            Err(None) => return self.refuse(ask, post),
-        };
-        flight.attempt = Some(Attempt { job, slot: route.slot, heard: now });
-        flight.attempts += 1;
-        let tokens = flight.prompt.tokens_from(route.compute_from as usize);
-        let order = Order::Run(Box::new(Job {
-            namespace: flight.prompt.namespace.clone(),
-            prompt: route.outline(&flight.prompt.keys, tokens),
-            output: flight.output.clone(),
-            batch: Default::default(),
-            plan: route.plan,
-            terms: route.terms,
-        }));
-        flight.order(order, post);
-        post.remind(
-            flight.journey.silent_at(now).min(flight.journey.deadline()),
-            Message::Watch(job),
-        );
-        self.jobs.insert(job, ask);
-    }
-
-    fn take_update(&mut self, ask: AskId, update: Update, post: &mut Post<'_>) {
-        let flight = self.flight(ask);
-        let attempt = flight.attempt.as_mut().expect("a job belongs to an attempt");
-        attempt.heard = post.now;
-        let (slot, pool) = (attempt.slot, flight.pool);
-        match update {
-            Update::Began { sources, tokens, .. } => {
-                let attempts = flight.attempts;
-                post.send(flight.client, Message::Began { ask, sources, attempts });
-                self.take_tokens(ask, tokens, post);
+    fn step(&mut self, ask: AskId, input: Input, post: &mut Post<'_>) {
+        let flight = self.flights.get_mut(&ask).expect("every caller has seen the request");
+        let (pool, client) = (&self.pools[flight.pool], flight.client);
+        match (&input, flight.attempt) {
+            (Input::Update(Update::Refused(load)), Some((_, slot))) => {
+                pool.report(slot, *load.clone())
             }
-            Update::Tokens(tokens) => self.take_tokens(ask, tokens, post),
-            Update::Progress | Update::HeldUp(_) => {}
-            Update::NeedTokens => flight.order(Order::Tokens(flight.prompt.tokens_from(0)), post),
-            Update::NeedPlan { held } => {
-                let plan = self.with_pool(ask, post.now, |pool, query, holders, journey| {
-                    pool.replan(query, holders, (slot, held), journey.rank)
-                });
-                plan.into_iter().for_each(|plan| self.flight(ask).order(Order::Plan(plan), post));
+            (&Input::Update(Update::Began { sources, .. }), _) => {
+                post.send(client, Message::Began { ask, sources, attempts: flight.attempts });
             }
-            Update::Refused(load) => {
-                self.pools[pool].report(slot, *load);
-                self.set_back(ask, Setback::Refused, post);
-            }
-            _ => self.set_back(ask, Setback::Failed, post),
+            _ => {}
         }
-    }
-
-    fn take_tokens(&mut self, ask: AskId, tokens: Vec<OutputToken>, post: &mut Post<'_>) {
-        let flight = self.flight(ask);
-        flight.output.start += tokens.len() as u32;
-        flight.journey.delivered(post.now);
-        post.send(flight.client, Message::Tokens(ask, tokens));
-        if flight.output.is_empty() {
+        let (view, stalls, prompt) = (&self.view, &self.stalls, &*flight.prompt);
+        let Step { ended, action } =
+            flight.request.step(input, &mut Context { now: post.now, view, stalls, pool, prompt });
+        if let Some(error) = ended {
+            self.setbacks += 1;
+            error.needs_cancel().then(|| flight.order(Order::Cancel, post));
+            flight.attempt.take().inspect(|(job, _)| _ = self.jobs.remove(job));
+        }
+        let is_refused = matches!(action, Action::Refuse(_));
+        match action {
+            Action::Start(route) => {
+                let job = JobId(self.rng.u64(..));
+                (flight.attempt, flight.attempts) = (Some((job, route.slot)), flight.attempts + 1);
+                self.jobs.insert(job, ask);
+                let tokens = prompt.tokens_from(route.compute_from as usize);
+                let job = Job {
+                    namespace: prompt.namespace.clone(),
+                    prompt: route.outline(&prompt.keys, tokens),
+                    output: flight.request.output(),
+                    batch: Default::default(),
+                    plan: route.plan,
+                    terms: route.terms,
+                };
+                flight.order(Order::Run(Box::new(job)), post);
+            }
+            Action::SendPrompt => flight.order(Order::Tokens(prompt.tokens_from(0)), post),
+            Action::SendPlan(plan) => flight.order(Order::Plan(plan), post),
+            Action::Tokens(tokens) => {
+                flight.request.delivered(post.now);
+                post.send(client, Message::Tokens(ask, tokens));
+            }
+            Action::Refuse(_) => post.send(client, Message::Refusal(ask)),
+            Action::Wait | Action::Begin | Action::Relayed(_) => {}
+        }
+        let due = flight.request.wake_at().max(post.now);
+        if is_refused || flight.request.is_finished() {
             self.land(ask);
+        } else if flight.wake.is_none_or(|wake| due < wake) {
+            flight.wake = Some(due);
+            post.remind(due, Message::Place(ask));
         }
-    }
-
-    /// Checks an attempt's deadlines.
-    fn watch(&mut self, ask: AskId, post: &mut Post<'_>) {
-        let woke = self.note_stall(ask, post.now);
-        let Flight { attempt, journey, pool, .. } = self.flight(ask);
-        let (attempt, pool) = (attempt.expect("a job belongs to an attempt"), *pool);
-        let (silent_at, deadline) =
-            (journey.silent_at(attempt.heard.max(woke)), journey.deadline());
-        if post.now < silent_at.min(deadline) {
-            post.remind(silent_at.min(deadline), Message::Watch(attempt.job));
-        } else if silent_at < deadline {
-            self.pools[pool].suspect(post.now, attempt.slot);
-            self.set_back(ask, Setback::Silent, post);
-        } else {
-            self.set_back(ask, Setback::Late, post);
-        }
-    }
-
-    fn set_back(&mut self, ask: AskId, setback: Setback, post: &mut Post<'_>) {
-        self.setbacks += 1;
-        self.note_stall(ask, post.now);
-        let flight = self.flight(ask);
-        if setback != Setback::Refused {
-            flight.order(Order::Cancel, post);
-        }
-        let attempt = flight.attempt.take().expect("only an attempt is set back");
-        let goes_on = flight.journey.set_back(post.now, attempt.slot, setback);
-        self.jobs.remove(&attempt.job);
-        if goes_on { self.place(ask, post) } else { self.refuse(ask, post) }
-    }
-
-    fn refuse(&mut self, ask: AskId, post: &mut Post<'_>) {
-        self.land(ask).inspect(|flight| post.send(flight.client, Message::Refusal(ask)));
     }
 
     fn land(&mut self, ask: AskId) -> Option<Flight> {
         let flight = self.flights.remove(&ask)?;
-        flight.attempt.inspect(|attempt| _ = self.jobs.remove(&attempt.job));
+        flight.attempt.inspect(|(job, _)| _ = self.jobs.remove(job));
         Some(flight)
     }
 }

@@ -1,5 +1,6 @@
 //! One request in the queue.
 
+use crate::scheduler::Admitted;
 use crate::wire::Terms;
 use crate::{BLOCK_TOKENS, CHUNK_BLOCKS, Hint, TenantTag, Time};
 
@@ -54,6 +55,8 @@ pub struct Job {
     /// The tokens before this position are expected from the shared tier.
     pub fetch_to: u32,
     pub running: Option<Running>,
+    /// Its place in the fair queue, and the seconds of compute that it needed then.
+    pub admitted: Option<(Admitted, f32)>,
 }
 
 #[derive(Clone, Copy)]

@@ -2,7 +2,7 @@
 //!
 //! Engines compute prompts first come first served, so whatever they are given can no longer be
 //! passed. The bridge gives them just enough to stay busy and chooses the order itself, which is
-//! the one that routers predict in [`Load::wait_s`]. It has a cold prompt computed in *slices*, each
+//! the one that routers predict in [`Load::estimate`]. It has a cold prompt computed in *slices*, each
 //! a longer prefix that the engine's cache keeps, so that hits pass between them. A slice that
 //! is expected from a cache that engines share is a *fetch*, and runs beside the computing.
 
@@ -18,8 +18,8 @@ use foldhash::{HashMap, HashSet};
 pub use self::job::Entry;
 use self::job::{CHUNK_TOKENS, Job, Running};
 use self::speed::{SharedTier, Speed};
-use crate::meter::Meter;
-use crate::wire::{Claim, Load, Paces};
+use crate::scheduler::{Demand, FairQueue, SHORT_TOKENS, Work};
+use crate::wire::{InFlightPrefix, Load, Paces, TokenSources};
 use crate::{Hint, Time};
 
 /// Tokens a second, until the first measurement.
@@ -37,7 +37,6 @@ const QUIET: (Duration, u32) = (Duration::from_secs(2), 4);
 const FIRST_TRIAL: Duration = Duration::from_secs(3);
 /// A fetch is as long as so many slices, which is what it holds others up by if it misses.
 const FETCH_SLICES: u32 = 4;
-const AGEING_AFTER_S: f32 = Load::AGEING_AFTER.as_secs_f32();
 const MAX_JOBS: usize = 1024;
 const MAX_WAITING_BYTES: usize = 256 << 20;
 
@@ -66,7 +65,7 @@ pub struct Queue {
     last_left: Option<Time>,
     /// When the engine is next to be timed if no job comes, and the pause that led up to that.
     trial: (Time, Duration),
-    meter: Meter,
+    order: FairQueue,
 }
 
 impl Queue {
@@ -107,15 +106,12 @@ impl Queue {
         if self.jobs.len() >= MAX_JOBS || bytes >= MAX_WAITING_BYTES {
             return None;
         }
-        for Job { entry: other, .. } in self.jobs.values_mut() {
-            let tokens = other.remaining();
-            other.terms.follow(&entry.terms, other.tenant, tokens);
-        }
-        let (terms, before) = (entry.terms, self.backlog(now));
+        let (tenant, terms, before) = (entry.tenant, entry.terms, self.backlog(now));
         self.tickets += 1;
         let ticket = Ticket(self.tickets);
-        let (sliceable, had_slice, fetch_to, running) = Default::default();
-        let mut job = Job { entry, waiting_since: now, sliceable, had_slice, fetch_to, running };
+        let (sliceable, had_slice, fetch_to, running, admitted) = Default::default();
+        let mut job =
+            Job { entry, waiting_since: now, sliceable, had_slice, fetch_to, running, admitted };
         if self.shared.tokens_per_s().is_some() {
             job.plan_fetch();
         }
@@ -124,12 +120,16 @@ impl Queue {
         // A long turn is a prompt that could not be sliced, and nothing passes it.
         let turns = self.jobs.values().map(Job::given).filter(|&given| self.is_long(given));
         let blocked = self.time_for(turns.sum()).as_secs_f32();
-        if before.wait_s(owed, terms.over_share).max(blocked) > terms.max_wait.as_secs_f32() {
+        let tokens = TokenSources { computed: owed, ..TokenSources::default() };
+        let estimate = before.estimate(&Demand { tenant, share: terms.share, tokens });
+        if estimate.wait().max(blocked) > terms.max_wait.as_secs_f32() {
             self.jobs.remove(&ticket);
             return None;
         }
-        let is_short = owed < Load::SHORT_TOKENS && !terms.over_share;
-        self.meter.job(now, self.time_for(owed).as_secs_f32(), is_short);
+        let admitted = self.order.admit(now, &estimate.compute, estimate.lane.is_heavy);
+        self.jobs
+            .entry(ticket)
+            .and_modify(|job| job.admitted = Some((admitted, estimate.compute.seconds)));
         Some(ticket)
     }
 
@@ -177,7 +177,13 @@ impl Queue {
         Some((ticket, turn))
     }
 
-    /// Shortest remaining first, with ageing. Of the jobs that need the same chunk next, only the
+    fn work(&self, now: Time, job: &Job, tokens: u32) -> Work {
+        let seconds = self.time_for(tokens).as_secs_f32();
+        let work = Work::new(job.entry.tenant, job.entry.terms.share, seconds, self.speed());
+        Work { waited: now - job.waiting_since, ..work }
+    }
+
+    /// Of the jobs that need the same chunk next, only the
     /// earliest takes turns, and it counts as shorter in proportion.
     fn most_urgent(&self, now: Time, to_fetch: bool) -> Option<Ticket> {
         let mut crowds: HashMap<Hint, (Ticket, u32)> = HashMap::default();
@@ -186,22 +192,14 @@ impl Queue {
                 crowds.entry(mark).or_insert((ticket, 0)).1 += 1;
             }
         }
-        let mut terms = self.jobs.values().map(|job| job.entry.terms);
-        let is_overloaded = terms.any(|terms| terms.overload.is_some() && !terms.over_share);
-        let urgency = |(&ticket, job): (&Ticket, &Job)| {
-            let entry = &job.entry;
-            let (first, count) = entry.ahead().first().map_or((ticket, 1), |mark| crowds[mark]);
-            let overdue = ((now - job.waiting_since).as_secs_f32() - AGEING_AFTER_S).max(0.0);
-            let goes_last = entry.terms.over_share && (is_overloaded || overdue < AGEING_AFTER_S);
-            // Overdue long jobs would otherwise follow one another, and no hit would get through.
-            let yields = is_overloaded && entry.remaining() >= Load::SHORT_TOKENS;
-            let left = entry.remaining() as f32 / self.speed() / count as f32 - overdue;
+        let ready = self.jobs.iter().filter_map(|(&ticket, job)| {
+            let (first, waiters) =
+                job.entry.ahead().first().map_or((ticket, 1), |mark| crowds[mark]);
             let waits = job.running.is_none() && job.sliceable.is_some() && first == ticket;
-            let waits = waits && job.needs_fetch() == to_fetch;
-            waits.then_some(((goes_last, yields), left, ticket))
-        };
-        let waiting = self.jobs.iter().filter_map(urgency);
-        waiting.min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1))).map(|(.., ticket)| ticket)
+            let work = || Work { waiters, ..self.work(now, job, job.entry.remaining()) };
+            (waits && job.needs_fetch() == to_fetch).then(|| (ticket, work()))
+        });
+        self.order.next(now, ready)
     }
 
     /// Ends a job's turn, of which the engine says that `hit` tokens were cached.
@@ -288,6 +286,7 @@ impl Queue {
     pub fn leave(&mut self, now: Time, ticket: Ticket) {
         let Some(job) = self.jobs.remove(&ticket) else { return };
         (self.last_left, self.trial) = (Some(now), (now + FIRST_TRIAL, FIRST_TRIAL));
+        job.admitted.inspect(|&(admitted, seconds)| self.order.charge(now, admitted, seconds));
         let Some(running) = job.running.filter(|running| !running.is_fetch) else { return };
         // An engine so slow that every long prompt is given up on would otherwise teach nothing.
         let took = now - running.sent.max(self.finished.0);
@@ -299,26 +298,28 @@ impl Queue {
 
     fn backlog(&self, now: Time) -> Load {
         let peer = self.shared.tokens_per_s().unwrap_or(0.0);
-        let mut load = Load {
-            paces: Paces { compute: self.speed(), peer, store: 0.0 },
-            short_share: self.meter.short_share(now),
-            taken_share: self.meter.taken_share(now),
-            ..Load::default()
-        };
+        let (mut compute, mut inbound) = (Vec::new(), Vec::new());
         for (job, lacks) in self.lacking() {
             let owed = job.to_compute(lacks);
-            load.enqueue(owed, job.entry.terms.over_share);
-            load.inbound += if peer > 0.0 { (lacks - owed) as f32 / peer } else { 0.0 };
+            compute.push(self.work(now, job, owed));
+            let seconds = if peer > 0.0 { (lacks - owed) as f32 / peer } else { 0.0 };
+            inbound.push(Work { seconds, ..self.work(now, job, lacks - owed) });
         }
-        load
+        Load {
+            paces: Paces { compute: self.speed(), peer, store: 0.0 },
+            compute: self.order.backlog(now, compute.into_iter()),
+            inbound: FairQueue::default().backlog(now, inbound.into_iter()),
+            ..Load::default()
+        }
     }
 
     pub fn load(&self, now: Time) -> Load {
-        let claim = |(Job { entry, .. }, lacks): (&Job, u32)| {
-            let is_long = lacks >= Load::SHORT_TOKENS;
-            is_long.then(|| Claim { rank: entry.terms.rank, marks: entry.ahead().to_vec() })
+        let prefix = |(Job { entry, .. }, lacks): (&Job, u32)| {
+            let is_long = lacks >= SHORT_TOKENS;
+            is_long
+                .then(|| InFlightPrefix { rank: entry.terms.rank, marks: entry.ahead().to_vec() })
         };
-        let claims = self.lacking().filter_map(claim).collect();
-        Load { claims, ..self.backlog(now) }
+        let in_flight = self.lacking().filter_map(prefix).collect();
+        Load { in_flight, ..self.backlog(now) }
     }
 }

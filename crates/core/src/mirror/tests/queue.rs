@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use super::at;
 use crate::mirror::{Entry, Queue, Ticket, Turn};
-use crate::wire::Terms;
+use crate::wire::{Load, Terms};
 use crate::{Hint, Namespace, TenantTag};
 
 fn tag(tenant: &str) -> TenantTag {
@@ -57,8 +57,8 @@ fn a_crowd_on_one_cold_prefix_counts_as_one_cold_prompt_and_goes_first() {
     admit(&mut queue, 0, entry(5000, 0)).unwrap();
     let crowd: Vec<_> = (0..20).map(|_| admit(&mut queue, 0, one_of_a_crowd()).unwrap()).collect();
     let load = queue.load(at(0));
-    assert_eq!(load.backlog.iter().sum::<u32>(), 5000 + 30_720 + 20 * 100);
-    assert_eq!(load.claims.len(), 2);
+    assert_eq!(queued_tokens(&load), 5000 + 30_720 + 20 * 100);
+    assert_eq!(load.in_flight.len(), 2);
     assert_eq!(next(&mut queue, 0).unwrap().0, crowd[0]);
 }
 
@@ -74,25 +74,25 @@ fn a_crowd_goes_ahead_of_later_hits_once_its_prefix_is_there() {
 }
 
 #[test]
-fn a_cold_prompt_that_has_waited_is_passed_no_more_unless_the_fleet_is_overloaded() {
-    for overload in [false, true] {
-        let mut queue = Queue::default();
-        let cold = admit(&mut queue, 0, entry(10_000, 9000)).unwrap();
-        let mut hit = entry(100, 500);
-        hit.terms.overload = overload.then(|| tag("flood"));
-        let hit = admit(&mut queue, 5000, hit).unwrap();
-        assert_eq!(next(&mut queue, 5000).unwrap().0, if overload { hit } else { cold });
-    }
+fn a_cold_prompt_that_has_waited_is_passed_no_more() {
+    let mut queue = Queue::default();
+    let cold = admit(&mut queue, 0, entry(10_000, 9000)).unwrap();
+    admit(&mut queue, 5000, entry(100, 9000)).unwrap();
+    assert_eq!(next(&mut queue, 5000).unwrap().0, cold);
 }
 
 #[test]
-fn what_a_flood_got_in_before_it_was_noticed_goes_last() {
+fn a_flood_goes_last() {
     let mut queue = Queue::default();
-    admit(&mut queue, 0, Entry { tenant: tag("flood"), ..entry(20_000, 0) }).unwrap();
-    let mut bystander = entry(30_000, 100);
-    bystander.terms.overload = Some(tag("flood"));
-    let bystander = admit(&mut queue, 0, bystander).unwrap();
+    for _ in 0..3 {
+        admit(&mut queue, 0, Entry { tenant: tag("flood"), ..entry(20_000, 6000) }).unwrap();
+    }
+    let bystander = admit(&mut queue, 0, entry(30_000, 100)).unwrap();
     assert_eq!(next(&mut queue, 0).unwrap().0, bystander);
+}
+
+fn queued_tokens(load: &Load) -> u32 {
+    (load.compute.seconds() * load.paces.compute).round() as u32
 }
 
 #[test]
@@ -212,10 +212,10 @@ fn a_fetch_is_no_backlog_and_runs_beside_a_slice_until_it_misses() {
     let mut queue = Queue::default();
     let moved = try_shared_tier(&mut queue, true);
     let cold = admit(&mut queue, 16, entry(30_000, 9000)).unwrap();
-    assert_eq!(queue.load(at(16)).backlog, [120, 30_000]);
+    assert_eq!(queued_tokens(&queue.load(at(16))), 120 + 30_000);
     assert_eq!(next(&mut queue, 16), Some((moved, Turn::Slice { cached: 1024, to: 5120 })));
     assert_eq!(next(&mut queue, 16), Some((cold, Turn::Slice { cached: 0, to: 1024 })));
     queue.computed(at(500), moved, Some(1024));
-    assert_eq!(queue.load(at(500)).backlog, [20_600 - 5120, 30_000]);
+    assert_eq!(queued_tokens(&queue.load(at(500))), 20_600 - 5120 + 30_000);
     assert_eq!(next(&mut queue, 500), None);
 }

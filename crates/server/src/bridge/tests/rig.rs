@@ -158,7 +158,7 @@ impl Watcher for Spy {
     }
 
     fn update(&self, _: Slot, _: JobId, update: Update) {
-        if !matches!(update, Update::Progress | Update::RelaySent) {
+        if !matches!(update, Update::Progress(_)) {
             let _ = self.1.send(update);
         }
     }
@@ -293,7 +293,7 @@ impl Rig {
             expected_cached: cached as u32,
             cached_anywhere: cached as u32,
             marks: Vec::new(),
-            terms: Terms { max_wait: patience, deadline: patience, ..Terms::default() },
+            terms: Terms { max_wait: patience, ..Terms::default() },
         };
         let id = JobId(self.ids.fetch_add(1, Ordering::Relaxed));
         self.order(id, Order::Relay(Box::new(relay)));

@@ -66,12 +66,11 @@ pub struct WorkerLoad {
 
 impl WorkerLoad {
     pub(super) fn of(load: &Load) -> Self {
-        let tokens: u64 = load.backlog.iter().chain(&load.deferred).copied().map(u64::from).sum();
         Self {
-            jobs: load.backlog.len(),
-            queued_seconds: tokens as f32 / load.paces.compute.max(1.0),
-            short_share: load.short_share,
-            copying_seconds: load.inbound.max(load.outbound),
+            jobs: load.queue.used as usize,
+            queued_seconds: load.compute.seconds(),
+            short_share: load.compute.short_share,
+            copying_seconds: load.inbound.seconds().max(load.outbound),
             draining: load.draining,
         }
     }

@@ -1,6 +1,6 @@
 //! Gets each request's answer from the fleet.
 
-mod flight;
+mod driver;
 mod models;
 mod workers;
 
@@ -12,11 +12,11 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::registry::Registry;
 use quillpath_core::index::Slot;
 use quillpath_core::model::ModelSpec;
-use quillpath_core::routing::{Query, Setback, Stalls};
+use quillpath_core::routing::{AttemptError, Query, Stalls};
 use quillpath_core::wire::Load;
 use quillpath_core::{BlockKey, Namespace};
 
-use self::flight::Flight;
+use self::driver::Driver;
 use self::models::Models;
 use self::workers::Workers;
 use super::admin::{Candidate, Inspect, Reasons};
@@ -30,7 +30,7 @@ struct Shared {
     directory: Arc<Directory>,
     workers: Arc<Workers>,
     stalls: Stalls,
-    setbacks: Family<[(&'static str, &'static str); 1], Counter>,
+    attempt_errors: Family<[(&'static str, &'static str); 1], Counter>,
     prompts_resent: Counter,
 }
 
@@ -46,28 +46,28 @@ impl Shared {
         ask(&Query { now: clock::now(), tenant: &namespace.tenant, keys, tokens, lookup, leases })
     }
 
-    fn count(&self, setback: Setback) {
-        self.setbacks.get_or_create(&[("cause", setback.name())]).inc();
+    fn count(&self, error: AttemptError) {
+        self.attempt_errors.get_or_create(&[("cause", error.name())]).inc();
     }
 }
 
 impl Dispatcher {
     pub fn new(directory: Arc<Directory>, registry: &mut Registry) -> Self {
-        let (setbacks, prompts_resent) = Default::default();
+        let (attempt_errors, prompts_resent) = Default::default();
         let workers = Arc::new(Workers::new(Models::new(directory.ledger().clone())));
         let shared = Shared {
             directory,
             workers,
             stalls: Stalls::new(clock::now()),
-            setbacks,
+            attempt_errors,
             prompts_resent,
         };
         // A series that first appears at 1 shows no increase.
-        Setback::ALL
+        AttemptError::ALL
             .iter()
-            .for_each(|it| _ = shared.setbacks.get_or_create(&[("cause", it.name())]));
+            .for_each(|it| _ = shared.attempt_errors.get_or_create(&[("cause", it.name())]));
         let help = "Attempts on a worker that ended without finishing the answer";
-        registry.register("setbacks", help, shared.setbacks.clone());
+        registry.register("setbacks", help, shared.attempt_errors.clone());
         let help = "Whole prompts sent to workers that lacked a part that was left out";
         registry.register("prompts_resent", help, shared.prompts_resent.clone());
         let shared = Arc::new(shared);
@@ -88,7 +88,7 @@ async fn watch_for_stalls(shared: Arc<Shared>) {
 }
 
 impl Backend for Dispatcher {
-    type Answer = Flight;
+    type Answer = Driver;
 
     fn models(&self) -> Vec<Arc<ModelSpec>> {
         self.0.workers.models.specs()
@@ -102,9 +102,9 @@ impl Backend for Dispatcher {
         self.0.workers.models.has_workers()
     }
 
-    async fn start(&self, request: Request) -> Result<Flight, Refusal> {
+    async fn start(&self, request: Request) -> Result<Driver, Refusal> {
         let model = self.0.workers.models.served(&request.model).ok_or(RefusalKind::NoWorker)?;
-        Flight::start(self.0.clone(), model, request).await
+        Driver::start(self.0.clone(), model, request).await
     }
 }
 
@@ -138,7 +138,7 @@ impl Inspect for Dispatcher {
         let candidates = candidates.into_iter().map(|candidate| Candidate {
             slot: candidate.slot,
             tokens: candidate.tokens,
-            wait: Duration::try_from_secs_f32(candidate.time).unwrap_or_default(),
+            wait: Duration::try_from_secs_f32(candidate.estimate.first_token()).unwrap_or_default(),
             score: candidate.score,
         });
         Reasons { in_flight, candidates: candidates.collect() }

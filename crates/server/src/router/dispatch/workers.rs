@@ -13,7 +13,7 @@ use tokio::sync::mpsc;
 use super::models::{Model, Models};
 use crate::router::directory::{Watcher, WorkerLink};
 
-/// A job whose client lets this many updates go unread is dropped, like one on a lost worker.
+/// A job whose client lets this many updates go unread is dropped, and begun again if it reads on.
 const UNREAD_UPDATES: usize = 4096;
 
 pub struct Worker {
@@ -22,6 +22,12 @@ pub struct Worker {
     link: WorkerLink,
     /// `None` once the worker has left.
     jobs: Mutex<Option<HashMap<JobId, mpsc::Sender<Update>>>>,
+}
+
+impl Worker {
+    pub fn is_linked(&self) -> bool {
+        self.jobs.lock().is_some()
+    }
 }
 
 pub struct Workers {
@@ -41,7 +47,7 @@ impl Workers {
         let id = JobId(self.jobs_begun.fetch_add(1, Ordering::Relaxed));
         let (sender, updates) = mpsc::channel(UNREAD_UPDATES);
         worker.jobs.lock().as_mut()?.insert(id, sender);
-        let attempt = Attempt { slot, worker, id, updates, is_over: false, is_at_engine: false };
+        let attempt = Attempt { worker, id, updates, is_over: false };
         attempt.send(order);
         Some(attempt)
     }
@@ -96,15 +102,12 @@ impl Watcher for Workers {
 
 /// One job on one worker. Dropping it cancels the job.
 pub struct Attempt {
-    pub slot: Slot,
     pub worker: Arc<Worker>,
     id: JobId,
     /// Ends when the worker is lost.
     pub updates: mpsc::Receiver<Update>,
     /// The worker has already forgotten the job.
     pub is_over: bool,
-    /// An engine is making an unstreamed answer, and shows nothing until it is complete.
-    pub is_at_engine: bool,
 }
 
 impl Attempt {

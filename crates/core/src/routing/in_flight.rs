@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use smallvec::SmallVec;
 
 use crate::index::Slot;
-use crate::wire::{Claim, Rank};
+use crate::wire::{InFlightPrefix, Rank};
 use crate::{BlockKey, CHUNK_BLOCKS, Hint};
 
 const SHARDS: usize = 256;
@@ -15,27 +15,27 @@ const COUNTERS: usize = 1 << 16;
 
 /// A worker that is getting a prompt's blocks up to position `to`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Claimant {
+pub struct Producer {
     pub slot: Slot,
     pub rank: Rank,
     pub to: u32,
 }
 
-type Claimants = SmallVec<[(Slot, Rank); 1]>;
+type Producers = SmallVec<[(Slot, Rank); 1]>;
 
 #[derive(Default)]
 #[repr(align(64))]
-struct Shard(Mutex<HashMap<Hint, Claimants>>);
+struct Shard(Mutex<HashMap<Hint, Producers>>);
 
-/// One worker's claims must be changed by one thread at a time.
-pub struct Claims {
+/// One worker's prefixes must be changed by one thread at a time.
+pub struct InFlight {
     shards: Box<[Shard]>,
-    /// The claims on the marks that end in the same bits. Nobody claims most of a prompt's chunks,
+    /// Counts the entries whose hashes end in the same bits. Most of a prompt's chunks have none,
     /// and a zero here says so without a lock.
     counters: Box<[AtomicU32]>,
 }
 
-impl Default for Claims {
+impl Default for InFlight {
     fn default() -> Self {
         Self {
             shards: (0..SHARDS).map(|_| Shard::default()).collect(),
@@ -44,70 +44,71 @@ impl Default for Claims {
     }
 }
 
-impl Claims {
+impl InFlight {
     fn place(&self, mark: Hint) -> (&AtomicU32, &Shard) {
         (&self.counters[mark.0 as usize % COUNTERS], &self.shards[mark.0 as usize % SHARDS])
     }
 
-    pub fn add(&self, slot: Slot, claim: &Claim) {
-        for &mark in &claim.marks {
+    pub fn add(&self, slot: Slot, prefix: &InFlightPrefix) {
+        for &mark in &prefix.marks {
             let (counter, shard) = self.place(mark);
             counter.fetch_add(1, Relaxed);
-            shard.0.lock().entry(mark).or_default().push((slot, claim.rank));
+            shard.0.lock().entry(mark).or_default().push((slot, prefix.rank));
         }
     }
 
-    fn remove(&self, mark: Hint, claimant: (Slot, Rank)) {
+    fn remove(&self, mark: Hint, producer: (Slot, Rank)) {
         let (counter, shard) = self.place(mark);
         counter.fetch_sub(1, Relaxed);
         let mut shard = shard.0.lock();
-        let claimants = shard.get_mut(&mark).expect("every old claim was added");
-        let index = claimants.iter().position(|&other| other == claimant);
-        claimants.swap_remove(index.expect("as above"));
-        if claimants.is_empty() {
+        let producers = shard.get_mut(&mark).expect("every old prefix was added");
+        let index = producers.iter().position(|&other| other == producer);
+        producers.swap_remove(index.expect("as above"));
+        if producers.is_empty() {
             shard.remove(&mark);
         }
     }
 
     /// Follows a worker from one report to the next.
-    pub fn replace(&self, slot: Slot, old: &[Claim], new: &[Claim]) {
-        // A claim usually just loses its first chunks, as they are done.
-        let goes_on =
-            |old: &Claim, new: &Claim| old.rank == new.rank && old.marks.ends_with(&new.marks);
+    pub fn replace(&self, slot: Slot, old: &[InFlightPrefix], new: &[InFlightPrefix]) {
+        // A prefix usually just loses its first chunks, as they are done.
+        let goes_on = |old: &InFlightPrefix, new: &InFlightPrefix| {
+            old.rank == new.rank && old.marks.ends_with(&new.marks)
+        };
         let mut fresh: Vec<_> = new.iter().collect();
-        for claim in old {
-            let next = fresh.iter().position(|new| goes_on(claim, new));
+        for prefix in old {
+            let next = fresh.iter().position(|new| goes_on(prefix, new));
             let kept = next.map_or(0, |index| fresh.swap_remove(index).marks.len());
-            for &mark in &claim.marks[..claim.marks.len() - kept] {
-                self.remove(mark, (slot, claim.rank));
+            for &mark in &prefix.marks[..prefix.marks.len() - kept] {
+                self.remove(mark, (slot, prefix.rank));
             }
         }
-        fresh.into_iter().for_each(|claim| self.add(slot, claim));
+        fresh.into_iter().for_each(|prefix| self.add(slot, prefix));
     }
 
-    /// Up to `limit` usable claimants of a prompt, deepest first. `spin` picks among equals.
+    /// Up to `limit` usable producers of a prompt, deepest first. `spin` picks among equals.
     pub fn deepest(
         &self,
         keys: &[BlockKey],
         limit: usize,
         spin: u64,
         usable: impl Fn(Slot, Rank) -> bool,
-    ) -> Vec<Claimant> {
-        let mut found: Vec<Claimant> = Vec::new();
+    ) -> Vec<Producer> {
+        let mut found: Vec<Producer> = Vec::new();
         for (chunk, mark) in BlockKey::marks(keys).enumerate().rev() {
             let (counter, shard) = self.place(mark);
             if counter.load(Relaxed) == 0 {
                 continue;
             }
             let shard = shard.0.lock();
-            let Some(claimants) = shard.get(&mark) else { continue };
-            let (first, last) = claimants.split_at(spin as usize % claimants.len());
+            let Some(producers) = shard.get(&mark) else { continue };
+            let (first, last) = producers.split_at(spin as usize % producers.len());
             for &(slot, rank) in last.iter().chain(first) {
                 if found.len() == limit {
                     return found;
                 }
                 if found.iter().all(|other| other.slot != slot) && usable(slot, rank) {
-                    found.push(Claimant { slot, rank, to: ((chunk + 1) * CHUNK_BLOCKS) as u32 });
+                    found.push(Producer { slot, rank, to: ((chunk + 1) * CHUNK_BLOCKS) as u32 });
                 }
             }
         }

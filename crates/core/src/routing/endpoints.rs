@@ -11,7 +11,7 @@ use crate::wire::{Load, Member};
 
 const PAGE: usize = 64;
 
-pub(super) struct Seat {
+pub(super) struct Endpoint {
     pub member: Member,
     /// The last report, plus what this router has sent since.
     pub load: Load,
@@ -21,7 +21,7 @@ pub(super) struct Seat {
     pub took_job: bool,
 }
 
-impl Seat {
+impl Endpoint {
     pub fn new(member: Member) -> Self {
         let load = Load::default();
         Self { member, load, suspect_until: Time::ZERO, silences: 0, took_job: false }
@@ -39,41 +39,45 @@ impl Seat {
 /// Aligned, so that taking one lock never disturbs the cache line of another.
 #[derive(Default)]
 #[repr(align(64))]
-struct Place(RwLock<Option<Seat>>);
+struct Place(RwLock<Option<Endpoint>>);
 
-/// Seats are made a page at a time, and never move, so finding one takes no lock.
+/// Endpoints are made a page at a time, and never move, so finding one takes no lock.
 ///
 /// No thread may hold two at once: a closure given here must not come back for another.
-pub(super) struct Seats(Box<[OnceLock<Box<[Place; PAGE]>>]>);
+pub(super) struct Endpoints(Box<[OnceLock<Box<[Place; PAGE]>>]>);
 
-impl Default for Seats {
+impl Default for Endpoints {
     fn default() -> Self {
         Self((0..MAX_SLOTS as usize / PAGE).map(|_| OnceLock::new()).collect())
     }
 }
 
-impl Seats {
-    fn get(&self, slot: Slot) -> Option<&RwLock<Option<Seat>>> {
+impl Endpoints {
+    fn get(&self, slot: Slot) -> Option<&RwLock<Option<Endpoint>>> {
         let at = slot.0 as usize;
         Some(&self.0.get(at / PAGE)?.get()?[at % PAGE].0)
     }
 
-    pub fn fill(&self, slot: Slot, seat: Seat) {
+    pub fn fill(&self, slot: Slot, endpoint: Endpoint) {
         let at = slot.0 as usize;
         let page =
             self.0[at / PAGE].get_or_init(|| Box::new(std::array::from_fn(|_| Place::default())));
-        *page[at % PAGE].0.write() = Some(seat);
+        *page[at % PAGE].0.write() = Some(endpoint);
     }
 
-    pub fn empty(&self, slot: Slot) -> Option<Seat> {
+    pub fn empty(&self, slot: Slot) -> Option<Endpoint> {
         self.get(slot)?.write().take()
     }
 
-    pub fn read<R>(&self, slot: Slot, read: impl FnOnce(&Seat) -> Option<R>) -> Option<R> {
+    pub fn read<R>(&self, slot: Slot, read: impl FnOnce(&Endpoint) -> Option<R>) -> Option<R> {
         read(self.get(slot)?.read().as_ref()?)
     }
 
-    pub fn write<R>(&self, slot: Slot, write: impl FnOnce(&mut Seat) -> Option<R>) -> Option<R> {
+    pub fn write<R>(
+        &self,
+        slot: Slot,
+        write: impl FnOnce(&mut Endpoint) -> Option<R>,
+    ) -> Option<R> {
         write(self.get(slot)?.write().as_mut()?)
     }
 }

@@ -1,9 +1,12 @@
 //! The pool under threads. The simulator tests its decisions.
 
+mod request;
+
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use super::*;
 use crate::index::Index;
+use crate::wire::Paces;
 
 const WORKERS: u32 = 6;
 
@@ -16,7 +19,7 @@ fn idle() -> Load {
 }
 
 #[test]
-fn requests_are_placed_and_no_claim_is_left_while_workers_report_come_and_go() {
+fn requests_are_placed_and_no_prefix_is_left_in_flight_while_workers_report_come_and_go() {
     let (pool, index, leases) = (&Pool::new(1), &Index::new(usize::MAX), &Leases::default());
     let (tenant, done) = (&Tenant::new("tenant"), &AtomicBool::new(false));
     let prompts: &[Vec<_>] = &[1, 2, 3].map(|n| BlockKey([n; 16]).chain(&[0; 4096]).collect());
@@ -32,8 +35,8 @@ fn requests_are_placed_and_no_claim_is_left_while_workers_report_come_and_go() {
             let keys = &prompts[rng.usize(..prompts.len())];
             let lookup = &index.lookup(keys);
             let query = Query { now: Time::ZERO, tenant, keys, tokens: 4096, lookup, leases };
-            let journey = &mut Journey::new(Time::ZERO, Rank(rng.u64(..)));
-            let route = pool.route(&query, &query.holders(0), journey).expect("worker 0 stays");
+            let search = Search::new(Rank(rng.u64(..)));
+            let route = pool.route(&query, &search, |_| true).expect("worker 0 stays");
             assert!(route.plan.peer.is_none_or(|peer| peer != member(route.slot)));
             pool.report(Slot(rng.u32(..WORKERS)), idle());
         }
@@ -54,6 +57,6 @@ fn requests_are_placed_and_no_claim_is_left_while_workers_report_come_and_go() {
     assert_eq!(pool.loads().count(), WORKERS as usize);
     (0..WORKERS).for_each(|slot| pool.report(Slot(slot), idle()));
     for keys in prompts {
-        assert_eq!(pool.claims.deepest(keys, usize::MAX, 0, |_, _| true), []);
+        assert_eq!(pool.in_flight.deepest(keys, usize::MAX, 0, |_, _| true), []);
     }
 }

@@ -1,0 +1,193 @@
+//! One request against a pool whose workers are played by hand.
+
+use super::*;
+use crate::model::Seed;
+use crate::scheduler::{Occupancy, Priority};
+use crate::wire::{TokenSources, Update};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+struct Router {
+    now: Time,
+    pool: Pool,
+    index: Index,
+    leases: Leases,
+    workers: u32,
+}
+
+impl Surroundings for Router {
+    fn now(&self) -> Time {
+        self.now
+    }
+
+    fn stall(&self, _: Time) -> Range<Time> {
+        Time::ZERO..Time::ZERO
+    }
+
+    fn query<T>(&mut self, ask: impl FnOnce(&Pool, &Query<'_>) -> T) -> T {
+        let Self { now, pool, index, leases, workers } = self;
+        (0..*workers).for_each(|slot| leases.answered(Slot(slot), *now));
+        let (tenant, lookup) = (&Tenant::new("tenant"), &index.lookup(&[]));
+        ask(pool, &Query { now: *now, tenant, keys: &[], tokens: 15, lookup, leases })
+    }
+}
+
+struct Rig {
+    router: Router,
+    request: Request,
+}
+
+fn at_pace(share: f32) -> Load {
+    Load { paces: Paces::stand_in(share), ..Load::default() }
+}
+
+fn full() -> Load {
+    Load { memory: Occupancy::new(11, 10, std::iter::empty()), ..at_pace(1.0) }
+}
+
+fn began(token_time: Duration) -> Update {
+    let (sources, tokens) = (TokenSources::default(), vec![Seed([0; 32]).token(0)]);
+    Update::Began { sources, tokens, token_time, own: Duration::ZERO }
+}
+
+impl Rig {
+    fn new(workers: u32) -> Self {
+        let (pool, index, leases) = (Pool::new(1), Index::new(usize::MAX), Leases::default());
+        for slot in (0..workers).map(Slot) {
+            pool.join(slot, member(slot));
+            pool.report(slot, at_pace(1.0));
+        }
+        let request = Request::new(Time::ZERO, Rank(0), Share::default(), 0..1000, false);
+        Self { router: Router { now: Time::ZERO, pool, index, leases, workers }, request }
+    }
+
+    fn report_all(&self, load: &Load) {
+        (0..self.router.workers).for_each(|slot| self.router.pool.report(Slot(slot), load.clone()));
+    }
+
+    fn step(&mut self, input: Input) -> Action {
+        self.request.step(input, &mut self.router).action
+    }
+
+    fn start(&mut self, input: Input) -> Route {
+        let Action::Start(route) = self.step(input) else { panic!("not placed") };
+        route
+    }
+
+    /// Sends an update every half second until the request is refused, and returns when that was.
+    fn refused_at(&mut self, update: impl Fn(Duration) -> Update) -> Duration {
+        loop {
+            self.router.now += SECOND / 2;
+            let elapsed = self.router.now - Time::ZERO;
+            if let Action::Refuse(_) = self.step(Input::Timer) {
+                return elapsed;
+            }
+            self.step(Input::Update(update(elapsed)));
+        }
+    }
+
+    /// Runs timers until the request does more than wait.
+    fn wake(&mut self) -> Action {
+        loop {
+            self.router.now = self.request.wake_at();
+            match self.step(Input::Timer) {
+                Action::Wait => {}
+                action => return action,
+            }
+        }
+    }
+}
+
+#[test]
+fn only_the_compute_that_the_worker_reports_moves_the_deadline() {
+    for computed in [0, 17] {
+        let mut rig = Rig::new(1);
+        rig.start(Input::Timer);
+        let refused = rig.refused_at(|elapsed| Update::Progress(elapsed.min(computed * SECOND)));
+        assert_eq!(refused, computed * SECOND + Duration::from_millis(9_500));
+    }
+}
+
+#[test]
+fn tokens_that_trickle_in_slower_than_they_are_made_use_up_the_deadline() {
+    let mut rig = Rig::new(1);
+    rig.start(Input::Timer);
+    rig.step(Input::Update(began(SECOND / 4)));
+    assert_eq!(rig.refused_at(|_| Update::Tokens(vec![Seed([0; 32]).token(0)])).as_secs(), 18);
+}
+
+#[test]
+fn a_new_request_is_refused_at_once_and_one_that_lost_its_worker_waits_for_room() {
+    let mut rig = Rig::new(2);
+    rig.report_all(&full());
+    assert!(matches!(rig.step(Input::Timer), Action::Refuse(Some(Shortage::Busy { .. }))));
+
+    let mut rig = Rig::new(2);
+    rig.start(Input::Timer);
+    rig.report_all(&full());
+    assert!(matches!(rig.step(Input::LinkLost), Action::Wait));
+    assert!(matches!(rig.wake(), Action::Refuse(_)));
+    assert!((8 * SECOND..DEADLINE).contains(&(rig.router.now - Time::ZERO)));
+}
+
+#[test]
+fn the_one_worker_with_room_is_found() {
+    let mut rig = Rig::new(500);
+    rig.report_all(&full());
+    rig.router.pool.report(Slot(77), at_pace(1.0));
+    assert_eq!(rig.start(Input::Timer).slot, Slot(77));
+}
+
+#[test]
+fn an_answer_goes_on_ahead_of_new_work_unless_its_client_dropped_it() {
+    for (input, priority) in
+        [(Input::LinkLost, Priority::Accepted), (Input::Overrun, Priority::Batch)]
+    {
+        let mut rig = Rig::new(2);
+        rig.start(Input::Timer);
+        rig.step(Input::Update(began(Duration::ZERO)));
+        assert_eq!(
+            (rig.start(input).terms.share.priority, rig.request.output()),
+            (priority, 1..1000)
+        );
+    }
+}
+
+#[test]
+fn a_silent_job_moves_if_there_is_another_worker_and_is_waited_for_if_not() {
+    let mut rig = Rig::new(2);
+    let first = rig.start(Input::Timer).slot;
+    assert!(matches!(rig.wake(), Action::Start(route) if route.slot != first));
+
+    let mut rig = Rig::new(1);
+    rig.start(Input::Timer);
+    assert!(matches!(rig.wake(), Action::Refuse(None)));
+    assert_eq!(rig.router.now, Time::ZERO + DEADLINE);
+}
+
+#[test]
+fn a_lagging_job_moves_only_to_a_faster_worker() {
+    let mut rig = Rig::new(3);
+    let slow = rig.start(Input::Timer).slot;
+    rig.report_all(&at_pace(0.1));
+    assert!(matches!(rig.step(Input::Update(Update::Lagging(5 * SECOND))), Action::Wait));
+    let fast = Slot((slow.0 + 1) % 3);
+    rig.router.pool.report(fast, at_pace(1.0));
+    assert_eq!(rig.start(Input::Update(Update::Lagging(5 * SECOND))).slot, fast);
+}
+
+#[test]
+fn an_answer_that_every_worker_hands_back_sends_few_orders() {
+    let (mut rig, mut orders) = (Rig::new(100), 0);
+    rig.start(Input::Timer);
+    rig.step(Input::Update(began(Duration::ZERO)));
+    let mut action = rig.step(Input::LinkLost);
+    while let Action::Start(_) = action {
+        orders += 1;
+        action = rig.step(Input::Update(Update::Refused(Box::default())));
+        if let Action::Wait = action {
+            action = rig.wake();
+        }
+    }
+    assert!(rig.router.now > Time::ZERO + 6 * SECOND && orders < 100, "{orders}");
+}

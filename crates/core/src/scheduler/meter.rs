@@ -1,0 +1,47 @@
+//! Averages over the last few seconds.
+
+use std::time::Duration;
+
+use crate::Time;
+
+/// Long enough to span many short jobs, and short enough to follow a change in routing.
+const MEMORY_S: f32 = 2.0;
+
+/// Seconds of something for each second that passes, with older ones forgotten exponentially.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Meter {
+    at: Time,
+    share: f32,
+}
+
+impl Meter {
+    pub fn add(&mut self, now: Time, seconds: f32) {
+        *self = Self { at: now, share: self.share(now) + seconds / MEMORY_S };
+    }
+
+    pub fn share(&self, now: Time) -> f32 {
+        self.share * (-(now - self.at).as_secs_f32() / MEMORY_S).exp()
+    }
+}
+
+/// How much of its pace a worker achieves on its machine.
+#[derive(Clone, Copy, Default)]
+pub struct Efficiency {
+    worked: Meter,
+    lost: Meter,
+}
+
+impl Efficiency {
+    /// `lost` is time in which there was work, but no CPU for it.
+    pub fn add(&mut self, now: Time, worked: Duration, lost: Duration) {
+        self.worked.add(now, worked.as_secs_f32());
+        self.lost.add(now, lost.as_secs_f32());
+    }
+
+    /// It drifts back to 1 while the worker idles, so that one which was once slow is tried again.
+    pub fn share(&self, now: Time) -> f32 {
+        const PRIOR: f32 = 0.025;
+        let worked = self.worked.share(now) + PRIOR;
+        worked / (worked + self.lost.share(now))
+    }
+}

@@ -1,0 +1,78 @@
+//! A stand-in's jobs in the scheduler's terms.
+
+use super::job::Job;
+use super::{Kernel, Worker};
+use crate::scheduler::{Demand, Occupancy, Work};
+use crate::wire::{Load, Paces, TokenSources};
+use crate::{BLOCK_TOKENS, Time};
+
+/// The most jobs that may wait for their first token, and the most answers in progress.
+const MAX_JOBS: usize = 1024;
+const MAX_ANSWERS: usize = 65_536;
+
+impl Job {
+    /// What it still needs, by the source that is expected to give it.
+    pub(super) fn demand(&self) -> Demand {
+        let (peer, store) = self.blocks_to_copy();
+        let [peer, store] = [peer, store].map(|blocks| (blocks * BLOCK_TOKENS) as u32);
+        let tokens =
+            TokenSources { fast: 0, peer, store, computed: self.tokens_to_compute() as u32 };
+        Demand { tenant: self.owner.tag, share: self.terms.share, tokens }
+    }
+
+    fn work(&self, now: Time, seconds: f32, paces: &Paces) -> Work {
+        let work = Work::new(self.owner.tag, self.terms.share, seconds, paces.compute);
+        Work { waited: self.waited(now, paces.compute), ..work }
+    }
+
+    pub(super) fn lane_work(&self, now: Time, paces: &Paces) -> Work {
+        self.work(now, self.tokens_to_compute() as f32 / paces.compute, paces)
+    }
+
+    pub(super) fn link_work(&self, now: Time, paces: &Paces) -> Work {
+        let (peer, store) = self.blocks_to_copy();
+        self.work(now, paces.copy_s(peer * BLOCK_TOKENS, store * BLOCK_TOKENS), paces)
+    }
+}
+
+impl<K: Kernel> Worker<K> {
+    /// What the worker achieves on this machine.
+    pub(super) fn measured_paces(&self, now: Time) -> Paces {
+        let efficiency = self.efficiency.share(now).min(self.decoder.efficiency.share(now));
+        Paces { compute: self.paces.compute * efficiency, ..self.paces }
+    }
+
+    pub fn load(&self, now: Time) -> Load {
+        let paces = self.measured_paces(now);
+        let jobs = || self.jobs.iter();
+        let waiting = || jobs().map(|job| (job.owner.tag, job.end()));
+        let all = || waiting().chain(self.decoder.holdings());
+        let coming = jobs().map(|job| job.end().saturating_sub(job.position().max(job.shared_to)));
+        let pinned = self.cache.pinned() + coming.sum::<usize>();
+        Load {
+            paces,
+            compute: self.lane_queue.backlog(now, jobs().map(|job| job.lane_work(now, &paces))),
+            inbound: self.inbound_queue.backlog(now, jobs().map(|job| job.link_work(now, &paces))),
+            outbound: self.outbound.promised_s(&self.paces),
+            memory: Occupancy::new(pinned, self.cache.capacity(), all()),
+            seats: Occupancy::new(self.jobs(), MAX_ANSWERS, all().map(|(tenant, _)| (tenant, 1))),
+            queue: Occupancy::new(
+                self.jobs.len(),
+                MAX_JOBS,
+                waiting().map(|(tenant, _)| (tenant, 1)),
+            ),
+            latency: 0.0,
+            in_flight: jobs().filter_map(Job::in_flight).collect(),
+            draining: self.is_draining,
+        }
+    }
+
+    /// Charges the tenant of a job that has ended for what the job used.
+    pub(super) fn charge(&mut self, now: Time, job: &mut Job) {
+        let Some([lane, link]) = job.admitted.take() else { return };
+        let TokenSources { peer, store, computed, .. } = job.got;
+        let computed = computed as usize + if job.rest_paid { job.rest().len() } else { 0 };
+        self.lane_queue.charge(now, lane, computed as f32 / self.paces.compute);
+        self.inbound_queue.charge(now, link, self.paces.copy_s(peer as usize, store as usize));
+    }
+}

@@ -1,0 +1,232 @@
+//! Drives one request's [state machine](routing::Request) on real links and timers.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use quillpath_core::routing::{
+    self, Action, Head, Input, Pool, Query, Route, Shortage, Step, Surroundings,
+};
+use quillpath_core::wire::{Job, Order, Rank, Relay, TokenSources};
+use quillpath_core::{BLOCK_TOKENS, BlockKey, Time};
+
+use super::Shared;
+use super::models::Model;
+use super::workers::Attempt;
+use crate::clock;
+use crate::router::api::{Answer, Piece, Refusal, RefusalKind, Request};
+
+/// Tokenising again more blocks than this takes too long for a thread that serves sockets.
+const INLINE_BLOCKS: usize = 256;
+
+pub struct Driver {
+    state: routing::Request,
+    context: Context,
+    attempt: Option<Attempt>,
+    /// The worker that began the answer.
+    worker: Option<Arc<str>>,
+    first: Option<Piece>,
+    /// The client has been sent tokens since the last piece was asked for.
+    was_delivered: bool,
+}
+
+struct Context {
+    shared: Arc<Shared>,
+    model: Arc<Model>,
+    request: Request,
+}
+
+impl Surroundings for Context {
+    fn now(&self) -> Time {
+        clock::now()
+    }
+
+    fn stall(&self, now: Time) -> Range<Time> {
+        self.shared.stalls.woke(now)
+    }
+
+    fn query<T>(&mut self, ask: impl FnOnce(&Pool, &Query<'_>) -> T) -> T {
+        let Request { namespace, prompt, .. } = &self.request;
+        self.shared.query(namespace, prompt.keys(), prompt.token_count(), |query| {
+            ask(&self.model.pool, query)
+        })
+    }
+}
+
+impl Driver {
+    /// Returns once the first token is ready.
+    pub(super) async fn start(
+        shared: Arc<Shared>,
+        model: Arc<Model>,
+        request: Request,
+    ) -> Result<Self, Refusal> {
+        let rank = Rank(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64);
+        let arrived = shared.stalls.arrival(clock::now(), request.arrived);
+        let output = request.output.clone();
+        let state =
+            routing::Request::new(arrived, rank, Default::default(), output, request.is_streamed);
+        let (attempt, worker, first, was_delivered) = Default::default();
+        let context = Context { shared, model, request };
+        let mut driver = Self { state, context, attempt, worker, first, was_delivered };
+        driver.first = driver.advance().await?;
+        Ok(driver)
+    }
+
+    /// Runs until there is something for the client.
+    async fn advance(&mut self) -> Result<Option<Piece>, Refusal> {
+        let mut next = None;
+        while !self.state.is_finished() {
+            let input = match next.take() {
+                Some(input) => input,
+                None => self.input().await,
+            };
+            let Step { ended, action } = self.state.step(input, &mut self.context);
+            if let Some(error) = ended {
+                self.context.shared.count(error);
+                if let Some(mut attempt) = self.attempt.take() {
+                    attempt.is_over = !error.needs_cancel();
+                }
+            }
+            let piece = match action {
+                Action::Wait => continue,
+                Action::Start(route) => {
+                    let (slot, Context { shared, model, .. }) = (route.slot, &self.context);
+                    let order = self.context.order(route, self.state.output()).await;
+                    self.attempt = shared.workers.begin(slot, model, order);
+                    next = self.attempt.is_none().then_some(Input::LinkLost);
+                    continue;
+                }
+                Action::SendPrompt => {
+                    self.context.shared.prompts_resent.inc();
+                    self.send(Order::Tokens(self.context.tokens_from(0).await));
+                    continue;
+                }
+                Action::SendPlan(plan) => {
+                    self.send(Order::Plan(plan));
+                    continue;
+                }
+                Action::Refuse(shortage) => return Err(refusal(shortage)),
+                Action::Begin => None,
+                Action::Tokens(tokens) => Some(Piece::Tokens(tokens)),
+                Action::Relayed(bytes) => Some(Piece::Relayed(bytes)),
+            };
+            if let Some(attempt) = &mut self.attempt {
+                attempt.is_over = self.state.is_finished();
+                self.worker.get_or_insert_with(|| attempt.worker.name.clone());
+            }
+            return Ok(piece);
+        }
+        Ok(None)
+    }
+
+    async fn input(&mut self) -> Input {
+        let pause = self.state.wake_at() - clock::now();
+        let Some(attempt) = &mut self.attempt else {
+            // A timer would cost a new request a tick.
+            if !pause.is_zero() {
+                tokio::time::sleep(pause).await;
+            }
+            return Input::Timer;
+        };
+        match tokio::time::timeout(pause, attempt.updates.recv()).await {
+            Ok(Some(update)) => Input::Update(update),
+            Ok(None) if attempt.worker.is_linked() => Input::Overrun,
+            Ok(None) => Input::LinkLost,
+            Err(_) => Input::Timer,
+        }
+    }
+
+    fn send(&self, order: Order) {
+        if let Some(attempt) = &self.attempt {
+            attempt.send(order);
+        }
+    }
+
+    fn head(&self) -> &Head {
+        self.state.head().expect("a driver is handed out only once its answer has begun")
+    }
+}
+
+fn refusal(shortage: Option<Shortage>) -> Refusal {
+    match shortage {
+        None => RefusalKind::Setbacks.into(),
+        Some(Shortage::NoWorker) => RefusalKind::NoWorker.into(),
+        Some(Shortage::Busy { retry_after, is_over_share }) => {
+            let kind = if is_over_share { RefusalKind::OverShare } else { RefusalKind::Queues };
+            Refusal { kind, retry_after }
+        }
+    }
+}
+
+impl Context {
+    async fn order(&self, route: Route, output: Range<u32>) -> Order {
+        let Request { namespace, prompt, path, headers, body, .. } = &self.request;
+        let (namespace, terms) = (namespace.clone(), route.terms);
+        if self.model.spec.is_engine() {
+            return Order::Relay(Box::new(Relay {
+                namespace,
+                path: (*path).to_owned(),
+                headers: headers.clone(),
+                body: body.clone(),
+                prompt_tokens: prompt.token_count() as u32,
+                expected_cached: route.held * BLOCK_TOKENS as u32,
+                cached_anywhere: route.held_anywhere * BLOCK_TOKENS as u32,
+                marks: BlockKey::marks(prompt.keys()).collect(),
+                terms,
+            }));
+        }
+        let prompt =
+            route.outline(prompt.keys(), self.tokens_from(route.compute_from as usize).await);
+        Order::Run(Box::new(Job {
+            namespace,
+            prompt,
+            output,
+            batch: self.request.batch,
+            plan: route.plan,
+            terms,
+        }))
+    }
+
+    async fn tokens_from(&self, block: usize) -> Vec<u32> {
+        let prompt = &self.request.prompt;
+        if prompt.tail().0 <= block + INLINE_BLOCKS {
+            return prompt.tokens_from(block);
+        }
+        let prompt = prompt.clone();
+        match tokio::task::spawn_blocking(move || prompt.tokens_from(block)).await {
+            Ok(tokens) => tokens,
+            // The runtime is stopping, and is about to drop this task too.
+            Err(_) => std::future::pending().await,
+        }
+    }
+}
+
+impl Answer for Driver {
+    fn worker(&self) -> &str {
+        self.worker.as_deref().unwrap_or_default()
+    }
+
+    fn sources(&self) -> TokenSources {
+        self.head().sources
+    }
+
+    fn relay_head(&self) -> Option<(u16, &str)> {
+        let (status, content_type) = self.head().relay.as_ref()?;
+        Some((*status, content_type))
+    }
+
+    fn delivered(&mut self) {
+        self.was_delivered = true;
+    }
+
+    async fn next(&mut self) -> Result<Option<Piece>, Refusal> {
+        // The time that a slow client took to ask is not a wait for the fleet.
+        if std::mem::take(&mut self.was_delivered) || self.relay_head().is_some() {
+            self.state.delivered(clock::now());
+        }
+        match self.first.take() {
+            Some(piece) => Ok(Some(piece)),
+            None => self.advance().await,
+        }
+    }
+}
