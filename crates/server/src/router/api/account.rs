@@ -23,7 +23,6 @@ pub struct Accounts {
 }
 
 pub struct Account {
-    pub tenant: Tenant,
     pub turns: Turns,
     pub memory: Arc<Share>,
     connections: Arc<Share>,
@@ -59,7 +58,6 @@ impl Accounts {
             open.reserve(in_use);
         }
         let new = || Account {
-            tenant: tenant.clone(),
             turns: self.lines.turns(),
             memory: self.memory.share(),
             connections: self.connections.share(),
@@ -83,5 +81,9 @@ impl Reservation {
     /// Sets the memory that the request holds from now on, besides what every request does.
     pub fn hold(&mut self, bytes: usize) -> Result<(), ApiError> {
         Ok(self.memory.resize(REQUEST_BYTES + bytes)?)
+    }
+
+    pub fn hold_more(&mut self, bytes: usize) -> Result<(), ApiError> {
+        Ok(self.memory.resize(self.memory.amount() + bytes)?)
     }
 }

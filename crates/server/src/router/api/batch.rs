@@ -20,11 +20,19 @@ const MANY_STREAMS: usize = 256;
 
 /// Every open stream holds a clone, which is how they are counted.
 #[derive(Clone)]
-pub struct Batching(Arc<Duration>);
+pub struct Batching {
+    interval: Arc<Duration>,
+    is_left_to_worker: bool,
+}
 
 impl Batching {
     pub fn new(interval: Duration) -> Self {
-        Self(Arc::new(interval))
+        Self { interval: interval.into(), is_left_to_worker: false }
+    }
+
+    /// For a stream that counts, but whose worker does the batching.
+    pub fn count_only(&self) -> Self {
+        Self { is_left_to_worker: true, ..self.clone() }
     }
 
     pub fn apply<S: Stream<Item = Bytes>>(&self, events: S) -> impl Stream<Item = Bytes> + use<S> {
@@ -37,7 +45,8 @@ impl Batching {
     }
 
     pub fn interval(&self) -> Option<Duration> {
-        (Arc::strong_count(&self.0) > MANY_STREAMS && !self.0.is_zero()).then_some(*self.0)
+        let is_wanted = !self.is_left_to_worker && !self.interval.is_zero();
+        (is_wanted && Arc::strong_count(&self.interval) > MANY_STREAMS).then_some(*self.interval)
     }
 }
 

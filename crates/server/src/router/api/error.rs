@@ -1,17 +1,24 @@
-//! Failures as OpenAI's clients expect them.
+//! Failures as OpenAI's and Anthropic's clients expect them.
 
 use std::borrow::Cow;
 use std::time::Duration;
 
-use hyper::header::{self, HeaderMap, HeaderValue};
+use hyper::header::{self, HeaderMap, HeaderName, HeaderValue};
 use hyper::{Response, StatusCode};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::share::Shortfall;
 use super::{Outcome, Refusal, RefusalKind, Reply};
 
 /// Clients treat a hint of zero as no hint, and the `openai` SDK gives up at one above 120 s.
 const RETRY_RANGE: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(30));
+
+/// Whose clients a request comes from, which decides how errors are spelt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Dialect {
+    OpenAi,
+    Anthropic,
+}
 
 #[derive(Debug)]
 pub struct ApiError {
@@ -21,6 +28,7 @@ pub struct ApiError {
     /// The field at fault.
     param: Option<String>,
     pub refusal: Option<Refusal>,
+    headers: Vec<(HeaderName, HeaderValue)>,
 }
 
 impl ApiError {
@@ -29,7 +37,22 @@ impl ApiError {
         code: &'static str,
         message: impl Into<Cow<'static, str>>,
     ) -> Self {
-        Self { status, code, message: message.into(), param: None, refusal: None }
+        Self {
+            status,
+            code,
+            message: message.into(),
+            param: None,
+            refusal: None,
+            headers: Vec::new(),
+        }
+    }
+
+    pub fn with_headers(
+        mut self,
+        headers: impl IntoIterator<Item = (HeaderName, HeaderValue)>,
+    ) -> Self {
+        self.headers.extend(headers);
+        self
     }
 
     pub fn bad_request(message: impl Into<Cow<'static, str>>) -> Self {
@@ -48,29 +71,53 @@ impl ApiError {
         Outcome::of(self.status)
     }
 
-    fn json(&self) -> String {
+    pub fn for_openai(&self) -> Value {
         let kind = match self.status.as_u16() {
             401 => "authentication_error",
             429 => "rate_limit_error",
             500.. => "server_error",
             _ => "invalid_request_error",
         };
-        json!({"error": {"message": self.message, "type": kind, "param": self.param, "code": self.code}})
-            .to_string()
+        json!({"message": self.message, "type": kind, "param": self.param, "code": self.code})
+    }
+
+    fn for_anthropic(&self) -> Value {
+        let kind = match self.status.as_u16() {
+            401 => "authentication_error",
+            403 => "permission_error",
+            404 => "not_found_error",
+            413 => "request_too_large",
+            429 => "rate_limit_error",
+            503 => "overloaded_error",
+            500.. => "api_error",
+            _ => "invalid_request_error",
+        };
+        // Claude Code shortens its history when it sees these words.
+        let cue = if self.code == "context_length_exceeded" { "prompt is too long: " } else { "" };
+        json!({"type": kind, "message": format!("{cue}{}", self.message)})
+    }
+
+    fn json(&self, dialect: Dialect) -> String {
+        match dialect {
+            Dialect::OpenAi => json!({"error": self.for_openai()}),
+            Dialect::Anthropic => json!({"type": "error", "error": self.for_anthropic()}),
+        }
+        .to_string()
     }
 
     /// Ends a stream. Some clients take an error object without the event's name for a success.
-    pub fn event(&self) -> String {
-        format!("event: error\ndata: {}\n\n", self.json())
+    pub fn event(&self, dialect: Dialect) -> String {
+        format!("event: error\ndata: {}\n\n", self.json(dialect))
     }
 
-    pub fn response(&self) -> Response<Reply> {
-        let mut response = super::reply::json(self.json());
+    pub fn response(self, dialect: Dialect) -> Response<Reply> {
+        let mut response = super::body::json(self.json(dialect));
         *response.status_mut() = self.status;
         let headers = response.headers_mut();
-        if let Some(refusal) = self.refusal {
-            hint_retry(headers, refusal.retry_after);
+        if matches!(Outcome::of(self.status), Outcome::Busy | Outcome::NoWorker) {
+            hint_retry(headers, self.refusal.map_or(Duration::from_secs(1), |it| it.retry_after));
         }
+        headers.extend(self.headers);
         if self.status == StatusCode::UNAUTHORIZED {
             headers.insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
         }

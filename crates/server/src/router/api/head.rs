@@ -2,21 +2,27 @@
 
 use hyper::StatusCode;
 use hyper::header::{AUTHORIZATION, HeaderMap, HeaderName, HeaderValue};
+use hyper::http::request::Parts;
 use quillpath_core::Tenant;
 
-use super::error::ApiError;
+use super::error::{ApiError, Dialect};
 use crate::tenants::Tenants;
 
 const REQUEST_ID: HeaderName = HeaderName::from_static("x-request-id");
 const TRACE_PARENT: HeaderName = HeaderName::from_static("traceparent");
 const TRACE_STATE: HeaderName = HeaderName::from_static("tracestate");
 const LAST_EVENT_ID: HeaderName = HeaderName::from_static("last-event-id");
+const API_KEY: HeaderName = HeaderName::from_static("x-api-key");
+const ANTHROPIC_VERSION: HeaderName = HeaderName::from_static("anthropic-version");
+/// Where Anthropic's SDKs look for the request's id.
+const ANTHROPIC_REQUEST_ID: HeaderName = HeaderName::from_static("request-id");
 const MAX_TRACE_HEADER_BYTES: usize = 512;
 
 /// Copied out, because a header's value pins the whole buffer that it was read into.
 pub struct Head {
     pub tenant: Option<Tenant>,
-    has_key: bool,
+    key: Option<Box<[u8]>>,
+    pub dialect: Dialect,
     pub last_event_id: Option<Box<[u8]>>,
     /// The request's id and trace context, which go on to an engine and back to the client.
     pub trace: Vec<(HeaderName, HeaderValue)>,
@@ -24,12 +30,23 @@ pub struct Head {
 }
 
 impl Head {
-    pub fn read(headers: &HeaderMap, tenants: &Tenants) -> Self {
-        let given = |name| headers.get(name).map(HeaderValue::as_bytes).filter(|v| !v.is_empty());
-        let key = given(&AUTHORIZATION).and_then(|value| {
+    pub fn read(request: &Parts, tenants: &Tenants) -> Self {
+        let headers = &request.headers;
+        let given = |name: HeaderName| {
+            headers.get(name).map(HeaderValue::as_bytes).filter(|v| !v.is_empty())
+        };
+        let key = given(AUTHORIZATION).and_then(|value| {
             let (scheme, key) = value.split_at_checked("Bearer ".len())?;
             scheme.eq_ignore_ascii_case(b"Bearer ").then_some(key.trim_ascii())
         });
+        let key = key.or_else(|| given(API_KEY));
+        let dialect = match request.uri.path() {
+            path if path.starts_with("/v1/messages") => Dialect::Anthropic,
+            path if path.starts_with("/v1/models") && given(ANTHROPIC_VERSION).is_some() => {
+                Dialect::Anthropic
+            }
+            _ => Dialect::OpenAi,
+        };
         let answer_id = fastrand::u64(..);
         let mut trace: Vec<_> = [REQUEST_ID, TRACE_PARENT, TRACE_STATE]
             .into_iter()
@@ -44,8 +61,9 @@ impl Head {
         }
         Self {
             tenant: tenants.identify(key),
-            has_key: key.is_some(),
-            last_event_id: given(&LAST_EVENT_ID).map(Box::from),
+            key: key.map(Box::from),
+            dialect,
+            last_event_id: given(LAST_EVENT_ID).map(Box::from),
             trace,
             answer_id,
         }
@@ -56,14 +74,28 @@ impl Head {
         self.trace.iter().map(|(name, value)| (name.to_string(), text(value))).collect()
     }
 
+    /// Adds the request's id and trace context to its response.
+    pub fn sign(self, response: &mut HeaderMap) {
+        response.extend(self.trace);
+        if self.dialect == Dialect::Anthropic {
+            response.insert(ANTHROPIC_REQUEST_ID, response[REQUEST_ID].clone());
+        }
+    }
+
     pub fn tenant(&self) -> Result<&Tenant, ApiError> {
-        self.tenant.as_ref().ok_or_else(|| {
-            let message = match self.has_key {
-                true => "the API key belongs to no tenant",
-                false => "no API key; send one as `Authorization: Bearer KEY`",
-            };
-            ApiError::new(StatusCode::UNAUTHORIZED, "invalid_api_key", message)
-        })
+        self.tenant.as_ref().ok_or_else(|| self.unauthorised())
+    }
+
+    pub fn tenant_now(&self, tenants: &Tenants) -> Result<Tenant, ApiError> {
+        tenants.identify(self.key.as_deref()).ok_or_else(|| self.unauthorised())
+    }
+
+    fn unauthorised(&self) -> ApiError {
+        let message = match self.key {
+            Some(_) => "the API key belongs to no tenant",
+            None => "no API key; send one as `Authorization: Bearer KEY` or `x-api-key: KEY`",
+        };
+        ApiError::new(StatusCode::UNAUTHORIZED, "invalid_api_key", message)
     }
 }
 

@@ -1,26 +1,34 @@
-//! The OpenAI-compatible API that a router serves to clients.
+//! The API that a router serves to clients.
 //!
-//! [`service`] checks a request and has it tokenised, a [`Backend`] gets the answer from a worker,
-//! and [`reply`] sends it. Nothing is kept between requests, so any router can resume any stream.
+//! [`prepare`] turns a body of any format into one request, and a [`Backend`] gets its answer from
+//! a worker. [`stand_in`] or [`translate`] reads the answer's events, and a [`format`] spells them.
+//! Nothing is kept between requests, so any router can resume any stream.
 
 mod account;
 mod backend;
 mod batch;
+mod body;
 mod error;
 mod format;
+mod generate;
 mod head;
 mod intake;
 mod observer;
 mod offload;
 mod output;
+mod prepare;
 mod refusal;
+mod relay;
 mod reply;
 mod resume;
 mod service;
 mod share;
+mod stand_in;
 mod stop;
+mod tally;
 #[cfg(test)]
 mod tests;
+mod translate;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -41,7 +49,7 @@ pub use refusal::{Refusal, RefusalKind};
 
 use self::account::Accounts;
 use self::batch::Batching;
-use self::reply::Reply;
+use self::body::Reply;
 use self::service::Service;
 use crate::host::{self, OpenFiles};
 use crate::http::{self, Limits};

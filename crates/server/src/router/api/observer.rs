@@ -1,17 +1,14 @@
 //! What the API tells metrics about each request for an answer.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use hyper::{Response, StatusCode};
+use hyper::StatusCode;
 use quillpath_core::Tenant;
 use quillpath_core::wire::TokenSources;
 
-use super::account::Reservation;
-use super::error::ApiError;
-use super::{RefusalKind, Reply};
+use super::RefusalKind;
 
-/// Hears of completion and chat requests. It is called on the I/O threads, so it must be quick.
+/// Hears of requests for answers. It is called on the I/O threads, so it must be quick.
 ///
 /// Every request is `received` once and `ended` once. One that gets a first token `began` between.
 pub trait Observer: Send + Sync + 'static {
@@ -54,47 +51,5 @@ impl Outcome {
             400..500 => Self::Invalid,
             _ => Self::Failed,
         }
-    }
-}
-
-/// Reports a request's end when dropped, so that one whose client leaves is counted too.
-pub(super) struct Tally {
-    observer: Arc<dyn Observer>,
-    pub tenant: Option<Tenant>,
-    pub outcome: Outcome,
-    pub output_tokens: u32,
-    /// Held here because a tally lasts exactly as long as its request.
-    pub room: Option<Reservation>,
-}
-
-impl Tally {
-    pub fn open(observer: Arc<dyn Observer>) -> Self {
-        observer.received();
-        Self { observer, tenant: None, outcome: Outcome::Cancelled, output_tokens: 0, room: None }
-    }
-
-    /// To be called between pieces of a long answer.
-    pub async fn give_way(&self) {
-        if let Some(room) = &self.room {
-            room.account.turns.writing.give_way().await;
-        }
-    }
-
-    pub fn began(&self, wait: Duration, sources: TokenSources) {
-        if let Some(tenant) = &self.tenant {
-            self.observer.began(tenant, wait, sources);
-        }
-    }
-
-    pub fn refuse(mut self, error: ApiError) -> Response<Reply> {
-        self.outcome = error.outcome();
-        error.refusal.inspect(|refusal| self.observer.refused(refusal.kind));
-        error.response()
-    }
-}
-
-impl Drop for Tally {
-    fn drop(&mut self) {
-        self.observer.ended(self.tenant.as_ref(), self.outcome, self.output_tokens);
     }
 }

@@ -4,22 +4,8 @@ use std::ops::Range;
 
 use quillpath_core::model::OutputToken;
 
+use super::format::Finish;
 use super::stop::StopScanner;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Finish {
-    Length,
-    Stop,
-}
-
-impl Finish {
-    pub fn as_str(self) -> &'static str {
-        match self {
-            Self::Length => "length",
-            Self::Stop => "stop",
-        }
-    }
-}
 
 pub struct Output {
     scanner: StopScanner,
@@ -48,15 +34,10 @@ impl Output {
         self.settled
     }
 
-    /// How many tokens this response has carried.
-    pub fn sent(&self) -> u32 {
-        self.settled.saturating_sub(self.resumed_at)
-    }
-
     pub fn finish(&self) -> Option<Finish> {
-        match self.scanner.stopped_by().is_some() {
-            true => Some(Finish::Stop),
-            false => self.wanted.is_empty().then_some(Finish::Length),
+        match self.scanner.stopped_by() {
+            Some(stop) => Some(Finish::Stop(Some(stop.to_owned()))),
+            None => self.wanted.is_empty().then_some(Finish::Length),
         }
     }
 
@@ -106,9 +87,9 @@ mod tests {
     fn oracle(seed: Seed, max_tokens: u32, stops: &[String]) -> (String, Option<Finish>, u32) {
         for count in 1..=max_tokens {
             let text = seed.text(count);
-            let found = stops.iter().filter_map(|s| text.find(s)).min();
-            if let Some(cut) = found {
-                return (text[..cut].to_owned(), Some(Finish::Stop), count);
+            let found = stops.iter().filter_map(|s| Some((text.find(s)?, s))).min();
+            if let Some((cut, stop)) = found {
+                return (text[..cut].to_owned(), Some(Finish::Stop(Some(stop.clone()))), count);
             }
         }
         (seed.text(max_tokens), Some(Finish::Length), max_tokens)
@@ -130,11 +111,11 @@ mod tests {
                 .collect();
             let (events, finish, count) = respond(seed, max_tokens, &stops, 0);
             let sent: String = events.iter().map(|(_, text)| &text[..]).collect();
-            prop_assert_eq!((sent, finish, count), oracle(seed, max_tokens, &stops));
+            prop_assert_eq!((sent, finish.clone(), count), oracle(seed, max_tokens, &stops));
             prop_assert!(events.iter().map(|event| event.0).eq(1..=count));
             for at in 1..=count {
                 let rest = events[at as usize..].to_vec();
-                prop_assert_eq!(respond(seed, max_tokens, &stops, at), (rest, finish, count));
+                prop_assert_eq!(respond(seed, max_tokens, &stops, at), (rest, finish.clone(), count));
             }
         }
     }

@@ -52,6 +52,10 @@ impl Share {
 }
 
 impl Room {
+    pub fn amount(&self) -> usize {
+        self.amount
+    }
+
     /// Changes nothing if it fails, and never fails to shrink.
     pub fn resize(&mut self, amount: usize) -> Result<(), Shortfall> {
         let Share { budget, held } = &*self.share;

@@ -3,6 +3,7 @@
 mod answers;
 mod bounds;
 mod errors;
+mod formats;
 mod relay;
 mod transport;
 
@@ -82,7 +83,6 @@ impl Backend for Fleet {
     }
 
     async fn start(&self, request: Request) -> Result<Scripted, Refusal> {
-        assert!(!request.output.is_empty());
         let _held = self.in_flight.clone();
         let (script, wanted) = (self.script.lock().clone(), request.output.clone());
         let seed = seed(&request.namespace, &request.prompt.all_tokens());

@@ -1,0 +1,261 @@
+//! The endpoints that reach a worker: an answer in any format, or notice that one will be asked for.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use hyper::Response;
+use hyper::header::{HeaderName, HeaderValue};
+use quillpath_core::Time;
+use quillpath_core::model::OutputToken;
+use quillpath_core::wire::{TokenSources, Update};
+use quillpath_prompt::Prompt;
+use serde_json::json;
+
+use super::body::{self, Reply};
+use super::error::ApiError;
+use super::format::{Shape, Sink, Usage};
+use super::head::{Head, header_value};
+use super::intake::Upload;
+use super::output::Output;
+use super::prepare::Asked;
+use super::reply::{self, Writer};
+use super::resume::Digest;
+use super::service::Service;
+use super::stand_in::StandIn;
+use super::stop::TOKEN_BYTES;
+use super::tally::Tally;
+use super::translate::{Translated, engine_error};
+use super::{Answer, Backend, Outcome, Request, relay};
+use crate::clock;
+use crate::http::Connection;
+
+const DEFAULT_MAX_TOKENS: u32 = 16;
+/// What an engine's answer is expected to have at most, if the request sets no limit.
+const LONG_ANSWER_TOKENS: u32 = 8192;
+/// The updates that the dispatcher keeps for a client that does not read.
+const UNREAD_UPDATES: usize = 4096;
+const WORKER: HeaderName = HeaderName::from_static("x-quillpath-worker");
+const TOKENS: HeaderName = HeaderName::from_static("x-quillpath-tokens");
+
+/// A request that has been read and tokenised.
+struct Admitted {
+    shape: Shape,
+    asked: Asked,
+    prompt: Arc<Prompt>,
+    arrived: Time,
+}
+
+/// How the pieces of an answer become a response.
+enum Plan {
+    StandIn { output: Box<Output>, sink: Sink, resumed_at: u32 },
+    Translate,
+    Relay,
+}
+
+impl<B: Backend> Service<B> {
+    pub async fn generate(
+        &self,
+        shape: Shape,
+        head: &Head,
+        body: Upload,
+        connection: &Arc<Connection>,
+    ) -> Response<Reply> {
+        let mut tally = Tally::open(self, shape, head);
+        let begun = async {
+            let mut admitted = self.admit(shape, head, body, connection, &mut tally).await?;
+            let plan = admitted.plan(head)?;
+            tally.hold_more(admitted.answer_bytes())?;
+            let wanted = match &plan {
+                Plan::StandIn { output, .. } => output.wanted(),
+                Plan::Translate | Plan::Relay => 0..admitted.max_tokens(),
+            };
+            let request = self.request(&mut admitted, head, wanted);
+            let (answer, usage) = self.start(request, &mut tally).await?;
+            Ok((admitted.asked, plan, answer, usage))
+        };
+        let (Asked { envelope, is_streamed, .. }, plan, mut answer, usage) = match begun.await {
+            Ok(begun) => begun,
+            Err(error) => return tally.refuse(error),
+        };
+        let headers = source_headers(&answer);
+        let writer = |sink| match is_streamed {
+            true => Writer::stream(shape.format(envelope), sink, usage),
+            false => Writer::whole(shape.format(envelope)),
+        };
+        let batching = &self.api.batching;
+        let mut response = match plan {
+            Plan::Relay => relay::respond(answer, tally, batching).await,
+            Plan::StandIn { output, sink, resumed_at } => {
+                let mut writer = writer(sink);
+                let source = StandIn::new(answer, *output, resumed_at, usage, &mut writer);
+                reply::respond(source, writer, tally, &batching.count_only()).await
+            }
+            Plan::Translate => match engine_failure(&mut answer, &mut tally).await {
+                Ok(()) => {
+                    let source = Translated::new(answer, usage);
+                    reply::respond(source, writer(Sink::default()), tally, batching).await
+                }
+                Err(error) => tally.refuse(error),
+            },
+        };
+        response.headers_mut().extend(headers);
+        response
+    }
+
+    /// Has a worker bring a prompt into fast memory. The client need not wait for the response.
+    pub async fn prefetch(
+        &self,
+        shape: Shape,
+        head: &Head,
+        body: Upload,
+        connection: &Arc<Connection>,
+    ) -> Response<Reply> {
+        let mut tally = Tally::open(self, shape, head);
+        tally.record.is_prefetch = true;
+        let request = match self.admit(shape, head, body, connection, &mut tally).await {
+            Ok(mut admitted) => self.request(&mut admitted, head, 0..0),
+            Err(error) => return tally.refuse(error),
+        };
+        let counts = |prompt: usize, cached: u32| {
+            body::json(json!({"prompt_tokens": prompt, "cached_tokens": cached}).to_string())
+        };
+        let (service, prompt_tokens) = (self.clone(), request.prompt.token_count());
+        let fetching = tokio::spawn(async move {
+            // An engine has no slower tier that a bridge could fetch from.
+            if request.model.is_engine() {
+                tally.end(Outcome::Answered);
+                return counts(prompt_tokens, 0);
+            }
+            match service.start(request, &mut tally).await {
+                Ok((answer, usage)) => {
+                    tally.end(Outcome::Answered);
+                    let mut response = counts(prompt_tokens, usage.cached_tokens);
+                    response.headers_mut().extend(source_headers(&answer));
+                    response
+                }
+                Err(error) => tally.refuse(error),
+            }
+        });
+        let stopping = |_| ApiError::unavailable("the router is stopping").response(head.dialect);
+        fetching.await.unwrap_or_else(stopping)
+    }
+
+    async fn admit(
+        &self,
+        shape: Shape,
+        head: &Head,
+        body: Upload,
+        connection: &Arc<Connection>,
+        tally: &mut Tally,
+    ) -> Result<Admitted, ApiError> {
+        let room = tally.room.insert(self.api.accounts.reserve(head.tenant()?, connection)?);
+        let received = self.receive(body, room).await?;
+        // Again, since the key may have been revoked, or the tenant purged, while the body came.
+        let (tenant, arrived) = (head.tenant_now(&self.api.tenants)?, received.arrived);
+        tally.watch = Some(self.api.tenants.watch(&tenant));
+        let (mut asked, prompt) = self.prepare(shape, head, tenant, received, room).await?;
+        tally.record.model = Some(asked.model.clone());
+        tally.record.session = asked.session.take();
+        Ok(Admitted { shape, asked, prompt: prompt.into(), arrived })
+    }
+
+    fn request(&self, admitted: &mut Admitted, head: &Head, output: Range<u32>) -> Request {
+        let Admitted { shape, asked, prompt, arrived } = admitted;
+        Request {
+            model: asked.model.clone(),
+            namespace: asked.namespace.clone(),
+            prompt: prompt.clone(),
+            output,
+            max_tokens: asked.max_tokens,
+            is_streamed: asked.is_streamed,
+            batch: self.api.batching.interval().unwrap_or_default(),
+            arrived: *arrived,
+            path: shape.at_engine().path(),
+            headers: if asked.model.is_engine() { head.engine_headers() } else { Vec::new() },
+            body: std::mem::take(&mut asked.engine_body),
+        }
+    }
+
+    async fn start(
+        &self,
+        request: Request,
+        tally: &mut Tally,
+    ) -> Result<(B::Answer, Usage), ApiError> {
+        let (arrived, prompt_tokens) = (request.arrived, request.prompt.token_count() as u32);
+        let answer = tally.unless_removed(self.backend.start(request)).await??;
+        tally.began(clock::now() - arrived, answer.worker(), answer.sources());
+        let cached_tokens = answer.sources().cached();
+        Ok((answer, Usage { prompt_tokens, cached_tokens, ..Usage::default() }))
+    }
+}
+
+impl Admitted {
+    fn max_tokens(&self) -> u32 {
+        self.asked.max_tokens.unwrap_or(DEFAULT_MAX_TOKENS)
+    }
+
+    fn plan(&mut self, head: &Head) -> Result<Plan, ApiError> {
+        let max_tokens = self.max_tokens();
+        let Self { shape, asked, prompt, .. } = self;
+        if head.last_event_id.is_some() && (asked.model.is_engine() || !asked.is_streamed) {
+            return Err(ApiError::bad_request(match asked.is_streamed {
+                true => "Last-Event-ID cannot resume a real engine's answer, which does not repeat",
+                false => "Last-Event-ID resumes a stream, so it needs `stream` to be true",
+            }));
+        }
+        if asked.model.is_engine() {
+            return Ok(if shape.at_engine() == *shape { Plan::Relay } else { Plan::Translate });
+        }
+        let (mut sink, mut resumed_at, stop) =
+            (Sink::default(), 0, std::mem::take(&mut asked.stop));
+        if asked.is_streamed {
+            let root = || asked.namespace.root(&asked.model);
+            let digest = Digest::new(*shape, root, prompt, max_tokens, &stop);
+            sink = Sink::resumable(digest.as_str());
+            if let Some(id) = &head.last_event_id {
+                resumed_at = digest.position(id, max_tokens)?;
+            }
+            if shape.repeats_text() {
+                // Its later events name the response that its first ones opened.
+                asked.envelope.id = digest.as_str().to_owned();
+            }
+        }
+        let needed_from = if shape.repeats_text() { 0 } else { resumed_at };
+        Ok(Plan::StandIn {
+            output: Output::new(max_tokens, stop, needed_from).into(),
+            sink,
+            resumed_at,
+        })
+    }
+
+    /// The most that the answer takes while its client does not read it. An engine's whole response
+    /// is counted when it comes.
+    fn answer_bytes(&self) -> usize {
+        let Asked { model, max_tokens, is_streamed, .. } = &self.asked;
+        let (tokens, token_bytes) = match model.is_engine() {
+            true => (max_tokens.unwrap_or(LONG_ANSWER_TOKENS) as usize, 0),
+            false => (self.max_tokens() as usize, size_of::<OutputToken>()),
+        };
+        let (updates, texts) = match is_streamed {
+            // The text, and the four last events that repeat it.
+            true if self.shape.repeats_text() => (tokens.min(UNREAD_UPDATES), 5),
+            true => (tokens.min(UNREAD_UPDATES), 0),
+            // The text, and the response that it is copied into.
+            false => (0, 2),
+        };
+        updates * size_of::<Update>() + tokens * (token_bytes + texts * TOKEN_BYTES)
+    }
+}
+
+async fn engine_failure(answer: &mut impl Answer, tally: &mut Tally) -> Result<(), ApiError> {
+    match relay::head(answer)?.0 {
+        status if status.is_success() => Ok(()),
+        status => Err(engine_error(status, &relay::collect(answer, tally).await?)),
+    }
+}
+
+fn source_headers(answer: &impl Answer) -> [(HeaderName, HeaderValue); 2] {
+    let TokenSources { fast, peer, store, computed } = answer.sources();
+    let sources = format!("fast={fast},peer={peer},store={store},computed={computed}");
+    [(WORKER, header_value(answer.worker().to_owned())), (TOKENS, header_value(sources))]
+}

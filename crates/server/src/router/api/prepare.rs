@@ -1,0 +1,190 @@
+//! From a request's body, in any format, to what a backend is asked.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use hyper::StatusCode;
+use quillpath_core::model::ModelSpec;
+use quillpath_core::{Namespace, Tenant, Time};
+use quillpath_prompt::{Body, Kind, Pending, Prompt, Tokens, peak_bytes};
+use tokio::time::Instant;
+
+use super::account::Reservation;
+use super::error::ApiError;
+use super::format::{Envelope, Shape};
+use super::head::Head;
+use super::intake::Upload;
+use super::offload::{Line, MAX_WAIT};
+use super::service::Service;
+use super::{Backend, RefusalKind};
+use crate::clock;
+
+/// A body this short costs no more to parse than it did to read.
+const TINY_BYTES: usize = 2048;
+/// Tokenising more bytes than this would hold up the other requests of an I/O thread.
+const LIGHT_TOKENIZE_BYTES: usize = 16 * 1024;
+
+/// What is kept of a request's body, besides its prompt.
+pub struct Asked {
+    pub model: Arc<ModelSpec>,
+    pub namespace: Namespace,
+    pub max_tokens: Option<u32>,
+    pub stop: Vec<String>,
+    pub is_streamed: bool,
+    pub session: Option<String>,
+    pub envelope: Envelope,
+    /// Empty unless an engine needs it.
+    pub engine_body: Bytes,
+}
+
+impl Asked {
+    pub fn held_bytes(&self) -> usize {
+        // A stream writes the echo twice at its start.
+        self.engine_body.len() + 3 * self.envelope.echo.len()
+    }
+}
+
+/// A body that has arrived.
+pub struct Received {
+    bytes: Bytes,
+    pub arrived: Time,
+    since: Instant,
+}
+
+impl<B: Backend> Service<B> {
+    pub async fn receive(
+        &self,
+        body: Upload,
+        room: &mut Reservation,
+    ) -> Result<Received, ApiError> {
+        let bytes = body.read(room, self.api.body_time).await?;
+        let (arrived, since) = (clock::now(), Instant::now());
+        if bytes.len() > TINY_BYTES {
+            room.account.turns.reading.give_way().await;
+        }
+        hold(since, || self.backend.is_ready() || !self.backend.models().is_empty()).await?;
+        Ok(Received { bytes, arrived, since })
+    }
+
+    pub async fn prepare(
+        &self,
+        shape: Shape,
+        head: &Head,
+        tenant: Tenant,
+        Received { bytes, since, .. }: Received,
+        room: &mut Reservation,
+    ) -> Result<(Asked, Prompt), ApiError> {
+        let (account, id) = (room.account.clone(), head.answer_id);
+        let (asked, mut pending) = match Body::parse_if_light(shape.kind(), &bytes)? {
+            Some(body) => self.begin(tenant, id, body)?,
+            None => {
+                room.hold(bytes.len() + peak_bytes(&bytes))?;
+                let (service, bytes) = (self.clone(), bytes.clone());
+                // What is parsed is dropped on the same thread, where freeing it is cheapest.
+                let work = move || service.begin(tenant, id, Body::parse(shape.kind(), bytes)?);
+                account.turns.on_thread(Line::Parse, since, work).await?
+            }
+        };
+        let held = bytes.len() + asked.held_bytes();
+        if pending.is_heavy() {
+            room.hold(held + pending.held_bytes())?;
+            account.turns.in_steps(since, || pending.step()).await?;
+        }
+        let prompt = match pending.is_heavy() {
+            true => {
+                room.hold(held + peak_bytes(&bytes))?;
+                account.turns.on_thread(Line::Tokenise, since, || Ok(pending.finish()?)).await?
+            }
+            false => pending.finish()?,
+        };
+        drop(bytes);
+        room.hold(asked.held_bytes() + prompt.held_bytes())?;
+        // With part of the index, it would have workers compute again what others hold. The wait
+        // comes after tokenising, so that the memo fills meanwhile.
+        hold(since, || self.backend.is_ready() || Instant::now() >= self.api.warm_by).await?;
+        Ok((asked, prompt))
+    }
+
+    fn begin(&self, tenant: Tenant, id: u64, body: Body) -> Result<(Asked, Pending), ApiError> {
+        let model = self.model(body.model.as_deref())?;
+        let namespace = Namespace { tenant, salt: body.cache_salt.clone() };
+        let encoder = self.api.encoder(&model.name);
+        let pending = encoder.begin(&body, &model, &namespace)?;
+        let engine_body =
+            if model.is_engine() { encoder.engine_json(&body, &model) } else { Bytes::new() };
+        let Body { max_tokens, stop, session, stream_options, aliases, echo, .. } = body;
+        let (id, name) = (format!("{id:016x}"), model.name.clone());
+        let envelope = Envelope { id, model: name, stream_options, aliases, echo };
+        let is_streamed = body.stream;
+        let asked = Asked {
+            model,
+            namespace,
+            max_tokens,
+            stop,
+            is_streamed,
+            session,
+            envelope,
+            engine_body,
+        };
+        Ok((asked, pending))
+    }
+
+    /// A body's tokens, by way of no memo.
+    pub async fn tokens(
+        &self,
+        kind: Kind,
+        body: Upload,
+        room: &mut Reservation,
+    ) -> Result<Tokens, ApiError> {
+        let Received { bytes, since, .. } = self.receive(body, room).await?;
+        room.hold(bytes.len() + peak_bytes(&bytes))?;
+        let (service, is_heavy) = (self.clone(), bytes.len() > LIGHT_TOKENIZE_BYTES);
+        let work = move || {
+            let body = Body::parse(kind, bytes)?;
+            let model = service.model(body.model.as_deref())?;
+            Ok(service.api.encoder(&model.name).tokenizer().encode_for(&body, &model)?)
+        };
+        match is_heavy {
+            true => room.account.turns.on_thread(Line::Tokenise, since, work).await,
+            false => work(),
+        }
+    }
+
+    pub fn model(&self, name: Option<&str>) -> Result<Arc<ModelSpec>, ApiError> {
+        let models = self.backend.models();
+        let found = match name {
+            Some(name) => models.iter().find(|model| model.name == name),
+            None => models.first().filter(|_| models.len() == 1),
+        };
+        found.cloned().ok_or_else(|| {
+            // Its workers may be yet to connect, and a 404 would tell the client not to retry.
+            if models.is_empty() || !self.backend.is_ready() {
+                return ApiError::unavailable("no worker for this model has joined the router");
+            }
+            let served = models.iter().map(|model| &model.name[..]).collect::<Vec<_>>().join(", ");
+            match name {
+                None => {
+                    ApiError::bad_request(format!("`model` is required; choose from: {served}"))
+                }
+                Some(name) => {
+                    let message =
+                        format!("the model `{name:.200}` does not exist; choose from: {served}");
+                    ApiError::new(StatusCode::NOT_FOUND, "model_not_found", message)
+                }
+            }
+        })
+    }
+}
+
+/// Holds a request at a router that has just started, until `is_over`.
+async fn hold(since: Instant, is_over: impl Fn() -> bool) -> Result<(), ApiError> {
+    while !is_over() {
+        if since.elapsed() >= MAX_WAIT {
+            return Err(RefusalKind::NotReady.into());
+        }
+        // At random, so that the requests do not all go on at once.
+        tokio::time::sleep(Duration::from_millis(fastrand::u64(20..100))).await;
+    }
+    Ok(())
+}

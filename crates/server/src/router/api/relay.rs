@@ -1,0 +1,101 @@
+//! Passes on an engine's response as it is.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::stream;
+use hyper::header::{CONTENT_TYPE, HeaderValue};
+use hyper::{Response, StatusCode};
+
+use super::batch::Batching;
+use super::body::{EVENT_STREAM, Reply, event_stream, long_json};
+use super::error::{ApiError, Dialect, hint_retry};
+use super::reply::{broken_off, next_piece};
+use super::tally::Tally;
+use super::{Answer, Outcome, Piece};
+
+/// The longest unstreamed response that is taken from an engine.
+const MAX_RELAYED_BYTES: usize = 64 << 20;
+
+pub fn head(answer: &impl Answer) -> Result<(StatusCode, HeaderValue), ApiError> {
+    let head = answer.relay_head().and_then(|(status, content_type)| {
+        Some((StatusCode::from_u16(status).ok()?, HeaderValue::from_str(content_type).ok()?))
+    });
+    head.ok_or_else(broken_off)
+}
+
+pub async fn next_relayed(
+    answer: &mut impl Answer,
+    tally: &mut Tally,
+) -> Result<Option<Bytes>, ApiError> {
+    match next_piece(answer, tally).await? {
+        Some(Piece::Relayed(bytes)) => Ok(Some(bytes)),
+        Some(Piece::Tokens(_)) => Err(broken_off()),
+        None => Ok(None),
+    }
+}
+
+pub async fn collect(answer: &mut impl Answer, tally: &mut Tally) -> Result<Vec<u8>, ApiError> {
+    let mut body = Vec::new();
+    while let Some(bytes) = next_relayed(answer, tally).await? {
+        if body.len() + bytes.len() > MAX_RELAYED_BYTES {
+            let message = "the engine's response is over the limit of 64 MiB; ask for a stream";
+            return Err(ApiError::bad_request(message));
+        }
+        tally.hold_more(bytes.len())?;
+        body.extend_from_slice(&bytes);
+    }
+    Ok(body)
+}
+
+pub async fn respond(
+    mut answer: impl Answer,
+    mut tally: Tally,
+    batching: &Batching,
+) -> Response<Reply> {
+    let (status, content_type) = match head(&answer) {
+        Ok(head) => head,
+        Err(error) => return tally.refuse(error),
+    };
+    let is_stream = content_type.as_bytes().starts_with(EVENT_STREAM.as_bytes());
+    let mut response = if status.is_success() && is_stream {
+        streamed(answer, tally, batching)
+    } else {
+        match collect(&mut answer, &mut tally).await {
+            Ok(body) => {
+                tally.outcome = Outcome::of(status);
+                long_json(body, tally)
+            }
+            Err(error) => return tally.refuse(error),
+        }
+    };
+    *response.status_mut() = status;
+    response.headers_mut().insert(CONTENT_TYPE, content_type);
+    if matches!(Outcome::of(status), Outcome::Busy | Outcome::NoWorker) {
+        hint_retry(response.headers_mut(), Duration::from_secs(1));
+    }
+    response
+}
+
+fn streamed(answer: impl Answer, tally: Tally, batching: &Batching) -> Response<Reply> {
+    let body = stream::unfold(Some((answer, tally, true)), |state| async {
+        let (mut answer, mut tally, between_events) = state?;
+        match next_relayed(&mut answer, &mut tally).await {
+            Ok(Some(bytes)) => {
+                let between_events = bytes.ends_with(b"\n\n");
+                Some((bytes, Some((answer, tally, between_events))))
+            }
+            Ok(None) => {
+                tally.outcome = Outcome::Answered;
+                None
+            }
+            Err(error) => {
+                tally.outcome = Outcome::Failed;
+                // The error must not be read as the rest of a half-sent event.
+                let separator = if between_events { "" } else { "\n\n" };
+                Some(((separator.to_owned() + &error.event(Dialect::OpenAi)).into(), None))
+            }
+        }
+    });
+    event_stream(batching.apply(body))
+}

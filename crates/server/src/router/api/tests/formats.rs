@@ -1,0 +1,212 @@
+use super::*;
+
+const MESSAGES: &str = "/v1/messages";
+const RESPONSES: &str = "/v1/responses";
+const EVENTS: &str = "text/event-stream";
+
+/// The same conversation, as each endpoint takes it.
+fn hello(path: &str, fields: Value) -> Value {
+    let mut body = match path {
+        RESPONSES => json!({"instructions": "Be brief.", "input": "Hello", "max_output_tokens": 8}),
+        MESSAGES => json!({"system": "Be brief.", "max_tokens": 8,
+            "messages": [{"role": "user", "content": "Hello"}]}),
+        _ => json!({"max_tokens": 8, "messages": [
+            {"role": "system", "content": "Be brief."}, {"role": "user", "content": "Hello"}]}),
+    };
+    body["model"] = "stand-in".into();
+    body.as_object_mut().unwrap().extend(fields.as_object().unwrap().clone());
+    body
+}
+
+/// The id and data of each event, without what differs between responses.
+fn events(got: &Got) -> Vec<(Option<String>, Value)> {
+    let event = |text: &str| {
+        let field = |name| text.lines().find_map(|line: &str| line.strip_prefix(name));
+        let mut data: Value = serde_json::from_str(field("data: ")?).expect(text);
+        assert_eq!(data["type"].as_str(), field("event: "), "{text}");
+        data.pointer_mut("/response/created_at").map(Value::take);
+        Some((field("id: ").map(str::to_owned), data))
+    };
+    got.body.split("\n\n").filter_map(event).collect()
+}
+
+fn data(got: &Got) -> Vec<Value> {
+    events(got).into_iter().map(|(_, data)| data).collect()
+}
+
+fn joined(events: &[Value], pointer: &str) -> String {
+    events.iter().filter_map(|data| data.pointer(pointer)?.as_str()).collect()
+}
+
+#[tokio::test]
+async fn every_format_gives_the_answer_of_the_same_chat() {
+    let router = Router::start(Script::Whole);
+    let ask = async |path, fields| router.post(path, &[], hello(path, fields)).await;
+    let chat = ask(CHAT, json!({})).await.json();
+    let text = chat["choices"][0]["message"]["content"].as_str().unwrap();
+    let tokens = chat["usage"]["prompt_tokens"].as_u64().unwrap();
+
+    let message = ask(MESSAGES, json!({})).await.json();
+    assert_eq!(message["content"], json!([{"type": "text", "text": text}]));
+    assert_eq!(message["stop_reason"], "max_tokens");
+    let usage = json!({"input_tokens": tokens - 6, "cache_creation_input_tokens": 0,
+        "cache_read_input_tokens": 6, "output_tokens": 8});
+    assert_eq!(message["usage"], usage);
+    let counted = router.post("/v1/messages/count_tokens", &[], hello(MESSAGES, json!({}))).await;
+    assert_eq!(counted.json(), json!({"input_tokens": tokens}));
+    let stream = data(&ask(MESSAGES, json!({"stream": true})).await);
+    assert_eq!(joined(&stream, "/delta/text"), text);
+    assert_eq!(stream[stream.len() - 2]["usage"], usage);
+    let stopped = ask(MESSAGES, json!({"stop_sequences": ["x", &text[20..30]]})).await.json();
+    assert_eq!(stopped["content"][0]["text"], text[..20]);
+    assert_eq!(stopped["stop_sequence"], text[20..30]);
+
+    let response = ask(RESPONSES, json!({})).await.json();
+    assert_eq!(response["output"][0]["content"][0]["text"], text);
+    assert_eq!(response["incomplete_details"]["reason"], "max_output_tokens");
+    assert_eq!(response["usage"]["total_tokens"], tokens + 8);
+    let stream = data(&ask(RESPONSES, json!({"stream": true})).await);
+    assert_eq!(joined(&stream, "/delta"), text);
+    assert!(stream.iter().enumerate().all(|(at, data)| data["sequence_number"] == at));
+    assert_eq!(joined(&stream, "/response/output/0/content/0/text"), text);
+}
+
+#[tokio::test]
+async fn another_router_resumes_either_format_after_any_token() {
+    let (first, second) = (Router::start(Script::Whole), Router::start(Script::Whole));
+    for (path, openings) in [(MESSAGES, 2), (RESPONSES, 4)] {
+        let body = hello(path, json!({"stream": true}));
+        let whole = events(&first.post(path, &[], &body).await);
+        assert!(whole[..openings].iter().all(|(id, _)| id.is_none()));
+        for at in openings..openings + 8 {
+            let id = whole[at].0.as_deref().unwrap();
+            let rest = second.post(path, &[("last-event-id", id)], &body).await;
+            assert_eq!(events(&rest), whole[at + 1..]);
+        }
+    }
+}
+
+#[tokio::test]
+async fn failures_are_spelt_as_each_format_does() {
+    let router = Router::start(Script::FailAt(3));
+    for path in [MESSAGES, RESPONSES] {
+        let stream = data(&router.post(path, &[], hello(path, json!({"stream": true}))).await);
+        let last = stream.last().unwrap();
+        assert!(last["type"] == "error" && last["error"]["message"].is_string(), "{last}");
+    }
+    let refused = router.post(MESSAGES, &[], hello(MESSAGES, json!({}))).await;
+    assert_eq!(refused.json()["error"]["type"], "overloaded_error");
+    assert!(refused.headers.contains_key("retry-after-ms"));
+    let bad = router.post(MESSAGES, &[], hello(MESSAGES, json!({"max_tokens": null}))).await;
+    bad.assert_error(400, "max_tokens");
+    assert_eq!(bad.json()["type"], "error");
+    let stored = hello(RESPONSES, json!({"previous_response_id": "resp_1"}));
+    router.post(RESPONSES, &[], stored).await.assert_error(400, "stored");
+    router.get("/v1/responses/resp_1").await.assert_error(404, "stored state");
+}
+
+/// Reasoning, text, and two calls whose pieces are mixed and cut anywhere.
+fn engine_stream() -> Script {
+    let pieces = vec![
+        "data: {\"choices\":[{\"delta\":{\"role\":\"assistant\",\"content\":\"\"}}]}\n\n",
+        "data: {\"choices\":[{\"delta\":{\"reasoning\":\"Hm\",\"reasoning_content\":\"Hm\"}}]}\n\ndata: {\"choi",
+        "ces\":[{\"delta\":{\"content\":\"A \\\"b\\\"\"}}]}\n\n",
+        ": alive\n\n",
+        r#"data: {"choices":[{"delta":{"tool_calls":[{"index":0,"id":"c0","function":{"name":"ls"}}]}}]}"#,
+        "\n\n",
+        r#"data: {"choices":[{"delta":{"tool_calls":[{"index":0,"function":{"arguments":"{\"a\":"}},
+            {"index":1,"id":"c1","function":{"name":"patch","arguments":"{\"input\":\"x\"}"}}]}}]}"#
+            .replace('\n', "")
+            .leak(),
+        "\n\n",
+        r#"data: {"choices":[{"delta":{"content":"\n","tool_calls":[{"index":0,"function":{"arguments":"1}"}}]},"finish_reason":"tool_calls"}]}"#,
+        "\n\n",
+        r#"data: {"choices":[],"usage":{"prompt_tokens":50,"completion_tokens":9,"prompt_tokens_details":{"cached_tokens":32}}}"#,
+        "\n\ndata: [DONE]\n\n",
+    ];
+    Script::Relay(200, EVENTS, pieces.into_iter().map(Ok).collect())
+}
+
+#[tokio::test]
+async fn an_engines_chunks_become_whole_blocks_of_a_message() {
+    let router = Router::start(engine_stream());
+    let body = hello(MESSAGES, json!({"model": "engine", "stream": true}));
+    let stream = data(&router.post(MESSAGES, &[], body).await);
+    let request = router.fleet.last_relayed.lock().take().unwrap();
+    let sent: Value = serde_json::from_slice(&request.body).unwrap();
+    assert_eq!((request.path, &sent["messages"]), (CHAT, &hello(CHAT, json!({}))["messages"]));
+    assert_eq!(joined(&stream, "/content_block/type"), "thinkingtexttool_usetool_use");
+    let block =
+        |index: u32| Vec::from_iter(stream.iter().filter(|it| it["index"] == index).cloned());
+    assert_eq!(joined(&block(0), "/delta/thinking"), "Hm");
+    assert_eq!(joined(&block(1), "/delta/text"), "A \"b\"");
+    assert_eq!(joined(&block(2), "/delta/partial_json"), "{\"a\":1}");
+    assert_eq!(joined(&block(3), "/content_block/name"), "patch");
+    assert!(stream.iter().filter_map(|data| data["index"].as_u64()).is_sorted());
+    assert!(stream.contains(&json!({"type": "ping"})));
+    let ending = &stream[stream.len() - 2];
+    assert_eq!(ending["delta"]["stop_reason"], "tool_use");
+    assert_eq!(ending["usage"]["input_tokens"], 18);
+    assert_eq!(*router.fleet.ended.lock(), [(Outcome::Answered, 9)]);
+}
+
+#[tokio::test]
+async fn calls_come_back_as_the_kind_of_tool_that_was_offered() {
+    let router = Router::start(engine_stream());
+    let tools = json!([{"type": "function", "name": "ls"}, {"type": "custom", "name": "patch"}]);
+    let body = hello(RESPONSES, json!({"model": "engine", "stream": true, "tools": tools}));
+    let stream = data(&router.post(RESPONSES, &[], body).await);
+    let last = stream.last().unwrap();
+    assert_eq!(last["type"], "response.completed");
+    let output = last["response"]["output"].as_array().unwrap();
+    assert_eq!(joined(output, "/type"), "reasoningmessagefunction_callcustom_tool_call");
+    assert_eq!((&output[2]["arguments"], &output[3]["input"]), (&json!("{\"a\":1}"), &json!("x")));
+    let done = stream.iter().filter(|data| data["type"] == "response.output_item.done");
+    assert!(done.map(|data| &data["item"]).eq(output));
+}
+
+#[tokio::test]
+async fn an_engines_error_or_early_end_is_never_an_answer() {
+    let error = r#"{"error":{"message":"This model's maximum context length is 9 tokens"}}"#;
+    let router = Router::start(Script::Relay(400, "application/json", vec![Ok(error)]));
+    let body = hello(MESSAGES, json!({"model": "engine", "stream": true}));
+    router.post(MESSAGES, &[], &body).await.assert_error(400, "prompt is too long: This model");
+    let cut = "data: {\"choices\":[{\"delta\":{\"content\":\"A\"}}]}\n\n";
+    *router.fleet.script.lock() = Script::Relay(200, EVENTS, vec![Ok(cut)]);
+    assert_eq!(data(&router.post(MESSAGES, &[], &body).await).last().unwrap()["type"], "error");
+}
+
+#[tokio::test]
+async fn notice_of_a_turn_reaches_a_worker_even_if_its_client_leaves() {
+    let router = Router::start(Script::Whole);
+    let got = router.post("/v1/completions/prefetch", &[], completion(json!({}))).await;
+    assert_eq!(got.json(), json!({"prompt_tokens": 40, "cached_tokens": 6}));
+    *router.fleet.script.lock() = Script::NeverBegin;
+    let body = hello(MESSAGES, json!({})).to_string();
+    let head = format!("POST {MESSAGES}/prefetch HTTP/1.1\r\ncontent-length: {}", body.len());
+    let mut socket = router.send(&format!("{head}\r\n\r\n{body}")).await;
+    eventually("it starts", async || router.in_flight() == 1).await;
+    socket.shutdown().await.unwrap();
+    read_to_close(socket).await;
+    assert_eq!(router.in_flight(), 1);
+}
+
+#[tokio::test]
+async fn removing_a_tenant_ends_its_requests_at_any_stage() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let other = "[tenants.other]\nkeys = ['other']\n";
+    std::fs::write(&file, format!("{other}[tenants.acme]\nkeys = ['k']")).unwrap();
+    let flags = ["--tenants", file.path().to_str().unwrap()];
+    let router = Router::configured(Script::PauseAt(2), &flags, |_| {});
+    let ask = |stream| {
+        router.post(MESSAGES, &[("x-api-key", "k")], hello(MESSAGES, json!({"stream": stream})))
+    };
+    let remove = async {
+        eventually("they start", async || router.in_flight() == 2).await;
+        std::fs::write(&file, other).unwrap();
+    };
+    let (stream, whole, ()) = tokio::join!(ask(true), ask(false), remove);
+    assert_eq!(data(&stream).last().unwrap()["type"], "error");
+    whole.assert_error(503, "removed");
+    ask(false).await.assert_error(401, "no tenant");
+}

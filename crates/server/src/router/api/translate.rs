@@ -1,0 +1,243 @@
+//! The events of an engine's answer, read from its chat completion or that completion's chunks.
+
+use std::borrow::Cow;
+
+use hyper::StatusCode;
+use memchr::memmem;
+use serde::Deserialize;
+use serde_json::Value;
+
+use super::Answer;
+use super::error::ApiError;
+use super::format::{Block, Ending, Finish, Usage};
+use super::relay::{collect, next_relayed};
+use super::reply::{Source, Writer, broken_off};
+use super::tally::Tally;
+
+#[derive(Deserialize)]
+struct Chunk<'a> {
+    #[serde(default, borrow)]
+    choices: Vec<Choice<'a>>,
+    usage: Option<Counts>,
+}
+
+#[derive(Deserialize)]
+struct Choice<'a> {
+    #[serde(default, borrow, alias = "message")]
+    delta: Delta<'a>,
+    finish_reason: Option<String>,
+    /// The stop string, or the id of a stop token. The second name is SGLang's.
+    #[serde(default, alias = "matched_stop")]
+    stop_reason: Value,
+}
+
+#[derive(Default, Deserialize)]
+struct Delta<'a> {
+    #[serde(borrow)]
+    content: Option<Cow<'a, str>>,
+    /// Engines use either name, or both.
+    reasoning: Option<String>,
+    reasoning_content: Option<String>,
+    tool_calls: Option<Vec<CallDelta>>,
+}
+
+#[derive(Deserialize)]
+struct CallDelta {
+    index: Option<usize>,
+    id: Option<String>,
+    #[serde(default)]
+    function: Function,
+}
+
+#[derive(Default, Deserialize)]
+struct Function {
+    name: Option<String>,
+    arguments: Option<String>,
+}
+
+#[derive(Deserialize)]
+struct Counts {
+    prompt_tokens: u32,
+    completion_tokens: Option<u32>,
+    prompt_tokens_details: Option<Details>,
+    completion_tokens_details: Option<Details>,
+}
+
+#[derive(Deserialize)]
+struct Details {
+    cached_tokens: Option<u32>,
+    reasoning_tokens: Option<u32>,
+}
+
+#[derive(Default)]
+struct Call {
+    index: usize,
+    id: Option<String>,
+    name: String,
+    /// Those that are yet to be written.
+    arguments: String,
+}
+
+/// Chunks may mix the pieces of several calls, and text, but a block must be written in one run.
+/// So the first call is passed on as it comes, and whatever follows it waits for the end.
+#[derive(Default)]
+struct Blocks {
+    open: Option<Block>,
+    calls: Vec<Call>,
+    late_text: String,
+}
+
+pub struct Translated<A> {
+    answer: A,
+    /// The opening of an event that has not all arrived.
+    buffer: Vec<u8>,
+    blocks: Blocks,
+    finish: Option<Finish>,
+    usage: Usage,
+}
+
+impl<A> Translated<A> {
+    /// `usage` is the router's, which stands until the engine gives its own.
+    pub fn new(answer: A, usage: Usage) -> Self {
+        Self { answer, buffer: Vec::new(), blocks: Blocks::default(), finish: None, usage }
+    }
+
+    fn read(&mut self, json: &[u8], writer: &mut Writer) -> Result<(), ApiError> {
+        let chunk: Chunk = serde_json::from_slice(json).map_err(|_| {
+            let message = "the engine's response is not a chat completion";
+            ApiError::new(StatusCode::BAD_GATEWAY, "engine_error", message)
+        })?;
+        for Choice { delta, finish_reason, stop_reason } in chunk.choices.into_iter().take(1) {
+            self.usage.output_tokens += 1;
+            let reasoning = delta.reasoning.or(delta.reasoning_content).unwrap_or_default();
+            self.blocks.text(Block::Reasoning, &reasoning, writer);
+            self.blocks.text(Block::Text, &delta.content.unwrap_or_default(), writer);
+            for (position, call) in delta.tool_calls.into_iter().flatten().enumerate() {
+                self.blocks.call(call, position, writer);
+            }
+            self.finish = self.finish.take().or(finish_reason.map(|reason| match &*reason {
+                "length" => Finish::Length,
+                "content_filter" => Finish::Filtered,
+                _ => Finish::Stop(stop_reason.as_str().map(str::to_owned)),
+            }));
+        }
+        if let Some(counts) = chunk.usage {
+            let cached = counts.prompt_tokens_details.and_then(|it| it.cached_tokens);
+            let reasoning = counts.completion_tokens_details.and_then(|it| it.reasoning_tokens);
+            self.usage = Usage {
+                prompt_tokens: counts.prompt_tokens,
+                cached_tokens: cached.unwrap_or(self.usage.cached_tokens).min(counts.prompt_tokens),
+                output_tokens: counts.completion_tokens.unwrap_or(self.usage.output_tokens),
+                reasoning_tokens: reasoning.unwrap_or(0),
+            };
+        }
+        Ok(())
+    }
+
+    fn read_events(&mut self, bytes: &[u8], writer: &mut Writer) -> Result<(), ApiError> {
+        let mut buffer = std::mem::take(&mut self.buffer);
+        buffer.extend_from_slice(bytes);
+        let complete = memmem::rfind(&buffer, b"\n").map_or(0, |at| at + 1);
+        for line in buffer[..complete].split(|&byte| byte == b'\n') {
+            match line.strip_prefix(b"data:").map(<[u8]>::trim_ascii) {
+                Some(b"[DONE]") | None => {}
+                Some(json) => self.read(json, writer)?,
+            }
+        }
+        buffer.drain(..complete);
+        self.buffer = buffer;
+        Ok(())
+    }
+}
+
+impl<A: Answer> Source for Translated<A> {
+    async fn step(
+        &mut self,
+        writer: &mut Writer,
+        tally: &mut Tally,
+    ) -> Result<Option<Ending>, ApiError> {
+        if !writer.is_streamed() {
+            let body = collect(&mut self.answer, tally).await?;
+            self.read(&body, writer)?;
+        } else if let Some(bytes) = next_relayed(&mut self.answer, tally).await? {
+            self.read_events(&bytes, writer)?;
+            tally.count_output(self.usage.output_tokens);
+            if writer.out.is_empty() && self.finish.is_none() {
+                writer.ping();
+            }
+            return Ok(None);
+        }
+        tally.count_output(self.usage.output_tokens);
+        let finish = self.finish.take().ok_or_else(broken_off)?;
+        self.blocks.end(writer);
+        Ok(Some(Ending { finish, usage: self.usage }))
+    }
+}
+
+impl Blocks {
+    fn text(&mut self, block: Block, text: &str, writer: &mut Writer) {
+        if !self.calls.is_empty() {
+            self.late_text.push_str(if block == Block::Text { text } else { "" });
+        } else if !text.is_empty() {
+            if self.open.as_ref() != Some(&block) {
+                writer.block(self.open.insert(block).clone());
+            }
+            writer.delta(text);
+        }
+    }
+
+    fn call(&mut self, delta: CallDelta, position: usize, writer: &mut Writer) {
+        let index = delta.index.filter(|_| writer.is_streamed()).unwrap_or(position);
+        let call = match self.calls.iter().position(|call| call.index == index) {
+            Some(known) => &mut self.calls[known],
+            None => self.calls.push_mut(Call { index, ..Call::default() }),
+        };
+        call.id = call.id.take().or(delta.id);
+        call.name.extend(delta.function.name);
+        call.arguments.extend(delta.function.arguments);
+        // Only its arguments show that a call's name is complete.
+        let first = &mut self.calls[0];
+        if !first.arguments.is_empty() {
+            if !matches!(self.open, Some(Block::Call { .. })) {
+                writer.block(self.open.insert(first.block()).clone());
+            }
+            writer.delta(&std::mem::take(&mut first.arguments));
+        }
+    }
+
+    fn end(&mut self, writer: &mut Writer) {
+        let written = usize::from(matches!(self.open, Some(Block::Call { .. })));
+        for call in self.calls.drain(..).skip(written) {
+            writer.block(call.block());
+            writer.delta(if call.arguments.is_empty() { "{}" } else { &call.arguments });
+        }
+        let late_text = std::mem::take(&mut self.late_text);
+        // Parsers pass on the line breaks between calls.
+        if !late_text.trim().is_empty() {
+            self.text(Block::Text, &late_text, writer);
+        }
+    }
+}
+
+impl Call {
+    fn block(&self) -> Block {
+        let id = self.id.clone().unwrap_or_else(|| format!("call_{:016x}", fastrand::u64(..)));
+        Block::Call { id, name: self.name.clone() }
+    }
+}
+
+/// An engine's error, for a client that expects another format.
+pub fn engine_error(status: StatusCode, body: &[u8]) -> ApiError {
+    let json: Value = serde_json::from_slice(body).unwrap_or_default();
+    let message = [&json["error"]["message"], &json["message"], &json["error"], &json["detail"]];
+    let message = message.into_iter().find_map(Value::as_str);
+    let message = message.map_or_else(|| String::from_utf8_lossy(body), Cow::from);
+    // Coding agents shorten their history when they see this error, and engines give it no code.
+    let is_too_long = ["context length", "context size"].iter().any(|it| message.contains(it));
+    let code = match status.is_client_error() {
+        true if is_too_long => "context_length_exceeded",
+        true => "invalid_request",
+        false => "engine_error",
+    };
+    ApiError::new(status, code, format!("{message:.2000}"))
+}
