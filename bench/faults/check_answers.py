@@ -151,6 +151,9 @@ def is_explicit(refusal: Row) -> bool:
 def check_ending(record: Record, request: Row, attempt: Row, verdict: Verdict) -> None:
     end, status = attempt["end"], attempt.get("status")
     where = f"from {attempt['router']} {record.when(attempt['ended'])}"
+    if "is_doomed" in request and (end == "error" or status == 401):
+        verdict.count("ended_with_their_tenant")
+        return
     if end in ("short", "garbled", "hung"):
         verdict.breach("answers", f"a response was {end} {where} {attempt.get('error', '')}")
     elif status in REFUSALS:
@@ -183,7 +186,8 @@ def check_ending(record: Record, request: Row, attempt: Row, verdict: Verdict) -
 def check_precedence(record: Record, verdict: Verdict) -> None:
     """An accepted answer goes ahead of all new work. So its router may not give it up after having
     accepted requests that came while it was known to be stalled."""
-    attempts = sorted((a for r in record.requests for a in r["attempts"]), key=lambda a: a["sent"])
+    requests = (request for request in record.requests if "is_doomed" not in request)
+    attempts = sorted((a for r in requests for a in r["attempts"]), key=lambda a: a["sent"])
     for lost in (attempt for attempt in attempts if attempt["end"] == "error"):
         stalled, ended = lost.get("last", lost["head"]) + NOTICING, lost["ended"]
         start, end = (bisect_left(attempts, at, key=lambda a: a["sent"]) for at in (stalled, ended))

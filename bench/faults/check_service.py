@@ -20,7 +20,7 @@ MOST_ATTEMPTS = 1.1
 def check(record: Record, verdict: Verdict) -> None:
     requests = [r for r in record.requests if outcome(r) not in ("invalid", "abandoned")]
     # These are over their tenant's share, or otherwise meant to be refused.
-    requests = [r for r in requests if "is_hog" not in r]
+    requests = [r for r in requests if not {"is_hog", "is_doomed"} & r.keys()]
     note_load(record, verdict)
     if record.knows_faults:
         check_refusals(record, requests, verdict)

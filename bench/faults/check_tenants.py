@@ -18,8 +18,8 @@ def check(record: Record, verdict: Verdict) -> None:
 
 
 def openings(request: Row) -> Iterator[tuple[Opening, int]]:
-    """The request's tenant and salt with ever more of its segments, and their tokens."""
-    opening: Opening = (request["tenant"], request["salt"])
+    """The request's tenant, salt and era with ever more of its segments, and their tokens."""
+    opening: Opening = (request["tenant"], request["salt"], str(request.get("era")))
     for count, (id, _) in enumerate(request["segments"], 1):
         opening += (id,)
         yield opening, length(request["segments"][:count])

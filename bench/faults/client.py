@@ -91,6 +91,7 @@ class Client:
             ):
                 break
             await asyncio.sleep(0.1 * (number + 1 >= len(routers)))
+        request.pop("key", None)
         self.recorder.write("request", **request)
         return request
 

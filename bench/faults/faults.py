@@ -79,13 +79,15 @@ class Faults:
         self.audit("service", "a node is soon ready", seconds < READY_SECONDS, f"{seconds:.2f} s")
 
     @contextlib.asynccontextmanager
-    async def killed(self, nodes: list[Node], name: str, room: bool = True) -> AsyncIterator[None]:
+    async def killed(
+        self, nodes: list[Node], name: str, room: bool = True, is_ready_soon: bool = True
+    ) -> AsyncIterator[None]:
         for node in nodes:
             node.signal(signal.SIGKILL)
         with self.during(Fault(name, names(nodes), "dead", room=room)):
             await asyncio.gather(*(node.process.wait() for node in nodes if node.process))
             yield
-        await self.start(nodes, room)
+        await (self.start(nodes, room) if is_ready_soon else self.fleet.launch(*nodes))
 
     @contextlib.asynccontextmanager
     async def paused(self, nodes: list[Node], name: str, room: bool = True) -> AsyncIterator[None]:
@@ -326,9 +328,9 @@ class Faults:
 
     # The whole fleet
 
-    async def warm_up(self) -> None:
+    async def warm_up(self, seconds: float = 25) -> None:
         with self.during(Fault("cold start", room=False)):
-            await asyncio.sleep(25)
+            await asyncio.sleep(seconds)
 
     async def cold_start(self) -> None:
         async with self.killed(self.fleet.members, "kill all", room=False):

@@ -14,7 +14,7 @@ import subprocess
 import sys
 import time
 from collections.abc import AsyncIterator, Iterable
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 import web
@@ -22,8 +22,8 @@ from watch import Endpoint
 
 HTTP, ADMIN, LINK = 8000, 8001, 8002
 TENANTS = ["acme", "globex", "initech", "umbrella"]
-HOG = "hog"
-"""A tenant that sends nothing unless a fault has it do so."""
+HOG, LEAVER = "hog", "leaver"
+"""Tenants that send nothing unless a fault has them do so."""
 DECODE_TOKENS_PER_S = 12
 BLOCKS_PER_WORKER = 20_000
 STORED_PER_WORKER = 40_000
@@ -61,6 +61,7 @@ class Node:
     unready_at: float = 0.0
     """The last time at which it was asked and was not ready."""
     skew_ms: int = 0
+    more_flags: dict[str, object] = field(default_factory=dict)
 
     @property
     def ip(self) -> str:
@@ -115,7 +116,8 @@ class Fleet:
         self.program, self.folder, self.design = program, folder, design
         counts = design.counts
         self.store_blocks = STORED_PER_WORKER * counts["worker"] // max(1, counts["store"])
-        self.keys = {tenant: f"sk-{os.urandom(12).hex()}" for tenant in [*TENANTS, HOG]}
+        self.keys = {tenant: f"sk-{os.urandom(12).hex()}" for tenant in [*TENANTS, HOG, LEAVER]}
+        self.leavers_era = 0
         self.secrets = {name: os.urandom(16).hex() for name in ("cluster", "block", "admin")}
         # Each role has one node more, which joins later.
         self.nodes: dict[str, Node] = {}
@@ -248,10 +250,13 @@ class Fleet:
             flags = self.flags(node) | stand_in
         else:
             flags = self.flags(node)
-        return argv + [f"--{name}={value}" for name, value in flags.items()]
+        return argv + [f"--{name}={value}" for name, value in (flags | node.more_flags).items()]
+
+    def link_address(self, node: Node) -> str:
+        return f"{node.ip}:{LINK}"
 
     def flags(self, node: Node) -> dict[str, object]:
-        routers = [f"{router.ip}:{LINK}" for router in self.of("router")]
+        routers = list(map(self.link_address, self.of("router")))
         if node.tap:
             routers = [f"127.0.0.1:{9000 + n}" for n in range(len(routers))]
         cert, key = self.folder / "cert.pem", self.folder / "key.pem"
@@ -274,8 +279,7 @@ class Fleet:
             flags["profile"] = self.design.profile
         return flags | {"routers": ",".join(routers)}
 
-    async def start(self, node: Node) -> float:
-        """Returns how long the node took to be ready. An engine is ready once its bridge is."""
+    async def launch(self, node: Node) -> None:
         ahead = random.randrange(1_000_000)
         clock = ["unshare", "--time", f"--monotonic={ahead}", f"--boottime={ahead}"]
         argv = [*node.enter, *clock, *self.command(node)]
@@ -287,6 +291,11 @@ class Fleet:
             node.process = await asyncio.create_subprocess_exec(
                 *argv, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=environment
             )
+
+    async def start(self, node: Node) -> float:
+        """Returns how long the node took to be ready. An engine is ready once its bridge is."""
+        await self.launch(node)
+        assert node.process
         start = time.time()
         while node.process.returncode is None and time.time() < start + 30:
             asked = time.time()

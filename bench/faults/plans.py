@@ -5,6 +5,7 @@ import time
 from collections.abc import Awaitable, Callable
 from functools import partial
 
+import changes
 import congestion
 import pressure
 from faults import TAP_MODES, Faults
@@ -51,6 +52,8 @@ def catalogue(faults: Faults) -> dict[str, dict[str, Step]]:
         "disconnect": faults.disconnect,
         "kill-all-routers": partial(faults.outage, "router"),
         "cold-start": faults.cold_start,
+        "replace-tenant": partial(changes.replace_tenant, faults),
+        "purge-tenant": partial(changes.purge_tenant, faults),
         "lossy-fleet": partial(pressure.lose_packets, faults),
         **{f"hog-{kind}": partial(pressure.beside_hog, faults, kind) for kind in pressure.HOGS},
     }
@@ -79,6 +82,8 @@ def catalogue(faults: Faults) -> dict[str, dict[str, Step]]:
         "long-prompts-in-overload": partial(pressure.long_prompts_in_overload, faults),
         "long-prompts-with-no-store": partial(pressure.long_prompts_with_no_store, faults),
         "starve-busy-worker": partial(pressure.starve_busy_worker, faults),
+        "odd-worker": partial(changes.odd_worker, faults, False),
+        "resize-stores": partial(changes.resize_stores, faults),
     }
     return steps
 
@@ -93,6 +98,7 @@ def by_name(faults: Faults) -> dict[str, Step]:
     for mode in ["delay-events", "lose-events"] if faults.fleet.design.has_taps else []:
         steps[f"restart-router-beside-{mode}"] = partial(faults.restart_router_beside, mode)
     if not faults.fleet.design.is_bridged:
+        steps["odd-worker-alone"] = partial(changes.odd_worker, faults, True)
         steps["long-prompts"] = partial(pressure.interrupt_long_prompts, faults)
     return steps | {"calm": faults.calm, "long-pause-router": partial(faults.pause, "router", 13)}
 

@@ -20,7 +20,8 @@ MARKER_TOKENS = 2100
 # A node that takes longer than this over /explain is noted as not answering.
 ANSWER_SECONDS = 1.5
 # The ends of attempts after which a worker may have computed some of the prompt.
-LOSSES = [f'setbacks_total{{cause="{cause}"}}' for cause in ("silent", "failed", "link_lost")]
+CAUSES = ("silent", "failed", "link_lost", "slow")
+LOSSES = [f'setbacks_total{{cause="{cause}"}}' for cause in CAUSES]
 
 
 @dataclass

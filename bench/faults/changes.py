@@ -1,0 +1,169 @@
+"""Changes that an operator makes, rightly or by mistake, while the fleet is under load."""
+
+import asyncio
+import contextlib
+import json
+import os
+from itertools import product
+
+import web
+from faults import Faults, names
+from fleet import ADMIN, LEAVER, Node
+from prompts import BLOCK, Segment
+from record import Fault, Row
+from traffic import LONG_ANSWER
+from watch import Marker
+
+# Routers read the tenants file once a second.
+RELOAD_SECONDS = 3
+CHUNK_TOKENS = 64 * BLOCK
+
+
+async def ask_everywhere(faults: Faults, segment: Segment, **extra: object) -> list[Row]:
+    """As text, so that each router's memo has it too. The era in the record changes whenever the
+    tenant's name loses its cache, and the check of tenants allows no hit from an earlier one."""
+    fleet = faults.fleet
+    extra = {"form": "text", "era": fleet.leavers_era, "key": fleet.keys[LEAVER]} | extra
+    routers = range(len(fleet.of("router")))
+    return [await faults.watch.ask(LEAVER, segment, spin=spin, **extra) for spin in routers]
+
+
+async def in_every_tier(faults: Faults) -> tuple[Segment, Node]:
+    """A prompt of the tenant that leaves, and a worker that holds it."""
+    segment = faults.traffic.mix.fresh(8 * CHUNK_TOKENS + 5)
+    attempts = await ask_everywhere(faults, segment)
+    await asyncio.sleep(1)
+    return segment, faults.fleet.nodes[attempts[-1].get("worker", "worker-0")]
+
+
+async def expect_gone(faults: Faults, segment: Segment) -> None:
+    faults.fleet.leavers_era += 1
+    question = faults.watch.question(Marker(LEAVER, segment))
+    for node in (node for node in faults.fleet.members if node.role != "engine"):
+        ranges = (await faults.watch.explain(node.name, question))["ranges"]
+        faults.audit("tenants", "a name's former blocks are gone", not ranges, (node.name, ranges))
+    attempts = await ask_everywhere(faults, segment)
+    is_served = all(attempt["end"] == "whole" for attempt in attempts)
+    faults.audit("service", "a name's next holder is served", is_served)
+
+
+async def set_key(faults: Faults, is_listed: bool) -> None:
+    keys = faults.fleet.keys
+    keys[LEAVER] = f"sk-{os.urandom(12).hex()}"
+    faults.fleet.write_tenants({n: key for n, key in keys.items() if is_listed or n != LEAVER})
+    await asyncio.sleep(RELOAD_SECONDS)
+
+
+async def replace_tenant(faults: Faults) -> None:
+    """A new key keeps the cache. Then the name is removed and given out again, while its worker
+    and a store are frozen."""
+    fleet, mix = faults.fleet, faults.traffic.mix
+    segment, worker = await in_every_tier(faults)
+    await set_key(faults, is_listed=True)
+    computed = (await ask_everywhere(faults, segment))[0].get("sources", {}).get("computed")
+    is_kept = computed is not None and computed < segment[1] / 2
+    faults.audit("tenants", "a new key keeps the cache", is_kept, computed)
+
+    away = [worker, *fleet.of("store")[:1]]
+    doomed = {"key": fleet.keys[LEAVER], "max_tokens": 3 * LONG_ANSWER, "is_doomed": True}
+    stream = asyncio.create_task(faults.watch.ask(LEAVER, mix.fresh(500), spin=0, **doomed))
+    await asyncio.sleep(2)
+    async with faults.paused(away, "pause"):
+        with faults.during(Fault("remove a tenant")):
+            await set_key(faults, is_listed=False)
+        faults.audit("tenants", "a removed tenant's stream ends", stream.done())
+        await set_key(faults, is_listed=True)
+    await expect_gone(faults, segment)
+    await stream
+
+
+async def purge_tenant(faults: Faults) -> None:
+    """A store is down during the purge, and a worker that holds the blocks is cut off."""
+    fleet = faults.fleet
+    segment, worker = await in_every_tier(faults)
+    argv = [fleet.program, "purge", LEAVER, f"--admin=http://{fleet.of('router')[0].ip}:{ADMIN}"]
+    argv.append(f"--admin-token-file={fleet.folder / 'admin.secret'}")
+    async with contextlib.AsyncExitStack() as stack:
+        if stores := fleet.of("store")[:1]:
+            await stack.enter_async_context(faults.killed(stores, "kill"))
+        cut = asyncio.create_task(faults.cut(worker, fleet.hosts, "both", [], 14))
+        # By then its links have closed, so the purge does not wait for it.
+        await asyncio.sleep(12)
+        purge = await asyncio.create_subprocess_exec(*argv, stdout=asyncio.subprocess.PIPE)
+        said = (await purge.communicate())[0]
+        faults.audit("service", "a purge succeeds", purge.returncode == 0, said)
+        await cut
+    # The worker that was cut off has to dial again before it hears of the purge.
+    await asyncio.sleep(6)
+    await expect_gone(faults, segment)
+
+
+async def odd_worker(faults: Faults, is_alone: bool) -> None:
+    """A worker of the other profile is there when a router restarts. If it `is_alone`, it is new,
+    and for some seconds it is the only node that reaches that router."""
+    fleet = faults.fleet
+    odd, router = fleet.spare("worker"), faults.rng.choice(fleet.of("router"))
+    others = [node for node in fleet.members if node != router]
+    odd.more_flags = {"profile": "full" if fleet.design.profile == "light" else "light"}
+    if is_alone:
+        odd.more_flags["routers"] = fleet.link_address(router)
+    pairs = [*product([router, odd], others), *product(others, [router, odd])]
+    async with contextlib.AsyncExitStack() as stack:
+        async with faults.killed([router], "restart", is_ready_soon=not is_alone):
+            if is_alone:
+                stack.enter_context(faults.during(Fault("partition both", [router.name], "cut")))
+                await stack.enter_async_context(fleet.cut(pairs))
+            await fleet.launch(odd)
+            await asyncio.sleep(1)
+        await faults.hold()
+    await faults.hold(10)
+    status = json.loads(await faults.watch.admin(router.name, "/status"))
+    is_named = odd.name in json.dumps(status.get("misconfigured"))
+    faults.audit("service", "a misconfigured worker is named", is_named)
+    with contextlib.suppress(*web.BROKEN):
+        taken = await faults.watch.jobs_taken(odd.name)
+        faults.audit("answers", "a misconfigured worker gets no job", not taken, taken)
+    await odd.kill()
+    odd.more_flags = {}
+
+
+async def resize_stores(faults: Faults) -> None:
+    """A store joins, and then another leaves. Blocks that are credited must not be computed."""
+    fleet, watch, mix = faults.fleet, faults.watch, faults.traffic.mix
+    spare, leaving = fleet.spare("store"), faults.rng.choice(fleet.of("store"))
+
+    async def only_in_stores() -> list[Marker]:
+        markers = [Marker(tenant, mix.fresh(16 * CHUNK_TOKENS + 5)) for tenant in mix.tenants]
+        await asyncio.gather(*(watch.ask(marker.tenant, marker.segment) for marker in markers))
+        await asyncio.sleep(1)
+        for worker in names(fleet.of("worker")):
+            await faults.evict(worker)
+        for marker in markers:
+            ranges = (await watch.explain("router-0", watch.question(marker)))["ranges"] or []
+            stored = sum(end - start for node, start, end in ranges if "store" in node) * BLOCK
+            faults.audit("harness", "a new prompt is stored", stored >= 15 * CHUNK_TOKENS, ranges)
+        return markers
+
+    async def expect_hits(markers: list[Marker], what: str) -> None:
+        """Some at once, and some while blocks are being moved."""
+        for marker in markers:
+            router = fleet.of("router")[0].name
+            ranges = (await watch.explain(router, watch.question(marker)))["ranges"]
+            attempt = await watch.ask(marker.tenant, marker.segment, spin=0)
+            computed = attempt.get("sources", {}).get("computed", marker.segment[1])
+            detail = f"{computed} were computed, with credit for {ranges}"
+            faults.audit("service", what, computed < 2 * CHUNK_TOKENS, detail)
+            await asyncio.sleep(1.2)
+
+    async with faults.quiet():
+        markers = await only_in_stores()
+        await faults.start([spare])
+        await expect_hits(markers, "no hit is lost when a store joins")
+        markers = await only_in_stores()
+        await faults.stop(leaving)
+        with faults.during(Fault("left", [leaving.name], "dead")):
+            await expect_hits(markers, "no hit is lost when a store leaves")
+        await faults.start([leaving])
+        await faults.stop(spare)
+    # Every worker's fast memory is empty now.
+    await faults.warm_up(15)
