@@ -69,10 +69,13 @@ impl Kernel for Free {
         key(tenant_number(&namespace.tenant))
     }
 
-    /// A block's first two tokens spell its word.
+    /// A block's first four tokens spell its word.
     fn chain(&self, parent: BlockKey, tokens: &[u32]) -> impl Iterator<Item = BlockKey> {
         let blocks = tokens.as_chunks::<BLOCK_TOKENS>().0.iter();
-        keys_after(parent, blocks.map(|block| u64::from(block[0]) | u64::from(block[1]) << 32))
+        keys_after(
+            parent,
+            blocks.map(|block| block[..4].iter().rfold(0, |word, &it| word << 16 | u64::from(it))),
+        )
     }
 
     fn count_genuine(&self, mut parent: BlockKey, keys: &[BlockKey], held: &[u8]) -> usize {
@@ -121,7 +124,7 @@ impl Prompt {
         let mut tokens = vec![0; self.tokens - block * BLOCK_TOKENS];
         let words = self.words.iter().cloned().flatten().skip(block);
         for (tokens, word) in tokens.chunks_exact_mut(BLOCK_TOKENS).zip(words) {
-            (tokens[0], tokens[1]) = (word as u32, (word >> 32) as u32);
+            (0..4).for_each(|at| tokens[at] = u32::from((word >> (16 * at)) as u16));
         }
         tokens
     }

@@ -6,9 +6,9 @@
 use smallvec::SmallVec;
 
 use super::ApplyError::{self, Duplicate, Misplaced, UnknownExtent};
+use super::fingerprint::Fingerprint;
 use super::holders::WorkerId;
 use super::memory::{Meter, heap_bytes};
-use super::print::Print;
 use super::stranded::{Strand, Stranded};
 use super::tree::{Segment, Tree};
 use crate::Hint;
@@ -110,7 +110,7 @@ impl Editor<'_, '_> {
             return Ok(false);
         }
         if let Some(strand) = parent.and_then(|parent| extents.stranded.get(parent)) {
-            let after = Print::of(strand.hint_at(start - 1).ok_or(Misplaced(id))?);
+            let after = Fingerprint::of(strand.hint_at(start - 1).ok_or(Misplaced(id))?);
             let stranded = &mut self.extents.stranded;
             let mut strand = stranded.remove(id, self.meter).unwrap_or(Strand {
                 after,
@@ -279,10 +279,12 @@ impl Editor<'_, '_> {
                 let wanted =
                     segment.offset(start - 1 + hints.len() as u32)..segment.offset(segment.end);
                 self.tree.read(segment.run, |run| {
-                    hints.extend(run.prints()[wanted].iter().map(|print| print.hint()))
+                    hints.extend(
+                        run.fingerprints()[wanted].iter().map(|fingerprint| fingerprint.hint()),
+                    )
                 });
             }
-            let after = Print::of(hints.remove(0));
+            let after = Fingerprint::of(hints.remove(0));
             self.extents.stranded.insert(id, Strand { after, start, hints }, self.meter);
         }
         self.cut(id, start);

@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 
+use super::fingerprint::{Fingerprint, Name};
 use super::holders::{Holders, WorkerId};
-use super::print::{Name, Print};
 use super::{Index, Slot};
 use crate::{BlockKey, CHUNK_BLOCKS, Hint};
 
@@ -46,7 +46,7 @@ impl<'a> Lookup<'a> {
     pub(super) fn new(index: &'a Index, keys: &'a [BlockKey]) -> Self {
         let (mut path, mut start) = (SmallVec::new(), 0);
         while let Some((first, rest)) = keys[start as usize..].split_first() {
-            let before = keys[..start as usize].last().map(|key| Print::of(key.hint()));
+            let before = keys[..start as usize].last().map(|key| Fingerprint::of(key.hint()));
             let may_go_on = index.tree.read(Name::new(before, first.hint()), |run| {
                 // Asked for now, the holders arrive in the cache during the search.
                 std::hint::black_box(run.holders.longest());

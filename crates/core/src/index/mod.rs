@@ -5,11 +5,11 @@
 //! longer than an ordinary event does. Start reading at `tree.rs`.
 
 mod extents;
+mod fingerprint;
 mod holders;
 mod lookup;
 mod marks;
 mod memory;
-mod print;
 mod run;
 mod shards;
 mod stranded;

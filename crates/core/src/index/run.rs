@@ -1,7 +1,7 @@
 //! One node of the tree: consecutive blocks of a prompt, and their holders.
 
+use super::fingerprint::{Fingerprint, Name};
 use super::holders::{Holders, WorkerId};
-use super::print::{Name, Print};
 use super::shards::Hashed;
 use crate::Hint;
 
@@ -17,7 +17,7 @@ const PROBES: usize = 10;
 pub(super) struct Run {
     pub name: Name,
     /// As long as the longest holding.
-    prints: Vec<Print>,
+    fingerprints: Vec<Fingerprint>,
     pub holders: Holders,
     /// No child branches off after more of the run's blocks than this.
     last_branch: usize,
@@ -31,27 +31,29 @@ impl Hashed for Run {
 
 impl Run {
     pub fn new(name: Name) -> Self {
-        Self { name, prints: Vec::new(), holders: Holders::default(), last_branch: 0 }
+        Self { name, fingerprints: Vec::new(), holders: Holders::default(), last_branch: 0 }
     }
 
     pub fn bytes(&self) -> usize {
-        self.prints.capacity() * size_of::<Print>() + self.holders.bytes()
+        self.fingerprints.capacity() * size_of::<Fingerprint>() + self.holders.bytes()
     }
 
-    pub fn prints(&self) -> &[Print] {
-        &self.prints
+    pub fn fingerprints(&self) -> &[Fingerprint] {
+        &self.fingerprints
     }
 
     /// Whether the block at `offset` has this hint. For the first block, the run's name has said so.
     pub fn has(&self, offset: usize, hint: Hint) -> bool {
-        self.prints.get(offset).is_some_and(|&own| offset == 0 || own == Print::of(hint))
+        self.fingerprints
+            .get(offset)
+            .is_some_and(|&own| offset == 0 || own == Fingerprint::of(hint))
     }
 
     /// The blocks from `offset` to the run's end, if only `worker` holds any, and nothing follows them.
-    pub fn dead_end(&self, worker: WorkerId, offset: usize) -> Option<&[Print]> {
+    pub fn dead_end(&self, worker: WorkerId, offset: usize) -> Option<&[Fingerprint]> {
         // Lookups copy the holders of such a run, so they do not come back to find it changed.
         let is_alone = self.holders.is_few() && self.holders.alone_beyond(offset) == Some(worker);
-        (is_alone && !self.may_branch(offset + 1)).then(|| &self.prints[offset..])
+        (is_alone && !self.may_branch(offset + 1)).then(|| &self.fingerprints[offset..])
     }
 
     /// Notes that a child branches off after `blocks` of the run's blocks.
@@ -66,9 +68,9 @@ impl Run {
 
     /// How many of `blocks` equal the run's own from `offset` on, if probably all do.
     pub fn confirm<T>(&self, offset: usize, blocks: &[T], hint: impl Fn(&T) -> Hint) -> usize {
-        let count = blocks.len().min(self.prints.len() - offset);
-        let all_match =
-            count == 0 || self.prints[offset + count - 1] == Print::of(hint(&blocks[count - 1]));
+        let count = blocks.len().min(self.fingerprints.len() - offset);
+        let all_match = count == 0
+            || self.fingerprints[offset + count - 1] == Fingerprint::of(hint(&blocks[count - 1]));
         if all_match { count } else { self.search(offset, blocks, hint) }
     }
 
@@ -77,9 +79,9 @@ impl Run {
     /// Keys are chained: if one matches, so do all before it. That allows a search, not a scan.
     /// The probes of a round do not depend on each other, so their cache misses overlap.
     pub fn search<T>(&self, offset: usize, blocks: &[T], hint: impl Fn(&T) -> Hint) -> usize {
-        let own = &self.prints[offset..];
+        let own = &self.fingerprints[offset..];
         let Some(last) = own.len().min(blocks.len()).checked_sub(1) else { return 0 };
-        let matches = |at: usize| usize::from(own[at] == Print::of(hint(&blocks[at])));
+        let matches = |at: usize| usize::from(own[at] == Fingerprint::of(hint(&blocks[at])));
         // A prompt often leaves where another has.
         let branch = self.last_branch.saturating_sub(offset).min(last + 1);
         if branch > 0 && matches(branch - 1) == 1 && (branch > last || matches(branch) == 0) {
@@ -109,13 +111,13 @@ impl Run {
         let has_first = self.has(offset, hints[0]);
         let mut count =
             if has_first { 1 + self.confirm(offset + 1, &hints[1..], |&hint| hint) } else { 0 };
-        let end = self.prints.len();
+        let end = self.fingerprints.len();
         if offset + count == end && (!self.may_branch(end) || is_new && count == 0) {
             let new = &hints[count..hints.len().min(MAX_BLOCKS - offset)];
-            if end + new.len() > self.prints.capacity() {
-                self.prints.reserve_exact(new.len().max(end / 4));
+            if end + new.len() > self.fingerprints.capacity() {
+                self.fingerprints.reserve_exact(new.len().max(end / 4));
             }
-            self.prints.extend(new.iter().map(|&hint| Print::of(hint)));
+            self.fingerprints.extend(new.iter().map(|&hint| Fingerprint::of(hint)));
             count += new.len();
         }
         if count > 0 {
@@ -126,15 +128,15 @@ impl Run {
         count
     }
 
-    /// Shortens a holding, and drops the prints that nobody holds any longer.
+    /// Shortens a holding, and drops the fingerprints that nobody holds any longer.
     pub fn release(&mut self, worker: WorkerId, old: usize, new: usize) {
         self.holders.change(worker, old, new);
         let end = self.holders.longest();
-        if end < self.prints.len() {
-            self.prints.truncate(end);
+        if end < self.fingerprints.len() {
+            self.fingerprints.truncate(end);
             self.last_branch = self.last_branch.min(end);
-            if end * 3 < self.prints.capacity() {
-                self.prints.shrink_to_fit();
+            if end * 3 < self.fingerprints.capacity() {
+                self.fingerprints.shrink_to_fit();
             }
         }
     }

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::fingerprint::Fingerprint;
 use super::memory::Meter;
-use super::print::Print;
 use crate::Hint;
 use crate::wire::ExtentId;
 
@@ -12,7 +12,7 @@ const OVERHEAD_BYTES: usize = 128;
 
 pub(super) struct Strand {
     /// The block at `start - 1`.
-    pub after: Print,
+    pub after: Fingerprint,
     pub start: u32,
     pub hints: Vec<Hint>,
 }
@@ -34,7 +34,7 @@ impl Strand {
 #[derive(Default)]
 pub(super) struct Stranded {
     strands: BTreeMap<ExtentId, Strand>,
-    by_missing_block: BTreeSet<(Print, u32, ExtentId)>,
+    by_missing_block: BTreeSet<(Fingerprint, u32, ExtentId)>,
 }
 
 impl Stranded {
@@ -66,9 +66,9 @@ impl Stranded {
     /// The extents that directly follow one of `hints`, of which the first is at position `start`.
     pub fn following(&self, start: u32, hints: &[Hint]) -> impl Iterator<Item = ExtentId> {
         let waiting = |(&hint, next)| {
-            let print = Print::of(hint);
+            let fingerprint = Fingerprint::of(hint);
             self.by_missing_block
-                .range((print, next, ExtentId(0))..=(print, next, ExtentId(u32::MAX)))
+                .range((fingerprint, next, ExtentId(0))..=(fingerprint, next, ExtentId(u32::MAX)))
         };
         hints.iter().zip(start + 1..).flat_map(waiting).map(|&(_, _, id)| id)
     }

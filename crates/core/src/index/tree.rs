@@ -12,9 +12,9 @@ use std::cell::Cell;
 
 use parking_lot::{Mutex, MutexGuard};
 
+use super::fingerprint::Name;
 use super::holders::WorkerId;
 use super::memory::Meter;
-use super::print::Name;
 use super::run::Run;
 use super::shards::{self, Shards};
 use crate::Hint;
@@ -69,7 +69,7 @@ impl Tree {
         let mut entry = table.find_entry(hash, |run| run.name == name).ok()?;
         let before = entry.get().bytes();
         let result = write(entry.get_mut());
-        if entry.get().prints().is_empty() {
+        if entry.get().fingerprints().is_empty() {
             entry.remove();
             meter.change(before, 0);
             shards::shrink(table, meter);
@@ -92,7 +92,7 @@ impl Tree {
         let hold_in = |place: Segment, is_new: bool, meter: &mut Meter| {
             let offset = place.offset(place.end);
             let held = self.write(place.run, meter, |run| {
-                before.set(run.prints()[..offset].last().copied());
+                before.set(run.fingerprints()[..offset].last().copied());
                 if run.has(offset, hints[0]) && run.holders.blocks_of(worker) != offset {
                     return Some(Err(AlreadyHeld));
                 }
@@ -145,9 +145,10 @@ impl Tree {
     ) -> Option<Segment> {
         let (offset, end) = (segment.offset(from), segment.offset(segment.end));
         let (name, hints) = self.read(segment.run, |run| {
-            let prints = run.dead_end(worker, offset).filter(|_| run.prints().len() == end)?;
-            let hints: Vec<_> = prints.iter().map(|print| print.hint()).collect();
-            Some((Name::new(Some(run.prints()[offset - 1]), hints[0]), hints))
+            let fingerprints =
+                run.dead_end(worker, offset).filter(|_| run.fingerprints().len() == end)?;
+            let hints: Vec<_> = fingerprints.iter().map(|fingerprint| fingerprint.hint()).collect();
+            Some((Name::new(Some(run.fingerprints()[offset - 1]), hints[0]), hints))
         })??;
         // The copy comes first, so that a reader always finds the blocks in one place or the other.
         // No writer can reach it while this lock is held.

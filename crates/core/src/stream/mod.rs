@@ -36,13 +36,13 @@ pub const LEASE: Duration = Duration::from_millis(2500);
 /// Three probes fit in a lease, so one late echo costs no credit.
 pub const PROBE_INTERVAL: Duration = Duration::from_millis(750);
 
-/// The least time between a node's reports in a fleet of this size.
+/// The least time between a node's routine reports in a fleet of this size.
 ///
-/// A report costs a router far more than the events in it, so it takes about 48,000 a second at
-/// most. Up to 2,400 workers, events then take effect within 100 ms. The longest interval, 250 ms,
-/// leaves a late echo room in its lease, and a new block time to be credited within a second.
+/// A report costs a router and the network far more than the events in it, so a router takes about
+/// 10,000 a second. What routing must know sooner, such as a long job, is reported at once. The
+/// longest interval leaves a late echo room in its lease, and a new block time to be credited
+/// within a second.
 pub fn report_interval(nodes: usize) -> Duration {
-    // Rounded down in a large fleet, so that its few stores do not add a step.
-    let steps = if nodes < 2400 { nodes.div_ceil(240) } else { nodes / 240 };
-    Duration::from_millis(5) * steps.clamp(1, 50) as u32
+    // In steps, since every node is told of each change.
+    Duration::from_millis((25 * (nodes / 240)).clamp(5, 250) as u64)
 }

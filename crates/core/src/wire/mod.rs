@@ -10,7 +10,7 @@ mod blocks;
 pub mod frame;
 mod job;
 mod load;
-pub(crate) mod packed;
+pub mod packed;
 mod stream;
 
 #[cfg(test)]

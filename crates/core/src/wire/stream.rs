@@ -47,7 +47,7 @@ pub enum Event {
         extent: ExtentId,
         parent: Option<ExtentId>,
         start: u32,
-        #[serde(with = "packed")]
+        #[serde(with = "packed::chain")]
         hints: Vec<Hint>,
     },
     /// A worker lost the blocks of `extent` from position `from` on. If that is all of them, the

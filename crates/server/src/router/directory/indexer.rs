@@ -17,10 +17,10 @@ use super::Directory;
 use crate::clock;
 use crate::link::Sender;
 
-/// One lane serves the workers, and the rest serve the stores. A store's snapshot takes a thousand
+/// One queue serves the workers, and the rest serve the stores. A store's snapshot takes a thousand
 /// times as long as a worker's, and must not be in the way of the workers' events.
-pub const LANES: usize = 5;
-/// Past this, a lane's links drop batches. The gaps withdraw credit, and are repaired later.
+pub const QUEUES: usize = 5;
+/// Past this, a queue's links drop batches. The gaps withdraw credit, and are repaired later.
 const MAX_QUEUED_BYTES: usize = 256 << 20;
 /// Inputs taken between looks at the repairs.
 const ROUND: usize = 64;
@@ -41,14 +41,14 @@ struct Queued {
 }
 
 #[derive(Default)]
-pub struct Lane {
+pub struct Queue {
     inputs: Mutex<VecDeque<Queued>>,
     pushed: Condvar,
     bytes: AtomicUsize,
     summary: Mutex<Summary>,
 }
 
-impl Lane {
+impl Queue {
     pub fn summary(&self) -> Summary {
         self.summary.lock().clone()
     }
@@ -84,7 +84,7 @@ impl Lane {
     }
 }
 
-/// A lane's recent state, for status pages and metrics.
+/// A queue's recent state, for status pages and metrics.
 #[derive(Clone, Default)]
 pub struct Summary {
     pub streams: Arc<[(Slot, Progress)]>,
@@ -94,25 +94,25 @@ pub struct Summary {
 }
 
 impl Directory {
-    /// The lane for a node that joins.
-    pub(super) fn choose_lane(&self, role: &Role) -> &Lane {
-        &self.lanes[match role {
+    /// The queue for a node that joins.
+    pub(super) fn choose_queue(&self, role: &Role) -> &Queue {
+        &self.queues[match role {
             Role::Worker(_) => 0,
-            Role::Store => 1 + self.stores_joined.fetch_add(1, Ordering::Relaxed) % (LANES - 1),
+            Role::Store => 1 + self.stores_joined.fetch_add(1, Ordering::Relaxed) % (QUEUES - 1),
         }]
     }
 
     /// The threads end once the directory is dropped.
     pub(super) fn spawn_indexers(self: &Arc<Self>) -> std::io::Result<()> {
-        for lane in 0..LANES {
+        for queue in 0..QUEUES {
             let indexer = Indexer {
                 intake: Intake::new(self.index.clone(), self.leases.clone()),
                 senders: HashMap::default(),
                 lags: Default::default(),
                 second_began: Time::ZERO,
             };
-            let (name, directory) = (format!("indexer-{lane}"), Arc::downgrade(self));
-            std::thread::Builder::new().name(name).spawn(move || indexer.run(directory, lane))?;
+            let (name, directory) = (format!("indexer-{queue}"), Arc::downgrade(self));
+            std::thread::Builder::new().name(name).spawn(move || indexer.run(directory, queue))?;
         }
         Ok(())
     }
@@ -127,25 +127,25 @@ struct Indexer {
 }
 
 impl Indexer {
-    fn run(mut self, directory: Weak<Directory>, lane: usize) {
+    fn run(mut self, directory: Weak<Directory>, queue: usize) {
         let (mut round, mut summarised) = (Vec::new(), Time::ZERO);
         while let Some(directory) = directory.upgrade() {
-            let lane = &directory.lanes[lane];
-            if lane.inputs.lock().is_empty() {
+            let queue = &directory.queues[queue];
+            if queue.inputs.lock().is_empty() {
                 directory.pace.nap();
             }
-            lane.take(&mut round);
+            queue.take(&mut round);
             for queued in round.drain(..) {
-                lane.bytes.fetch_sub(queued.bytes, Ordering::Relaxed);
+                queue.bytes.fetch_sub(queued.bytes, Ordering::Relaxed);
                 self.take(queued, &directory);
             }
             let now = clock::now();
-            for (slot, repair) in self.intake.repairs(lane.lag(now), now) {
+            for (slot, repair) in self.intake.repairs(queue.lag(now), now) {
                 let _ = self.senders[&slot].send(&FromRouter::Repair(repair));
             }
             if now - summarised >= SUMMARY_INTERVAL {
                 summarised = now;
-                *lane.summary.lock() = self.summarise(now);
+                *queue.summary.lock() = self.summarise(now);
             }
         }
     }

@@ -4,12 +4,12 @@ use std::fmt;
 
 use quillpath_core::stream::Progress;
 
-use super::{Directory, Lane};
+use super::{Directory, Queue};
 use crate::admin::Scrape;
 
 pub fn write(directory: &Directory, scrape: &mut Scrape) -> fmt::Result {
-    let lanes = directory.lanes.each_ref().map(Lane::summary);
-    let totals = lanes.iter().fold(Progress::default(), |sum, lane| sum + lane.totals);
+    let queues = directory.queues.each_ref().map(Queue::summary);
+    let totals = queues.iter().fold(Progress::default(), |sum, queue| sum + queue.totals);
     for (name, help, value) in [
         ("stream_batches_published", "Batches that nodes have published", totals.published),
         ("stream_batches_applied", "Batches that the index has taken in", totals.applied),
@@ -23,8 +23,8 @@ pub fn write(directory: &Directory, scrape: &mut Scrape) -> fmt::Result {
 
     let (nodes, index) = (directory.nodes(), directory.index());
     let credited = nodes.iter().filter(|node| node.credited).count();
-    let lag = lanes.iter().map(|lane| lane.lag).max().unwrap_or_default();
-    let queued: usize = directory.lanes.iter().map(Lane::bytes).sum();
+    let lag = queues.iter().map(|queue| queue.lag).max().unwrap_or_default();
+    let queued: usize = directory.queues.iter().map(Queue::bytes).sum();
     for (name, help, value) in [
         ("streams", "Linked workers and stores", nodes.len() as f64),
         ("streams_credited", "Linked nodes whose blocks are credited", credited as f64),

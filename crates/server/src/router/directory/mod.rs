@@ -29,7 +29,7 @@ use quillpath_core::wire::{
 };
 use tracing::warn;
 
-use self::indexer::{LANES, Lane};
+use self::indexer::{QUEUES, Queue};
 use self::members::Members;
 pub use self::names::Receipt;
 use self::pace::Pace;
@@ -111,7 +111,7 @@ pub struct Directory {
     leases: Arc<Leases>,
     ledger: SharedLedger,
     members: Mutex<Members>,
-    lanes: [Lane; LANES],
+    queues: [Queue; QUEUES],
     stores_joined: AtomicUsize,
     pace: Arc<Pace>,
     ready: AtomicBool,
@@ -129,7 +129,7 @@ impl Directory {
             leases: Arc::default(),
             ledger: SharedLedger::default(),
             members: Mutex::default(),
-            lanes: Default::default(),
+            queues: Default::default(),
             stores_joined: AtomicUsize::new(0),
             pace: Arc::default(),
             ready: AtomicBool::new(false),
@@ -200,7 +200,7 @@ impl Directory {
     pub fn nodes(&self) -> Vec<NodeStatus> {
         let now = clock::now();
         let streams: HashMap<_, _> =
-            self.lanes.iter().flat_map(|lane| lane.summary().streams.to_vec()).collect();
+            self.queues.iter().flat_map(|queue| queue.summary().streams.to_vec()).collect();
         let members = self.members.lock();
         let statuses = members.iter().map(|(slot, node)| NodeStatus {
             slot,

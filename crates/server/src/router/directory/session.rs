@@ -15,7 +15,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 use tracing::{debug, info};
 
 use super::courier::Courier;
-use super::indexer::{Input, Lane};
+use super::indexer::{Input, Queue};
 use super::members::Node;
 use super::{Directory, Watcher, WorkerLink, pace};
 use crate::clock;
@@ -125,7 +125,7 @@ impl Reception {
         };
 
         directory.leases.answered(slot, welcomed);
-        let lane = directory.choose_lane(&role);
+        let queue = directory.choose_queue(&role);
         let watcher = match role {
             Role::Worker(model) => (self.watcher)
                 .joined(slot, member, model, WorkerLink(orders.clone()))
@@ -134,14 +134,14 @@ impl Reception {
         };
         match watcher {
             Ok(watcher) => {
-                lane.push(slot, Input::Joined(incarnation, sender.clone()));
+                queue.push(slot, Input::Joined(incarnation, sender.clone()));
                 let passing = pass_updates(updates, slot, watcher.cloned(), sender.clone());
                 let mut passing = self.job_runtime.spawn(passing);
                 let parts =
                     if watcher.is_some() { QUEUED_WORKER_PARTS } else { QUEUED_STORE_PARTS };
                 let parts = Arc::new(Semaphore::new(parts));
                 let courier = watcher.map(|_| &*self.courier);
-                let session = Session { directory, lane, courier, slot, parts };
+                let session = Session { directory, queue, courier, slot, parts };
                 session.serve(&sender, receiver, self.opened).await;
 
                 directory.leases.link_closed(slot);
@@ -162,7 +162,7 @@ impl Reception {
             }
         }
         directory.members.lock().remove(slot, clock::now());
-        lane.push(slot, Input::Left);
+        queue.push(slot, Input::Left);
     }
 }
 
@@ -205,7 +205,7 @@ async fn admit(directory: &Directory, node: Node, ledger: Box<Ledger>) -> Result
 
 struct Session<'a> {
     directory: &'a Directory,
-    lane: &'a Lane,
+    queue: &'a Queue,
     /// A store has none.
     courier: Option<&'a Courier>,
     slot: Slot,
@@ -258,16 +258,16 @@ impl Session<'_> {
 
     async fn queue(&self, report: Report) {
         match report.body {
-            ReportBody::Batch(_) if self.lane.is_full() => {}
-            ReportBody::Batch(_) => self.lane.push(self.slot, Input::Report(report, None)),
+            ReportBody::Batch(_) if self.queue.is_full() => {}
+            ReportBody::Batch(_) => self.queue.push(self.slot, Input::Report(report, None)),
             ReportBody::Echo(sent) => {
                 self.directory.leases.answered(self.slot, sent.min(clock::now()));
-                self.lane.push(self.slot, Input::Report(report, None));
+                self.queue.push(self.slot, Input::Report(report, None));
             }
             ReportBody::Snapshot { .. } => {
                 self.directory.members.lock().note_snapshot(self.slot);
                 let place = self.parts.clone().acquire_owned().await.ok();
-                self.lane.push(self.slot, Input::Report(report, place));
+                self.queue.push(self.slot, Input::Report(report, place));
             }
         }
     }
