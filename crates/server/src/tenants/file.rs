@@ -6,11 +6,13 @@ use std::sync::Arc;
 
 use anyhow::{Context, anyhow};
 use quillpath_core::ledger::KeyId;
+use quillpath_core::scheduler::{Priority, Share};
 use sha2::{Digest, Sha256};
 use toml::Spanned;
 use toml::de::{DeTable, DeValue};
 
 use super::Listed;
+use crate::args::positive;
 
 /// Keys are held by their hash, so that the time a lookup takes says nothing about them.
 type KeyHash = [u8; 32];
@@ -24,6 +26,7 @@ pub struct Listing {
 #[derive(Default, PartialEq)]
 pub struct Settings {
     pub keys: Vec<KeyId>,
+    pub share: Share,
 }
 
 impl Listing {
@@ -73,7 +76,8 @@ fn listing(bytes: &[u8]) -> Result<Listing, Fault> {
         };
         for (name, settings) in tenants {
             let (tenant, mut keys) = (Arc::<str>::from(&**name.get_ref()), Vec::new());
-            for key in listed_keys(name, settings.get_ref())? {
+            let (listed, share) = entry(name, settings.get_ref())?;
+            for key in listed {
                 let secret = key.get_ref().as_str().filter(|secret| is_sendable(secret));
                 let secret = secret.ok_or_else(|| {
                     fault(key, "a key must be a quoted string of ASCII characters, without spaces")
@@ -84,7 +88,7 @@ fn listing(bytes: &[u8]) -> Result<Listing, Fault> {
                     return Err(fault(key, "this key is listed twice; a key names one tenant"));
                 }
             }
-            listing.tenants.insert(tenant, Settings { keys });
+            listing.tenants.insert(tenant, Settings { keys, share });
         }
     }
     // A file that is being rewritten is briefly empty, and must not lock everyone out.
@@ -94,18 +98,49 @@ fn listing(bytes: &[u8]) -> Result<Listing, Fault> {
     Ok(listing)
 }
 
-fn listed_keys<'a, T>(
+/// One tenant's keys, which are yet to be checked, and its share.
+fn entry<'a, T>(
     name: &Spanned<T>,
     settings: &'a DeValue<'a>,
-) -> Result<&'a [Spanned<DeValue<'a>>], Fault> {
+) -> Result<(&'a [Spanned<DeValue<'a>>], Share), Fault> {
     let missing = || fault(name, "expected [tenants.NAME] with keys = [\"KEY\"] below it");
-    let settings = settings.as_table().ok_or_else(missing)?;
-    if let Some(unknown) = settings.keys().find(|setting| setting.get_ref() != "keys") {
-        return Err(fault(unknown, "unknown setting; a tenant has only `keys`"));
+    let (mut keys, mut share) = (None, Share::default());
+    for (setting, value) in settings.as_table().ok_or_else(missing)? {
+        let wrong = |problem| fault(value, problem);
+        match &**setting.get_ref() {
+            "keys" => {
+                let list = value.get_ref().as_array();
+                keys = Some(list.ok_or_else(|| wrong("`keys` must be a list, as in [\"KEY\"]"))?);
+            }
+            "weight" => {
+                share.weight = weight(value.get_ref())
+                    .ok_or_else(|| wrong("`weight` must be a number from 0.0001 to 1000000000"))?;
+            }
+            "priority" => {
+                share.priority = match value.get_ref().as_str() {
+                    Some("interactive") => Priority::Interactive,
+                    Some("batch") => Priority::Batch,
+                    _ => return Err(wrong("`priority` must be \"interactive\" or \"batch\"")),
+                };
+            }
+            _ => {
+                let problem = "unknown setting; a tenant has `keys`, `weight` and `priority`";
+                return Err(fault(setting, problem));
+            }
+        }
     }
-    let keys = settings.get("keys").ok_or_else(missing)?;
-    let list = keys.get_ref().as_array();
-    list.map(|list| &list[..]).ok_or_else(|| fault(keys, "`keys` must be a list, as in [\"KEY\"]"))
+    Ok((&keys.ok_or_else(missing)?[..], share))
+}
+
+fn weight(value: &DeValue<'_>) -> Option<f32> {
+    let text = match value {
+        DeValue::Integer(whole) => {
+            i64::from_str_radix(whole.as_str(), whole.radix()).ok()?.to_string()
+        }
+        DeValue::Float(number) => number.as_str().to_owned(),
+        _ => return None,
+    };
+    positive(&text).ok()
 }
 
 /// Whether a client could put `key` in an `Authorization` header.

@@ -16,6 +16,7 @@ use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
 use quillpath_core::Tenant;
 use quillpath_core::ledger::KeyId;
+use quillpath_core::scheduler::Share;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -114,6 +115,12 @@ impl Tenants {
         let listing = self.file.as_ref().map(|(_, listing)| listing.read());
         let settings = listing.as_ref().and_then(|listing| listing.tenants.get(name));
         self.ledger.get().tenant(name.into(), settings.map_or(&[], |settings| &settings.keys))
+    }
+
+    /// A tenant's weight and priority, as the file has them now.
+    pub fn share(&self, tenant: &Tenant) -> Share {
+        let Some((_, listing)) = &self.file else { return Share::default() };
+        listing.read().tenants.get(tenant.as_str()).map(|it| it.share).unwrap_or_default()
     }
 
     /// False only if there is a file, and `name` is not in it.

@@ -1,3 +1,5 @@
+use quillpath_core::scheduler::Priority;
+
 use super::*;
 
 fn open(text: impl AsRef<[u8]>) -> anyhow::Result<Tenants> {
@@ -40,6 +42,12 @@ fn a_mistake_names_its_line_and_never_a_key() {
         ("[tenants]\nSECRET = \"a\"", "line 2: expected [tenants.NAME]"),
         ("\n[tenant.a]\nkeys = [\"SECRET\"]", "line 2: expected a heading"),
         ("[tenants.a]\nkeys=[\"SECRET\"]\n[tenants.b]\nkeys=[\"SECRET\"]", "line 4: this key"),
+        ("[tenants.a]\nkeys = []\nweight = 0", "line 3: `weight` must be"),
+        ("[tenants.a]\nkeys = []\nweight = -1.5", "line 3: `weight` must be"),
+        ("[tenants.a]\nkeys = []\nweight = nan", "line 3: `weight` must be"),
+        ("[tenants.a]\nkeys = []\nweight = \"SECRET\"", "line 3: `weight` must be"),
+        ("[tenants.a]\nkeys = []\npriority = \"SECRET\"", "line 3: `priority` must be"),
+        ("[tenants.a]\nweight = 2", "line 1: expected [tenants.NAME]"),
         ("", "no tenants"),
     ] {
         let message = format!("{:#}", open(text).err().expect(text));
@@ -57,6 +65,20 @@ const OTHER: &str = "[tenants.other]\nkeys = ['other']\n";
 
 fn acme_with(key: &str) -> String {
     format!("{OTHER}[tenants.acme]\nkeys = ['{key}']")
+}
+
+#[test]
+fn a_share_has_defaults_and_follows_the_file() {
+    let (tenants, other) = (open(OTHER).unwrap(), Tenant::new("other"));
+    assert_eq!(tenants.share(&other), Share { weight: 1.0, priority: Priority::Interactive });
+    for (settings, weight, priority) in [
+        ("weight = 1_000", 1000.0, Priority::Interactive),
+        ("weight = 0.25\npriority = 'batch'", 0.25, Priority::Batch),
+    ] {
+        reload(&tenants, &format!("{OTHER}{settings}"));
+        assert_eq!(tenants.share(&other), Share { weight, priority });
+    }
+    assert_eq!(tenants.identify(Some(b"other")), Some(other));
 }
 
 #[tokio::test]
