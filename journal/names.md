@@ -48,6 +48,17 @@ that it reports itself to the next router that has forgotten.
 - **Two proposals make a dispute, not a winner.** If routers that cannot hear each other define a new name
   differently, each has already answered. Picking one would silently change the other's answers.
 
+## What was checked
+
+On a shared 32-core machine, with a development build:
+
+- A router was restarted 40 times beside a worker of the wrong profile, and never served that profile.
+- With 3 routers, 8 workers and 2 stores under closed-loop load from two tenants, one tenant was purged six
+  times. Each command took 0.08 to 0.12 s. All 11,167 answers were right. Five requests of the purged tenant
+  got a 503, and none of the other's.
+- Release 0.1.0 filled a store under secrets saved with a byte-order mark and CRLF. This code then read all
+  4,096 tokens from it.
+
 ## Block secrets
 
 A worker with another block secret gives right answers and shares no blocks, so it is used and reported
