@@ -3,10 +3,10 @@
 //! Nothing here opens a socket, reads a clock or draws ambient randomness. Time and seeds are
 //! arguments, so the servers and the simulator drive the same code.
 
+pub mod engine;
 pub mod index;
 mod key;
 pub mod ledger;
-pub mod mirror;
 pub mod model;
 pub mod routing;
 pub mod scheduler;

@@ -14,7 +14,9 @@ use crate::Time;
 use crate::index::Slot;
 use crate::model::OutputToken;
 use crate::scheduler::{Priority, Share};
-use crate::wire::{PROGRESS_INTERVAL, Plan, Rank, TokenSources, Update};
+use crate::wire::{
+    EngineResponse, EngineUsage, PROGRESS_INTERVAL, Plan, Rank, TokenSources, Update,
+};
 
 /// The longest wait for a token, its own compute aside. The promise is ten seconds, and the rest is
 /// slack for a busy router and the way back to the client.
@@ -148,6 +150,9 @@ pub struct Request {
     refusals: u32,
     full: Vec<Slot>,
     failed: Vec<Slot>,
+    /// The engine that answered with an error.
+    erred: Option<Slot>,
+    usage: Option<EngineUsage>,
 }
 
 impl Request {
@@ -171,6 +176,8 @@ impl Request {
             refusals: 0,
             full: Vec::new(),
             failed: Vec::new(),
+            erred: None,
+            usage: None,
         }
     }
 
@@ -180,6 +187,11 @@ impl Request {
 
     pub fn head(&self) -> Option<&Head> {
         self.head.as_ref()
+    }
+
+    /// An engine's own counts, once its answer has ended.
+    pub fn usage(&self) -> Option<EngineUsage> {
+        self.usage
     }
 
     pub fn is_finished(&self) -> bool {
@@ -210,6 +222,7 @@ impl Request {
             Input::Timer if self.attempt.is_some() => return self.leave_silent(router),
             Input::Timer => Ok(self.place(router)),
             Input::Update(Update::Lagging(left)) => return self.leave_slow(left, router),
+            Input::Update(Update::EngineError(response)) => return self.erred(response, router),
             Input::Update(update) => self.take(update, router),
             Input::LinkLost => Err(AttemptError::LinkLost),
             Input::Overrun => Err(AttemptError::Unread),
@@ -280,6 +293,10 @@ impl Request {
                 if self.is_streamed { Action::Begin } else { Action::Wait }
             }
             Update::RelayBody(bytes) if self.is_bound_to_engine() => Action::Relayed(bytes),
+            Update::RelayUsage(usage) if is_relayed => {
+                self.usage = Some(usage);
+                Action::Wait
+            }
             Update::RelayEnd(bytes) if is_relayed => {
                 self.output = 0..0;
                 Action::Relayed(bytes)
@@ -300,6 +317,21 @@ impl Request {
         self.full.clear();
         self.failed.clear();
         Ok(Action::Tokens(tokens))
+    }
+
+    /// The fault may be the engine's or the request's, so one other engine is asked. After that the
+    /// client gets the error as it is.
+    fn erred(&mut self, response: EngineResponse, router: &mut impl Surroundings) -> Step {
+        let slot = self.attempt.as_ref().map(|attempt| attempt.slot);
+        if std::mem::replace(&mut self.erred, slot).is_none()
+            && let Ok(route) = self.route(router, |_| true)
+        {
+            return Step { ended: Some(AttemptError::Failed), action: Action::Start(route) };
+        }
+        let EngineResponse { status, content_type, body } = response;
+        let relay = Some((status, content_type));
+        (self.head, self.output) = (Some(Head { sources: TokenSources::default(), relay }), 0..0);
+        Step { ended: None, action: Action::Relayed(body) }
     }
 
     /// Ends the attempt, and makes another if there is hope.
@@ -339,7 +371,9 @@ impl Request {
             is_choosy: self.refusals < CHOOSY_REFUSALS,
             failed: &self.failed,
         };
-        let is_wanted = |it: &Candidate| !self.full.contains(&it.slot) && is_wanted(it);
+        let is_wanted = |it: &Candidate| {
+            !self.full.contains(&it.slot) && Some(it.slot) != self.erred && is_wanted(it)
+        };
         let route = router.query(|pool, query| pool.route(query, &search, is_wanted))?;
         let (slot, own) = (route.slot, Duration::ZERO);
         self.attempt = Some(Attempt { slot, heard: now, own, token_time: None });

@@ -71,9 +71,13 @@ pub enum Update {
         sources: TokenSources,
     },
     RelayBody(Bytes),
+    /// The engine's own counts, just before the end of its response.
+    RelayUsage(EngineUsage),
     /// The last bytes of an engine's response. They come with the news that it is complete, or a
     /// broken link could put an error after `[DONE]`.
     RelayEnd(Bytes),
+    /// The engine answered with an error that is not the client's. The job is over.
+    EngineError(EngineResponse),
     /// The worker cannot finish the job. It is over.
     Failed,
 }
@@ -141,14 +145,31 @@ pub struct Relay {
     pub headers: Vec<(String, String)>,
     pub body: Bytes,
     pub prompt_tokens: u32,
-    /// The tokens that the router expects the engine to find in its cache.
-    pub expected_cached: u32,
+    /// Whether the prompt's keys are of tokens, and not of the request's own text.
+    pub is_rendered: bool,
+    /// The LoRA adapter that the request names.
+    pub adapter: Option<String>,
     /// The most tokens that any engine holds, which a cache that they share may hold too.
     pub cached_anywhere: u32,
-    /// The marks of the prompt's whole chunks.
+    /// One for each of the prompt's blocks.
     #[serde(with = "packed")]
-    pub marks: Vec<Hint>,
+    pub hints: Vec<Hint>,
     pub terms: Terms,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EngineResponse {
+    pub status: u16,
+    pub content_type: String,
+    pub body: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EngineUsage {
+    pub prompt: u32,
+    /// Engines report this only if configured to.
+    pub cached: Option<u32>,
+    pub completion: u32,
 }
 
 /// Where a worker got the tokens of a prompt.

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use quillpath_core::mirror::Counts;
+use quillpath_core::engine::Counts;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
@@ -114,12 +114,12 @@ pub struct Outgoing {
 
 impl Outgoing {
     /// Keeps every field, known or not, but those that decide how the engine caches and reports.
-    pub fn new(body: &[u8], salt: Option<&str>) -> serde_json::Result<Self> {
+    pub fn new(body: &[u8], salt: Option<&str>, model: Option<&str>) -> serde_json::Result<Self> {
         let given = allowed_fields(body)?;
         let inner = |name| given.get(name).map(|value| allowed_fields(value.get().as_bytes()));
         let mut fields = given.clone();
-        if let Some(salt) = salt {
-            set(&mut fields, "cache_salt", &salt)?;
+        for (name, value) in [("cache_salt", salt), ("model", model)] {
+            value.map(|value| set(&mut fields, name, &value)).transpose()?;
         }
         if let Some(extras) = inner("vllm_xargs") {
             set(&mut fields, "vllm_xargs", &extras?)?;
@@ -166,12 +166,12 @@ impl Usage {
     }
 
     /// The message, with the tokens that were computed for it in slices no longer counted as hits.
-    pub fn without_slices(mut self, sliced: u32) -> Vec<u8> {
-        if let (Some(field), Some(cached)) = (self.message.pointer_mut(CACHED), self.counts.cached)
-        {
+    pub fn without_slices(&self, sliced: u32) -> Vec<u8> {
+        let mut message = self.message.clone();
+        if let (Some(field), Some(cached)) = (message.pointer_mut(CACHED), self.counts.cached) {
             *field = cached.saturating_sub(sliced).into();
         }
-        self.message.to_string().into_bytes()
+        message.to_string().into_bytes()
     }
 }
 
@@ -197,7 +197,7 @@ mod tests {
     use super::*;
 
     fn sent(body: &str, salt: Option<&str>) -> Value {
-        serde_json::from_slice(&Outgoing::new(body.as_bytes(), salt).unwrap().body).unwrap()
+        serde_json::from_slice(&Outgoing::new(body.as_bytes(), salt, None).unwrap().body).unwrap()
     }
 
     #[test]
@@ -240,7 +240,10 @@ mod tests {
     #[test]
     fn a_value_that_only_the_engine_can_read_hides_nothing() {
         let body = br#"{"vllm_xargs":{"big":1e999,"kv_cache_report_mode":"full"}}"#;
-        assert_eq!(Outgoing::new(body, None).unwrap().body, r#"{"vllm_xargs":{"big":1e999}}"#);
+        assert_eq!(
+            Outgoing::new(body, None, None).unwrap().body,
+            r#"{"vllm_xargs":{"big":1e999}}"#
+        );
     }
 
     #[test]

@@ -11,23 +11,38 @@ use hyper::{Method, Request, Response, Uri};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
+use quillpath_core::engine::EngineKind;
+use quillpath_core::engine::Gauges;
+
+use super::body::Usage;
+use super::gauges;
 
 /// The longest unstreamed response, or event of a stream, that is relayed.
 pub const MAX_REPLY_BYTES: usize = 16 << 20;
+
+/// The most aliases, and the most adapters, that are offered. Every report of load names them.
+const MAX_NAMES: usize = 256;
 
 #[derive(Debug, thiserror::Error)]
 #[error("the engine's response is over the limit of {} MiB; ask for a stream", MAX_REPLY_BYTES >> 20)]
 pub struct TooLong;
 
-#[derive(serde::Deserialize)]
-pub struct Card {
-    pub id: String,
-    pub max_model_len: Option<u32>,
+/// What the engine says at `/v1/models`.
+#[derive(Clone, Default, PartialEq)]
+pub struct Listing {
+    pub name: String,
+    pub kind: EngineKind,
+    pub window: Option<u32>,
+    pub aliases: Vec<String>,
+    pub adapters: Vec<String>,
 }
 
+#[derive(Clone)]
 pub struct Engine {
     base: String,
     authorization: Option<HeaderValue>,
+    /// The data-parallel rank that requests go to, if there are several.
+    pub rank: Option<u16>,
     client: Client<HttpConnector, Full<Bytes>>,
 }
 
@@ -52,7 +67,11 @@ impl Engine {
             .build(connector);
         let url = url.to_string();
         let base = url.trim_end_matches('/').trim_end_matches("/v1").to_owned();
-        Ok(Self { base, authorization: authorization.transpose()?, client })
+        Ok(Self { base, authorization: authorization.transpose()?, rank: None, client })
+    }
+
+    pub fn of_rank(&self, rank: u16) -> Self {
+        Self { rank: Some(rank), ..self.clone() }
     }
 
     /// Dropping the future or the response closes the connection, which stops the engine's work.
@@ -69,6 +88,9 @@ impl Engine {
         }
         let mut request = request.body(Full::new(body))?;
         request.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
+        if let Some(rank) = self.rank {
+            request.headers_mut().insert("x-data-parallel-rank", rank.into());
+        }
         if let Some(authorization) = &self.authorization {
             request.headers_mut().insert(AUTHORIZATION, authorization.clone());
         }
@@ -88,24 +110,56 @@ impl Engine {
         self.call(Method::GET, "/health", Bytes::new()).await.map(drop)
     }
 
-    /// The model of that name if the engine lists it, or else its first.
-    pub async fn card(&self, name: Option<&str>) -> anyhow::Result<Card> {
+    /// The model of that name if the engine lists it, or else its first, and their other names.
+    pub async fn listing(&self, name: Option<&str>) -> anyhow::Result<Listing> {
         #[derive(serde::Deserialize)]
         struct List {
             data: Vec<Card>,
         }
+        #[derive(serde::Deserialize)]
+        struct Card {
+            id: String,
+            owned_by: Option<String>,
+            /// An adapter's model.
+            parent: Option<String>,
+            max_model_len: Option<u32>,
+        }
         let reply = self.call(Method::GET, "/v1/models", Bytes::new()).await?;
-        let cards = serde_json::from_slice::<List>(&reply)?.data.into_iter();
-        cards.min_by_key(|card| Some(&*card.id) != name).context("/v1/models lists no model")
+        let mut cards = serde_json::from_slice::<List>(&reply)?.data;
+        ensure!(!cards.is_empty(), "/v1/models lists no model");
+        let model = cards.remove(cards.iter().position(|it| Some(&*it.id) == name).unwrap_or(0));
+        let kind = match model.owned_by.as_deref() {
+            Some("vllm") => EngineKind::Vllm,
+            Some("sglang") => EngineKind::Sglang,
+            _ => EngineKind::Other,
+        };
+        // If the model is itself an adapter, the other names stand for other weights.
+        let others = cards.iter().filter(|_| model.parent.is_none());
+        let names = |is_adapter| {
+            let cards = others.clone().filter(|card| card.parent.is_some() == is_adapter);
+            cards.map(|card| card.id.clone()).take(MAX_NAMES).collect()
+        };
+        let (aliases, adapters) = (names(false), names(true));
+        Ok(Listing { name: model.id.clone(), kind, window: model.max_model_len, aliases, adapters })
     }
 
-    /// Has the engine compute and cache a prompt.
+    /// Each rank's load. There is none if the engine does not report it.
+    pub async fn gauges(&self, kind: EngineKind) -> anyhow::Result<Vec<Gauges>> {
+        let (path, parse): (_, fn(&[u8]) -> _) = match kind {
+            EngineKind::Sglang => ("/v1/loads", gauges::from_loads),
+            _ => ("/metrics", gauges::from_metrics),
+        };
+        let response = self.send(Method::GET, path, &[], Bytes::new()).await?;
+        Ok(parse(&read_whole(response.into_body()).await?))
+    }
+
+    /// Has the engine compute and cache a prompt. Returns the tokens that hit, if it says.
     pub async fn prefill(
         &self,
         model: &str,
         salt: Option<&str>,
         prompt: &[u32],
-    ) -> anyhow::Result<Bytes> {
+    ) -> anyhow::Result<Option<u32>> {
         #[derive(serde::Serialize)]
         struct Prefill<'a> {
             model: &'a str,
@@ -115,7 +169,8 @@ impl Engine {
             cache_salt: Option<&'a str>,
         }
         let body = serde_json::to_vec(&Prefill { model, prompt, max_tokens: 1, cache_salt: salt })?;
-        self.call(Method::POST, "/v1/completions", body.into()).await
+        let reply = self.call(Method::POST, "/v1/completions", body.into()).await?;
+        Ok(Usage::find(&reply).and_then(|usage| usage.counts.cached))
     }
 }
 

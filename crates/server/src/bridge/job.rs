@@ -1,27 +1,29 @@
 //! One request's way through the queue to the engine.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
 use hyper::Method;
-use quillpath_core::mirror::{Cause, Ticket, Turn};
-use quillpath_core::routing::DEADLINE;
+use quillpath_core::engine::{EngineKind, Stamp, Ticket, Turn};
 use quillpath_core::wire::{JobId, PROGRESS_INTERVAL, Relay, Update};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tokio::time::{sleep, timeout};
 
 use super::Bridge;
-use super::body::{Outgoing, Usage};
+use super::body::Outgoing;
+use super::health::TICK;
 use super::relay::Forecast;
 use crate::clock::now;
 use crate::uplink::RouterLink;
 
 /// How long a router may take to send a prompt's tokens before the prompt goes whole.
 const TOKENS_WAIT: Duration = Duration::from_millis(500);
-
-/// A prompt is large if it lacks more tokens than this, or needs longer for them.
-const LARGE: (u32, Duration) = (45_000, Duration::from_secs(6));
+/// How long a stream waits for an engine that shows no life. No other engine can finish it.
+const STREAM_PATIENCE: Duration = Duration::from_secs(9);
+/// An unstreamed answer can begin again elsewhere, so it waits only as long as that would cost,
+/// and leaves time for it.
+const WHOLE_PATIENCE: Duration = Duration::from_secs(6);
 
 /// An admitted request. Dropping it frees its place in the queue.
 pub struct Job {
@@ -29,11 +31,16 @@ pub struct Job {
     pub router: RouterLink,
     pub id: JobId,
     pub ticket: Ticket,
+    pub stamp: Stamp,
+    /// When its prefix was last served, if its credit rests on that.
+    pub relied_on: Option<Stamp>,
     pub relay: Box<Relay>,
-    /// The tokens that the engine lacked at the start.
-    pub uncached: u32,
-    pub arrived: Instant,
+}
+
+/// What a job is sent while it waits.
+pub struct Inbox {
     pub turns: mpsc::Receiver<Turn>,
+    pub tokens: oneshot::Receiver<Vec<u32>>,
 }
 
 impl Drop for Job {
@@ -41,147 +48,126 @@ impl Drop for Job {
         self.bridge.change(|state| {
             state.queue.leave(now(), self.ticket);
             state.turns.remove(&self.ticket);
+            state.streaming.remove(&self.ticket);
             state.jobs.remove(&(self.router.id(), self.id));
         });
     }
 }
 
 impl Job {
-    pub async fn run(mut self, tokens: oneshot::Receiver<Vec<u32>>) {
-        let (router, id) = (self.router.clone(), self.id);
-        let (own, arrived, sent) = (self.own_compute(), self.arrived, OnceLock::<Instant>::new());
-        let show_progress = async {
-            loop {
-                sleep(PROGRESS_INTERVAL).await;
-                let at_engine = sent.get().map_or(Duration::ZERO, Instant::elapsed);
-                router.send(id, Update::Progress(own.min(arrived.elapsed()) + at_engine));
-            }
-        };
+    /// The router keeps the deadline, and cancels the job when that passes.
+    pub async fn run(self, inbox: Inbox) {
         let outcome = tokio::select! {
             biased;
-            outcome = self.serve(tokens, &sent) => outcome,
-            never = show_progress => never,
+            outcome = self.serve(inbox) => outcome,
+            lost = self.show_progress() => lost,
         };
         let last = outcome.unwrap_or_else(|error| {
             tracing::debug!("a request failed: {error:#}");
             Update::Failed
         });
         self.bridge.metrics.ended(&last);
-        router.send(id, last);
+        self.router.send(self.id, last);
+    }
+
+    /// Returns only if the engine is lost.
+    async fn show_progress(&self) -> anyhow::Result<Update> {
+        let (mut is_up, mut own) = (self.bridge.is_up.subscribe(), Duration::ZERO);
+        loop {
+            if *is_up.borrow() {
+                let _ = timeout(PROGRESS_INTERVAL, is_up.wait_for(|is_up| !is_up)).await;
+            } else {
+                sleep(TICK).await;
+            }
+            let mut state = self.bridge.state.lock();
+            let is_streaming = state.streaming.contains(&self.ticket);
+            let patience = if is_streaming { STREAM_PATIENCE } else { own.min(WHOLE_PATIENCE) };
+            match state.pulse.silent_since(now()) {
+                Some(since) if now() - since > patience => bail!("the engine stopped answering"),
+                Some(_) if !is_streaming => {}
+                _ => own = state.queue.own_time(now(), self.ticket),
+            }
+            let lag = state.queue.lag(now(), self.ticket);
+            drop(state);
+            self.router.send(self.id, Update::Progress(own));
+            lag.into_iter().for_each(|lag| self.router.send(self.id, Update::Lagging(lag)));
+        }
     }
 
     /// Returns the job's last update.
-    async fn serve(
-        &mut self,
-        tokens: oneshot::Receiver<Vec<u32>>,
-        sent: &OnceLock<Instant>,
-    ) -> anyhow::Result<Update> {
-        if let Err(barred) = self.bridge.state.lock().isolation.admit(&self.relay.namespace) {
-            return Ok(Update::RelayEnd(self.reject_with(403, &barred.to_string())));
+    async fn serve(&self, inbox: Inbox) -> anyhow::Result<Update> {
+        let Relay { namespace, path, headers, body, adapter, .. } = &*self.relay;
+        let (admitted, salt, model) = {
+            let mut state = self.bridge.state.lock();
+            // SGLang answers with the base model unless an adapter is spelt in this way.
+            let adapter = adapter.as_ref().filter(|_| state.listing.kind == EngineKind::Sglang);
+            let model = adapter.map(|adapter| format!("{}:{adapter}", state.listing.name));
+            (state.isolation.admit(namespace), state.mirror.salt(namespace), model)
+        };
+        if let Err(barred) = admitted {
+            return Ok(self.reject(403, &barred.to_string()));
         }
-        let salt = self.bridge.state.lock().mirror.salt(&self.relay.namespace);
-        let request = match Outgoing::new(&self.relay.body, salt.as_deref()) {
+        let request = match Outgoing::new(body, salt.as_deref(), model.as_deref()) {
             Ok(request) => request,
-            Err(error) => {
-                let body = self.reject_as_invalid(&format!("the body is not valid: {error}"));
-                return Ok(Update::RelayEnd(body));
-            }
+            Err(error) => return Ok(self.reject(400, &format!("the body is not valid: {error}"))),
         };
-        let Some(forecast) = self.take_turns(tokens, salt.as_deref()).await? else {
-            return Ok(Update::Refused(Box::new(self.bridge.current_load())));
-        };
-        let (path, headers) = (&self.relay.path, &self.relay.headers);
-        let response = self.bridge.engine.send(Method::POST, path, headers, request.body.clone());
-        let last = if request.stream {
-            let response = self.bridge.before(self.deadline(), response).await?;
-            self.relay_stream(response, forecast, request.wants_usage).await?
+        let forecast = self.take_turns(inbox, salt.as_deref(), request.stream).await?;
+        let response = self.bridge.engine.send(Method::POST, path, headers, request.body).await?;
+        if !response.status().is_success() {
+            self.relay_error(response).await
+        } else if request.stream {
+            self.relay_stream(response, forecast, request.wants_usage).await
         } else {
-            _ = sent.set(Instant::now());
-            self.bridge.unless_lost(self.relay_whole(response, forecast)).await?
-        };
-        Ok(Update::RelayEnd(last))
-    }
-
-    /// When the first token is due. A large prompt's own compute is set aside, at the latest speed.
-    pub(super) fn deadline(&self) -> Instant {
-        self.arrived + DEADLINE + self.own_compute()
-    }
-
-    fn own_compute(&self) -> Duration {
-        let time = self.bridge.state.lock().queue.time_for(self.uncached);
-        if self.uncached > LARGE.0 || time > LARGE.1 { time } else { Duration::ZERO }
+            self.relay_whole(response, forecast).await
+        }
     }
 
     /// Waits until the request itself may be sent, computing slices of its prompt on the way.
-    /// Returns `None` if its time runs out in the queue.
     async fn take_turns(
-        &mut self,
-        tokens: oneshot::Receiver<Vec<u32>>,
+        &self,
+        mut inbox: Inbox,
         salt: Option<&str>,
-    ) -> anyhow::Result<Option<Forecast>> {
-        let tokens = self.tokens_to_slice(tokens).await;
-        self.bridge.change(|state| state.queue.ready(self.ticket, tokens.is_some()));
-        let (bridge, mut sliced) = (self.bridge.clone(), 0);
+        is_streamed: bool,
+    ) -> anyhow::Result<Forecast> {
+        let tokens = self.tokens_to_slice(inbox.tokens).await;
+        let (bridge, mut sliced) = (&self.bridge, 0);
+        bridge.change(|state| state.queue.ready(self.ticket, tokens.is_some(), is_streamed));
         loop {
-            let deadline = self.deadline();
-            let turn = tokio::select! {
-                turn = self.turns.recv() => turn.context("the queue dropped a job")?,
-                () = sleep_until(deadline) => return Ok(None),
-                () = bridge.engine_lost() => bail!("the engine stopped answering"),
-            };
-            let (cached, to) = match turn {
-                Turn::Whole { cached } => return Ok(Some(Forecast { cached, sliced })),
+            let (cached, to) = match inbox.turns.recv().await.context("the queue dropped a job")? {
                 Turn::Slice { cached, to } => (cached, to),
+                Turn::Whole { cached } => {
+                    bridge.state.lock().turns.remove(&self.ticket);
+                    return Ok(Forecast { cached, sliced });
+                }
             };
             let prefix = &tokens.as_deref().unwrap_or_default()[..to as usize];
-            let slice = async { Ok(bridge.engine.prefill(&bridge.model.name, salt, prefix).await) };
-            let usage = bridge.before(deadline, slice).await?.ok().and_then(|it| Usage::find(&it));
+            let reply = bridge.engine.prefill(&bridge.model.name, salt, prefix).await;
             bridge.metrics.slices.inc();
-            bridge.change(|state| match usage {
-                Some(usage) => {
-                    let hit = state.hits(usage.counts.cached);
+            bridge.change(|state| match reply {
+                Ok(hit) => {
+                    let hit = state.hits(hit);
                     sliced += to.saturating_sub(hit.unwrap_or(cached));
                     state.pulse.stepped(now());
-                    state.queue.computed(now(), self.ticket, hit);
+                    state.queue.sliced(now(), self.ticket, hit);
                 }
                 // The request itself will get the error that it deserves.
-                None => state.queue.ready(self.ticket, false),
+                Err(_) => state.queue.ready(self.ticket, false, is_streamed),
             });
         }
     }
 
     async fn tokens_to_slice(&self, tokens: oneshot::Receiver<Vec<u32>>) -> Option<Vec<u32>> {
+        let Relay { prompt_tokens, is_rendered, adapter, path, .. } = &*self.relay;
         let is_worthwhile = {
             let state = self.bridge.state.lock();
             // Slices would be wasted on the wrong tokens, or on a prompt that is to be rejected.
-            let agreed = state.alarm.raised() != Some(Cause::PromptLength);
-            let fits = state.max_model_len.is_none_or(|most| self.relay.prompt_tokens < most);
-            agreed && fits && state.queue.is_long(self.uncached)
+            let agrees =
+                *is_rendered && state.agreements.get(path).is_some_and(|it| it.is_trusted());
+            let fits = state.listing.window.is_none_or(|most| *prompt_tokens < most);
+            agrees && fits && adapter.is_none() && state.queue.would_slice(now(), self.ticket)
         };
         is_worthwhile.then(|| self.router.send(self.id, Update::NeedTokens))?;
         let tokens = timeout(TOKENS_WAIT, tokens).await.ok()?.ok()?;
-        (tokens.len() == self.relay.prompt_tokens as usize).then_some(tokens)
-    }
-}
-
-impl Bridge {
-    /// Gives up on `work` at the deadline, or as soon as the engine is lost.
-    pub(super) async fn before<T>(
-        &self,
-        deadline: Instant,
-        work: impl Future<Output = anyhow::Result<T>>,
-    ) -> anyhow::Result<T> {
-        timeout_at(deadline, self.unless_lost(work)).await.context("the engine was too slow")?
-    }
-
-    pub(super) async fn unless_lost<T>(
-        &self,
-        work: impl Future<Output = anyhow::Result<T>>,
-    ) -> anyhow::Result<T> {
-        tokio::select! {
-            biased;
-            result = work => result,
-            () = self.engine_lost() => bail!("the engine stopped answering"),
-        }
+        (tokens.len() == *prompt_tokens as usize).then_some(tokens)
     }
 }

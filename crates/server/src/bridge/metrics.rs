@@ -1,15 +1,16 @@
 //! What a bridge counts.
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use quillpath_core::mirror::{Cause, Counts};
+use quillpath_core::engine::{Cause, Counts, SaltCheck};
 use quillpath_core::wire::Update;
 
-use super::state::State;
+use super::state::{Bridge, State};
 
 type Label = [(&'static str, &'static str); 1];
 
@@ -21,6 +22,8 @@ pub struct Metrics {
     pub losses: Counter,
     pub slices: Counter,
     pub client_errors: Counter,
+    pub engine_errors: Counter,
+    output: Counter,
     requests: Family<Label, Counter>,
     predicted: Counter,
     cached: Counter,
@@ -29,7 +32,12 @@ pub struct Metrics {
     up: Gauge,
     blocks: Gauge,
     jobs: Gauge,
+    running: Gauge,
+    waiting: Gauge,
+    salt_check: Family<Label, Gauge>,
     speed: Gauge<f64, AtomicU64>,
+    latency: Gauge<f64, AtomicU64>,
+    memory: Gauge<f64, AtomicU64>,
 }
 
 impl Metrics {
@@ -42,6 +50,8 @@ impl Metrics {
             ("event_losses", "Gaps in events that replay could not fill", &self.losses),
             ("slices", "Prefixes of cold prompts that were computed ahead", &self.slices),
             ("client_errors", "Requests that the engine found invalid", &self.client_errors),
+            ("engine_errors", "Requests on which the engine failed", &self.engine_errors),
+            ("output_tokens", "Tokens in the engine's answers", &self.output),
             ("predicted_cached_tokens", "Tokens expected to hit", &self.predicted),
             ("engine_cached_tokens", "Tokens that hit, by the engine's account", &self.cached),
         ] {
@@ -51,6 +61,8 @@ impl Metrics {
             ("engine_up", "Whether the engine is serving", &self.up),
             ("credited_blocks", "Blocks of 16 tokens that are proven cached", &self.blocks),
             ("requests_open", "Requests waiting or being answered", &self.jobs),
+            ("engine_running", "Requests that the engine says it is running", &self.running),
+            ("engine_waiting", "Requests that wait within the engine", &self.waiting),
         ] {
             registry.register(name, help, gauge.clone());
         }
@@ -61,36 +73,61 @@ impl Metrics {
             "1 while most predictions are wrong",
             self.alarm.clone(),
         );
-        registry.register("tokens_per_second", "The engine's prefill speed", self.speed.clone());
+        registry.register("salt_check", "1 for what the trial showed", self.salt_check.clone());
+        for (name, help, gauge) in [
+            ("tokens_per_second", "The engine's prefill speed", &self.speed),
+            ("latency_seconds", "The engine's time to the first token of a hit", &self.latency),
+            ("engine_memory_ratio", "The share of KV memory that requests pin", &self.memory),
+        ] {
+            registry.register(name, help, gauge.clone());
+        }
     }
 
     pub fn ended(&self, last: &Update) {
         let outcome = match last {
             Update::Refused(_) => "refused",
-            Update::Failed => "failed",
+            Update::Failed | Update::EngineError(_) => "failed",
             _ => "relayed",
         };
         self.requests.get_or_create(&[("outcome", outcome)]).inc();
     }
 
-    pub fn compared(&self, ours: Counts, engine: Counts, cause: Option<Cause>) {
+    pub fn answered(&self, ours: Counts, engine: Counts, output_tokens: u32) {
+        self.output.inc_by(output_tokens.into());
         if let (Some(predicted), Some(cached)) = (ours.cached, engine.cached) {
             self.predicted.inc_by(predicted.into());
             self.cached.inc_by(cached.into());
         }
+    }
+
+    pub fn mismatched(&self, cause: Option<Cause>) {
         if let Some(cause) = cause {
             self.mismatches.get_or_create(&[("cause", cause.label())]).inc();
         }
     }
 
-    pub(super) fn sample(&self, state: &State, is_up: bool) {
-        self.up.set(is_up.into());
-        self.blocks.set(state.mirror.credited_blocks() as i64);
-        self.jobs.set(state.jobs.len() as i64);
-        self.speed.set(state.queue.speed().into());
+    /// Counts are summed over the engine's data-parallel ranks, and the rest are their means.
+    pub(super) fn sample(&self, ranks: &[Arc<Bridge>]) {
+        let states: Vec<_> = ranks.iter().map(|rank| rank.state.lock()).collect();
+        let sum = |of: &dyn Fn(&State) -> f64| states.iter().map(|state| of(state)).sum::<f64>();
+        let any = |holds: &dyn Fn(&State) -> bool| states.iter().any(|state| holds(state));
+        let gauges = |state: &State| state.queue.gauges().unwrap_or_default();
+        let count = states.len() as f64;
+        self.up.set(ranks.iter().all(|rank| *rank.is_up.borrow()).into());
+        self.blocks.set(sum(&|it| it.mirror.credited_blocks() as f64) as i64);
+        self.jobs.set(sum(&|it| it.jobs.len() as f64) as i64);
+        self.running.set(sum(&|it| gauges(it).running.into()) as i64);
+        self.waiting.set(sum(&|it| gauges(it).waiting.into()) as i64);
+        self.speed.set(sum(&|it| it.queue.rate().into()) / count);
+        self.latency.set(sum(&|it| it.queue.latency().into()) / count);
+        self.memory.set(sum(&|it| gauges(it).memory_share.into()) / count);
         for cause in Cause::ALL {
-            let is_raised = state.alarm.raised() == Some(cause);
+            let is_raised = any(&|it| it.alarm.raised() == Some(cause));
             self.alarm.get_or_create(&[("cause", cause.label())]).set(is_raised.into());
+        }
+        for check in SaltCheck::ALL {
+            let was_found = any(&|it| it.isolation.check() == check);
+            self.salt_check.get_or_create(&[("result", check.label())]).set(was_found.into());
         }
     }
 }

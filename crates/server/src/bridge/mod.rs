@@ -1,7 +1,10 @@
-//! `quillpath bridge`: joins an unmodified vLLM or SGLang engine to the cluster as a worker.
+//! `quillpath bridge`: joins an unmodified engine, such as vLLM or SGLang, to the cluster as a worker.
 
 mod body;
 mod engine;
+mod events;
+mod gauges;
+mod health;
 mod job;
 mod metrics;
 mod relay;
@@ -9,27 +12,29 @@ mod salt_check;
 mod state;
 #[cfg(test)]
 mod tests;
-mod watch;
 
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use anyhow::Context;
+use axum::extract::Request;
+use axum::http::StatusCode;
+use axum::response::IntoResponse;
+use futures_util::future::{join_all, try_join_all};
 use quillpath_core::BlockKey;
-use quillpath_core::mirror::PROOF_LIFE;
 use quillpath_core::model::ModelSpec;
 use quillpath_core::wire::Role;
 use tokio::time::{sleep, timeout};
+use tower_service::Service;
 
 use self::engine::Engine;
+use self::metrics::Metrics;
 use self::state::Bridge;
-use crate::admin::{self, Holding};
+use crate::admin::{self, Failure, Holding};
 use crate::args::HolderArgs;
 use crate::link::Network;
 use crate::shutdown;
-
-/// How long open requests may take to finish once the bridge is asked to stop.
-const DRAIN: Duration = Duration::from_secs(25);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
@@ -37,18 +42,19 @@ pub struct Args {
     #[arg(long, value_name = "URL")]
     pub engine: hyper::Uri,
 
-    /// Where the engine publishes its cache events, such as tcp://127.0.0.1:5557
-    #[arg(long, value_name = "ENDPOINT", value_parser = endpoint)]
-    pub engine_events: String,
+    /// Where the engine publishes its cache events, such as tcp://127.0.0.1:5557. Leave it out for
+    /// an engine that has none
+    #[arg(long, value_name = "ENDPOINT", value_parser = endpoint, requires = "engine_replay")]
+    pub engine_events: Option<String>,
 
     /// Listen at --engine-events, for an engine that connects to it. vLLM does unless its endpoint
     /// has a wildcard
-    #[arg(long)]
+    #[arg(long, requires = "engine_events")]
     pub bind_events: bool,
 
     /// The engine's replay endpoint, such as tcp://127.0.0.1:5558
-    #[arg(long, value_name = "ENDPOINT", value_parser = endpoint)]
-    pub engine_replay: String,
+    #[arg(long, value_name = "ENDPOINT", value_parser = endpoint, requires = "engine_events")]
+    pub engine_replay: Option<String>,
 
     /// File with the engine's API key, if it has one
     #[arg(long, value_name = "FILE")]
@@ -57,6 +63,20 @@ pub struct Args {
     /// The model to offer [default: the first that the engine lists]
     #[arg(long)]
     pub model: Option<String>,
+
+    /// A name for the engine's weights. Engines of different versions share no cache
+    #[arg(long, value_name = "NAME")]
+    pub weights_version: Option<String>,
+
+    /// The share of the model's sessions that engines of this version take together
+    #[arg(long, value_name = "0-100", requires = "weights_version")]
+    #[arg(value_parser = clap::value_parser!(u8).range(..=100))]
+    pub session_percent: Option<u8>,
+
+    /// Serve only this tenant. An engine that ignores cache_salt otherwise serves only requests
+    /// without a key
+    #[arg(long, value_name = "NAME")]
+    pub tenant: Option<String>,
 
     /// Folder with the model's tokenizer.json, used only by /explain
     #[arg(long, value_name = "DIR")]
@@ -67,10 +87,9 @@ pub struct Args {
     #[arg(long)]
     pub let_engine_idle: bool,
 
-    /// Serve only this tenant. An engine that ignores cache_salt otherwise serves only requests
-    /// without a key
-    #[arg(long, value_name = "NAME")]
-    pub tenant: Option<String>,
+    /// How long open answers may take to finish once the bridge is asked to stop
+    #[arg(long, value_name = "SECONDS", default_value_t = 300)]
+    pub drain_s: u32,
 
     #[command(flatten)]
     pub holder: HolderArgs,
@@ -81,6 +100,27 @@ fn endpoint(text: &str) -> Result<String, &'static str> {
     parsed.map(|_| text.to_owned()).or(Err("expected tcp://HOST:PORT or ipc://PATH"))
 }
 
+impl Args {
+    /// Each data-parallel rank has a cache of its own, and adds its number to the event ports.
+    fn of_rank(&self, rank: u16) -> anyhow::Result<Self> {
+        let mut args = self.clone();
+        args.holder.node.name += &format!(".{rank}");
+        for endpoint in args.engine_events.iter_mut().chain(&mut args.engine_replay) {
+            let shifted = endpoint.rsplit_once(':').and_then(|(host, port)| {
+                Some(format!("{host}:{}", port.parse::<u16>().ok()?.checked_add(rank)?))
+            });
+            *endpoint = shifted.context("data-parallel ranks need tcp:// endpoints")?;
+        }
+        Ok(args)
+    }
+}
+
+/// What the admin API shows once the engine has loaded.
+struct Joined {
+    ranks: Vec<Arc<Bridge>>,
+    explain: axum::Router,
+}
+
 pub async fn run(args: Args) -> anyhow::Result<()> {
     serve(args, shutdown::requested()).await
 }
@@ -89,38 +129,53 @@ async fn serve(args: Args, stop: impl Future<Output = ()>) -> anyhow::Result<()>
     tokio::pin!(stop);
     let engine = Engine::new(&args.engine, args.engine_key_file.as_deref())?;
     let network = Network::new(&args.holder.node.link)?;
-    let events = watch::subscribe(&args.engine_events, args.bind_events).await?;
-    let model = tokio::select! {
-        model = find_model(&engine, args.model.clone()) => network.keyed(ModelSpec::engine(&model)),
+    let (metrics, joined) = (Arc::new(Metrics::default()), Arc::new(OnceLock::new()));
+    serve_admin(&args, &metrics, &joined).await?;
+    let (name, count) = tokio::select! {
+        found = await_engine(&engine, args.model.as_deref()) => found,
         () = &mut stop => return Ok(()),
     };
-    let uplink = args.holder.uplink(&network, Role::Worker(model.clone()));
-    let bridge = Bridge::new(model, engine, uplink, &args);
-    bridge.serve_admin(&args).await?;
-    bridge.uplink.start(bridge.clone());
-
-    let connect_to = (!args.bind_events).then_some(&*args.engine_events);
+    let model = network.keyed(ModelSpec::engine(&name));
+    let join = |rank| {
+        let (args, engine) = match count {
+            1 => (args.clone(), engine.clone()),
+            _ => (args.of_rank(rank)?, engine.of_rank(rank)),
+        };
+        let uplink = args.holder.uplink(&network, Role::Worker(model.clone()));
+        Ok(Bridge::new(args, model.clone(), engine, uplink, metrics.clone()))
+    };
+    let ranks = (0..count).map(join).collect::<anyhow::Result<Vec<_>>>()?;
+    let explain = explain_route(&args, model, ranks.clone());
+    let Joined { ranks, .. } = joined.get_or_init(|| Joined { ranks, explain });
+    let sample = async {
+        loop {
+            metrics.sample(ranks);
+            sleep(health::TICK).await;
+        }
+    };
+    let drain = async {
+        stop.await;
+        let finished = join_all(ranks.iter().map(|rank| rank.drain()));
+        let _ = timeout(Duration::from_secs(args.drain_s.into()), finished).await;
+    };
     tokio::select! {
-        () = bridge.listen(events, connect_to) => {}
-        () = bridge.probe(&args.engine_replay) => {}
-        () = bridge.check_health() => {}
-        () = bridge.check_salts(!args.let_engine_idle) => {}
-        () = bridge.keep_time() => {}
-        () = bridge.stir(), if !args.let_engine_idle => {}
-        () = bridge.drain_after(stop) => {}
+        result = try_join_all(ranks.iter().map(Bridge::watch)) => result.map(drop),
+        () = sample => Ok(()),
+        () = drain => Ok(()),
     }
-    Ok(())
 }
 
-async fn find_model(engine: &Engine, given: Option<String>) -> String {
-    if let Some(name) = given {
-        return name;
-    }
+/// Waits while the engine loads. Returns the model's name and the number of data-parallel ranks.
+async fn await_engine(engine: &Engine, given: Option<&str>) -> (String, u16) {
     let mut has_warned = false;
     loop {
-        let reply = timeout(PROOF_LIFE, engine.card(None)).await;
-        match reply.unwrap_or_else(|late| Err(late.into())) {
-            Ok(card) => return card.id,
+        let ask = async {
+            let listing = engine.listing(given).await?;
+            let ranks = engine.gauges(listing.kind).await?.len().max(1);
+            anyhow::Ok((given.map_or(listing.name, str::to_owned), ranks.try_into()?))
+        };
+        match timeout(health::CALL_TIMEOUT, ask).await.context("no answer").flatten() {
+            Ok(found) => return found,
             Err(error) if !has_warned => tracing::warn!("waiting for --engine: {error:#}"),
             Err(_) => {}
         }
@@ -130,35 +185,61 @@ async fn find_model(engine: &Engine, given: Option<String>) -> String {
 }
 
 impl Bridge {
-    async fn drain_after(&self, stop: impl Future<Output = ()>) {
-        stop.await;
-        self.state.lock().is_stopping = true;
-        self.uplink.changed_urgently();
-        let finished = async {
-            while !self.state.lock().jobs.is_empty() {
-                sleep(Duration::from_millis(20)).await;
-            }
-            self.uplink.flush().await;
-        };
-        let _ = timeout(DRAIN, finished).await;
+    async fn watch(self: &Arc<Self>) -> anyhow::Result<()> {
+        self.uplink.start(self.clone());
+        tokio::select! {
+            result = self.follow_events() => return result,
+            () = self.check_health() => {}
+            () = self.read_gauges() => {}
+            () = self.check_salts() => {}
+            () = self.keep_time() => {}
+            () = self.stir(), if !self.args.let_engine_idle => {}
+        }
+        Ok(())
     }
 
-    async fn serve_admin(self: &Arc<Self>, args: &Args) -> anyhow::Result<()> {
-        let mut registry = admin::registry();
-        self.metrics.register(&mut registry);
-        let (bridge, node) = (self.clone(), args.holder.name());
-        let holds = move |keys: &[BlockKey]| {
-            let state = bridge.state.lock();
-            Holding::fast(&node, keys.partition_point(|key| state.mirror.credits(key.hint())))
-        };
-        let routes = admin::explain_route(
-            self.model.clone(),
-            self.uplink.ledger().clone(),
-            args.tokenizer.clone(),
-            holds,
-        );
-        let bridge = self.clone();
-        let is_ready = move || bridge.takes_jobs(&bridge.state.lock()) && bridge.uplink.is_ready();
-        admin::serve(&args.holder.node, registry, is_ready, routes).await
+    async fn drain(&self) {
+        self.state.lock().is_stopping = true;
+        self.uplink.changed_urgently();
+        while !self.state.lock().jobs.is_empty() {
+            sleep(Duration::from_millis(20)).await;
+        }
+        self.uplink.flush().await;
     }
+}
+
+fn explain_route(args: &Args, model: ModelSpec, ranks: Vec<Arc<Bridge>>) -> axum::Router {
+    let ledger = ranks[0].uplink.ledger().clone();
+    let holds = move |keys: &[BlockKey]| {
+        let holding = |rank: &Arc<Bridge>| {
+            let mirror = &rank.state.lock().mirror;
+            let held = keys.partition_point(|key| mirror.credits(key.hint()));
+            Holding::fast(&rank.args.holder.name(), held)
+        };
+        ranks.iter().flat_map(holding).collect()
+    };
+    admin::explain_route(model, ledger, args.tokenizer.clone(), holds)
+}
+
+/// The bridge is live from the start, so that a supervisor lets it wait for its engine.
+async fn serve_admin(
+    args: &Args,
+    metrics: &Metrics,
+    joined: &Arc<OnceLock<Joined>>,
+) -> anyhow::Result<()> {
+    let mut registry = admin::registry();
+    metrics.register(&mut registry);
+    let (asked, watched) = (joined.clone(), joined.clone());
+    let explain = async move |request: Request| match asked.get() {
+        Some(joined) => joined.explain.clone().call(request).await.into_response(),
+        None => {
+            Failure(StatusCode::SERVICE_UNAVAILABLE, "the engine is loading".into()).into_response()
+        }
+    };
+    let is_ready = move || {
+        let serves = |it: &Arc<Bridge>| it.takes_jobs(&it.state.lock()) && it.uplink.is_ready();
+        watched.get().is_some_and(|joined| joined.ranks.iter().all(serves))
+    };
+    let routes = axum::Router::new().route("/explain", axum::routing::any(explain));
+    admin::serve(&args.holder.node, registry, is_ready, routes).await
 }

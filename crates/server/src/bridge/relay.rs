@@ -2,24 +2,21 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{bail, ensure};
 use bytes::{Bytes, BytesMut};
 use http_body_util::BodyExt;
 use hyper::Response;
 use hyper::body::Incoming;
 use hyper::header::CONTENT_TYPE;
-use quillpath_core::mirror::Counts;
-use quillpath_core::wire::{TokenSources, Update};
+use quillpath_core::engine::Counts;
+use quillpath_core::wire::{EngineResponse, EngineUsage, TokenSources, Update};
 use serde_json::json;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::timeout;
 
 use super::body::{Usage, is_aborted, streamed_error};
 use super::engine::{MAX_REPLY_BYTES, TooLong, read_whole};
 use super::job::Job;
 use crate::clock::now;
-
-/// The longest silence within a stream.
-const STALL: Duration = Duration::from_secs(9);
 
 const JSON: &str = "application/json";
 
@@ -31,55 +28,30 @@ pub struct Forecast {
     pub sliced: u32,
 }
 
-/// Each `relay_` method returns the last bytes of the response, which it has not sent.
+/// Each `relay_` method returns the job's last update, which it has not sent.
 impl Job {
     pub(super) async fn relay_whole(
         &self,
-        response: impl Future<Output = anyhow::Result<Response<Incoming>>>,
+        response: Response<Incoming>,
         forecast: Forecast,
-    ) -> anyhow::Result<Bytes> {
-        // The first token cannot be seen, so the queue moves on when it should have come.
-        let (sent, (given, is_alone)) = (Instant::now(), {
-            let queue = &self.bridge.state.lock().queue;
-            (queue.given(), queue.turns() == 1)
-        });
-        tokio::pin!(response);
-        let early = tokio::select! {
-            response = &mut response => Some(response),
-            () = sleep(given) => None,
-        };
-        self.bridge.change(|state| state.queue.leave(now(), self.ticket));
-        let response = match early {
-            Some(response) => response?,
-            None => response.await?,
-        };
-        if !response.status().is_success() {
-            return self.relay_error(response).await;
-        }
+    ) -> anyhow::Result<Update> {
         let content_type = content_type(&response);
         let mut body = match read_whole(response.into_body()).await {
             // Every other engine would spend as long on it, to the same end.
-            Err(error) if error.is::<TooLong>() => {
-                return Ok(self.reject_as_invalid(&error.to_string()));
-            }
+            Err(error) if error.is::<TooLong>() => return Ok(self.reject(400, &error.to_string())),
             body => body?,
         };
-        let mut cached = forecast.cached;
         ensure!(!is_aborted(&body), "the engine aborted the answer");
-        if let Some(usage) = Usage::find(&body) {
-            cached = self.review(usage.counts, forecast).unwrap_or(cached);
-            // The time says something of prefill only if decoding was a small part of it.
-            let uncached = usage.counts.prompt.saturating_sub(cached);
-            if is_alone && uncached / 64 >= usage.completion_tokens {
-                self.bridge.state.lock().queue.learn(uncached, sent.elapsed());
-            }
+        let usage = Usage::find(&body);
+        let cached = self.review(usage.as_ref(), forecast).unwrap_or(forecast.cached);
+        self.send_head(200, content_type, cached.saturating_sub(forecast.sliced));
+        if let Some(usage) = usage {
+            self.send_usage(&usage, forecast);
             if forecast.sliced > 0 {
                 body = usage.without_slices(forecast.sliced).into();
             }
         }
-        self.send_head(200, content_type, cached.saturating_sub(forecast.sliced));
-        self.bridge.state.lock().pulse.stepped(now());
-        Ok(body)
+        Ok(Update::RelayEnd(body))
     }
 
     pub(super) async fn relay_stream(
@@ -87,38 +59,48 @@ impl Job {
         response: Response<Incoming>,
         forecast: Forecast,
         wants_usage: bool,
-    ) -> anyhow::Result<Bytes> {
-        let mut deadline = self.deadline();
-        if !response.status().is_success() {
-            return self.bridge.before(deadline, self.relay_error(response)).await;
-        }
+    ) -> anyhow::Result<Update> {
         let mut head = Some(content_type(&response));
         let mut events = Events { body: response.into_body(), buffer: BytesMut::new() };
-        let mut counts = None;
+        let mut last_usage = None;
         loop {
-            let mut event = match head {
-                Some(_) => self.bridge.before(deadline, events.next()).await?,
-                // No other engine can finish the answer, so this one gets all the time there is.
-                None => timeout_at(deadline, events.next()).await.context("it stalled")??,
+            let mut event = events.next().await?;
+            let Some(data) = event.strip_prefix(b"data:").map(<[u8]>::trim_ascii) else {
+                // A keep-alive comes from the engine's server, and shows nothing of its scheduler.
+                if head.is_none() {
+                    self.router.send(self.id, Update::RelayBody(event));
+                }
+                continue;
             };
-            let Some(data) = event.strip_prefix(b"data:").map(<[u8]>::trim_ascii) else { continue };
-            deadline = Instant::now() + STALL;
             ensure!(!is_aborted(data), "the engine aborted the answer");
             if let Some(status) = streamed_error(data) {
-                ensure!(head.is_some() && is_clients_fault(status), "it streamed error {status}");
-                self.reject(status, JSON.into());
-                return Ok(event.slice_ref(data));
+                if head.is_some() {
+                    return Ok(self.judge_error(status, JSON.into(), event.slice_ref(data)));
+                }
+                self.note_engine_error(status, data);
+                return Ok(Update::RelayEnd([b"event: error\n", &event[..]].concat().into()));
             }
             if let Some(content_type) = head.take() {
-                self.bridge.change(|state| {
-                    state.queue.computed(now(), self.ticket, None);
-                    state.queue.leave(now(), self.ticket);
-                });
                 self.send_head(200, content_type, forecast.cached.saturating_sub(forecast.sliced));
+                self.bridge.change(|state| {
+                    state.streaming.insert(self.ticket);
+                    // Requests that share the prompt need not wait for the end of this answer.
+                    if !self.relay.is_rendered || !state.mirror.has_events() {
+                        state.mirror.served(&self.relay.hints, self.stamp);
+                    }
+                    state.queue.began(now(), self.ticket);
+                });
             }
-            let is_last = data == b"[DONE]";
+            self.bridge.state.lock().pulse.stepped(now());
+            if data == b"[DONE]" {
+                self.review(last_usage.as_ref(), forecast);
+                last_usage.inspect(|usage| self.send_usage(usage, forecast));
+                // Reading to the end lets the connection be used again.
+                let _ = timeout(Duration::from_millis(100), events.body.frame()).await;
+                return Ok(Update::RelayEnd(event));
+            }
             if let Some(usage) = Usage::find(data) {
-                counts = Some(usage.counts);
+                let usage = last_usage.insert(usage);
                 if usage.stands_alone() && !wants_usage {
                     continue;
                 } else if forecast.sliced > 0 {
@@ -126,61 +108,86 @@ impl Job {
                     event = [b"data: ", &data[..], b"\n\n"].concat().into();
                 }
             }
-            self.bridge.state.lock().pulse.stepped(now());
-            if is_last {
-                counts.and_then(|counts| self.review(counts, forecast));
-                // Reading to the end lets the connection be used again.
-                let _ = timeout(Duration::from_millis(100), events.body.frame()).await;
-                return Ok(event);
-            }
             self.router.send(self.id, Update::RelayBody(event));
         }
     }
 
-    /// Passes on a client's own error, which is no fault of the engine's. Others fail the job.
-    async fn relay_error(&self, response: Response<Incoming>) -> anyhow::Result<Bytes> {
+    pub(super) async fn relay_error(&self, response: Response<Incoming>) -> anyhow::Result<Update> {
         let (status, content_type) = (response.status().as_u16(), content_type(&response));
-        if matches!(status, 401 | 403) {
-            tracing::warn!(status, "the engine rejects the bridge; check --engine-key-file");
+        Ok(self.judge_error(status, content_type, read_whole(response.into_body()).await?))
+    }
+
+    fn judge_error(&self, status: u16, content_type: String, body: Bytes) -> Update {
+        match status {
+            // It is full or shutting down, which says nothing of the request.
+            408 | 429 | 503 => Update::Failed,
+            // The key, the path and the model are not the client's to get wrong here.
+            401 | 403 | 404 => {
+                self.note_engine_error(status, &body);
+                let message = format!("the engine answered its bridge with status {status}");
+                let body = error_body(&message, "server_error");
+                Update::EngineError(EngineResponse { status: 502, content_type: JSON.into(), body })
+            }
+            400..500 => {
+                self.bridge.metrics.client_errors.inc();
+                self.send_head(status, content_type, 0);
+                Update::RelayEnd(body)
+            }
+            _ => {
+                self.note_engine_error(status, &body);
+                let status = if (500..600).contains(&status) { status } else { 502 };
+                Update::EngineError(EngineResponse { status, content_type, body })
+            }
         }
-        ensure!(is_clients_fault(status), "the engine answered {status}");
-        let body = read_whole(response.into_body()).await?;
-        self.reject(status, content_type);
-        Ok(body)
     }
 
-    /// Returns the response's body.
-    pub(super) fn reject_as_invalid(&self, message: &str) -> Bytes {
-        self.reject_with(400, message)
+    fn note_engine_error(&self, status: u16, body: &[u8]) {
+        let count = self.bridge.metrics.engine_errors.inc() + 1;
+        if count.is_power_of_two() {
+            let body = String::from_utf8_lossy(&body[..body.len().min(300)]);
+            let advice = if matches!(status, 401 | 403) { "; check --engine-key-file" } else { "" };
+            tracing::warn!(count, ?body, "the engine answered {status}{advice}");
+        }
     }
 
-    pub(super) fn reject_with(&self, status: u16, message: &str) -> Bytes {
-        self.reject(status, JSON.into());
-        json!({"error": {"message": message, "type": "invalid_request_error"}}).to_string().into()
-    }
-
-    fn reject(&self, status: u16, content_type: String) {
+    /// Answers for the engine, which is not asked.
+    pub(super) fn reject(&self, status: u16, message: &str) -> Update {
         self.bridge.metrics.client_errors.inc();
-        self.send_head(status, content_type, 0);
+        self.send_head(status, JSON.into(), 0);
+        Update::RelayEnd(error_body(message, "invalid_request_error"))
     }
 
-    /// Sets the engine's account of a prompt against ours. Returns its hits, if it counts them.
-    fn review(&self, engine: Counts, forecast: Forecast) -> Option<u32> {
-        let ours = Counts { prompt: self.relay.prompt_tokens, cached: Some(forecast.cached) };
-        let mut state = self.bridge.state.lock();
-        let engine = Counts { cached: state.hits(engine.cached), ..engine };
-        let before = state.alarm.raised();
-        // A cache that engines share explains any hit that another engine would have had.
-        let most = forecast.cached.max(self.relay.cached_anywhere);
-        let cached = engine.cached.map(|hit| hit.clamp(forecast.cached, most));
-        let cause = state.alarm.compare(Counts { cached, ..ours }, engine);
-        self.bridge.metrics.compared(ours, engine, cause);
-        match state.alarm.raised() {
-            raised if raised == before => {}
-            Some(cause) => tracing::warn!("cache routing is not working: {cause}"),
-            None => tracing::info!("routers and the engine agree on cache hits again"),
-        }
-        engine.cached
+    /// Learns from a finished answer. Returns its hits, if the engine counts them.
+    fn review(&self, usage: Option<&Usage>, forecast: Forecast) -> Option<u32> {
+        let (relay, metrics) = (&self.relay, &self.bridge.metrics);
+        self.bridge.change(|state| {
+            state.pulse.stepped(now());
+            state.mirror.served(&relay.hints, self.stamp);
+            let usage = usage?;
+            let engine = Counts { cached: state.hits(usage.counts.cached), ..usage.counts };
+            let ours = Counts { prompt: relay.prompt_tokens, cached: Some(forecast.cached) };
+            state.queue.finished(now(), self.ticket, engine, usage.completion_tokens);
+            if engine.misses_most_of(ours) {
+                self.relied_on.inspect(|&stamp| state.mirror.missed(stamp));
+            }
+            metrics.answered(ours, engine, usage.completion_tokens);
+            if relay.is_rendered {
+                let wasted_slices = forecast.sliced > 0 && engine.misses_most_of(ours);
+                let agreement = state.agreements.entry(relay.path.clone()).or_default();
+                agreement.compared(ours.prompt == engine.prompt && !wasted_slices);
+                // A cache that engines share explains any hit that another engine would have had.
+                let most = forecast.cached.max(relay.cached_anywhere);
+                let cached = engine.cached.map(|hit| hit.clamp(forecast.cached, most));
+                let before = state.alarm.raised();
+                metrics.mismatched(state.alarm.compare(Counts { cached, ..ours }, engine));
+                match state.alarm.raised() {
+                    raised if raised == before => {}
+                    Some(cause) => tracing::warn!("cache credit is not exact: {cause}"),
+                    None => tracing::info!("routers and the engine agree on cache hits again"),
+                }
+            }
+            engine.cached
+        })
     }
 
     fn send_head(&self, status: u16, content_type: String, cached: u32) {
@@ -189,12 +196,16 @@ impl Job {
             TokenSources { fast, computed: self.relay.prompt_tokens - fast, ..Default::default() };
         self.router.send(self.id, Update::RelayHead { status, content_type, sources });
     }
+
+    fn send_usage(&self, usage: &Usage, forecast: Forecast) {
+        let (prompt, completion) = (usage.counts.prompt, usage.completion_tokens);
+        let cached = usage.counts.cached.map(|cached| cached.saturating_sub(forecast.sliced));
+        self.router.send(self.id, Update::RelayUsage(EngineUsage { prompt, cached, completion }));
+    }
 }
 
-/// Whether another engine would answer the same. The key, the path and the model are not the
-/// client's to get wrong here.
-fn is_clients_fault(status: u16) -> bool {
-    (400..500).contains(&status) && !matches!(status, 401 | 403 | 404 | 408 | 429)
+fn error_body(message: &str, kind: &str) -> Bytes {
+    json!({"error": {"message": message, "type": kind}}).to_string().into()
 }
 
 fn content_type(response: &Response<Incoming>) -> String {

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use anyhow::Context;
-use quillpath_core::mirror::{SaltCheck, trial_salt};
+use quillpath_core::engine::{SaltCheck, trial_salt};
 use tokio::time::{sleep, timeout};
 
 use super::Bridge;
-use super::body::Usage;
+use super::health::TICK;
 
 /// Two whole chunks of LMCache's, and then longer prompts for hybrid models' large blocks.
 const PROMPT_TOKENS: [u32; 3] = [600, 2400, 9600];
@@ -20,12 +20,14 @@ const PATIENCE: Duration = Duration::from_secs(120);
 
 impl Bridge {
     /// Tries each run of the engine before it gets requests, and now and then afterwards.
-    pub(super) async fn check_salts(&self, may_wake: bool) {
+    pub(super) async fn check_salts(&self) {
         let mut has_warned = false;
         loop {
-            let _ = self.is_up.subscribe().wait_for(|is_up| *is_up).await;
+            while !*self.is_up.borrow() || self.state.lock().pulse.declines() {
+                sleep(TICK).await;
+            }
             tokio::select! {
-                Err(error) = self.try_salts(may_wake) => {
+                Err(error) = self.try_salts() => {
                     if !std::mem::replace(&mut has_warned, true) {
                         tracing::warn!("cannot try the engine's salts yet: {error:#}");
                     }
@@ -36,8 +38,8 @@ impl Bridge {
         }
     }
 
-    async fn try_salts(&self, may_wake: bool) -> anyhow::Result<std::convert::Infallible> {
-        let longest = self.state.lock().max_model_len.map_or(u32::MAX, |window| window / 2);
+    async fn try_salts(&self) -> anyhow::Result<std::convert::Infallible> {
+        let longest = self.state.lock().listing.window.map_or(u32::MAX, |window| window / 2);
         let (mut prompt, mut owner) = (Vec::new(), 0);
         for tokens in PROMPT_TOKENS {
             prompt = (0..tokens.min(longest)).map(|_| fastrand::u32(32..256)).collect();
@@ -55,7 +57,7 @@ impl Bridge {
             let stranger = self.hit(&trial_salt(fastrand::u64(..)), &prompt).await?;
             self.record(SaltCheck::judge(owner, stranger.unwrap_or(0)));
             sleep(pause).await;
-            while !may_wake && self.state.lock().jobs.is_empty() {
+            while self.args.let_engine_idle && self.state.lock().jobs.is_empty() {
                 sleep(PAUSES[0]).await;
             }
             pause = PAUSES[1].min(2 * pause);
@@ -64,9 +66,7 @@ impl Bridge {
 
     /// The tokens of a prompt that the engine says it found cached.
     async fn hit(&self, salt: &str, prompt: &[u32]) -> anyhow::Result<Option<u32>> {
-        let reply = timeout(PATIENCE, self.engine.prefill(&self.model.name, Some(salt), prompt));
-        let usage = Usage::find(&reply.await.context("no answer")??);
-        Ok(usage.and_then(|usage| usage.counts.cached))
+        timeout(PATIENCE, self.time_prefill(Some(salt), prompt)).await.context("no answer")?
     }
 
     fn record(&self, check: SaltCheck) {
@@ -88,6 +88,9 @@ impl Bridge {
                      SGLang with --enable-cache-report"
                 ),
                 SaltCheck::Honoured | SaltCheck::Pending => {}
+            }
+            if before == SaltCheck::Pending {
+                tracing::info!(model = self.model.name, "the engine is serving");
             }
         });
     }

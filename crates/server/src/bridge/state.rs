@@ -1,45 +1,63 @@
 //! What a bridge's tasks share, and the face that it shows to routers.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use quillpath_core::mirror::{
-    Alarm, Entry, Isolation, Mirror, Pulse, Queue, SaltCheck, Ticket, Turn,
+use quillpath_core::engine::{
+    Agreement, Alarm, Entry, Isolation, Mirror, Pulse, Queue, SaltCheck, Ticket, Turn,
 };
 use quillpath_core::model::ModelSpec;
 use quillpath_core::wire::{Event, JobId, Load, Order, Relay, Update};
-use tokio::sync::{mpsc, oneshot, watch};
-use tokio::time::Instant;
+use quillpath_core::{BLOCK_TOKENS, CHUNK_BLOCKS};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
 
 use super::Args;
-use super::engine::Engine;
-use super::job::Job;
+use super::engine::{Engine, Listing};
+use super::job::{Inbox, Job};
 use super::metrics::Metrics;
-use super::watch::Signals;
 use crate::clock::now;
 use crate::uplink::{Holder, RouterId, RouterLink, Uplink};
 
+/// One engine as a worker, or one of its data-parallel ranks.
 pub struct Bridge {
     this: Weak<Self>,
+    pub args: Args,
     pub model: ModelSpec,
     pub engine: Engine,
     pub uplink: Uplink,
     pub state: Mutex<State>,
     pub is_up: watch::Sender<bool>,
     pub signals: Signals,
-    pub metrics: Metrics,
+    pub metrics: Arc<Metrics>,
+}
+
+/// Lets the tasks tell each other of news.
+#[derive(Default)]
+pub struct Signals {
+    /// A live batch was out of turn.
+    pub gap: Notify,
+    /// Batches arrive only by replay.
+    pub deaf: Notify,
+    pub replaced: Notify,
+    /// The queue wants to be woken at another time.
+    pub rescheduled: Notify,
 }
 
 pub struct State {
     pub mirror: Mirror,
     pub queue: Queue,
     pub alarm: Alarm,
+    /// By the path of the requests.
+    pub agreements: HashMap<String, Agreement>,
     pub isolation: Isolation,
-    pub turns: HashMap<Ticket, mpsc::Sender<Turn>>,
-    pub jobs: HashMap<(RouterId, JobId), Handle>,
     pub pulse: Pulse,
-    pub max_model_len: Option<u32>,
+    pub listing: Listing,
+    pub jobs: HashMap<(RouterId, JobId), Handle>,
+    /// The jobs that have yet to go to the engine, and those whose streams have begun.
+    pub turns: HashMap<Ticket, mpsc::Sender<Turn>>,
+    pub streaming: HashSet<Ticket>,
+    pub admitted: u64,
     /// Whether the engine has ever counted a request's hits. If so, no count means none.
     counts_hits: bool,
     /// Until the first probe, the salts that requests should carry are not known.
@@ -55,17 +73,21 @@ pub struct Handle {
 
 impl State {
     fn new(model: &ModelSpec, args: &Args) -> Self {
+        let (version, has_events) = (args.weights_version.as_deref(), args.engine_events.is_some());
         Self {
-            mirror: Mirror::new(model.clone(), fastrand::u64(..)),
+            mirror: Mirror::new(model.clone(), version, has_events, fastrand::u64(..)),
             queue: Queue::default(),
             alarm: Alarm::default(),
+            agreements: HashMap::new(),
             isolation: Isolation::new(args.tenant.clone()),
-            turns: HashMap::new(),
-            jobs: HashMap::new(),
             pulse: Pulse::new(now(), !args.let_engine_idle),
-            max_model_len: None,
+            listing: Listing::default(),
+            jobs: HashMap::new(),
+            turns: HashMap::new(),
+            streaming: HashSet::new(),
+            admitted: 0,
             counts_hits: false,
-            has_probed: false,
+            has_probed: !has_events,
             is_stopping: false,
         }
     }
@@ -78,27 +100,40 @@ impl State {
 }
 
 impl Bridge {
-    pub fn new(model: ModelSpec, engine: Engine, uplink: Uplink, args: &Args) -> Arc<Self> {
+    pub fn new(
+        args: Args,
+        model: ModelSpec,
+        engine: Engine,
+        uplink: Uplink,
+        metrics: Arc<Metrics>,
+    ) -> Arc<Self> {
         Arc::new_cyclic(|this| Self {
             this: this.clone(),
-            state: Mutex::new(State::new(&model, args)),
+            state: Mutex::new(State::new(&model, &args)),
             is_up: watch::Sender::new(false),
             signals: Signals::default(),
-            metrics: Metrics::default(),
+            args,
             model,
             engine,
             uplink,
+            metrics,
         })
     }
 
     /// Changes the state, then gives the engine whatever it has room for and tells the routers.
     pub fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
         let mut guard = self.state.lock();
+        let (now, wake_at) = (now(), guard.queue.wake_at(now()));
         let result = change(&mut guard);
-        let State { queue, mirror, turns, .. } = &mut *guard;
-        while let Some((ticket, turn)) = queue.next_turn(now(), |mark| mirror.holds(mark)) {
+        let State { queue, mirror, turns, pulse, .. } = &mut *guard;
+        while let Some((ticket, turn)) = queue.next_turn(now, |mark| mirror.holds(mark)) {
             // A job has one turn at a time, and leaves the queue before it drops its receiver.
             turns.get(&ticket).and_then(|job| job.try_send(turn).ok());
+        }
+        let shows_decoding = queue.gauges().is_some_and(|gauges| gauges.progress.is_some());
+        pulse.expect(queue.given(), queue.answers() > 0 && !shows_decoding);
+        if queue.wake_at(now) != wake_at {
+            self.signals.rescheduled.notify_one();
         }
         drop(guard);
         self.uplink.changed();
@@ -109,14 +144,13 @@ impl Bridge {
     pub fn refresh(&self) {
         let mut state = self.state.lock();
         let now = now();
-        let is_up = state.has_probed && state.pulse.is_alive(now, state.queue.given());
+        let is_up = state.has_probed && state.pulse.silent_since(now).is_none();
         let is_vouched = is_up && !state.pulse.declines() && state.pulse.has_published(now);
         let credit_changed = state.mirror.expire(now, is_vouched);
-        self.metrics.sample(&state, is_up);
         drop(state);
         let up_changed = self.is_up.send_if_modified(|up| std::mem::replace(up, is_up) != is_up);
         match (up_changed, is_up) {
-            (true, true) => tracing::info!(model = self.model.name, "the engine is serving"),
+            (true, true) => tracing::info!("the engine is answering"),
             (true, false) => tracing::warn!("the engine has stopped answering"),
             (false, _) => {}
         }
@@ -131,13 +165,13 @@ impl Bridge {
         self.signals.replaced.notify_waiters();
     }
 
-    pub async fn engine_lost(&self) {
-        let _ = self.is_up.subscribe().wait_for(|is_up| !is_up).await;
+    fn is_serving(&self, state: &State) -> bool {
+        let is_tried = state.isolation.check() != SaltCheck::Pending;
+        *self.is_up.borrow() && is_tried && !state.pulse.declines()
     }
 
     pub fn takes_jobs(&self, state: &State) -> bool {
-        let is_tried = state.isolation.check() != SaltCheck::Pending;
-        *self.is_up.borrow() && is_tried && !state.pulse.declines() && !state.is_stopping
+        self.is_serving(state) && !state.is_stopping
     }
 
     pub fn current_load(&self) -> Load {
@@ -145,38 +179,46 @@ impl Bridge {
         Load { draining: !self.takes_jobs(&state), ..state.queue.load(now()) }
     }
 
-    fn start(&self, router: &RouterLink, id: JobId, mut relay: Box<Relay>) {
-        let mut entry = Entry {
+    fn start(&self, router: &RouterLink, id: JobId, relay: Box<Relay>) {
+        let bridge = self.this.upgrade().expect("the bridge is in use");
+        let mut state = self.state.lock();
+        let held = &relay.hints[..relay.hints.partition_point(|&hint| state.mirror.holds(hint))];
+        let entry = Entry {
             tenant: relay.namespace.tenant.tag(),
             prompt_tokens: relay.prompt_tokens,
-            cached: relay.expected_cached,
+            cached: (held.len() * BLOCK_TOKENS) as u32,
             cached_anywhere: relay.cached_anywhere,
-            marks: std::mem::take(&mut relay.marks),
+            marks: relay
+                .hints
+                .iter()
+                .skip(CHUNK_BLOCKS - 1)
+                .step_by(CHUNK_BLOCKS)
+                .copied()
+                .collect(),
             body_bytes: relay.body.len(),
             terms: relay.terms,
         };
-        let bridge = self.this.upgrade().expect("the bridge is in use");
-        let mut state = self.state.lock();
-        entry.correct(|mark| state.mirror.holds(mark));
-        let uncached = entry.remaining();
-        let admitted = self.takes_jobs(&state).then(|| state.queue.admit(now(), entry));
-        let Some(ticket) = admitted.flatten() else {
+        let has_weights =
+            relay.adapter.as_ref().is_none_or(|it| state.listing.adapters.contains(it));
+        let is_open = self.takes_jobs(&state) && has_weights;
+        let Some(ticket) = is_open.then(|| state.queue.admit(now(), entry)).flatten() else {
             drop(state);
             let refusal = Update::Refused(Box::new(self.current_load()));
             self.metrics.ended(&refusal);
             return router.send(id, refusal);
         };
         let ((give_turn, turns), (give_tokens, tokens)) = (mpsc::channel(1), oneshot::channel());
-        state.turns.insert(ticket, give_turn);
         let (wanted, cancelled) = oneshot::channel();
+        state.admitted += 1;
+        state.turns.insert(ticket, give_turn);
         state.jobs.insert((router.id(), id), Handle { _wanted: wanted, tokens: Some(give_tokens) });
+        let relied_on = held.last().and_then(|&hint| state.mirror.served_at(hint));
+        let stamp = state.mirror.stamp();
         drop(state);
-        let arrived = Instant::now();
-        let job =
-            Job { bridge, router: router.clone(), id, ticket, relay, uncached, arrived, turns };
+        let job = Job { bridge, router: router.clone(), id, ticket, stamp, relied_on, relay };
         tokio::spawn(async move {
             tokio::select! {
-                () = job.run(tokens) => {}
+                () = job.run(Inbox { turns, tokens }) => {}
                 _ = cancelled => {}
             }
         });

@@ -9,7 +9,7 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use quillpath_core::Namespace;
-use quillpath_core::wire::{Order, Update};
+use quillpath_core::wire::{EngineResponse, Order, Update};
 use serde_json::{Value, json};
 use tokio::sync::mpsc;
 
@@ -80,7 +80,7 @@ async fn credit_agrees_with_every_hit_of_a_recorded_vllm() {
                 compared.push((line["step"].clone(), credit, hit.as_u64().unwrap() as usize));
 
                 eventually("its salts are tried", async || rig.takes_jobs()).await;
-                rig.relay(&namespace, &request, prompt.len(), credit);
+                rig.relay(&namespace, &request, prompt.len(), 0);
                 let (received, respond) = rig.call().await;
                 if line["step"] == "report_mode_full" {
                     request["vllm_xargs"] = json!({});
@@ -106,9 +106,6 @@ async fn credit_agrees_with_every_hit_of_a_recorded_vllm() {
 async fn an_idle_engine_is_made_to_publish_a_withheld_reset() {
     let mut rig = Rig::start(&[]).await;
     rig.store(1).await;
-    let (trial, respond) = rig.call().await;
-    assert_eq!(trial["prompt"].as_array().unwrap().len(), 512);
-    respond.send(answer(512, 0)).unwrap();
     let (request, respond) = rig.call().await;
     assert_eq!(request, json!({"model": "m", "prompt": [1], "max_tokens": 1}));
     rig.stream.publish(batch(json!({"type": "AllBlocksCleared"}))).await;
@@ -120,6 +117,7 @@ async fn an_idle_engine_is_made_to_publish_a_withheld_reset() {
 async fn a_hung_scheduler_behind_a_healthy_server_loses_its_credit_and_its_requests() {
     let mut rig = Rig::start(&[]).await;
     rig.store(1).await;
+    *rig.metrics_page.lock() = "vllm:generation_tokens_total 7".into();
     rig.relay(&open(), &json!({"max_tokens": 1000}), 10, 0);
     let _unanswered = (rig.call().await, rig.call().await);
     rig.expect_credit(1, 0).await;
@@ -200,7 +198,7 @@ async fn bad_requests_are_rejected_with_no_retry_and_no_slices() {
     let mut rig = Rig::start(QUIET).await;
     rig.relay_bytes(&open(), b"{\"novel\":\"\xff\"}"[..].into(), 10, 0);
     assert!(matches!(rig.response().await, (Some(400), _, Update::RelayEnd(_))));
-    rig.relay(&open(), &json!({"name": "too long"}), 50_000, 0);
+    rig.relay(&open(), &json!({"name": "too long"}), 500_000, 0);
     assert_eq!(rig.call().await.0["name"], "too long");
     assert!(!rig.has_update());
 }
@@ -252,6 +250,33 @@ async fn hits_return_after_a_gap_that_replay_cannot_fill() {
 }
 
 #[tokio::test]
+async fn a_full_engine_that_publishes_nothing_keeps_its_silent_answers() {
+    let mut rig = Rig::start(&[]).await;
+    rig.relay(&open(), &json!({"stream": true}), 10, 0);
+    let (write, response) = stream();
+    rig.call().await.1.send(response).unwrap();
+    write.send("data: 1\n\n: keep-alive\n\n").unwrap();
+    let _waits_for_a_seat = rig.call().await;
+    tokio::time::sleep(Duration::from_millis(2500)).await;
+    assert!(rig.takes_jobs());
+    write.send("data: [DONE]\n\n").unwrap();
+    let relayed = "data: 1\n\n: keep-alive\n\ndata: [DONE]\n\n".to_owned();
+    assert_eq!(rig.response().await, (Some(200), relayed, ENDED));
+}
+
+#[tokio::test]
+async fn a_prompt_that_the_engine_renders_otherwise_is_credited_once_it_is_served() {
+    let mut rig = Rig::start(QUIET).await;
+    rig.relay(&open(), &json!({}), 1000, 992);
+    let (_, respond) = rig.call().await;
+    rig.store(1).await;
+    respond.send(answer(1200, 0)).unwrap();
+    eventually("it is credited", async || rig.credit(&open(), &[0; 1000]) == 992).await;
+    rig.stream.publish(batch(json!({"type": "BlockRemoved", "block_hashes": [1]}))).await;
+    eventually("it is evicted", async || rig.credit(&open(), &[0; 1000]) == 0).await;
+}
+
+#[tokio::test]
 async fn a_stream_begins_at_its_first_token_and_fails_on_an_event_boundary() {
     let mut rig = Rig::start(QUIET).await;
     rig.relay(&open(), &json!({"stream": true}), 10, 0);
@@ -283,12 +308,17 @@ async fn a_client_sees_no_usage_event_that_it_did_not_ask_for() {
 #[tokio::test]
 async fn a_clients_error_is_relayed_and_an_engines_error_fails_the_job() {
     let mut rig = Rig::start(QUIET).await;
+    let erred = |status| {
+        let (content_type, body) = Default::default();
+        Update::EngineError(EngineResponse { status, content_type, body })
+    };
     let in_stream = "data: {\"error\":{\"code\":400}}\n\n";
     for (status, body, expected) in [
         (400, "too long", (Some(400), "too long", ENDED)),
         (200, in_stream, (Some(400), "{\"error\":{\"code\":400}}", ENDED)),
-        (404, "no such model", (None, "", Update::Failed)),
-        (500, "broken", (None, "", Update::Failed)),
+        (404, "no such model", (None, "", erred(502))),
+        (500, "broken", (None, "", erred(500))),
+        (503, "full", (None, "", Update::Failed)),
     ] {
         rig.relay(&open(), &json!({"stream": true}), 10, 0);
         let status = StatusCode::from_u16(status).unwrap();
@@ -314,7 +344,7 @@ async fn a_cancelled_request_is_withdrawn_from_the_engine_and_frees_the_queue() 
     let mut rig = Rig::start(QUIET).await;
     let cold = rig.relay(&open(), &json!({"stream": true}), 30_000, 0);
     let (_, mut respond) = rig.call().await;
-    rig.relay(&open(), &json!({"name": "next"}), 10, 0);
+    rig.relay(&open(), &json!({"name": "next"}), 20_000, 0);
     rig.order(cold, Order::Cancel);
     respond.closed().await;
     assert_eq!(rig.call().await.0["name"], "next");
@@ -323,9 +353,12 @@ async fn a_cancelled_request_is_withdrawn_from_the_engine_and_frees_the_queue() 
 #[tokio::test]
 async fn a_hit_passes_a_cold_prompt_whose_usage_stays_true() {
     let mut rig = Rig::start(QUIET).await;
-    let cold = rig.relay(&open(), &json!({"name": "cold"}), 20_000, 0);
+    rig.relay(&open(), &json!({"name": "shows that the tokens agree"}), 10, 0);
+    rig.call().await.1.send(answer(10, 0)).unwrap();
+    rig.response().await;
+    let cold = rig.relay(&open(), &json!({"name": "cold"}), 100_000, 0);
     assert_eq!(rig.update().await, Update::NeedTokens);
-    rig.order(cold, Order::Tokens(vec![7; 20_000]));
+    rig.order(cold, Order::Tokens(vec![7; 100_000]));
     let (mut request, mut respond) = rig.call().await;
     rig.relay(&open(), &json!({"name": "hit"}), 10, 0);
     let (hit, respond_to_hit) = rig.call().await;
@@ -340,7 +373,7 @@ async fn a_hit_passes_a_cold_prompt_whose_usage_stays_true() {
         (request, respond) = rig.call().await;
     }
     assert!(held > 0 && request["name"] == "cold");
-    respond.send(answer(20_000, held)).unwrap();
+    respond.send(answer(100_000, held)).unwrap();
     assert!(rig.response().await.1.contains("\"cached_tokens\":0"));
 }
 
@@ -359,6 +392,10 @@ async fn a_wrong_template_raises_the_alarm() {
 #[tokio::test]
 async fn misses_raise_the_alarm_on_an_engine_that_leaves_out_a_count_of_zero() {
     let mut rig = Rig::start(QUIET).await;
+    let block = json!({"type": "BlockStored", "block_hashes": [1], "block_size": 992,
+        "token_ids": vec![0; 992]});
+    rig.stream.publish(batch(block)).await;
+    rig.expect_credit(0, 16).await;
     let uncounted = || Json(json!({"usage": {"prompt_tokens": 1000}})).into_response();
     for response in [answer(1000, 992)].into_iter().chain((0..8).map(|_| uncounted())) {
         rig.relay(&open(), &json!({}), 1000, 992);

@@ -158,7 +158,7 @@ impl Watcher for Spy {
     }
 
     fn update(&self, _: Slot, _: JobId, update: Update) {
-        if !matches!(update, Update::Progress(_)) {
+        if !matches!(update, Update::Progress(_) | Update::RelayUsage(_)) {
             let _ = self.1.send(update);
         }
     }
@@ -172,6 +172,7 @@ pub struct Rig {
     pub stream: Stream,
     pub is_healthy: Arc<Mutex<bool>>,
     pub ignores_salts: Arc<Mutex<bool>>,
+    pub metrics_page: Arc<Mutex<String>>,
     /// The one model that the engine lists.
     pub card: Arc<Mutex<Value>>,
     calls: mpsc::UnboundedReceiver<Call>,
@@ -193,7 +194,7 @@ impl Rig {
         let is_healthy = Arc::new(Mutex::new(true));
         let health = is_healthy.clone();
         let health = async move || if *health.lock() { StatusCode::OK } else { StatusCode::GONE };
-        let card = Arc::new(Mutex::new(json!({"id": "m", "max_model_len": 40_000})));
+        let card = Arc::new(Mutex::new(json!({"id": "m", "max_model_len": 400_000})));
         let listed = card.clone();
         let ignores_salts = Arc::new(Mutex::new(false));
         let (leaks, tried) = (ignores_salts.clone(), Arc::new(Mutex::new(HashSet::new())));
@@ -206,8 +207,11 @@ impl Rig {
             call.send((body, respond)).unwrap();
             response.await.unwrap_or_default()
         });
+        let metrics_page = Arc::<Mutex<String>>::default();
+        let page = metrics_page.clone();
         let app = Router::new()
             .route("/health", get(health))
+            .route("/metrics", get(async move || page.lock().clone()))
             .route("/v1/models", get(async move || Json(json!({"data": [*listed.lock()]}))))
             .route("/v1/completions", complete);
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -240,6 +244,7 @@ impl Rig {
             stream,
             is_healthy,
             ignores_salts,
+            metrics_page,
             card,
             calls,
             updates,
@@ -266,6 +271,7 @@ impl Rig {
         if self.directory.leases().is_credited(slot, now()) { blocks * BLOCK_TOKENS } else { 0 }
     }
 
+    /// The prompt has so many `tokens`, of which the router keys the first `cached`, all zeros.
     pub fn relay(
         &self,
         namespace: &Namespace,
@@ -284,15 +290,17 @@ impl Rig {
         cached: usize,
     ) -> JobId {
         let patience = Duration::from_secs(9);
+        let root = namespace.root(self.spy.0.lock().model.as_ref().unwrap());
         let relay = Relay {
             namespace: namespace.clone(),
             path: "/v1/completions".into(),
             headers: Vec::new(),
             body,
             prompt_tokens: tokens as u32,
-            expected_cached: cached as u32,
+            is_rendered: true,
+            adapter: None,
             cached_anywhere: cached as u32,
-            marks: Vec::new(),
+            hints: root.chain(&vec![0; cached]).map(BlockKey::hint).collect(),
             terms: Terms { max_wait: patience, ..Terms::default() },
         };
         let id = JobId(self.ids.fetch_add(1, Ordering::Relaxed));
@@ -327,6 +335,10 @@ impl Rig {
                 Update::RelayEnd(bytes) => {
                     assert!(!bytes.is_empty() && !body.contains("[DONE]"));
                     return (head, body + str::from_utf8(&bytes).unwrap(), ENDED);
+                }
+                Update::EngineError(mut response) => {
+                    (response.content_type, response.body) = Default::default();
+                    return (head, body, Update::EngineError(response));
                 }
                 last => return (head, body, last),
             }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quillpath_core::model::{ModelSpec, OutputToken};
-use quillpath_core::wire::TokenSources;
+use quillpath_core::wire::{EngineUsage, TokenSources};
 use quillpath_core::{Namespace, Time};
 use quillpath_prompt::Prompt;
 
@@ -59,6 +59,11 @@ pub trait Answer: Send + 'static {
 
     /// The status and content type of an engine's response. `None` for a stand-in's.
     fn relay_head(&self) -> Option<(u16, &str)>;
+
+    /// An engine's own counts, once its last piece has come.
+    fn engine_usage(&self) -> Option<EngineUsage> {
+        None
+    }
 
     /// A stream's client has been sent tokens. Those held back for a stop string do not count.
     fn delivered(&mut self) {}

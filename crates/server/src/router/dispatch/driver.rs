@@ -7,8 +7,8 @@ use std::time::SystemTime;
 use quillpath_core::routing::{
     self, Action, Head, Input, Pool, Query, Route, Shortage, Step, Surroundings,
 };
-use quillpath_core::wire::{Job, Order, Rank, Relay, TokenSources};
-use quillpath_core::{BLOCK_TOKENS, BlockKey, Time};
+use quillpath_core::wire::{EngineUsage, Job, Order, Rank, Relay, TokenSources};
+use quillpath_core::{BLOCK_TOKENS, Time};
 
 use super::Shared;
 use super::models::Model;
@@ -169,9 +169,10 @@ impl Context {
                 headers: headers.clone(),
                 body: body.clone(),
                 prompt_tokens: prompt.token_count() as u32,
-                expected_cached: route.held * BLOCK_TOKENS as u32,
+                is_rendered: prompt.is_rendered(),
+                adapter: None,
                 cached_anywhere: route.held_anywhere * BLOCK_TOKENS as u32,
-                marks: BlockKey::marks(prompt.keys()).collect(),
+                hints: prompt.keys().iter().map(|key| key.hint()).collect(),
                 terms,
             }));
         }
@@ -213,6 +214,10 @@ impl Answer for Driver {
     fn relay_head(&self) -> Option<(u16, &str)> {
         let (status, content_type) = self.head().relay.as_ref()?;
         Some((*status, content_type))
+    }
+
+    fn engine_usage(&self) -> Option<EngineUsage> {
+        self.state.usage()
     }
 
     fn delivered(&mut self) {

@@ -85,7 +85,7 @@ impl Isolation {
 
     /// The name of the only tenant that the engine serves, if it does not serve all.
     pub fn only_tenant(&self) -> Option<&str> {
-        let fallback = (self.check != SaltCheck::Honoured).then_some(super::salt::OPEN_TENANT);
+        let fallback = (self.check != SaltCheck::Honoured).then_some(super::mirror::OPEN_TENANT);
         self.reserved_for.as_deref().or(fallback)
     }
 

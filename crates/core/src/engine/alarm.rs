@@ -1,5 +1,5 @@
-//! Notices when routers and an engine disagree about prompts, which otherwise costs every hit and
-//! shows no error.
+//! Notices when routers and an engine disagree about prompts, which shows no error. Credit then
+//! rests on what was served, so requests that share only an opening no longer find each other.
 
 use std::fmt;
 
@@ -9,6 +9,32 @@ pub struct Counts {
     pub prompt: u32,
     /// Engines report this only if configured to.
     pub cached: Option<u32>,
+}
+
+impl Counts {
+    /// Whether far less hit than was `expected`. The two may count in different tokens.
+    pub fn misses_most_of(self, expected: Self) -> bool {
+        let share = |it: Self| Some(it.cached? as f32 / it.prompt.max(1) as f32);
+        share(self).zip(share(expected)).is_some_and(|(hit, expected)| 4.0 * hit < expected)
+    }
+}
+
+/// Whether routers' tokens have lately been the engine's, so that prefixes of them are worth
+/// computing.
+#[derive(Clone, Copy, Default)]
+pub struct Agreement {
+    /// One bit for each of the latest requests that showed otherwise.
+    history: Option<u32>,
+}
+
+impl Agreement {
+    pub fn compared(&mut self, is_same: bool) {
+        self.history = Some(self.history.unwrap_or(0) << 1 | u32::from(!is_same));
+    }
+
+    pub fn is_trusted(self) -> bool {
+        self.history == Some(0)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -26,6 +26,8 @@ pub enum Salt {
 pub struct Stored {
     /// The leading blocks that hold plain text for the base model.
     pub hashes: Vec<EngineHash>,
+    /// The last of all its blocks.
+    pub tail: Option<EngineHash>,
     pub parent: Option<EngineHash>,
     /// Empty if the event names its blocks without describing them.
     pub tokens: Vec<u32>,
@@ -90,15 +92,19 @@ fn decode_stored(fields: &Fields) -> Result<Option<Stored>, BadBatch> {
         None | Some("full_attention" | "mla_attention")
     );
     let adapter = fields.get("lora_id").is_some() || fields.text("lora_name").is_some();
-    let Some(medium) = fields.medium().filter(|_| whole_attention && !adapter) else {
+    let Some(medium) = fields.medium().filter(|_| whole_attention) else {
         return Ok(None);
     };
     let mut hashes = fields.hashes()?;
+    let tail = hashes.last().copied();
     let parent = fields.get("parent_block_hash").map(hash).transpose()?;
     let block_size = fields.get("block_size").and_then(ValueRef::as_u64).unwrap_or(0) as usize;
     let tokens = fields.list("token_ids").iter().map(token).collect::<Option<Vec<_>>>();
     let tokens = tokens.filter(|tokens| Some(tokens.len()) == hashes.len().checked_mul(block_size));
 
+    if adapter {
+        hashes.clear();
+    }
     let mut salt = fields.salt();
     // An extra key is the salt if it stands alone on a chain's first block. Any other stands for
     // media or embeddings, which our keys do not cover.
@@ -112,7 +118,7 @@ fn decode_stored(fields: &Fields) -> Result<Option<Stored>, BadBatch> {
         }
     }
     let (tokens, group) = (tokens.unwrap_or_default(), fields.group());
-    Ok(Some(Stored { hashes, parent, tokens, block_size, salt, medium, group }))
+    Ok(Some(Stored { hashes, tail, parent, tokens, block_size, salt, medium, group }))
 }
 
 /// One event's fields by name, whichever its encoding. Nil reads as absent.

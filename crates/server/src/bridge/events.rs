@@ -1,38 +1,23 @@
-//! The tasks that keep watch on the engine: its events, its replay socket and its health.
+//! The tasks that follow the engine's cache events, live and by replay.
 
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow};
 use bytes::Bytes;
-use quillpath_core::mirror::{Batch, Verdict};
-use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use quillpath_core::engine::{Batch, Verdict};
+use tokio::time::{sleep, timeout};
 use zeromq::{DealerSocket, Socket, SocketRecv, SocketSend, SubSocket, ZmqMessage};
 
 use super::Bridge;
+use super::health::INTERVAL;
 use crate::clock::now;
 
-const INTERVAL: Duration = Duration::from_millis(400);
 /// How long a socket may take to connect, or a replay to bring its next batch.
 const PATIENCE: Duration = Duration::from_secs(1);
 /// A longer reply is applied as far as it has come, and the next probe goes on from there.
 const MAX_REPLY_BYTES: usize = 16 << 20;
-/// How often credit and the engine's pulse are looked at.
-const TICK: Duration = Duration::from_millis(100);
-/// How long a health check or an idle request may take before another is sent.
-const CALL_TIMEOUT: Duration = Duration::from_secs(5);
-/// Enough to time an engine by, and little of its cache.
-const TRIAL_TOKENS: u32 = 512;
 
-/// Lets the live stream and the probe tell each other of trouble.
-#[derive(Default)]
-pub struct Signals {
-    gap: Notify,
-    deaf: Notify,
-    pub replaced: Notify,
-}
-
-pub async fn subscribe(endpoint: &str, bind: bool) -> anyhow::Result<SubSocket> {
+async fn subscribe(endpoint: &str, bind: bool) -> anyhow::Result<SubSocket> {
     let mut socket = SubSocket::new();
     socket.subscribe("").await?;
     if bind {
@@ -43,8 +28,20 @@ pub async fn subscribe(endpoint: &str, bind: bool) -> anyhow::Result<SubSocket> 
 }
 
 impl Bridge {
+    pub(super) async fn follow_events(&self) -> anyhow::Result<()> {
+        let (Some(events), Some(replay)) = (&self.args.engine_events, &self.args.engine_replay)
+        else {
+            tracing::info!("with no --engine-events, credit follows the requests that are served");
+            return std::future::pending().await;
+        };
+        let socket = subscribe(events, self.args.bind_events).await?;
+        let connect_to = (!self.args.bind_events).then_some(&**events);
+        tokio::join!(self.listen(socket, connect_to), self.probe(replay));
+        Ok(())
+    }
+
     /// Applies live batches. They are only a short cut: probes alone would bring every one.
-    pub(super) async fn listen(&self, mut socket: SubSocket, connect_to: Option<&str>) {
+    async fn listen(&self, mut socket: SubSocket, connect_to: Option<&str>) {
         loop {
             if let Some(endpoint) = connect_to {
                 while !matches!(timeout(PATIENCE, socket.connect(endpoint)).await, Ok(Ok(()))) {
@@ -74,7 +71,7 @@ impl Bridge {
         }
     }
 
-    pub(super) async fn probe(&self, endpoint: &str) {
+    async fn probe(&self, endpoint: &str) {
         let (mut socket, mut was_failing) = (None, false);
         let mut unheard = (0, 0);
         loop {
@@ -133,81 +130,6 @@ impl Bridge {
             // Replays run on the engine's publishing thread, which must not be kept busy.
             sleep(INTERVAL / 16).await;
             let _ = timeout(INTERVAL, self.signals.gap.notified()).await;
-        }
-    }
-
-    pub(super) async fn check_health(&self) {
-        let (mut was_healthy, mut has_warned) = (false, false);
-        // The engine's own name for the model. SGLang answers to any, so --model may differ.
-        let mut listed: Option<String> = None;
-        loop {
-            // SGLang takes a second over each check, so the pause counts from its start.
-            let next = Instant::now() + INTERVAL;
-            let check = async {
-                // An engine that comes back may have another model.
-                if !was_healthy {
-                    let card = self.engine.card(Some(&self.model.name)).await?;
-                    let first = listed.get_or_insert_with(|| card.id.clone());
-                    let is_same = card.id == *first || card.id == self.model.name;
-                    ensure!(is_same, "it now serves {}, not {first}", card.id);
-                    self.state.lock().max_model_len = card.max_model_len;
-                }
-                self.engine.check_health().await
-            };
-            let result = timeout(CALL_TIMEOUT, check).await;
-            was_healthy = matches!(result, Ok(Ok(())));
-            if let Ok(result) = result {
-                if let (Err(error), false) = (&result, has_warned) {
-                    tracing::warn!("the engine takes no requests: {error:#}");
-                }
-                if std::mem::replace(&mut has_warned, result.is_err()) {
-                    self.engine_replaced();
-                }
-                let mut state = self.state.lock();
-                state.pulse.checked(now(), result.is_ok());
-                if result.is_err() {
-                    state.mirror.doubt(now());
-                }
-                drop(state);
-                self.refresh();
-            }
-            sleep_until(next).await;
-        }
-    }
-
-    /// Ends credit on time even when every probe hangs.
-    pub(super) async fn keep_time(&self) {
-        loop {
-            sleep(TICK).await;
-            self.refresh();
-        }
-    }
-
-    /// Has an idle scheduler take a step, with a request of one token. That proves it alive, and
-    /// makes it publish a reset of its cache. Now and then the request is longer, to time it.
-    pub(super) async fn stir(&self) {
-        loop {
-            sleep(TICK).await;
-            if !self.state.lock().pulse.is_idle(now()) {
-                continue;
-            }
-            let is_up = *self.is_up.borrow();
-            let is_trial = is_up && self.state.lock().queue.begin_trial(now());
-            let prompt = match is_trial {
-                true => (0..TRIAL_TOKENS).map(|_| fastrand::u32(..256)).collect(),
-                false => vec![1],
-            };
-            let (sent, step) = (now(), self.engine.prefill(&self.model.name, None, &prompt));
-            if !matches!(timeout(CALL_TIMEOUT, step).await, Ok(Ok(_))) {
-                sleep(INTERVAL).await;
-                continue;
-            }
-            self.change(|state| {
-                state.pulse.stepped(now());
-                if is_trial {
-                    state.queue.end_trial(now(), TRIAL_TOKENS, now() - sent);
-                }
-            });
         }
     }
 }

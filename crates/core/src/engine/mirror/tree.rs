@@ -3,15 +3,20 @@
 use foldhash::HashMap;
 use slab::Slab;
 
+use super::Stamp;
 use crate::Hint;
 use crate::wire::{Event, ExtentId};
 
 /// A tree of our own 16-token blocks. A block is in it only while all its ancestors are.
+///
+/// Blocks that the engine's events show are *held*. Those that it is only known to have *served*
+/// hang below them, until events take them over or they are due to be evicted.
 #[derive(Default)]
 pub struct Tree {
     places: HashMap<Hint, Place>,
     extents: Slab<Extent>,
     events: Vec<Event>,
+    served: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -20,6 +25,8 @@ struct Place {
     position: u32,
     /// Engine blocks that hold this one. Long ones can share a start and then differ.
     holders: u32,
+    /// When it was last served. It counts only while there is no holder.
+    stamp: Stamp,
 }
 
 struct Extent {
@@ -34,28 +41,69 @@ impl Tree {
         self.places.len()
     }
 
-    pub fn contains(&self, hint: Hint) -> bool {
-        self.places.contains_key(&hint)
+    /// The blocks that are served and not held.
+    pub fn served(&self) -> usize {
+        self.served
     }
 
-    /// Counts one more holder of a block, unless its parent is missing.
+    /// Whether a block is held.
+    pub fn contains(&self, hint: Hint) -> bool {
+        self.places.get(&hint).is_some_and(|place| place.holders > 0)
+    }
+
+    pub fn served_at(&self, hint: Hint) -> Option<Stamp> {
+        self.places.get(&hint).filter(|place| place.holders == 0).map(|place| place.stamp)
+    }
+
+    /// Counts one more holder of a block, unless its parent is not held.
     pub fn hold(&mut self, parent: Option<Hint>, hint: Hint) {
-        if let Some(place) = self.places.get_mut(&hint) {
+        if parent.is_none_or(|parent| self.contains(parent)) {
+            let place = self.place(parent, hint);
             place.holders += 1;
-            return;
+            self.served -= usize::from(place.holders == 1);
         }
-        let (above, position) = match parent.map(|parent| self.places.get(&parent)) {
-            None => (None, 0),
-            Some(Some(place)) => (Some(place.extent), place.position + 1),
-            Some(None) => return,
-        };
+    }
+
+    pub fn serve(&mut self, hints: &[Hint], stamp: Stamp) {
+        for position in hints.partition_point(|&hint| self.contains(hint))..hints.len() {
+            let place = self.place(hints[..position].last().copied(), hints[position]);
+            place.stamp = place.stamp.max(stamp);
+        }
+    }
+
+    /// Drops the blocks up to `last` that are not held, and were not served after `stamp`.
+    pub fn unserve(&mut self, last: Hint, stamp: Stamp) {
+        let (mut next, mut first) = (Some(last), None);
+        while let Some(hint) = next.filter(|&it| self.served_at(it).is_some_and(|at| at <= stamp)) {
+            let Place { extent, position, .. } = self.places[&hint];
+            let own = &self.extents[extent.0 as usize];
+            let above = if position > own.start { Some(extent) } else { own.parent };
+            let above = above.map(|id| &self.extents[id.0 as usize]);
+            (first, next) = (next, above.map(|it| it.hints[(position - 1 - it.start) as usize]));
+        }
+        first.into_iter().for_each(|hint| self.remove(hint));
+    }
+
+    /// A block's place, which is made if need be. Its parent must be there.
+    fn place(&mut self, parent: Option<Hint>, hint: Hint) -> &mut Place {
+        if !self.places.contains_key(&hint) {
+            self.insert(parent, hint);
+        }
+        self.places.get_mut(&hint).expect("it has just been made")
+    }
+
+    fn insert(&mut self, parent: Option<Hint>, hint: Hint) {
+        let parent = parent.map(|parent| self.places[&parent]);
+        let (above, position) = parent.map_or((None, 0), |it| (Some(it.extent), it.position + 1));
         let ends_here = |&id: &ExtentId| {
             let extent = &self.extents[id.0 as usize];
             extent.start + extent.hints.len() as u32 == position
         };
         let id = above.filter(ends_here).unwrap_or_else(|| self.open(above, position));
         self.extents[id.0 as usize].hints.push(hint);
-        self.places.insert(hint, Place { extent: id, position, holders: 1 });
+        self.places
+            .insert(hint, Place { extent: id, position, holders: 0, stamp: Stamp::default() });
+        self.served += 1;
         match self.events.last_mut() {
             Some(Event::Stored { extent, hints, .. }) if *extent == id => hints.push(hint),
             _ => self.events.push(Event::Stored {
@@ -78,10 +126,9 @@ impl Tree {
 
     /// Counts one holder less. With the last, the block and its descendants go.
     pub fn release(&mut self, hint: Hint) {
-        let Some(place) = self.places.get_mut(&hint) else { return };
-        place.holders -= 1;
-        if place.holders == 0 {
-            self.remove(hint);
+        match self.places.get_mut(&hint).map(|place| &mut place.holders) {
+            Some(holders @ 2..) => *holders -= 1,
+            _ => self.remove(hint),
         }
     }
 
@@ -104,7 +151,8 @@ impl Tree {
     fn cut(&mut self, id: ExtentId, position: u32) {
         let extent = &mut self.extents[id.0 as usize];
         for hint in extent.hints.drain((position - extent.start) as usize..) {
-            self.places.remove(&hint);
+            let place = self.places.remove(&hint);
+            self.served -= usize::from(place.is_some_and(|place| place.holders == 0));
         }
         if extent.hints.is_empty()
             && let Some(parent) = self.extents.remove(id.0 as usize).parent

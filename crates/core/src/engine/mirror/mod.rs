@@ -1,17 +1,14 @@
-//! What a bridge knows of a real engine: its cache, its queue and its speed.
+//! A copy of an engine's cache, in our own keys.
 //!
 //! Engines publish numbered batches of events and can replay the recent ones. They have no
 //! heartbeat, snapshot or restart marker. [`Mirror`] makes up for those with a *probe*: a replay
 //! from a batch that it has applied. Batches carry a timestamp, so equal bytes prove that the same
 //! process is still there, and the rest of the reply holds whatever the live stream lost.
 
-mod alarm;
 mod cache;
 mod event;
-mod isolation;
-mod pulse;
-mod queue;
 mod salt;
+mod served;
 #[cfg(test)]
 mod tests;
 mod tree;
@@ -22,17 +19,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use sha2::{Digest, Sha256};
 
-pub use self::alarm::{Alarm, Cause, Counts};
 use self::cache::Cache;
 pub use self::event::BadBatch;
-pub use self::isolation::{Barred, Isolation, SaltCheck};
-pub use self::pulse::Pulse;
-pub use self::queue::{Entry, Queue, Ticket, Turn};
 use self::salt::Salts;
-pub use self::salt::trial_salt;
+pub use self::salt::{OPEN_TENANT, trial_salt};
+pub use self::served::Stamp;
 use crate::model::ModelSpec;
 use crate::wire::Event;
-use crate::{Hint, Namespace, Time};
+use crate::{BLOCK_TOKENS, Hint, Namespace, Time};
 
 /// How long a probe vouches for the cache, from when it was sent. With a router's own lease on
 /// top, that stays under five seconds even if the bridge dies just after its engine.
@@ -44,6 +38,9 @@ const CALM: Duration = Duration::from_secs(10);
 
 /// The most batches that are applied from the live stream between two probes.
 const MAX_UNPROVEN: usize = 4096;
+
+/// The blocks that are credited as served, at most, unless the engine says how many it has.
+const USUAL_CAPACITY: usize = 1 << 18;
 
 /// One of an engine's messages.
 #[derive(Clone, Debug, PartialEq)]
@@ -81,8 +78,11 @@ pub enum Verdict {
 /// Turns an engine's events into ours.
 ///
 /// Give it every live batch, probe several times in each [`PROOF_LIFE`], one probe at a time, and
-/// call [`Mirror::expire`] as often. It credits nothing until a probe has succeeded.
+/// call [`Mirror::expire`] as often. It credits nothing until a probe has succeeded. For
+/// an engine without events, it credits only what was [served](Mirror::served).
 pub struct Mirror {
+    has_events: bool,
+    capacity: usize,
     cache: Cache,
     salts: Salts,
     /// Digests of the batches just before `next`, back to the last that a probe returned.
@@ -102,10 +102,12 @@ pub struct Mirror {
 
 impl Mirror {
     /// `seed` must differ from that of any earlier bridge of the same engine.
-    pub fn new(model: ModelSpec, seed: u64) -> Self {
+    pub fn new(model: ModelSpec, version: Option<&str>, has_events: bool, seed: u64) -> Self {
         Self {
+            has_events,
+            capacity: USUAL_CAPACITY,
             cache: Cache::default(),
-            salts: Salts::new(model),
+            salts: Salts::new(model, version),
             recent: VecDeque::new(),
             next: 0,
             proven: None,
@@ -121,6 +123,45 @@ impl Mirror {
     /// The `cache_salt` to send the engine, if any.
     pub fn salt(&mut self, namespace: &Namespace) -> Option<String> {
         self.salts.for_engine(namespace)
+    }
+
+    pub fn has_events(&self) -> bool {
+        self.has_events
+    }
+
+    pub fn set_capacity(&mut self, tokens: Option<u64>) {
+        let blocks = tokens.map(|tokens| tokens as usize / BLOCK_TOKENS);
+        self.capacity = blocks.filter(|&blocks| blocks > 0).unwrap_or(USUAL_CAPACITY);
+    }
+
+    /// Dates a request as it arrives.
+    pub fn stamp(&mut self) -> Stamp {
+        self.cache.served.stamp()
+    }
+
+    /// The engine has computed a prompt. Credits what its events do not show of it.
+    pub fn served(&mut self, hints: &[Hint], stamp: Stamp) {
+        let Cache { tree, served, block_size, .. } = &mut self.cache;
+        // An engine keeps only whole blocks of its own size.
+        let kept = hints.len().saturating_sub(block_size.saturating_sub(1) / BLOCK_TOKENS);
+        if hints[..kept].last().is_some_and(|&last| !tree.contains(last)) {
+            served.add(tree, &hints[..kept], stamp, self.capacity);
+            self.collect();
+        }
+    }
+
+    /// When a block was last served, if that is all that its credit rests on.
+    pub fn served_at(&self, hint: Hint) -> Option<Stamp> {
+        self.cache.tree.served_at(hint)
+    }
+
+    /// A prompt that was last served at `stamp` has missed. Without events, only this shows how
+    /// far the engine has evicted.
+    pub fn missed(&mut self, stamp: Stamp) {
+        if !self.has_events {
+            self.cache.served.evict_to(&mut self.cache.tree, stamp);
+            self.collect();
+        }
     }
 
     /// Applies a live batch if it is the next one. If not, only a probe can tell why.
@@ -227,13 +268,17 @@ impl Mirror {
     /// The engine has failed a health check. The next to pass one may be another process.
     pub fn doubt(&mut self, now: Time) {
         self.doubted = Some(now);
+        if !self.has_events {
+            self.start_at(0);
+        }
     }
 
     /// Withdraws all credit if the proof is too old or the engine is not serving, and restores it
     /// once that has passed. Returns whether either happened.
     pub fn expire(&mut self, now: Time, is_serving: bool) -> bool {
         let proven = self.proven.filter(|&sent| Some(sent) > self.doubted);
-        let shown = is_serving && proven.is_some_and(|sent| now - sent < PROOF_LIFE);
+        let is_proven = proven.is_some_and(|sent| now - sent < PROOF_LIFE);
+        let shown = is_serving && (is_proven || !self.has_events);
         let changed = std::mem::replace(&mut self.shown, shown) != shown;
         if changed {
             self.events = vec![Event::Cleared];
@@ -262,7 +307,7 @@ impl Mirror {
 
     /// Whether the engine held a block when it was last heard from, however long ago.
     pub fn holds(&self, hint: Hint) -> bool {
-        self.cache.tree.contains(hint)
+        self.cache.tree.contains(hint) || self.served_at(hint).is_some()
     }
 }
 

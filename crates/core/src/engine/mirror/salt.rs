@@ -1,5 +1,7 @@
 //! The `cache_salt` that an engine sees for each namespace, and the way back.
 
+use xxhash_rust::xxh3::xxh3_64;
+
 use super::event::Salt;
 use crate::model::ModelSpec;
 use crate::{BlockKey, Namespace, Tenant};
@@ -14,7 +16,8 @@ pub const OPEN_TENANT: &str = "default";
 /// tenant's salts pass unchanged, which lets it use what the engine cached before it was bridged.
 pub struct Salts {
     model: ModelSpec,
-    /// Changing it starts every namespace afresh in the engine. Zero at first.
+    /// Changing it starts every namespace afresh in the engine. At first it is zero, or
+    /// stands for the version of the weights.
     era: u64,
     /// Whether any request has been given a salt.
     used: bool,
@@ -23,8 +26,9 @@ pub struct Salts {
 }
 
 impl Salts {
-    pub fn new(model: ModelSpec) -> Self {
-        Self { model, era: 0, used: false, is_history: true }
+    pub fn new(model: ModelSpec, version: Option<&str>) -> Self {
+        let era = version.map_or(0, |version| xxh3_64(version.as_bytes()));
+        Self { model, era, used: false, is_history: true }
     }
 
     pub fn begin_era(&mut self, era: u64) {

@@ -6,6 +6,7 @@ use foldhash::HashMap;
 
 use super::event::{EngineEvent, EngineHash, Medium, Stored};
 use super::salt::Salts;
+use super::served::Served;
 use super::tree::Tree;
 use crate::{BLOCK_TOKENS, BlockKey, Hint};
 
@@ -21,7 +22,9 @@ pub struct Cache {
     doubted: HashMap<EngineHash, Block>,
     /// The cache group that is followed. A hybrid model has several, which evict separately.
     group: Option<u64>,
+    pub block_size: usize,
     pub tree: Tree,
+    pub served: Served,
 }
 
 /// Where our chain of keys stands after some number of tokens.
@@ -75,10 +78,15 @@ impl Cache {
         (self.blocks, self.doubted) = Default::default();
         self.group = None;
         self.tree.clear();
+        self.served.clear();
     }
 
     fn store(&mut self, event: &Stored, salts: &Salts) {
         let on_device = event.medium == Medium::Device;
+        if let Some(tail) = event.tail.filter(|_| on_device) {
+            self.served.stored(tail);
+            self.block_size = event.block_size;
+        }
         let mut parent = event.parent;
         if let Some(parent) = parent {
             self.restore(parent, on_device);
@@ -174,6 +182,9 @@ impl Cache {
     }
 
     fn remove(&mut self, hash: EngineHash, medium: Medium) {
+        if medium == Medium::Device {
+            self.served.removed(&mut self.tree, hash);
+        }
         let Some(block) = self.blocks.get_mut(&hash).or(self.doubted.get_mut(&hash)) else {
             return;
         };

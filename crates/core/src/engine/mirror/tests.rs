@@ -1,5 +1,3 @@
-mod queue;
-
 use std::collections::HashSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
@@ -66,7 +64,7 @@ struct Rig {
 
 impl Rig {
     fn new() -> Self {
-        let (mirror, index) = (Mirror::new(model(), 1), Index::new(1 << 30));
+        let (mirror, index) = (Mirror::new(model(), None, true, 1), Index::new(1 << 30));
         let mut rig = Self { log: Vec::new(), oldest: 0, clock: 0, mirror, index };
         rig.probe();
         rig
@@ -201,7 +199,7 @@ fn a_restarted_bridge_credits_no_past_chain_whose_salt_is_not_reported() {
     let fields = ["BlockStored".into(), list(&[1]), Value::Nil, list(&prompt), 16.into()];
     rig.mirror.salt(&Namespace::new("acme", ""));
     rig.publish(Value::Array(fields.into()));
-    rig.mirror = Mirror::new(model(), 2);
+    rig.mirror = Mirror::new(model(), None, true, 2);
     assert_eq!(rig.probe(), Verdict::Current { recovered: 1 });
     assert_eq!(rig.credit(&prompt), 0);
 }
@@ -393,43 +391,64 @@ proptest! {
     }
 }
 
-#[test]
-fn the_alarm_names_a_lasting_disagreement_and_clears() {
-    let counts = |prompt, cached| Counts { prompt, cached: Some(cached) };
-    for (ours, engine, cause) in [
-        (counts(4000, 0), counts(4007, 3968), Cause::PromptLength),
-        (counts(4000, 0), counts(4000, 3968), Cause::UnforeseenHits),
-        (counts(4000, 3968), counts(4000, 0), Cause::MissedHits),
-    ] {
-        let mut alarm = Alarm::default();
-        for seen in 0..8 {
-            assert_eq!(alarm.raised(), None, "after {seen}");
-            alarm.compare(ours, engine);
-        }
-        assert_eq!(alarm.raised(), Some(cause));
-        (0..16).for_each(|_| assert_eq!(alarm.compare(counts(256, 256), counts(256, 224)), None));
-        assert_eq!(alarm.raised(), None);
+impl Rig {
+    /// Has the engine serve a prompt that routers key as `ours`, and store block `hash` for it.
+    fn serve(&mut self, ours: &[u32], hash: u64) {
+        let stamp = self.mirror.stamp();
+        self.publish(stored(&[hash], None, &[hash as u32; 16]));
+        let keys = Namespace::new("default", "").root(&model()).chain(ours);
+        self.mirror.served(&keys.map(BlockKey::hint).collect::<Vec<_>>(), stamp);
     }
 }
 
 #[test]
-fn health_checks_that_each_take_a_second_leave_no_gap() {
-    let mut pulse = Pulse::new(at(0), false);
-    for answered in (1000..10_000).step_by(1001) {
-        pulse.checked(at(answered), true);
-        assert!(pulse.is_alive(at(answered + 1001), Duration::ZERO));
-    }
-    assert!(!pulse.is_alive(at(12_000), Duration::ZERO));
+fn a_prompt_that_events_do_not_show_is_credited_until_the_engine_evicts_what_came_with_it() {
+    let mut rig = Rig::new();
+    let [first, second] = [1000, 2000].map(|n| [tokens(32), vec![n; 64]].concat());
+    rig.serve(&first, 101);
+    rig.serve(&second, 102);
+    assert_eq!([rig.credit(&first), rig.credit(&second)], [96, 96]);
+    rig.publish(removed(&[101]));
+    assert_eq!([rig.credit(&first), rig.credit(&second)], [32, 96]);
+    rig.publish(removed(&[102]));
+    assert_eq!(rig.mirror.credited_blocks(), 0);
 }
 
 #[test]
-fn a_silent_scheduler_loses_its_credit_and_then_its_requests_unless_it_has_long_work() {
-    let mut pulse = Pulse::new(at(0), true);
-    pulse.checked(at(2000), true);
-    assert!(!pulse.has_published(at(2000)) && pulse.is_alive(at(2000), Duration::ZERO));
-    pulse.checked(at(4000), true);
-    assert!(!pulse.is_alive(at(4000), Duration::ZERO));
-    assert!(pulse.is_alive(at(4000), Duration::from_secs(1)));
-    pulse.stepped(at(4000));
-    assert!(pulse.has_published(at(4000)) && pulse.is_alive(at(4000), Duration::ZERO));
+fn events_take_over_the_credit_of_a_prompt_that_was_served() {
+    let mut rig = Rig::new();
+    rig.serve(&tokens(48), 101);
+    rig.publish(stored(&[1, 2], None, &tokens(32)));
+    assert_eq!(rig.credit(&tokens(48)), 48);
+    rig.publish(removed(&[2]));
+    assert_eq!(rig.credit(&tokens(48)), 16);
+    rig.publish(removed(&[101]));
+    assert_eq!(rig.credit(&tokens(48)), 16);
+}
+
+#[test]
+fn without_events_a_miss_a_failed_check_or_a_lack_of_room_ends_credit() {
+    let mut mirror = Mirror::new(model(), None, false, 1);
+    mirror.set_capacity(Some(3 * 16));
+    mirror.expire(at(0), true);
+    for hint in 1..=4 {
+        let stamp = mirror.stamp();
+        mirror.served(&[Hint(hint)], stamp);
+    }
+    let credited = |mirror: &Mirror| [1, 2, 3, 4].map(|hint| mirror.credits(Hint(hint)));
+    assert_eq!(credited(&mirror), [false, true, true, true]);
+    mirror.missed(mirror.served_at(Hint(3)).unwrap());
+    assert_eq!(credited(&mirror), [false, false, false, true]);
+    let before = mirror.stamp();
+    mirror.doubt(at(0));
+    mirror.served(&[Hint(1)], before);
+    assert_eq!(credited(&mirror), [false; 4]);
+}
+
+#[test]
+fn versions_of_the_weights_share_no_salt() {
+    let salt =
+        |version| Mirror::new(model(), version, true, 1).salt(&Namespace::new("default", ""));
+    let salts = HashSet::from([None, Some("a"), Some("b"), Some("a")].map(salt));
+    assert_eq!(salts.len(), 3);
 }

@@ -1,0 +1,43 @@
+//! What an engine serves, as its bridge finds it. It can change while the bridge runs.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Tenant;
+
+/// Engines turn one request into different tokens.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum EngineKind {
+    Vllm,
+    Sglang,
+    #[default]
+    Other,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Offer {
+    pub kind: EngineKind,
+    /// The most tokens of a prompt and its answer, if the engine says.
+    pub window: Option<u32>,
+    /// The model's other names.
+    pub aliases: Vec<String>,
+    /// LoRA adapters, which clients name in place of the model.
+    pub adapters: Vec<String>,
+    /// The name of the one tenant that it serves, if it does not serve all.
+    pub only_tenant: Option<String>,
+    /// The operator's name for its weights.
+    pub version: Option<String>,
+    /// The percentage of sessions that engines of this version are to take. Those that name none
+    /// take the rest.
+    pub session_percent: Option<u8>,
+}
+
+impl Offer {
+    /// Whether it is one of the engine's aliases or adapters.
+    pub fn lists(&self, name: &str) -> bool {
+        self.aliases.iter().chain(&self.adapters).any(|listed| listed == name)
+    }
+
+    pub fn serves(&self, tenant: &Tenant) -> bool {
+        self.only_tenant.as_ref().is_none_or(|name| name == tenant.as_str())
+    }
+}

@@ -1,0 +1,94 @@
+//! Whether an engine is serving, and whether its events can be up to date.
+
+use std::time::Duration;
+
+use super::PROOF_LIFE;
+use crate::Time;
+
+/// An engine whose scheduler has not run for this long is sent a request that makes it.
+const IDLE: Duration = Duration::from_secs(1);
+/// A scheduler has hung if it is silent for this long, beyond the work that it was given.
+const HUNG: Duration = Duration::from_secs(3);
+/// The same for one that may be decoding unseen.
+const HUNG_UNSEEN: Duration = Duration::from_secs(300);
+/// The work may take so many times as long as predicted, since a long context slows it.
+const SLACK: u32 = 4;
+
+/// An engine's signs of life.
+///
+/// Its HTTP server and its replay socket both answer while its scheduler is idle, paused or hung.
+/// But only the scheduler publishes, after a *step*, so a reset of the cache stays unpublished until
+/// the next one. Any token, new batch of events or rise in the engine's counters shows a step.
+pub struct Pulse {
+    /// Without requests to an idle engine, a lack of steps says nothing.
+    is_stirred: bool,
+    answered: Option<Time>,
+    stepped: Time,
+    /// Its last health check failed outright, as when it is dead or shutting down.
+    declines: bool,
+    /// How long the next step may take.
+    allowance: Duration,
+    /// It has answers in hand, and no counters that would show their steps.
+    may_decode_unseen: bool,
+}
+
+impl Pulse {
+    pub fn new(now: Time, is_stirred: bool) -> Self {
+        let (answered, declines, allowance, may_decode_unseen) = Default::default();
+        Self { is_stirred, answered, stepped: now, declines, allowance, may_decode_unseen }
+    }
+
+    pub fn checked(&mut self, now: Time, is_healthy: bool) {
+        // Time in which it was known to be down is not time in which its scheduler hung.
+        if is_healthy && (self.declines || self.answered.is_none()) {
+            self.stepped = now;
+        }
+        self.answered = is_healthy.then_some(now).or(self.answered);
+        self.declines = !is_healthy;
+    }
+
+    /// A busy engine may be slow over its health check, so any other response stands in for that.
+    pub fn responded(&mut self, now: Time) {
+        if !self.declines {
+            self.answered = self.answered.and(Some(now));
+        }
+    }
+
+    pub fn stepped(&mut self, now: Time) {
+        (self.answered, self.stepped) = (self.answered.and(Some(now)), now);
+        self.allowance = Duration::ZERO;
+    }
+
+    /// Notes the time that the engine should need for the prompts that it was `given`. A prompt
+    /// that is withdrawn still takes its step.
+    pub fn expect(&mut self, given: Duration, may_decode_unseen: bool) {
+        self.allowance = self.allowance.max(SLACK * given);
+        self.may_decode_unseen = may_decode_unseen;
+    }
+
+    pub fn is_idle(&self, now: Time) -> bool {
+        now - self.stepped > IDLE
+    }
+
+    /// When a dead, frozen or hung engine last showed life.
+    pub fn silent_since(&self, now: Time) -> Option<Time> {
+        let limit = if self.may_decode_unseen { HUNG_UNSEEN } else { HUNG };
+        match self.answered {
+            None => Some(Time::ZERO),
+            Some(_) if self.is_stirred && now - self.stepped > limit + self.allowance => {
+                Some(self.stepped)
+            }
+            Some(answered) => (now - answered >= PROOF_LIFE).then_some(answered),
+        }
+    }
+
+    pub fn declines(&self) -> bool {
+        self.declines
+    }
+
+    /// Whether the engine has published all but its last [`PROOF_LIFE`] of changes, or is in the
+    /// step that it will publish next.
+    pub fn has_published(&self, now: Time) -> bool {
+        !self.is_stirred || now - self.stepped < PROOF_LIFE.max(self.allowance)
+    }
+}

@@ -1,0 +1,118 @@
+//! One request in the queue.
+
+use std::time::Duration;
+
+use crate::scheduler::Admitted;
+use crate::wire::Terms;
+use crate::{BLOCK_TOKENS, CHUNK_BLOCKS, Hint, TenantTag, Time};
+
+pub const CHUNK_TOKENS: u32 = (CHUNK_BLOCKS * BLOCK_TOKENS) as u32;
+
+/// What the queue needs to know of a request.
+pub struct Entry {
+    pub tenant: TenantTag,
+    pub prompt_tokens: u32,
+    /// The tokens that are expected to be in the engine's cache.
+    pub cached: u32,
+    /// The most tokens that any engine holds.
+    pub cached_anywhere: u32,
+    /// The hint of the last block of each whole chunk.
+    pub marks: Vec<Hint>,
+    pub body_bytes: usize,
+    pub terms: Terms,
+}
+
+impl Entry {
+    /// Counts the blocks that other jobs have brought meanwhile.
+    pub(super) fn catch_up(&mut self, holds: impl Fn(Hint) -> bool) {
+        let more = self.ahead().iter().take_while(|&&mark| holds(mark)).count() as u32;
+        self.cached = self.cached.max((self.cached / CHUNK_TOKENS + more) * CHUNK_TOKENS);
+    }
+
+    /// The marks of the chunks that are not yet cached.
+    pub(super) fn ahead(&self) -> &[Hint] {
+        self.marks.get((self.cached / CHUNK_TOKENS) as usize..).unwrap_or_default()
+    }
+}
+
+/// A request that waits for its first token.
+pub struct Job {
+    pub entry: Entry,
+    pub arrived: Time,
+    pub admitted: Admitted,
+    /// The tokens that it had to compute when it came, and the seconds predicted for them.
+    pub size: (u32, f32),
+    /// The tokens of all its turns, which its tenant is charged for.
+    pub served: u32,
+    /// The time in which the engine was computing its prompt, for it or for another job.
+    pub own: Duration,
+    /// It takes no turn until this is known.
+    pub form: Option<Form>,
+    pub had_slice: bool,
+    /// The tokens before this position are expected from the shared tier.
+    pub fetch_to: u32,
+    pub turn: Option<Running>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Form {
+    /// Its tokens are at hand, and are the engine's.
+    pub is_sliceable: bool,
+    /// Otherwise its first token cannot be seen, and is taken to come when it is due.
+    pub is_streamed: bool,
+}
+
+/// A turn that is in the engine.
+#[derive(Clone, Copy)]
+pub struct Running {
+    pub sent: Time,
+    pub due: Time,
+    pub to: u32,
+    /// The tokens to compute.
+    pub tokens: u32,
+    /// Those that the engine is thought to have computed when it was sent.
+    pub computed_before: u64,
+    pub is_long: bool,
+    /// Nothing but computing has held it up, so its time shows the engine's speed.
+    pub is_timed: bool,
+}
+
+impl Job {
+    /// The position from which the engine has to compute.
+    pub fn start(&self) -> u32 {
+        self.entry.cached.max(self.fetch_to)
+    }
+
+    pub fn remaining(&self) -> u32 {
+        self.entry.prompt_tokens.saturating_sub(self.start())
+    }
+
+    /// The turn, if it is one whose end will not be seen.
+    pub fn hidden_turn(&self) -> Option<Running> {
+        let is_whole = |turn: &Running| turn.to == self.entry.prompt_tokens;
+        self.turn.filter(is_whole).filter(|_| self.form.is_some_and(|form| !form.is_streamed))
+    }
+}
+
+/// A request whose first token has come, or should have.
+pub struct Answer {
+    pub tenant: TenantTag,
+    pub began: Time,
+    /// As in [`Job`], until it began.
+    pub own: Duration,
+    pub blocks: usize,
+    pub timing: Option<Timing>,
+}
+
+/// A turn that can be learnt from once the engine says how much of it hit.
+#[derive(Clone, Copy)]
+pub struct Timing {
+    pub sent: Time,
+    /// `None` if its end was not seen.
+    pub ended: Option<Time>,
+    /// The tokens of other turns that ended meanwhile.
+    pub others: u32,
+    pub to: u32,
+    pub cached: u32,
+    pub cached_anywhere: u32,
+}

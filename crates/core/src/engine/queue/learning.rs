@@ -1,0 +1,153 @@
+//! What the queue learns of the engine from its turns and its gauges.
+
+use std::time::Duration;
+
+use super::job::{CHUNK_TOKENS, Job, Running, Timing};
+use super::slicing::ALIGNMENT;
+use super::{Gauges, Queue, Ticket, seconds};
+use crate::Time;
+use crate::engine::Counts;
+use crate::scheduler::SHORT_TOKENS;
+
+/// A turn is overdue once it has taken twice its predicted time and this much more.
+const OVERDUE: Duration = Duration::from_millis(300);
+/// A first token is due within the deadline, its compute included, unless the prompt has more
+/// tokens to compute than this or the engine needs longer for them.
+const LARGE: (u32, f32) = (45_000, 3.0);
+/// A prompt's own time may be so many times the prediction. Beyond that it is waiting.
+const MOST_OVERRUN: f32 = 10.0;
+
+/// The part of a job's time so far that does not count against its deadline.
+pub fn allowance(job: &Job) -> Duration {
+    let ((tokens, predicted), own) = (job.size, job.own.as_secs_f32());
+    let own = own.min(MOST_OVERRUN * predicted);
+    if tokens > LARGE.0 || predicted.max(own) > LARGE.1 { seconds(own) } else { Duration::ZERO }
+}
+
+impl Queue {
+    /// The time so far in which a request was not waiting, as [`Update::Progress`] reports it.
+    ///
+    /// [`Update::Progress`]: crate::wire::Update::Progress
+    pub fn own_time(&mut self, now: Time, ticket: Ticket) -> Duration {
+        self.accrue(now);
+        let answering = self.answers.get(&ticket).map(|answer| answer.own + (now - answer.began));
+        answering.or(self.jobs.get(&ticket).map(allowance)).unwrap_or_default()
+    }
+
+    /// How long a job is expected to take yet, if it is waiting for a seat.
+    pub fn lag(&self, now: Time, ticket: Ticket) -> Option<Duration> {
+        let job = self.jobs.get(&ticket).filter(|_| self.seats.is_full)?;
+        let wait = self.seat_wait(now, self.jobs.range(..ticket).count());
+        Some(seconds(wait + self.speed.seconds(job.remaining())).max(now - job.arrived))
+    }
+
+    /// Takes the engine's gauges, if it has any. Call it a few times a second.
+    pub fn observe(&mut self, now: Time, gauges: Option<Gauges>) {
+        self.accrue(now);
+        let before = std::mem::replace(&mut self.seats.gauges, gauges);
+        let (answers, turns) = (self.answers.len() as u32, self.turns().count() as u32);
+        let is_overdue = |turn: Running| now - turn.sent > 2 * (turn.due - turn.sent) + OVERDUE;
+        let is_stuck = self.turns().any(is_overdue);
+        let is_full = match (before, gauges) {
+            // A request also waits while the engine computes the prompt before it.
+            (Some(before), Some(Gauges { running, waiting, max_running, .. })) => {
+                let computes_none = running <= answers && waiting >= turns;
+                let is_blocked = waiting > turns || computes_none && is_stuck;
+                waiting > 0 && (max_running == Some(running) || before.waiting > 0 && is_blocked)
+            }
+            _ => is_stuck && self.turns().all(|turn| turn.tokens < SHORT_TOKENS),
+        };
+        self.seats.observe(now, gauges.map_or(answers, |it| it.running), is_full);
+        let has_none_waiting = gauges.is_some_and(|it| it.waiting == 0);
+        let is_held = self.jobs.len() > turns as usize;
+        for job in self.jobs.values_mut() {
+            // With no first token to correct it, a rate that is too low would starve the engine.
+            let is_early = has_none_waiting && is_held && job.hidden_turn().is_some();
+            if let Some(turn) = &mut job.turn {
+                turn.is_timed &= !self.seats.is_full;
+                turn.due = if is_early && now - turn.sent > OVERDUE { now } else { turn.due };
+            }
+        }
+    }
+
+    /// Learns from a request of the bridge's own, which an idle engine had to itself.
+    pub fn timed(&mut self, now: Time, tokens: u32, took: Duration) {
+        match tokens {
+            0 => self.speed.learn(now, 0, took),
+            _ => self.speed.learn_rate(now, tokens, took),
+        }
+    }
+
+    /// Learns from the usage with which an answer ends.
+    pub fn finished(&mut self, now: Time, ticket: Ticket, usage: Counts, output_tokens: u32) {
+        self.begin_answer(now, ticket, false);
+        let Some(timing) = self.answers.get_mut(&ticket).and_then(|it| it.timing.take()) else {
+            return;
+        };
+        // An unstreamed answer's time says something of prefill only if it hardly decoded.
+        let uncached = usage.prompt.saturating_sub(usage.cached.unwrap_or(timing.cached));
+        if timing.ended.is_some() || output_tokens <= (uncached / 256).max(1) {
+            self.learn(now, Timing { to: usage.prompt, ..timing }, usage.cached);
+        }
+    }
+
+    /// Takes a job's turn out of the engine. Returns what is yet to be learnt from it.
+    pub(super) fn end_turn(
+        &mut self,
+        now: Time,
+        ticket: Ticket,
+        was_seen: bool,
+    ) -> Option<(Running, Option<Timing>)> {
+        self.accrue(now);
+        let job = self.jobs.get_mut(&ticket)?;
+        let turn = job.turn.take()?;
+        let (cached, cached_anywhere) = (job.entry.cached, job.entry.cached_anywhere);
+        let others = self.computed.saturating_sub(turn.computed_before) as u32;
+        self.computed += u64::from(turn.tokens);
+        self.busy_until = self.busy_until.min(now + self.given());
+        if was_seen && turn.is_timed && !turn.is_long {
+            let earlier = self.turns().filter(|other| other.is_long && other.sent < turn.sent);
+            let margin = seconds(4.0 * self.speed.latency()).max(now - turn.sent);
+            match earlier.map(|long| long.due).max() {
+                Some(due) if due > now + margin => self.slicing.passes.add(true),
+                None if others >= 4 * SHORT_TOKENS && now - turn.sent > OVERDUE => {
+                    self.slicing.passes.add(false);
+                }
+                _ => {}
+            }
+        }
+        let (sent, ended) = (turn.sent, was_seen.then_some(now));
+        let timing = Timing { sent, ended, others, to: turn.to, cached, cached_anywhere };
+        // How much of a longer turn was computed meanwhile is only a guess.
+        let beside = self.turns().map(|other| other.tokens).max().unwrap_or(0).max(others);
+        let is_clear = turn.is_timed && (beside < CHUNK_TOKENS || beside <= 2 * turn.tokens);
+        // The latency follows the batch, so it does not wait for the end of a long answer.
+        let tokens = turn.tokens + others;
+        if is_clear
+            && was_seen
+            && !self.speed.shows_rate(tokens, now - sent)
+            && cached_anywhere <= cached
+        {
+            self.speed.learn(now, tokens, now - sent);
+            return Some((turn, None));
+        }
+        Some((turn, is_clear.then_some(timing)))
+    }
+
+    pub(super) fn learn(&mut self, now: Time, timing: Timing, hit: Option<u32>) {
+        let Timing { sent, ended, others, to, cached, cached_anywhere } = timing;
+        let took = ended.unwrap_or(now) - sent;
+        let tokens = to.saturating_sub(hit.unwrap_or(cached)) + others;
+        // The last block or two of a turn may be computed however much is cached.
+        let elsewhere = to.min(cached_anywhere).saturating_sub(ALIGNMENT);
+        if let Some(hit) = hit.filter(|_| elsewhere > cached + ALIGNMENT) {
+            self.shared.hits.add(hit >= elsewhere);
+            if hit >= elsewhere {
+                let reading = took.as_secs_f32() - self.speed.seconds(tokens - others);
+                let reading = reading.max(took.as_secs_f32() / 4.0);
+                return self.shared.rate.add_rate(now, hit - cached, reading);
+            }
+        }
+        self.speed.learn(now, tokens, took);
+    }
+}

@@ -1,0 +1,97 @@
+//! The queue and the engine behind it, as routers see them.
+
+use foldhash::HashSet;
+
+use super::Queue;
+use super::job::{CHUNK_TOKENS, Entry, Job};
+use crate::scheduler::{Occupancy, SHORT_TOKENS};
+use crate::wire::{InFlightPrefix, Load, Paces};
+use crate::{BLOCK_TOKENS, Hint, Time};
+
+const MAX_JOBS: usize = 1024;
+/// A full engine frees seats and memory as answers end, so it is not a reason to refuse at once.
+/// As much again may wait for them.
+const OVERBOOKING: usize = 2;
+/// Answers' lengths are unknown, so the wait for a seat is a guess. It steers requests, and is kept
+/// below the wait at which they would be refused.
+const MOST_SEAT_WAIT_S: f32 = 4.0;
+
+/// The tokens that a job has to compute, of those that are not `coming` by way of other jobs.
+pub fn owed(entry: &Entry, fetch_to: u32, coming: &HashSet<Hint>) -> u32 {
+    let shared = entry.ahead().iter().take_while(|mark| coming.contains(mark)).count() as u32;
+    let from = (entry.cached / CHUNK_TOKENS + shared) * CHUNK_TOKENS;
+    entry.prompt_tokens.saturating_sub(from.max(entry.cached).max(fetch_to))
+}
+
+impl Queue {
+    /// Each job, and the tokens that it has to compute and that no earlier job will bring.
+    fn owing(&self) -> impl Iterator<Item = (&Job, u32)> {
+        let mut coming = HashSet::<Hint>::default();
+        self.jobs.values().map(move |job| {
+            let owed = owed(&job.entry, job.fetch_to, &coming);
+            coming.extend(job.entry.ahead());
+            (job, owed)
+        })
+    }
+
+    /// The seconds until a seat is free for a request with so many `ahead` of it.
+    pub(super) fn seat_wait(&self, now: Time, ahead: usize) -> f32 {
+        let Some(limit) = self.seats.limit() else { return 0.0 };
+        let lacking = (self.answers.len() + ahead + 1).saturating_sub(limit as usize);
+        let ages = self.answers.values().map(|answer| (now - answer.began).as_secs_f32());
+        let age = ages.sum::<f32>() / self.answers.len().max(1) as f32;
+        let answer_time = self.answer_time.get().unwrap_or(0.0).max(2.0 * age);
+        (lacking as f32 * answer_time / limit.max(1) as f32).min(MOST_SEAT_WAIT_S)
+    }
+
+    pub(super) fn backlog(&self, now: Time) -> Load {
+        let (rate, gauges) = (self.speed.rate(), self.seats.gauges.unwrap_or_default());
+        let work = self.owing().map(|(job, owed)| {
+            let done = job.turn.map_or(0, |turn| {
+                let left = ((turn.due - now).as_secs_f32() * rate) as u32;
+                turn.tokens.saturating_sub(left.max(turn.tokens / 4))
+            });
+            self.work(now, job, owed.saturating_sub(done))
+        });
+        // Nothing passes a turn that the engine has begun, unless the engine itself sees to that.
+        let is_blocking = self.slicing.passes.verdict() != Some(true)
+            && self.turns().any(|turn| turn.tokens >= 4 * SHORT_TOKENS);
+        let blocked = if is_blocking { (self.busy_until - now).as_secs_f32() } else { 0.0 };
+
+        let queued = || self.jobs.values().map(|job| (job.entry.tenant, 1));
+        let open = || queued().chain(self.answers.values().map(|answer| (answer.tenant, 1)));
+        // The engine may have clients that do not come through the bridge.
+        let seated = open().count().max((gauges.running + gauges.waiting) as usize);
+        let capacity = gauges.memory_tokens.unwrap_or(0) as usize / BLOCK_TOKENS;
+        let pinned = (gauges.memory_share * capacity as f32) as usize;
+        let held_back = self.owing().filter(|(job, _)| job.turn.is_none());
+        let wanted = held_back.map(|(_, owed)| owed as usize / BLOCK_TOKENS).sum::<usize>();
+        let blocks = self.answers.values().map(|answer| (answer.tenant, answer.blocks));
+        let seats = self.seats.limit().map_or(0, |limit| {
+            let turnover = self.answer_time.get().map_or(0.0, |time| MOST_SEAT_WAIT_S / time);
+            OVERBOOKING * (limit as f32 * turnover.clamp(1.0, 100.0)).max(8.0) as usize
+        });
+        Load {
+            paces: Paces {
+                compute: rate,
+                peer: self.shared.tokens_per_s().unwrap_or(0.0),
+                store: 0.0,
+            },
+            compute: self.order.backlog(now, work),
+            memory: Occupancy::new(pinned + wanted.min(pinned), OVERBOOKING * capacity, blocks),
+            seats: Occupancy::new(seated, seats, open()),
+            queue: Occupancy::new(self.jobs.len(), MAX_JOBS, queued()),
+            latency: self.speed.latency() + blocked.max(self.seat_wait(now, self.jobs.len())),
+            ..Load::default()
+        }
+    }
+
+    pub fn load(&self, now: Time) -> Load {
+        let long = self.owing().filter(|&(_, owed)| owed >= SHORT_TOKENS);
+        let prefix = |(Job { entry, .. }, _): (&Job, u32)| InFlightPrefix {
+            rank: entry.terms.rank,
+            marks: entry.ahead().to_vec(),
+        };
+        Load { in_flight: long.map(prefix).collect(), ..self.backlog(now) }
+    }
+}

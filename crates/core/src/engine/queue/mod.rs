@@ -1,0 +1,326 @@
+//! The queue that a bridge keeps in front of its engine.
+//!
+//! Engines take requests first come first served, so whatever they are given can no longer be
+//! passed. The bridge gives them enough never to run dry, in *turns*, and leaves the order of the
+//! rest to the [`FairQueue`] that workers use too. A turn is a whole request, or a
+//! [slice](slicing) of a cold prompt.
+
+mod job;
+mod learning;
+mod load;
+mod seats;
+mod slicing;
+mod speed;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use foldhash::HashMap;
+
+pub use self::job::Entry;
+use self::job::{Answer, CHUNK_TOKENS, Form, Job, Running};
+pub use self::seats::Gauges;
+use self::seats::Seats;
+use self::slicing::{ALIGNMENT, Slicing};
+use self::speed::{Median, SharedTier, Speed};
+use crate::scheduler::{Demand, FairQueue, SHORT_TOKENS, Work};
+use crate::wire::TokenSources;
+use crate::{BLOCK_TOKENS, Hint, Time};
+
+/// The seconds of short jobs that the engine is given, beyond those that its latency keeps in
+/// flight. It bounds how long one tenant's flood holds up another's request.
+const WINDOW_S: f32 = 0.2;
+const MAX_WAITING_BYTES: usize = 256 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket(u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Turn {
+    /// Have the engine compute the prompt's first `to` tokens, of which it should hold `cached`.
+    Slice { cached: u32, to: u32 },
+    /// Send the request itself.
+    Whole { cached: u32 },
+}
+
+/// A job is [admitted](Queue::admit), made [ready](Queue::ready) and given
+/// [turns](Queue::next_turn). It reports each [slice](Queue::sliced), its [first
+/// token](Queue::began) if it sees that, and its [usage](Queue::finished), and always
+/// [leaves](Queue::leave). Ask for turns after every change and at [`Queue::wake_at`].
+#[derive(Default)]
+pub struct Queue {
+    jobs: BTreeMap<Ticket, Job>,
+    answers: HashMap<Ticket, Answer>,
+    tickets: u64,
+    order: FairQueue,
+    speed: Speed,
+    slicing: Slicing,
+    seats: Seats,
+    shared: SharedTier,
+    /// The seconds that an answer keeps its seat.
+    answer_time: Median,
+    /// When the engine should have computed all that it was given, its latency aside.
+    busy_until: Time,
+    /// The tokens of all the turns that have ended.
+    computed: u64,
+    /// When jobs' own times were last brought up to date.
+    accrued: Time,
+}
+
+impl Queue {
+    /// Takes a job, unless it would wait longer than its terms allow or there is no room.
+    pub fn admit(&mut self, now: Time, entry: Entry) -> Option<Ticket> {
+        // The last token is always computed.
+        let reach = entry.cached_anywhere.min(entry.prompt_tokens.saturating_sub(1));
+        let fetch_to = self.shared.tokens_per_s().map_or(0, |_| reach);
+        let Entry { tenant, terms, .. } = entry;
+        let coming = self.jobs.values().flat_map(|other| other.entry.ahead()).copied().collect();
+        let computed = load::owed(&entry, fetch_to, &coming);
+        let tokens = TokenSources { computed, ..TokenSources::default() };
+        let estimate = self.backlog(now).estimate(&Demand { tenant, share: terms.share, tokens });
+        let bytes: usize = self.jobs.values().map(|job| job.entry.body_bytes).sum();
+        if !estimate.has_room
+            || estimate.wait() > terms.max_wait.as_secs_f32()
+            || bytes >= MAX_WAITING_BYTES
+        {
+            return None;
+        }
+        self.accrue(now);
+        let admitted = self.order.admit(now, &estimate.compute, estimate.lane.is_heavy);
+        self.slicing.arrived(now, computed);
+        let remaining = entry.prompt_tokens.saturating_sub(entry.cached.max(fetch_to));
+        let size = (remaining, self.speed.seconds(remaining));
+        let (own, form, had_slice, turn, served) = Default::default();
+        let job = Job {
+            entry,
+            arrived: now,
+            admitted,
+            size,
+            served,
+            own,
+            form,
+            had_slice,
+            fetch_to,
+            turn,
+        };
+        self.tickets += 1;
+        self.jobs.insert(Ticket(self.tickets), job);
+        Some(Ticket(self.tickets))
+    }
+
+    /// Whether the job would be computed in slices if its tokens were at hand.
+    pub fn would_slice(&self, now: Time, ticket: Ticket) -> bool {
+        let slice = |job: &Job| self.slicing.slice(now, job.remaining(), &self.speed);
+        self.jobs.get(&ticket).and_then(slice).is_some()
+    }
+
+    /// Lets a job take turns, or take another after a slice that failed.
+    pub fn ready(&mut self, ticket: Ticket, is_sliceable: bool, is_streamed: bool) {
+        if let Some(job) = self.jobs.get_mut(&ticket) {
+            (job.form, job.turn) = (Some(Form { is_sliceable, is_streamed }), None);
+        }
+    }
+
+    /// The next turn to send, if the engine has room. `holds` says which blocks it has now.
+    pub fn next_turn(&mut self, now: Time, holds: impl Fn(Hint) -> bool) -> Option<(Ticket, Turn)> {
+        let is_due = |job: &Job| job.hidden_turn().is_some_and(|turn| turn.due <= now);
+        while let Some((&ticket, _)) = self.jobs.iter().find(|(_, job)| is_due(job)) {
+            self.begin_answer(now, ticket, false);
+        }
+        for job in self.jobs.values_mut().filter(|job| job.turn.is_none()) {
+            job.entry.catch_up(&holds);
+        }
+        let ticket = self.choose(now)?;
+        self.accrue(now);
+        let done = self.given().saturating_sub(self.busy_until - now).as_secs_f32();
+        let computed_before = self.computed + (done * self.speed.rate()) as u64;
+        let job = self.jobs.get_mut(&ticket)?;
+        let (cached, remaining) = (job.entry.cached, job.remaining());
+        let slice = self.slicing.slice(now, remaining, &self.speed);
+        let (to, turn) = match slice.filter(|_| job.form.is_some_and(|form| form.is_sliceable)) {
+            Some(tokens) => {
+                let to = (job.start() + tokens) / ALIGNMENT * ALIGNMENT;
+                (to, Turn::Slice { cached, to })
+            }
+            None => (job.entry.prompt_tokens, Turn::Whole { cached }),
+        };
+        let tokens = to.saturating_sub(job.start());
+        self.busy_until = self.busy_until.max(now) + seconds(self.speed.seconds(tokens));
+        job.served += tokens;
+        job.turn = Some(Running {
+            sent: now,
+            due: self.busy_until + seconds(self.speed.latency()),
+            to,
+            tokens,
+            computed_before,
+            is_long: remaining >= SHORT_TOKENS,
+            is_timed: self.seats.limit().is_none_or(|limit| self.answers.len() < limit as usize),
+        });
+        Some((ticket, turn))
+    }
+
+    /// When the next turn may be due even if nothing happens.
+    pub fn wake_at(&self, now: Time) -> Option<Time> {
+        let hidden = self.jobs.values().filter_map(Job::hidden_turn).map(|turn| turn.due);
+        let is_held = self.jobs.values().any(|job| job.turn.is_none());
+        hidden.chain(is_held.then(|| self.dry_at())).filter(|&time| time > now).min()
+    }
+
+    /// When a long turn must be sent for the engine not to run dry.
+    fn dry_at(&self) -> Time {
+        Time::ZERO
+            + (self.busy_until
+                - (Time::ZERO + seconds(self.speed.latency() * crate::scheduler::knob(12, 0.5))))
+    }
+
+    fn choose(&self, now: Time) -> Option<Ticket> {
+        if !self.seats.takes_more((self.answers.len() + self.turns().count()) as u32) {
+            return None;
+        }
+        let tokens = |is_long| {
+            self.turns().filter(move |turn| turn.is_long == is_long).map(|turn| turn.tokens)
+        };
+        let window = WINDOW_S + 2.0 * self.speed.latency();
+        if self.speed.seconds(tokens(false).sum()) >= window {
+            return None;
+        }
+        // Of the jobs that need the same chunk next, only the earliest takes turns.
+        let mut crowds: HashMap<Hint, (Ticket, u32)> = HashMap::default();
+        for (&ticket, job) in &self.jobs {
+            if let Some(&mark) = job.entry.ahead().first() {
+                crowds.entry(mark).or_insert((ticket, 0)).1 += 1;
+            }
+        }
+        let waiting = self.jobs.iter().filter(|(_, job)| job.turn.is_none() && job.form.is_some());
+        // Answers keep their seats for long, so the next one goes to the tenant that has fewest.
+        let mut seated = HashMap::<_, f32>::default();
+        for answer in self.answers.values().filter(|_| self.seats.is_full) {
+            *seated.entry(answer.tenant).or_default() += 1.0;
+        }
+        let claim = |Job { entry: Entry { tenant, terms, .. }, .. }: &Job| {
+            let seats = seated.get(tenant).map_or(0.0, |seats| seats / terms.share.weight);
+            (terms.share.priority, seats as u32)
+        };
+        let strongest = waiting.clone().map(|(_, job)| claim(job)).min()?;
+        let waiting = waiting.filter(|(_, job)| !self.seats.is_full || claim(job) == strongest);
+        let ready = waiting.filter_map(|(&ticket, job)| {
+            let (first, waiters) = job.entry.ahead().first().map_or((ticket, 1), |it| crowds[it]);
+            let work = Work { waiters, ..self.work(now, job, job.remaining()) };
+            (first == ticket).then_some(((ticket, work), work))
+        });
+        let (first, work) = self.order.next(now, ready.clone())?;
+        // The clock may run ahead of the engine, so the turns that it has yet to end count too.
+        let behind = tokens(true).sum::<u32>() - tokens(true).max().unwrap_or(0);
+        let has_room = self.speed.seconds(behind) < window;
+        let overtakes = self.slicing.passes.verdict() == Some(true)
+            && 2.0 * work.seconds < (self.busy_until - now).as_secs_f32();
+        if !work.is_long || has_room && (now >= self.dry_at() || overtakes) {
+            return Some(first);
+        }
+        // Short jobs may pass it while it waits for another long one, but not to keep it waiting.
+        tokens(true).next()?;
+        self.order.next(now, ready.filter(|(_, work)| !work.is_long)).map(|(ticket, _)| ticket)
+    }
+
+    fn work(&self, now: Time, job: &Job, tokens: u32) -> Work {
+        let Entry { tenant, terms, .. } = job.entry;
+        let work = Work::new(tenant, terms.share, self.speed.seconds(tokens), self.speed.rate());
+        Work { waited: (now - job.arrived).saturating_sub(job.own), ..work }
+    }
+
+    fn turns(&self) -> impl Iterator<Item = Running> + Clone {
+        self.jobs.values().filter_map(|job| job.turn)
+    }
+
+    /// Counts the time since the last call as their own for the job whose turn is the oldest, and
+    /// for those that wait for its blocks.
+    fn accrue(&mut self, now: Time) {
+        let passed = now - std::mem::replace(&mut self.accrued, now);
+        let running = self.jobs.iter().filter_map(|(&ticket, job)| Some((job.turn?.sent, ticket)));
+        let Some((_, oldest)) = running.min().filter(|_| !self.seats.is_full) else { return };
+        let marks = self.jobs[&oldest].entry.ahead().to_vec();
+        for (&ticket, job) in &mut self.jobs {
+            if ticket == oldest || job.entry.ahead().first().is_some_and(|it| marks.contains(it)) {
+                job.own += passed;
+            }
+        }
+    }
+
+    /// Ends a slice, of which the engine says that `hit` tokens were cached.
+    pub fn sliced(&mut self, now: Time, ticket: Ticket, hit: Option<u32>) {
+        let timing = self.end_turn(now, ticket, true);
+        let Some(job) = self.jobs.get_mut(&ticket) else { return };
+        let Some((turn, timing)) = timing else { return };
+        let expected = std::mem::replace(&mut job.entry.cached, turn.to);
+        // An engine that has not kept the last slice would compute every prefix afresh.
+        if let Some(hit) = hit.filter(|&hit| job.had_slice && hit < expected / 2) {
+            job.entry.cached = hit;
+            job.form.iter_mut().for_each(|form| form.is_sliceable = false);
+        }
+        (job.had_slice, job.entry.cached_anywhere) = (true, 0);
+        timing.into_iter().for_each(|timing| self.learn(now, timing, hit));
+    }
+
+    /// A stream's first token has come.
+    pub fn began(&mut self, now: Time, ticket: Ticket) {
+        self.begin_answer(now, ticket, true);
+    }
+
+    fn begin_answer(&mut self, now: Time, ticket: Ticket, was_seen: bool) {
+        let Some((_, timing)) = self.end_turn(now, ticket, was_seen) else { return };
+        let Some(job) = self.jobs.remove(&ticket) else { return };
+        self.order.charge(now, job.admitted, self.speed.seconds(job.served));
+        let (tenant, own) = (job.entry.tenant, learning::allowance(&job));
+        let blocks = job.entry.prompt_tokens as usize / BLOCK_TOKENS;
+        self.answers.insert(ticket, Answer { tenant, began: now, own, blocks, timing });
+    }
+
+    pub fn leave(&mut self, now: Time, ticket: Ticket) {
+        self.accrue(now);
+        if let Some(answer) = self.answers.remove(&ticket) {
+            self.answer_time.add(now, (now - answer.began).as_secs_f32(), 1.0);
+        }
+        let Some(job) = self.jobs.remove(&ticket) else { return };
+        self.order.charge(now, job.admitted, self.speed.seconds(job.served));
+        self.busy_until = self.busy_until.min(now + self.given());
+        // An engine so slow that every long prompt is given up on would otherwise teach nothing.
+        if let Some(turn) = job.turn.filter(|turn| turn.is_timed && turn.tokens >= CHUNK_TOKENS)
+            && job.own.min(now - turn.sent) > 2 * (turn.due - turn.sent) + Duration::from_secs(1)
+        {
+            self.speed.learn_rate(now, turn.tokens, now - turn.sent);
+        }
+    }
+
+    /// How long the engine should need for all that it has been given.
+    pub fn given(&self) -> Duration {
+        self.time_for(self.turns().map(|turn| turn.tokens).sum())
+    }
+
+    pub fn time_for(&self, tokens: u32) -> Duration {
+        seconds(self.speed.seconds(tokens))
+    }
+
+    /// The engine's speed in uncached tokens a second, as measured so far.
+    pub fn rate(&self) -> f32 {
+        self.speed.rate()
+    }
+
+    pub fn latency(&self) -> f32 {
+        self.speed.latency()
+    }
+
+    pub fn gauges(&self) -> Option<Gauges> {
+        self.seats.gauges
+    }
+
+    /// The requests that the engine is answering.
+    pub fn answers(&self) -> usize {
+        self.answers.len()
+    }
+}
+
+fn seconds(seconds: f32) -> Duration {
+    Duration::try_from_secs_f32(seconds).unwrap_or_default()
+}

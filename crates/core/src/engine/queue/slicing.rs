@@ -1,0 +1,63 @@
+//! Whether to have a cold prompt computed in slices, and how long they are.
+//!
+//! Most engines finish a prompt that they have begun before they look at the next, so a hit waits
+//! for all of it. The bridge can ask for ever longer prefixes instead, which the engine's cache
+//! keeps, and let hits pass in between. Each slice costs the cold prompt the engine's latency `L`,
+//! and costs each hit half a slice. With `n` hits a second, the sum is least at slices of
+//! `sqrt(2 L / n)` seconds.
+
+use std::collections::VecDeque;
+
+use super::speed::{Speed, Votes};
+use crate::Time;
+
+/// The arrivals from which the rate of hits is judged.
+const ARRIVALS: usize = 32;
+/// A request gains from passing a prompt that is so many times longer.
+const MUCH_LONGER: u32 = 4;
+/// The longest slice, in seconds. A hit behind it must still meet its deadline.
+const LONGEST_S: f32 = 2.0;
+/// Every slice resends the prefix, so tiny ones would cost more than they save. The upper bound
+/// limits the harm of a rate that is no longer true.
+const SLICE_TOKENS: [u32; 2] = [1024, 32_768];
+/// Engines' usual block sizes divide this, so that no part of a slice is computed twice.
+pub const ALIGNMENT: u32 = 256;
+
+#[derive(Default)]
+pub struct Slicing {
+    /// When the latest requests came, newest first, and the tokens that each had to compute.
+    arrivals: VecDeque<(Time, u32)>,
+    /// Whether a hit got past a long prompt within the engine, as vLLM's
+    /// `--long-prefill-token-threshold` lets it.
+    pub passes: Votes,
+}
+
+impl Slicing {
+    pub fn arrived(&mut self, now: Time, tokens: u32) {
+        self.arrivals.truncate(ARRIVALS - 1);
+        self.arrivals.push_front((now, tokens));
+    }
+
+    /// The tokens of the next slice, unless the `remaining` ones should go whole.
+    pub fn slice(&self, now: Time, remaining: u32, speed: &Speed) -> Option<u32> {
+        let seconds = match self.passes.verdict() {
+            Some(true) if crate::scheduler::knob(10, 0.0) == 0.0 => return None,
+            None => LONGEST_S,
+            _ => (crate::scheduler::knob(11, 2.0) * speed.latency()
+                / self.hits_per_s(now, remaining))
+            .sqrt()
+            .min(LONGEST_S),
+        };
+        let [fewest, most] = SLICE_TOKENS;
+        let tokens = ((seconds * speed.rate()) as u32).clamp(fewest, most);
+        (remaining > tokens + tokens / 2).then_some(tokens.next_multiple_of(ALIGNMENT))
+    }
+
+    fn hits_per_s(&self, now: Time, remaining: u32) -> f32 {
+        // Near its end a prompt is still passed by the hits that passed it before.
+        let longest = (remaining / MUCH_LONGER).max(SLICE_TOKENS[0]);
+        let hits = self.arrivals.iter().filter(|(_, tokens)| *tokens < longest).count();
+        let span = self.arrivals.back().map_or(0.0, |(oldest, _)| (now - *oldest).as_secs_f32());
+        (hits as f32 / span.max(1.0)).max(f32::MIN_POSITIVE)
+    }
+}

@@ -1,0 +1,124 @@
+//! An engine's latency and rate, as its latest turns show them.
+//!
+//! A batching engine takes two or three steps over even the smallest request. Counting that as
+//! slow computing would have the bridge send ever less, so each turn teaches only one of the two:
+//! whichever accounts for most of its time.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::Time;
+use crate::scheduler::SHORT_TOKENS;
+
+/// Tokens a second, until the first measurement.
+const GUESSED_RATE: f32 = 10_000.0;
+const SAMPLES: usize = 15;
+/// A new sample displaces all that are older than this.
+const MEMORY: Duration = Duration::from_secs(30);
+/// No sample weighs more than one that took this many seconds, so a single pause moves nothing.
+const HEAVIEST_S: f32 = 0.1;
+
+/// A weighted median of recent samples. It follows a change within a few of them, while a mean
+/// would go on inviting work that the engine can no longer do.
+#[derive(Default)]
+pub struct Median {
+    /// When, the value and the weight.
+    samples: VecDeque<(Time, f32, f32)>,
+    value: Option<f32>,
+}
+
+impl Median {
+    pub fn add(&mut self, now: Time, value: f32, weight: f32) {
+        self.samples.truncate(SAMPLES - 1);
+        self.samples.retain(|sample| now - sample.0 < MEMORY);
+        self.samples.push_front((now, value, weight));
+        let mut sorted = Vec::from(self.samples.clone());
+        sorted.sort_by(|a, b| a.1.total_cmp(&b.1));
+        let mut half = sorted.iter().map(|sample| sample.2).sum::<f32>() / 2.0;
+        let is_middle = |sample: &&(Time, f32, f32)| {
+            half -= sample.2;
+            half < 0.0
+        };
+        self.value = sorted.iter().find(is_middle).map(|sample| sample.1);
+    }
+
+    pub fn add_rate(&mut self, now: Time, tokens: u32, seconds: f32) {
+        let seconds = seconds.max(1e-4);
+        self.add(now, tokens.max(1) as f32 / seconds, seconds.min(HEAVIEST_S));
+    }
+
+    pub fn get(&self) -> Option<f32> {
+        self.value
+    }
+}
+
+#[derive(Default)]
+pub struct Speed {
+    rate: Median,
+    latency: Median,
+}
+
+impl Speed {
+    /// Uncached tokens a second.
+    pub fn rate(&self) -> f32 {
+        self.rate.get().unwrap_or(GUESSED_RATE)
+    }
+
+    /// The seconds to a first token when there is nothing to compute.
+    pub fn latency(&self) -> f32 {
+        self.latency.get().unwrap_or(0.0)
+    }
+
+    pub fn seconds(&self, tokens: u32) -> f32 {
+        tokens as f32 / self.rate()
+    }
+
+    pub fn shows_rate(&self, tokens: u32, took: Duration) -> bool {
+        tokens >= SHORT_TOKENS || tokens >= 256 && 2.0 * self.seconds(tokens) > took.as_secs_f32()
+    }
+
+    /// Learns from a turn during which the engine computed so many tokens.
+    pub fn learn(&mut self, now: Time, tokens: u32, took: Duration) {
+        if self.shows_rate(tokens, took) {
+            self.learn_rate(now, tokens, took);
+        } else {
+            self.latency.add(now, (took.as_secs_f32() - self.seconds(tokens)).max(0.0), 1.0);
+        }
+    }
+
+    pub fn learn_rate(&mut self, now: Time, tokens: u32, took: Duration) {
+        let took = took.as_secs_f32();
+        self.rate.add_rate(now, tokens, (took - self.latency()).max(took / 2.0));
+    }
+}
+
+/// What most of the last three observations said.
+#[derive(Default)]
+pub struct Votes(VecDeque<bool>);
+
+impl Votes {
+    pub fn add(&mut self, vote: bool) {
+        self.0.truncate(2);
+        self.0.push_front(vote);
+    }
+
+    /// `None` until two agree.
+    pub fn verdict(&self) -> Option<bool> {
+        [true, false].into_iter().find(|it| self.0.iter().filter(|vote| *vote == it).count() >= 2)
+    }
+}
+
+/// What is known of a cache that engines share behind their own, such as LMCache's. Events do not
+/// show it, but a prefix that only another engine has computed then turns out to be a hit.
+#[derive(Default)]
+pub struct SharedTier {
+    pub rate: Median,
+    pub hits: Votes,
+}
+
+impl SharedTier {
+    /// The speed at which the engine reads from it, while it can be relied on.
+    pub fn tokens_per_s(&self) -> Option<f32> {
+        self.rate.get().filter(|_| self.hits.verdict() == Some(true))
+    }
+}

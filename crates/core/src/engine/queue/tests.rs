@@ -1,0 +1,268 @@
+use std::collections::VecDeque;
+
+use super::*;
+use crate::Tenant;
+use crate::engine::Counts;
+use crate::wire::Terms;
+
+fn at(millis: u64) -> Time {
+    Time::ZERO + Duration::from_millis(millis)
+}
+
+fn entry(tenant: &str, prompt_tokens: u32) -> Entry {
+    let terms = Terms { max_wait: Duration::from_secs(6), ..Terms::default() };
+    let (cached, cached_anywhere, marks, body_bytes) = Default::default();
+    let tenant = Tenant::new(tenant).tag();
+    Entry { tenant, prompt_tokens, cached, cached_anywhere, marks, body_bytes, terms }
+}
+
+struct Sequence {
+    ticket: Ticket,
+    turn: Turn,
+    sent: u64,
+    prefill: u32,
+    decode: u32,
+}
+
+/// A queue in front of an engine that plans each step while the last one runs, on a clock in
+/// milliseconds. A step takes 40 ms, and 1 ms more for every 20 tokens.
+#[derive(Default)]
+struct Rig {
+    queue: Queue,
+    now: u64,
+    seats: usize,
+    /// The most that one prompt takes of a step's 8,192 tokens.
+    threshold: u32,
+    has_gauges: bool,
+    waiting: VecDeque<Sequence>,
+    running: Vec<Sequence>,
+    /// When the current step began and ends, and the tokens that it computes of each sequence.
+    step: (u64, u64, Vec<u32>),
+    /// Each request's arrival, prompt and answer.
+    requests: HashMap<Ticket, (u64, u32, u32)>,
+    /// Each answered request's prompt, and its time to the first token.
+    waits: Vec<(u32, u64)>,
+    slices: u32,
+}
+
+impl Rig {
+    fn new() -> Self {
+        let mut rig = Self { seats: 256, threshold: 8192, ..Self::default() };
+        rig.queue.timed(at(0), 0, Duration::from_millis(40));
+        rig.queue.timed(at(0), 600, Duration::from_millis(70));
+        rig
+    }
+
+    fn send(&mut self, entry: Entry, answer: u32) -> Ticket {
+        let prompt = entry.prompt_tokens;
+        let ticket = self.queue.admit(at(self.now), entry).expect("it is admitted");
+        self.queue.ready(ticket, true, true);
+        self.requests.insert(ticket, (self.now, prompt, answer));
+        ticket
+    }
+
+    /// Runs for so long, with a request of `tokens` after every `gap`.
+    fn offer(&mut self, millis: u64, gap: u64, tokens: u32) {
+        for _ in 0..millis / gap {
+            self.send(entry("acme", tokens), 5);
+            self.run(gap);
+        }
+    }
+
+    fn run(&mut self, millis: u64) {
+        for _ in 0..millis {
+            if self.now >= self.step.1 {
+                self.end_step();
+                self.begin_step();
+            }
+            if self.now.is_multiple_of(400) {
+                let (running, waiting) = (self.running.len() as u32, self.waiting.len() as u32);
+                let gauges = Gauges { running, waiting, ..Gauges::default() };
+                self.queue.observe(at(self.now), self.has_gauges.then_some(gauges));
+            }
+            while let Some((ticket, turn)) = self.queue.next_turn(at(self.now), |_| false) {
+                let (_, prompt, answer) = self.requests[&ticket];
+                let (prefill, decode) = match turn {
+                    Turn::Slice { cached, to } => (to - cached, 0),
+                    Turn::Whole { cached } => (prompt - cached, answer),
+                };
+                self.waiting.push_back(Sequence { ticket, turn, sent: self.now, prefill, decode });
+            }
+            self.now += 1;
+        }
+    }
+
+    fn begin_step(&mut self) {
+        let planned = if self.running.is_empty() { self.now } else { self.step.0 };
+        let (mut plan, mut budget) = (Vec::new(), 8192);
+        while budget > 0 {
+            if plan.len() == self.running.len() {
+                let has_seat = self.running.len() < self.seats;
+                let next = self.waiting.pop_front_if(|it| has_seat && it.sent <= planned);
+                let Some(next) = next else { break };
+                self.running.push(next);
+            }
+            budget -=
+                *plan.push_mut(self.running[plan.len()].prefill.min(budget).min(self.threshold));
+        }
+        let takes = if plan.is_empty() { 0 } else { 40 + u64::from(8192 - budget) / 20 };
+        self.step = (self.now, self.now + takes, plan);
+    }
+
+    fn end_step(&mut self) {
+        let now = at(self.now);
+        for (it, &tokens) in self.running.iter_mut().zip(&self.step.2) {
+            let (arrived, prompt, answer) = self.requests[&it.ticket];
+            it.prefill -= tokens;
+            match it.turn {
+                _ if it.prefill > 0 => {}
+                Turn::Slice { cached, .. } => {
+                    self.slices += 1;
+                    self.queue.sliced(now, it.ticket, Some(cached));
+                }
+                Turn::Whole { cached } => {
+                    if tokens > 0 {
+                        self.waits.push((prompt, self.now - arrived));
+                        self.queue.began(now, it.ticket);
+                    }
+                    it.decode -= 1;
+                    if it.decode == 0 {
+                        let usage = Counts { prompt, cached: Some(cached) };
+                        self.queue.finished(now, it.ticket, usage, answer);
+                        self.queue.leave(now, it.ticket);
+                    }
+                }
+            }
+        }
+        self.running.retain(|it| it.prefill + it.decode > 0);
+    }
+
+    fn longest_wait(&self, prompt: u32) -> u64 {
+        self.waits.iter().filter(|it| it.0 == prompt).map(|it| it.1).max().unwrap()
+    }
+}
+
+#[test]
+fn an_engine_with_slow_steps_is_never_starved_and_its_rate_is_told_from_its_latency() {
+    for tokens in [300, 900, 8000] {
+        let mut rig = Rig::new();
+        rig.send(entry("acme", 20), 10_000);
+        // Three quarters of its rate.
+        rig.offer(30_000, u64::from(tokens) / 15, tokens);
+        assert!(rig.longest_wait(tokens) < 800, "{tokens}: {}", rig.longest_wait(tokens));
+        assert!((16_000.0..24_000.0).contains(&rig.queue.rate()), "{tokens}: {}", rig.queue.rate());
+        assert_eq!(rig.slices, 0);
+    }
+}
+
+/// Returns the longest wait of a hit, and the slices, once the engine's way is known.
+fn hits_beside_cold_prompts(threshold: u32) -> (u64, u32) {
+    let mut rig = Rig { threshold, ..Rig::new() };
+    for round in 0..4 {
+        if round == 3 {
+            (rig.waits, rig.slices) = Default::default();
+        }
+        rig.offer(2000, 100, 200);
+        rig.send(entry("acme", 30_000), 5);
+        rig.offer(5000, 100, 200);
+    }
+    assert!(rig.longest_wait(30_000) < 4000, "{}", rig.longest_wait(30_000));
+    (rig.longest_wait(200), rig.slices)
+}
+
+#[test]
+fn a_cold_prompt_is_sliced_only_where_the_engine_would_make_hits_wait_for_it() {
+    let (wait, slices) = hits_beside_cold_prompts(8192);
+    assert!(wait < 500 && slices > 5, "{wait} {slices}");
+    let (wait, slices) = hits_beside_cold_prompts(2048);
+    assert!(wait < 500 && slices == 0, "{wait} {slices}");
+}
+
+#[test]
+fn a_full_engine_shows_its_seats_and_the_next_goes_to_the_tenant_that_has_none() {
+    for has_gauges in [false, true] {
+        let mut rig = Rig { seats: 8, has_gauges, ..Rig::new() };
+        (0..10).for_each(|n| _ = rig.send(entry("flood", 100), 100 + 20 * n));
+        rig.run(2000);
+        let last = (0..4).map(|_| rig.send(entry("flood", 100), 100)).last().unwrap();
+        rig.send(entry("other", 101), 5);
+        let load = rig.queue.load(at(rig.now));
+        assert!(load.latency > 2.0 && load.seats.used == 15, "{load:?}");
+        assert!(rig.queue.lag(at(rig.now), last).is_some());
+        assert_eq!(rig.queue.own_time(at(rig.now), last), Duration::ZERO);
+        rig.run(20_000);
+        assert_eq!(rig.waits.iter().position(|it| it.0 == 101), Some(10));
+        assert_eq!(rig.waits.len(), 15);
+    }
+}
+
+#[test]
+fn a_crowd_on_one_cold_prefix_counts_as_one_cold_prompt_and_waits_for_it() {
+    let mut queue = Queue::default();
+    let marks: Vec<_> = (0..60).map(Hint).collect();
+    let join = |_| {
+        let entry = Entry { marks: marks.clone(), ..entry("acme", 60 * CHUNK_TOKENS + 100) };
+        queue.admit(at(0), entry).inspect(|&ticket| queue.ready(ticket, false, true)).unwrap()
+    };
+    let crowd: Vec<_> = (0..20).map(join).collect();
+    let load = queue.load(at(0));
+    assert_eq!((load.compute.seconds() * queue.rate()).round() as u32, 60 * CHUNK_TOKENS + 2000);
+    assert_eq!(queue.next_turn(at(0), |_| false).unwrap().0, crowd[0]);
+    assert_eq!(queue.next_turn(at(7000), |_| false), None);
+    assert_eq!(queue.own_time(at(7000), crowd[19]).as_secs(), 7);
+    queue.began(at(7000), crowd[0]);
+    let cached = 60 * CHUNK_TOKENS;
+    assert_eq!(queue.next_turn(at(7000), |_| true), Some((crowd[1], Turn::Whole { cached })));
+}
+
+#[test]
+fn a_slow_engines_compute_does_not_count_as_waiting_and_a_fast_ones_does() {
+    for (tokens_per_s, own_s) in [(500, 20), (20_000, 0)] {
+        let mut queue = Queue::default();
+        queue.timed(at(0), tokens_per_s, Duration::from_secs(1));
+        let ticket = queue.admit(at(0), entry("acme", 5000)).unwrap();
+        queue.ready(ticket, false, true);
+        queue.next_turn(at(0), |_| false).unwrap();
+        assert_eq!(queue.own_time(at(20_000), ticket).as_secs(), own_s);
+    }
+}
+
+#[test]
+fn unstreamed_requests_make_way_when_their_first_token_is_due() {
+    let mut queue = Queue::default();
+    let [first, second] = [(); 2].map(|()| queue.admit(at(0), entry("acme", 10_000)).unwrap());
+    [first, second].into_iter().for_each(|ticket| queue.ready(ticket, false, false));
+    assert_eq!(queue.next_turn(at(0), |_| false).unwrap().0, first);
+    assert_eq!(queue.next_turn(at(0), |_| false), None);
+    assert_eq!(queue.wake_at(at(0)), Some(at(1000)));
+    assert_eq!(queue.next_turn(at(1000), |_| false).unwrap().0, second);
+    assert_eq!(queue.own_time(at(61_000), first).as_secs(), 60);
+}
+
+#[test]
+fn slicing_stops_on_an_engine_that_does_not_keep_the_slices() {
+    let mut queue = Queue::default();
+    let ticket = queue.admit(at(0), entry("acme", 200_000)).unwrap();
+    queue.ready(ticket, true, true);
+    for now in [at(0), at(2000)] {
+        assert!(matches!(queue.next_turn(now, |_| false), Some((_, Turn::Slice { .. }))));
+        queue.sliced(now + Duration::from_secs(2), ticket, Some(0));
+    }
+    assert_eq!(queue.next_turn(at(4000), |_| false), Some((ticket, Turn::Whole { cached: 0 })));
+}
+
+#[test]
+fn routers_hear_of_a_shared_tier_only_while_it_hits() {
+    let (mut queue, mut now) = (Queue::default(), 0);
+    for (hit, is_reported) in [(8000, false), (8000, true), (0, true), (0, false)] {
+        let entry = Entry { cached_anywhere: 8000, ..entry("acme", 8100) };
+        let ticket = queue.admit(at(now), entry).unwrap();
+        queue.ready(ticket, false, true);
+        queue.next_turn(at(now), |_| false).unwrap();
+        now += 110;
+        queue.began(at(now), ticket);
+        queue.finished(at(now), ticket, Counts { prompt: 8100, cached: Some(hit) }, 1);
+        queue.leave(at(now), ticket);
+        assert_eq!(queue.load(at(now)).paces.peer > 50_000.0, is_reported, "at {now}");
+    }
+}

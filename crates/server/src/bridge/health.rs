@@ -1,0 +1,141 @@
+//! The tasks that keep watch on the engine's health, its models and its load.
+
+use std::time::Duration;
+
+use anyhow::ensure;
+use quillpath_core::engine::EngineKind;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::Bridge;
+use super::engine::Listing;
+use crate::clock::now;
+
+/// The time between two health checks, and between two readings of the gauges.
+pub const INTERVAL: Duration = Duration::from_millis(400);
+/// How often credit and the engine's pulse are looked at.
+pub const TICK: Duration = Duration::from_millis(100);
+/// How long a health check may take before another is sent.
+pub const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// An idle request may have to wait for a seat. One that is withdrawn could never get to the front.
+const STIR_TIMEOUT: Duration = Duration::from_secs(60);
+/// Adapters come and go while an engine runs.
+const LISTING_INTERVAL: Duration = Duration::from_secs(2);
+
+impl Bridge {
+    pub(super) async fn check_health(&self) {
+        let (mut was_failing, mut listed_at) = (false, None::<Instant>);
+        // The engine's own name for the model. SGLang answers to any, so --model may differ.
+        let mut first_name = None;
+        loop {
+            // SGLang takes a second over each check, so the pause counts from its start.
+            let next = Instant::now() + INTERVAL;
+            let check = async {
+                if was_failing || listed_at.is_none_or(|at| at.elapsed() > LISTING_INTERVAL) {
+                    let listing = self.engine.listing(Some(&self.model.name)).await?;
+                    let first = first_name.get_or_insert_with(|| listing.name.clone());
+                    let is_same = listing.name == *first || listing.name == self.model.name;
+                    ensure!(is_same, "it now serves {}, not {first}", listing.name);
+                    self.offer(listing);
+                    listed_at = Some(Instant::now());
+                }
+                self.engine.check_health().await
+            };
+            if let Ok(result) = timeout(CALL_TIMEOUT, check).await {
+                match (&result, std::mem::replace(&mut was_failing, result.is_err())) {
+                    (Err(error), false) => {
+                        tracing::warn!("the engine takes no requests: {error:#}")
+                    }
+                    (_, true) => self.engine_replaced(),
+                    (Ok(()), false) => {}
+                }
+                let mut state = self.state.lock();
+                state.pulse.checked(now(), result.is_ok());
+                if result.is_err() {
+                    state.mirror.doubt(now());
+                } else if state.listing.kind == EngineKind::Sglang {
+                    // It answers only once its scheduler has put something out.
+                    state.pulse.stepped(now());
+                }
+                drop(state);
+                self.refresh();
+            }
+            sleep_until(next).await;
+        }
+    }
+
+    fn offer(&self, listing: Listing) {
+        if self.state.lock().listing != listing {
+            self.change(|state| state.listing = listing);
+        }
+    }
+
+    pub(super) async fn read_gauges(&self) {
+        loop {
+            let kind = self.state.lock().listing.kind;
+            let reply = timeout(CALL_TIMEOUT, self.engine.gauges(kind)).await;
+            if let Ok(Ok(ranks)) = reply {
+                let gauges = ranks.get(usize::from(self.engine.rank.unwrap_or(0))).copied();
+                self.change(|state| {
+                    let progress = [state.queue.gauges(), gauges].map(|it| it?.progress);
+                    if matches!(progress, [Some(before), Some(after)] if after > before) {
+                        state.pulse.stepped(now());
+                    }
+                    state.pulse.responded(now());
+                    state.queue.observe(now(), gauges);
+                    state.mirror.set_capacity(gauges.and_then(|it| it.memory_tokens));
+                });
+            }
+            sleep(INTERVAL).await;
+        }
+    }
+
+    /// Sends turns when they are due, and ends credit on time even when every probe hangs.
+    pub(super) async fn keep_time(&self) {
+        loop {
+            let wake_at = self.state.lock().queue.wake_at(now());
+            let pause = wake_at.map_or(TICK, |at| TICK.min(at - now()));
+            let _ = timeout(pause, self.signals.rescheduled.notified()).await;
+            if !self.state.lock().turns.is_empty() {
+                self.change(|_| {});
+            }
+            self.refresh();
+        }
+    }
+
+    /// Has an idle scheduler take a step, with a request of one token. That proves it alive, and
+    /// makes it publish a reset of its cache.
+    pub(super) async fn stir(&self) {
+        loop {
+            sleep(TICK).await;
+            if !self.state.lock().pulse.is_idle(now()) {
+                continue;
+            }
+            // SGLang takes the prompt `[0]` for an empty one.
+            if !matches!(timeout(STIR_TIMEOUT, self.time_prefill(None, &[1])).await, Ok(Ok(_))) {
+                sleep(INTERVAL).await;
+            }
+        }
+    }
+
+    /// Has the engine compute a prompt of the bridge's own, and returns the tokens that hit. Routers
+    /// avoid an engine that seems slow, so only these requests can correct that.
+    pub(super) async fn time_prefill(
+        &self,
+        salt: Option<&str>,
+        prompt: &[u32],
+    ) -> anyhow::Result<Option<u32>> {
+        let (sent, tokens) = (now(), prompt.len() as u32);
+        let admitted = self.change(|state| {
+            state.pulse.expect(state.queue.time_for(tokens), false);
+            state.jobs.is_empty().then_some(state.admitted)
+        });
+        let hit = self.engine.prefill(&self.model.name, salt, prompt).await?;
+        self.change(|state| {
+            state.pulse.stepped(now());
+            if admitted == Some(state.admitted) {
+                state.queue.timed(now(), tokens.saturating_sub(hit.unwrap_or(0)), now() - sent);
+            }
+        });
+        Ok(hit)
+    }
+}
