@@ -34,7 +34,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         plan.into_iter().for_each(|plan| worker.handle_order(now, ticket, Order::Plan(plan)));
         request.into_iter().for_each(|request| worker.handle_peer_request(now, Caller(1), request));
         copy.into_iter().for_each(|reply| worker.handle_peer_reply(now, reply));
-        read.into_iter().for_each(|reply| worker.handle_store_reply(reply));
+        read.into_iter().for_each(|reply| worker.handle_store_reply(now, reply));
         next = worker.poll(now);
     }
     let deadline = now + Duration::from_secs(10);

@@ -106,9 +106,9 @@ impl Message {
             Self::Update(_, update) => framed(update),
             Self::Order { order, .. } => framed(order),
             Self::ToPeer(request) => framed(request),
-            Self::FromPeer(reply @ FromPeer::Records { records, .. }) => {
-                framed(reply) + real(records)
-            }
+            Self::FromPeer(
+                reply @ (FromPeer::Records { records, .. } | FromPeer::Relayed { records, .. }),
+            ) => framed(reply) + real(records),
             Self::ToStore(request @ ToStore::Write(writes)) => {
                 framed(request) + writes.iter().map(|(_, records)| real(records)).sum::<usize>()
             }

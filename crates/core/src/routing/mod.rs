@@ -3,6 +3,7 @@
 mod endpoints;
 mod in_flight;
 mod request;
+mod restore;
 mod score;
 mod stalls;
 mod survey;
@@ -392,7 +393,7 @@ impl Pool {
             }
             Some(load.paces)
         })?;
-        let (plan, source) = match tokens.peer + tokens.store {
+        let (mut plan, source) = match tokens.peer + tokens.store {
             0 => (Plan::default(), None),
             _ => survey.plan(query, (slot, own), &paces, &self.endpoints, search.failed),
         };
@@ -403,7 +404,7 @@ impl Pool {
             if search.is_choosy { best.estimate.wait() + SURPRISE_S } else { f32::INFINITY };
         let max_wait = Duration::try_from_secs_f32(expected.min(best.max_wait_s(search.left)));
         let terms = Terms { rank, max_wait: max_wait.unwrap_or(Duration::MAX), share };
-        let compute_from = own.max(plan.peer_to).max(plan.store_to);
+        let compute_from = self.hasten(query, best, &paces, &mut plan);
         let held_anywhere = survey.holders.first().map_or(0, |&(_, held)| held);
         Some(Route { slot, held, held_anywhere, plan, terms, compute_from })
     }

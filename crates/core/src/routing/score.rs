@@ -16,6 +16,9 @@ const MOST_HELD_UP_S: f32 = 1.0;
 /// The price of a worker whose memory or seats are all taken. It grows with the square of their
 /// use, so a prefix is copied to an empty worker long before its holder is full.
 const FULL_S: f32 = 2.0;
+/// How long new blocks are taken to stay in fast memory.
+const STAY_S: f32 = 20.0;
+const MOST_DISPLACED: f32 = 2.0;
 /// The part of a request's remaining time that a predicted wait may use up: 6 s at first. The rest
 /// covers a small prompt's compute, and the prediction's error.
 const AFFORDABLE: f32 = 0.65;
@@ -53,6 +56,12 @@ impl Candidate {
         }
         score += knob(6, FULL_S)
             * load.memory.share().max(load.seats.share()).min(1.0).powf(knob(7, 2.0));
+        // New blocks displace others, some of which will have to be read back.
+        let added = demand.tokens.peer + demand.tokens.store + demand.tokens.computed;
+        if load.paces.store > 0.0 {
+            score += load.paces.copy_s(0, added as usize)
+                * (load.eviction_cost * STAY_S).min(MOST_DISPLACED);
+        }
         let (tokens, pace) = (demand.tokens, load.paces.compute);
         Self { slot, held, tokens, estimate, pace, is_suspect, score }
     }

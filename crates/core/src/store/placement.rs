@@ -2,8 +2,8 @@
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::wire::{ChunkName, ChunkRead, Member, ShortKey};
-use crate::{BlockKey, CHUNK_BLOCKS, Hint};
+use crate::Hint;
+use crate::wire::Member;
 
 /// Rendezvous hashing on the hint of a chunk's first key. Any worker can find a chunk without an
 /// index, and a store that joins or leaves moves only its own share.
@@ -40,27 +40,5 @@ impl Placement {
             }
         }
         groups
-    }
-
-    /// What to ask of each store for the blocks from position `from` on. `keys` begin with the
-    /// chunk that holds `from`. A router credits the stores with the chunks before position
-    /// `credited_to`, so those are asked for by their marks alone.
-    pub fn reads(
-        &self,
-        keys: &[BlockKey],
-        from: usize,
-        credited_to: usize,
-    ) -> Vec<(Member, Vec<ChunkRead>)> {
-        let read = |(keys, chunk): (&[BlockKey], usize)| {
-            let name = match BlockKey::marks(keys).next() {
-                Some(mark) if (chunk + 1) * CHUNK_BLOCKS <= credited_to => ChunkName::Last(mark),
-                _ => ChunkName::Keys(ShortKey::of(keys)),
-            };
-            let skip = from.saturating_sub(chunk * CHUNK_BLOCKS) as u8;
-            ChunkRead { chunk: chunk as u32, name, skip }
-        };
-        let chunks = keys.chunks(CHUNK_BLOCKS).zip(from / CHUNK_BLOCKS..);
-        let groups = self.group(chunks, |(keys, _)| keys[0].hint()).into_iter();
-        groups.map(|(store, chunks)| (store, chunks.into_iter().map(read).collect())).collect()
     }
 }

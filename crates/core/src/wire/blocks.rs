@@ -8,7 +8,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Rank, packed};
-use crate::{BlockKey, Hint, Owner, Span};
+use crate::scheduler::Share;
+use crate::{BlockKey, Hint, Owner, Span, TenantTag};
 
 /// Names one request among those that a worker sends to peers and stores.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -16,13 +17,25 @@ pub struct FetchId(pub u64);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToPeer {
-    /// Asks for the span's blocks from position `from` on, as far as the peer holds them or a job
-    /// of lower rank is about to.
+    /// Asks for the span's blocks from the start of `blocks` on, as far as the peer holds them or a
+    /// job of lower rank is about to. Those past the end of `blocks` wait for [`Self::More`].
     Fetch {
         id: FetchId,
         span: Span,
-        from: u32,
+        blocks: std::ops::Range<u32>,
         rank: Rank,
+    },
+    /// Lets a fetch go on up to a position.
+    More {
+        id: FetchId,
+        to: u32,
+    },
+    /// Asks the peer to read chunks from the store and pass them on. The same id may be used
+    /// for more, until the peer declines with [`FromPeer::End`].
+    Relay {
+        id: FetchId,
+        reads: Vec<HomedRead>,
+        terms: RelayTerms,
     },
     Cancel(FetchId),
 }
@@ -34,7 +47,22 @@ pub enum FromPeer {
         id: FetchId,
         records: Bytes,
     },
+    /// What the store gave for one chunk of a [`ToPeer::Relay`].
+    Relayed {
+        id: FetchId,
+        chunk: u32,
+        records: Bytes,
+    },
     End(FetchId),
+}
+
+/// Whom a relay's links work for.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RelayTerms {
+    pub tenant: TenantTag,
+    pub share: Share,
+    /// The job is late anyway, so it gets only a link that would be idle.
+    pub is_late: bool,
 }
 
 /// The second half of a key, which is all that a store needs to find a block. A false match yields
@@ -75,6 +103,21 @@ pub struct ChunkRead {
     pub name: ChunkName,
     /// The leading blocks to leave out.
     pub skip: u8,
+}
+
+/// A read, and the hint of its chunk's first key, which decides the store to ask.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HomedRead(#[serde(with = "hint")] pub Hint, pub ChunkRead);
+
+impl ChunkRead {
+    /// A chunk that a router credits the stores with is asked for by its mark alone.
+    pub fn new(chunk: usize, keys: &[BlockKey], skip: usize, is_credited: bool) -> Self {
+        let name = match BlockKey::marks(keys).next() {
+            Some(mark) if is_credited => ChunkName::Last(mark),
+            _ => ChunkName::Keys(ShortKey::of(keys)),
+        };
+        Self { chunk: chunk as u32, name, skip: skip as u8 }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -125,6 +125,8 @@ pub struct Plan {
     pub store_to: u32,
     /// The peer is still computing the blocks from this position on, if any.
     pub computing_from: Option<u32>,
+    /// Peers that may read the store for the worker, the least busy first.
+    pub relays: Vec<Member>,
 }
 
 /// The conditions on which a worker may take a job.

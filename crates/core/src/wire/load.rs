@@ -40,6 +40,9 @@ pub struct Load {
     pub outbound: f32,
     /// The blocks that jobs have pinned or are about to.
     pub memory: Occupancy,
+    /// The store reads a second that a new block would cause by displacing another. Zero while
+    /// there is room.
+    pub eviction_cost: f32,
     /// The jobs that are decoding or are about to.
     pub seats: Occupancy,
     /// The jobs that wait for their first token.
@@ -55,7 +58,7 @@ impl Load {
     /// Whether predictions can be made from these numbers.
     pub fn is_plausible(&self) -> bool {
         let Paces { compute, peer, store } = self.paces;
-        [compute, peer, store, self.latency, self.outbound]
+        [compute, peer, store, self.latency, self.outbound, self.eviction_cost]
             .iter()
             .all(|n| n.is_finite() && *n >= 0.0)
             && self.compute.is_plausible()

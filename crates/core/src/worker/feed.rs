@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use super::cache::{Cache, Pin};
-use super::fetch::KEEPALIVE;
+use super::fetch::{KEEPALIVE, PEER_STALL};
 use super::outbox::{Caller, Outbox, Output};
 use crate::wire::{FetchId, FromPeer, Rank};
 use crate::{BlockKey, Span, Time};
@@ -20,13 +20,49 @@ pub struct Feed {
     from: usize,
     /// The position of the first block that has not been given to the link.
     sent_to: usize,
+    /// The peer takes the blocks before this position, and is given up if it has not asked for more
+    /// some time after it has them.
+    allowed_to: usize,
+    stalled_at: Time,
     pub keepalive_at: Time,
 }
 
 impl Feed {
-    pub fn new(now: Time, caller: Caller, id: FetchId, span: Span, from: u32, rank: Rank) -> Self {
-        let (pin, sent_to) = (Pin::before(span.start()), span.start().max(from as usize));
-        Self { caller, id, rank, pin, span, from: sent_to, sent_to, keepalive_at: now + KEEPALIVE }
+    pub fn new(
+        now: Time,
+        caller: Caller,
+        id: FetchId,
+        span: Span,
+        blocks: std::ops::Range<u32>,
+        rank: Rank,
+    ) -> Self {
+        let (pin, sent_to) = (Pin::before(span.start()), span.start().max(blocks.start as usize));
+        let (allowed_to, stalled_at, keepalive_at) =
+            (blocks.end as usize, now + PEER_STALL, now + KEEPALIVE);
+        Self {
+            caller,
+            id,
+            rank,
+            pin,
+            span,
+            from: sent_to,
+            sent_to,
+            allowed_to,
+            stalled_at,
+            keepalive_at,
+        }
+    }
+
+    pub fn allow(&mut self, to: u32) {
+        self.allowed_to = to as usize;
+    }
+
+    pub fn can_send(&self) -> bool {
+        self.ready_blocks() > 0 && self.sent_to < self.allowed_to
+    }
+
+    pub fn is_stalled(&self, now: Time) -> bool {
+        self.allowed_to <= self.sent_to && self.stalled_at <= now
     }
 
     pub fn advance(&mut self, cache: &mut Cache) {
@@ -50,7 +86,8 @@ impl Feed {
     }
 
     /// The next records and their number. The peer checks them, so they go as they are.
-    pub fn take_piece(&mut self, cache: &Cache) -> (FromPeer, usize) {
+    pub fn take_piece(&mut self, now: Time, cache: &Cache) -> (FromPeer, usize) {
+        self.stalled_at = now + PEER_STALL;
         let blocks = self.ready_blocks().min(PIECE_BLOCKS);
         let records = cache.copy(&self.pin, self.sent_to..self.sent_to + blocks);
         self.sent_to += blocks;

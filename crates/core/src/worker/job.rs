@@ -4,31 +4,27 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::cache::{Cache, Chunk, Pin};
-use super::fetch::{Fetch, Source, Wanted};
+use super::fetch::{Arrival, Fetch, Haste, Source, Target};
 use super::kernel::Kernel;
 use super::outbox::{Outbox, Ticket};
 use super::pace::time_for;
-use super::placement::Placement;
-use crate::scheduler::{Admitted, SHORT_TOKENS};
-use crate::wire::{self, InFlightPrefix, Member, Plan, Terms, TokenSources, Update};
+use super::staging::{Piece, Staging};
+use super::steer::Planning;
+use crate::scheduler::Admitted;
+use crate::wire::{self, InFlightPrefix, Plan, Terms, TokenSources, Update};
 use crate::{BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, Namespace, Owner, Span, Time};
-
-/// The first pause between requests for a new plan. It doubles, since the danger is a twin that
-/// arrived elsewhere at the same moment.
-const FIRST_REPLAN: Duration = Duration::from_millis(10);
 
 /// A job whose router takes longer than this to send its tokens is no longer waited for by others.
 /// That router may be frozen or cut off, and theirs are not.
 const TOKENS_GRACE: Duration = Duration::from_millis(250);
 
-/// What a job needs next.
+/// The position from which the lane could compute for a job.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Need {
-    /// Nothing that this worker can give: it waits for tokens, a source or another job.
-    Others,
-    /// The inbound link, for records that have arrived.
-    Link,
-    Lane,
+pub enum LaneNeed {
+    /// Nothing else will bring these blocks.
+    Required(usize),
+    /// The link would bring them in the end, so they get only a lane that would be idle.
+    Spare(usize),
 }
 
 pub struct Job {
@@ -43,23 +39,24 @@ pub struct Job {
     pub terms: Terms,
     arrived: Time,
     /// Every key from the span's start to the prompt's last whole block.
-    span: Span,
+    pub span: Span,
     /// The tokens from block `tokens_from` to the prompt's end.
     tokens: Vec<u32>,
-    tokens_from: usize,
+    pub tokens_from: usize,
     /// When the router was asked for the whole prompt, until it comes.
     asked_for_tokens: Option<Time>,
     pub pin: Pin,
     /// The short last block, which is never cached, has had its time on the lane.
     pub rest_paid: bool,
-    pub need: Need,
+    pub lane: Option<LaneNeed>,
+    pub target: Target,
+    pub haste: Haste,
     pub plan: Plan,
     pub fetch: Option<Fetch>,
-    tried_peers: Vec<Member>,
+    pub staging: Staging,
+    pub planning: Planning,
     /// Another job here is getting the blocks before this position.
     pub shared_to: usize,
-    replan_at: Time,
-    replan_pause: Duration,
     /// `fast` is left at zero: it is whatever remains at the end.
     pub got: TokenSources,
     /// The tokens that were computed for it since it arrived, by whichever job or worker.
@@ -74,13 +71,8 @@ pub struct Job {
     made: Range<usize>,
     /// A record from the store failed its check.
     pub store_is_damaged: bool,
-}
-
-/// What a job consults to choose a source.
-pub struct Sources<'a> {
-    pub placement: &'a Placement,
-    pub record_bytes: usize,
-    pub compute_pace: f32,
+    /// Its blocks have once failed their check from the root.
+    pub was_unreadable: bool,
 }
 
 impl Job {
@@ -104,6 +96,7 @@ impl Job {
             owner: job.namespace.tenant.owner(),
             namespace: job.namespace,
             root,
+            target: Target(now + if job.output.is_empty() { Target::NOTICE } else { Target::WAIT }),
             output: job.output,
             batch: job.batch,
             terms: job.terms,
@@ -114,13 +107,13 @@ impl Job {
             tokens,
             tokens_from,
             asked_for_tokens: None,
-            need: Need::Others,
+            lane: None,
+            haste: Haste::None,
             plan: job.plan,
             fetch: None,
-            tried_peers: Vec::new(),
+            staging: Staging::default(),
+            planning: Planning::new(now),
             shared_to: 0,
-            replan_at: now + FIRST_REPLAN,
-            replan_pause: FIRST_REPLAN,
             got: TokenSources::default(),
             own_tokens: 0,
             lag: Duration::ZERO,
@@ -128,6 +121,7 @@ impl Job {
             unsaved_from: None,
             made: 0..0,
             store_is_damaged: false,
+            was_unreadable: false,
         }
     }
 
@@ -167,14 +161,14 @@ impl Job {
         self.span.keys.get(position.checked_sub(self.span.start())?).copied()
     }
 
-    /// The keys from the pin on, which must lie within the span.
-    pub fn keys_ahead(&self) -> &[BlockKey] {
-        &self.span.keys[self.position() - self.span.start()..]
+    /// The keys from `position` on, which must lie within the span.
+    pub fn keys_from(&self, position: usize) -> &[BlockKey] {
+        &self.span.keys[position - self.span.start()..]
     }
 
-    /// The tokens from the pin on, if the router sent them.
-    pub fn tokens_ahead(&self) -> Option<&[u32]> {
-        self.tokens.get(self.position().checked_sub(self.tokens_from)? * BLOCK_TOKENS..)
+    /// The tokens from block `position` on, if the router sent them.
+    pub fn tokens_from(&self, position: usize) -> Option<&[u32]> {
+        self.tokens.get(position.checked_sub(self.tokens_from)? * BLOCK_TOKENS..)
     }
 
     /// Whether the job knows its way on from the blocks that are held.
@@ -207,8 +201,20 @@ impl Job {
             cache.advance(&mut self.pin, &self.span.keys[offset..]);
         }
         if let Some(fetch) = &mut self.fetch {
-            fetch.skip_to(self.pin.position());
+            fetch.got(0..self.pin.position());
         }
+    }
+
+    pub fn stage(&mut self, piece: Piece) {
+        if let Some(fetch) = &mut self.fetch {
+            fetch.got(piece.blocks.range());
+        }
+        self.staging.add(piece);
+    }
+
+    /// The records that wait for the inbound link.
+    pub fn next_arrival(&self) -> Option<Arrival> {
+        self.fetch.as_ref()?.next_arrival()
     }
 
     /// Counts the blocks from position `start` to the pin, which came from `source` or the lane.
@@ -237,6 +243,7 @@ impl Job {
     /// Starts afresh from the pin, which was moved back over blocks that were dropped.
     pub fn fall_back(&mut self, out: &mut Outbox) {
         self.drop_fetch(out);
+        self.staging = Staging::default();
         let mut held = (self.position() * BLOCK_TOKENS) as u32;
         for count in [&mut self.got.computed, &mut self.got.store, &mut self.got.peer] {
             *count = held.min(*count);
@@ -250,7 +257,7 @@ impl Job {
             return self.position();
         }
         // Prompts that agree on a key agree on all before it, so whole chunks can be passed over.
-        let (ours, theirs) = (self.keys_ahead(), other.keys_ahead());
+        let (ours, theirs) = (self.keys_from(self.position()), other.keys_from(other.position()));
         let agree = |step: usize, from: usize| {
             let pairs = ours[from..].iter().step_by(step).zip(theirs[from..].iter().step_by(step));
             from + step * (pairs.take_while(|(ours, theirs)| ours == theirs).count() - 1)
@@ -265,12 +272,10 @@ impl Job {
         let planned = |peer: usize| (peer, until(self.plan.store_to).saturating_sub(peer));
         match &self.fetch {
             None => planned(until(self.plan.peer_to)),
-            Some(fetch) => match (fetch.source(), fetch.awaited_until(self.position())) {
-                (Source::Peer, Some(_)) => planned(until(self.plan.peer_to)),
-                (Source::Peer, None) => planned(fetch.arrived_blocks()),
-                (Source::Store, Some(_)) if self.need != Need::Lane => planned(0),
-                (Source::Store, _) => (0, fetch.arrived_blocks()),
-            },
+            Some(Fetch::Peer(fetch)) => {
+                planned(until(fetch.last().map_or(self.plan.peer_to, |it| it as u32)))
+            }
+            Some(Fetch::Store(fetch)) => (0, fetch.expected_blocks().min(until(u32::MAX))),
         }
     }
 
@@ -279,7 +284,7 @@ impl Job {
         let (peer, store) = self.blocks_to_copy();
         let missing = self.end().saturating_sub(self.position().max(self.shared_to));
         let rest = if self.rest_paid { 0 } else { self.rest().len() };
-        missing.saturating_sub(peer + store) * BLOCK_TOKENS + rest
+        missing.saturating_sub(peer + store + self.staging.blocks()) * BLOCK_TOKENS + rest
     }
 
     pub fn in_flight(&self) -> Option<InFlightPrefix> {
@@ -292,78 +297,8 @@ impl Job {
         &self.span.keys[position / CHUNK_BLOCKS * CHUNK_BLOCKS - self.span.start()..]
     }
 
-    /// Turns to the plan's peer, if it is new and has more than this job is about to get anyway.
-    pub fn replan(&mut self, plan: Plan, out: &mut Outbox) {
-        let is_new = plan.peer.as_ref().is_some_and(|peer| !self.tried_peers.contains(peer));
-        if is_new && self.need == Need::Lane && plan.peer_to as usize > self.position() {
-            self.plan = plan;
-            self.drop_fetch(out);
-        }
-    }
-
-    pub fn drop_fetch(&mut self, out: &mut Outbox) {
-        if let Some(mut fetch) = self.fetch.take() {
-            fetch.cancel(out);
-        }
-    }
-
-    pub fn has_records_at_pin(&self) -> bool {
-        let first = self.fetch.as_ref().and_then(Fetch::first_arrived);
-        first.is_some_and(|(start, _)| start == self.position())
-    }
-
-    /// Decides what the job needs next when no other job here gets its next block, asking the
-    /// plan's peer first and then the store. Returns when to decide again.
-    pub fn steer(&mut self, now: Time, sources: &Sources<'_>, out: &mut Outbox) -> Option<Time> {
-        self.need = Need::Others;
-        self.shared_to = 0;
-        if !self.is_located() {
-            return self.ask_for_tokens(now, out);
-        }
-        while self.position() < self.end() {
-            if self.has_records_at_pin() {
-                self.need = Need::Link;
-                return None;
-            }
-            let awaited = self.fetch.as_ref().and_then(|f| f.awaited_until(self.position()));
-            if awaited.is_some_and(|until| now < until) {
-                return awaited;
-            }
-            if self.fetch.as_ref().is_some_and(|fetch| fetch.source() == Source::Store) {
-                break;
-            }
-            self.drop_fetch(out);
-            self.fetch = Some(self.ask_next_source(now, sources, out));
-        }
-        if self.tokens_ahead().is_none() {
-            return self.ask_for_tokens(now, out);
-        }
-        self.need = Need::Lane;
-        if self.tokens_to_compute() < SHORT_TOKENS as usize {
-            return None;
-        }
-        if self.replan_at <= now {
-            out.update(self.ticket, Update::NeedPlan { held: self.position() as u32 });
-            self.replan_pause *= 2;
-            self.replan_at = now + self.replan_pause;
-        }
-        Some(self.replan_at)
-    }
-
-    fn ask_next_source(&mut self, now: Time, sources: &Sources<'_>, out: &mut Outbox) -> Fetch {
-        let from = self.position();
-        let peer = self.plan.peer.take().filter(|_| self.plan.peer_to as usize > from);
-        self.tried_peers.extend(peer.clone());
-        let keys = self.keys_from_chunk_of(from);
-        let wanted = Wanted { keys, from, record_bytes: sources.record_bytes };
-        match peer {
-            Some(peer) => Fetch::from_peer(now, peer, wanted, self.terms.rank, out),
-            None => Fetch::from_store(now, sources.placement, wanted, sources.compute_pace, out),
-        }
-    }
-
     /// Returns when the job will count as stuck.
-    fn ask_for_tokens(&mut self, now: Time, out: &mut Outbox) -> Option<Time> {
+    pub fn ask_for_tokens(&mut self, now: Time, out: &mut Outbox) -> Option<Time> {
         let asked = *self.asked_for_tokens.get_or_insert_with(|| {
             out.update(self.ticket, Update::NeedTokens);
             now

@@ -75,8 +75,13 @@ impl Verified {
         Self { start, keys: keys.to_vec(), records: kernel.compute(after, keys, tokens).into() }
     }
 
-    pub fn blocks(&self) -> usize {
-        self.keys.len()
+    pub fn range(&self) -> std::ops::Range<usize> {
+        self.start..self.start + self.keys.len()
+    }
+
+    /// There must be one.
+    pub(super) fn last_record(&self) -> Bytes {
+        self.records.slice(self.records.len() - self.records.len() / self.keys.len()..)
     }
 
     /// The keys and records from `position` on, if that is among these blocks.

@@ -39,7 +39,7 @@ impl<K: Kernel> Worker<K> {
     /// What the worker achieves on this machine.
     pub(super) fn measured_paces(&self, now: Time) -> Paces {
         let efficiency = self.efficiency.share(now).min(self.decoder.efficiency.share(now));
-        Paces { compute: self.paces.compute * efficiency, ..self.paces }
+        self.delays.slow(now, Paces { compute: self.paces.compute * efficiency, ..self.paces })
     }
 
     pub fn load(&self, now: Time) -> Load {
@@ -55,6 +55,7 @@ impl<K: Kernel> Worker<K> {
             inbound: self.inbound_queue.backlog(now, jobs().map(|job| job.link_work(now, &paces))),
             outbound: self.outbound.promised_s(&self.paces),
             memory: Occupancy::new(pinned, self.cache.capacity(), all()),
+            eviction_cost: self.cache.marginal_worth(now),
             seats: Occupancy::new(self.jobs(), MAX_ANSWERS, all().map(|(tenant, _)| (tenant, 1))),
             queue: Occupancy::new(
                 self.jobs.len(),

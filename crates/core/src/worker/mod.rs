@@ -8,6 +8,7 @@ mod config;
 mod decode;
 mod feed;
 mod fetch;
+mod inbound;
 mod job;
 mod kernel;
 mod load;
@@ -17,7 +18,10 @@ mod outbox;
 mod pace;
 mod placement;
 mod prefill;
+mod relay;
 mod spill;
+mod staging;
+mod steer;
 #[cfg(test)]
 mod tests;
 #[cfg(test)]
@@ -31,16 +35,18 @@ pub use outbox::{Caller, Counts, Output, Ticket};
 use self::cache::Cache;
 use self::decode::Decoder;
 use self::feed::Feed;
+use self::fetch::Delays;
+use self::inbound::Transfer;
 use self::job::Job;
 use self::outbound::Outbound;
 use self::outbox::Outbox;
 use self::pace::Paced;
 use self::placement::Placement;
-use self::prefill::Piece;
+use self::prefill::Slice;
 use self::spill::Spill;
 use crate::ledger::Retired;
 use crate::scheduler::{Efficiency, FairQueue};
-use crate::wire::{Event, FetchId, FromPeer, FromStore, Member, Paces, ToPeer};
+use crate::wire::{Event, Member, Paces, ToPeer};
 use crate::{BlockKey, Time};
 
 /// How soon routers should hear from the worker.
@@ -62,12 +68,13 @@ pub struct Worker<K> {
     /// In order of rank.
     jobs: Vec<Job>,
     decoder: Decoder,
-    lane: Paced<Piece>,
+    lane: Paced<Slice>,
     /// The lane has had work ever since its last slice ended, so any gap is for want of CPU.
     lane_is_eager: bool,
     lane_queue: FairQueue,
     efficiency: Efficiency,
-    inbound: Paced<Piece>,
+    inbound: Paced<Transfer>,
+    delays: Delays,
     inbound_queue: FairQueue,
     outbound: Outbound,
     spill: Spill,
@@ -98,6 +105,7 @@ impl<K: Kernel> Worker<K> {
             efficiency: Efficiency::default(),
             inbound_queue: FairQueue::default(),
             inbound: Paced::default(),
+            delays: Delays::default(),
             outbound: Outbound::default(),
             spill: Spill::default(),
             placement: Placement::default(),
@@ -114,10 +122,15 @@ impl<K: Kernel> Worker<K> {
 
     pub fn handle_peer_request(&mut self, now: Time, peer: Caller, request: ToPeer) {
         match request {
-            ToPeer::Fetch { id, span, from, rank } => {
-                let feed = Feed::new(now, peer, id, span, from, rank);
+            ToPeer::Fetch { id, span, blocks, rank } => {
+                let feed = Feed::new(now, peer, id, span, blocks, rank);
                 self.outbound.open(feed, &self.paces, &mut self.out);
                 self.load_changed = true;
+            }
+            ToPeer::More { id, to } => self.outbound.allow(peer, id, to),
+            ToPeer::Relay { id, reads, terms } => {
+                let relays = &mut self.outbound.relays;
+                relays.ask(now, (peer, id), (reads, terms), &self.placement, &mut self.out);
             }
             ToPeer::Cancel(id) => self.outbound.close(peer, Some(id), &mut self.cache),
         }
@@ -126,41 +139,6 @@ impl<K: Kernel> Worker<K> {
     /// The connection of a peer that fetched from this worker closed.
     pub fn caller_lost(&mut self, peer: Caller) {
         self.outbound.close(peer, None, &mut self.cache);
-    }
-
-    pub fn handle_peer_reply(&mut self, now: Time, reply: FromPeer) {
-        match reply {
-            FromPeer::Records { id, records } => {
-                self.with_fetch(id, |fetch, end| fetch.peer_sent(now, records, end));
-            }
-            FromPeer::End(id) => self.with_fetch(id, |fetch, _| fetch.peer_ended()),
-        }
-    }
-
-    /// The connection to a peer failed, so there is no point in waiting for it.
-    pub fn peer_lost(&mut self, peer: &Member) {
-        let fetches = self.jobs.iter_mut().filter_map(|job| job.fetch.as_mut());
-        fetches.filter(|fetch| fetch.peer() == Some(peer)).for_each(|fetch| fetch.peer_ended());
-    }
-
-    pub fn handle_store_reply(&mut self, reply: FromStore) {
-        let pace = self.paces.compute;
-        match reply {
-            FromStore::Records { id, chunk, records } => {
-                self.with_fetch(id, |fetch, end| fetch.store_sent(chunk, records, end, pace));
-            }
-            FromStore::Held { id, blocks } => self.spill.held(id, &blocks),
-        }
-    }
-
-    fn with_fetch(&mut self, id: FetchId, change: impl FnOnce(&mut fetch::Fetch, usize)) {
-        for job in &mut self.jobs {
-            let (position, end) = (job.position(), job.end());
-            if let Some(fetch) = job.fetch.as_mut().filter(|fetch| fetch.id == id) {
-                change(fetch, end);
-                return fetch.skip_to(position);
-            }
-        }
     }
 
     pub fn set_stores(&mut self, stores: Vec<Member>) {
@@ -231,6 +209,8 @@ impl<K: Kernel> Worker<K> {
     }
 
     fn make_room(&mut self, now: Time) {
+        let staged: usize = self.jobs.iter().map(|job| job.staging.blocks()).sum();
+        self.cache.set_in_transit(staged + self.outbound.relays.blocks());
         while self.cache.is_over_capacity() || (self.is_emptying && self.spill.is_half_empty()) {
             let before = self.cache.blocks();
             let Some(chunk) = self.cache.evict() else {

@@ -74,7 +74,7 @@ impl<K: Kernel> Worker<K> {
         self.jobs.insert(place, job);
     }
 
-    fn fail(&mut self, now: Time, ticket: Ticket) {
+    pub(super) fn fail(&mut self, now: Time, ticket: Ticket) {
         self.out.update(ticket, Update::Failed);
         self.abandon(now, ticket..=ticket);
     }

@@ -1,10 +1,12 @@
-//! The outbound link: peers' fetches first, since requests wait for them, and then spills.
+//! The outbound link: relayed chunks and peers' fetches first, since requests wait for them, and
+//! then spills.
 
 use super::cache::Cache;
 use super::feed::Feed;
 use super::job::Job;
 use super::outbox::{Caller, Outbox, Output};
 use super::pace::Paced;
+use super::relay::Relays;
 use super::spill::Spill;
 use crate::wire::{FetchId, FromPeer, Paces};
 use crate::{BLOCK_TOKENS, Time};
@@ -17,6 +19,7 @@ const MAX_FEEDS: usize = 256;
 pub struct Outbound {
     link: Paced<Output>,
     pub feeds: Vec<Feed>,
+    pub relays: Relays,
 }
 
 impl Outbound {
@@ -42,8 +45,14 @@ impl Outbound {
         }
     }
 
+    pub fn allow(&mut self, caller: Caller, id: FetchId, to: u32) {
+        let feeds = self.feeds.iter_mut().filter(|feed| (feed.caller, feed.id) == (caller, id));
+        feeds.for_each(|feed| feed.allow(to));
+    }
+
     /// Ends one of a caller's fetches, or all of them.
     pub fn close(&mut self, caller: Caller, id: Option<FetchId>, cache: &mut Cache) {
+        self.relays.close(caller, id);
         let is_meant = |feed: &mut Feed| feed.caller == caller && id.is_none_or(|id| feed.id == id);
         for feed in self.feeds.extract_if(.., is_meant) {
             cache.release(feed.pin);
@@ -59,6 +68,7 @@ impl Outbound {
         paces: &Paces,
         out: &mut Outbox,
     ) -> Option<Time> {
+        self.relays.expire(now);
         self.feeds.iter_mut().for_each(|feed| feed.advance(cache));
         loop {
             out.messages.extend(self.link.finish(now));
@@ -67,9 +77,11 @@ impl Outbound {
             }
             // Only with the link free, so that a fetch's end follows its last records.
             self.end_exhausted(now, cache, jobs, out);
-            let ready = self.feeds.iter_mut().filter(|feed| feed.ready_blocks() > 0);
-            if let Some(feed) = ready.min_by_key(|feed| feed.ready_blocks()) {
-                let (piece, blocks) = feed.take_piece(cache);
+            let ready = self.feeds.iter_mut().filter(|feed| feed.can_send());
+            if let Some(chunk) = self.relays.next_to_send() {
+                self.link.begin(now, chunk.blocks * BLOCK_TOKENS, paces.peer, chunk.into_message());
+            } else if let Some(feed) = ready.min_by_key(|feed| feed.ready_blocks()) {
+                let (piece, blocks) = feed.take_piece(now, cache);
                 let piece = Output::FromPeer(feed.caller, piece);
                 self.link.begin(now, blocks * BLOCK_TOKENS, paces.peer, piece);
             } else if let Some((message, blocks)) = spill.next_write(out) {
@@ -88,7 +100,8 @@ impl Outbound {
                 let mut earlier = jobs.iter().take_while(|job| job.terms.rank < feed.rank);
                 earlier.any(|job| job.key_at(position) == Some(key) && !job.is_stuck(now))
             };
-            feed.ready_blocks() == 0 && !feed.wanted().is_some_and(is_coming)
+            feed.is_stalled(now)
+                || (feed.ready_blocks() == 0 && !feed.wanted().is_some_and(is_coming))
         };
         for feed in self.feeds.extract_if(.., is_exhausted) {
             out.send(Output::FromPeer(feed.caller, FromPeer::End(feed.id)));

@@ -1,6 +1,7 @@
 //! What a worker asks its surroundings to send.
 
-use crate::wire::{FetchId, FromPeer, JobId, Member, ToPeer, ToStore, Update};
+use super::placement::Placement;
+use crate::wire::{FetchId, FromPeer, HomedRead, JobId, Member, ToPeer, ToStore, Update};
 
 /// Names a connection that brings the worker requests, from a router or from a peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -27,6 +28,8 @@ pub struct Counts {
     pub tokens_peer: u64,
     pub tokens_store: u64,
     pub tokens_computed: u64,
+    /// Tokens that were read from the store for peers.
+    pub tokens_relayed: u64,
     pub blocks_evicted: u64,
     pub blocks_written: u64,
     pub blocks_spill_dropped: u64,
@@ -48,6 +51,19 @@ impl Outbox {
 
     pub fn update(&mut self, ticket: Ticket, update: Update) {
         self.send(Output::Update(ticket, update));
+    }
+
+    /// Sends each read to the store that the hint of its chunk's first key belongs on.
+    pub fn read(
+        &mut self,
+        placement: &Placement,
+        id: FetchId,
+        reads: impl IntoIterator<Item = HomedRead>,
+    ) {
+        for (store, reads) in placement.group(reads, |read| read.0) {
+            let chunks = reads.into_iter().map(|HomedRead(_, read)| read).collect();
+            self.send(Output::ToStore(store, ToStore::Read { id, chunks }));
+        }
     }
 
     pub fn fetch_id(&mut self) -> FetchId {

@@ -9,11 +9,12 @@ use smallvec::SmallVec;
 
 use super::cache::{Chunk, Doomed, Origin};
 use super::decode::{Answer, Timing};
-use super::feed::PIECE_BLOCKS;
-use super::fetch::Source;
-use super::job::{Job, Need, Sources};
+use super::fetch::{Fetch, Source, Sources};
+use super::inbound::Transfer;
+use super::job::{Job, LaneNeed};
 use super::kernel::{After, Kernel, Verified};
 use super::pace::time_for;
+use super::staging::Piece;
 use super::{Discipline, Worker};
 use crate::model::Seed;
 use crate::scheduler::Work;
@@ -26,12 +27,11 @@ const SLICE: Duration = Duration::from_millis(8);
 /// lost, there would be no time to compute a whole large prompt again.
 const UNSAVED_BLOCKS: usize = 1024;
 
-/// A piece of work on the lane or the inbound link.
-pub struct Piece {
+/// What the lane is computing.
+pub struct Slice {
     /// The serial number of its job.
     job: u64,
     blocks: Verified,
-    source: Option<Source>,
     pays_rest: bool,
 }
 
@@ -48,9 +48,15 @@ impl<K: Kernel> Worker<K> {
         let mut may_compute = true;
         loop {
             let lane_was_busy = !self.lane.is_free();
-            for piece in [self.lane.finish(now), self.inbound.finish(now)].into_iter().flatten() {
-                self.deliver_and_count(now, piece);
+            if let Some(Slice { job, blocks, pays_rest }) = self.lane.finish(now) {
+                self.deliver(now, job, Piece { blocks, source: None }, pays_rest);
             }
+            match self.inbound.finish(now) {
+                Some(Transfer::Own(job, piece)) => self.deliver(now, job, piece, false),
+                Some(Transfer::Relayed(chunk)) => self.outbound.relays.pass(chunk),
+                None => {}
+            }
+            self.append_staged(now);
             self.answer_complete_jobs(now);
             let (waiters, wake) = self.steer_jobs(now);
             let mut began = self.inbound.is_free() && self.begin_copy(now);
@@ -83,7 +89,9 @@ impl<K: Kernel> Worker<K> {
         let sources = Sources {
             placement: &self.placement,
             record_bytes: self.kernel.record_bytes(),
-            compute_pace: self.paces.compute,
+            paces: self.paces,
+            delays: &self.delays,
+            is_link_shared: self.jobs.iter().filter(|job| job.next_arrival().is_some()).count() > 1,
         };
         for leader in 0..self.jobs.len() {
             let (earlier, [job, ..]) = self.jobs.split_at_mut(leader) else { break };
@@ -96,7 +104,9 @@ impl<K: Kernel> Worker<K> {
                     if job.shared_to <= job.position() {
                         job.shared_to = job.common_blocks(&earlier[*leader]);
                     }
-                    job.need = if job.has_records_at_pin() { Need::Link } else { Need::Others };
+                    job.lane = None;
+                    // A turn may have caught up with its notice.
+                    earlier[*leader].target = earlier[*leader].target.min(job.target);
                     continue;
                 }
                 Some(Entry::Vacant(entry)) => _ = entry.insert(Waiters { leader, count: 1 }),
@@ -111,7 +121,8 @@ impl<K: Kernel> Worker<K> {
     }
 
     fn next_for_lane(&self, now: Time, waiters: &HashMap<BlockKey, Waiters>) -> Option<usize> {
-        let mut ready = self.jobs.iter().enumerate().filter(|(_, job)| job.need == Need::Lane);
+        let jobs = || self.jobs.iter().enumerate();
+        let mut ready = jobs().filter(|(_, job)| matches!(job.lane, Some(LaneNeed::Required(_))));
         if self.tactics.discipline == Discipline::FirstCome {
             return ready.next().map(|(index, _)| index);
         }
@@ -120,27 +131,42 @@ impl<K: Kernel> Worker<K> {
             let waiters = waiting.filter(|w| w.leader == index).map_or(1, |w| w.count);
             (index, Work { waiters, ..job.lane_work(now, &self.paces) })
         };
-        self.lane_queue.next(now, ready.map(work))
+        let spare = || {
+            jobs()
+                .filter(|(_, job)| job.lane.is_some())
+                .min_by_key(|(_, job)| job.haste == super::fetch::Haste::Late)
+        };
+        self.lane_queue.next(now, ready.map(work)).or_else(|| Some(spare()?.0))
     }
 
     fn begin_compute(&mut self, now: Time, index: usize) {
         let job = &self.jobs[index];
-        let (start, ahead) = (job.position(), job.keys_ahead());
-        let arrived = job.fetch.as_ref().and_then(|fetch| fetch.first_arrived());
+        let Some(LaneNeed::Required(start) | LaneNeed::Spare(start)) = job.lane else { return };
+        let ahead = job.keys_from(start);
+        let unfetched = match &job.fetch {
+            Some(Fetch::Store(fetch)) if job.lane == Some(LaneNeed::Spare(start)) => {
+                fetch.lacking_from(start)
+            }
+            Some(Fetch::Store(fetch)) => fetch.unfetched_from(start),
+            _ => usize::MAX,
+        };
         let slice = (SLICE.as_secs_f32() * self.paces.compute) as usize / BLOCK_TOKENS + 1;
-        let count = (ahead.len().min(slice).min(self.kernel.slice_blocks()))
-            .min(arrived.map_or(usize::MAX, |(position, _)| position - start));
-        let (parent, previous) = match self.last_block(job) {
+        let count = ahead.len().min(slice).min(self.kernel.slice_blocks()).min(unfetched);
+        let staged = job
+            .staging
+            .record_before(start)
+            .and_then(|it| Some((job.key_at(start - 1)?, Some(it))));
+        let (parent, previous) = match staged.map_or_else(|| self.last_block(job), Ok) {
             Ok(last) => last,
             Err(position) => return self.discard_damaged(index, position),
         };
         let after = After { namespace: &job.namespace, parent, previous };
-        let tokens = job.tokens_ahead().expect("a job needs the lane only once it has tokens");
+        let tokens = job.tokens_from(start).expect("a job needs the lane only once it has tokens");
         let blocks = Verified::compute(&self.kernel, start, after, &ahead[..count], tokens);
         let pays_rest = count == ahead.len() && !job.rest_paid;
         let tokens = count * BLOCK_TOKENS + if pays_rest { job.rest().len() } else { 0 };
-        let piece = Piece { job: job.serial, blocks, source: None, pays_rest };
-        let unused = self.lane.begin(now, tokens, self.paces.compute, piece);
+        let slice = Slice { job: job.serial, blocks, pays_rest };
+        let unused = self.lane.begin(now, tokens, self.paces.compute, slice);
         let lost = if self.lane_is_eager { unused } else { Duration::ZERO };
         self.efficiency.add(now, time_for(tokens, self.paces.compute), lost);
         self.jobs.iter_mut().for_each(|job| job.lag += lost);
@@ -161,50 +187,40 @@ impl<K: Kernel> Worker<K> {
         }
     }
 
-    /// Gives the inbound link to the next job. Returns whether any needs it.
-    fn begin_copy(&mut self, now: Time) -> bool {
-        let ready = self.jobs.iter().enumerate().filter(|(_, job)| job.need == Need::Link);
-        let ready = ready.map(|(index, job)| (index, job.link_work(now, &self.paces)));
-        let Some(index) = self.inbound_queue.next(now, ready) else { return false };
+    fn deliver(&mut self, now: Time, serial: u64, piece: Piece, pays_rest: bool) {
+        if let Some(job) = self.jobs.iter_mut().find(|job| job.serial == serial) {
+            job.rest_paid |= pays_rest;
+            job.stage(piece);
+            self.append_staged(now);
+            self.make_room(now);
+        }
+    }
+
+    /// Moves into the cache the blocks that their jobs have reached.
+    fn append_staged(&mut self, now: Time) {
+        let take =
+            |(index, job): (usize, &mut Job)| Some((index, job.staging.take(job.position())?));
+        while let Some((index, piece)) = self.jobs.iter_mut().enumerate().find_map(take) {
+            let before: SmallVec<[_; 8]> = self.jobs.iter().map(Job::position).collect();
+            self.append(now, index, &piece);
+            // Blocks that were computed just now are the own compute of every job that they move on.
+            let computed_from = match piece.source {
+                None => Some(0),
+                Some(Source::Peer) => self.jobs[index].plan.computing_from,
+                Some(Source::Store) => None,
+            };
+            let from = computed_from.map_or(usize::MAX, |from| from as usize);
+            for (job, before) in self.jobs.iter_mut().zip(before) {
+                job.own_tokens += job.position().saturating_sub(before.max(from)) * BLOCK_TOKENS;
+            }
+        }
+    }
+
+    fn append(&mut self, now: Time, index: usize, piece: &Piece) {
         let job = &mut self.jobs[index];
-        let fetch = job.fetch.as_ref().expect("a job needs the link only for records it has");
-        let (start, records) = fetch.first_arrived().expect("as above");
-        let count = (records.len() / self.kernel.record_bytes()).min(PIECE_BLOCKS);
-        let last = self.cache.before(&job.pin).next().and_then(|run| run.keys.last());
-        let (parent, keys) = (*last.unwrap_or(&job.root), &job.keys_ahead()[..count]);
-        let blocks = Verified::check(&self.kernel, start, parent, keys, records);
-        let source = fetch.source();
-        if let Some(fetch) = job.fetch.as_mut().filter(|_| blocks.blocks() < count) {
-            fetch.reject_first(&mut self.out);
-            job.store_is_damaged |= source == Source::Store;
-            self.out.counts.checks_failed += 1;
-        }
-        let pace = if source == Source::Peer { self.paces.peer } else { self.paces.store };
-        let piece = Piece { job: job.serial, blocks, source: Some(source), pays_rest: false };
-        self.inbound.begin(now, count * BLOCK_TOKENS, pace, piece);
-        true
-    }
-
-    /// Blocks that were computed just now count as the own compute of every job that they move on.
-    fn deliver_and_count(&mut self, now: Time, piece: Piece) {
-        let job = self.jobs.iter().find(|job| job.serial == piece.job);
-        let computed_from = match piece.source {
-            None => Some(0),
-            Some(Source::Peer) => job.and_then(|job| job.plan.computing_from),
-            Some(Source::Store) => None,
-        };
-        let from = computed_from.map_or(usize::MAX, |from| from as usize);
-        let before: SmallVec<[_; 8]> = self.jobs.iter().map(Job::position).collect();
-        self.deliver(now, piece);
-        for (job, before) in self.jobs.iter_mut().zip(before) {
-            job.own_tokens += job.position().saturating_sub(before.max(from)) * BLOCK_TOKENS;
-        }
-    }
-
-    fn deliver(&mut self, now: Time, piece: Piece) {
-        let Some(job) = self.jobs.iter_mut().find(|job| job.serial == piece.job) else { return };
         let start = job.position();
-        let origin = piece.source.map_or(Origin::Computed, |_| Origin::Fetched);
+        let is_known = piece.source.is_some() || start < job.plan.store_to as usize;
+        let origin = if is_known { Origin::Fetched } else { Origin::Computed };
         let added = self.cache.append(&mut job.pin, &piece.blocks, job.owner, origin);
         let tokens = (added * BLOCK_TOKENS) as u64;
         match piece.source {
@@ -213,21 +229,26 @@ impl<K: Kernel> Worker<K> {
             None => {}
         }
         job.note_blocks(start, piece.source);
-        job.rest_paid |= piece.pays_rest;
         if job.unsaved_from.is_some_and(|from| job.position() >= from + UNSAVED_BLOCKS) {
             let (chunks, is_repair) = (job.take_unsaved(&self.cache), job.store_is_damaged);
             self.save(now, chunks, is_repair);
         }
         // Before eviction, so that a job that shares the new blocks has them pinned.
         self.jobs.iter_mut().for_each(|job| job.advance(&mut self.cache));
-        self.make_room(now);
     }
 
     fn answer_complete_jobs(&mut self, now: Time) {
         while let Some(index) = self.jobs.iter().position(Job::is_complete) {
             match self.read(&self.jobs[index]) {
                 Ok(seed) => self.answer(now, index, seed),
-                Err(position) => self.discard_damaged(index, position),
+                // A false outline fails every time, and would cost the blocks' true users them.
+                Err(0) if self.jobs[index].was_unreadable && self.jobs[index].tokens_from > 0 => {
+                    self.fail(now, self.jobs[index].ticket);
+                }
+                Err(position) => {
+                    self.jobs[index].was_unreadable = true;
+                    self.discard_damaged(index, position);
+                }
             }
         }
     }

@@ -15,8 +15,8 @@ use crate::model::{ModelSpec, OutputToken, Seed};
 use crate::routing::DEADLINE;
 use crate::scheduler::{Priority, Share};
 use crate::wire::{
-    self, ChunkName, ChunkRead, JobId, Order, Outline, Plan, Rank, ShortKey, Terms, ToStore,
-    Update, WriteRequest,
+    self, ChunkName, ChunkRead, FetchId, FromPeer, FromStore, HomedRead, JobId, Order, Outline,
+    Plan, Rank, RelayTerms, ShortKey, Terms, ToStore, Update, WriteRequest,
 };
 use crate::{BLOCK_TOKENS, CHUNK_BLOCKS, Namespace, Span};
 
@@ -36,7 +36,15 @@ fn kernel() -> StandIn {
 
 /// Prompts that part in the middle of a chunk and at its end, in two tenants.
 static PROMPTS: LazyLock<Vec<Prompt>> = LazyLock::new(|| {
-    let shapes = [(0, 7), (3_072, 3_072), (1_500, 3_300), (2_048, 2_500), (1_510, 1_510), (9, 900)];
+    let shapes = [
+        (0, 7),
+        (3_072, 3_072),
+        (1_500, 3_300),
+        (2_048, 2_500),
+        (1_510, 1_510),
+        (9, 900),
+        (3_000, 9_000),
+    ];
     let prompts = ["acme", "globex"].map(|tenant| shapes.map(|shape| (tenant, shape)));
     let prompt = |&(tenant, (shared, length)): &(&str, (u32, u32))| {
         let (kernel, namespace) = (kernel(), Namespace::new(tenant, ""));
@@ -96,6 +104,12 @@ enum Step {
         rank: u64,
         lie: Lie,
     },
+    More(u64, u32),
+    Relay {
+        id: u64,
+        prompt: Pick,
+        chunks: usize,
+    },
     CancelFetch(u64),
     Stores(usize),
     Upset(usize),
@@ -112,7 +126,7 @@ fn step() -> impl Strategy<Value = Step> {
         ];
         prop_oneof![3 => Just(Lie::None), 1 => lies]
     };
-    let position = || prop_oneof![9 => 0..250_u32, 1 => any::<u32>()];
+    let position = || prop_oneof![9 => 0..600_u32, 1 => any::<u32>()];
     let plan = || {
         let peer = prop::option::of((0..2_usize).prop_map(member));
         (peer, position(), position()).prop_map(|(peer, peer_to, store_to)| Plan {
@@ -120,6 +134,7 @@ fn step() -> impl Strategy<Value = Step> {
             peer_to,
             store_to,
             computing_from: Some(peer_to / 2),
+            relays: (0..peer_to as usize % 4).map(member).collect(),
         })
     };
     let priorities = [Priority::Accepted, Priority::Interactive, Priority::Batch];
@@ -139,11 +154,13 @@ fn step() -> impl Strategy<Value = Step> {
         1 => (job(), plan()).prop_map(|(job, plan)| Step::Plan(job, plan)),
         2 => job().prop_map(Step::Cancel),
         1 => job().prop_map(Step::RouterLost),
-        8 => (pick(), lie()).prop_map(|(request, lie)| Step::Reply(request, lie)),
+        16 => (pick(), lie()).prop_map(|(request, lie)| Step::Reply(request, lie)),
         1 => Just(Step::PeerLost),
         3 => (job(), pick(), pick(), position(), 0..5_u64, lie()).prop_map(
             |(id, prompt, held, from, rank, lie)| Step::Fetch { id, prompt, held, from, rank, lie }
         ),
+        1 => (job(), position()).prop_map(|(id, to)| Step::More(id, to)),
+        2 => (job(), pick(), 0..10_usize).prop_map(|(id, prompt, chunks)| Step::Relay { id, prompt, chunks }),
         1 => job().prop_map(Step::CancelFetch),
         1 => (0..3_usize).prop_map(Step::Stores),
         2 => (0..3_usize).prop_map(Step::Upset),
@@ -198,11 +215,14 @@ struct Owed {
 struct Bench {
     now: Time,
     worker: Worker<StandIn>,
+    paces: Paces,
     index: Index,
     owed: BTreeMap<Ticket, Owed>,
     requests: Vec<Output>,
     /// The seconds of the outbound link that what has left it must have taken.
     outbound_s: f32,
+    /// The tokens that it has passed on, which came over its inbound link first.
+    relayed: usize,
 }
 
 impl Bench {
@@ -252,8 +272,31 @@ impl Bench {
                 let chunk = held.index(prompt.keys.len() + 1) / CHUNK_BLOCKS;
                 let keys = lie.tell(prompt, |it| &it.keys, chunk * CHUNK_BLOCKS..prompt.keys.len());
                 let span = Span { chunk: chunk as u32, keys };
-                let fetch = ToPeer::Fetch { id: FetchId(id), span, from, rank: Rank(rank) };
+                let fetch = ToPeer::Fetch {
+                    id: FetchId(id),
+                    span,
+                    blocks: from..from.saturating_add(100),
+                    rank: Rank(rank),
+                };
                 worker.handle_peer_request(now, Caller(0), fetch);
+            }
+            Step::More(id, to) => {
+                worker.handle_peer_request(now, Caller(0), ToPeer::More { id: FetchId(id), to });
+            }
+            Step::Relay { id, prompt, chunks } => {
+                let prompt = prompt.get(&PROMPTS);
+                let read = |(chunk, keys): (usize, &[BlockKey])| {
+                    HomedRead(keys[0].hint(), ChunkRead::new(chunk, keys, 0, true))
+                };
+                let reads =
+                    prompt.keys.chunks(CHUNK_BLOCKS).enumerate().take(chunks).map(read).collect();
+                let (tenant, share) = (prompt.namespace.tenant.tag(), Share::default());
+                let terms = RelayTerms { tenant, share, is_late: id == 0 };
+                worker.handle_peer_request(
+                    now,
+                    Caller(0),
+                    ToPeer::Relay { id: FetchId(id), reads, terms },
+                );
             }
             Step::CancelFetch(0) => worker.caller_lost(Caller(0)),
             Step::CancelFetch(id) => {
@@ -269,25 +312,31 @@ impl Bench {
     }
 
     fn reply(&mut self, request: Pick, lie: Lie) {
-        let recent = &self.requests[self.requests.len().saturating_sub(3)..];
+        let recent = &self.requests[self.requests.len().saturating_sub(6)..];
         let (now, worker) = (self.now, &mut self.worker);
-        match recent.get(request.index(3)) {
-            Some(&Output::ToPeer(_, ToPeer::Fetch { id, ref span, from, .. })) => {
-                let records = lie.records(&span.keys, from as usize - span.start());
+        match recent.get(request.index(6)) {
+            Some(&Output::ToPeer(_, ToPeer::Fetch { id, ref span, ref blocks, .. })) => {
+                let records = lie.records(&span.keys, blocks.start as usize - span.start());
                 worker.handle_peer_reply(now, FromPeer::Records { id, records });
                 if request.index(2) == 0 {
                     worker.handle_peer_reply(now, FromPeer::End(id));
                 }
             }
+            Some(&Output::ToPeer(_, ToPeer::Relay { id, ref reads, .. })) => {
+                for &HomedRead(_, ChunkRead { chunk, ref name, skip }) in reads {
+                    let records = lie.records(keys_named(name), skip.into());
+                    worker.handle_peer_reply(now, FromPeer::Relayed { id, chunk, records });
+                }
+            }
             Some(&Output::ToStore(_, ToStore::Read { id, ref chunks })) => {
                 for &ChunkRead { chunk, ref name, skip } in chunks.iter().rev() {
                     let records = lie.records(keys_named(name), skip.into());
-                    worker.handle_store_reply(FromStore::Records { id, chunk, records });
+                    worker.handle_store_reply(now, FromStore::Records { id, chunk, records });
                 }
             }
             Some(&Output::ToStore(_, ToStore::Offer { id, .. })) => {
                 let blocks = vec![request.index(80) as u8; request.index(7)];
-                worker.handle_store_reply(FromStore::Held { id, blocks });
+                worker.handle_store_reply(now, FromStore::Held { id, blocks });
             }
             _ => {}
         }
@@ -306,12 +355,18 @@ impl Bench {
     }
 
     fn collect(&mut self) {
-        let paces = Paces::stand_in(1.0);
+        let paces = self.paces;
         let tokens_in = |records: &Bytes| records.len() / RECORD_BYTES * BLOCK_TOKENS;
         for output in self.worker.take_outputs().collect::<Vec<_>>() {
+            if let Output::FromPeer(_, FromPeer::Relayed { records, .. }) = &output {
+                self.relayed += tokens_in(records);
+            }
             match &output {
                 Output::Update(ticket, update) => self.check_update(*ticket, update),
-                Output::FromPeer(_, FromPeer::Records { records, .. }) => {
+                Output::FromPeer(
+                    _,
+                    FromPeer::Records { records, .. } | FromPeer::Relayed { records, .. },
+                ) => {
                     self.outbound_s += paces.copy_s(tokens_in(records), 0);
                 }
                 Output::ToStore(_, ToStore::Write(WriteRequest { chunk, .. })) => {
@@ -324,9 +379,10 @@ impl Bench {
         assert_eq!(self.index.worker_blocks(), self.worker.blocks() as u64);
 
         let (counts, elapsed) = (self.worker.counts(), (self.now - Time::ZERO).as_secs_f32());
-        let inbound_s = paces.copy_s(counts.tokens_peer as usize, counts.tokens_store as usize);
+        let inbound_s =
+            paces.copy_s(counts.tokens_peer as usize, counts.tokens_store as usize + self.relayed);
         // A slice counts as computed when it begins.
-        let lane_s = counts.tokens_computed as f32 / paces.compute - 0.01;
+        let lane_s = counts.tokens_computed as f32 / paces.compute - 0.008 - 31.0 / paces.compute;
         assert!(lane_s.max(inbound_s).max(self.outbound_s) <= elapsed + 1e-4, "a pace is exceeded");
         self.worker.load(self.now);
     }
@@ -365,29 +421,33 @@ proptest! {
     #[test]
     fn whatever_it_is_told_a_worker_answers_rightly_keeps_its_paces_and_comes_to_rest(
         blocks in prop::sample::select(vec![1, 100, 300, 10_000]),
+        // At the lower speed, these prompts take long enough to be given relays.
+        speed in prop::sample::select(vec![1.0, 0.2]),
         decode_tokens_per_s in prop::option::of(Just(40.0)),
         steps in prop::collection::vec(step(), 1..150),
     ) {
-        let config = Config { blocks, speed: 1.0, decode_tokens_per_s, tactics: Tactics::QUILLPATH };
+        let config = Config { blocks, speed, decode_tokens_per_s, tactics: Tactics::QUILLPATH };
         let mut bench = Bench {
             now: Time::ZERO,
             worker: Worker::new(kernel(), config),
+            paces: Paces::stand_in(speed),
             index: Index::new(1 << 22),
             owed: BTreeMap::new(),
             requests: Vec::new(),
             outbound_s: 0.0,
+            relayed: 0,
         };
         bench.take(Step::Stores(1));
         steps.into_iter().for_each(|step| bench.take(step));
 
-        bench.run_for(DEADLINE + Duration::from_secs(4));
+        bench.run_for((DEADLINE + Duration::from_secs(4)).div_f32(speed));
         prop_assert!(bench.owed.is_empty() && bench.worker.jobs() == 0, "a job never ended");
         for prompt in PROMPTS.iter() {
             let credited = bench.index.lookup(&prompt.keys).overlap(Slot(0));
             prop_assert_eq!(credited as usize, bench.worker.held(&prompt.keys));
         }
         bench.worker.spill_all();
-        bench.run_for(Duration::from_secs(4));
+        bench.run_for(Duration::from_secs(4).div_f32(speed));
         prop_assert_eq!(bench.worker.blocks(), 0, "blocks are still pinned");
         prop_assert_eq!(bench.worker.poll(bench.now), None);
     }

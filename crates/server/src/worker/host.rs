@@ -56,7 +56,7 @@ impl Host {
             };
             let from_store = move |_: &Member, reply: Option<FromStore>| {
                 if let (Some(host), Some(reply)) = (for_stores.upgrade(), reply) {
-                    host.change(|worker, _| worker.handle_store_reply(reply));
+                    host.change(|worker, now| worker.handle_store_reply(now, reply));
                 }
             };
             let (routers, callers) = Default::default();

@@ -95,7 +95,7 @@ impl Holder {
                 worker.handle_peer_reply(now, reply);
             }
             (Body::Worker(worker), Message::FromStore(replies)) => {
-                replies.into_iter().for_each(|reply| worker.handle_store_reply(reply));
+                replies.into_iter().for_each(|reply| worker.handle_store_reply(now, reply));
             }
             (Body::Worker(worker), Message::Gone) if !self.uplink.routers.contains(&from) => {
                 worker.peer_lost(&Self::member(from));

@@ -9,7 +9,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 
 use super::returns::Returns;
-use super::usage::Usage;
+use super::usage::{History, Usage};
 use super::{Run, RunId};
 use crate::wire::Paces;
 use crate::{BLOCK_TOKENS, Owner, Time};
@@ -74,7 +74,7 @@ impl MissCost {
     /// In units of a block's read from the store.
     fn of(self, position: u32, usage: &Usage) -> f32 {
         let missing = usage.prompt_blocks.saturating_sub(position) as f32;
-        if missing <= self.direct {
+        if missing <= self.direct || usage.history == History::USED_ONCE {
             1.0
         } else if missing <= self.relayed {
             RELAY_COST
@@ -146,7 +146,7 @@ impl Eviction {
     pub fn review(&mut self, now: Time, runs: &mut slab::Slab<Run>, blocks: usize) {
         let (elapsed, share) = (now - self.reviewed, REVIEW_SHARE * self.capacity as f32);
         let room = self.capacity.saturating_sub(blocks) as f32;
-        let is_due = elapsed >= REVIEW_INTERVAL || self.added_since as f32 >= share.max(4096.0);
+        let is_due = elapsed >= REVIEW_INTERVAL || self.added_since as f32 >= share.max(128.0);
         if room >= share {
             self.marginal_worth = 0.0;
         }

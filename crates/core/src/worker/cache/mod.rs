@@ -148,13 +148,11 @@ impl Cache {
         self.eviction.review(now, &mut self.runs, self.blocks);
     }
 
-    #[expect(dead_code)]
     pub fn set_in_transit(&mut self, blocks: usize) {
         self.in_transit = blocks;
     }
 
     /// The store reads that a block of new memory would cause each second, by displacing another.
-    #[expect(dead_code)]
     pub fn marginal_worth(&self, now: Time) -> f32 {
         self.eviction.marginal_worth(now)
     }

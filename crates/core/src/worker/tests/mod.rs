@@ -1,11 +1,17 @@
 //! Workers with the real model, joined by links that lose nothing and take no time.
 
+mod eviction;
+mod restore;
+
 use std::time::Duration;
 
 use super::*;
 use crate::model::{ModelSpec, OutputToken};
 use crate::store::InMemory;
-use crate::wire::{self, JobId, Order, Outline, Plan, Rank, Terms, ToStore, TokenSources, Update};
+use crate::wire::{
+    self, FromPeer, FromStore, JobId, Order, Outline, Plan, Rank, Terms, ToStore, TokenSources,
+    Update,
+};
 use crate::{BLOCK_TOKENS, Namespace, Span};
 
 const ROUTER: Caller = Caller(u64::MAX);
@@ -36,6 +42,8 @@ struct Fleet {
     orphan: Option<usize>,
     store: InMemory,
     mood: StoreMood,
+    /// The worker that damages what it relays.
+    liar: Option<usize>,
     requests: Vec<Request>,
 }
 
@@ -71,6 +79,7 @@ impl Fleet {
             orphan: None,
             store: InMemory::new(1 << 20),
             mood: StoreMood::Honest,
+            liar: None,
             requests: Vec::new(),
         }
     }
@@ -146,12 +155,17 @@ impl Fleet {
                 let peer = &mut self.workers[peer.name.parse::<usize>().unwrap()];
                 peer.handle_peer_request(now, Caller(from as u64), request);
             }
-            Output::FromPeer(to, reply) => {
+            Output::FromPeer(to, mut reply) => {
+                if let FromPeer::Relayed { records, .. } = &mut reply
+                    && self.liar == Some(from)
+                {
+                    *records = vec![0; records.len()].into();
+                }
                 self.workers[to.0 as usize].handle_peer_reply(now, reply)
             }
             Output::ToStore(_, request) if self.mood != StoreMood::Silent => {
                 for reply in self.serve(request) {
-                    self.workers[from].handle_store_reply(reply);
+                    self.workers[from].handle_store_reply(now, reply);
                 }
             }
             Output::ToStore(..) => {}

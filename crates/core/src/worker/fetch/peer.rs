@@ -1,0 +1,148 @@
+//! A stream of records from one peer's fast memory.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::{Arrival, Delays, Source, Sources, keys_from};
+use crate::wire::{FetchId, Member, Rank, ToPeer};
+use crate::worker::outbox::{Outbox, Output};
+use crate::{BLOCK_TOKENS, CHUNK_BLOCKS, Span, Time};
+
+/// A peer that works on a fetch says so at least this often.
+pub const KEEPALIVE: Duration = Duration::from_millis(100);
+/// On a sound network, a peer that is silent for this long is given up, and the store is asked.
+const PEER_SILENCE: Duration = Duration::from_millis(400);
+/// A fetch that makes no progress for this long is given up, at either end.
+pub const PEER_STALL: Duration = Duration::from_secs(4);
+/// A peer may send so many seconds of the link ahead of what the link has taken. It bounds what
+/// an abandoned fetch leaves in the network.
+const WINDOW_S: f32 = 0.1;
+
+pub struct PeerFetch {
+    pub id: FetchId,
+    pub peer: Member,
+    /// When it was asked, until it replies.
+    asked: Option<Time>,
+    /// The first position that the job lacks, and the records from there on.
+    position: usize,
+    arrived: VecDeque<Bytes>,
+    /// The position of the records to come, until the peer ends or is given up.
+    next: Option<usize>,
+    /// The peer may send the blocks before this position, and the prompt ends at the other.
+    allowed_to: usize,
+    end: usize,
+    heard: Time,
+    stalled_at: Time,
+    record_bytes: usize,
+}
+
+fn window(sources: &Sources<'_>) -> usize {
+    ((WINDOW_S * sources.paces.peer) as usize / BLOCK_TOKENS).max(4 * CHUNK_BLOCKS)
+}
+
+impl PeerFetch {
+    pub fn new(
+        now: Time,
+        (peer, rank): (Member, Rank),
+        (span, from): (&Span, usize),
+        sources: &Sources<'_>,
+        out: &mut Outbox,
+    ) -> Self {
+        let (id, chunk, allowed_to) = (out.fetch_id(), from / CHUNK_BLOCKS, from + window(sources));
+        let asked = Span { chunk: chunk as u32, keys: keys_from(span, chunk).to_vec() };
+        let blocks = from as u32..allowed_to as u32;
+        out.send(Output::ToPeer(peer.clone(), ToPeer::Fetch { id, span: asked, blocks, rank }));
+        Self {
+            id,
+            peer,
+            asked: Some(now),
+            position: from,
+            arrived: VecDeque::new(),
+            next: Some(from),
+            allowed_to,
+            end: span.end(),
+            heard: now,
+            stalled_at: now + PEER_STALL,
+            record_bytes: sources.record_bytes,
+        }
+    }
+
+    pub fn sent(&mut self, now: Time, records: Bytes, delays: &mut Delays) {
+        let Some(next) = &mut self.next else { return };
+        if let Some(asked) = self.asked.take() {
+            delays.peer.sample(now, now - asked);
+        }
+        self.heard = now;
+        let blocks = (records.len() / self.record_bytes).min(self.end - *next);
+        let passed = self.position.saturating_sub(*next).min(blocks);
+        *next += blocks;
+        if blocks > 0 {
+            self.stalled_at = now + PEER_STALL;
+        }
+        if passed < blocks {
+            self.arrived
+                .push_back(records.slice(passed * self.record_bytes..blocks * self.record_bytes));
+        }
+    }
+
+    pub fn ended(&mut self) {
+        self.next = None;
+    }
+
+    /// Lets the peer send more, once half of the window is free.
+    pub fn ask(&mut self, now: Time, sources: &Sources<'_>, out: &mut Outbox) {
+        let window = window(sources);
+        if self.next.is_some() && self.allowed_to < self.end.min(self.position + window / 2) {
+            self.allowed_to = self.position + window;
+            self.stalled_at = now + PEER_STALL;
+            let more = ToPeer::More { id: self.id, to: self.allowed_to as u32 };
+            out.send(Output::ToPeer(self.peer.clone(), more));
+        }
+    }
+
+    /// Until when more records are worth waiting for, if the peer has not ended.
+    pub fn awaited_until(&self, delays: &Delays) -> Option<Time> {
+        let silent_at = self.heard + delays.peer.patience(self.heard, PEER_SILENCE);
+        self.next.map(|_| silent_at.min(self.stalled_at))
+    }
+
+    /// The position after the last record, once the peer has ended.
+    pub fn last(&self) -> Option<usize> {
+        let blocks = self.arrived.iter().map(Bytes::len).sum::<usize>() / self.record_bytes;
+        self.next.is_none().then_some(self.position + blocks)
+    }
+
+    pub fn next_arrival(&self) -> Option<Arrival> {
+        let records = self.arrived.front()?.clone();
+        Some(Arrival { start: self.position, records, source: Source::Peer })
+    }
+
+    pub fn got(&mut self, blocks: Range<usize>) {
+        if !blocks.contains(&self.position) {
+            return;
+        }
+        let mut passed = (blocks.end - self.position) * self.record_bytes;
+        self.position = blocks.end;
+        while let Some(first) = self.arrived.pop_front_if(|first| first.len() <= passed) {
+            passed -= first.len();
+        }
+        if let Some(first) = self.arrived.front_mut() {
+            *first = first.slice(passed..);
+        }
+    }
+
+    /// A peer that has sent one bad record is not trusted for the rest.
+    pub fn reject(&mut self, out: &mut Outbox) {
+        self.arrived.clear();
+        self.cancel(out);
+    }
+
+    pub fn cancel(&mut self, out: &mut Outbox) {
+        if self.next.take().is_some() {
+            out.send(Output::ToPeer(self.peer.clone(), ToPeer::Cancel(self.id)));
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! Bringing a long context back from the store.
+
+use super::*;
+
+const CONTEXT: u32 = 71_680;
+
+/// Worker 0 has computed the context, and the store holds it.
+fn stored() -> Fleet {
+    Fleet::warm(5, &prompt(&[(1, CONTEXT)]))
+}
+
+fn through(relays: &[usize]) -> Plan {
+    Plan { store_to: CONTEXT / 16, relays: relays.iter().map(member).collect(), ..Plan::default() }
+}
+
+#[test]
+fn the_new_tail_is_computed_while_the_rest_loads() {
+    let mut fleet = Fleet::warm(2, &prompt(&[(1, 30_720)]));
+    let plan = Plan { store_to: 1920, ..Plan::default() };
+    let (wait, sources) = fleet.ask(1, &prompt(&[(1, 30_720), (2, 6_000)]), 0, plan);
+    assert_near(wait, 0.41);
+    assert_eq!((sources.store, sources.computed), (30_720, 6_000));
+}
+
+#[test]
+fn an_idle_lane_computes_one_end_of_a_context_that_would_be_late() {
+    let (wait, sources) = stored().ask(1, &prompt(&[(1, CONTEXT)]), 0, through(&[]));
+    assert_near(wait, CONTEXT as f32 / 90_000.0);
+    assert!((11_000..12_100).contains(&sources.computed), "{sources:?}");
+}
+
+#[test]
+fn relays_bring_a_context_back_in_time_and_pay_for_every_block() {
+    let mut fleet = stored();
+    let (wait, sources) = fleet.ask(1, &prompt(&[(1, CONTEXT)]), 0, through(&[2, 3, 4]));
+    let link_s = Paces::stand_in(1.0).copy_s(sources.peer as usize, sources.store as usize);
+    assert!((link_s - 0.01..0.5).contains(&wait), "{wait} {sources:?}");
+    let relayed: u64 = fleet.workers.iter().map(|worker| worker.counts().tokens_relayed).sum();
+    assert!(relayed >= sources.peer.into());
+    assert!(fleet.workers[2..].iter().all(|worker| worker.blocks() == 0));
+}
+
+#[test]
+fn one_relay_gives_no_more_than_its_own_link_takes() {
+    let (wait, sources) = stored().ask(1, &prompt(&[(1, CONTEXT)]), 0, through(&[2]));
+    assert!(sources.peer > 0 && sources.peer as f32 <= 75_000.0 * wait, "{wait} {sources:?}");
+}
+
+#[test]
+fn a_read_that_is_in_time_takes_no_help() {
+    let (_, sources) = stored().ask(1, &prompt(&[(1, 20_480)]), 0, through(&[2, 3, 4]));
+    assert_eq!(sources.store, 20_480);
+}
+
+#[test]
+fn a_frozen_or_lying_relay_costs_little() {
+    for is_frozen in [true, false] {
+        let mut fleet = stored();
+        *(if is_frozen { &mut fleet.frozen } else { &mut fleet.liar }) = Some(2);
+        let (wait, _) = fleet.ask(1, &prompt(&[(1, CONTEXT)]), 0, through(&[2, 3, 4]));
+        assert!(wait < 0.6, "{wait}");
+    }
+}
+
+#[test]
+fn a_relay_gives_way_to_its_own_jobs() {
+    let mut fleet = stored();
+    fleet.send(1, "acme", &prompt(&[(1, CONTEXT)]), 0, through(&[2]));
+    fleet.run_for(Duration::from_millis(50));
+    let (wait, _) = fleet.ask(2, &prompt(&[(1, 20_480)]), 0, through(&[]));
+    assert!(wait < 20_480.0 / 75_000.0 + 0.02, "{wait}");
+}
+
+#[test]
+fn an_abandoned_fetch_leaves_only_a_window_in_flight() {
+    let mut fleet = stored();
+    fleet.send(1, "acme", &prompt(&[(1, CONTEXT)]), 0, from_peer(0, CONTEXT / 16));
+    fleet.run_for(Duration::from_millis(1));
+    fleet.frozen = Some(1);
+    fleet.run_for(Duration::from_secs(1));
+    let unsent = fleet.workers[0].load(fleet.now).outbound * 150_000.0;
+    assert!(unsent > CONTEXT as f32 - 17_000.0, "{unsent}");
+    fleet.run_for(Duration::from_secs(4));
+    assert_eq!(fleet.workers[0].load(fleet.now).memory.used, 0);
+}
