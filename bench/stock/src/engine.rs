@@ -104,10 +104,12 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     });
     tokio::spawn(engine.clone().publish());
 
-    let explain =
-        admin::explain_route(args.model.spec(), args.model.tokenizer.clone(), move |keys| {
-            Holding::fast(&"engine".into(), held.inspect(|worker, _| worker.held(keys)))
-        });
+    let explain = admin::explain_route(
+        args.model.spec(),
+        Default::default(),
+        args.model.tokenizer.clone(),
+        move |keys| Holding::fast(&"engine".into(), held.inspect(|worker, _| worker.held(keys))),
+    );
     let routes = Router::new()
         .route("/metrics", get(metrics))
         .route("/reset_prefix_cache", post(reset))
