@@ -237,6 +237,7 @@ impl Catalog {
             let prints = keys[held..].iter().copied().map(Print::of).collect();
             let head =
                 Head { id: RunId(self.next_id), origin, first, last, label, record_bytes, prints };
+            self.next_id += 1;
             self.insert(head, parent, None)
         });
         self.touch(&path, label);
@@ -251,6 +252,9 @@ impl Catalog {
         found.sort_unstable_by_key(|(head, place)| (head.id, std::cmp::Reverse(*place)));
         let mut slots: HashMap<RunId, u32> = HashMap::default();
         for (head, place) in found {
+            if head.is_sound() {
+                self.next_id = self.next_id.max(head.id.0 + 1);
+            }
             let start = usize::from(head.start());
             let parent = match head.origin {
                 Origin::Chunk(_) => Some(None),
@@ -281,7 +285,6 @@ impl Catalog {
     }
 
     fn insert(&mut self, head: Head, parent: Option<u32>, place: Option<Place>) -> RunRef {
-        self.next_id = head.id.0 + 1;
         let (blocks, label) = (head.prints.len() as u8, head.label);
         let slot = self.runs.insert(head, parent, place);
         self.eviction.add(slot, blocks, label);

@@ -55,8 +55,8 @@ pub struct Args {
     #[arg(value_parser = value_parser!(u32).range(1..))]
     pub blocks_per_worker: u32,
 
-    /// Capacity of these stores together, in blocks [default: four times the workers' fast memory
-    /// or half the free disk, whichever is less]
+    /// Capacity of these stores together, in blocks [default: 32 times the workers' fast memory, or
+    /// as many as fit in half the free disk and a quarter of the memory if that is less]
     #[arg(long, value_name = "B", value_parser = value_parser!(u64).range(1..1 << 48))]
     pub store_blocks: Option<u64>,
 

@@ -30,7 +30,7 @@ use ports::Ports;
 const DRAIN_ORDER: [(Role, Duration); 3] = [
     (Role::Router, Duration::from_secs(30)),
     (Role::Worker, Duration::from_secs(25)),
-    (Role::Store, Duration::from_secs(10)),
+    (Role::Store, Duration::from_secs(32)),
 ];
 
 pub async fn run(args: Args) -> anyhow::Result<()> {

@@ -104,11 +104,11 @@ impl Log {
     }
 
     pub fn sync(&mut self) -> io::Result<()> {
-        let unsynced = std::mem::take(&mut self.unsynced);
-        let mut segments = unsynced.iter().filter_map(|number| self.segments.get(number));
+        let mut segments = self.unsynced.iter().filter_map(|number| self.segments.get(number));
         segments.try_for_each(|held| held.segment.sync())?;
+        self.unsynced.clear();
         self.unsynced_bytes = 0;
-        if unsynced.is_empty() { Ok(()) } else { self.folder.sync() }
+        self.folder.sync()
     }
 
     /// The finished segment that holds least, and how much that is.

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use quillpath_core::store::{Head, Place, RunRef};
+use rustix::io::Errno;
 
 use super::log::Log;
 use super::migrate;
@@ -31,6 +32,11 @@ pub(super) struct Disk {
     freed_written: Instant,
 }
 
+/// That is no fault of the disk, so it must not cost the blocks.
+fn is_out_of_files(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref().and_then(Errno::from_io_error), Some(Errno::MFILE | Errno::NFILE))
+}
+
 impl Shard {
     pub(super) fn serve_writes(&self, mut disk: Option<Disk>) {
         let (mut has_more, mut hour_began) = (true, Instant::now());
@@ -50,6 +56,11 @@ impl Shard {
             has_more = false;
             match disk.as_mut().map(|disk| self.step(disk)) {
                 Some(Ok(is_behind)) => has_more = is_behind,
+                Some(Err(error)) if is_out_of_files(&error) => {
+                    tracing::warn!("writes wait: {error:#}");
+                    disk.iter_mut().for_each(|disk| disk.cleaning = None);
+                    std::thread::sleep(SECOND);
+                }
                 Some(Err(error)) => {
                     drop(disk);
                     disk = self.start_afresh(&error);
