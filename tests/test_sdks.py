@@ -1,0 +1,181 @@
+"""The official Anthropic and OpenAI SDKs, on stand-ins and through a bridge."""
+
+import contextlib
+import json
+import socket
+import subprocess
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import anthropic
+import openai
+import pytest
+from clients import KEYS, bearer, expected, tokenize
+from cluster import binary, eventually, request, up
+
+SYSTEM = "You are a careful assistant. " * 60
+QUESTION = {"role": "user", "content": "What is the weather in Tromsø?"}
+SCHEMA = {"type": "object", "properties": {"city": {"type": "string"}}}
+FUNCTION = {"name": "weather", "description": "Looks it up", "parameters": SCHEMA}
+TOOL = {"name": "weather", "description": "Looks it up", "input_schema": SCHEMA}
+ARGUMENTS = {"city": "Tromsø"}
+both_ways = pytest.mark.parametrize("streamed", [False, True])
+
+
+def options(key=KEYS["acme"]):
+    # Strict validation checks every response and event against the SDK's own types.
+    return {"api_key": key, "max_retries": 0, "_strict_response_validation": True}
+
+
+def message(router, streamed, messages, **fields):
+    client = anthropic.Anthropic(base_url=router.url, **options())
+    fields = {"system": SYSTEM, "tools": [TOOL], "max_tokens": 8, "messages": messages} | fields
+    if not streamed:
+        return client.messages.create(**fields)
+    with client.messages.stream(**fields) as stream:
+        return stream.get_final_message()
+
+
+def response(router, streamed, items, **fields):
+    client = openai.OpenAI(base_url=f"{router.url}/v1", **options())
+    tools = [{"type": "function", **FUNCTION}]
+    fields |= {"instructions": SYSTEM, "tools": tools, "max_output_tokens": 8, "input": items}
+    if not streamed:
+        return client.responses.create(**fields)
+    with client.responses.stream(**fields) as stream:
+        return list(stream)[-1].response
+
+
+@both_ways
+def test_stand_ins_answer_either_format_as_the_same_chat(router, streamed):
+    chat = [{"role": "system", "content": SYSTEM}, QUESTION]
+    tokens = tokenize(router, messages=chat, tools=[{"type": "function", "function": FUNCTION}])
+
+    first = message(router, streamed, [QUESTION], model="stand-in")
+    assert (first.content[0].text, first.stop_reason) == (expected(tokens, 8), "max_tokens")
+    assert first.usage.input_tokens + first.usage.cache_read_input_tokens == len(tokens)
+
+    def second():
+        return response(router, streamed, [QUESTION], model="stand-in")
+
+    assert (second().output_text, second().status) == (expected(tokens, 8), "incomplete")
+    eventually(lambda: second().usage.input_tokens_details.cached_tokens > len(tokens) - 17, "hit")
+
+
+def test_anthropics_sdk_counts_tokens_lists_models_and_reads_errors(router):
+    client = anthropic.Anthropic(base_url=router.url, **options())
+    counted = client.messages.count_tokens(model="stand-in", messages=[QUESTION])
+    assert counted.input_tokens == len(tokenize(router, messages=[QUESTION]))
+    with pytest.raises(anthropic.BadRequestError, match="messages") as caught:
+        message(router, False, [], model="stand-in")
+    assert caught.value.body["error"]["type"] == "invalid_request_error"
+    assert caught.value.request_id
+    with pytest.raises(anthropic.AuthenticationError):
+        anthropic.Anthropic(base_url=router.url, **options("sk-nobody")).models.list()
+    lenient = anthropic.Anthropic(base_url=router.url, api_key=KEYS["acme"])
+    assert [model.id for model in lenient.models.list()] == ["stand-in"]
+
+
+class CallsTools(BaseHTTPRequestHandler):
+    """Stands before an engine, and makes its model call a tool and then repeat the result."""
+
+    protocol_version = "HTTP/1.1"
+
+    def do_GET(self):
+        self.pass_on(None)
+
+    def do_POST(self):
+        body = json.loads(self.rfile.read(int(self.headers["content-length"])))
+        if "tools" not in body:
+            return self.pass_on(body)
+        whole = body | {"stream": False, "stream_options": None}
+        usage = request(self.server.engine + self.path, whole).json()["usage"]
+        last, arguments = body["messages"][-1], json.dumps(ARGUMENTS)
+        if last["role"] == "tool":
+            finish, whole = "stop", {"content": f"It is {last['content']}."}
+            deltas = [{"content": letter} for letter in whole["content"]]
+        else:
+            call = {"id": "call-1", "function": {"name": "weather", "arguments": arguments}}
+            finish, whole = "tool_calls", {"reasoning": "Ask.", "tool_calls": [call]}
+            calls = [call | {"function": {"name": "weather"}}]
+            calls += [{"function": {"arguments": letter}} for letter in arguments]
+            deltas = [{"reasoning": "Ask."}, *({"tool_calls": [it | {"index": 0}]} for it in calls)]
+        if not body.get("stream"):
+            choice = {"message": whole, "finish_reason": finish}
+            return self.reply(json.dumps({"choices": [choice], "usage": usage}))
+        chunks = [{"choices": [{"delta": delta}]} for delta in deltas]
+        chunks += [{"choices": [{"delta": {}, "finish_reason": finish}]}]
+        chunks += [{"choices": [], "usage": usage}]
+        events = "".join(f"data: {data}\n\n" for data in [*map(json.dumps, chunks), "[DONE]"])
+        self.reply(events, "text/event-stream")
+
+    def pass_on(self, body):
+        got = request(self.server.engine + self.path, body)
+        self.reply(got.text, got.headers["content-type"], got.status)
+
+    def reply(self, text, content_type="application/json", status=200):
+        self.send_response(status)
+        self.send_header("content-type", content_type)
+        self.send_header("content-length", len(text.encode()))
+        self.end_headers()
+        self.wfile.write(text.encode())
+
+    def log_message(self, *_):
+        pass
+
+
+@pytest.fixture(scope="module")
+def bridged(tmp_path_factory):
+    """A router whose model `coder` is an engine that calls tools."""
+    folder = tmp_path_factory.mktemp("engine")
+    (folder / "secret").write_text("a secret that only this engine knows")
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        address = f"127.0.0.1:{listener.getsockname()[1]}"
+    with contextlib.ExitStack() as stack:
+
+        def spawn(*argv):
+            stack.callback(stack.enter_context(subprocess.Popen(argv)).kill)
+
+        cluster = stack.enter_context(up("--workers", 1, "--profile", "light", tenants=KEYS))
+        events, replay = (f"ipc://{folder}/{kind}" for kind in ("events", "replay"))
+        flags = [f"--http={address}", f"--events={events}", f"--replay={replay}", "--model=coder"]
+        flags += ["--profile=light", f"--block-secret-file={folder}/secret"]
+        spawn(f"{binary()}-stock", "engine", *flags)
+        front = stack.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), CallsTools))
+        front.engine = f"http://{address}"
+        threading.Thread(target=front.serve_forever, daemon=True).start()
+        stack.callback(front.shutdown)
+        joining = ("--routers=", "--cluster-secret-file=")
+        flags = [flag for flag in cluster.workers[0].argv if flag.startswith(joining)]
+        flags += [f"--engine-events={events}", f"--engine-replay={replay}", "--name=engine"]
+        spawn(binary(), "bridge", f"--engine=http://127.0.0.1:{front.server_port}", *flags)
+        router, body = cluster.routers[0], {"model": "coder", "prompt": "a"}
+        url = f"{router.url}/v1/completions"
+        eventually(lambda: request(url, body, bearer()).status == 200, "the bridge")
+        yield router
+
+
+@both_ways
+def test_a_message_calls_a_tool_through_a_bridge(bridged, streamed):
+    first = message(bridged, streamed, [QUESTION], model="coder")
+    thought, call = first.content
+    assert (thought.thinking, call.name, call.input) == ("Ask.", "weather", ARGUMENTS)
+    assert first.stop_reason == "tool_use"
+    result = {"type": "tool_result", "tool_use_id": call.id, "content": "dark"}
+    history = [QUESTION, {"role": "assistant", "content": first.content}]
+    history.append({"role": "user", "content": [result]})
+    second = message(bridged, streamed, history, model="coder")
+    assert (second.content[0].text, second.stop_reason) == ("It is dark.", "end_turn")
+    assert second.usage.cache_read_input_tokens > second.usage.input_tokens
+
+
+@both_ways
+def test_a_response_calls_a_tool_through_a_bridge(bridged, streamed):
+    first = response(bridged, streamed, [QUESTION], model="coder")
+    thought, call = first.output
+    assert (thought.content[0].text, call.name) == ("Ask.", "weather")
+    assert json.loads(call.arguments) == ARGUMENTS
+    result = {"type": "function_call_output", "call_id": call.call_id, "output": "dark"}
+    second = response(bridged, streamed, [QUESTION, *first.output, result], model="coder")
+    assert (second.output_text, second.status) == ("It is dark.", "completed")
+    assert second.usage.input_tokens_details.cached_tokens > second.usage.input_tokens / 2
