@@ -8,7 +8,6 @@ import signal
 import subprocess
 import time
 
-import pytest
 from clients import KEYS, complete, expected, prompt_of, sources, text_of
 from cluster import eventually, up
 
@@ -55,7 +54,6 @@ def another_store(cluster):
             process.kill()
 
 
-@pytest.mark.skip(reason="workers do not yet ask for credited chunks by their marks")
 def test_blocks_are_found_while_a_store_joins_and_after_they_have_moved_to_it():
     prompt = prompt_of("join", BLOCKS * 16)
     with up(*FLAGS, "--test-hooks", tenants=KEYS) as cluster:

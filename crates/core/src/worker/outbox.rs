@@ -1,6 +1,6 @@
 //! What a worker asks its surroundings to send.
 
-use super::placement::Placement;
+use crate::store::Placement;
 use crate::wire::{FetchId, FromPeer, HomedRead, JobId, Member, ToPeer, ToStore, Update};
 
 /// Names a connection that brings the worker requests, from a router or from a peer.

@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::outbox::{Caller, Outbox, Output};
-use super::placement::Placement;
+use crate::store::Placement;
 use crate::wire::{FetchId, FromPeer, HomedRead, RelayTerms};
 use crate::{CHUNK_BLOCKS, Time};
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use super::cache::Chunk;
 use super::outbox::{Outbox, Output};
-use super::placement::Placement;
+use crate::store::Placement;
 use crate::wire::{
     ChunkName, ChunkOffer, ChunkWrite, FetchId, Label, Member, ShortKey, ToStore, WriteRequest,
 };

@@ -225,6 +225,10 @@ impl Holder for Shard {
         (state.catalog.take_events(), state.catalog.snapshot())
     }
 
+    fn is_retiring(&self) -> bool {
+        self.state.lock().is_purging
+    }
+
     fn retire(&self, retired: &Retired) {
         let gone = Gone(Arc::new(retired.clone()));
         self.update(|state| {

@@ -44,6 +44,11 @@ pub trait Holder: Send + Sync + 'static {
     /// Drops the blocks of tenants that were removed or purged. Called before the first link, if
     /// there are any, and whenever there are more of them. It may be called again with the same.
     fn retire(&self, _retired: &Retired) {}
+
+    /// Whether the last [`retire`](Self::retire) is still at work.
+    fn is_retiring(&self) -> bool {
+        false
+    }
 }
 
 /// Names one connection to a router. It is never used again.

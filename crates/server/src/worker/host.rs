@@ -10,9 +10,8 @@ use quillpath_core::wire::{FromPeer, FromStore, JobId, Member, Order, ToPeer, To
 use quillpath_core::worker::{Caller, News, Output, StandIn, Worker};
 use tokio::sync::Notify;
 
-use super::dialler::Dialler;
 use crate::clock;
-use crate::link::{Listener, Network, Receiver, Sender};
+use crate::link::{Dialler, Listener, Network, Receiver, Sender};
 
 /// The most links that a worker keeps to peers, and the most from them. Past that the idlest is
 /// closed, so connections grow with the fleet's size and not with its square.

@@ -1,6 +1,5 @@
 //! The stand-in worker node.
 
-mod dialler;
 mod host;
 mod routes;
 

@@ -12,7 +12,7 @@ pub use self::peer::{KEEPALIVE, PEER_STALL, PeerFetch};
 pub use self::store::StoreFetch;
 pub use self::target::{Haste, Target};
 use super::outbox::Outbox;
-use super::placement::Placement;
+use crate::store::Placement;
 use crate::wire::Paces;
 use crate::{BlockKey, Span};
 

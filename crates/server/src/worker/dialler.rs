@@ -1,1 +1,0 @@
-pub use crate::link::Dialler;
