@@ -63,6 +63,8 @@ spec:
             - router
             - --http=0.0.0.0:8000
             - --tenants=/secrets/tenants/tenants.toml
+            # The ledger. A new pod gets it from the other routers.
+            - --data=/data
             # These keep it within its memory request. The defaults assume a host of its own.
             - --index-memory-mib=1024
             - --request-mib=1024
@@ -86,7 +88,9 @@ spec:
           volumeMounts:
             - {name: nodes, mountPath: /secrets/nodes, readOnly: true}
             - {name: tenants, mountPath: /secrets/tenants, readOnly: true}
+            - {name: data, mountPath: /data}
       volumes:
+        - {name: data, emptyDir: {}}
         - {name: nodes, secret: {secretName: quillpath-nodes, defaultMode: 288}} # 0440
         - {name: tenants, secret: {secretName: quillpath-tenants, defaultMode: 288}}
 ---

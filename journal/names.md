@@ -45,8 +45,16 @@ that it reports itself to the next router that has forgotten.
   cancels it. A second sweep after 12 s needed no check on the request path.
 - **Answers do not depend on the generation**, only block keys do. The first generation adds nothing to
   the hash, so stores from 0.1.0 keep their keys.
-- **Two proposals make a dispute, not a winner.** If routers that cannot hear each other define a new name
-  differently, each has already answered. Picking one would silently change the other's answers.
+
+## A wrong guess: that a router without a disk would do
+
+At first a router kept the ledger on disk only if given `--data`, and rival definitions made a *dispute*, in
+which nobody served the name until an operator chose. Commit 6569520 has that design. The fault check then
+restarted a router that only a new, odd worker could reach for 6 s. It gave about 60 wrong answers, and when
+the network healed the dispute took the model down on every router, with 550 refusals by the end of the run.
+
+So a router now has a folder by default. One that has `--join` and an empty ledger defines nothing until it
+has heard from a router there. And the earlier of two proposals wins, which also took a state out of the code.
 
 ## What was checked
 
@@ -70,7 +78,7 @@ cluster secret cannot do that, since block keys follow from it, so there the mar
 
 ## What is still open
 
-- With no `--data`, a restarted router that reaches only a freshly started odd worker for a whole second
-  takes that worker's word. When it meets the rest, the name is in dispute.
+- A router that has lost its folder, has no `--join` (or reaches only itself by it), and hears only a new, odd
+  worker for a second cannot be told from a new cluster. It takes that worker's word until it meets another node.
 - A name that is removed and listed again before any router has read the file is a rotation.
 - A real engine cannot drop one tenant. Its old blocks become unreachable, and age out.

@@ -4,6 +4,7 @@ import contextlib
 import os
 import signal
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -24,21 +25,19 @@ def kill(node):
     eventually(lambda: status_of(f"{node.admin}/live") is None, f"{node.name} to die")
 
 
-@pytest.fixture
-def start(tmp_path):
-    """Starts a node again, with its output in tmp_path/NAME. Later flags overrule earlier ones."""
-    processes = []
+@contextlib.contextmanager
+def restartable(logs, *flags):
+    """A cluster, and a function that starts one of its nodes again with its output in logs/NAME."""
+    with up(*FLEET, *flags, tenants=KEYS) as cluster, contextlib.ExitStack() as started:
 
-    def start(node, *flags):
-        with (tmp_path / node.name).open("w") as log:
-            processes.append(subprocess.Popen([*node.argv, *map(str, flags)], stderr=log))
-        node.pid = processes[-1].pid
-        eventually(lambda: status_of(f"{node.admin}/live") == 200, f"{node.name} to start")
+        def start(node, *overriding):
+            with (logs / node.name).open("w") as log:
+                process = subprocess.Popen([*node.argv, *map(str, overriding)], stderr=log)
+            started.callback(started.enter_context(process).kill)
+            node.pid = process.pid
+            eventually(lambda: status_of(f"{node.admin}/live") == 200, f"{node.name} to start")
 
-    yield start
-    for process in processes:
-        process.kill()
-        process.wait()
+        yield cluster, start
 
 
 def healthy(router):
@@ -86,8 +85,8 @@ def tokens_served(router):
     return sum(router.call("/status").json()["traffic"]["since_start"]["prompt_tokens"].values())
 
 
-def test_an_odd_worker_never_defines_a_model_and_is_named(start, tmp_path):
-    with up(*FLEET, "--stores", 0, tenants=KEYS) as cluster:
+def test_an_odd_worker_never_defines_a_model_and_is_named(tmp_path):
+    with restartable(tmp_path, "--stores", 0) as (cluster, start):
         router, (odd, right) = cluster.routers[0], cluster.workers
         for node in [*cluster.routers, odd, right]:
             kill(node)
@@ -114,8 +113,34 @@ def test_an_odd_worker_never_defines_a_model_and_is_named(start, tmp_path):
         assert complete(router, [1]).headers["x-quillpath-worker"] == odd.name
 
 
-def test_block_secrets_are_compared_and_a_byte_order_mark_makes_no_difference(start, tmp_path):
-    with up(*FLEET, "--workers", 3, "--speed", 0.1, tenants=KEYS) as cluster:
+@pytest.mark.parametrize("lacks", ["--data", "its folder"])
+def test_a_router_that_hears_only_a_new_odd_worker_does_not_take_its_word(
+    lacks, tmp_path, monkeypatch
+):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    with restartable(tmp_path, "--stores", 0) as (cluster, start):
+        router, odd = cluster.routers[0], cluster.workers[0]
+        for flag in ["--data", "--join"] if lacks == "--data" else ["--data"]:
+            place = router.argv.index(flag)
+            del router.argv[place : place + 2]
+        kill(router)
+        start(router)
+        served(router, KEYS["acme"])
+        saved = eventually(lambda: next(tmp_path.glob("state/*/*/ledger.json"), None), "its ledger")
+        for node in cluster.nodes:
+            kill(node)
+        if lacks == "its folder":
+            saved.unlink()
+        start(router)
+        start(odd, "--profile", "full")
+        eventually(lambda: misconfigured(router) or router.call("/status").json()["nodes"], "it")
+        # Longer than a new cluster's first worker must wait.
+        time.sleep(2)
+        assert complete(router, PROMPT).status == 503
+
+
+def test_block_secrets_are_compared_and_a_byte_order_mark_makes_no_difference(tmp_path):
+    with restartable(tmp_path, "--workers", 3, "--speed", 0.1) as (cluster, start):
         router, (marked, odd, plain) = cluster.routers[0], cluster.workers
         served(router, KEYS["acme"])
         stored(cluster, "acme")
@@ -147,8 +172,8 @@ def test_workers_that_join_one_router_find_the_other(joined):
                 assert complete(router, [1]).status == 200
 
 
-def test_a_name_given_out_again_inherits_nothing_and_a_rotated_key_keeps_its_cache(start, tmp_path):
-    with up(*FLEET, "--decode-tokens-per-s", 100, tenants=KEYS) as cluster:
+def test_a_name_given_out_again_inherits_nothing_and_a_rotated_key_keeps_its_cache(tmp_path):
+    with restartable(tmp_path, "--decode-tokens-per-s", 100) as (cluster, start):
         awake, absent = cluster.routers
         served(awake, KEYS["acme"])
         stored(cluster, "acme")
@@ -173,8 +198,8 @@ def test_a_name_given_out_again_inherits_nothing_and_a_rotated_key_keeps_its_cac
         assert sources(served(awake, "sk-newcomer"))["computed"] == 0
 
 
-def test_a_removal_counts_though_no_router_was_running(start):
-    with up(*FLEET, "--routers", 1, tenants=KEYS) as cluster:
+def test_a_removal_counts_though_no_router_was_running(tmp_path):
+    with restartable(tmp_path, "--routers", 1) as (cluster, start):
         (router,) = cluster.routers
         served(router, KEYS["acme"])
         kill(router)
@@ -184,8 +209,8 @@ def test_a_removal_counts_though_no_router_was_running(start):
         assert sources(served(router, "sk-newcomer"))["computed"] == len(PROMPT)
 
 
-def test_a_purge_reaches_every_tier_and_memo_and_nodes_that_were_down(start):
-    with up(*FLEET, tenants=KEYS) as cluster:
+def test_a_purge_reaches_every_tier_and_memo_and_nodes_that_were_down(tmp_path):
+    with restartable(tmp_path) as (cluster, start):
         (store,), text = cluster.stores, " ".join(map(str, range(4000)))
         text_of(complete(cluster.routers[0], PROMPT, "globex"))
         memos_without_acme = memos(cluster)

@@ -6,7 +6,7 @@
 
 mod vetting;
 
-use std::cmp::Ordering;
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -38,14 +38,22 @@ struct Retirement {
     purged: bool,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// The greater one wins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Meaning {
-    revision: u64,
-    /// More than one if routers that could not hear each other chose differently.
-    definitions: BTreeSet<Definition>,
+    origin: Origin,
+    definition: Definition,
 }
 
-trait Entry: Clone + Default + PartialEq {
+/// With the time, in milliseconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Origin {
+    /// Taken from the name's first workers. A later one is from a router that was cut off.
+    Proposed(Reverse<u64>),
+    Defined(u64),
+}
+
+trait Entry: Clone + PartialEq {
     fn merge(&mut self, other: &Self);
 }
 
@@ -59,18 +67,18 @@ impl Entry for Retirement {
 
 impl Entry for Meaning {
     fn merge(&mut self, other: &Self) {
-        match other.revision.cmp(&self.revision) {
-            Ordering::Less => {}
-            Ordering::Equal => self.definitions.extend(&other.definitions),
-            Ordering::Greater => self.clone_from(other),
-        }
+        *self = *other.max(self);
     }
 }
 
 type Table<E> = BTreeMap<Arc<str>, E>;
 
 fn merge<E: Entry>(ours: &mut Table<E>, theirs: &Table<E>) {
-    theirs.iter().for_each(|(name, entry)| ours.entry(name.clone()).or_default().merge(entry));
+    for (name, entry) in theirs {
+        ours.entry(name.clone())
+            .and_modify(|old| old.merge(entry))
+            .or_insert_with(|| entry.clone());
+    }
 }
 
 fn news<E: Entry>(ours: &Table<E>, known: &Table<E>) -> Table<E> {
@@ -156,28 +164,30 @@ impl Ledger {
         entry
     }
 
-    /// What `model` has been taken to mean. It is served only while that is exactly one thing.
-    pub fn definitions(&self, model: &str) -> impl Iterator<Item = Definition> + use<'_> {
-        self.models.get(model).into_iter().flat_map(|meaning| meaning.definitions.iter().copied())
+    pub fn definition(&self, model: &str) -> Option<Definition> {
+        self.models.get(model).map(|meaning| meaning.definition)
     }
 
     /// Whether workers of `spec` may answer under its name.
     pub fn serves(&self, spec: &ModelSpec) -> bool {
-        self.definitions(&spec.name).eq([spec.definition()])
+        self.definition(&spec.name) == Some(spec.definition())
     }
 
-    /// Defines a new name by what its workers offer. It overrules nothing: against another such
-    /// proposal it makes a dispute, and against [`define`](Self::define) it loses.
-    pub fn propose(&mut self, spec: &ModelSpec) {
-        let proposal = Meaning { revision: 0, definitions: [spec.definition()].into() };
+    /// Defines a new name by what its workers offer. It loses to any earlier definition.
+    pub fn propose(&mut self, spec: &ModelSpec, unix_time: Duration) {
+        let origin = Origin::Proposed(Reverse(unix_time.as_millis() as u64));
+        let proposal = Meaning { origin, definition: spec.definition() };
         self.models.entry(spec.name.as_str().into()).or_insert(proposal);
     }
 
     /// An operator's word on what a name means, which overrules all that came before.
     pub fn define(&mut self, spec: &ModelSpec, unix_time: Duration) {
-        let meaning = self.models.entry(spec.name.as_str().into()).or_default();
-        let revision = after(meaning.revision, unix_time);
-        *meaning = Meaning { revision, definitions: [spec.definition()].into() };
+        let last = match self.models.get(spec.name.as_str()) {
+            Some(&Meaning { origin: Origin::Defined(time), .. }) => time,
+            _ => 0,
+        };
+        let (origin, definition) = (Origin::Defined(after(last, unix_time)), spec.definition());
+        self.models.insert(spec.name.as_str().into(), Meaning { origin, definition });
     }
 }
 
@@ -234,18 +244,19 @@ mod tests {
     }
 
     #[test]
-    fn rival_proposals_serve_nothing_until_an_operator_decides() {
+    fn the_earlier_proposal_stands_until_an_operator_overrules_it() {
         let (light, full) = (ModelSpec::light("m"), ModelSpec::full("m"));
-        let [mut one, mut other] = [Ledger::default(), Ledger::default()];
-        one.propose(&light);
-        one.propose(&full);
-        assert!(one.serves(&light));
-        other.propose(&full);
-        one.merge(&other);
-        assert!(!one.serves(&light) && !one.serves(&full));
-        other.define(&light, NOW);
-        one.merge(&other);
-        assert!(one.serves(&light));
+        for (first, second) in [(&light, &full), (&full, &light)] {
+            let [mut cluster, mut cut_off] = [Ledger::default(), Ledger::default()];
+            cluster.propose(first, NOW);
+            cut_off.propose(second, NOW + Duration::from_secs(1));
+            cluster.merge(&cut_off);
+            cut_off.merge(&cluster);
+            assert!(cluster.serves(first) && cut_off.serves(first) && !cut_off.serves(second));
+            cut_off.define(second, Duration::ZERO);
+            cluster.merge(&cut_off);
+            assert!(cluster.serves(second));
+        }
     }
 
     fn ledgers() -> impl Strategy<Value = Ledger> {
@@ -257,7 +268,7 @@ mod tests {
                 match step {
                     0 => ledger.remove(&name, &[KeyId(number)], time),
                     1 => ledger.purge(&name, time),
-                    2 => ledger.propose(&spec),
+                    2 => ledger.propose(&spec, time),
                     _ => ledger.define(&spec, time),
                 }
             }

@@ -125,24 +125,21 @@ impl Vetting {
             let rivals = minority(workers.iter().map(|(_, worker, _)| worker.spec.definition()));
             let (_, first, _) = workers[0];
             let heard_by = workers.iter().map(|(.., joined)| *joined + HEARING).min();
-            match ledger.definitions(model).count() {
-                1 => {}
-                0 if !rivals.is_empty() => blame(rivals, &|spec, others| {
+            if ledger.definition(model).is_some() {
+                continue;
+            }
+            if !rivals.is_empty() {
+                blame(rivals, &|spec, others| {
                     format!(
                         "it offers `{model}` as {}, unlike {others} other worker(s), so that model \
                          is not served until they agree",
                         spec.definition()
                     )
-                }),
-                0 if heard_by <= Some(now) => verdicts.push(Verdict::Propose(first.spec.clone())),
-                0 => again = again.into_iter().chain(heard_by).min(),
-                _ => blame((0..workers.len()).map(|index| (index, 0)).collect(), &|spec, _| {
-                    format!(
-                        "it offers `{model}` as {}, but routers have taken that name in different \
-                         ways, so it is not served until `quillpath redefine` settles it",
-                        spec.definition()
-                    )
-                }),
+                });
+            } else if heard_by <= Some(now) {
+                verdicts.push(Verdict::Propose(first.spec.clone()));
+            } else {
+                again = again.into_iter().chain(heard_by).min();
             }
         }
 
@@ -164,10 +161,9 @@ impl Vetting {
     }
 }
 
-/// Why `spec` cannot be served, if its name has one meaning and that is another.
+/// Why `spec` cannot be served, if its name stands for something else.
 fn misfit(spec: &ModelSpec, ledger: &Ledger) -> Option<String> {
-    let mut definitions = ledger.definitions(&spec.name);
-    let (Some(defined), None) = (definitions.next(), definitions.next()) else { return None };
+    let defined = ledger.definition(&spec.name)?;
     (defined != spec.definition()).then(|| {
         format!(
             "it offers `{}` as {}, but that name stands for {defined}, which gives other answers. \
@@ -217,7 +213,7 @@ mod tests {
                 self.now += Duration::from_millis(50);
                 for verdict in self.vetting.review(&self.ledger, self.now) {
                     match verdict {
-                        Verdict::Propose(spec) => self.ledger.propose(&spec),
+                        Verdict::Propose(spec) => self.ledger.propose(&spec, Duration::ZERO),
                         Verdict::TurnAway(slot, _) => self.turned_away.push(slot),
                         Verdict::Report { .. } => {}
                     }

@@ -16,7 +16,11 @@ const LOOPBACK: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 pub fn plan(args: &Args, folder: &Folder) -> anyhow::Result<(Vec<Node>, Ports)> {
     let outside = Interface::for_other_hosts(args);
     let mut claim = Ports::new(outside.ip);
-    let mut ports = take_ports(args, &mut claim)?.into_iter();
+    let ports = take_ports(args, &mut claim)?;
+    let ours = ports.chunks(3).take(args.routers.into()).map(|ports| outside.reach(ports[2]));
+    let mut routers = args.hosts.join.clone();
+    routers.extend(ours.filter(|address| !args.hosts.join.contains(address)));
+    let mut ports = ports.into_iter();
     let mut port = || ports.next().expect("a port was taken for every listener");
 
     // Whatever cannot tell who is calling stays on loopback.
@@ -27,7 +31,6 @@ pub fn plan(args: &Args, folder: &Folder) -> anyhow::Result<(Vec<Node>, Ports)> 
     let program = std::env::current_exe().context("cannot find this program's own file")?;
     let prefix = args.hosts.name_prefix.as_ref().or(args.hosts.advertise.as_ref());
     let prefix = prefix.map_or(String::new(), |prefix| prefix.replace(':', "_") + "-");
-    let mut routers = args.hosts.join.clone();
     let mut nodes = Vec::new();
 
     let counts =
@@ -50,11 +53,9 @@ pub fn plan(args: &Args, folder: &Folder) -> anyhow::Result<(Vec<Node>, Ports)> 
             argv.path("data", data.as_deref())?;
             if role == Role::Router {
                 argv.path("data", Some(&folder.router(&name)))?;
-                // Joining works both ways, so each pair is named once.
-                argv.optional("join", (!routers.is_empty()).then(|| routers.join(",")));
-                if !routers.contains(&address) {
-                    routers.push(address.clone());
-                }
+                let others: Vec<&str> =
+                    routers.iter().filter(|other| **other != address).map(|it| &**it).collect();
+                argv.optional("join", (!others.is_empty()).then(|| others.join(",")));
             }
             argv.0.extend_from_slice(&shared.0);
             nodes.push(Node {

@@ -10,7 +10,9 @@ mod page;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use quillpath_core::model::ModelSpec;
+use sha2::{Digest, Sha256};
 
 use self::api::{Api, ApiArgs};
 use self::directory::{Directory, DirectoryArgs};
@@ -27,7 +29,7 @@ pub struct Args {
     pub node: NodeArgs,
 
     /// Folder in which to remember models' definitions and removed tenants across restarts
-    /// [default: learn them again from the workers and stores]
+    /// [default: one under ~/.local/state/quillpath]
     #[arg(long, value_name = "DIR")]
     pub data: Option<PathBuf>,
 
@@ -42,9 +44,15 @@ pub async fn run(args: Args) -> Result<()> {
     let stop = shutdown::requested();
     let directory = Directory::new(&args.directory);
     let ledger = directory.ledger().clone();
-    args.data.as_deref().map(|folder| ledger.keep_in(folder)).transpose()?;
+    let network = Network::new(&args.node.link)?;
+    let data = args.data.clone().or_else(|| {
+        // A container may have nowhere to write, and other nodes have the ledger too.
+        let warn = |error: &_| tracing::warn!("give this router a --data folder: {error:#}");
+        default_folder(&args.node.name, &network).inspect_err(warn).ok()
+    });
+    data.as_deref().map(|folder| ledger.keep_in(folder)).transpose()?;
     let tenants = Tenants::open(args.api.tenants.as_deref())?;
-    let api = Api::new(&args.api, tenants.in_cluster(ledger.clone(), args.data.as_deref())?)?;
+    let api = Api::new(&args.api, tenants.in_cluster(ledger.clone(), data.as_deref())?)?;
     let memos = api.clone();
     tokio::spawn(ledger.follow_retirements(move |retired| {
         let memos = memos.clone();
@@ -52,7 +60,7 @@ pub async fn run(args: Args) -> Result<()> {
     }));
     let mut registry = crate::admin::registry();
     let dispatcher = Arc::new(Dispatcher::new(directory.clone(), &mut registry));
-    directory.start(Network::new(&args.node.link)?, dispatcher.workers()).await?;
+    directory.start(network, dispatcher.workers()).await?;
 
     let metrics = Metrics::new();
     let parts = admin::Parts {
@@ -65,4 +73,18 @@ pub async fn run(args: Args) -> Result<()> {
     tracing::info!("serving clients on {}", api.address());
     api.serve(dispatcher, metrics, stop).await;
     Ok(())
+}
+
+/// The same name at the same address, with the same cluster secret, is the same router.
+fn default_folder(name: &str, network: &Network) -> Result<PathBuf> {
+    let state = (std::env::var_os("XDG_STATE_HOME").map(PathBuf::from))
+        .filter(|folder| folder.is_absolute())
+        .or_else(|| Some(std::env::home_dir()?.join(".local/state")))
+        .context("there is no home folder")?;
+    let cluster = network.keyed(ModelSpec::engine(name)).key_seed;
+    let id = Sha256::new_with_prefix(cluster.0).chain_update(&*network.advertised()).finalize();
+    let folder = state.join(format!("quillpath/{name}-{}", hex::encode(&id[..8])));
+    std::fs::create_dir_all(&folder)
+        .with_context(|| format!("cannot make {}", folder.display()))?;
+    Ok(folder)
 }

@@ -110,6 +110,8 @@ pub struct Directory {
     index: Arc<Index>,
     leases: Arc<Leases>,
     ledger: SharedLedger,
+    /// It has traded ledgers with one of the routers of `join`.
+    has_met: AtomicBool,
     members: Mutex<Members>,
     queues: [Queue; QUEUES],
     stores_joined: AtomicUsize,
@@ -128,6 +130,7 @@ impl Directory {
             )),
             leases: Arc::default(),
             ledger: SharedLedger::default(),
+            has_met: AtomicBool::new(false),
             members: Mutex::default(),
             queues: Default::default(),
             stores_joined: AtomicUsize::new(0),
@@ -237,7 +240,9 @@ impl Directory {
                     failures += 1;
                     // Routers that start together miss each other at first.
                     if failures == QUIET_FAILURES {
-                        warn!("--join: {error:#}");
+                        warn!(
+                            "--join: {error:#}. A new router defines no model until it reaches one"
+                        );
                     }
                     ANNOUNCE_INTERVAL / QUIET_FAILURES
                 }
@@ -247,6 +252,9 @@ impl Directory {
     }
 
     async fn meet(&self, network: &Network, router: &str) -> Result<()> {
+        if !self.has_met.load(Ordering::Acquire) {
+            self.trade_ledgers(network, router).await?;
+        }
         let (sender, mut receiver) = network.dial(router).await?;
         let _ = sender.send(&ToRouter::Routers(vec![network.advertised()]));
         let Ok(Some(FromRouter::Fleet(fleet))) =

@@ -2,20 +2,23 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use anyhow::{Result, bail};
 use quillpath_core::Time;
-use quillpath_core::ledger::Verdict;
+use quillpath_core::ledger::{Ledger, Verdict};
 use quillpath_core::model::ModelSpec;
-use quillpath_core::wire::FromRouter;
+use quillpath_core::wire::{FromRouter, ToRouter};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
 use super::members::Members;
-use super::{CHORE_INTERVAL, Directory};
+use super::{ANNOUNCE_INTERVAL, CHORE_INTERVAL, Directory, QUIET_FAILURES};
 use crate::clock;
 use crate::ledger::{SharedLedger, unix_time};
+use crate::link::{Network, STALL_LIMIT};
 
 /// How long an operator's command waits for the nodes to confirm it.
 const CONFIRMATION_TIME: Duration = Duration::from_secs(5);
@@ -78,10 +81,35 @@ impl Directory {
         }
     }
 
+    /// Whether the router was told to join a cluster, and has yet to hear anything of its ledger.
+    fn is_stranger(&self) -> bool {
+        !self.join.is_empty()
+            && !self.has_met.load(Ordering::Acquire)
+            && self.ledger.get().is_empty()
+    }
+
+    /// Gives another router this one's ledger, and takes what that has beyond it.
+    pub(super) async fn trade_ledgers(&self, network: &Network, router: &str) -> Result<()> {
+        let (sender, mut receiver) = network.dial(router).await?;
+        let _ = sender.send(&ToRouter::Ledger(Ledger::clone(&self.ledger.get()).into()));
+        let Ok(Some(FromRouter::Ledger(news))) = timeout(STALL_LIMIT, receiver.recv()).await else {
+            bail!("{router} did not answer: is it a router's --listen address?");
+        };
+        self.ledger.merge(&news);
+        self.has_met.store(true, Ordering::Release);
+        Ok(())
+    }
+
     pub(super) fn vet(&self, members: &mut Members, now: Time) {
         for verdict in members.vetting.review(&self.ledger.get(), now) {
             match verdict {
-                Verdict::Propose(spec) => self.ledger.change(|ledger| ledger.propose(&spec)),
+                // It may be cut off from a cluster in which the name means something else.
+                Verdict::Propose(_) if self.is_stranger() => {
+                    members.vetting.review_by(now + ANNOUNCE_INTERVAL / QUIET_FAILURES);
+                }
+                Verdict::Propose(spec) => {
+                    self.ledger.change(|ledger| ledger.propose(&spec, unix_time()));
+                }
                 Verdict::TurnAway(slot, reason) => {
                     if let Some(node) = members.get(slot) {
                         let _ = node.sender.send(&FromRouter::TurnedAway(reason));

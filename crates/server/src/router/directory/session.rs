@@ -83,6 +83,11 @@ impl Reception {
                 let routers = vec![self.address.clone()];
                 let _ = link.0.send(&FromRouter::Fleet(Fleet { routers, ..Fleet::default() }));
             }
+            Ok(Some(ToRouter::Ledger(theirs))) => {
+                let ledger = &self.directory.ledger;
+                ledger.merge(&theirs);
+                let _ = link.0.send(&FromRouter::Ledger(ledger.get().news_for(&theirs).into()));
+            }
             _ => {}
         }
     }

@@ -30,7 +30,7 @@ impl Models {
         self.offered.read().clone()
     }
 
-    /// One spec for each name. A name is listed even if it is in dispute, or its workers are gone,
+    /// One spec for each name. A name is listed even if its workers disagree, or are gone,
     /// so that its clients hear 503 and not 404.
     pub fn specs(&self) -> Vec<Arc<ModelSpec>> {
         let mut specs: Vec<Arc<ModelSpec>> = Vec::new();
