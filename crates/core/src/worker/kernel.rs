@@ -191,3 +191,24 @@ impl Kernel for StandIn {
         reader.seed()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_former_secrets_records_are_accepted_and_no_longer_made() {
+        let with = |secret: &[u8]| StandIn::new(ModelSpec::light("m"), secret);
+        let kernels = [with(b"former"), with(b"clean"), with(b"clean").also_accepting(b"former")];
+        let (namespace, tokens) = (&Namespace::new("acme", ""), [7; BLOCK_TOKENS]);
+        let parent = kernels[0].root(namespace);
+        let (after, keys) = (After { namespace, parent, previous: None }, [parent.child(&tokens)]);
+        let accepted = kernels.each_ref().map(|maker| {
+            let records = maker.compute(after, &keys, &tokens);
+            kernels.each_ref().map(|checker| checker.count_genuine(parent, &keys, &records))
+        });
+        assert_eq!(accepted, [[1, 0, 1], [0, 1, 1], [0, 1, 1]]);
+        let [former, clean, both] = kernels.map(|kernel| kernel.secret_id());
+        assert!(former != clean && clean == both);
+    }
+}

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quillpath_core::model::{ModelSpec, OutputToken};
+use quillpath_core::scheduler::Share;
 use quillpath_core::wire::{EngineUsage, TokenSources};
 use quillpath_core::{Namespace, Time};
 use quillpath_prompt::Prompt;
@@ -32,6 +33,7 @@ pub trait Backend: Send + Sync + 'static {
 pub struct Request {
     pub model: Arc<ModelSpec>,
     pub namespace: Namespace,
+    pub share: Share,
     pub prompt: Arc<Prompt>,
     /// The answer's tokens that are wanted. Never empty.
     pub output: Range<u32>,

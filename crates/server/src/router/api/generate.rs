@@ -164,6 +164,7 @@ impl<B: Backend> Service<B> {
         Request {
             model: asked.model.clone(),
             namespace: asked.namespace.clone(),
+            share: self.api.tenants.share(&asked.namespace.tenant),
             prompt: prompt.clone(),
             output,
             max_tokens: asked.max_tokens,
