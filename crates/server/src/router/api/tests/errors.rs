@@ -105,3 +105,17 @@ async fn without_a_tenants_file_no_web_page_is_served() {
     }
     assert_eq!(router.fleet.received.load(SeqCst), 0);
 }
+
+#[tokio::test]
+async fn the_file_decides_a_requests_share_whatever_its_body_says() {
+    use quillpath_core::scheduler::{Priority, Share};
+
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, "[tenants.a]\nkeys = ['k']\nweight = 3\npriority = 'batch'").unwrap();
+    let script = Script::Relay(200, "application/json", vec![Ok("{}")]);
+    let router = Router::configured(script, &["--tenants", file.path().to_str().unwrap()], |_| {});
+    let body = r#"{"model": "engine", "prompt": "hi", "priority": -100}"#;
+    assert_eq!(router.post(COMPLETIONS, &[("authorization", "Bearer k")], body).await.status, 200);
+    let share = router.fleet.last_relayed.lock().take().unwrap().share;
+    assert_eq!(share, Share { weight: 3.0, priority: Priority::Batch });
+}
