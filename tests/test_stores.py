@@ -36,11 +36,12 @@ def assert_all_from_the_stores(cluster, prompt):
 
 
 def fill(cluster, prompt):
-    """Leaves the worker so slow that the stores win their race against it on any machine."""
+    """Leaves the worker fast enough to read the prompt in time without computing any of it."""
     cluster.workers[0].call("/test/speed", {"speed": 20})
     text_of(complete(cluster.routers[0], prompt))
     eventually(lambda: held(cluster.routers[0], prompt) == BLOCKS, "the stores to be credited")
-    cluster.workers[0].call("/test/speed", {"speed": 0.5})
+    cluster.workers[0].call("/test/speed", {"speed": 2})
+    assert_all_from_the_stores(cluster, prompt)
 
 
 @contextlib.contextmanager
