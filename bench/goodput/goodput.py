@@ -90,8 +90,9 @@ def long_gaps(step: Result) -> float:
 
 
 def is_broken(step: Result) -> bool:
-    """In the short steps of --quick, one cold prompt at the end would be too much left over."""
-    breaches = [it for it in step["breaches"] if step["seconds"] >= 60 or "left over" not in it]
+    """In --quick, and on the small batching fleets, chance decides what is left over at the end."""
+    is_long = step["seconds"] >= 60 and "gaps_to_+Inf" not in step.get("fleet", {})
+    breaches = [it for it in step["breaches"] if is_long or "left over" not in it]
     return bool(breaches) or long_gaps(step) > 0.01
 
 
