@@ -1,6 +1,7 @@
 //! What a bridge knows of a real engine: its cache, its queue, its speed and whether it is alive.
 
 mod alarm;
+mod catalog;
 mod isolation;
 mod mirror;
 mod offer;
@@ -10,6 +11,7 @@ mod queue;
 mod tests;
 
 pub use self::alarm::{Agreement, Alarm, Cause, Counts};
+pub use self::catalog::{Catalog, Needs};
 pub use self::isolation::{Barred, Isolation, SaltCheck};
 pub use self::mirror::{BadBatch, Batch, Mirror, PROOF_LIFE, Stamp, Verdict, trial_salt};
 pub use self::offer::{EngineKind, Offer};

@@ -32,9 +32,8 @@ pub struct Offer {
 }
 
 impl Offer {
-    /// Whether it is one of the engine's aliases or adapters.
-    pub fn lists(&self, name: &str) -> bool {
-        self.aliases.iter().chain(&self.adapters).any(|listed| listed == name)
+    pub(super) fn share(&self) -> Option<(&str, u8)> {
+        self.version.as_deref().zip(self.session_percent)
     }
 
     pub fn serves(&self, tenant: &Tenant) -> bool {
