@@ -8,12 +8,13 @@ use std::time::SystemTime;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use quillpath_core::wire::{Event, ExtentId, JobId};
-use quillpath_core::{BLOCK_TOKENS, BlockKey, Hint};
-use serde::Serialize;
+use quillpath_core::{BLOCK_TOKENS, BlockKey};
+use serde::{Serialize, Serializer};
+use sha2::{Digest, Sha256};
 
 /// vLLM's default `buffer_steps`.
 const BUFFERED_BATCHES: usize = 10_000;
-const TOPIC: &[u8] = b"";
+const TOPIC: &[u8] = b"kv";
 
 pub struct Prompt {
     pub keys: Vec<BlockKey>,
@@ -21,12 +22,40 @@ pub struct Prompt {
     pub salt: String,
 }
 
+/// A block's name in events.
+#[derive(Clone, Copy)]
+pub enum Hash {
+    Short(u64),
+    /// What vLLM sends with `sha256_cbor` and whole hashes, which other programs can work out.
+    Portable([u8; 32]),
+}
+
+impl Hash {
+    pub fn portable(parent: Option<Self>, tokens: &[u32]) -> Self {
+        fn of(value: impl Serialize) -> Hash {
+            let mut cbor = Vec::new();
+            ciborium::into_writer(&value, &mut cbor).expect("it is plain data");
+            Hash::Portable(Sha256::digest(cbor).into())
+        }
+        of((parent.unwrap_or_else(|| of("vllm-none-hash")), tokens, ()))
+    }
+}
+
+impl Serialize for Hash {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self {
+            Self::Short(number) => serializer.serialize_u64(*number),
+            Self::Portable(digest) => serializer.serialize_bytes(digest),
+        }
+    }
+}
+
 #[derive(Serialize)]
 #[serde(tag = "type")]
 pub enum EngineEvent<'a> {
     BlockStored {
-        block_hashes: Vec<u64>,
-        parent_block_hash: Option<u64>,
+        block_hashes: Vec<Hash>,
+        parent_block_hash: Option<Hash>,
         token_ids: &'a [u32],
         block_size: usize,
         lora_id: (),
@@ -36,22 +65,27 @@ pub enum EngineEvent<'a> {
         extra_keys: Vec<Option<[&'a str; 1]>>,
     },
     BlockRemoved {
-        block_hashes: Vec<u64>,
+        block_hashes: Vec<Hash>,
         medium: &'static str,
     },
     AllBlocksCleared,
 }
 
 impl<'a> EngineEvent<'a> {
-    pub fn stored(parent: Option<Hint>, hints: &[Hint], tokens: &'a [u32], salt: &'a str) -> Self {
+    pub fn stored(
+        parent: Option<Hash>,
+        hashes: Vec<Hash>,
+        tokens: &'a [u32],
+        salt: &'a str,
+    ) -> Self {
         let mut extra_keys = Vec::new();
         if parent.is_none() && !salt.is_empty() {
             extra_keys.push(Some([salt]));
-            extra_keys.resize(hints.len(), None);
+            extra_keys.resize(hashes.len(), None);
         }
         Self::BlockStored {
-            block_hashes: hints.iter().map(|hint| hint.0).collect(),
-            parent_block_hash: parent.map(|hint| hint.0),
+            block_hashes: hashes,
+            parent_block_hash: parent,
             token_ids: tokens,
             block_size: BLOCK_TOKENS,
             lora_id: (),
@@ -61,7 +95,7 @@ impl<'a> EngineEvent<'a> {
         }
     }
 
-    pub fn removed(block_hashes: Vec<u64>) -> Self {
+    pub fn removed(block_hashes: Vec<Hash>) -> Self {
         Self::BlockRemoved { block_hashes, medium: "GPU" }
     }
 }
@@ -75,7 +109,7 @@ pub fn encode(events: &[EngineEvent]) -> Option<Bytes> {
 
 /// Remembers each extent's first position and hashes, since vLLM names every evicted block.
 #[derive(Default)]
-pub struct Translator(HashMap<ExtentId, (u32, Vec<u64>)>);
+pub struct Translator(HashMap<ExtentId, (u32, Vec<Hash>)>);
 
 impl Translator {
     pub fn translate(
@@ -94,16 +128,16 @@ impl Translator {
     ) -> Option<EngineEvent<'a>> {
         match event {
             Event::Stored { extent, start, hints, .. } => {
-                let block_hashes = hints.iter().map(|hint| hint.0);
-                self.0.entry(extent).or_insert((start, Vec::new())).1.extend(block_hashes);
+                let block_hashes: Vec<_> = hints.iter().map(|hint| Hash::Short(hint.0)).collect();
+                self.0.entry(extent).or_insert((start, Vec::new())).1.extend(&block_hashes);
                 let (start, end) = (start as usize, start as usize + hints.len());
                 let has_them = |prompt: &&Prompt| {
                     prompt.keys.get(end - 1).map(|key| key.hint()) == hints.last().copied()
                 };
                 let prompt = prompts.values().find(has_them).expect("blocks come from prompts");
-                let parent = prompt.keys[..start].last().map(|key| key.hint());
+                let parent = prompt.keys[..start].last().map(|key| Hash::Short(key.hint().0));
                 let tokens = &prompt.tokens[start * BLOCK_TOKENS..end * BLOCK_TOKENS];
-                Some(EngineEvent::stored(parent, &hints, tokens, &prompt.salt))
+                Some(EngineEvent::stored(parent, block_hashes, tokens, &prompt.salt))
             }
             Event::Evicted { extent, from } => {
                 let (start, hashes) = self.0.get_mut(&extent)?;

@@ -38,7 +38,7 @@ pub struct Args {
 
 struct Engine {
     model: ModelSpec,
-    blocks: usize,
+    limits: Limits,
     scheduler: Mutex<Scheduler>,
     arrivals: std::sync::mpsc::Sender<Request>,
     speed: Mutex<f64>,
@@ -48,7 +48,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let (arrivals, arrived) = std::sync::mpsc::channel();
     let engine = Arc::new(Engine {
         model: args.model.spec(),
-        blocks: args.limits.blocks,
+        limits: args.limits.clone(),
         scheduler: Scheduler::new(args.model.spec(), args.limits).into(),
         arrivals,
         speed: 1.0.into(),
@@ -99,13 +99,21 @@ impl Engine {
         for (name, kind, value) in [
             ("num_requests_running", "gauge", running.len() as f64),
             ("num_requests_waiting", "gauge", waiting.len() as f64),
-            ("kv_cache_usage_perc", "gauge", 1.0 - pool.available() as f64 / self.blocks as f64),
+            (
+                "kv_cache_usage_perc",
+                "gauge",
+                1.0 - pool.available() as f64 / self.limits.blocks as f64,
+            ),
             ("generation_tokens_total", "counter", counts.generated as f64),
             ("num_preemptions_total", "counter", counts.preemptions as f64),
         ] {
             _ = writeln!(text, "# TYPE vllm:{name} {kind}\nvllm:{name}{{{labels}}} {value}");
         }
-        let memory = format!("block_size=\"16\",num_gpu_blocks=\"{}\"", self.blocks);
+        let Limits { blocks, portable_hashes, .. } = self.limits;
+        let algorithm = if portable_hashes { "sha256_cbor" } else { "sha256" };
+        let memory = format!(
+            "block_size=\"16\",num_gpu_blocks=\"{blocks}\",prefix_caching_hash_algo=\"{algorithm}\""
+        );
         _ = writeln!(text, "vllm:cache_config_info{{{labels},{memory}}} 1");
         for (bound, count) in GAPS_S.iter().zip(counts.gaps) {
             let labels = format!("{labels},le=\"{bound}\"").replace("\"inf\"", "\"+Inf\"");

@@ -6,8 +6,16 @@ use hashlink::LinkedHashSet;
 use quillpath_core::Hint;
 use quillpath_core::model::{Link, Reader};
 
+use crate::events::Hash;
+
 /// Where the stand-in model stands after a block. It takes the place of the block's KV data.
-pub type State = (Link, Reader);
+#[derive(Clone)]
+pub struct State {
+    pub link: Link,
+    pub reader: Reader,
+    /// `None` before the first block.
+    pub hash: Option<Hash>,
+}
 
 /// Blocks that running requests use are pinned. The rest stay cached until their room is needed,
 /// and then go in the order in which they were freed.
@@ -18,7 +26,7 @@ pub struct Pool {
     free: LinkedHashSet<Hint>,
     /// Blocks that no other request can use: partial ones, answers' and second copies.
     private: usize,
-    pub evicted: Vec<u64>,
+    pub evicted: Vec<Hash>,
 }
 
 impl Pool {
@@ -58,8 +66,7 @@ impl Pool {
         self.private += blocks;
         while self.occupied() > self.capacity {
             let hint = self.free.pop_front().expect("enough blocks are available");
-            self.cached.remove(&hint);
-            self.evicted.push(hint.0);
+            self.evicted.extend(self.cached.remove(&hint).and_then(|(state, _)| state.hash));
         }
         true
     }

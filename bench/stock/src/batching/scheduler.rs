@@ -10,7 +10,7 @@ use quillpath_core::{BLOCK_TOKENS, Hint, Namespace};
 use tokio::sync::mpsc;
 
 use super::pool::{Pool, State};
-use crate::events::{EngineEvent, encode};
+use crate::events::{EngineEvent, Hash, encode};
 
 /// The defaults are a roofline for a dense model of 70 billion 8-bit weights on four H200s, as
 /// docs/benchmarks/peers.md works out. The limits have vLLM's names and defaults.
@@ -40,6 +40,10 @@ pub struct Limits {
     /// The most that one prompt takes of a step
     #[arg(long)]
     pub long_prefill_token_threshold: Option<usize>,
+
+    /// Name unsalted blocks as vLLM's sha256_cbor does, which vllm-router needs
+    #[arg(long)]
+    pub portable_hashes: bool,
 }
 
 /// A token, and the tokens of the prompt that hit.
@@ -76,7 +80,7 @@ impl Request {
         Self {
             salt: salt.to_owned(),
             hints: namespace.root(model).chain(&tokens).map(|key| key.hint()).collect(),
-            state: (model.first_link(&namespace), Reader::default()),
+            state: root(model, salt),
             tokens,
             wanted,
             outputs,
@@ -183,8 +187,7 @@ impl Scheduler {
         let mut request = self.waiting.pop_front().expect("it was just seen");
         request.hints[..hit].iter().for_each(|&hint| self.pool.pin(hint));
         let last = request.hints[..hit].last().and_then(|&hint| self.pool.state(hint));
-        let root = || self.model.first_link(&Namespace::new("default", &request.salt));
-        request.state = last.cloned().unwrap_or_else(|| (root(), Reader::default()));
+        request.state = last.cloned().unwrap_or_else(|| root(&self.model, &request.salt));
         (request.shared, request.computed) = (hit, hit * BLOCK_TOKENS);
         request.hit.get_or_insert(request.computed as u32);
         self.counts.hit += request.computed as u64;
@@ -211,6 +214,11 @@ impl Scheduler {
         for block in request.shared..whole {
             let tokens = &request.tokens[block * BLOCK_TOKENS..][..BLOCK_TOKENS];
             advance(&self.model, &mut request.state, tokens);
+            request.state.hash =
+                Some(match self.limits.portable_hashes && request.salt.is_empty() {
+                    true => Hash::portable(request.state.hash, tokens),
+                    false => Hash::Short(request.hints[block].0),
+                });
             if self.pool.cache(request.hints[block], &request.state) {
                 first_new.get_or_insert(block);
             }
@@ -228,7 +236,7 @@ impl Scheduler {
             if !rest.is_empty() {
                 advance(&self.model, &mut state, rest);
             }
-            state.1.seed()
+            state.reader.seed()
         });
         let output = (seed.token(request.answered), request.hit.unwrap_or(0));
         request.answered += 1;
@@ -246,15 +254,26 @@ impl Scheduler {
         let removed = (!evicted.is_empty()).then(|| EngineEvent::removed(evicted));
         let stored = stored.iter().map(|(index, blocks)| {
             let Request { hints, tokens, salt, .. } = &self.running[*index];
-            let parent = hints[..blocks.start].last().copied();
+            let hash = |hint: &Hint| self.pool.state(*hint)?.hash;
+            let parent = hints[..blocks.start].last().and_then(hash);
             let tokens = &tokens[blocks.start * BLOCK_TOKENS..blocks.end * BLOCK_TOKENS];
-            EngineEvent::stored(parent, &hints[blocks.clone()], tokens, salt)
+            EngineEvent::stored(
+                parent,
+                hints[blocks.clone()].iter().filter_map(hash).collect(),
+                tokens,
+                salt,
+            )
         });
         encode(&removed.into_iter().chain(stored).collect::<Vec<_>>())
     }
 }
 
-fn advance(model: &ModelSpec, (link, reader): &mut State, tokens: &[u32]) {
+fn root(model: &ModelSpec, salt: &str) -> State {
+    let link = model.first_link(&Namespace::new("default", salt));
+    State { link, reader: Reader::default(), hash: None }
+}
+
+fn advance(model: &ModelSpec, State { link, reader, .. }: &mut State, tokens: &[u32]) {
     let mut block = Vec::new();
     *link = model.block(*link, tokens, &mut block);
     reader.read(&block);
@@ -274,6 +293,7 @@ mod tests {
             max_num_seqs: 4,
             max_num_batched_tokens: 100,
             long_prefill_token_threshold: Some(60),
+            portable_hashes: true,
         };
         let model = ModelSpec::light("m");
         let mut scheduler = Scheduler::new(model.clone(), limits);
