@@ -11,7 +11,8 @@ DYNAMO_NEEDS = "aiohttp pyyaml prometheus_client msgspec pyzmq typing_extensions
 PYTHON_PEERS = {
     "sglang-router": ["sglang-router==0.3.2"],
     "smg": ["smg==1.13.0"],
-    "vllm-router": ["vllm-router==0.2.0"],
+    "vllm-router": ["vllm-router==0.1.17"],
+    "vllm-router-0.2": ["vllm-router==0.2.0"],
     # Its full dependencies include whole engines.
     "dynamo": [f"ai-dynamo-runtime==1.6.1 {DYNAMO_NEEDS}", "--no-deps ai-dynamo==1.6.1"],
     "hub": ["huggingface_hub"],

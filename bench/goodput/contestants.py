@@ -1,5 +1,6 @@
 """Starts each router over its fleet. Every fleet has a network namespace, so ports are fixed."""
 
+import json
 import os
 import resource
 import secrets
@@ -85,12 +86,12 @@ class Fleet:
         for n in range(STORES):
             self.await_ok(f"http://{local(13_000 + n)}/ready")
 
-    def start_engines(self, form: str) -> None:
+    def start_engines(self, form: str, *more: str) -> None:
         self.is_improved = form == "improved"
         flags = ["batching", *BATCHING[form]] if form in BATCHING else self.start_stock_stores()
         for url, events, replay in zip(self.engines, self.events, self.replays, strict=True):
             ports = ["--http", url.removeprefix("http://"), "--events", events, "--replay", replay]
-            self.spawn(stock_binary(), *flags, *ports, "--profile=light")
+            self.spawn(stock_binary(), *flags, *ports, "--profile=light", *more)
         for url in self.engines:
             self.await_ok(f"{url}/health")
 
@@ -166,7 +167,7 @@ def dynamo(fleet: Fleet, **settings: object) -> None:
 
 
 def gateway(fleet: Fleet, peer: str, *flags: object) -> None:
-    module = f"{peer.replace('-', '_')}.launch_router"
+    module = f"{peer.removesuffix('-0.2').replace('-', '_')}.launch_router"
     listen = ["--host=127.0.0.1", "--port=8000", "--prometheus-host=127.0.0.1"]
     workers = ["--worker-startup-check-interval=1", "--worker-urls", *fleet.engines]
     # A retry would compute a prompt twice, and a breaker would take out a merely busy engine.
@@ -181,11 +182,17 @@ def smg(fleet: Fleet, flags: str = "") -> None:
     gateway(fleet, "smg", *fixed.split(), *flags.split())
 
 
-def vllm_router(fleet: Fleet) -> None:
+def vllm_router(fleet: Fleet, flags: str = "") -> None:
+    group = {"kind": "full_attention", "block_size": 16}
+    rank = {"rank": 0, "hash_block_size": 16, "speculative_tokens": 0, "declared_groups": 1}
+    layout = fleet.folder / "layout.json"
+    ranks = {"ranks": [rank | {"groups": [group]}]}
+    layout.write_text(json.dumps(dict.fromkeys(fleet.engines, ranks)))
     sources = ["--policy=kv_aware", "--kv-event-model=stand-in", "--log-level=warning"]
     for url, events, replay in zip(fleet.engines, fleet.events, fleet.replays, strict=True):
         sources += [f"--kv-event-source={url}={events}", f"--kv-event-replay-source={url}={replay}"]
-    gateway(fleet, "vllm-router", *sources)
+        sources += [f"--kv-event-topic={url}=kv"]
+    gateway(fleet, "vllm-router-0.2", *sources, f"--kv-hybrid-layout={layout}", *flags.split())
 
 
 def tuned_dynamo(fleet: Fleet, credits: tuple[float, float] = (2.5, 1.1)) -> None:
@@ -215,8 +222,11 @@ class Contestant:
     # SMG matches prompts only as text.
     format: str = "ids"
     has_own_workers: bool = False
+    engine_flags: tuple[str, ...] = ()
 
 
+# vllm-router works out the hashes itself, so it runs only over batching engines.
+PORTABLE = ("--portable-hashes",)
 CONTESTANTS = {
     "quillpath": Contestant(native, (0.85, 0.85), has_own_workers=True),
     "baseline": Contestant(baseline, (0.25, 0.25), has_own_workers=True),
@@ -227,7 +237,7 @@ CONTESTANTS = {
     "dynamo-sticky": Contestant(partial(tuned_dynamo, credits=(8, 8)), (0.25, 0.7), "dynamo"),
     "smg": Contestant(smg, (0.04, 0.15), "smg", "chat"),
     "smg-tuned": Contestant(tuned_smg, (0.2, 0.25), "smg", "chat"),
-    "vllm-router": Contestant(vllm_router, (0.2, 0.55), "vllm-router"),
+    "vllm-router": Contestant(vllm_router, (0.2, 0.55), "vllm-router-0.2", engine_flags=PORTABLE),
     "round-robin": Contestant(Fleet.start_front, (0.03, 0.12)),
     "hashing": Contestant(hashing, (0.2, 0.45)),
 }

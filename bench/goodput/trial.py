@@ -72,7 +72,7 @@ def main() -> None:
     fleet = Fleet(folder, int(workers))
     try:
         if not contestant.has_own_workers:
-            fleet.start_engines(engines)
+            fleet.start_engines(engines, *contestant.engine_flags)
         contestant.start(fleet)
         # Subscriptions to the engines' events take a moment.
         time.sleep(2)

@@ -60,6 +60,8 @@ pub enum EngineEvent<'a> {
         block_size: usize,
         lora_id: (),
         lora_name: (),
+        group_idx: u8,
+        kv_cache_spec_kind: &'static str,
         medium: &'static str,
         #[serde(skip_serializing_if = "Vec::is_empty")]
         extra_keys: Vec<Option<[&'a str; 1]>>,
@@ -67,6 +69,7 @@ pub enum EngineEvent<'a> {
     BlockRemoved {
         block_hashes: Vec<Hash>,
         medium: &'static str,
+        group_idx: u8,
     },
     AllBlocksCleared,
 }
@@ -91,12 +94,14 @@ impl<'a> EngineEvent<'a> {
             lora_id: (),
             lora_name: (),
             medium: "GPU",
+            group_idx: 0,
+            kv_cache_spec_kind: "full_attention",
             extra_keys,
         }
     }
 
     pub fn removed(block_hashes: Vec<Hash>) -> Self {
-        Self::BlockRemoved { block_hashes, medium: "GPU" }
+        Self::BlockRemoved { block_hashes, medium: "GPU", group_idx: 0 }
     }
 }
 
@@ -204,7 +209,8 @@ fn serve_replay(socket: &zmq::Socket, buffer: &Buffer) {
             buffer.range(buffer.partition_point(|batch| batch.0 < from)..).cloned().collect()
         };
         for (sequence, payload) in batches.into_iter().chain([(u64::MAX, Bytes::new())]) {
-            let frames = [&caller[..], b"", TOPIC, &sequence.to_be_bytes(), &payload];
+            let topic = if payload.is_empty() { b"" } else { TOPIC };
+            let frames = [&caller[..], b"", topic, &sequence.to_be_bytes(), &payload];
             let _ = socket.send_multipart(frames, 0);
         }
     }

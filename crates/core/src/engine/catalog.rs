@@ -131,7 +131,8 @@ mod tests {
 
     #[test]
     fn a_version_takes_its_share_of_sessions_while_both_kinds_of_engine_are_up() {
-        let new = Offer { version: Some("v2".into()), session_percent: Some(10), ..Offer::default() };
+        let new =
+            Offer { version: Some("v2".into()), session_percent: Some(10), ..Offer::default() };
         let old = Offer { version: Some("v1".into()), ..Offer::default() };
         for (offers, open, expected) in [
             ([new.clone(), old.clone()], 2, [10, 90]),

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::job::{CHUNK_TOKENS, Job, Running, Timing};
 use super::slicing::ALIGNMENT;
+use super::speed::FEWEST_TOKENS;
 use super::{Gauges, Queue, Ticket, seconds};
 use crate::Time;
 use crate::engine::Counts;
@@ -73,7 +74,7 @@ impl Queue {
     /// Learns from a request of the bridge's own, which an idle engine had to itself.
     pub fn timed(&mut self, now: Time, tokens: u32, took: Duration) {
         match tokens {
-            0 => self.speed.learn(now, 0, took),
+            0..FEWEST_TOKENS => self.speed.learn(now, tokens, took),
             _ => self.speed.learn_rate(now, tokens, took),
         }
     }

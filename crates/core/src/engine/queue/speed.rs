@@ -12,6 +12,8 @@ use crate::scheduler::SHORT_TOKENS;
 
 /// Tokens a second, until the first measurement.
 const GUESSED_RATE: f32 = 10_000.0;
+/// With fewer tokens than this, a turn's time is mostly latency.
+pub const FEWEST_TOKENS: u32 = 256;
 const SAMPLES: usize = 15;
 /// A new sample displaces all that are older than this.
 const MEMORY: Duration = Duration::from_secs(30);
@@ -74,7 +76,8 @@ impl Speed {
     }
 
     pub fn shows_rate(&self, tokens: u32, took: Duration) -> bool {
-        tokens >= SHORT_TOKENS || tokens >= 256 && 2.0 * self.seconds(tokens) > took.as_secs_f32()
+        tokens >= SHORT_TOKENS
+            || tokens >= FEWEST_TOKENS && 2.0 * self.seconds(tokens) > took.as_secs_f32()
     }
 
     /// Learns from a turn during which the engine computed so many tokens.

@@ -48,7 +48,7 @@ struct Rig {
 impl Rig {
     fn new() -> Self {
         let mut rig = Self { seats: 256, threshold: 8192, ..Self::default() };
-        rig.queue.timed(at(0), 0, Duration::from_millis(40));
+        rig.queue.timed(at(0), 1, Duration::from_millis(40));
         rig.queue.timed(at(0), 600, Duration::from_millis(70));
         rig
     }
