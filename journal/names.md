@@ -56,6 +56,11 @@ the network healed the dispute took the model down on every router, with 550 ref
 So a router now has a folder by default. One that has `--join` and an empty ledger defines nothing until it
 has heard from a router there. And the earlier of two proposals wins, which also took a state out of the code.
 
+The same check then gave a store the disk of another cluster, which had the same secrets and the other profile.
+Its later definition spread, and every worker was turned away. A cluster id in the ledger would not help a router
+that has forgotten which cluster it is in. So a store now believes its file only about tenants, where being wrong
+costs one cold start.
+
 ## What was checked
 
 On a shared 32-core machine, with a development build:

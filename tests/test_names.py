@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import signal
 import subprocess
 import time
@@ -137,6 +138,20 @@ def test_a_router_that_hears_only_a_new_odd_worker_does_not_take_its_word(
         # Longer than a new cluster's first worker must wait.
         time.sleep(2)
         assert complete(router, PROMPT).status == 503
+
+
+def test_a_stores_disk_from_another_cluster_redefines_nothing(tmp_path):
+    with restartable(tmp_path) as (cluster, start):
+        (store,) = cluster.stores
+        kill(store)
+        with up("--workers", 1, "--store-blocks", 1000, "--profile", "full") as other:
+            ledger = other.folder / "stores/store-0/ledger.json"
+            eventually(ledger.exists, "the other cluster's ledger")
+            shutil.copy(ledger, store.data)
+        start(store)
+        eventually(lambda: status_of(f"{store.admin}/ready") == 200, "the store to join")
+        for router in cluster.routers:
+            assert text_of(complete(router, PROMPT)) == expected(PROMPT)
 
 
 def test_block_secrets_are_compared_and_a_byte_order_mark_makes_no_difference(tmp_path):

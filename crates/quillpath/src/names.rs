@@ -77,9 +77,6 @@ fn report(Receipt { confirmed, pending, durable }: &Receipt) -> anyhow::Result<(
         "{confirmed} workers and stores have confirmed. Any that are down follow when they return."
     );
     ensure!(pending.is_empty(), "not yet confirmed by {}", pending.join(", "));
-    ensure!(
-        *durable,
-        "it is on no disk, as no store confirmed and the router has no usable --data"
-    );
+    ensure!(*durable, "it is on no disk: the router has no usable --data folder");
     Ok(())
 }

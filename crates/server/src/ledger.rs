@@ -68,8 +68,18 @@ impl SharedLedger {
 
     /// Reads the copy in `folder`, and writes every change to it from now on. Call once.
     pub fn keep_in(&self, folder: &Path) -> Result<()> {
+        self.keep(folder, std::convert::identity)
+    }
+
+    /// The same for a store, which believes its folder only about tenants. The disk may have come
+    /// from another cluster, whose definitions would turn every worker away.
+    pub fn keep_tenants_in(&self, folder: &Path) -> Result<()> {
+        self.keep(folder, Ledger::without_models)
+    }
+
+    fn keep(&self, folder: &Path, believed: fn(Ledger) -> Ledger) -> Result<()> {
         let file = StateFile::new(folder, FILE);
-        let found: Ledger = file.load()?;
+        let found = believed(file.load()?);
         self.merge(&found);
         let (saved, watcher) = watch::channel(Arc::new(found));
         self.saved.set(watcher).expect("a ledger has one file");

@@ -108,6 +108,10 @@ impl Ledger {
         merge(&mut self.models, &other.models);
     }
 
+    pub fn without_models(self) -> Self {
+        Self { models: Table::new(), ..self }
+    }
+
     /// The part of this ledger that would change `known`.
     pub fn news_for(&self, known: &Self) -> Self {
         Self {

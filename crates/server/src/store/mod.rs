@@ -77,7 +77,7 @@ pub async fn run(args: Args) -> Result<()> {
         None => default_blocks(available_disk(&args.data)?, host::memory_bytes() as u64, &spec)?,
     };
     let shard = Shard::open(&args.data, blocks, &spec, &mut registry, changed)?;
-    uplink.ledger().keep_in(&args.data)?;
+    uplink.ledger().keep_tenants_in(&args.data)?;
     let listener = network.listen().await?;
     let peers = Peers::new(&network, &args.holder.name(), uplink.stores());
     let service = Service::new(shard.clone(), peers);

@@ -11,7 +11,6 @@ use quillpath_core::stream::{Leases, MAX_SLOTS, report_interval};
 use quillpath_core::wire::{Fleet, FromRouter, Incarnation, Member, Role, SecretId};
 use tokio_util::sync::CancellationToken;
 
-use super::Receipt;
 use crate::link::{Frame, Sender};
 
 /// A router is listed for this long after a node last vouched for it, which nodes do every 10 s.
@@ -207,15 +206,15 @@ impl Members {
             .and_modify(|node| node.unconfirmed = node.unconfirmed.saturating_sub(1));
     }
 
-    /// Which nodes have acted on all of the ledger that they were told.
-    pub fn receipt(&self) -> Receipt {
-        let (done, pending): (Vec<_>, Vec<_>) =
-            self.iter().map(|(_, node)| node).partition(|node| node.unconfirmed == 0);
-        Receipt {
-            confirmed: done.len(),
-            pending: pending.iter().map(|node| node.member.name.clone()).collect(),
-            durable: done.iter().any(|node| node.role == Role::Store),
-        }
+    /// How many nodes have acted on all of the ledger that they were told, and which have not.
+    pub fn confirmations(&self) -> (usize, Vec<Arc<str>>) {
+        let pending = self.iter().filter(|(_, node)| node.unconfirmed > 0);
+        let pending: Vec<_> = pending.map(|(_, node)| node.member.name.clone()).collect();
+        (self.count() - pending.len(), pending)
+    }
+
+    pub fn has_confirming_store(&self) -> bool {
+        self.nodes.values().any(|node| node.role == Role::Store && node.unconfirmed == 0)
     }
 
     /// Tells every node, if the cluster is not as they were last told.

@@ -30,7 +30,7 @@ pub struct Receipt {
     pub confirmed: usize,
     /// Those that are linked and have not yet. They act on it when they next answer.
     pub pending: Vec<Arc<str>>,
-    /// Whether it is on a disk, a store's or the router's own.
+    /// Whether it is on the router's disk or, for a purge, a store's.
     pub durable: bool,
 }
 
@@ -48,7 +48,11 @@ impl Directory {
     pub async fn purge(&self, tenant: &str) -> Receipt {
         info!(tenant, "purging a tenant");
         self.ledger.change(|ledger| ledger.purge(tenant, unix_time()));
-        self.receipt().await
+        let receipt = self.receipt().await;
+        Receipt {
+            durable: receipt.durable || self.members.lock().has_confirming_store(),
+            ..receipt
+        }
     }
 
     /// Makes the name of `worker`'s model stand for what it offers, if there is such a worker.
@@ -62,7 +66,7 @@ impl Directory {
     async fn receipt(&self) -> Receipt {
         self.spread(&mut self.members.lock(), clock::now());
         let confirmed = async {
-            while !self.members.lock().receipt().pending.is_empty() {
+            while !self.members.lock().confirmations().1.is_empty() {
                 sleep(CHORE_INTERVAL).await;
             }
         };
@@ -70,8 +74,8 @@ impl Directory {
             timeout(CONFIRMATION_TIME, confirmed),
             timeout(CONFIRMATION_TIME, self.ledger.saved())
         );
-        let receipt = self.members.lock().receipt();
-        Receipt { durable: receipt.durable || saved == Ok(true), ..receipt }
+        let (confirmed, pending) = self.members.lock().confirmations();
+        Receipt { confirmed, pending, durable: saved == Ok(true) }
     }
 
     /// Sends the nodes whatever is new in the ledger.
