@@ -145,8 +145,9 @@ def bridged(tmp_path_factory):
         front.engine = f"http://{address}"
         threading.Thread(target=front.serve_forever, daemon=True).start()
         stack.callback(front.shutdown)
-        joining = ("--routers=", "--cluster-secret-file=")
-        flags = [flag for flag in cluster.workers[0].argv if flag.startswith(joining)]
+        argv = cluster.workers[0].argv
+        joining = ["--routers", "--cluster-secret-file"]
+        flags = [f"{flag}={argv[argv.index(flag) + 1]}" for flag in joining]
         flags += [f"--engine-events={events}", f"--engine-replay={replay}", "--name=engine"]
         spawn(binary(), "bridge", f"--engine=http://127.0.0.1:{front.server_port}", *flags)
         router, body = cluster.routers[0], {"model": "coder", "prompt": "a"}

@@ -67,6 +67,10 @@ impl ApiError {
         Self { message: message.into(), ..RefusalKind::NoWorker.into() }
     }
 
+    pub fn cause(&self) -> &'static str {
+        self.refusal.map_or(self.code, |refusal| refusal.kind.name())
+    }
+
     pub fn outcome(&self) -> Outcome {
         Outcome::of(self.status)
     }

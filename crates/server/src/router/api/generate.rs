@@ -20,13 +20,12 @@ use super::output::Output;
 use super::prepare::Asked;
 use super::reply::{self, Writer};
 use super::resume::Digest;
-use super::service::Service;
+use super::service::{PREFETCH, Service};
 use super::stand_in::StandIn;
 use super::stop::TOKEN_BYTES;
 use super::tally::Tally;
 use super::translate::{Translated, engine_error};
 use super::{Answer, Backend, Outcome, Request, relay};
-use crate::clock;
 use crate::http::Connection;
 
 const DEFAULT_MAX_TOKENS: u32 = 16;
@@ -60,7 +59,7 @@ impl<B: Backend> Service<B> {
         body: Upload,
         connection: &Arc<Connection>,
     ) -> Response<Reply> {
-        let mut tally = Tally::open(self, shape, head);
+        let mut tally = Tally::open(self, shape, "", head);
         let begun = async {
             let mut admitted = self.admit(shape, head, body, connection, &mut tally).await?;
             let plan = admitted.plan(head)?;
@@ -110,8 +109,7 @@ impl<B: Backend> Service<B> {
         body: Upload,
         connection: &Arc<Connection>,
     ) -> Response<Reply> {
-        let mut tally = Tally::open(self, shape, head);
-        tally.record.is_prefetch = true;
+        let mut tally = Tally::open(self, shape, PREFETCH, head);
         let request = match self.admit(shape, head, body, connection, &mut tally).await {
             Ok(mut admitted) => self.request(&mut admitted, head, 0..0),
             Err(error) => return tally.refuse(error),
@@ -154,8 +152,7 @@ impl<B: Backend> Service<B> {
         let (tenant, arrived) = (head.tenant_now(&self.api.tenants)?, received.arrived);
         tally.watch = Some(self.api.tenants.watch(&tenant));
         let (mut asked, prompt) = self.prepare(shape, head, tenant, received, room).await?;
-        tally.record.model = Some(asked.model.clone());
-        tally.record.session = asked.session.take();
+        tally.prepared(arrived, &asked.model, asked.session.take());
         Ok(Admitted { shape, asked, prompt: prompt.into(), arrived })
     }
 
@@ -182,9 +179,9 @@ impl<B: Backend> Service<B> {
         request: Request,
         tally: &mut Tally,
     ) -> Result<(B::Answer, Usage), ApiError> {
-        let (arrived, prompt_tokens) = (request.arrived, request.prompt.token_count() as u32);
+        let prompt_tokens = request.prompt.token_count() as u32;
         let answer = tally.unless_removed(self.backend.start(request)).await??;
-        tally.began(clock::now() - arrived, answer.worker(), answer.sources());
+        tally.began(&answer);
         let cached_tokens = answer.sources().cached();
         Ok((answer, Usage { prompt_tokens, cached_tokens, ..Usage::default() }))
     }

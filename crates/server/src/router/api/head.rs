@@ -16,6 +16,8 @@ const API_KEY: HeaderName = HeaderName::from_static("x-api-key");
 const ANTHROPIC_VERSION: HeaderName = HeaderName::from_static("anthropic-version");
 /// Where Anthropic's SDKs look for the request's id.
 const ANTHROPIC_REQUEST_ID: HeaderName = HeaderName::from_static("request-id");
+/// Claude Code's, Codex's, and that of several load generators and gateways.
+const SESSION_HEADERS: [&str; 3] = ["x-claude-code-session-id", "session-id", "x-session-affinity"];
 const MAX_TRACE_HEADER_BYTES: usize = 512;
 
 /// Copied out, because a header's value pins the whole buffer that it was read into.
@@ -27,6 +29,7 @@ pub struct Head {
     /// The request's id and trace context, which go on to an engine and back to the client.
     pub trace: Vec<(HeaderName, HeaderValue)>,
     pub answer_id: u64,
+    pub session: Option<String>,
 }
 
 impl Head {
@@ -66,7 +69,14 @@ impl Head {
             last_event_id: given(LAST_EVENT_ID).map(Box::from),
             trace,
             answer_id,
+            session: (SESSION_HEADERS.iter())
+                .find_map(|name| Some(headers.get(*name)?.to_str().ok()?.to_owned())),
         }
+    }
+
+    pub fn request_id(&self) -> &str {
+        let id = self.trace.iter().find(|(name, _)| name == REQUEST_ID);
+        id.and_then(|(_, id)| id.to_str().ok()).unwrap_or_default()
     }
 
     pub fn engine_headers(&self) -> Vec<(String, String)> {

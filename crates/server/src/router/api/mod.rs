@@ -13,6 +13,7 @@ mod format;
 mod generate;
 mod head;
 mod intake;
+mod log;
 mod observer;
 mod offload;
 mod output;
@@ -36,6 +37,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use futures_util::future::OptionFuture;
 use parking_lot::Mutex;
 use quillpath_core::ledger::Retired;
 use quillpath_prompt::{Encoder, Tokenizer};
@@ -50,6 +52,7 @@ pub use refusal::{Refusal, RefusalKind};
 use self::account::Accounts;
 use self::batch::Batching;
 use self::body::Reply;
+use self::log::RequestLog;
 use self::service::Service;
 use crate::host::{self, OpenFiles};
 use crate::http::{self, Limits};
@@ -62,6 +65,7 @@ const BODY_TIME: Duration = Duration::from_secs(60);
 const WRITE_TIME: Duration = Duration::from_secs(30);
 /// Inside the 30 s that Kubernetes allows by default.
 const DRAIN_TIME: Duration = Duration::from_secs(25);
+const LAST_WRITE_TIME: Duration = Duration::from_secs(3);
 /// Long enough to catch up with 2,400 workers. One node that never does must not stop service.
 const WARM_UP_TIME: Duration = Duration::from_secs(10);
 
@@ -90,6 +94,10 @@ pub struct ApiArgs {
     /// PEM private key of --tls-cert
     #[arg(long, value_name = "FILE", requires = "tls_cert")]
     pub tls_key: Option<PathBuf>,
+
+    /// File to which a line of JSON is added for each request, with its tenant, tokens and waits
+    #[arg(long, value_name = "FILE")]
+    pub request_log: Option<PathBuf>,
 
     /// Memory for remembering what prompts' openings tokenised to [default: an eighth of the
     /// host's or cgroup's memory, up to 1900]
@@ -152,6 +160,7 @@ pub struct Api {
     warm_by: Instant,
     body_time: Duration,
     accounts: Accounts,
+    log: Option<Arc<RequestLog>>,
     /// Without a tenants file any key is served, so only its address protects the port.
     takes_any_key: bool,
     batching: Batching,
@@ -195,6 +204,7 @@ impl Api {
             warm_by: Instant::now() + WARM_UP_TIME,
             body_time: BODY_TIME,
             accounts: Accounts::new(sizes.request_bytes, sizes.connections, cores),
+            log: args.request_log.as_deref().map(RequestLog::open).transpose()?,
             takes_any_key: args.tenants.is_none(),
             batching: Batching::new(Duration::from_millis(args.token_batch_ms.into())),
             default_encoder,
@@ -241,6 +251,10 @@ impl Api {
         tokio::select! {
             () = http::serve(listener, self.tls.clone(), self.limits, service, stop) => {}
             never = self.tenants.follow() => never,
+            Some(never) = OptionFuture::from(self.log.as_ref().map(RequestLog::keep_writing)) => match never {},
+        }
+        if let Some(log) = &self.log {
+            _ = tokio::time::timeout(LAST_WRITE_TIME, log.flush()).await;
         }
     }
 }

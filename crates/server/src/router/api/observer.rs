@@ -20,14 +20,15 @@ pub trait Observer: Send + Sync + 'static {
     /// The router itself turned the request away. It is `ended` next.
     fn refused(&self, _kind: RefusalKind) {}
 
-    /// `tenant` is `None` if the key was wrong. An engine's `output_tokens` are not counted.
+    /// `tenant` is `None` if the key was wrong.
     fn ended(&self, _tenant: Option<&Tenant>, _outcome: Outcome, _output_tokens: u32) {}
 }
 
 /// Observes nothing.
 impl Observer for () {}
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Outcome {
     Answered,
     /// Refused with 429.

@@ -29,10 +29,21 @@ pub async fn next_relayed(
     tally: &mut Tally,
 ) -> Result<Option<Bytes>, ApiError> {
     match next_piece(answer, tally).await? {
-        Some(Piece::Relayed(bytes)) => Ok(Some(bytes)),
+        Some(Piece::Relayed(bytes)) => {
+            match answer.engine_usage() {
+                Some(usage) => tally.correct(usage),
+                // An event is taken for a token, in case the client leaves before the end.
+                None => tally.count_output(tally.output_tokens() + count_events(&bytes)),
+            }
+            Ok(Some(bytes))
+        }
         Some(Piece::Tokens(_)) => Err(broken_off()),
         None => Ok(None),
     }
+}
+
+fn count_events(bytes: &[u8]) -> u32 {
+    bytes.split(|&byte| byte == b'\n').filter(|line| line.starts_with(b"data: {")).count() as u32
 }
 
 pub async fn collect(answer: &mut impl Answer, tally: &mut Tally) -> Result<Vec<u8>, ApiError> {
@@ -82,6 +93,10 @@ fn streamed(answer: impl Answer, tally: Tally, batching: &Batching) -> Response<
         let (mut answer, mut tally, between_events) = state?;
         match next_relayed(&mut answer, &mut tally).await {
             Ok(Some(bytes)) => {
+                if bytes.starts_with(b"event: error") {
+                    tally.outcome = Outcome::Failed;
+                    return Some((bytes, None));
+                }
                 let between_events = bytes.ends_with(b"\n\n");
                 Some((bytes, Some((answer, tally, between_events))))
             }

@@ -21,6 +21,8 @@ use crate::http::{self, Connection};
 
 /// A model's name follows it.
 const MODEL_PATH: &str = "/v1/models/";
+/// It follows the path of an endpoint that answers.
+pub const PREFETCH: &str = "/prefetch";
 
 pub struct Service<B> {
     pub api: Arc<Api>,
@@ -52,7 +54,7 @@ impl Endpoint {
         let shape = |path| Shape::ALL.into_iter().find(|shape| Some(shape.path()) == path);
         let (endpoint, allowed) = match path {
             _ if let Some(shape) = shape(Some(path)) => (Self::Generate(shape), Method::POST),
-            _ if let Some(shape) = shape(path.strip_suffix("/prefetch")) => {
+            _ if let Some(shape) = shape(path.strip_suffix(PREFETCH)) => {
                 (Self::Prefetch(shape), Method::POST)
             }
             "/tokenize" => (Self::Tokenize, Method::POST),

@@ -1,49 +1,99 @@
 //! One request's account, from its head to its last byte.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use hyper::Response;
-use quillpath_core::Tenant;
 use quillpath_core::model::ModelSpec;
-use quillpath_core::wire::TokenSources;
+use quillpath_core::wire::{EngineUsage, TokenSources};
+use quillpath_core::{Tenant, Time};
+use serde::Serialize;
+use sha2::{Digest, Sha256};
 
 use super::account::Reservation;
 use super::error::{ApiError, Dialect};
 use super::format::Shape;
 use super::head::Head;
+use super::log::RequestLog;
 use super::service::Service;
-use super::{Observer, Outcome, Reply};
+use super::{Answer, Observer, Outcome, Reply};
+use crate::clock;
 use crate::tenants::Watch;
 
 /// Reports a request's end when dropped, so that one whose client leaves is counted too.
 pub struct Tally {
     observer: Arc<dyn Observer>,
     dialect: Dialect,
+    tenant: Option<Tenant>,
     pub outcome: Outcome,
-    pub record: Record,
-    /// These two are held here because a tally lasts exactly as long as its request.
+    sources: TokenSources,
+    output_tokens: u32,
+    /// When the body's last byte was read.
+    arrived: Time,
+    /// Only if there is a log.
+    details: Option<Box<Details>>,
+    /// These are held here because a tally lasts exactly as long as its request.
     pub room: Option<Reservation>,
     pub watch: Option<Watch>,
 }
 
-#[derive(Default)]
-pub struct Record {
-    pub tenant: Option<Tenant>,
-    pub is_prefetch: bool,
-    pub model: Option<Arc<ModelSpec>>,
-    pub session: Option<String>,
-    pub output_tokens: u32,
+/// What only the log needs.
+struct Details {
+    log: Arc<RequestLog>,
+    id: String,
+    endpoint: String,
+    session: Option<String>,
+    model: Option<Arc<ModelSpec>>,
+    worker: Option<String>,
+    cause: Option<&'static str>,
+    router_ms: Option<f64>,
+    first_token_ms: Option<f64>,
+}
+
+#[derive(Serialize)]
+struct Entry<'a> {
+    time: String,
+    id: &'a str,
+    tenant: &'a str,
+    session: Option<String>,
+    endpoint: &'a str,
+    model: Option<&'a str>,
+    worker: Option<&'a str>,
+    outcome: Outcome,
+    cause: Option<&'a str>,
+    prompt_tokens: TokenSources,
+    output_tokens: u32,
+    router_ms: Option<f64>,
+    first_token_ms: Option<f64>,
+    total_ms: f64,
+}
+
+fn millis_since(time: Time) -> f64 {
+    (clock::now() - time).as_micros() as f64 / 1000.0
 }
 
 impl Tally {
-    pub fn open<B>(service: &Service<B>, _shape: Shape, head: &Head) -> Self {
+    pub fn open<B>(service: &Service<B>, shape: Shape, suffix: &str, head: &Head) -> Self {
         service.observer.received();
+        let details = service.api.log.clone().map(|log| Details {
+            log,
+            id: head.request_id().to_owned(),
+            endpoint: [shape.path(), suffix].concat(),
+            session: head.session.clone(),
+            model: None,
+            worker: None,
+            cause: None,
+            router_ms: None,
+            first_token_ms: None,
+        });
         Self {
             observer: service.observer.clone(),
             dialect: head.dialect,
+            tenant: head.tenant.clone(),
             outcome: Outcome::Cancelled,
-            record: Record { tenant: head.tenant.clone(), ..Record::default() },
+            sources: TokenSources::default(),
+            output_tokens: 0,
+            arrived: clock::now(),
+            details: details.map(Box::new),
             room: None,
             watch: None,
         }
@@ -66,15 +116,40 @@ impl Tally {
         self.room.as_mut().map_or(Ok(()), |room| room.hold_more(bytes))
     }
 
-    pub fn began(&mut self, wait: Duration, _worker: &str, sources: TokenSources) {
-        if let Some(tenant) = &self.record.tenant {
-            self.observer.began(tenant, wait, sources);
+    /// The request is ready for a worker.
+    pub fn prepared(&mut self, arrived: Time, model: &Arc<ModelSpec>, session: Option<String>) {
+        self.arrived = arrived;
+        if let Some(details) = &mut self.details {
+            details.session = details.session.take().or(session);
+            (details.model, details.router_ms) = (Some(model.clone()), Some(millis_since(arrived)));
         }
+    }
+
+    pub fn began(&mut self, answer: &impl Answer) {
+        self.sources = answer.sources();
+        if let Some(tenant) = &self.tenant {
+            self.observer.began(tenant, clock::now() - self.arrived, self.sources);
+        }
+        if let Some(details) = &mut self.details {
+            details.worker = Some(answer.worker().to_owned());
+            details.first_token_ms = Some(millis_since(self.arrived));
+        }
+    }
+
+    pub fn output_tokens(&self) -> u32 {
+        self.output_tokens
     }
 
     /// `tokens` is how many this response has had in all.
     pub fn count_output(&mut self, tokens: u32) {
-        self.record.output_tokens = tokens;
+        self.output_tokens = tokens;
+    }
+
+    /// An engine's own counts replace the router's estimates.
+    pub fn correct(&mut self, usage: EngineUsage) {
+        let fast = usage.cached.unwrap_or(self.sources.cached()).min(usage.prompt);
+        self.sources = TokenSources { fast, computed: usage.prompt - fast, peer: 0, store: 0 };
+        self.count_output(usage.completion);
     }
 
     pub fn end(mut self, outcome: Outcome) {
@@ -82,14 +157,40 @@ impl Tally {
     }
 
     pub fn refuse(mut self, error: ApiError) -> Response<Reply> {
-        (self.outcome, self.record.output_tokens) = (error.outcome(), 0);
+        (self.outcome, self.output_tokens) = (error.outcome(), 0);
         error.refusal.inspect(|refusal| self.observer.refused(refusal.kind));
+        if let Some(details) = &mut self.details {
+            details.cause = Some(error.cause());
+        }
         error.response(self.dialect)
     }
 }
 
 impl Drop for Tally {
     fn drop(&mut self) {
-        self.observer.ended(self.record.tenant.as_ref(), self.outcome, self.record.output_tokens);
+        self.observer.ended(self.tenant.as_ref(), self.outcome, self.output_tokens);
+        // Without a valid key there is nobody to bill, and anybody could fill the disk.
+        let (Some(details), Some(tenant)) = (&self.details, &self.tenant) else { return };
+        // Clients put their users' ids in a session's name.
+        let digest = |session: &str| {
+            let hash = Sha256::new().chain_update(tenant.as_str()).chain_update([0xff]);
+            hex::encode(&hash.chain_update(session).finalize()[..8])
+        };
+        details.log.add(&Entry {
+            time: format!("{:.3}", jiff::Timestamp::now()),
+            id: &details.id,
+            tenant: tenant.as_str(),
+            session: details.session.as_deref().map(digest),
+            endpoint: &details.endpoint,
+            model: details.model.as_ref().map(|model| &model.name[..]),
+            worker: details.worker.as_deref(),
+            outcome: self.outcome,
+            cause: details.cause,
+            prompt_tokens: self.sources,
+            output_tokens: self.output_tokens,
+            router_ms: details.router_ms,
+            first_token_ms: details.first_token_ms,
+            total_ms: millis_since(self.arrived),
+        });
     }
 }

@@ -5,6 +5,7 @@ use std::borrow::Cow;
 use hyper::StatusCode;
 use memchr::memmem;
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 use serde_json::Value;
 
 use super::Answer;
@@ -19,6 +20,7 @@ struct Chunk<'a> {
     #[serde(default, borrow)]
     choices: Vec<Choice<'a>>,
     usage: Option<Counts>,
+    error: Option<IgnoredAny>,
 }
 
 #[derive(Deserialize)]
@@ -107,6 +109,9 @@ impl<A> Translated<A> {
             let message = "the engine's response is not a chat completion";
             ApiError::new(StatusCode::BAD_GATEWAY, "engine_error", message)
         })?;
+        if chunk.error.is_some() {
+            return Err(engine_error(StatusCode::BAD_GATEWAY, json));
+        }
         for Choice { delta, finish_reason, stop_reason } in chunk.choices.into_iter().take(1) {
             self.usage.output_tokens += 1;
             let reasoning = delta.reasoning.or(delta.reasoning_content).unwrap_or_default();
@@ -161,7 +166,6 @@ impl<A: Answer> Source for Translated<A> {
             self.read(&body, writer)?;
         } else if let Some(bytes) = next_relayed(&mut self.answer, tally).await? {
             self.read_events(&bytes, writer)?;
-            tally.count_output(self.usage.output_tokens);
             if writer.out.is_empty() && self.finish.is_none() {
                 writer.ping();
             }

@@ -143,3 +143,33 @@ async fn request_ids_and_trace_context_come_back() {
     let (one, two) = (router.get("/health").await, router.get("/health").await);
     assert_ne!(one.header("x-request-id"), two.header("x-request-id"));
 }
+
+#[tokio::test]
+async fn the_log_has_each_requests_counts_and_neither_its_prompt_nor_its_key() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let flags = ["--request-log", file.path().to_str().unwrap()];
+    let router = Router::configured(Script::Whole, &flags, |_| {});
+    let body = completion(json!({"prompt": "private words", "prompt_cache_key": "private user"}));
+    for key in ["Bearer private-a", "Bearer private-a", "Bearer private-b"] {
+        router.post(COMPLETIONS, &[("authorization", key), ("x-request-id", "r\"1")], &body).await;
+    }
+    *router.fleet.script.lock() = Script::Refuse(NO_WORKER);
+    router.complete(json!({})).await;
+    router.stop.cancel();
+    router.serving.await.unwrap();
+
+    let text = std::fs::read_to_string(&file).unwrap();
+    let lines: Vec<Value> = text.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    let [first, second, stranger, refused] = &lines[..] else { panic!("{text}") };
+    let wanted = json!({"id": "r\"1", "endpoint": COMPLETIONS, "model": "stand-in",
+        "worker": "worker-7", "outcome": "answered", "output_tokens": 16,
+        "prompt_tokens": {"fast": 1, "peer": 2, "store": 3, "computed": 4}});
+    assert!(
+        wanted.as_object().unwrap().iter().all(|(name, value)| first[name] == *value),
+        "{text}"
+    );
+    assert!(first["first_token_ms"].as_f64().unwrap() <= first["total_ms"].as_f64().unwrap());
+    assert!(first["session"] == second["session"] && first["session"] != stranger["session"]);
+    assert!(refused["tenant"] == "default" && refused["cause"] == "no_worker");
+    assert!(!text.contains("private"));
+}

@@ -172,8 +172,12 @@ async fn an_engines_error_or_early_end_is_never_an_answer() {
     let body = hello(MESSAGES, json!({"model": "engine", "stream": true}));
     router.post(MESSAGES, &[], &body).await.assert_error(400, "prompt is too long: This model");
     let cut = "data: {\"choices\":[{\"delta\":{\"content\":\"A\"}}]}\n\n";
-    *router.fleet.script.lock() = Script::Relay(200, EVENTS, vec![Ok(cut)]);
-    assert_eq!(data(&router.post(MESSAGES, &[], &body).await).last().unwrap()["type"], "error");
+    let failed = "event: error\ndata: {\"error\":{\"message\":\"out of memory\"}}\n\n";
+    for (last, cause) in [("", "broke off"), (failed, "out of memory")] {
+        *router.fleet.script.lock() = Script::Relay(200, EVENTS, vec![Ok(cut), Ok(last)]);
+        let stream = data(&router.post(MESSAGES, &[], &body).await);
+        assert!(joined(&stream[stream.len() - 1..], "/error/message").contains(cause));
+    }
 }
 
 #[tokio::test]
