@@ -151,12 +151,15 @@ async def resize_stores(faults: Faults) -> None:
             ranges = (await watch.explain(router, watch.question(marker)))["ranges"]
             attempt = await watch.ask(marker.tenant, marker.segment, spin=0)
             computed = attempt.get("sources", {}).get("computed", marker.segment[1])
-            detail = f"{computed} were computed, with credit for {ranges}"
-            faults.audit("service", what, computed < 2 * CHUNK_TOKENS, detail)
+            detail = f"{computed} were computed and not {usual}, with credit for {ranges}"
+            faults.audit("service", what, computed <= usual + CHUNK_TOKENS, detail)
             await asyncio.sleep(1.2)
 
     async with faults.quiet():
-        markers = await only_in_stores()
+        control, *markers = await only_in_stores()
+        # A worker may compute one end of a prompt while it reads the other.
+        usual = (await watch.ask(control.tenant, control.segment))["sources"]["computed"]
+        faults.audit("service", "a stored prompt is read", usual < control.segment[1] / 3, usual)
         await faults.start([spare])
         await expect_hits(markers, "no hit is lost when a store joins")
         markers = await only_in_stores()

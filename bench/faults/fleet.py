@@ -284,6 +284,7 @@ class Fleet:
         clock = ["unshare", "--time", f"--monotonic={ahead}", f"--boottime={ahead}"]
         argv = [*node.enter, *clock, *self.command(node)]
         environment = os.environ | {"TOKIO_WORKER_THREADS": "2"}
+        environment["XDG_STATE_HOME"] = str(self.folder / "state")
         if self.design.has_skew:
             node.skew_ms = random.randrange(3_600_000)
             environment |= {"LD_PRELOAD": f"{self.folder}/skew.so", "SKEW_MS": str(node.skew_ms)}
