@@ -19,6 +19,11 @@ RELOAD_SECONDS = 3
 CHUNK_TOKENS = 64 * BLOCK
 
 
+def computed_of(attempt: Row, prompt: Segment) -> int:
+    """All of it, if the request was refused."""
+    return int(attempt.get("sources", {}).get("computed", prompt[1]))
+
+
 async def ask_everywhere(faults: Faults, segment: Segment, **extra: object) -> list[Row]:
     """As text, so that each router's memo has it too. The era in the record changes whenever the
     tenant's name loses its cache, and the check of tenants allows no hit from an earlier one."""
@@ -60,9 +65,8 @@ async def replace_tenant(faults: Faults) -> None:
     fleet, mix = faults.fleet, faults.traffic.mix
     segment, worker = await in_every_tier(faults)
     await set_key(faults, is_listed=True)
-    computed = (await ask_everywhere(faults, segment))[0].get("sources", {}).get("computed")
-    is_kept = computed is not None and computed < segment[1] / 2
-    faults.audit("tenants", "a new key keeps the cache", is_kept, computed)
+    computed = computed_of((await ask_everywhere(faults, segment))[0], segment)
+    faults.audit("tenants", "a new key keeps the cache", computed < segment[1] / 2, computed)
 
     away = [worker, *fleet.of("store")[:1]]
     doomed = {"key": fleet.keys[LEAVER], "max_tokens": 3 * LONG_ANSWER, "is_doomed": True}
@@ -150,7 +154,7 @@ async def resize_stores(faults: Faults) -> None:
             router = fleet.of("router")[0].name
             ranges = (await watch.explain(router, watch.question(marker)))["ranges"]
             attempt = await watch.ask(marker.tenant, marker.segment, spin=0)
-            computed = attempt.get("sources", {}).get("computed", marker.segment[1])
+            computed = computed_of(attempt, marker.segment)
             detail = f"{computed} were computed and not {usual}, with credit for {ranges}"
             faults.audit("service", what, computed <= usual + CHUNK_TOKENS, detail)
             await asyncio.sleep(1.2)
@@ -158,7 +162,7 @@ async def resize_stores(faults: Faults) -> None:
     async with faults.quiet():
         control, *markers = await only_in_stores()
         # A worker may compute one end of a prompt while it reads the other.
-        usual = (await watch.ask(control.tenant, control.segment))["sources"]["computed"]
+        usual = computed_of(await watch.ask(control.tenant, control.segment), control.segment)
         faults.audit("service", "a stored prompt is read", usual < control.segment[1] / 3, usual)
         await faults.start([spare])
         await expect_hits(markers, "no hit is lost when a store joins")
