@@ -1,57 +1,65 @@
-# The store: a catalog in memory, and SQLite for the bytes
+# The store: a catalog in memory, and a log for the bytes
 
 ## The problem
 
-At 40,000 requests a second one store gets about 5,000 one-chunk reads a second. Most miss, and each sits on a request's critical path. It also takes 5,000 runs a second of about 28 blocks, and far more during warm-up. It must stay within its disk through endless turnovers, be warm after a crash, and start on a damaged disk. So memory decides everything, and the library only has to map a run's id to its bytes.
+At 40,000 requests a second one store gets about 5,000 one-chunk reads a second. Most miss, and each sits on a request's critical path. It also takes 5,000 runs a second of about 28 blocks. Agents add reads of 6,000 blocks at a time. The store must stay within its disk through endless turnovers, be warm after a crash, and start on a damaged disk. So memory decides everything, and the disk only has to give back a run's bytes.
+
+Release 0.1.0 kept runs in SQLite. Once full, it was seen to write 771 bytes for each 80-byte record. With the benchmark's churn, where runs die out of order, it wrote 2,626. Each deletion dirtied a 16 KiB page, which was then written twice.
 
 ## Which library
 
-Commit fbb5bd8 has the comparison, in `bench/store/libraries`. It holds 300 MiB of records through six turnovers, in batches of 500 runs. It evicts mostly oldest first, reads meanwhile, and ends with SIGKILL. Each figure is one run on a shared 32-core EPYC, given as 80-byte / 272-byte records.
+Commit fbb5bd8 has the harness, in `bench/store/libraries`. It holds 300 MiB of 80-byte records through six turnovers. We ran it again with a count of the bytes written, with SQLite syncing as the product did, and with a second order of eviction. Each figure is one run on a busy machine, given as mostly oldest first / at random.
 
-| Library | Million blocks/s | CPU µs a block | Peak disk over data | Memory, MB | Reopen and scan, ms |
-|---|---|---|---|---|---|
-| SQLite (rusqlite 0.44), 16 KiB pages | 2.73 / 1.16 | 0.41 / 0.96 | 1.38 / 1.34 | 24 / 23 | 41 / 24 |
-| SQLite, 4 KiB pages | 1.58 / 0.73 | 0.70 / 1.51 | 1.35 / 1.14 | 26 / 24 | 47 / 19 |
-| redb 5.0 | 0.78 / 0.51 | 1.12 / 1.78 | 1.80 / 1.93 | 44 / 42 | 55 / 19 |
-| fjall 3.1 | 1.70 / 0.67 | 1.09 / 2.78 | 5.10 / 5.39 | 285 / 303 | 588 / 378 |
-| fjall 3.1, values in blob files | 1.62 / 0.79 | 1.09 / 2.06 | 4.27 / 4.54 | 267 / 263 | 620 / 211 |
+| | Bytes written a block | CPU µs a block | Peak disk over data | Memory, MB |
+|---|---|---|---|---|
+| SQLite, 16 KiB pages | 305 / 2,184 | 0.37 / 2.38 | 1.4 / 1.9 | 24 |
+| SQLite, 4 KiB pages | 274 / 881 | 0.59 / 2.34 | 1.4 / 1.6 | 27 |
+| redb 5.0 | 159 / 385 | 0.71 / 1.84 | 1.8 / 2.1 | 45 |
+| fjall 3.1 | 262 / 252 | 0.86 / 0.80 | 5.5 / 4.8 | 290 |
+| fjall 3.1, values in blob files | 189 / 188 | 0.68 / 0.88 | 4.5 / 4.0 | 270 |
+| The log, in the product's churn, with the catalog and the network | 103 | 0.34 to 0.41 | 1.65 | |
 
-Median reads took 27 to 44 µs everywhere. The comparison flatters SQLite in one way: it ran without syncs, while redb synced every eighth commit. The product syncs at checkpoints. fjall ran with its default compaction, and part of its disk is a fixed cost that would matter less in a larger store.
+The first choice of SQLite had measured only the kinder order, and no bytes written. That was the mistake: a cache whose uses matter does not delete in order.
 
-A log-structured tree looked the natural fit for heavy writes. But every write here is matched by a deletion, and fjall gives that space back only when it compacts. Ids only grow, which is a B-tree's best case, and SQLite reuses a freed page at once. It also says how many pages are in use, so the bound on disk is enforced and not estimated. It reports damage as an error, which matters in a build that aborts on panic. The costs are C in the build, and one writer a node.
+Only fjall with blob files stays under three times in both orders. It gives space back when it compacts, so its disk was four times the data and we could not enforce a bound. Part of that is a fixed cost that would matter less in a larger store. Every library also keeps an index that repeats the catalog, and none can overwrite one tenant's bytes on request. foyer was read about and not measured: it cannot list what it holds, so a restarted store could not announce its contents.
 
-foyer 0.22 was read about and not measured. Its hybrid cache offers no way to list what it holds, so a restarted store could not announce its contents.
+So we wrote the log, in about 350 lines beside its writer. SQLite stays in the build only to convert old folders.
+
+## The log
+
+- **The catalog knows each run's place**, so a read is one `pread` and a checksum.
+- **Segments are emptied, the emptiest first, once the allowance is used.** The allowance is 1.5 times the data, and the store evicts before live data passes three quarters of it. That bounds the moving. With runs that die wholly at random, the test writes under twice the records.
+- **A run's death is noted in its own segment.** Notes in the newest segment would vanish with it and bring old runs back. With no notes, a restart would bring back a third more runs than fit, and evict live ones for them.
+- **Heads lie in a file of their own**, so a restart reads a twentieth of the disk. After damage, the scan tries each later byte for the next entry.
+- **Reads try the page cache on the connection's thread**, with `RWF_NOWAIT`. Only what would wait goes to the pool, which tells the kernel of a whole job's runs before it reads the first. Warm reads went from 0.38 to 0.06 µs a block, and cold ones from 1.34 to 0.55.
+- **A purge overwrites in place.** Emptying every segment that held the tenant would need no new code, but tenants are mixed in all segments, so each removal would rewrite the whole store.
+- **Old folders are converted by copying.** Serving from the old database until it emptied would need the same free disk, and a second read path for good. A real folder of 1.8 million blocks took 0.7 s, and came through 32 kills at random moments with every block.
+
+It costs 15 to 20% more disk than SQLite did, and about 45 bytes more memory a run.
 
 ## The catalog
 
-- **Runs are found by their first key, in one table.** Keys are chained, so the key after the last match names the child. No list of children is searched, and 50,000 prompts that part at one block cost a lookup no more than two do.
-- **Four bytes for each later block.** Whole keys would take 32 GB for 2 billion blocks, and these take 8. Two bytes would mismatch once in 65,536 partings, which is many times a minute in a fleet. A false match costs a failed check at the worker, never a wrong answer. The measured total is about 7.7 bytes a block.
-- **A use touches the leaf and then its ancestors.** The oldest run is then always a leaf, with no counts to keep. A run is evicted whole, so a cold tail stays as long as its first blocks are used. In return a row on disk never changes its size.
-- **Later chunks go first only within one message.** Chunks of a prompt lie on different stores, which cannot know its shape. Across messages the order covers seconds of a lifetime of many minutes.
-- **Uses are not written to disk**, as that would turn every read into a write. A restart falls back to the order of writing.
+- **Runs are found by their parent and first key, and by their last key.** Keys are chained, so the key after the last match names the child. 50,000 prompts that part at one block cost a lookup no more than two do.
+- **Four bytes for each later block.** Two would mismatch once in 65,536 partings, which is many times a minute in a fleet. A false match costs a failed check at the worker, never a wrong answer.
+- **A use touches the leaf and then its ancestors**, so the next victim is a leaf, with no counts to keep. A run is evicted whole.
+- **Uses are not written to disk**, as that would turn every read into a write.
+
+## Fewer bytes on the wire
+
+Of 5,800 bytes a request, 3,580 were keys and framing: each chunk's keys went in a read, an offer, a write and another offer at eviction. Now keys are cut to eight bytes, a credited or evicted chunk is named by its last block alone, and a job's new blocks are written unasked. That leaves 1,020. Four-byte keys would mismatch once in 86,000 lookups where 50,000 prompts part.
+
+Packets fell only from 12.0 to 8.5. About half of the rest are the read that each request makes for its uncredited tail, which nearly always misses. It stays, because it is how partial chunks are found, and how a router with no index loses no hits.
 
 ## Failure
 
-A read just after a write hits because changes stay in memory until they are committed, and reads lay them over what the disk returns. Sending reads through the writer's queue would be simpler, but would put them behind a burst.
+A read just after a write hits because changes stay in memory until they are written, and reads lay them over what the disk returns.
 
-There is one answer to a failed write or open: delete the database and start empty. On a full disk even a deletion needs room in the log, so repair in place can get stuck. To keep that answer rare, the writer checks free space before each commit and evicts first.
+There is one answer to a failed write or open: delete the files and start empty. To keep that rare, the writer checks free space before each step and evicts first. Running out of open files is no fault of the disk, and only waits.
 
-"Refuse a size that cannot fit" and "start on a full disk" conflict. The node refuses only what exceeds the whole disk, and `up` checks the free space.
+The node refuses only a size that exceeds the whole disk, and `up` checks the free space. The format's version is in the files' names, where one flipped bit cannot keep the node from starting. Records are not verified at the start, which would mean reading the whole disk, so a damaged run stays announced until it is first read.
 
-The format's version is in the file's name. In the header, one flipped bit would look like another version and keep the node from starting.
+## What is left
 
-Records are not verified at the start, which would mean reading the whole disk. So a damaged run stays announced until it is first read.
+In steady traffic over a third of the CPU is threads waking and sleeping, and no function of ours is above 2%. One runtime thread saved about a quarter in release 0.1.0, but would cap a store that has several times its share of the traffic. `TOKIO_WORKER_THREADS=1` gives that saving where cores are scarce.
 
-## Wrong guesses
-
-- The test with damaged heads failed, and we blamed a lookup that strayed into another run's child. That was possible, and lookups now check the parent, but it was not the cause. A run's ancestors had filled a catalog of 200 blocks, so the new run was rightly evicted. The test now allows exactly that case.
-- The first benchmark showed 85 bytes of disk for an 80-byte record and its head, which cannot be. It sampled during the burst, while a fifth of the blocks were still queued. The true figure is 103.
-- A draining store stayed credited for up to 8 s after it had stopped listening. It now withdraws first.
-
-## What the profile showed
-
-In a burst the writer takes 64% of the CPU, with no function above 4%. The product reaches about 60% of the bare library's rate, as it also syncs and checksums. That is under 2 million blocks a second a node.
-
-In steady traffic 29% of the CPU is the runtime's threads waking and sleeping, and 10% is `malloc`. One runtime thread used less: 0.44 / 0.58 cores against 0.48 / 0.68 in the long run, 0.37 / 0.53 against 0.66 / 0.67 in the quick one, and 140 to 160 MB less memory after a burst. Two threads saved little. We kept a thread for each core, because one thread would cap a store that has several times its share of the traffic. `TOKIO_WORKER_THREADS=1` gives the saving where cores are scarce.
-
-Not measured: a database larger than the page cache, a real power cut, and stores above 10 million blocks. A snapshot scans every run under the catalog's lock, so at 100 million blocks it may hold up misses for tens of milliseconds.
+Not measured: a real power cut, a real limit on memory (the benchmark drops the page cache instead), and stores above 10 million blocks. A snapshot scans every run under the catalog's lock, so at 100 million blocks it may hold up misses for tens of milliseconds.

@@ -241,7 +241,8 @@ impl Catalog {
             self.insert(head, parent, None)
         });
         self.touch(&path, label);
-        self.evict(self.blocks().saturating_sub(self.capacity));
+        let is_proven = added.is_some_and(|run| self.eviction.is_proven(run.slot));
+        self.evict_for(is_proven, self.blocks().saturating_sub(self.capacity));
         Ok(Written { replaced, added: added.filter(|&run| self.runs.get(run).is_some()) })
     }
 
@@ -301,9 +302,13 @@ impl Catalog {
 
     /// Evicts at least this many blocks, or all.
     pub fn evict(&mut self, blocks: u64) {
+        self.evict_for(false, blocks);
+    }
+
+    fn evict_for(&mut self, is_proven: bool, blocks: u64) {
         let (before, keep) = (self.blocks(), self.blocks().saturating_sub(blocks));
         while self.blocks() > keep {
-            let slot = self.eviction.victim().expect("blocks lie in runs");
+            let slot = self.eviction.victim(is_proven).expect("blocks lie in runs");
             self.ghosts.add(self.runs[slot].first, self.runs[slot].prints.len());
             self.remove(slot);
         }

@@ -1,9 +1,12 @@
 //! Which run is evicted next.
 //!
-//! A tenant that holds less than an equal share of the store loses nothing. Among the others, runs
-//! that were used once go first while they fill over half of the store, and otherwise the least
-//! recently used run goes. So no flood of new prompts, however long, takes a tenant's share or the
-//! half of the store that has proved useful, and new runs always have room to prove themselves.
+//! A tenant that holds less than an equal share of the store loses nothing to one whose blocks are
+//! mostly used once. One whose blocks are mostly reused may take up to half of that share, or small
+//! tenants would keep what they have finished with while a large one computes its contexts again.
+//!
+//! Among the tenants that may lose, runs that were used once go first while they fill over half of
+//! the store, and otherwise the least recently used run goes. So no flood of new prompts takes the
+//! half that has proved useful, and new runs always have room to prove themselves.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -40,6 +43,7 @@ struct Queue {
 struct Account {
     owner: Option<Owner>,
     blocks: u64,
+    reused_blocks: u64,
     /// The runs that were used once, and those that were used again.
     queues: [Queue; 2],
     idle_hours: u8,
@@ -47,6 +51,16 @@ struct Account {
 
 /// The lowest goes first: whether the run is spared for having been reused, and its last use.
 type Worth = (bool, u64);
+
+/// The accounts that may lose runs. The list is made anew after as many evictions as there are
+/// accounts, so each eviction pays for one of them.
+#[derive(Default)]
+struct Candidates {
+    heap: BinaryHeap<Reverse<(Worth, u32)>>,
+    evictions_left: usize,
+    /// An account may lose if it holds one of so many equal parts of the store.
+    parts: u64,
+}
 
 /// Touch a run before its ancestors, which then outlast it.
 #[derive(Default)]
@@ -57,12 +71,8 @@ pub(super) struct Eviction {
     blocks: u64,
     reused_blocks: u64,
     clock: u64,
-    /// The accounts that may lose runs. It is made anew after as many evictions as there are
-    /// accounts, so each eviction pays for one of them.
-    candidates: BinaryHeap<Reverse<(Worth, u32)>>,
-    evictions_left: usize,
-    /// The accounts that were not idle when `candidates` was made.
-    sharers: u64,
+    /// For tenants whose blocks are mostly used once, and for the others.
+    candidates: [Candidates; 2],
 }
 
 impl Eviction {
@@ -95,7 +105,8 @@ impl Eviction {
     pub fn add(&mut self, slot: u32, blocks: u8, label: Label) {
         let account = *self.by_owner.entry(label.owner).or_insert_with(|| {
             let queues = [Queue { newest: NONE, oldest: NONE }; 2];
-            let account = Account { owner: label.owner, blocks: 0, queues, idle_hours: 0 };
+            let account =
+                Account { owner: label.owner, blocks: 0, reused_blocks: 0, queues, idle_hours: 0 };
             self.accounts.insert(account) as u32
         });
         if self.entries.len() <= slot as usize {
@@ -130,40 +141,48 @@ impl Eviction {
         for (_, account) in &mut self.accounts {
             account.idle_hours = account.idle_hours.saturating_add(1);
         }
-        self.evictions_left = 0;
+        self.candidates = Default::default();
     }
 
-    /// The run to evict, if there is any.
-    pub fn victim(&mut self) -> Option<u32> {
-        while !self.accounts.is_empty() {
-            if self.evictions_left == 0 || self.candidates.is_empty() {
-                self.list_candidates();
+    /// Whether most of the blocks of a run's tenant have been reused.
+    pub fn is_proven(&self, slot: u32) -> bool {
+        let account = &self.accounts[self.entries[slot as usize].account as usize];
+        2 * account.reused_blocks > account.blocks
+    }
+
+    /// The run to evict, to make room for a tenant that [is proven](Self::is_proven) or not.
+    pub fn victim(&mut self, is_proven: bool) -> Option<u32> {
+        let mut list = std::mem::take(&mut self.candidates[usize::from(is_proven)]);
+        let victim = loop {
+            if list.evictions_left == 0 || list.heap.is_empty() {
+                self.list_candidates(&mut list, is_proven);
             }
-            let Reverse((listed, index)) = self.candidates.pop()?;
-            let account = self.accounts.get(index as usize).filter(|it| self.may_lose(it));
+            let Reverse((listed, index)) = list.heap.pop()?;
+            let account = self.accounts.get(index as usize);
+            let account = account.filter(|account| self.may_lose(account, list.parts));
             let Some((worth, slot)) = account.map(|it| self.next_of(it)) else { continue };
-            self.candidates.push(Reverse((worth, index)));
+            list.heap.push(Reverse((worth, index)));
             if worth <= listed {
-                self.evictions_left -= 1;
-                return Some(slot);
+                list.evictions_left -= 1;
+                break slot;
             }
-        }
-        None
+        };
+        self.candidates[usize::from(is_proven)] = list;
+        Some(victim)
     }
 
-    /// Finds at least one, because the accounts that are not idle cannot all be under their mean.
-    fn list_candidates(&mut self) {
-        let sharers = self.accounts.iter().filter(|(_, it)| it.idle_hours < IDLE_HOURS);
-        (self.sharers, self.evictions_left) = (sharers.count() as u64, self.accounts.len());
-        let mut list = std::mem::take(&mut self.candidates).into_vec();
-        list.clear();
-        let losers = self.accounts.iter().filter(|(_, account)| self.may_lose(account));
-        list.extend(losers.map(|(index, it)| Reverse((self.next_of(it).0, index as u32))));
-        self.candidates = list.into();
+    /// Finds one if there is any account, because they cannot all be active and under their mean.
+    fn list_candidates(&self, list: &mut Candidates, is_proven: bool) {
+        let active = self.accounts.iter().filter(|(_, it)| it.idle_hours < IDLE_HOURS).count();
+        list.parts = active as u64 * if is_proven { 2 } else { 1 };
+        list.evictions_left = self.accounts.len();
+        list.heap.clear();
+        let losers = self.accounts.iter().filter(|(_, it)| self.may_lose(it, list.parts));
+        list.heap.extend(losers.map(|(index, it)| Reverse((self.next_of(it).0, index as u32))));
     }
 
-    fn may_lose(&self, account: &Account) -> bool {
-        account.idle_hours >= IDLE_HOURS || account.blocks * self.sharers >= self.blocks
+    fn may_lose(&self, account: &Account, parts: u64) -> bool {
+        account.idle_hours >= IDLE_HOURS || account.blocks * parts >= self.blocks
     }
 
     fn next_of(&self, account: &Account) -> (Worth, u32) {
@@ -182,6 +201,7 @@ impl Eviction {
         let blocks = u64::from(entry.blocks);
         account.idle_hours = 0;
         account.blocks += blocks;
+        account.reused_blocks += blocks * u64::from(entry.reused);
         self.blocks += blocks;
         self.reused_blocks += blocks * u64::from(entry.reused);
         let queue = &mut account.queues[usize::from(entry.reused)];
@@ -197,6 +217,7 @@ impl Eviction {
         let Entry { account, newer, older, blocks, reused, .. } = self.entries[slot as usize];
         let (account, blocks) = (&mut self.accounts[account as usize], u64::from(blocks));
         account.blocks -= blocks;
+        account.reused_blocks -= blocks * u64::from(reused);
         self.blocks -= blocks;
         self.reused_blocks -= blocks * u64::from(reused);
         let queue = &mut account.queues[usize::from(reused)];

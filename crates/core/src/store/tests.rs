@@ -259,13 +259,13 @@ fn count_held(catalog: &Catalog, chunks: std::ops::Range<u32>) -> usize {
 
 #[test]
 fn no_flood_takes_another_tenants_share_until_that_has_left() {
-    for flood_is_reused in [false, true] {
+    for (flood_is_reused, share) in [(false, 100), (true, 50)] {
         let mut catalog = Catalog::new(3_000);
         fill(&mut catalog, "small", false, 0..40);
         fill(&mut catalog, "large", false, 100..360);
         fill(&mut catalog, "flood", flood_is_reused, 1_000..4_000);
         assert_eq!(count_held(&catalog, 0..40), 40);
-        assert!((99..=100).contains(&count_held(&catalog, 100..360)));
+        assert!((share - 1..=share).contains(&count_held(&catalog, 100..360)));
 
         (0..24).for_each(|_| catalog.hour_passed());
         fill(&mut catalog, "flood", flood_is_reused, 4_000..4_300);

@@ -8,8 +8,8 @@ use anyhow::{Context, Result, ensure};
 use quillpath_core::model::ModelSpec;
 use quillpath_core::worker::DIGEST_BYTES;
 
-/// What the catalog takes for a block, with runs of about 28 blocks and room for tables to grow.
-const MEMORY_PER_BLOCK: u64 = 12;
+/// What a store takes for a block at its start, when it holds every head as well as the catalog.
+const MEMORY_PER_BLOCK: u64 = 18;
 
 /// The disk that a store of this many blocks may use.
 pub fn disk_bytes(blocks: u64, model: &ModelSpec) -> u64 {

@@ -1,0 +1,41 @@
+# What the store evicts, and how large it is
+
+## The problem
+
+One tenant's prompts, each sent once, pushed another's much-used repositories out of a store that went by age alone. And at four times fast memory, the store could not hold agents' contexts.
+
+We played recorded Claude Code conversations for six hours through the real catalog, as two workers' load of 240 sessions each. Every turn read its prompt and wrote what was missing. That marks blocks as reused sooner than a real fleet does, where the store hears of it when a worker evicts them. Figures are the extra compute against an endless store, at 8 / 16 times fast memory.
+
+## Shares
+
+| Rule | 20 equal tenants | One tenant with half of the sessions, and ten small | 50 tenants, Zipf |
+|---|---|---|---|
+| No shares | 21% / 6% | 19% / 5% | 20% / 6% |
+| Always evict from the largest tenant | | 192% / 48% | |
+| Nobody loses below an equal share | 22% / 6% | 191% / 47% | 70% / 9% |
+| The same, but a tenant whose blocks are mostly reused may take half of it | | 19% / 5% | 23% / 6% |
+| The same, three quarters of it | | 19% / 5% | 21% / 5% |
+
+We first landed the plain equal share (4be0a28), guessing that it would cost far less than evicting from the largest. With equal tenants it did look free. With uneven ones it was as bad: small tenants filled their shares with conversations that had ended, and the large tenant lived in an eleventh of the store.
+
+So the share now depends on who asks for the room. A flood of new prompts takes nothing from anybody's equal share. A tenant that shows reuse may take half. The price is that a flood which sends each prompt twice can take that half too. Three quarters gained little more.
+
+A tenant's share ends after a day without use, by the clock. Counting turnovers instead would let a flood hurry it.
+
+## Used once
+
+Blocks that were used once go first only while they fill over half of the store. On Mooncake's hour of chat traffic, with stores of 0.2 / 0.5 / 1 million blocks, the extra compute was:
+
+| Used-once blocks keep | |
+|---|---|
+| No special treatment | 39% / 19% / 7% |
+| Half | 44% / 19% / 8% |
+| A quarter | 48% / 32% / 13% |
+
+So this rule is insurance against floods, and no gain on ordinary traffic: a conversation's second turn needs blocks that were used once. At a half it costs little.
+
+## Size
+
+At 240 sessions a worker, 4, 8, 16 and 32 times fast memory cost 85%, 21%, 6% and 2% more compute. At 500 sessions, where compute is the limit, each figure needs twice the size. The default is 32 times. Disk and memory are used only as blocks arrive, so a generous bound costs a small cluster nothing. The catalog is in memory, so the default is bounded by that too.
+
+To show when size costs compute, the catalog remembers evicted runs in a lossy table of half a byte a block, and counts the reads that ask for them. In these plays the count was 76 to 100% of the truth. The age of evicted blocks would be cheaper to export, but does not say whether anybody wanted them.
