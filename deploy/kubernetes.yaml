@@ -154,7 +154,7 @@ spec:
     spec:
       enableServiceLinks: false
       securityContext: {runAsNonRoot: true, fsGroup: 10001, seccompProfile: {type: RuntimeDefault}}
-      terminationGracePeriodSeconds: 15
+      terminationGracePeriodSeconds: 35
       containers:
         - name: store
           image: quillpath:0.1.0

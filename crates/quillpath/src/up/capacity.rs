@@ -24,8 +24,6 @@ pub fn check_open_files(args: &Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-pub use store::available_disk as disk_for_stores;
-
 /// Each store's capacity in blocks, given `disk` bytes for all of them.
 pub fn blocks_per_store(args: &Args, disk: u64) -> anyhow::Result<u64> {
     let (stores, model) = (u64::from(args.stores), args.model.spec());

@@ -120,7 +120,7 @@ fn role_flags(
             &args.worker_arg
         }
         Role::Store => {
-            let disk = capacity::disk_for_stores(&folder.stores())?;
+            let disk = quillpath_server::store::available_disk(&folder.stores())?;
             argv.flag("store-blocks", capacity::blocks_per_store(args, disk)?);
             &args.store_arg
         }
