@@ -114,6 +114,8 @@ mod vllm {
                 list(message.texts().map(|text| part_value(&Part::Text(text))))
             }
             true => list(message.content.parts.iter().map(part_value)),
+            // Only on this way to a string are empty parts kept.
+            false if wants_parts => Text::join(&Vec::from_iter(message.texts()), "\n").into(),
             false => joined(message).into(),
         };
         let mut record = Record::default().with("role", &message.role).with("content", content);
@@ -157,7 +159,9 @@ mod sglang {
         }
         let variables = (Record::default().with("messages", list(messages)))
             .with("tools", tools(chat))
-            .with("documents", ());
+            .with("documents", ())
+            // Nemotron's templates have this switch in place of an effort.
+            .with_some("low_effort", (chat.reasoning_effort.as_deref() == Some("low")).then_some(true));
         with_settings(variables, chat, &["thinking", "enable_thinking"])
             .with("add_generation_prompt", true)
     }

@@ -3,35 +3,58 @@
 use std::fs;
 use std::path::PathBuf;
 
-use quillpath_prompt::{Body, Kind, Tokenizer};
+use quillpath_prompt::{Body, Dialect, Kind, Tokenizer};
+use serde::Deserialize;
 use serde_json::Value;
 
-fn models() -> Vec<(PathBuf, Tokenizer)> {
+fn models() -> impl Iterator<Item = (PathBuf, Tokenizer)> {
     let root = std::env::var("REAL_TOKENIZERS").expect("REAL_TOKENIZERS names a folder of models");
-    let folders = fs::read_dir(root).unwrap().map(|entry| entry.unwrap().path());
-    let models: Vec<_> =
-        folders.map(|folder| (folder.clone(), Tokenizer::load(Some(&folder)).unwrap())).collect();
-    assert!(models.len() >= 2);
-    models
+    let mut folders: Vec<_> = fs::read_dir(root).unwrap().map(|entry| entry.unwrap().path()).collect();
+    assert!(folders.len() >= 2);
+    folders.sort();
+    folders.into_iter().map(|folder| (folder.clone(), Tokenizer::load(Some(&folder)).unwrap()))
+}
+
+#[derive(Deserialize)]
+struct Case {
+    engine: String,
+    kind: String,
+    request: Value,
+    /// None if the template refuses the request.
+    tokens: Option<Vec<u32>>,
+}
+
+impl Case {
+    fn body(&self) -> Body {
+        let kind = match &*self.kind {
+            "messages" => Kind::CountTokens,
+            "responses" => Kind::Responses,
+            _ => Kind::Tokenize,
+        };
+        let mut body = Body::parse(kind, self.request.to_string().into()).unwrap();
+        body.dialect = if self.engine == "sglang" { Dialect::Sglang } else { Dialect::Vllm };
+        body
+    }
 }
 
 #[test]
 #[ignore = "needs downloads: run crates/prompt/tests/real/run"]
-fn tokens_equal_those_of_transformers() {
-    let mut differences = Vec::new();
+fn tokens_equal_those_recorded() {
+    let (mut differences, mut count) = (Vec::new(), 0);
     for (folder, tokenizer) in models() {
-        let cases: Vec<(Value, Option<Vec<u32>>)> =
+        let cases: Vec<Case> =
             serde_json::from_slice(&fs::read(folder.join("expected.json")).unwrap()).unwrap();
-        for (case, (request, expected)) in cases.into_iter().enumerate() {
-            let body = Body::parse(Kind::Tokenize, request.to_string().into()).unwrap();
-            let tokens = tokenizer.encode(&body);
-            if tokens.as_ref().ok() != expected.as_ref() {
-                let counts = (tokens.map(|tokens| tokens.len()), expected.map(|ids| ids.len()));
-                differences.push(format!("{}, case {case}: {counts:?}", folder.display()));
+        count += cases.len();
+        for (number, case) in cases.iter().enumerate() {
+            let tokens = tokenizer.encode(&case.body());
+            if tokens.as_ref().ok() != case.tokens.as_ref() {
+                differences.push(format!("{}, case {number}: {tokens:?}", folder.display()));
             }
         }
     }
-    assert!(differences.is_empty(), "{}", differences.join("\n"));
+    let summary = format!("{} of {count} requests differ", differences.len());
+    assert!(differences.is_empty(), "{}\n{summary}", differences.join("\n"));
+    println!("{summary}");
 }
 
 #[test]

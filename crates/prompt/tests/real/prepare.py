@@ -1,7 +1,8 @@
 """Makes model folders of real tokenisers and templates, and records what transformers does.
 
 Each folder gets `expected.json`: requests, and their token ids (null if the template refuses).
-The tokenisers come from Hugging Face, and further templates from its `trl` package.
+The tokenisers come from Hugging Face, and further templates from its `trl` package. This needs
+no engine installed, so it restates how vLLM passes messages; engines.py runs the engines' own code.
 """
 
 import json
@@ -14,9 +15,9 @@ from typing import Any
 import jinja2
 from huggingface_hub import snapshot_download
 from jinja2 import nodes
+from requests_to_try import (
+    ANSWER, INPUT, ODD_TEXT, RESULT, SYSTEM, TOOL, USER, Json, calling, message, text)
 from transformers import PreTrainedTokenizerFast
-
-Json = dict[str, Any]
 
 # Each tokeniser, with the templates to try on it. None stands for its own.
 MODELS: dict[str, list[str | None]] = {
@@ -25,43 +26,14 @@ MODELS: dict[str, list[str | None]] = {
     "google-t5/t5-small": ["mistral_nemo"],
     "openai-community/gpt2": ["qwen3", "qwen3_coder", "deepseekv3", "glm4moe", "gemma3", "gptoss"],
 }
-TEXTS = [
-    Path(__file__).read_text(),
-    "  café e\u0301 日本語 🦀\r\n\t\tit's 12345 <|im_end|> <mask> </s>\u00a0 \n\n  ",
-]
-TOOL = {
-    "type": "function",
-    "function": {
-        "name": "read",
-        "description": "Reads a <file> & says “ok”",
-        "parameters": {
-            "type": "object",
-            "properties": {
-                "path": {"type": "string", "description": "Where", "enum": ["a", "b"]},
-                "share": {"type": "number", "description": "How much", "default": 1e-05},
-            },
-            "required": ["path"],
-        },
-    },
-}
-ARGUMENTS = json.dumps({"path": "é.rs", "share": 0.5, "all": True, "lines": [1, None, "x"]})
-CALL: Json = {
-    "id": "call00001",
-    "type": "function",
-    "function": {"name": "read", "arguments": ARGUMENTS},
-}
-SYSTEM = {"role": "system", "content": " Be brief. "}
-USER = {"role": "user", "content": TEXTS[1]}
-ANSWER = {"role": "assistant", "content": "<think>\nhm\n</think>\n\nYes "}
-PARTS = {"role": "user", "content": [{"type": "text", "text": text} for text in TEXTS]}
-CALLING = {"role": "assistant", "content": None, "tool_calls": [CALL]}
-RESULT = {"role": "tool", "content": "fn main() {}", "tool_call_id": "call00001"}
+TEXTS = [Path(__file__).read_text(), ODD_TEXT]
+PARTS = message("user", [text(words) for words in TEXTS])
 CHATS: list[Json] = [
     {"messages": [USER]},
     {"messages": [SYSTEM, PARTS, ANSWER, USER]},
     {"messages": [USER, ANSWER], "add_generation_prompt": False},
     {"messages": [USER], "chat_template_kwargs": {"enable_thinking": False}},
-    {"messages": [SYSTEM, USER, CALLING, RESULT], "tools": [TOOL]},
+    {"messages": [SYSTEM, USER, calling(), RESULT], "tools": [TOOL]},
 ]
 
 
@@ -83,22 +55,22 @@ def wants_parts(template: str) -> bool:
     return False
 
 
-def as_vllm_passes(message: Json, parts: bool) -> Json:
-    content = message["content"] or []
+def as_vllm_passes(given: Json, parts: bool) -> Json:
+    content = given["content"] or []
     texts = [content] if isinstance(content, str) else [part["text"] for part in content]
-    content = [{"type": "text", "text": text} for text in texts] if parts else "\n".join(texts)
-    message = {**message, "content": content}
-    if "tool_calls" in message:
-        function = {**CALL["function"], "arguments": json.loads(ARGUMENTS)}
-        message["tool_calls"] = [{**CALL, "function": function}]
-    return message
+    is_list = parts and given["role"] != "tool"
+    passed = {**given, "content": [text(words) for words in texts] if is_list else "\n".join(texts)}
+    if "tool_calls" in given:
+        function = {"arguments": INPUT, "name": "read"}
+        passed["tool_calls"] = [{**given["tool_calls"][0], "function": function}]
+    return passed
 
 
 def chat_tokens(tokenizer: Any, request: Json) -> Any:
     parts = wants_parts(tokenizer.chat_template)
     try:
         return tokenizer.apply_chat_template(
-            [as_vllm_passes(message, parts) for message in request["messages"]],
+            [as_vllm_passes(given, parts) for given in request["messages"]],
             tools=request.get("tools"),
             add_generation_prompt=request.get("add_generation_prompt", True),
             return_dict=False,
@@ -119,9 +91,10 @@ def prepare(model: str, template: str | None, root: Path) -> None:
         config = {"bos_token": end, "eos_token": end}
         (folder / "tokenizer_config.json").write_text(json.dumps(config))
     tokenizer = PreTrainedTokenizerFast.from_pretrained(folder)
-    cases: list[tuple[Json, Any]] = [({"prompt": text}, tokenizer.encode(text)) for text in TEXTS]
+    cases: list[tuple[Json, Any]] = [({"prompt": it}, tokenizer.encode(it)) for it in TEXTS]
     cases += [(request, chat_tokens(tokenizer, request)) for request in CHATS]
-    (folder / "expected.json").write_text(json.dumps(cases))
+    named = [{"engine": "vllm", "kind": "chat", "request": it, "tokens": ids} for it, ids in cases]
+    (folder / "expected.json").write_text(json.dumps(named))
 
 
 if __name__ == "__main__":
