@@ -73,5 +73,7 @@ pub fn peak_bytes(body: &[u8]) -> usize {
     let structure =
         (brackets + escapes) * (CONTAINER_BYTES + VALUE_BYTES) + separators * VALUE_BYTES;
     // Values are held as they were sent, as messages, as the template gets them, and as text.
-    8 * body.len() + 4 * structure.min(MAX_STRUCTURE_BYTES)
+    let rendering = 8 * body.len() + 4 * structure.min(MAX_STRUCTURE_BYTES);
+    // By then the values are gone. The tokeniser's worst case is a word for each byte, and no cut.
+    rendering.max(32 * body.len().min(MAX_KEYED_BYTES))
 }

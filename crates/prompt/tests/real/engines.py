@@ -28,6 +28,7 @@ def vllm(folder: Path) -> Render:
     from vllm.entrypoints.anthropic.serving import AnthropicServingMessages
     from vllm.entrypoints.openai.chat_completion.protocol import ChatCompletionRequest
     from vllm.entrypoints.openai.responses.protocol import ResponsesRequest
+    from vllm.entrypoints.openai.responses.utils import construct_tool_dicts
     from vllm.platforms import current_platform
     from vllm.renderers.online_renderer import OnlineRenderer
     from vllm.renderers.registry import renderer_from_config
@@ -45,8 +46,13 @@ def vllm(folder: Path) -> Render:
 
     async def render(kind: str, body: Json) -> Any:
         if kind == "responses":
-            return (await renderer.render_responses(ResponsesRequest(**body))).engine_input
-        if kind == "messages":
+            asked = ResponsesRequest(**body)
+            chat = ChatCompletionRequest(
+                messages=(await renderer.render_responses(asked)).messages,
+                tools=construct_tool_dicts(asked.template_tools(), "auto"),
+                reasoning_effort=asked.reasoning and asked.reasoning.effort,
+            )
+        elif kind == "messages":
             given = AnthropicMessagesRequest(model="m", max_tokens=1, **body)
             chat = AnthropicServingMessages.to_chat_completion_request(given)
         else:
@@ -89,8 +95,12 @@ def sglang(folder: Path) -> Render:
 
 def record(engine: str, model: Path, template: Path, folder: Path) -> int:
     folder.mkdir(parents=True)
-    for name in ("config.json", "tokenizer.json", "tokenizer_config.json"):
+    for name in ("config.json", "tokenizer.json"):
         (folder / name).symlink_to((model / name).resolve())
+    # Under a model's own class, transformers rebuilds parts of tokenizer.json by its own rules.
+    config = json.loads((model / "tokenizer_config.json").read_text())
+    config["tokenizer_class"] = "PreTrainedTokenizerFast"
+    (folder / "tokenizer_config.json").write_text(json.dumps(config))
     shutil.copy(template, folder / "chat_template.jinja")
     render = {"vllm": vllm, "sglang": sglang}[engine](folder)
     # A router sends engines nothing but chats, and converts the other formats as vLLM does.

@@ -2,9 +2,12 @@
 //!
 //! The names and wording are vLLM's, so that a model gets the same prompt with or without a router.
 
+use std::sync::LazyLock;
+
 use minijinja::Value;
 
 use crate::chat::Tool;
+use crate::error::Fault;
 use crate::json::read::{Read, any_object, each, object, string, text};
 use crate::json::{self, Layout, Record, list, typed};
 use crate::text::{Text, utf8};
@@ -12,6 +15,11 @@ use crate::text::{Text, utf8};
 /// The one argument of a custom tool's function.
 pub(super) const CUSTOM_INPUT: &str = "input";
 pub(super) const SEARCH_FUNCTION: &str = "tool_search";
+
+static CUSTOM_SCHEMA: LazyLock<Value> = LazyLock::new(|| {
+    let schema = one_string(CUSTOM_INPUT, "The text payload for this tool.");
+    schema.with("additionalProperties", false).into()
+});
 
 /// A function that the model is shown, whose calls the client expects under another name or form.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -96,9 +104,7 @@ impl Tools {
                 let grammar = tool.read("format", |format| grammar(object(format)?))?.flatten();
                 let texts: Vec<_> = described.into_iter().chain(grammar).collect();
                 let description = (!texts.is_empty()).then(|| Text::join(&texts, "\n\n"));
-                let schema = one_string(CUSTOM_INPUT, "The text payload for this tool.");
-                let schema = schema.with("additionalProperties", false).into();
-                (ToolKind::Custom, tool.need("name", text)?, description, Some(schema))
+                (ToolKind::Custom, tool.need("name", text)?, description, Some(CUSTOM_SCHEMA.clone()))
             }
             "tool_search" if tool.read("execution", string)? == Some("client") => {
                 let description =
@@ -133,7 +139,7 @@ impl Tools {
 /// It is copied into the name of each of its tools, so it has to be short.
 fn namespace(name: &Value) -> Read<&str> {
     const MAX_BYTES: usize = 128;
-    let too_long = || crate::error::Fault::new(format_args!("must be at most {MAX_BYTES} bytes"));
+    let too_long = || Fault::new(format_args!("must be at most {MAX_BYTES} bytes"));
     Some(string(name)?).filter(|name| name.len() <= MAX_BYTES).ok_or_else(too_long)
 }
 
