@@ -74,6 +74,8 @@ pub fn peak_bytes(body: &[u8]) -> usize {
         (brackets + escapes) * (CONTAINER_BYTES + VALUE_BYTES) + separators * VALUE_BYTES;
     // Values are held as they were sent, as messages, as the template gets them, and as text.
     let rendering = 8 * body.len() + 4 * structure.min(MAX_STRUCTURE_BYTES);
-    // By then the values are gone. The tokeniser's worst case is a word for each byte, and no cut.
-    rendering.max(32 * body.len().min(MAX_KEYED_BYTES))
+    // By then the values are gone. The tokeniser's worst cases are one long word, and a word for
+    // each byte with no cut between them.
+    let long_word = 80 * body.len().min(2 * WORD_WINDOW_BYTES);
+    rendering.max(long_word).max(32 * body.len().min(MAX_KEYED_BYTES))
 }

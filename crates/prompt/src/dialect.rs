@@ -161,7 +161,10 @@ mod sglang {
             .with("tools", tools(chat))
             .with("documents", ())
             // Nemotron's templates have this switch in place of an effort.
-            .with_some("low_effort", (chat.reasoning_effort.as_deref() == Some("low")).then_some(true));
+            .with_some(
+                "low_effort",
+                (chat.reasoning_effort.as_deref() == Some("low")).then_some(true),
+            );
         with_settings(variables, chat, &["thinking", "enable_thinking"])
             .with("add_generation_prompt", true)
     }

@@ -9,7 +9,8 @@ use serde_json::Value;
 
 fn models() -> impl Iterator<Item = (PathBuf, Tokenizer)> {
     let root = std::env::var("REAL_TOKENIZERS").expect("REAL_TOKENIZERS names a folder of models");
-    let mut folders: Vec<_> = fs::read_dir(root).unwrap().map(|entry| entry.unwrap().path()).collect();
+    let mut folders: Vec<_> =
+        fs::read_dir(root).unwrap().map(|entry| entry.unwrap().path()).collect();
     assert!(folders.len() >= 2);
     folders.sort();
     folders.into_iter().map(|folder| (folder.clone(), Tokenizer::load(Some(&folder)).unwrap()))

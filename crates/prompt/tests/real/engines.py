@@ -67,10 +67,10 @@ def sglang(folder: Path) -> Render:
     from sglang.srt.configs.model_config import ModelConfig
     from sglang.srt.entrypoints.openai.protocol import ChatCompletionRequest
     from sglang.srt.entrypoints.openai.serving_chat import OpenAIServingChat
+    from sglang.srt.hf_transformers.tokenizer import get_tokenizer
     from sglang.srt.parser.template_manager import TemplateManager
     from sglang.srt.runtime_context import publish
     from sglang.srt.server_args import ServerArgs
-    from sglang.srt.hf_transformers.tokenizer import get_tokenizer
 
     settings = ServerArgs(model_path=str(folder), device="cpu")
     publish(settings, role="tokenizer")

@@ -16,7 +16,18 @@ import jinja2
 from huggingface_hub import snapshot_download
 from jinja2 import nodes
 from requests_to_try import (
-    ANSWER, INPUT, ODD_TEXT, RESULT, SYSTEM, TOOL, USER, Json, calling, message, text)
+    ANSWER,
+    INPUT,
+    ODD_TEXT,
+    RESULT,
+    SYSTEM,
+    TOOL,
+    USER,
+    Json,
+    calling,
+    message,
+    text,
+)
 from transformers import PreTrainedTokenizerFast
 
 # Each tokeniser, with the templates to try on it. None stands for its own.

@@ -104,7 +104,12 @@ impl Tools {
                 let grammar = tool.read("format", |format| grammar(object(format)?))?.flatten();
                 let texts: Vec<_> = described.into_iter().chain(grammar).collect();
                 let description = (!texts.is_empty()).then(|| Text::join(&texts, "\n\n"));
-                (ToolKind::Custom, tool.need("name", text)?, description, Some(CUSTOM_SCHEMA.clone()))
+                (
+                    ToolKind::Custom,
+                    tool.need("name", text)?,
+                    description,
+                    Some(CUSTOM_SCHEMA.clone()),
+                )
             }
             "tool_search" if tool.read("execution", string)? == Some("client") => {
                 let description =

@@ -1,0 +1,50 @@
+//! `peak_bytes` is no less than what the dearest bodies really take. This test has a process to
+//! itself, since it counts every allocation.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use peak_alloc::PeakAlloc;
+use quillpath_core::Namespace;
+use quillpath_core::model::ModelSpec;
+use quillpath_prompt::{Body, Encoder, Kind, Tokenizer, peak_bytes};
+
+#[global_allocator]
+static ALLOCATOR: PeakAlloc = PeakAlloc;
+
+/// A body, and what is repeated in place of its `@`. Each copy has its number in place of `#`.
+#[rustfmt::skip]
+const SHAPES: [(Kind, &str, &str); 11] = [
+    (Kind::Chat, r#"{"messages":[{"role":"user","content":"@"}]}"#, r"1\t"),
+    (Kind::Chat, r#"{"messages":[{"role":"user","content":"@"}]}"#, "q"),
+    (Kind::Chat, r#"{"messages":[{"role":"user","content":[@""]}]}"#, r#""a","#),
+    (Kind::Chat, r#"{"messages":[@{"role":"user"}]}"#, r#"{"role":"user"},"#),
+    (Kind::Chat, r#"{"messages":[{"role":"user"}],"tools":[{"function":{"name":"f","parameters":[@0]}}]}"#, "{},"),
+    (Kind::Chat, r#"{"messages":[{"role":"user"}],"chat_template_kwargs":{@"a":0}}"#, r##""#":0,"##),
+    (Kind::Chat, r#"{"messages":[{"role":"assistant","tool_calls":[{"function":{"name":"f","arguments":"{\"a\":[@0]}"}}]}]}"#, r"\u007b\u007d\u002c"),
+    (Kind::Completion, r#"{"prompt":[@1]}"#, "1,"),
+    (Kind::CountTokens, r#"{"messages":[{"role":"user","content":[@{"type":"text","text":"a"}]}]}"#, r#"{"type":"tool_result","tool_use_id":"1"},"#),
+    (Kind::Responses, r#"{"input":"a","tools":[@{"type":"x"}]}"#, r##"{"type":"custom","name":"#"},"##),
+    (Kind::Responses, r#"{"input":[@{"role":"user","content":"a"}]}"#, r#"{"type":"tool_search_call","call_id":""},"#),
+];
+
+#[test]
+fn no_body_takes_more_memory_than_is_counted() {
+    let (model, namespace) = (ModelSpec::engine("m"), Namespace::new("t", ""));
+    for (kind, frame, unit) in SHAPES {
+        let encoder = Encoder::new(Arc::new(Tokenizer::load(None).unwrap()), 0);
+        let units = (0..300_000 / unit.len()).map(|number| unit.replace('#', &number.to_string()));
+        let bytes = Bytes::from(frame.replace('@', &units.collect::<String>()));
+        ALLOCATOR.reset_peak_usage();
+        let before = ALLOCATOR.current_usage();
+
+        let body = Body::parse(kind, bytes.clone()).unwrap();
+        let pending = encoder.begin(&body, &model, &namespace).unwrap();
+        let _sent = encoder.engine_json(&body, &model);
+        drop(body);
+        pending.finish().unwrap();
+
+        let (taken, counted) = (ALLOCATOR.peak_usage() - before, peak_bytes(&bytes));
+        assert!(taken <= counted, "{taken} bytes against {counted} for {unit} in {frame}");
+    }
+}
