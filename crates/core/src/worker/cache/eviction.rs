@@ -9,7 +9,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 
 use super::returns::Returns;
-use super::usage::{History, Usage};
+use super::usage::Usage;
 use super::{Run, RunId};
 use crate::wire::Paces;
 use crate::{BLOCK_TOKENS, Owner, Time};
@@ -74,7 +74,7 @@ impl MissCost {
     /// In units of a block's read from the store.
     fn of(self, position: u32, usage: &Usage) -> f32 {
         let missing = usage.prompt_blocks.saturating_sub(position) as f32;
-        if missing <= self.direct || usage.history == History::USED_ONCE {
+        if missing <= self.direct {
             1.0
         } else if missing <= self.relayed {
             RELAY_COST

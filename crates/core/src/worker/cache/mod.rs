@@ -3,6 +3,7 @@
 //! A block is held only if every block before it is. No run crosses a chunk's end, and every run
 //! is found by its first key.
 
+mod clock;
 mod discard;
 mod eviction;
 mod extents;
@@ -13,6 +14,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use slab::Slab;
 
+use self::clock::Clock;
 pub use self::discard::Doomed;
 use self::eviction::{Eviction, Rank};
 use self::extents::{Extents, push_stored};
@@ -103,8 +105,7 @@ pub struct Cache {
     /// Blocks that are in fast memory outside the tree, on their way into it or to a peer.
     in_transit: usize,
     eviction: Eviction,
-    /// The time of the last [`Self::tick`].
-    now: Time,
+    clock: Clock,
     extents: Extents,
 }
 
@@ -119,7 +120,7 @@ impl Cache {
             by_first_key: HashMap::default(),
             in_transit: 0,
             eviction: Eviction::new(capacity, paces),
-            now: Time::ZERO,
+            clock: Clock::new(paces.store),
             extents: Extents::default(),
         }
     }
@@ -144,8 +145,8 @@ impl Cache {
 
     /// Tells the cache the time, which dates its uses and ages its blocks.
     pub fn tick(&mut self, now: Time) {
-        self.now = now;
-        self.eviction.review(now, &mut self.runs, self.blocks);
+        self.clock.tick(now);
+        self.eviction.review(self.clock.now(), &mut self.runs, self.blocks);
     }
 
     pub fn set_in_transit(&mut self, blocks: usize) {
@@ -154,7 +155,7 @@ impl Cache {
 
     /// The store reads that a block of new memory would cause each second, by displacing another.
     pub fn marginal_worth(&self, now: Time) -> f32 {
-        self.eviction.marginal_worth(now)
+        self.eviction.marginal_worth(self.clock.at(now))
     }
 
     /// Moves `pin` over as many of `keys` as are held. The first of them is at the pin.
@@ -218,6 +219,7 @@ impl Cache {
         self.blocks += keys.len();
         // A false outline may lead into another tenant's blocks, but a tree has one owner.
         let owner = pin.run.map_or(owner, |id| self.run(id).owner);
+        self.clock.added(keys.len());
         self.eviction.added(owner, keys.len());
         let within_chunk = !pin.position.is_multiple_of(CHUNK_BLOCKS);
         if let Some(run) = pin.run.map(|id| &mut self.runs[id as usize])
@@ -243,7 +245,7 @@ impl Cache {
             pins: 0,
             holds: 0,
             owner,
-            usage: Usage::new(self.now, origin),
+            usage: Usage::new(self.clock.now(), origin),
             rank: Rank::default(),
         }) as RunId;
         self.by_first_key.insert(keys[0], id);
@@ -269,11 +271,12 @@ impl Cache {
 
     /// Counts the use of the blocks before `pin` by a request for so many tokens of answer.
     pub fn note_use(&mut self, pin: &Pin, answer_tokens: u32) {
-        let (now, answer) = (self.now, AnswerLength::of(answer_tokens));
+        let (now, answer) = (self.clock.now(), AnswerLength::of(answer_tokens));
         let mut next = pin.run;
         while let Some(run) = next.map(|id| &mut self.runs[id as usize]) {
             self.eviction.returns.used(now, &run.usage, run.keys.len());
             run.usage = run.usage.after_use(now, answer, pin.position as u32);
+            run.usage.is_observed = !self.clock.is_ahead();
             next = run.parent;
         }
     }
@@ -285,8 +288,8 @@ impl Cache {
             next.map(|id| &mut self.runs[id as usize]).filter(|run| run.end() > from)
         {
             if run.usage.uses > 0 && run.usage.history != History::COPIED {
-                self.eviction.returns.left(self.now, &run.usage, run.keys.len());
-                (run.usage.history, run.usage.last) = (History::COPIED, self.now);
+                self.eviction.returns.left(self.clock.now(), &run.usage, run.keys.len());
+                (run.usage.history, run.usage.last) = (History::COPIED, self.clock.now());
             }
             next = run.parent;
         }
@@ -322,7 +325,7 @@ impl Cache {
 
     /// Evicts the leaf of least worth, and returns its chunk as far as the leaf's end.
     pub fn evict(&mut self) -> Option<Chunk> {
-        let id = self.eviction.victim(self.now, &self.runs)?;
+        let id = self.eviction.victim(self.clock.now(), &self.runs)?;
         let chunk = self.chunk_ending_with(id);
         self.remove(id);
         Some(chunk)
@@ -422,14 +425,14 @@ impl Cache {
         }
         change(run);
         if run.is_evictable() {
-            self.eviction.offer(self.now, id, run);
+            self.eviction.offer(self.clock.now(), id, run);
         }
     }
 
     fn remove(&mut self, id: RunId) {
         let run = self.runs.remove(id as usize);
         debug_assert!(run.is_evictable());
-        self.eviction.removed(self.now, id, &run);
+        self.eviction.removed(self.clock.now(), id, &run);
         self.by_first_key.remove(&run.keys[0]);
         self.blocks -= run.keys.len();
         self.extents.evicted(run.extent, run.start);

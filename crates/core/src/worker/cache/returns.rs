@@ -1,13 +1,14 @@
 //! Learns how soon blocks are used again.
 //!
 //! It keeps a life table: for each history, answer length and age, the blocks that were used again
-//! at that age, and those that were evicted or are still waiting. That gives the hazard, the rate
-//! at which blocks of an age are used. Few requests reach one worker, so a class's hazard is the
-//! hazard of all blocks, times a factor for its history and a factor for its answer's length.
+//! at that age, and the time that blocks spent waiting at it. Their ratio is the hazard, the rate at
+//! which blocks of an age are used. Few requests reach one worker, so a class's hazard is the hazard
+//! of all blocks, times a factor for its history and a factor for its answer's length.
 //!
 //! From the hazard follows the *hit density*: the most hits for each second of memory that keeping
 //! a block for any further time can earn (as in LHD, NSDI 2018).
 
+use std::array::from_fn;
 use std::time::Duration;
 
 use super::usage::{AnswerLength, History, Usage};
@@ -18,149 +19,177 @@ const FIRST_AGE_S: f32 = 0.25;
 const AGES: usize = 28;
 /// What has been learnt fades with this time constant.
 const MEMORY: Duration = Duration::from_secs(900);
-/// The prior counts for as many hits as this share of the memory has blocks: a few long contexts.
+/// A factor is believed once it rests on as many hits as these shares of the memory have blocks: a
+/// few long contexts for all blocks together, and more for a class.
 const PRIOR_WEIGHT: f32 = 0.125;
+const CLASS_PRIOR_WEIGHT: f32 = 0.25;
+/// The weight that an age gives to the evidence of the ages on either side of it.
+const SMOOTHING: f32 = 0.5;
+/// The prior hazard of new blocks, the age from which it falls, and the power at which it does.
+const PRIOR_HAZARD: f32 = 0.2;
+const PRIOR_AGE_S: f32 = 10.0;
+const PRIOR_DECLINE: f32 = 1.5;
 /// Before anything is learnt, these histories are taken to return so much less often than others.
-const PRIOR_USED_ONCE: f32 = 0.5;
+const PRIOR_USED_ONCE: f32 = 0.7;
 const PRIOR_COPIED: f32 = 0.1;
 
+const CLASSES: usize = History::COUNT * AnswerLength::COUNT;
 type ByAge = [f32; AGES];
-type Table = [[ByAge; AnswerLength::COUNT]; History::COUNT];
-const EMPTY: Table = [[[0.0; AGES]; AnswerLength::COUNT]; History::COUNT];
+type Table = [ByAge; CLASSES];
+const EMPTY: Table = [[0.0; AGES]; CLASSES];
 
-pub struct Returns {
-    /// Blocks that were used again, by their age at the time.
-    hits: Box<Table>,
-    /// Those, and the blocks that left their class unused.
-    ended: Box<Table>,
-    density: Box<Table>,
-    /// The prior counts for as much as this many blocks' hits.
-    prior_blocks: f32,
+/// Where a run stands in the tables.
+struct Place {
+    class: usize,
+    step: usize,
+    /// The part of the step that has passed.
+    part: f32,
 }
 
-fn age_step(age: Duration) -> usize {
-    ((2.0 * (1.0 + age.as_secs_f32() / FIRST_AGE_S).log2()) as usize).min(AGES - 1)
+impl Place {
+    fn of(now: Time, usage: &Usage) -> Self {
+        let steps = 2.0 * (1.0 + usage.age(now).as_secs_f32() / FIRST_AGE_S).log2();
+        let steps = steps.min(AGES as f32 - 1.0);
+        let class = usage.history.index() * AnswerLength::COUNT + usage.answer.index();
+        Self { class, step: steps as usize, part: steps.fract() }
+    }
 }
 
 fn age_at_s(step: usize) -> f32 {
     FIRST_AGE_S * ((step as f32 / 2.0).exp2() - 1.0)
 }
 
-fn width_s(step: usize) -> f32 {
-    age_at_s(step + 1) - age_at_s(step)
-}
-
 /// Before anything is learnt, gaps are taken to be heavy-tailed, which makes eviction LRU.
-fn prior_hazard(step: usize) -> f32 {
-    0.5 / (age_at_s(step) + 4.0)
-}
-
-fn prior_factor(history: usize) -> f32 {
-    match history {
-        _ if history == History::USED_ONCE.index() => PRIOR_USED_ONCE,
-        _ if history == History::COPIED.index() => PRIOR_COPIED,
+fn prior_hazard(class: usize, step: usize) -> f32 {
+    let factor = match class / AnswerLength::COUNT {
+        history if history == History::USED_ONCE.index() => PRIOR_USED_ONCE,
+        history if history == History::COPIED.index() => PRIOR_COPIED,
         _ => 1.0,
-    }
+    };
+    factor * PRIOR_HAZARD * (1.0 + age_at_s(step) / PRIOR_AGE_S).powf(-PRIOR_DECLINE)
 }
 
-fn cell<'a>(table: &'a mut Table, usage: &Usage, now: Time) -> &'a mut f32 {
-    &mut table[usage.history.index()][usage.answer.index()][age_step(usage.age(now))]
+/// Blocks by the age that they reached. One that got part of the way through a step counts in
+/// part for that step and in part for the next.
+fn reach(table: &mut Table, place: &Place, blocks: usize) {
+    table[place.class][place.step] += blocks as f32 * (1.0 - place.part);
+    table[place.class][(place.step + 1).min(AGES - 1)] += blocks as f32 * place.part;
 }
 
-fn classes() -> impl Iterator<Item = (usize, usize)> {
-    (0..History::COUNT).flat_map(|history| (0..AnswerLength::COUNT).map(move |it| (history, it)))
+pub struct Returns {
+    /// Blocks that were used again, by their age at the time.
+    hits: Box<Table>,
+    /// Those and the blocks that left their class unused, by the age that they reached.
+    ended: Box<Table>,
+    density: Box<Table>,
+    prior: Box<Table>,
+    capacity: f32,
 }
 
 impl Returns {
     /// For a cache of `capacity` blocks.
     pub fn new(capacity: usize) -> Self {
         let [hits, ended, density] = [EMPTY; 3].map(Box::new);
-        let prior_blocks = capacity as f32 * PRIOR_WEIGHT;
-        let mut returns = Self { hits, ended, density, prior_blocks };
+        let prior = Box::new(from_fn(|class| from_fn(|step| prior_hazard(class, step))));
+        let mut returns = Self { hits, ended, density, prior, capacity: capacity as f32 };
         returns.fit(Time::ZERO, Duration::ZERO, std::iter::empty());
         returns
     }
 
     pub fn used(&mut self, now: Time, usage: &Usage, blocks: usize) {
-        if usage.uses > 0 {
-            *cell(&mut self.hits, usage, now) += blocks as f32;
-            self.left(now, usage, blocks);
+        if usage.is_observed {
+            let place = Place::of(now, usage);
+            self.hits[place.class][place.step] += blocks as f32;
+            reach(&mut self.ended, &place, blocks);
         }
     }
 
     /// The blocks were evicted or changed their class, so what would have become of them is unknown.
     pub fn left(&mut self, now: Time, usage: &Usage, blocks: usize) {
-        *cell(&mut self.ended, usage, now) += blocks as f32;
+        if usage.is_observed {
+ reach(&mut self.ended, &Place::of(now, usage), blocks);
+}
     }
 
     /// Hits a second.
     pub fn density(&self, now: Time, usage: &Usage) -> f32 {
-        self.density[usage.history.index()][usage.answer.index()][age_step(usage.age(now))]
+        let Place { class, step, part } = Place::of(now, usage);
+        let by_age = &self.density[class];
+        by_age[step] * (1.0 - part) + by_age[(step + 1).min(AGES - 1)] * part
     }
 
     /// Brings the densities up to date, `elapsed` after the last time. `held` is every run.
-    pub fn fit<'a>(
-        &mut self,
-        now: Time,
-        elapsed: Duration,
-        held: impl Iterator<Item = (&'a Usage, usize)>,
-    ) {
+    pub fn fit<'a>(&mut self, now: Time, elapsed: Duration, held: impl Iterator<Item = (&'a Usage, usize)>) {
         let kept = (-elapsed.div_duration_f32(MEMORY)).exp();
         for table in [&mut self.hits, &mut self.ended] {
-            table.as_flattened_mut().as_flattened_mut().iter_mut().for_each(|it| *it *= kept);
+            table.as_flattened_mut().iter_mut().for_each(|blocks| *blocks *= kept);
         }
         let mut exposure = *self.ended;
-        held.for_each(|(usage, blocks)| *cell(&mut exposure, usage, now) += blocks as f32);
-        let widths: ByAge = std::array::from_fn(width_s);
-        for by_age in exposure.as_flattened_mut() {
-            let mut older = 0.0;
+        let held = held.filter(|(usage, _)| usage.is_observed);
+        held.for_each(|(usage, blocks)| reach(&mut exposure, &Place::of(now, usage), blocks));
+        let widths: ByAge = from_fn(|step| age_at_s(step + 1) - age_at_s(step));
+        for by_age in &mut exposure {
+            let mut passed = 0.0;
             for (blocks, width) in by_age.iter_mut().zip(widths).rev() {
-                (*blocks, older) = ((older + *blocks / 2.0) * width, older + *blocks);
+                (*blocks, passed) = (passed * width, passed + *blocks);
             }
         }
         let mut hazard = EMPTY;
-        (0..AGES).for_each(|step| self.fit_hazards(step, &exposure, &mut hazard));
-        for (history, answer) in classes() {
-            let density = &mut self.density[history][answer];
-            *density = densities(&hazard[history][answer], &widths);
+        hazard.copy_from_slice(&*self.prior);
+        self.scale(&mut hazard, &exposure, 0..CLASSES, PRIOR_WEIGHT);
+        for first in (0..CLASSES).step_by(AnswerLength::COUNT) {
+            self.scale(&mut hazard, &exposure, first..first + AnswerLength::COUNT, CLASS_PRIOR_WEIGHT);
+        }
+        for answer in 0..AnswerLength::COUNT {
+            let classes = (answer..CLASSES).step_by(AnswerLength::COUNT);
+            self.scale(&mut hazard, &exposure, classes, CLASS_PRIOR_WEIGHT);
+        }
+        for (class, density) in self.density.iter_mut().enumerate() {
+            *density = densities(&hazard[class], &widths);
             // A burst of new prompts looks like a pause before every return. It is no reason to
             // keep the oldest of them.
-            if history == History::USED_ONCE.index() {
+            if class / AnswerLength::COUNT == History::USED_ONCE.index() {
                 (1..AGES).rev().for_each(|it| density[it - 1] = density[it - 1].max(density[it]));
             }
         }
     }
 
+    /// Multiplies the hazards of some classes by their hits over their expected hits, at each age.
     /// `exposure` is in block-seconds.
-    fn fit_hazards(&self, step: usize, exposure: &Table, hazard: &mut Table) {
-        // Multiplies the hazards of some classes by their hits over their expected hits.
-        let scale = |hazard: &mut Table, is_meant: &dyn Fn(usize, usize) -> bool| {
-            let meant = || classes().filter(|&(history, answer)| is_meant(history, answer));
-            let hits: f32 = meant().map(|(h, a)| self.hits[h][a][step]).sum();
-            let expected: f32 =
-                meant().map(|(h, a)| hazard[h][a][step] * exposure[h][a][step]).sum();
-            let factor = (hits + self.prior_blocks) / (expected + self.prior_blocks);
-            meant().for_each(|(h, a)| hazard[h][a][step] *= factor);
+    fn scale(&self, hazard: &mut Table, exposure: &Table, classes: impl Iterator<Item = usize> + Clone, weight: f32) {
+        let (mut hits, mut expected) = ([0.0; AGES], [0.0; AGES]);
+        for class in classes.clone() {
+            for step in 0..AGES {
+                hits[step] += self.hits[class][step];
+                expected[step] += hazard[class][step] * exposure[class][step];
+            }
+        }
+        let evidence = |by_age: &ByAge, step: usize| {
+            let beside = by_age[step.saturating_sub(1)] + by_age[(step + 1).min(AGES - 1)];
+            by_age[step] + SMOOTHING * beside + weight * self.capacity
         };
-        let prior = prior_hazard(step);
-        classes().for_each(|(h, a)| hazard[h][a][step] = prior * prior_factor(h));
-        scale(hazard, &|_, _| true);
-        (0..History::COUNT).for_each(|history| scale(hazard, &|h, _| h == history));
-        (0..AnswerLength::COUNT).for_each(|answer| scale(hazard, &|_, a| a == answer));
+        let factors: ByAge = from_fn(|step| evidence(&hits, step) / evidence(&expected, step));
+        for class in classes {
+            hazard[class].iter_mut().zip(factors).for_each(|(hazard, factor)| *hazard *= factor);
+        }
     }
 }
 
 /// For each age, the best ratio of hits to seconds held over all the ages at which to give up.
 fn densities(hazard: &ByAge, widths: &ByAge) -> ByAge {
-    let used: ByAge = std::array::from_fn(|step| -(-hazard[step] * widths[step]).exp_m1());
-    std::array::from_fn(|from| {
-        let (mut waiting, mut hits, mut seconds, mut best) = (1.0, 0.0, 0.0, 0.0_f32);
-        for step in from..AGES {
-            hits += waiting * used[step];
-            seconds += waiting * used[step] / hazard[step];
-            waiting *= 1.0 - used[step];
-            best = best.max(hits / seconds);
+    // Stretches of ages, earliest last: the hits, the seconds held, and the chance of outlasting it.
+    let mut best: Vec<(f32, f32, f32)> = Vec::with_capacity(AGES);
+    let mut density = [0.0; AGES];
+    for step in (0..AGES).rev() {
+        let hits = -(-hazard[step] * widths[step]).exp_m1();
+        let (mut hits, mut seconds, mut waiting) = (hits, hits / hazard[step], 1.0 - hits);
+        // A later stretch is worth staying for if it does better than this one.
+        while let Some(later) = best.pop_if(|later| later.0 * seconds > hits * later.1) {
+            (hits, seconds) = (hits + waiting * later.0, seconds + waiting * later.1);
+            waiting *= later.2;
         }
-        best
-    })
+        best.push((hits, seconds, waiting));
+        density[step] = hits / seconds;
+    }
+    density
 }

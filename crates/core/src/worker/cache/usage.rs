@@ -59,6 +59,8 @@ pub struct Usage {
     pub last: Time,
     /// The requests that have used it here.
     pub uses: u8,
+    /// Its age is true time since a use, so what becomes of it can be learnt from.
+    pub is_observed: bool,
     pub origin: Origin,
     pub history: History,
     pub answer: AnswerLength,
@@ -75,7 +77,7 @@ impl Usage {
             Origin::Fetched => History::FETCHED,
         };
         let answer = AnswerLength::of(1);
-        Self { last: now, uses: 0, origin, history, answer, prompt_blocks: 0, gap_s: 0.0 }
+        Self { last: now, uses: 0, is_observed: false, origin, history, answer, prompt_blocks: 0, gap_s: 0.0 }
     }
 
     pub fn age(&self, now: Time) -> Duration {

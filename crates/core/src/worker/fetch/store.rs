@@ -38,6 +38,7 @@ enum State {
     /// The records of the chunk's blocks from `skip` on.
     Arrived {
         records: Bytes,
+        blocks: u64,
         relay: Option<FetchId>,
     },
     /// The store has no more to give.
@@ -52,6 +53,13 @@ struct Chunk {
     state: State,
     /// A relay did not deliver it, so it is read directly.
     is_direct: bool,
+}
+
+impl Chunk {
+    /// The blocks that have arrived and that the job lacks.
+    fn waiting(&self) -> u64 {
+        if let State::Arrived { blocks, .. } = self.state { self.lacking & blocks } else { 0 }
+    }
 }
 
 struct Relay {
@@ -132,19 +140,13 @@ impl StoreFetch {
         Some(position.checked_sub(self.base)? / CHUNK_BLOCKS).filter(|&at| at < self.chunks.len())
     }
 
-    /// The blocks of a chunk that have arrived and that the job lacks.
-    fn waiting(&self, chunk: &Chunk) -> u64 {
-        let State::Arrived { records, .. } = &chunk.state else { return 0 };
-        chunk.lacking & bits(0, &(chunk.skip..chunk.skip + records.len() / self.record_bytes))
-    }
-
     /// The blocks that the link is expected to bring.
     pub fn expected_blocks(&self) -> usize {
         let expected = |(index, chunk): (usize, &Chunk)| match chunk.state {
             State::Unasked | State::Asked { .. } if !self.is_silent => {
                 chunk.lacking & bits(self.start_of(index), &(0..self.stored_to))
             }
-            _ => self.waiting(chunk),
+            _ => chunk.waiting(),
         };
         self.chunks.iter().enumerate().map(|it| expected(it).count_ones() as usize).sum()
     }
@@ -262,7 +264,7 @@ impl StoreFetch {
     fn open_reads(&self, of: Option<FetchId>) -> usize {
         let is_open = |chunk: &&Chunk| match chunk.state {
             State::Asked { relay, .. } => relay == of && chunk.lacking != 0,
-            State::Arrived { relay, .. } => relay == of && self.waiting(chunk) != 0,
+            State::Arrived { relay, .. } => relay == of && chunk.waiting() != 0,
             State::Unasked | State::Spent => false,
         };
         self.chunks.iter().filter(is_open).count()
@@ -347,7 +349,8 @@ impl StoreFetch {
             self.reach = self.reach.max((start + chunk.skip + blocks).min(last + 1));
         }
         let is_whole = chunk.skip + blocks >= CHUNK_BLOCKS;
-        chunk.state = State::Arrived { records: records.clone(), relay };
+        let blocks = bits(0, &(chunk.skip..chunk.skip + blocks));
+        chunk.state = State::Arrived { records: records.clone(), blocks, relay };
         match relay {
             Some(_) if !is_whole => (chunk.state, chunk.is_direct) = (State::Unasked, true),
             Some(_) => {}
@@ -386,7 +389,7 @@ impl StoreFetch {
     pub fn unfetched_from(&self, position: usize) -> usize {
         let Some(index) = self.index_of(position) else { return usize::MAX };
         let chunk = &self.chunks[index];
-        let taken = (self.waiting(chunk) | !chunk.lacking) >> (position % CHUNK_BLOCKS);
+        let taken = (chunk.waiting() | !chunk.lacking) >> (position % CHUNK_BLOCKS);
         if taken == 0 { usize::MAX } else { taken.trailing_zeros() as usize }
     }
 
@@ -418,11 +421,11 @@ impl StoreFetch {
             let is_tail = self.start_of(index) == self.stored_to && index >= 4;
             (!is_tail, !is_relayed)
         };
-        let arrived = self.chunks.iter().enumerate().filter(|(_, chunk)| self.waiting(chunk) != 0);
+        let arrived = self.chunks.iter().enumerate().filter(|(_, chunk)| chunk.waiting() != 0);
         let (index, chunk) = arrived.min_by_key(order)?;
-        let State::Arrived { records, relay } = &chunk.state else { return None };
-        let first = self.waiting(chunk).trailing_zeros() as usize;
-        let end = first + (self.waiting(chunk) >> first).trailing_ones() as usize;
+        let State::Arrived { records, relay, .. } = &chunk.state else { return None };
+        let first = chunk.waiting().trailing_zeros() as usize;
+        let end = first + (chunk.waiting() >> first).trailing_ones() as usize;
         let bytes = |block: usize| (block - chunk.skip) * self.record_bytes;
         Some(Arrival {
             start: self.start_of(index) + first,
