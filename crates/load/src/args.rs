@@ -13,6 +13,7 @@ pub const EXAMPLES: &str = "\
 Examples:
   quillpath load --cluster cluster --rate 100
   quillpath load --cluster cluster --workload agents --search --report report.html
+  quillpath load --cluster cluster --sessions 150 --search
   quillpath load --url http://a:8000,http://b:8000 --workers 16 --trace trace.jsonl --json";
 
 #[derive(Clone, Debug, clap::Parser)]
@@ -28,15 +29,27 @@ pub struct Args {
     #[arg(long, value_name = "FILE", conflicts_with = "workload", help_heading = "Traffic")]
     pub trace: Option<PathBuf>,
 
+    /// Make up so many coding agents' sessions for each worker, in place of a workload and a rate; a
+    /// list gives one step each
+    #[arg(long, value_name = "N", value_delimiter = ',', value_parser = value_parser!(u32).range(1..=10_000))]
+    #[arg(conflicts_with_all = ["workload", "trace", "rate", "ramp_from"], help_heading = "Traffic")]
+    pub sessions: Vec<u32>,
+
+    /// Give notice of each request so many seconds before it, with the part that was sent before
+    #[arg(long, value_name = "SECONDS", value_parser = positive, conflicts_with = "format")]
+    #[arg(help_heading = "Traffic")]
+    pub notice: Option<f64>,
+
     /// Requests a second; a list gives one step each [default: 16.7 a worker, or the trace's own]
     #[arg(long, value_delimiter = ',', value_parser = positive, help_heading = "Traffic")]
     pub rate: Vec<f64>,
 
-    /// Seconds in each step [default: 60, or the whole trace]
+    /// Seconds in each step [default: 60, 300 with --sessions, or the whole trace]
     #[arg(long, value_name = "SECONDS", value_parser = positive, help_heading = "Traffic")]
     pub duration: Option<f64>,
 
-    /// Find the sustained rate: short steps, then whole ones. With --rate, start whole ones there
+    /// Find the sustained rate: short steps, then whole ones. With --rate or --sessions, start whole
+    /// ones there
     #[arg(long, help_heading = "Traffic")]
     pub search: bool,
 

@@ -44,13 +44,19 @@ impl Sender<'_> {
         start: Instant,
         duration: Duration,
     ) -> anyhow::Result<(Step, Vec<Request>)> {
-        let count = requests.len();
+        let count = requests.iter().filter(|(request, _)| !request.is_notice()).count();
+        let (noticed, notices) = mpsc::channel();
         let progress = progress_bar(format!("step {}", number + 1), count);
         let (finished, results) = mpsc::channel();
         self.sleep_until(start)?;
         for (request, demand) in requests {
             let due = start + request.at;
             self.sleep_until(due)?;
+            if request.is_notice() {
+                let (client, noticed) = (self.client.clone(), noticed.clone());
+                self.runtime.spawn(async move { noticed.send(client.give_notice(&request).await) });
+                continue;
+            }
             let (client, finished) = (self.client.clone(), finished.clone());
             self.runtime.spawn(async move {
                 let lateness = due.elapsed();
@@ -84,6 +90,7 @@ impl Sender<'_> {
             step.lateness.push(lateness.as_secs_f32());
             step.resends += u64::from(resends);
         }
+        notices.try_iter().filter_map(Result::err).for_each(|cause| self.note_failure(cause));
         Ok((step, unanswered))
     }
 

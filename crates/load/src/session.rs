@@ -47,7 +47,7 @@ pub fn drive(args: &Args, runtime: Handle, interrupted: &AtomicBool) -> anyhow::
     let rates = session.rates()?;
     session.greet()?;
     if args.search {
-        session.search()?;
+        session.search(rates[0])?;
     } else {
         session.run_steps(&rates)?;
     }
@@ -76,9 +76,14 @@ impl<'a> Session<'a> {
         let traffic = Traffic::new(args, seed, target.fleet, client.clone())?;
         let trace_name = args.trace.as_ref().and_then(|path| path.file_name());
         let setup = Setup {
-            traffic: trace_name
-                .map_or(args.workload.to_string(), |name| name.display().to_string()),
-            seed: if traffic.is_trace() { args.seed } else { Some(seed) },
+            traffic: match trace_name {
+                Some(name) => name.display().to_string(),
+                None if args.sessions.is_empty() => args.workload.to_string(),
+                None => "agent sessions".into(),
+            } + &args
+                .notice
+                .map_or(String::new(), |lead| format!(" with {lead} s of notice")),
+            seed: if args.trace.is_some() { args.seed } else { Some(seed) },
             profile: target.profile,
             fleet: target.fleet,
             format: args.format,
@@ -103,12 +108,14 @@ impl<'a> Session<'a> {
 
     fn rates(&self) -> anyhow::Result<Vec<f64>> {
         let args = self.args;
-        let rates = if args.rate.is_empty() {
+        let rates = if !args.sessions.is_empty() {
+            args.sessions.iter().map(|&each| each.into()).collect()
+        } else if args.rate.is_empty() {
             vec![self.traffic.default_rate()]
         } else {
             args.rate.clone()
         };
-        ensure!(!args.search || rates.len() == 1, "--search starts from one --rate");
+        ensure!(!args.search || rates.len() == 1, "--search starts from one --rate or --sessions");
         ensure!(
             args.start_at.is_none() || rates.len() == 1 || args.only_step.is_some(),
             "--start-at times one step; give one --rate, or choose one with --only-step"
@@ -145,7 +152,7 @@ impl<'a> Session<'a> {
         for (step, &rate) in (1..).zip(rates) {
             if step == 1 || self.traffic.is_trace() {
                 let is_due = only.is_none_or(|only| only == if step == 1 { 0 } else { step });
-                self.warm_up(is_due)?;
+                self.warm_up(rate, is_due)?;
             }
             let duration = self.traffic.duration(rate);
             match only {
@@ -157,12 +164,13 @@ impl<'a> Session<'a> {
         Ok(())
     }
 
-    fn search(&mut self) -> anyhow::Result<()> {
-        self.warm_up(true)?;
-        let mut search = Some(match (self.args.rate.first(), self.args.ramp_from) {
-            (Some(&rate), _) => Search::near(rate),
-            (None, Some(rate)) => Search::climbing(rate, self.traffic.expected_ceiling()),
-            (None, None) => {
+    fn search(&mut self, first: f64) -> anyhow::Result<()> {
+        self.warm_up(first, true)?;
+        let is_given = !self.args.rate.is_empty() || !self.args.sessions.is_empty();
+        let mut search = Some(match self.args.ramp_from {
+            _ if is_given => Search::near(first),
+            Some(rate) => Search::climbing(rate, self.traffic.expected_ceiling()),
+            None => {
                 let ceiling = self.traffic.expected_ceiling();
                 ensure!(
                     ceiling.is_finite(),
@@ -178,16 +186,16 @@ impl<'a> Session<'a> {
             let duration = self.traffic.duration(trial.rate).mul_f64(share);
             let summary = self.step(trial.rate, duration, true)?;
             search = going.after(summary.is_promising());
-            if search.is_some() && self.traffic.is_trace() {
-                self.warm_up(true)?;
+            if let Some(next) = search.as_ref().filter(|_| self.traffic.is_trace()) {
+                self.warm_up(next.trial().rate, true)?;
             }
         }
         Ok(())
     }
 
     /// Unless it `is_due`, an earlier run has sent it.
-    fn warm_up(&mut self, is_due: bool) -> anyhow::Result<()> {
-        let requests = self.traffic.warm_up();
+    fn warm_up(&mut self, rate: f64, is_due: bool) -> anyhow::Result<()> {
+        let requests = self.traffic.warm_up(rate);
         if self.traffic.is_trace() && requests.is_empty() {
             self.run.fast_tiers = FastTiers::ColdStart;
             return Ok(());
@@ -261,9 +269,12 @@ impl<'a> Session<'a> {
         let number = self.run.steps.len() as u32;
         let (mut step, unanswered) = self.sender.open_loop(number, requests, start, duration)?;
         (step.base_rate, step.start_at) = (rate, self.args.start_at);
+        step.sessions = (!self.args.sessions.is_empty()).then_some(rate.round() as u32);
         let summary = Summary::of(&step.records, duration, &self.target.fleet);
         if self.run.shard == Shard::WHOLE {
-            eprintln!("{}", step_line(&summary));
+            let sessions =
+                step.sessions.map_or(String::new(), |each| format!("{each:>4} sessions a worker,"));
+            eprintln!("{sessions}{}", step_line(&summary));
         }
         self.run.steps.push(step);
         if has_next && !self.traffic.is_trace() && !unanswered.is_empty() {

@@ -7,8 +7,8 @@ use crate::args::{Args, Shard};
 use crate::client::Client;
 use crate::measure::{Demand, Ledger, MINIMUM_RUN, Offer};
 use crate::trace::Trace;
-use crate::workload::Workload;
-use crate::{Fleet, Request, mix};
+use crate::workload::{Workload, sessions};
+use crate::{Fleet, Request, mix, with_notice};
 
 #[derive(Clone)]
 enum Source {
@@ -18,7 +18,14 @@ enum Source {
         trace: Arc<Trace>,
         disguise: Option<u64>,
     },
+    /// Each step has sessions of its own, and its "rate" is their number for each worker.
+    Sessions {
+        seed: u64,
+    },
 }
+
+/// Long enough for most sessions that pause to come back.
+const SESSIONS_RUN: Duration = Duration::from_secs(300);
 
 /// Every generator follows all the requests, since their never-seen tokens depend on each other,
 /// and keeps its own share.
@@ -30,12 +37,14 @@ pub struct Traffic {
     fleet: Fleet,
     shard: Shard,
     duration: Option<Duration>,
+    notice: Option<Duration>,
 }
 
 impl Traffic {
     pub fn new(args: &Args, seed: u64, fleet: Fleet, client: Arc<Client>) -> anyhow::Result<Self> {
         let source = match &args.trace {
             Some(path) => Source::Trace { trace: Trace::open(path)?.into(), disguise: args.seed },
+            None if !args.sessions.is_empty() => Source::Sessions { seed },
             None => Source::Workload(Workload::new(args.workload, fleet, seed).into()),
         };
         Ok(Self {
@@ -45,16 +54,22 @@ impl Traffic {
             fleet,
             shard: args.shard.unwrap_or(Shard::WHOLE),
             duration: args.duration.map(Duration::from_secs_f64),
+            notice: args.notice.map(Duration::from_secs_f64),
         })
     }
 
+    /// Whether each step is a replay with a warm-up of its own.
     pub fn is_trace(&self) -> bool {
-        matches!(self.source, Source::Trace { .. })
+        !matches!(self.source, Source::Workload(_))
+    }
+
+    fn sessions(&self, seed: u64, each: f64) -> Trace {
+        sessions(each.round() as u32 * self.fleet.workers, self.duration(each), seed)
     }
 
     pub fn default_rate(&self) -> f64 {
         match &self.source {
-            Source::Workload(_) => self.fleet.design_rate(),
+            Source::Workload(_) | Source::Sessions { .. } => self.fleet.design_rate(),
             Source::Trace { trace, .. } => trace.rate(),
         }
     }
@@ -63,6 +78,7 @@ impl Traffic {
     pub fn duration(&self, rate: f64) -> Duration {
         match &self.source {
             Source::Workload(_) => self.duration.unwrap_or(MINIMUM_RUN),
+            Source::Sessions { .. } => self.duration.unwrap_or(SESSIONS_RUN),
             Source::Trace { trace, .. } => {
                 let (_, whole) = trace.at_rate(rate);
                 self.duration.map_or(whole, |duration| duration.min(whole))
@@ -74,7 +90,7 @@ impl Traffic {
     pub fn fillers(&self) -> u64 {
         match &self.source {
             Source::Workload(workload) => workload.fillers(),
-            Source::Trace { .. } => 0,
+            Source::Trace { .. } | Source::Sessions { .. } => 0,
         }
     }
 
@@ -83,8 +99,10 @@ impl Traffic {
         indexes.map(|index| dress(workload.filler(index), None, &self.client)).collect()
     }
 
-    pub fn warm_up(&mut self) -> Vec<Request> {
+    /// For a step at `rate`.
+    pub fn warm_up(&mut self, rate: f64) -> Vec<Request> {
         let (requests, disguise) = match &mut self.source {
+            &mut Source::Sessions { seed } => (self.sessions(seed, rate).warm_up, None),
             Source::Workload(workload) => (workload.warm_up(), None),
             Source::Trace { trace, disguise } => (trace.warm_up.clone(), *disguise),
         };
@@ -105,6 +123,10 @@ impl Traffic {
     pub fn step(&mut self, rate: f64, duration: Duration) -> Vec<(Request, Demand)> {
         let (requests, disguise): (Box<dyn Iterator<Item = Request>>, _) = match &mut self.source {
             Source::Workload(workload) => (Box::new(workload.step(rate, duration)), None),
+            &mut Source::Sessions { seed } => {
+                self.source = Source::Sessions { seed: mix(seed, 1) };
+                (Box::new(self.sessions(seed, rate).timed.into_iter()), None)
+            }
             Source::Trace { trace, disguise } => {
                 let (timed, _) = trace.at_rate(rate);
                 let next = mix(disguise.unwrap_or(0), 1);
@@ -114,9 +136,15 @@ impl Traffic {
                 )
             }
         };
+        let mut requests: Box<dyn Iterator<Item = Request>> =
+            Box::new(requests.map(|request| dress(request, disguise, &self.client)));
+        if let Some(lead) = self.notice {
+            requests =
+                Box::new(with_notice(requests.collect(), self.ledger.clone(), lead).into_iter());
+        }
         let entered = requests.map(|request| {
-            let request = dress(request, disguise, &self.client);
-            let demand = self.ledger.enter(&request);
+            let demand =
+                if request.is_notice() { Demand::default() } else { self.ledger.enter(&request) };
             (request, demand)
         });
         self.shard.select(entered).collect()
@@ -127,7 +155,10 @@ impl Traffic {
         let rate = self.default_rate();
         let duration = self.duration(rate);
         let step = self.clone().step(rate, duration);
-        let demands = step.iter().map(|(request, demand)| (request.at, *demand));
+        let demands = step
+            .iter()
+            .filter(|it| !it.0.is_notice())
+            .map(|(request, demand)| (request.at, *demand));
         Offer::of(demands, duration, &self.fleet).ceiling
     }
 }

@@ -140,11 +140,7 @@ impl Client {
         let mut resends = 0;
         let ending = loop {
             let router = self.pick_router();
-            let mut head =
-                hyper::Request::post(&router.uri).header(CONTENT_TYPE, "application/json");
-            if let Some(authorization) = &account.authorization {
-                head = head.header(AUTHORIZATION, authorization);
-            }
+            let mut head = post(router.uri.clone(), &account);
             if let Some(id) = &progress.reply.last_event_id {
                 head = head.header("last-event-id", id);
             }
@@ -173,6 +169,24 @@ impl Client {
             }
         };
         Exchange { ending, resends }
+    }
+
+    /// Says that a turn is coming. A refusal is no failure, since the turn is sent regardless.
+    pub async fn give_notice(&self, request: &Request) -> Result<(), String> {
+        let mut body = vec![format!("{}1,", self.opening).into()];
+        self.spelling.prompt(&request.segments, &mut body);
+        body.push(Bytes::from_static(b"}"));
+        let uri = format!("{}/prefetch", self.pick_router().uri).parse();
+        let head = post(uri.expect("a path may go on"), &self.accounts.of(&request.tenant));
+        let message = head.body(Slices(body.into())).map_err(|error| error.to_string())?;
+        let Ok(Ok(response)) = timeout(PATIENCE, self.http.request(message)).await else {
+            return Ok(());
+        };
+        let is_taken = response.status().is_success();
+        match rejection(response).await {
+            Ending::Failed(cause) if !is_taken => Err(format!("a notice got {cause}")),
+            _ => Ok(()),
+        }
     }
 
     /// At random, as a load balancer would, so that no user keeps to one router's memory.
@@ -235,6 +249,14 @@ impl Client {
         } else {
             Fault::Final(Ending::Failed(SILENCE.into()))
         }
+    }
+}
+
+fn post(uri: Uri, account: &accounts::Account) -> hyper::http::request::Builder {
+    let head = hyper::Request::post(uri).header(CONTENT_TYPE, "application/json");
+    match &account.authorization {
+        Some(authorization) => head.header(AUTHORIZATION, authorization),
+        None => head,
     }
 }
 

@@ -25,6 +25,8 @@ pub struct Report {
     /// The highest rate that was sustained, and the position of its step.
     pub sustained_rate: Option<f64>,
     pub sustained_step: Option<usize>,
+    /// The most sessions a worker that were sustained.
+    pub sustained_sessions: Option<u32>,
     /// These three include the requests that were not timed.
     pub checked: u64,
     pub wrong: u64,
@@ -36,6 +38,8 @@ pub struct Report {
 #[derive(Serialize)]
 pub struct StepReport {
     pub base_rate: f64,
+    /// For each worker.
+    pub sessions: Option<u32>,
     #[serde(flatten)]
     pub summary: Summary,
     /// The generator's own, which is part of every wait.
@@ -100,6 +104,11 @@ impl Report {
             fast_tiers: run.fast_tiers,
             sustained_rate: best.map(|(_, summary)| summary.offer.rate),
             sustained_step: best.map(|(index, _)| index),
+            sustained_sessions: steps
+                .iter()
+                .filter(|it| it.summary.sustained)
+                .filter_map(|it| it.sessions)
+                .max(),
             checked: run.checked,
             wrong: run.wrong,
             failures: run.failures,
@@ -135,6 +144,7 @@ impl StepReport {
         };
         Self {
             base_rate: step.base_rate,
+            sessions: step.sessions,
             summary: Summary::of(&step.records, step.duration, fleet),
             lateness: Quantiles::of(step.lateness.iter().map(|&seconds| seconds.into())),
             resends: step.resends,

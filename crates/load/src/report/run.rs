@@ -11,7 +11,7 @@ use crate::Fleet;
 use crate::args::{Format, Profile, Shard};
 use crate::measure::Record;
 
-const FILE_HEADER: &[u8] = b"quillpath load records 2\n";
+const FILE_HEADER: &[u8] = b"quillpath load records 3\n";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Setup {
@@ -40,6 +40,8 @@ pub enum FastTiers {
 pub struct Step {
     /// The rate that was asked for. Chance and bursts make the offered rate differ.
     pub base_rate: f64,
+    /// The agents' sessions for each worker, if those set the rate.
+    pub sessions: Option<u32>,
     pub duration: Duration,
     /// The `--start-at` of every generator. Absent if they did not share one.
     pub start_at: Option<u32>,

@@ -110,6 +110,15 @@ impl StepReport {
             ("Extra wait", spread(summary.extra_wait)),
             ("  cold requests", cold),
         ];
+        if let Some(each) = self.sessions {
+            rows.insert(0, ("Sessions", format!("{each} a worker")));
+        }
+        // Waits differ by size only when contexts are long.
+        for class in summary.by_prompt_size.iter().filter(|_| summary.by_prompt_size.len() > 2) {
+            let (size, waits, count) =
+                (class.up_to_tokens / 1024, spread(class.extra_wait), class.requests);
+            rows.push(("  by prompt size", format!("up to {size:>3}K: {waits} ({count})")));
+        }
         if let Some(worst) = &summary.worst_tenant {
             let (first_token, extra_wait) =
                 (time(worst.first_token_p99), time(worst.extra_wait_p99));

@@ -20,8 +20,12 @@ impl Length {
 
 /// A factor with median 1, which exceeds 3 about one time in nine.
 pub fn log_normal(rng: &mut Rng) -> f64 {
-    const SIGMA: f64 = 0.9;
-    (SIGMA * (2.0 * exponential(rng)).sqrt() * (TAU * rng.f64()).cos()).exp()
+    log_normal_with(rng, 0.9)
+}
+
+/// A factor with median 1, whose logarithm has this standard deviation.
+pub fn log_normal_with(rng: &mut Rng, sigma: f64) -> f64 {
+    (sigma * (2.0 * exponential(rng)).sqrt() * (TAU * rng.f64()).cos()).exp()
 }
 
 /// The gap between Poisson arrivals at rate 1.

@@ -18,6 +18,8 @@ pub enum Kind {
     Invalidation,
     /// Editor traffic on repositories that add up to three times the fleet's fast memory
     WorkingSet,
+    /// Working-set, but each user pauses until most of the others have had a turn
+    Returning,
     /// Steady, but in the middle third one tenant adds a third more requests, with long tails
     NoisyTenant,
     /// Steady with answers of 200 tokens; give the workers --decode-tokens-per-s 50
@@ -52,6 +54,8 @@ pub(super) struct Shape {
     /// A session ends when its history reaches between a third of this and all of it.
     pub longest_history: u32,
     pub answer: Length,
+    /// Users take turns, and are not drawn at random.
+    pub takes_turns: bool,
 }
 
 const EDITOR: Shape = Shape {
@@ -65,6 +69,7 @@ const EDITOR: Shape = Shape {
     tail: Length { median: 70, longest: 1_500 },
     longest_history: 4_500,
     answer: Length { median: 16, longest: 64 },
+    takes_turns: false,
 };
 
 impl Kind {
@@ -92,6 +97,7 @@ impl Kind {
             Self::WorkingSet => {
                 Shape { repositories: 400.0, users: 400.0, partial_share: 0.0, ..EDITOR }
             }
+            Self::Returning => Shape { takes_turns: true, ..Self::WorkingSet.shape() },
             Self::LongAnswers => {
                 Shape { answer: Length { median: u32::MAX, longest: 200 }, ..EDITOR }
             }

@@ -7,6 +7,7 @@
 mod draw;
 mod kind;
 mod population;
+mod sessions;
 
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ use self::draw::{Length, exponential};
 pub use self::kind::Kind;
 use self::kind::Shape;
 use self::population::{LARGEST_REPOSITORY, Population};
+pub use self::sessions::sessions;
 use crate::{Fleet, Request, Segment, mix};
 
 /// The part of a step that a burst takes up.
@@ -72,7 +74,7 @@ impl Workload {
     /// the warm-up overflows it anyway.
     pub fn fillers(&self) -> u64 {
         match self.kind {
-            Kind::WorkingSet => 0,
+            Kind::WorkingSet | Kind::Returning => 0,
             _ => self.fleet.fast_tokens().div_ceil(self.filler_tokens().into()),
         }
     }
@@ -93,7 +95,7 @@ impl Workload {
 
     /// Introduces every user and repository, then plays a few turns a user.
     pub fn warm_up(&mut self) -> Vec<Request> {
-        let turns = if self.kind == Kind::WorkingSet { 1 } else { 4 };
+        let turns = if self.fillers() == 0 { 1 } else { 4 };
         let mut requests = Vec::new();
         let noisy = self.visitors.as_mut().filter(|_| self.kind == Kind::NoisyTenant);
         for population in noisy.into_iter().chain([&mut self.regulars]) {

@@ -1,5 +1,6 @@
 //! Tenants, their repositories, and the users who work on them.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -48,6 +49,8 @@ pub struct Population {
     repositories: Vec<Repository>,
     users: Vec<Session>,
     activity: Weighted,
+    /// The users by when they were last picked, if they take turns.
+    queue: VecDeque<usize>,
 }
 
 impl Population {
@@ -66,6 +69,7 @@ impl Population {
             repositories: Vec::new(),
             users: Vec::new(),
             activity: Weighted::default(),
+            queue: (0..count(shape.users)).collect(),
         };
         for team in population.spread(count(shape.repositories), population.teams.len()) {
             let files = population.new_files();
@@ -172,6 +176,12 @@ impl Population {
 
     /// Prefers a user whose last turn can have been computed, since the next one builds on it.
     fn pick_user(&mut self, now: Option<f64>) -> usize {
+        if self.shape.takes_turns {
+            let next = self.rng.usize(..self.queue.len().div_ceil(4));
+            let user = self.queue.swap_remove_front(next).expect("there is a user");
+            self.queue.push_back(user);
+            return user;
+        }
         let mut user = 0;
         for _ in 0..8 {
             user = self.activity.draw(&mut self.rng);
