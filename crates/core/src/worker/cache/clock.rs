@@ -12,7 +12,7 @@ use crate::{BLOCK_TOKENS, Time};
 /// Blocks may come this far ahead of the store's pace, which the longest copy from a peer does not.
 const SLACK: Duration = Duration::from_secs(3);
 /// Blocks are taken to be this many times as far apart as the store would bring them.
-const STRETCH: f32 = 1.0;
+const STRETCH: f32 = 2.0;
 
 pub struct Clock {
     store_pace: f32,
@@ -24,7 +24,12 @@ pub struct Clock {
 
 impl Clock {
     pub fn new(store_pace: f32) -> Self {
-        Self { store_pace: store_pace / STRETCH, now: Time::ZERO, lead: Duration::ZERO, read_by: Time::ZERO }
+        Self {
+            store_pace: store_pace / STRETCH,
+            now: Time::ZERO,
+            lead: Duration::ZERO,
+            read_by: Time::ZERO,
+        }
     }
 
     /// As of the last [`Self::tick`].
@@ -41,7 +46,8 @@ impl Clock {
     }
 
     pub fn added(&mut self, blocks: usize) {
-        self.read_by = self.read_by.max(self.now()) + time_for(blocks * BLOCK_TOKENS, self.store_pace);
+        self.read_by =
+            self.read_by.max(self.now()) + time_for(blocks * BLOCK_TOKENS, self.store_pace);
         self.lead += self.read_by - (self.now() + SLACK);
     }
 

@@ -26,10 +26,10 @@ const SHARE_LASTS: Duration = Duration::from_secs(3600);
 /// The end of a prompt that can be back within this many seconds is evicted first.
 const TRIM_S: f32 = 0.45;
 /// A relayed block takes this much more of the fleet's inbound links than one read directly.
-const RELAY_COST: f32 = 1.5;
+const RELAY_COST: f32 = 1.15;
 /// A late turn counts for as much as reading so many times what can be back in time.
-const LATE_COST: f32 = 2.0;
-const MOST_LATE_COST: f32 = 8.0;
+const LATE_COST: f32 = 1.5;
+const MOST_LATE_COST: f32 = 12.0;
 
 /// Orders leaves: by worth, whose bits sort as it does, and then by last use.
 pub type Rank = (u32, Time);

@@ -21,8 +21,8 @@ const AGES: usize = 28;
 const MEMORY: Duration = Duration::from_secs(900);
 /// A factor is believed once it rests on as many hits as these shares of the memory have blocks: a
 /// few long contexts for all blocks together, and more for a class.
-const PRIOR_WEIGHT: f32 = 0.125;
-const CLASS_PRIOR_WEIGHT: f32 = 0.25;
+const PRIOR_WEIGHT: f32 = 0.5;
+const CLASS_PRIOR_WEIGHT: f32 = 1.0;
 /// The weight that an age gives to the evidence of the ages on either side of it.
 const SMOOTHING: f32 = 0.5;
 /// The prior hazard of new blocks, the age from which it falls, and the power at which it does.
@@ -107,8 +107,8 @@ impl Returns {
     /// The blocks were evicted or changed their class, so what would have become of them is unknown.
     pub fn left(&mut self, now: Time, usage: &Usage, blocks: usize) {
         if usage.is_observed {
- reach(&mut self.ended, &Place::of(now, usage), blocks);
-}
+            reach(&mut self.ended, &Place::of(now, usage), blocks);
+        }
     }
 
     /// Hits a second.
@@ -119,7 +119,12 @@ impl Returns {
     }
 
     /// Brings the densities up to date, `elapsed` after the last time. `held` is every run.
-    pub fn fit<'a>(&mut self, now: Time, elapsed: Duration, held: impl Iterator<Item = (&'a Usage, usize)>) {
+    pub fn fit<'a>(
+        &mut self,
+        now: Time,
+        elapsed: Duration,
+        held: impl Iterator<Item = (&'a Usage, usize)>,
+    ) {
         let kept = (-elapsed.div_duration_f32(MEMORY)).exp();
         for table in [&mut self.hits, &mut self.ended] {
             table.as_flattened_mut().iter_mut().for_each(|blocks| *blocks *= kept);
@@ -138,7 +143,12 @@ impl Returns {
         hazard.copy_from_slice(&*self.prior);
         self.scale(&mut hazard, &exposure, 0..CLASSES, PRIOR_WEIGHT);
         for first in (0..CLASSES).step_by(AnswerLength::COUNT) {
-            self.scale(&mut hazard, &exposure, first..first + AnswerLength::COUNT, CLASS_PRIOR_WEIGHT);
+            self.scale(
+                &mut hazard,
+                &exposure,
+                first..first + AnswerLength::COUNT,
+                CLASS_PRIOR_WEIGHT,
+            );
         }
         for answer in 0..AnswerLength::COUNT {
             let classes = (answer..CLASSES).step_by(AnswerLength::COUNT);
@@ -156,7 +166,13 @@ impl Returns {
 
     /// Multiplies the hazards of some classes by their hits over their expected hits, at each age.
     /// `exposure` is in block-seconds.
-    fn scale(&self, hazard: &mut Table, exposure: &Table, classes: impl Iterator<Item = usize> + Clone, weight: f32) {
+    fn scale(
+        &self,
+        hazard: &mut Table,
+        exposure: &Table,
+        classes: impl Iterator<Item = usize> + Clone,
+        weight: f32,
+    ) {
         let (mut hits, mut expected) = ([0.0; AGES], [0.0; AGES]);
         for class in classes.clone() {
             for step in 0..AGES {

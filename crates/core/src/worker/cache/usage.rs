@@ -77,7 +77,16 @@ impl Usage {
             Origin::Fetched => History::FETCHED,
         };
         let answer = AnswerLength::of(1);
-        Self { last: now, uses: 0, is_observed: false, origin, history, answer, prompt_blocks: 0, gap_s: 0.0 }
+        Self {
+            last: now,
+            uses: 0,
+            is_observed: false,
+            origin,
+            history,
+            answer,
+            prompt_blocks: 0,
+            gap_s: 0.0,
+        }
     }
 
     pub fn age(&self, now: Time) -> Duration {
