@@ -94,7 +94,14 @@ impl Hosts {
             (Resource::Processor, _) => WORK[0] + bytes,
             _ => HEADER_BYTES + bytes,
         };
-        let connection = (from, to, matches!(message, Message::Order { .. } | Message::Update(..)));
+        let connection = (
+            from,
+            to,
+            matches!(
+                message,
+                Message::Order { .. } | Message::Update(..) | Message::Ping(_) | Message::Pong(_)
+            ),
+        );
         let host = self.homes[if resource == Resource::Outbound { from } else { to }];
         let queue = self.queue(host, resource);
         let (was_idle, waiting) =

@@ -36,6 +36,7 @@ pub enum Message {
     },
     Reports(Incarnation, Vec<Arc<ToRouter>>),
     Update(JobId, Update),
+    Pong(usize),
 
     // From a router to a worker or store.
     Welcome {
@@ -46,6 +47,8 @@ pub enum Message {
     Close,
     Fleet(Fleet),
     Probe(Time),
+    /// From the pool of this number.
+    Ping(usize),
     Repair(Repair),
     Order {
         pool: usize,

@@ -4,6 +4,7 @@ use std::sync::OnceLock;
 
 use parking_lot::RwLock;
 
+use super::congestion::LinkDelay;
 use crate::Time;
 use crate::index::Slot;
 use crate::stream::MAX_SLOTS;
@@ -15,6 +16,7 @@ pub(super) struct Endpoint {
     pub member: Member,
     /// The last report, plus what this router has sent since.
     pub load: Load,
+    pub delay: LinkDelay,
     pub suspect_until: Time,
     pub silences: u32,
     /// It has taken a job since its last silence, so peers may copy from it even while it is avoided.
@@ -23,8 +25,8 @@ pub(super) struct Endpoint {
 
 impl Endpoint {
     pub fn new(member: Member) -> Self {
-        let load = Load::default();
-        Self { member, load, suspect_until: Time::ZERO, silences: 0, took_job: false }
+        let (load, delay) = Default::default();
+        Self { member, load, delay, suspect_until: Time::ZERO, silences: 0, took_job: false }
     }
 
     pub fn is_open(&self) -> bool {

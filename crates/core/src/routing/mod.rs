@@ -1,5 +1,6 @@
 //! Choosing a worker for a request, and where that worker should get the blocks that it lacks.
 
+mod congestion;
 mod endpoints;
 mod in_flight;
 mod request;
@@ -21,13 +22,14 @@ pub use request::{Action, AttemptError, DEADLINE, Head, Input, Request, Step, Su
 pub use score::Candidate;
 pub use stalls::Stalls;
 
+use self::congestion::{Conditions, Congestion};
 use self::endpoints::{Endpoint, Endpoints};
 use self::in_flight::InFlight;
 use self::survey::Survey;
 use crate::index::{Lookup, Slot};
-use crate::scheduler::{Demand, SHORT_TOKENS, Share};
+use crate::scheduler::{Demand, Priority, SHORT_TOKENS, Share};
 use crate::stream::Leases;
-use crate::wire::{InFlightPrefix, Load, Member, Outline, Plan, Rank, Terms};
+use crate::wire::{InFlightPrefix, Load, Member, Outline, Plan, Rank, Terms, TokenSources};
 use crate::{BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, Span, Tenant, Time};
 
 /// The most holders, and the most producers, that are weighed for one request.
@@ -45,7 +47,12 @@ const SURPRISE_S: f32 = 0.4;
 /// Why a request is not placed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Shortage {
-    Busy { retry_after: Duration, is_over_share: bool },
+    Busy {
+        retry_after: Duration,
+        is_over_share: bool,
+    },
+    /// Workers have room, but the way to them is congested.
+    Congested,
     NoWorker,
 }
 
@@ -110,6 +117,8 @@ pub struct Route {
     pub terms: Terms,
     /// The block at which computing is expected to begin.
     pub compute_from: u32,
+    /// Send a ping ahead of the order, and tell [`Pool::pong`] of the answer.
+    pub ping: bool,
 }
 
 impl Route {
@@ -139,6 +148,7 @@ struct Common {
     rng: fastrand::Rng,
     /// The whole fleet is not searched again before this.
     search_at: Time,
+    congestion: Congestion,
 }
 
 impl Pool {
@@ -148,6 +158,7 @@ impl Pool {
             slots,
             rng: fastrand::Rng::with_seed(seed),
             search_at: Time::ZERO,
+            congestion: Congestion::default(),
         });
         Self { endpoints, in_flight, common }
     }
@@ -183,6 +194,13 @@ impl Pool {
         }
     }
 
+    /// A worker has answered the ping on its job link.
+    pub fn pong(&self, now: Time, slot: Slot) {
+        if let Some(delay) = self.endpoints.write(slot, |endpoint| endpoint.delay.pong(now)) {
+            self.common.lock().congestion.observe(now, delay);
+        }
+    }
+
     /// A job fell silent. A worker that answers probes but not jobs looks idle, and would draw
     /// every request if it were not avoided.
     pub fn suspect(&self, now: Time, slot: Slot) {
@@ -214,10 +232,14 @@ impl Pool {
         search: &Search<'_>,
         is_wanted: impl Fn(&Candidate) -> bool,
     ) -> Result<Route, Shortage> {
-        let (mut rng, slots) = {
-            let Common { slots, rng, .. } = &mut *self.common.lock();
-            (rng.fork(), Arc::clone(slots))
+        let (network, mut rng, slots) = {
+            let Common { slots, rng, congestion, .. } = &mut *self.common.lock();
+            let is_exempt = search.share.priority == Priority::Accepted;
+            (congestion.sample(query.now, is_exempt, rng), rng.fork(), Arc::clone(slots))
         };
+        if !network.allow(TokenSources::default()) {
+            return Err(Shortage::Congested);
+        }
         let survey = self.survey(query, search.rank, rng.u64(..));
         let admits = |it: &Candidate| it.admits(search.left) && is_wanted(it);
         let mut candidates = self.candidates(query, &survey, search, &slots, &mut rng);
@@ -228,7 +250,12 @@ impl Pool {
             let others = all.filter(admits).take(SAMPLES[1]);
             candidates.extend(self.weigh(query, &survey, search, shortlist(others).collect()));
         }
-        let Some(best) = candidates.iter().filter(|it| admits(it)).min_by(|a, b| a.order(b)) else {
+        candidates.iter_mut().for_each(|it| it.score += self.link_delay_s(query, it.slot, network));
+        let allowed = candidates.iter().filter(|it| admits(it) && network.allow(it.tokens));
+        let Some(best) = allowed.min_by(|a, b| a.order(b)) else {
+            if candidates.iter().any(admits) {
+                return Err(Shortage::Congested);
+            }
             let excess =
                 candidates.iter().map(|it| it.estimate.wait() - it.max_wait_s(search.left));
             let seconds = excess.reduce(f32::min).ok_or(Shortage::NoWorker)?.clamp(0.5, 5.0);
@@ -239,8 +266,16 @@ impl Pool {
             });
         };
         // Without a route, the worker has left since it was weighed.
-        self.commit(query, &survey, search, best)
-            .map_or_else(|| self.route(query, search, is_wanted), Ok)
+        let Some(route) = self.commit(query, &survey, search, best) else {
+            return self.route(query, search, is_wanted);
+        };
+        let ping = |it: &mut Endpoint| Some(it.delay.ping(query.now, network.wants_ping));
+        Ok(Route { ping: self.endpoints.write(route.slot, ping).unwrap_or(false), ..route })
+    }
+
+    fn link_delay_s(&self, query: &Query<'_>, slot: Slot, network: Conditions) -> f32 {
+        let excess = |it: &Endpoint| Some(it.delay.excess_s(query.now, network.delay_s));
+        self.endpoints.read(slot, excess).unwrap_or(0.0)
     }
 
     /// A sample can miss the few workers that have room. A search of all takes about a tenth of a
@@ -406,7 +441,7 @@ impl Pool {
         let terms = Terms { rank, max_wait: max_wait.unwrap_or(Duration::MAX), share };
         let compute_from = self.hasten(query, best, &paces, &mut plan);
         let held_anywhere = survey.holders.first().map_or(0, |&(_, held)| held);
-        Some(Route { slot, held, held_anywhere, plan, terms, compute_from })
+        Some(Route { slot, held, held_anywhere, plan, terms, compute_from, ping: false })
     }
 
     fn book_copy(&self, source: Slot, blocks: u32) {

@@ -391,8 +391,10 @@ impl Request {
         let until = match shortage {
             _ if self.head.is_some() => self.deadline(),
             // The lost worker's other requests are being placed too, so a busy moment says little.
-            Shortage::Busy { .. } if !self.failed.is_empty() => self.deadline(),
-            Shortage::Busy { .. } => Time::ZERO,
+            Shortage::Busy { .. } | Shortage::Congested if !self.failed.is_empty() => {
+                self.deadline()
+            }
+            Shortage::Busy { .. } | Shortage::Congested => Time::ZERO,
             // This router may be cut off, and the client is better off at another.
             Shortage::NoWorker => self.waiting_since.max(self.woke) + WORKER_GRACE,
         };

@@ -29,7 +29,7 @@ pub enum Order {
     /// Starts a job on a bridge.
     Relay(Box<Relay>),
     /// Answers [`Update::NeedTokens`] with the whole prompt.
-    Tokens(#[serde(with = "packed")] Vec<u32>),
+    Tokens(#[serde(with = "packed::tokens")] Vec<u32>),
     /// Answers [`Update::NeedPlan`].
     Plan(Plan),
     Cancel,
@@ -104,7 +104,7 @@ pub struct Job {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Outline {
     pub span: Span,
-    #[serde(with = "packed")]
+    #[serde(with = "packed::tokens")]
     pub tokens: Vec<u32>,
 }
 

@@ -155,6 +155,8 @@ pub enum ToRouter {
     Report(Report),
     Load(Load),
     Job(JobId, Update),
+    /// Answers a ping as soon as it is read.
+    Pong,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -178,4 +180,6 @@ pub enum FromRouter {
     /// The router has caught up with the node's stream for the first time on this link.
     CaughtUp,
     Job(JobId, Order),
+    /// Measures how long orders queue on the job link. Only one is under way at a time.
+    Ping,
 }

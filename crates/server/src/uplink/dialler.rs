@@ -234,8 +234,12 @@ impl Dialler {
         router: &RouterLink,
         mut orders: Receiver<FromRouter>,
     ) -> Result<Infallible> {
-        while let Some(FromRouter::Job(id, order)) = orders.recv().await {
-            self.holder.order(router, id, order);
+        loop {
+            match orders.recv().await {
+                Some(FromRouter::Job(id, order)) => self.holder.order(router, id, order),
+                Some(FromRouter::Ping) => _ = router.sender.send(&ToRouter::Pong),
+                _ => break,
+            }
         }
         sleep(LAST_WORDS).await;
         bail!("it closed the job link")
@@ -286,7 +290,9 @@ impl Dialler {
                     this.for_each(|link| link.caught_up = true);
                 }),
                 FromRouter::TurnedAway(reason) => bail!("it turned this node away: {reason}"),
-                FromRouter::Welcome { .. } | FromRouter::Job(..) => bail!("it spoke out of turn"),
+                FromRouter::Welcome { .. } | FromRouter::Job(..) | FromRouter::Ping => {
+                    bail!("it spoke out of turn")
+                }
             }
         }
     }

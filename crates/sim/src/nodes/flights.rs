@@ -127,6 +127,7 @@ impl Flights {
             {
                 self.step(ask, Input::Timer, post);
             }
+            Message::Pong(pool) => self.pools[pool].pong(post.now, Slot(from as u32)),
             Message::Leave(ask) => {
                 self.land(ask).inspect(|flight| flight.order(Order::Cancel, post));
             }
@@ -170,6 +171,9 @@ impl Flights {
         let is_refused = matches!(action, Action::Refuse(_));
         match action {
             Action::Start(route) => {
+                if route.ping {
+                    post.send(route.slot.0 as NodeId, Message::Ping(flight.pool));
+                }
                 let job = JobId(self.rng.u64(..));
                 (flight.attempt, flight.attempts) = (Some((job, route.slot)), flight.attempts + 1);
                 self.jobs.insert(job, ask);

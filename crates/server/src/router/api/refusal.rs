@@ -17,6 +17,7 @@ pub enum RefusalKind {
     Queues,
     OverShare,
     Setbacks,
+    Congestion,
     Connections,
     Memory,
     Tokenising,
@@ -26,10 +27,11 @@ pub enum RefusalKind {
 
 impl RefusalKind {
     /// In the order of their declaration.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Queues,
         Self::OverShare,
         Self::Setbacks,
+        Self::Congestion,
         Self::Connections,
         Self::Memory,
         Self::Tokenising,
@@ -52,6 +54,9 @@ impl RefusalKind {
                 ("over_share", "the workers are too busy, and this tenant is over its share")
             }
             Self::Setbacks => ("setbacks", "the workers that were tried did not answer in time"),
+            Self::Congestion => {
+                ("congestion", "messages between the router and its workers are queueing")
+            }
             Self::Connections => ("connections", "the router has too many connections"),
             Self::Memory => ("memory", "the router's request memory is full"),
             Self::Tokenising => ("tokenising", "the router is too busy to tokenise in time"),

@@ -79,6 +79,9 @@ pub trait Watcher: Send + Sync + 'static {
 
     fn update(&self, slot: Slot, id: JobId, update: Update);
 
+    /// The worker has answered [`WorkerLink::ping`].
+    fn pong(&self, _slot: Slot) {}
+
     /// The worker's link has closed, or has been silent for long. The slot may be used again.
     fn left(&self, slot: Slot);
 }
@@ -89,6 +92,10 @@ pub struct WorkerLink(Sender<FromRouter>);
 impl WorkerLink {
     pub fn send(&self, id: JobId, order: Order) -> Result<(), Closed> {
         self.0.send(&FromRouter::Job(id, order))
+    }
+
+    pub fn ping(&self) -> Result<(), Closed> {
+        self.0.send(&FromRouter::Ping)
     }
 }
 

@@ -178,8 +178,12 @@ async fn pass_updates(
     watcher: Option<Arc<dyn Watcher>>,
     stream: Sender<FromRouter>,
 ) {
-    while let (Some(ToRouter::Job(id, update)), Some(watcher)) = (updates.recv().await, &watcher) {
-        watcher.update(slot, id, update);
+    while let (Some(message), Some(watcher)) = (updates.recv().await, &watcher) {
+        match message {
+            ToRouter::Job(id, update) => watcher.update(slot, id, update),
+            ToRouter::Pong => watcher.pong(slot),
+            _ => break,
+        }
     }
     stream.close();
 }

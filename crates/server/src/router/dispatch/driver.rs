@@ -91,6 +91,9 @@ impl Driver {
                 Action::Wait => continue,
                 Action::Start(route) => {
                     let (slot, Context { shared, model, .. }) = (route.slot, &self.context);
+                    if route.ping {
+                        shared.workers.ping(slot);
+                    }
                     let order = self.context.order(route, self.state.output()).await;
                     self.attempt = shared.workers.begin(slot, model, order);
                     next = self.attempt.is_none().then_some(Input::LinkLost);
@@ -150,6 +153,7 @@ impl Driver {
 fn refusal(shortage: Option<Shortage>) -> Refusal {
     match shortage {
         None => RefusalKind::Setbacks.into(),
+        Some(Shortage::Congested) => RefusalKind::Congestion.into(),
         Some(Shortage::NoWorker) => RefusalKind::NoWorker.into(),
         Some(Shortage::Busy { retry_after, is_over_share }) => {
             let kind = if is_over_share { RefusalKind::OverShare } else { RefusalKind::Queues };

@@ -11,6 +11,7 @@ use quillpath_core::wire::{JobId, Load, Member, Order, Update};
 use tokio::sync::mpsc;
 
 use super::models::{Model, Models};
+use crate::clock;
 use crate::router::directory::{Watcher, WorkerLink};
 
 /// A job whose client lets this many updates go unread is dropped, and begun again if it reads on.
@@ -52,6 +53,10 @@ impl Workers {
         Some(attempt)
     }
 
+    pub fn ping(&self, slot: Slot) {
+        self.get(slot).inspect(|worker| _ = worker.link.ping());
+    }
+
     fn get(&self, slot: Slot) -> Option<Arc<Worker>> {
         self.by_slot.read().get(&slot).cloned()
     }
@@ -88,6 +93,10 @@ impl Watcher for Workers {
         {
             jobs.remove(&id);
         }
+    }
+
+    fn pong(&self, slot: Slot) {
+        self.get(slot).inspect(|worker| worker.model.pool.pong(clock::now(), slot));
     }
 
     fn left(&self, slot: Slot) {
