@@ -207,7 +207,7 @@ impl Tokens for Job {
                 }
                 Update::Tokens(tokens) => return Some(tokens),
                 // The worker asks if a block that it held at the start has gone.
-                Update::NeedTokens => {
+                Update::NeedTokens | Update::NeedTokensFrom(_) => {
                     let tokens = self.engine.prompts.lock()[&self.id].tokens.clone();
                     self.engine.order(self.id, Order::Tokens(tokens));
                 }

@@ -18,7 +18,7 @@ use crate::{Cluster, Setup};
 const WORKERS_PER_HOST: usize = 12;
 const ROUTERS: usize = 2;
 const STORES: usize = 2;
-const MEASURING: Duration = Duration::from_secs(15);
+const MEASURING: Duration = Duration::from_secs(10);
 const BEFORE: Duration = Duration::from_secs(5);
 const AFTER: Duration = Duration::from_secs(15);
 /// What is left of a scarce resource, as a share of its steady use.

@@ -8,7 +8,6 @@
 use std::time::Duration;
 
 use crate::Time;
-use crate::wire::TokenSources;
 
 /// Nothing is refused up to the first queueing delay, and nearly everything from the second.
 const DELAY_S: [f32; 2] = [0.1, 0.6];
@@ -82,12 +81,15 @@ pub(super) struct Congestion {
     /// a burst or a pause of the router.
     medians: [f32; 2],
     next_ping: Time,
+    /// The mean of the delays in the latest reports.
+    fetch_delay_s: f32,
 }
 
 impl Congestion {
     pub fn observe(&mut self, now: Time, delay: Duration) {
         if now - self.round_began > ROUND_LIFE {
-            *self = Self { round_began: now, ..Self::default() };
+            (self.medians, self.round_began) = ([0.0; 2], now);
+            self.round.clear();
         }
         self.round.push(delay);
         if self.round.len() >= ROUND.0 && now - self.round_began >= ROUND.1 {
@@ -98,6 +100,10 @@ impl Congestion {
         }
     }
 
+    pub fn observe_fetches(&mut self, delay_s: f32) {
+        self.fetch_delay_s += (delay_s - self.fetch_delay_s) / 256.0;
+    }
+
     fn seconds(&self, now: Time) -> f32 {
         if now - self.round_began > ROUND_LIFE { 0.0 } else { self.medians[0].min(self.medians[1]) }
     }
@@ -105,12 +111,18 @@ impl Congestion {
     /// What one decision is to go by. An answer that has begun `is_exempt` from being refused.
     pub fn sample(&mut self, now: Time, is_exempt: bool, rng: &mut fastrand::Rng) -> Conditions {
         let (delay_s, wants_ping) = (self.seconds(now), now >= self.next_ping);
-        let [low, high] = [knob(20, DELAY_S[0]), knob(21, DELAY_S[1])];
-        let pressure = ((delay_s - low) / (high - low)).min(MOST_PRESSURE);
+        let ramp =
+            |x: f32, low: f32, high: f32| ((x - low) / (high - low)).clamp(0.0, MOST_PRESSURE);
+        let pressure = ramp(delay_s, knob(20, DELAY_S[0]), knob(21, DELAY_S[1]));
+        let bulk = ramp(self.fetch_delay_s, knob(23, 0.05), knob(24, 0.5)).max(pressure);
         // Each unit of a request's cost gets through with the same chance.
-        let mut draw = || (1.0 - rng.f32()).ln() / (1.0 - pressure).ln();
-        let allowance = if is_exempt || pressure <= 0.0 { f32::INFINITY } else { draw() };
-        if wants_ping && allowance > 1.0 {
+        let luck = -(1.0 - rng.f32()).ln() + (1.0 - pressure).ln();
+        let allowance = if is_exempt || bulk <= 0.0 {
+            f32::INFINITY
+        } else {
+            knob(22, TOKENS_PER_UNIT) * luck / -(1.0 - bulk).ln()
+        };
+        if wants_ping && allowance > 0.0 {
             self.next_ping = now + ROUND.1 / (ROUND.0 as u32 + 2);
         }
         Conditions { delay_s, wants_ping: wants_ping || pressure > 0.0, allowance }
@@ -121,13 +133,12 @@ impl Congestion {
 pub(super) struct Conditions {
     pub delay_s: f32,
     pub wants_ping: bool,
-    /// What the request may cost.
+    /// How many tokens the request's worker may lack.
     allowance: f32,
 }
 
 impl Conditions {
-    pub fn allow(&self, tokens: TokenSources) -> bool {
-        let moved = tokens.peer + tokens.store + tokens.computed;
-        1.0 + moved as f32 / knob(22, TOKENS_PER_UNIT) <= self.allowance
+    pub fn allow(&self, tokens: u32) -> bool {
+        tokens as f32 <= self.allowance
     }
 }

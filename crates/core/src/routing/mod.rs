@@ -29,7 +29,7 @@ use self::survey::Survey;
 use crate::index::{Lookup, Slot};
 use crate::scheduler::{Demand, Priority, SHORT_TOKENS, Share};
 use crate::stream::Leases;
-use crate::wire::{InFlightPrefix, Load, Member, Outline, Plan, Rank, Terms, TokenSources};
+use crate::wire::{InFlightPrefix, Load, Member, Outline, Plan, Rank, Terms};
 use crate::{BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, Span, Tenant, Time};
 
 /// The most holders, and the most producers, that are weighed for one request.
@@ -111,6 +111,8 @@ pub struct Route {
     pub slot: Slot,
     /// The blocks that the worker is thought to hold.
     pub held: u32,
+    /// Those, and the ones that it is getting for other jobs.
+    pub expected: u32,
     /// The most blocks that any worker is thought to hold.
     pub held_anywhere: u32,
     pub plan: Plan,
@@ -124,7 +126,7 @@ pub struct Route {
 impl Route {
     /// The prompt as this worker needs it. `tokens` are those from block `compute_from` on.
     pub fn outline(&self, keys: &[BlockKey], tokens: Vec<u32>) -> Outline {
-        let chunk = self.held.saturating_sub(1) as usize / CHUNK_BLOCKS;
+        let chunk = self.expected.saturating_sub(1) as usize / CHUNK_BLOCKS;
         let keys = keys[chunk * CHUNK_BLOCKS..self.compute_from as usize].to_vec();
         Outline { span: Span { chunk: chunk as u32, keys }, tokens }
     }
@@ -186,6 +188,7 @@ impl Pool {
 
     pub fn report(&self, slot: Slot, load: Load) {
         if load.is_plausible() {
+            self.common.lock().congestion.observe_fetches(load.fetch_delay);
             let _freed_outside_the_lock = self.endpoints.write(slot, |endpoint| {
                 self.in_flight.replace(slot, &endpoint.load.in_flight, &load.in_flight);
                 endpoint.took_job |= load.compute.short_share > endpoint.load.compute.short_share;
@@ -237,7 +240,7 @@ impl Pool {
             let is_exempt = search.share.priority == Priority::Accepted;
             (congestion.sample(query.now, is_exempt, rng), rng.fork(), Arc::clone(slots))
         };
-        if !network.allow(TokenSources::default()) {
+        if !network.allow(0) {
             return Err(Shortage::Congested);
         }
         let survey = self.survey(query, search.rank, rng.u64(..));
@@ -251,7 +254,9 @@ impl Pool {
             candidates.extend(self.weigh(query, &survey, search, shortlist(others).collect()));
         }
         candidates.iter_mut().for_each(|it| it.score += self.link_delay_s(query, it.slot, network));
-        let allowed = candidates.iter().filter(|it| admits(it) && network.allow(it.tokens));
+        let allowed = candidates
+            .iter()
+            .filter(|it| admits(it) && network.allow(query.tokens as u32 - it.tokens.fast));
         let Some(best) = allowed.min_by(|a, b| a.order(b)) else {
             if candidates.iter().any(admits) {
                 return Err(Shortage::Congested);
@@ -271,6 +276,12 @@ impl Pool {
         };
         let ping = |it: &mut Endpoint| Some(it.delay.ping(query.now, network.wants_ping));
         Ok(Route { ping: self.endpoints.write(route.slot, ping).unwrap_or(false), ..route })
+    }
+
+    /// Whether the network can take so many more tokens for a request that has a worker.
+    fn may_send(&self, now: Time, tokens: u32) -> bool {
+        let Common { rng, congestion, .. } = &mut *self.common.lock();
+        congestion.sample(now, false, rng).allow(tokens)
     }
 
     fn link_delay_s(&self, query: &Query<'_>, slot: Slot, network: Conditions) -> f32 {
@@ -441,7 +452,16 @@ impl Pool {
         let terms = Terms { rank, max_wait: max_wait.unwrap_or(Duration::MAX), share };
         let compute_from = self.hasten(query, best, &paces, &mut plan);
         let held_anywhere = survey.holders.first().map_or(0, |&(_, held)| held);
-        Some(Route { slot, held, held_anywhere, plan, terms, compute_from, ping: false })
+        Some(Route {
+            slot,
+            held,
+            expected: own,
+            held_anywhere,
+            plan,
+            terms,
+            compute_from,
+            ping: false,
+        })
     }
 
     fn book_copy(&self, source: Slot, blocks: u32) {

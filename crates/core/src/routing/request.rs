@@ -10,13 +10,13 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::{Candidate, Pool, Query, Route, Search, Shortage};
-use crate::Time;
 use crate::index::Slot;
 use crate::model::OutputToken;
 use crate::scheduler::{Priority, Share};
 use crate::wire::{
     EngineResponse, EngineUsage, PROGRESS_INTERVAL, Plan, Rank, TokenSources, Update,
 };
+use crate::{BLOCK_TOKENS, Time};
 
 /// The longest wait for a token, its own compute aside. The promise is ten seconds, and the rest is
 /// slack for a busy router and the way back to the client.
@@ -68,8 +68,8 @@ pub enum Action {
     Wait,
     /// Begin an attempt.
     Start(Route),
-    /// Send the worker the whole prompt.
-    SendPrompt,
+    /// Send the worker the prompt from this block on.
+    SendPrompt(usize),
     SendPlan(Plan),
     /// An engine's stream has begun. Send the client its [head](Request::head).
     Begin,
@@ -275,7 +275,8 @@ impl Request {
         let is_relayed = self.head.as_ref().is_some_and(|head| head.relay.is_some());
         Ok(match update {
             Update::Progress(_) => Action::Wait,
-            Update::NeedTokens => Action::SendPrompt,
+            Update::NeedTokens => self.resend(0, router),
+            Update::NeedTokensFrom(block) => self.resend(block as usize, router),
             Update::NeedPlan { held } => {
                 let plan = router.query(|pool, query| pool.replan(query, (slot, held), self.rank));
                 plan.map_or(Action::Wait, Action::SendPlan)
@@ -303,6 +304,19 @@ impl Request {
             }
             Update::Refused(_) => return Err(AttemptError::Refused),
             _ => return Err(AttemptError::Failed),
+        })
+    }
+
+    /// A prompt is many times the size of an order, and on a congested network it is asked for
+    /// just because copies are slow. So it has to be admitted like a new request.
+    fn resend(&self, from: usize, router: &mut impl Surroundings) -> Action {
+        router.query(|pool, query| {
+            let from = from.min(query.keys.len());
+            let tokens = (query.tokens - from * BLOCK_TOKENS) as u32;
+            match self.head.is_some() || pool.may_send(query.now, tokens) {
+                true => Action::SendPrompt(from),
+                false => Action::Refuse(Some(Shortage::Congested)),
+            }
         })
     }
 

@@ -28,7 +28,7 @@ pub enum Order {
     Run(Box<Job>),
     /// Starts a job on a bridge.
     Relay(Box<Relay>),
-    /// Answers [`Update::NeedTokens`] with the whole prompt.
+    /// Answers [`Update::NeedTokens`] with the whole prompt, or with its end.
     Tokens(#[serde(with = "packed::tokens")] Vec<u32>),
     /// Answers [`Update::NeedPlan`].
     Plan(Plan),
@@ -42,6 +42,8 @@ pub enum Update {
     Refused(Box<Load>),
     /// The job needs a part of the prompt that the router left out.
     NeedTokens,
+    /// The same, but it has the blocks before this position.
+    NeedTokensFrom(u32),
     /// The job has much to compute after its first `held` blocks. Has anyone else begun on it?
     NeedPlan {
         held: u32,

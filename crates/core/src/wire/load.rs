@@ -49,6 +49,8 @@ pub struct Load {
     pub queue: Occupancy,
     /// The seconds to a first token that no queue above accounts for, such as an engine's steps.
     pub latency: f32,
+    /// The seconds that peers have lately taken to reply.
+    pub fetch_delay: f32,
     pub in_flight: Vec<InFlightPrefix>,
     /// The worker finishes its jobs and takes no more.
     pub draining: bool,
@@ -58,7 +60,7 @@ impl Load {
     /// Whether predictions can be made from these numbers.
     pub fn is_plausible(&self) -> bool {
         let Paces { compute, peer, store } = self.paces;
-        [compute, peer, store, self.latency, self.outbound, self.eviction_cost]
+        [compute, peer, store, self.latency, self.fetch_delay, self.outbound, self.eviction_cost]
             .iter()
             .all(|n| n.is_finite() && *n >= 0.0)
             && self.compute.is_plausible()

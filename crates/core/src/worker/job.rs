@@ -43,7 +43,7 @@ pub struct Job {
     /// The tokens from block `tokens_from` to the prompt's end.
     tokens: Vec<u32>,
     pub tokens_from: usize,
-    /// When the router was asked for the whole prompt, until it comes.
+    /// When the router was asked for tokens, until it comes.
     asked_for_tokens: Option<Time>,
     pub pin: Pin,
     /// The short last block, which is never cached, has had its time on the lane.
@@ -125,17 +125,35 @@ impl Job {
         }
     }
 
-    /// Takes the whole prompt, and returns whether it is the one that was outlined.
+    /// Takes the keys that the router left out from a job that is getting those blocks, if `other`
+    /// is one.
+    pub fn follow(&mut self, other: &Self) -> bool {
+        let (start, first) = (self.span.start(), self.span.keys.first().copied());
+        let is_leader = other.root == self.root && first.is_some() && other.key_at(start) == first;
+        if is_leader {
+            let before = &other.span.keys[..start - other.span.start()];
+            self.span = Span { chunk: other.span.chunk, keys: [before, &self.span.keys].concat() };
+            self.pin = Pin::before(self.span.start());
+        }
+        is_leader
+    }
+
+    /// Takes the prompt or its end, and returns whether it is the one that was outlined.
     pub fn learn_tokens(&mut self, tokens: Vec<u32>, kernel: &impl Kernel) -> bool {
-        if tokens.len() != self.tokens_from * BLOCK_TOKENS + self.tokens.len() {
+        let Some(more) = tokens.strip_suffix(&self.tokens[..]) else { return false };
+        let Some(from) = self.tokens_from.checked_sub(more.len() / BLOCK_TOKENS) else {
+            return false;
+        };
+        let parent = from.checked_sub(1).map_or(Some(self.root), |before| self.key_at(before));
+        let keys: Vec<_> = parent.into_iter().flat_map(|it| kernel.chain(it, &tokens)).collect();
+        // Keys are chained, so the last vouches for all.
+        if !more.len().is_multiple_of(BLOCK_TOKENS) || keys.last() != self.span.keys.last() {
             return false;
         }
-        let keys: Vec<_> = kernel.chain(self.root, &tokens).collect();
-        if keys.get(self.span.start()..) != Some(&self.span.keys) || !tokens.ends_with(&self.tokens)
-        {
-            return false;
+        if from == 0 {
+            self.span = Span { chunk: 0, keys };
         }
-        (self.span, self.tokens, self.tokens_from) = (Span { chunk: 0, keys }, tokens, 0);
+        (self.tokens, self.tokens_from) = (tokens, from);
         self.asked_for_tokens = None;
         if !self.pin.is_rooted() {
             self.pin = Pin::before(0);
@@ -299,8 +317,14 @@ impl Job {
 
     /// Returns when the job will count as stuck.
     pub fn ask_for_tokens(&mut self, now: Time, out: &mut Outbox) -> Option<Time> {
+        let need = match self.position() {
+            held if self.is_located() && held > self.span.start() => {
+                Update::NeedTokensFrom(held as u32)
+            }
+            _ => Update::NeedTokens,
+        };
         let asked = *self.asked_for_tokens.get_or_insert_with(|| {
-            out.update(self.ticket, Update::NeedTokens);
+            out.update(self.ticket, need);
             now
         });
         Some(asked + TOKENS_GRACE).filter(|&stuck_at| now < stuck_at)

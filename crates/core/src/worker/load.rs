@@ -63,6 +63,7 @@ impl<K: Kernel> Worker<K> {
                 waiting().map(|(tenant, _)| (tenant, 1)),
             ),
             latency: 0.0,
+            fetch_delay: self.delays.peer.get(now).as_secs_f32(),
             in_flight: jobs().filter_map(Job::in_flight).collect(),
             draining: self.is_draining,
         }

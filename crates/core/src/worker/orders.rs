@@ -46,6 +46,9 @@ impl<K: Kernel> Worker<K> {
         let mut load = self.load(now);
         let pinned = self.cache.pinned();
         job.advance(&mut self.cache);
+        if !job.is_located() && self.jobs.iter().any(|other| job.follow(other)) {
+            job.advance(&mut self.cache);
+        }
         if load.memory.used > 0 {
             load.memory.used += (self.cache.pinned() - pinned) as u32;
         }

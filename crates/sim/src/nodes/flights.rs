@@ -188,13 +188,16 @@ impl Flights {
                 };
                 flight.order(Order::Run(Box::new(job)), post);
             }
-            Action::SendPrompt => flight.order(Order::Tokens(prompt.tokens_from(0)), post),
+            Action::SendPrompt(from) => flight.order(Order::Tokens(prompt.tokens_from(from)), post),
             Action::SendPlan(plan) => flight.order(Order::Plan(plan), post),
             Action::Tokens(tokens) => {
                 flight.request.delivered(post.now);
                 post.send(client, Message::Tokens(ask, tokens));
             }
-            Action::Refuse(_) => post.send(client, Message::Refusal(ask)),
+            Action::Refuse(_) => {
+                flight.order(Order::Cancel, post);
+                post.send(client, Message::Refusal(ask));
+            }
             Action::Wait | Action::Begin | Action::Relayed(_) => {}
         }
         let due = flight.request.wake_at().max(post.now);

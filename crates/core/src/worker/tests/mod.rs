@@ -143,7 +143,9 @@ impl Fleet {
                         request.tokens = tokens;
                     }
                     Update::Progress(own) => request.own = own,
-                    Update::NeedTokens if self.orphan != Some(ticket.1.0 as usize) => {
+                    Update::NeedTokens | Update::NeedTokensFrom(_)
+                        if self.orphan != Some(ticket.1.0 as usize) =>
+                    {
                         let tokens = Order::Tokens(request.prompt.clone());
                         self.workers[from].handle_order(now, ticket, tokens);
                     }

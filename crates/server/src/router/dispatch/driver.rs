@@ -99,9 +99,9 @@ impl Driver {
                     next = self.attempt.is_none().then_some(Input::LinkLost);
                     continue;
                 }
-                Action::SendPrompt => {
+                Action::SendPrompt(from) => {
                     self.context.shared.prompts_resent.inc();
-                    self.send(Order::Tokens(self.context.tokens_from(0).await));
+                    self.send(Order::Tokens(self.context.tokens_from(from).await));
                     continue;
                 }
                 Action::SendPlan(plan) => {
