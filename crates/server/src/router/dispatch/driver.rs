@@ -64,7 +64,7 @@ impl Driver {
         let arrived = shared.stalls.arrival(clock::now(), request.arrived);
         let output = request.output.clone();
         let state =
-            routing::Request::new(arrived, rank, Default::default(), output, request.is_streamed);
+            routing::Request::new(arrived, rank, request.share, output, request.is_streamed);
         let (attempt, worker, first, was_delivered) = Default::default();
         let context = Context { shared, model, request };
         let mut driver = Self { state, context, attempt, worker, first, was_delivered };
