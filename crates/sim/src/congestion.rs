@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use quillpath_core::worker::Tactics;
 use quillpath_load::Fleet;
-use quillpath_load::measure::{Ledger, Outcome, Record, recovery_s};
+use quillpath_load::measure::{Ledger, Outcome, Record, Summary, recovery_s};
 use quillpath_load::workload::{Kind, Workload};
 
 use crate::hosts::{Hosts, Resource};
@@ -74,6 +74,7 @@ pub struct Findings {
     pub recovery_s: u64,
     pub setbacks: u64,
     pub wrong: usize,
+    pub computed_per_never_seen: f64,
     /// By second: the requests without an answer, and the first token at p90 of the others.
     pub timeline: Vec<(usize, f64)>,
 }
@@ -122,14 +123,16 @@ impl Trial {
         });
         records.iter_mut().zip(outcomes).for_each(|(record, outcome)| record.outcome = outcome);
 
+        let summary = Summary::of(&records, shortage.end + AFTER, &fleet);
         let during = records.iter().filter(|record| shortage.contains(&record.at));
         let answered = during.clone().filter(|record| record.first_token().is_finite()).count();
         Findings {
             traffic: (out.0 / sent.len() as u64, out.1 / sent.len() as u64),
             goodput: answered as f64 / (SHORTAGE * during.count() as f64),
             recovery_s: recovery_s(&records, shortage.end, &fleet),
+            computed_per_never_seen: summary.tokens.unwrap_or_default().computed_per_never_seen,
             setbacks: cluster.take_setbacks(),
-            wrong: records.iter().filter(|it| matches!(it.outcome, Outcome::Wrong)).count(),
+            wrong: summary.wrong,
             timeline: records
                 .chunk_by(|a, b| a.at.as_secs() == b.at.as_secs())
                 .map(second)
@@ -182,7 +185,8 @@ impl fmt::Display for Findings {
         write!(
             f,
             "\n{bytes} bytes in {messages} messages a request | goodput {goodput:.2} | recovery \
-             {recovery_s} s | setbacks {setbacks} | wrong {wrong}"
+             {recovery_s} s | setbacks {setbacks} | computed x{:.2} | wrong {wrong}",
+            self.computed_per_never_seen
         )
     }
 }

@@ -22,7 +22,7 @@ const ROUND_LIFE: Duration = Duration::from_secs(1);
 /// A link in use is pinged at least this often.
 const LINK_INTERVAL: Duration = Duration::from_secs(3);
 
-fn knob(index: usize, default: f32) -> f32 {
+pub fn knob(index: usize, default: f32) -> f32 {
     static KNOBS: std::sync::LazyLock<Vec<Option<f32>>> = std::sync::LazyLock::new(|| {
         std::env::var("CK").unwrap_or_default().split(',').map(|it| it.parse().ok()).collect()
     });

@@ -18,6 +18,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
+pub use congestion::knob as ck;
 pub use request::{Action, AttemptError, DEADLINE, Head, Input, Request, Step, Surroundings};
 pub use score::Candidate;
 pub use stalls::Stalls;
@@ -254,9 +255,9 @@ impl Pool {
             candidates.extend(self.weigh(query, &survey, search, shortlist(others).collect()));
         }
         candidates.iter_mut().for_each(|it| it.score += self.link_delay_s(query, it.slot, network));
-        let allowed = candidates
-            .iter()
-            .filter(|it| admits(it) && network.allow(query.tokens as u32 - it.tokens.fast));
+        let allowed = candidates.iter().filter(|it| {
+            admits(it) && network.allow(it.tokens.peer + it.tokens.store + it.tokens.computed / 4)
+        });
         let Some(best) = allowed.min_by(|a, b| a.order(b)) else {
             if candidates.iter().any(admits) {
                 return Err(Shortage::Congested);

@@ -36,13 +36,13 @@ pub const LEASE: Duration = Duration::from_millis(2500);
 /// Three probes fit in a lease, so one late echo costs no credit.
 pub const PROBE_INTERVAL: Duration = Duration::from_millis(750);
 
-/// The least time between a node's routine reports in a fleet of this size.
+/// The mean time between a busy node's routine reports in a fleet of this size.
 ///
 /// A report costs a router and the network far more than the events in it, so a router takes about
-/// 10,000 a second. What routing must know sooner, such as a long job, is reported at once. The
-/// longest interval leaves a late echo room in its lease, and a new block time to be credited
+/// 10,000 a second at most. What routing must know sooner, such as a long job, is reported at once.
+/// The longest interval leaves a late echo room in its lease, and a new block time to be credited
 /// within a second.
 pub fn report_interval(nodes: usize) -> Duration {
     // In steps, since every node is told of each change.
-    Duration::from_millis((25 * (nodes / 240)).clamp(5, 250) as u64)
+    Duration::from_millis(25) * (nodes / 240).clamp(4, 10) as u32
 }

@@ -12,6 +12,10 @@ const MAX_BEHIND_BYTES: usize = 8 << 20;
 /// A snapshot's next part waits for the link to drain to this, so that loads can pass it.
 pub const SNAPSHOT_WINDOW_BYTES: usize = 256 << 10;
 
+/// A node that has been quiet may send so many reports in quick succession, this far apart. A
+/// client's next turn then finds its blocks credited, however soon it comes.
+const BURST: (u32, Duration) = (16, Duration::from_millis(5));
+
 /// The stream link to one router.
 pub trait Link {
     /// A message that is encoded once, however many routers get it.
@@ -64,11 +68,13 @@ impl<L: Link> Feed<L> {
 /// [`next_report`](Self::next_report), or at once if the news is urgent.
 pub struct Reporter<R, L: Link> {
     pub publisher: Publisher,
-    /// The least time between routine reports.
+    /// The mean time between routine reports.
     pub interval: Duration,
     feeds: BTreeMap<R, Feed<L>>,
     last_load: Option<Load>,
     next_report: Time,
+    /// When the latest report would have left, had all kept the interval.
+    paced: Time,
 }
 
 impl<R: Ord + Copy, L: Link> Reporter<R, L> {
@@ -79,6 +85,7 @@ impl<R: Ord + Copy, L: Link> Reporter<R, L> {
             feeds: BTreeMap::new(),
             last_load: None,
             next_report: Time::ZERO,
+            paced: Time::ZERO,
         }
     }
 
@@ -109,7 +116,9 @@ impl<R: Ord + Copy, L: Link> Reporter<R, L> {
     pub fn report(&mut self, now: Time, events: Vec<Event>, load: Option<Load>, has_changed: bool) {
         let is_new_load = has_changed && load != self.last_load;
         if is_new_load || !events.is_empty() {
-            self.next_report = now + self.interval;
+            // Urgent reports run up no debt, or they would hold echoes back.
+            self.paced = (self.paced + self.interval).clamp(now - self.interval * BURST.0, now);
+            self.next_report = (self.paced + self.interval).max(now + BURST.1);
         }
         self.publish(events);
         let load_frame = load.clone().map(|load| L::frame(ToRouter::Load(load)));

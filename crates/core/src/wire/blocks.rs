@@ -4,6 +4,8 @@
 //! prove nothing until a worker has checked each against the key that it asked for.
 
 use bytemuck::{Pod, Zeroable};
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -46,6 +48,8 @@ pub enum FromPeer {
     Records {
         id: FetchId,
         records: Bytes,
+        /// How long the peer had had the fetch. The rest of the time since it was asked was spent in the network.
+        age: Duration,
     },
     /// What the store gave for one chunk of a [`ToPeer::Relay`].
     Relayed {

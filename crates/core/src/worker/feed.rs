@@ -24,6 +24,7 @@ pub struct Feed {
     /// some time after it has them.
     allowed_to: usize,
     stalled_at: Time,
+    opened: Time,
     pub keepalive_at: Time,
 }
 
@@ -49,6 +50,7 @@ impl Feed {
             sent_to,
             allowed_to,
             stalled_at,
+            opened: now,
             keepalive_at,
         }
     }
@@ -91,7 +93,7 @@ impl Feed {
         let blocks = self.ready_blocks().min(PIECE_BLOCKS);
         let records = cache.copy(&self.pin, self.sent_to..self.sent_to + blocks);
         self.sent_to += blocks;
-        (FromPeer::Records { id: self.id, records }, blocks)
+        (FromPeer::Records { id: self.id, records, age: now - self.opened }, blocks)
     }
 
     /// Ends a feed that has sent all that it can. Its blocks now have another home.
@@ -103,7 +105,8 @@ impl Feed {
     pub fn keep_alive(&mut self, now: Time, out: &mut Outbox) {
         if self.keepalive_at <= now {
             self.keepalive_at = now + KEEPALIVE;
-            let nothing = FromPeer::Records { id: self.id, records: Bytes::new() };
+            let nothing =
+                FromPeer::Records { id: self.id, records: Bytes::new(), age: now - self.opened };
             out.send(Output::FromPeer(self.caller, nothing));
         }
     }

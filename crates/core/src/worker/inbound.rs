@@ -36,8 +36,8 @@ impl<K: Kernel> Worker<K> {
     pub fn handle_peer_reply(&mut self, now: Time, reply: FromPeer) {
         for fetch in self.jobs.iter_mut().filter_map(|job| job.fetch.as_mut()) {
             match (fetch, &reply) {
-                (Fetch::Peer(fetch), FromPeer::Records { id, records }) if fetch.id == *id => {
-                    fetch.sent(now, records.clone(), &mut self.delays);
+                (Fetch::Peer(fetch), FromPeer::Records { id, records, age }) if fetch.id == *id => {
+                    fetch.sent(now, records.clone(), *age, &mut self.delays);
                 }
                 (Fetch::Peer(fetch), &FromPeer::End(id)) if fetch.id == id => fetch.ended(),
                 (Fetch::Store(fetch), &FromPeer::End(id)) => fetch.relay_ended(id),

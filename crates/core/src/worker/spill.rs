@@ -154,6 +154,14 @@ impl Spill {
         }
         let late = self.offers.iter_mut().take_while(|offer| offer.sent + OFFER_LATE <= now);
         late.for_each(|offer| offer.is_late = true);
+        if let Some(late) = self.offers.front().filter(|offer| offer.is_late) {
+            // New blocks are offered again when they are evicted. Saved up, they would all leave
+            // just as the network recovers.
+            let is_shed = |it: &Write| it.store == late.store && it.chunk.fresh_from.is_some();
+            let shed: VecDeque<_>;
+            (shed, self.writes) = std::mem::take(&mut self.writes).into_iter().partition(is_shed);
+            self.give_up(shed.into_iter().map(|it| it.chunk), out);
+        }
         for (store, chunks) in std::mem::take(&mut self.unfound) {
             self.send_offer(now, store, chunks, true, out);
         }

@@ -317,7 +317,8 @@ impl Bench {
         match recent.get(request.index(6)) {
             Some(&Output::ToPeer(_, ToPeer::Fetch { id, ref span, ref blocks, .. })) => {
                 let records = lie.records(&span.keys, blocks.start as usize - span.start());
-                worker.handle_peer_reply(now, FromPeer::Records { id, records });
+                worker
+                    .handle_peer_reply(now, FromPeer::Records { id, records, age: Duration::ZERO });
                 if request.index(2) == 0 {
                     worker.handle_peer_reply(now, FromPeer::End(id));
                 }

@@ -15,7 +15,7 @@ const MEMORY: Duration = Duration::from_secs(3);
 /// The weight of each new sample.
 const GAIN: f32 = 0.125;
 
-/// A smoothed time from request to first reply. Only replies count, so one dead source does not
+/// A smoothed round trip, from a request to each of its replies. Only replies count, so one dead source does not
 /// make a worker patient with the rest.
 #[derive(Clone, Copy, Default)]
 pub struct Delay {
@@ -40,7 +40,7 @@ impl Delay {
 
     /// The share of its pace that a fetch achieves.
     fn share(&self, now: Time) -> f32 {
-        HARMLESS.div_duration_f32(self.get(now).max(HARMLESS))
+        HARMLESS.div_duration_f32(self.get(now).max(HARMLESS)).max(crate::routing::ck(25, 0.0))
     }
 }
 

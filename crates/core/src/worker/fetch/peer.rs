@@ -24,8 +24,7 @@ const WINDOW_S: f32 = 0.1;
 pub struct PeerFetch {
     pub id: FetchId,
     pub peer: Member,
-    /// When it was asked, until it replies.
-    asked: Option<Time>,
+    asked: Time,
     /// The first position that the job lacks, and the records from there on.
     position: usize,
     arrived: VecDeque<Bytes>,
@@ -58,7 +57,7 @@ impl PeerFetch {
         Self {
             id,
             peer,
-            asked: Some(now),
+            asked: now,
             position: from,
             arrived: VecDeque::new(),
             next: Some(from),
@@ -70,11 +69,9 @@ impl PeerFetch {
         }
     }
 
-    pub fn sent(&mut self, now: Time, records: Bytes, delays: &mut Delays) {
+    pub fn sent(&mut self, now: Time, records: Bytes, age: Duration, delays: &mut Delays) {
         let Some(next) = &mut self.next else { return };
-        if let Some(asked) = self.asked.take() {
-            delays.peer.sample(now, now - asked);
-        }
+        delays.peer.sample(now, (now - self.asked).saturating_sub(age));
         self.heard = now;
         let blocks = (records.len() / self.record_bytes).min(self.end - *next);
         let passed = self.position.saturating_sub(*next).min(blocks);

@@ -4,10 +4,11 @@ use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use quillpath_core::stream::report_interval;
 
 /// A longer nap saves little more CPU. One of 500 µs costs a quarter of a core more.
 const LONGEST_NAP: Duration = Duration::from_micros(1500);
+/// The nap grows by this for every 240 nodes.
+const NAP_STEP: Duration = Duration::from_micros(333);
 /// The least work between two offers of the processor.
 const SHORTEST_TURN: Duration = Duration::from_micros(40);
 /// A thread that has not run out of work for this long is behind.
@@ -26,7 +27,7 @@ thread_local! {
 
 /// The least time between a thread's rounds of work on reports.
 ///
-/// Waking a thread costs several times what a report does, and 2,400 nodes send 48,000 reports a
+/// Waking a thread costs several times what a report does, and 2,400 nodes send 12,000 reports a
 /// second. So a thread that runs out of them naps, and then takes all that have arrived.
 #[derive(Default)]
 pub struct Pace(Mutex<Duration>);
@@ -34,7 +35,7 @@ pub struct Pace(Mutex<Duration>);
 impl Pace {
     /// A small fleet's reports are taken at once.
     pub fn suit(&self, nodes: usize) {
-        *self.0.lock() = LONGEST_NAP.min((report_interval(nodes) - report_interval(0)) / 15);
+        *self.0.lock() = LONGEST_NAP.min(NAP_STEP * (nodes / 240) as u32);
     }
 
     pub fn nap(&self) {
