@@ -99,7 +99,7 @@ impl Hosts {
             to,
             matches!(
                 message,
-                Message::Order { .. } | Message::Update(..) | Message::Ping(_) | Message::Pong(_)
+                Message::Order { .. } | Message::Update(..) | Message::Ping(..) | Message::Pong(..)
             ),
         );
         let host = self.homes[if resource == Resource::Outbound { from } else { to }];

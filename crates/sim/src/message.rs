@@ -36,7 +36,7 @@ pub enum Message {
     },
     Reports(Incarnation, Vec<Arc<ToRouter>>),
     Update(JobId, Update),
-    Pong(usize),
+    Pong(usize, Time),
 
     // From a router to a worker or store.
     Welcome {
@@ -48,7 +48,7 @@ pub enum Message {
     Fleet(Fleet),
     Probe(Time),
     /// From the pool of this number.
-    Ping(usize),
+    Ping(usize, Time),
     Repair(Repair),
     Order {
         pool: usize,

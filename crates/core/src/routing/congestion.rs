@@ -2,25 +2,35 @@
 //!
 //! What waits in a socket cannot be called back, and makes every report and answer behind it late.
 //! The router then knows less, so its orders grow, and the queue never drains. Workers' loads show
-//! none of this. So the router times pings on the job links, and once most of them queue, it refuses
-//! a share of new requests that grows with the delay. Requests that would move the most go first.
+//! none of this. So a ping follows some orders on their job link. Once most of those queue, one
+//! follows every order, and the router keeps a window on the work whose pings are unanswered. What
+//! does not fit is refused at once.
+//!
+//! As in BBR, the window is the measured rate of delivery times the delay that is aimed for. Work is
+//! counted in the tokens that a worker must compute or copy, since the bytes follow those.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::Time;
+use crate::wire::TokenSources;
 
-/// Nothing is refused up to the first queueing delay, and nearly everything from the second.
-const DELAY_S: [f32; 2] = [0.1, 0.6];
-/// A few requests always go through, and their pings show when the queues have drained.
-const MOST_PRESSURE: f32 = 0.95;
-/// Computing or copying so many tokens loads the network as much as a request's fixed messages.
-const TOKENS_PER_UNIT: f32 = 1024.0;
-/// The fleet's delay is the median of at least so many pings, over at least so long.
+/// With a shorter queueing delay than this there is no window.
+const STANDING_S: f32 = 0.12;
+/// The window holds so many seconds of work. It is half of the limit on extra wait.
+const WINDOW_S: f32 = 0.25;
+/// A request's fixed messages load the network as much as so many tokens.
+const FIXED_TOKENS: u32 = 512;
+/// The delay is a median of at least so many pings, and it and the window change this often.
 const ROUND: (usize, Duration) = (8, Duration::from_millis(100));
-/// A round that is older than this says nothing about now.
-const ROUND_LIFE: Duration = Duration::from_secs(1);
+/// An unanswered ping, a measured delay and a window that has refused nothing count for this long.
+const MEMORY: Duration = Duration::from_secs(2);
 /// A link in use is pinged at least this often.
 const LINK_INTERVAL: Duration = Duration::from_secs(3);
+/// A copy is charged the network's delay once for every so many tokens.
+const TOKENS_PER_DELAY: f32 = 2048.0;
+/// Shorter delays come and go on any busy machine.
+const NOISE_S: f32 = 0.03;
 
 pub fn knob(index: usize, default: f32) -> f32 {
     static KNOBS: std::sync::LazyLock<Vec<Option<f32>>> = std::sync::LazyLock::new(|| {
@@ -34,69 +44,98 @@ pub fn knob(index: usize, default: f32) -> f32 {
 pub(super) struct LinkDelay {
     /// The round trip with no queue, which distance alone sets.
     least: Option<Duration>,
-    /// When the ping that is under way was sent.
-    pinged: Option<Time>,
+    /// When each unanswered ping left, and the work of the order before it.
+    pings: VecDeque<(Time, u32)>,
     last: (Time, Duration),
 }
 
-impl LinkDelay {
-    /// How much worse the link is than the `fleet`'s delay explains. Moving a session is dear, so
-    /// links that are all slow must not look different by chance.
-    pub fn excess_s(&self, now: Time, fleet: f32) -> f32 {
-        (self.seconds(now) - DELAY_S[0] - 2.0 * fleet).max(0.0)
-    }
+pub(super) struct Pong {
+    sent: Time,
+    work: u32,
+    least: Duration,
+}
 
+impl LinkDelay {
     /// A queue that was seen some time ago has had that long to drain.
     fn seconds(&self, now: Time) -> f32 {
         let (seen_at, seen) = self.last;
-        let unanswered = self.pinged.map_or(Duration::ZERO, |sent| now - sent);
-        let unanswered = unanswered.saturating_sub(self.least.unwrap_or_default());
+        let oldest = self.pings.iter().map(|&(sent, _)| now - sent).find(|&age| age < MEMORY);
+        let unanswered = oldest.unwrap_or_default().saturating_sub(self.least.unwrap_or_default());
         unanswered.max(seen.saturating_sub(now - seen_at)).as_secs_f32()
     }
 
-    /// Returns whether to send a ping ahead of an order.
-    pub fn ping(&mut self, now: Time, is_wanted: bool) -> bool {
+    /// Returns whether a ping is to follow an order for so many `tokens`.
+    pub fn ping(&mut self, now: Time, tokens: u32, is_wanted: bool) -> bool {
         let (seen_at, seen) = self.last;
-        let is_due = is_wanted || now - seen_at >= LINK_INTERVAL || seen.as_secs_f32() > DELAY_S[0];
-        let is_sent = is_due && self.pinged.is_none();
-        self.pinged = self.pinged.or(is_sent.then_some(now));
+        while self.pings.pop_front_if(|(sent, _)| now - *sent >= MEMORY).is_some() {}
+        let is_due = now - seen_at >= LINK_INTERVAL || seen.as_secs_f32() > STANDING_S;
+        let is_sent = is_wanted || is_due && self.pings.is_empty();
+        self.pings.extend(is_sent.then_some((now, FIXED_TOKENS + tokens)));
         is_sent
     }
 
-    /// Returns how long the ping queued.
-    pub fn pong(&mut self, now: Time) -> Option<Duration> {
-        let round_trip = now - self.pinged.take()?;
-        let least = *self.least.insert(self.least.map_or(round_trip, |it| it.min(round_trip)));
-        self.last = (now, round_trip - least);
-        Some(self.last.1)
+    pub fn pong(&mut self, now: Time, sent: Time) -> Pong {
+        let least = *self.least.insert(self.least.map_or(now - sent, |it| it.min(now - sent)));
+        self.last = (now, now - sent - least);
+        let at = self.pings.iter().position(|ping| ping.0 == sent);
+        Pong { sent, work: at.and_then(|at| self.pings.remove(at)).map_or(0, |it| it.1), least }
     }
 }
 
-/// The queueing on most of a router's job links.
+/// The queueing on all of a router's job links.
 #[derive(Default)]
 pub(super) struct Congestion {
-    round: Vec<Duration>,
-    round_began: Time,
-    /// The medians of the last two rounds. Only a delay that both show is a standing queue, and not
-    /// a burst or a pause of the router.
-    medians: [f32; 2],
-    next_ping: Time,
+    /// The delays of this round's pings, and when it began.
+    round: (Vec<Duration>, Time),
+    /// The last round's median.
+    delay_s: f32,
     /// The mean of the delays in the latest reports.
     fetch_delay_s: f32,
+    next_ping: Time,
+    /// The work whose pings are unanswered, by the round in which it was sent.
+    in_flight: VecDeque<(Time, u32)>,
+    window: Option<Window>,
+}
+
+struct Window {
+    work: f32,
+    /// The work that has arrived since the window last changed, and when that was.
+    arrived: (u32, Time),
+    ends: Time,
 }
 
 impl Congestion {
-    pub fn observe(&mut self, now: Time, delay: Duration) {
-        if now - self.round_began > ROUND_LIFE {
-            (self.medians, self.round_began) = ([0.0; 2], now);
-            self.round.clear();
+    pub fn observe(&mut self, now: Time, Pong { sent, work, least }: Pong) {
+        if let Some((_, left)) = self.in_flight.iter_mut().rfind(|(from, _)| *from <= sent) {
+            *left = left.saturating_sub(work);
         }
-        self.round.push(delay);
-        if self.round.len() >= ROUND.0 && now - self.round_began >= ROUND.1 {
-            let middle = self.round.len() / 2;
-            let median = self.round.select_nth_unstable(middle).1.as_secs_f32();
-            (self.medians, self.round_began) = ([self.medians[1], median], now);
-            self.round.clear();
+        if let Some(window) = &mut self.window {
+            window.arrived.0 = window.arrived.0.saturating_add(work);
+            if now - window.arrived.1 >= ROUND.1 {
+                let rate = window.arrived.0 as f32 / (now - window.arrived.1).as_secs_f32();
+                let fitting = rate * (knob(20, WINDOW_S) + least.as_secs_f32());
+                window.work +=
+                    (fitting.min(knob(21, 3.0) * window.work) - window.work) / knob(24, 4.0);
+                window.arrived = (0, now);
+            }
+        }
+        let (delays, began) = &mut self.round;
+        // So few pings say little of the fleet, and so little traffic needs no window.
+        if now - *began > MEMORY / 2 {
+            (self.delay_s, *began) = (0.0, now);
+            delays.clear();
+        }
+        delays.push(now - sent - least);
+        if delays.len() >= ROUND.0 && now - *began >= ROUND.1 {
+            let middle = delays.len() / 2;
+            let median = delays.select_nth_unstable(middle).1.as_secs_f32();
+            delays.clear();
+            *began = now;
+            // One slow round is a burst, or a pause of the router. Two are a standing queue.
+            if median.min(std::mem::replace(&mut self.delay_s, median)) > knob(26, STANDING_S) {
+                let work = (knob(27, 32.0) as u32 * FIXED_TOKENS) as f32;
+                self.window.get_or_insert(Window { work, arrived: (0, now), ends: now + MEMORY });
+            }
         }
     }
 
@@ -104,41 +143,67 @@ impl Congestion {
         self.fetch_delay_s += (delay_s - self.fetch_delay_s) / 256.0;
     }
 
-    fn seconds(&self, now: Time) -> f32 {
-        if now - self.round_began > ROUND_LIFE { 0.0 } else { self.medians[0].min(self.medians[1]) }
+    /// A ping follows an order for so many tokens.
+    pub fn pinged(&mut self, now: Time, tokens: u32) {
+        self.next_ping = now + ROUND.1 / (ROUND.0 as u32 + 2);
+        match self.in_flight.back_mut() {
+            Some((from, work)) if now - *from < ROUND.1 => {
+                *work = work.saturating_add(FIXED_TOKENS + tokens)
+            }
+            _ => self.in_flight.push_back((now, FIXED_TOKENS + tokens)),
+        }
     }
 
-    /// What one decision is to go by. An answer that has begun `is_exempt` from being refused.
-    pub fn sample(&mut self, now: Time, is_exempt: bool, rng: &mut fastrand::Rng) -> Conditions {
-        let (delay_s, wants_ping) = (self.seconds(now), now >= self.next_ping);
-        let ramp =
-            |x: f32, low: f32, high: f32| ((x - low) / (high - low)).clamp(0.0, MOST_PRESSURE);
-        let pressure = ramp(delay_s, knob(20, DELAY_S[0]), knob(21, DELAY_S[1]));
-        let bulk = ramp(self.fetch_delay_s, knob(23, 0.05), knob(24, 0.5)).max(pressure);
-        // Each unit of a request's cost gets through with the same chance.
-        let luck = -(1.0 - rng.f32()).ln() + (1.0 - pressure).ln();
-        let allowance = if is_exempt || bulk <= 0.0 {
-            f32::INFINITY
-        } else {
-            knob(22, TOKENS_PER_UNIT) * luck / -(1.0 - bulk).ln()
-        };
-        if wants_ping && allowance > 0.0 {
-            self.next_ping = now + ROUND.1 / (ROUND.0 as u32 + 2);
+    /// Something did not fit, so the window is still needed.
+    pub fn refused(&mut self, now: Time) {
+        self.window.iter_mut().for_each(|window| window.ends = now + MEMORY);
+    }
+
+    /// What one decision is to go by.
+    pub fn conditions(&mut self, now: Time) -> Conditions {
+        while self.in_flight.pop_front_if(|(from, _)| now - *from >= MEMORY).is_some() {}
+        self.window.take_if(|window| {
+            window.ends <= now && self.delay_s < STANDING_S || window.ends + MEMORY <= now
+        });
+        let in_flight = || self.in_flight.iter().map(|&(_, work)| work as f32).sum::<f32>();
+        let delay_s = if now - self.round.1 < MEMORY { self.delay_s } else { 0.0 };
+        let least_s = self.window.as_ref().map_or(0.0, |_| STANDING_S);
+        Conditions {
+            room: self
+                .window
+                .as_ref()
+                .map(|it| it.work.max((8 * FIXED_TOKENS) as f32) - in_flight()),
+            delay_s: delay_s.max(self.fetch_delay_s).max(least_s),
+            wants_ping: now >= self.next_ping || self.window.is_some(),
         }
-        Conditions { delay_s, wants_ping: wants_ping || pressure > 0.0, allowance }
     }
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub(super) struct Conditions {
-    pub delay_s: f32,
+    /// What is left of the window, if there is one.
+    room: Option<f32>,
+    delay_s: f32,
     pub wants_ping: bool,
-    /// How many tokens the request's worker may lack.
-    allowance: f32,
 }
 
 impl Conditions {
+    pub fn is_congested(&self) -> bool {
+        self.room.is_some()
+    }
+
+    /// Whether there is room to have so many tokens computed or copied.
     pub fn allow(&self, tokens: u32) -> bool {
-        tokens as f32 <= self.allowance
+        self.room.is_none_or(|room| tokens as f32 * knob(22, 0.0) < room)
+    }
+
+    /// The seconds that the network adds to a candidate's score.
+    ///
+    /// A link counts only if it is much slower than the rest, or chance would move sessions about.
+    /// A copy slows everything else down, so it is made only for a large gain.
+    pub fn penalty_s(&self, now: Time, link: &LinkDelay, tokens: TokenSources) -> f32 {
+        let copied = (tokens.peer + tokens.store) as f32;
+        (link.seconds(now) - STANDING_S - 2.0 * self.delay_s).max(0.0)
+            + (self.delay_s - NOISE_S).max(0.0) * copied / knob(23, TOKENS_PER_DELAY)
     }
 }

@@ -7,15 +7,29 @@ use parking_lot::RwLock;
 use super::congestion::LinkDelay;
 use crate::Time;
 use crate::index::Slot;
+use crate::scheduler::Demand;
 use crate::stream::MAX_SLOTS;
-use crate::wire::{Load, Member};
+use crate::wire::{InFlightPrefix, Load, Member};
 
 const PAGE: usize = 64;
+
+/// If its client leaves at once, a job and its ping may never be sent. Each probe brings a report,
+/// so it is forgotten within a few seconds.
+const UNACKNOWLEDGED_REPORTS: u8 = 5;
+
+/// A long job that was sent, and that the worker may not have yet.
+pub(super) struct Unacknowledged {
+    pub demand: Demand,
+    pub prefix: InFlightPrefix,
+    pub sent: Time,
+    pub reports: u8,
+}
 
 pub(super) struct Endpoint {
     pub member: Member,
     /// The last report, plus what this router has sent since.
     pub load: Load,
+    pub unacknowledged: Vec<Unacknowledged>,
     pub delay: LinkDelay,
     pub suspect_until: Time,
     pub silences: u32,
@@ -25,8 +39,30 @@ pub(super) struct Endpoint {
 
 impl Endpoint {
     pub fn new(member: Member) -> Self {
-        let (load, delay) = Default::default();
-        Self { member, load, delay, suspect_until: Time::ZERO, silences: 0, took_job: false }
+        let (load, unacknowledged, delay) = Default::default();
+        Self {
+            member,
+            load,
+            unacknowledged,
+            delay,
+            suspect_until: Time::ZERO,
+            silences: 0,
+            took_job: false,
+        }
+    }
+
+    /// Adds the long jobs that crossed a report on their way. On a slow link, forgetting them
+    /// would have the same prompt sent again, and more long jobs sent to this worker.
+    pub fn complete(&mut self, load: &mut Load) {
+        self.unacknowledged.retain_mut(|job| {
+            job.reports += 1;
+            let is_listed = load.in_flight.iter().any(|it| it.rank == job.prefix.rank);
+            !is_listed && job.reports <= UNACKNOWLEDGED_REPORTS
+        });
+        for job in &self.unacknowledged {
+            load.add(&job.demand);
+            load.in_flight.push(job.prefix.clone());
+        }
     }
 
     pub fn is_open(&self) -> bool {

@@ -24,7 +24,7 @@ pub use score::Candidate;
 pub use stalls::Stalls;
 
 use self::congestion::{Conditions, Congestion};
-use self::endpoints::{Endpoint, Endpoints};
+use self::endpoints::{Endpoint, Endpoints, Unacknowledged};
 use self::in_flight::InFlight;
 use self::survey::Survey;
 use crate::index::{Lookup, Slot};
@@ -120,8 +120,8 @@ pub struct Route {
     pub terms: Terms,
     /// The block at which computing is expected to begin.
     pub compute_from: u32,
-    /// Send a ping ahead of the order, and tell [`Pool::pong`] of the answer.
-    pub ping: bool,
+    /// Send this ping after the order, and tell [`Pool::pong`] of the answer.
+    pub ping: Option<Time>,
 }
 
 impl Route {
@@ -187,10 +187,11 @@ impl Pool {
         }
     }
 
-    pub fn report(&self, slot: Slot, load: Load) {
+    pub fn report(&self, slot: Slot, mut load: Load) {
         if load.is_plausible() {
             self.common.lock().congestion.observe_fetches(load.fetch_delay);
             let _freed_outside_the_lock = self.endpoints.write(slot, |endpoint| {
+                endpoint.complete(&mut load);
                 self.in_flight.replace(slot, &endpoint.load.in_flight, &load.in_flight);
                 endpoint.took_job |= load.compute.short_share > endpoint.load.compute.short_share;
                 Some(std::mem::replace(&mut endpoint.load, load))
@@ -198,11 +199,13 @@ impl Pool {
         }
     }
 
-    /// A worker has answered the ping on its job link.
-    pub fn pong(&self, now: Time, slot: Slot) {
-        if let Some(delay) = self.endpoints.write(slot, |endpoint| endpoint.delay.pong(now)) {
-            self.common.lock().congestion.observe(now, delay);
-        }
+    /// A worker has answered the ping that was `sent` then, so it has every order before that.
+    pub fn pong(&self, now: Time, slot: Slot, sent: Time) {
+        let pong = self.endpoints.write(slot, |endpoint| {
+            endpoint.unacknowledged.retain(|job| job.sent > sent);
+            Some(endpoint.delay.pong(now, sent))
+        });
+        pong.into_iter().for_each(|pong| self.common.lock().congestion.observe(now, pong));
     }
 
     /// A job fell silent. A worker that answers probes but not jobs looks idle, and would draw
@@ -238,12 +241,15 @@ impl Pool {
     ) -> Result<Route, Shortage> {
         let (network, mut rng, slots) = {
             let Common { slots, rng, congestion, .. } = &mut *self.common.lock();
-            let is_exempt = search.share.priority == Priority::Accepted;
-            (congestion.sample(query.now, is_exempt, rng), rng.fork(), Arc::clone(slots))
+            (congestion.conditions(query.now), rng.fork(), Arc::clone(slots))
         };
-        if !network.allow(0) {
-            return Err(Shortage::Congested);
+        // An answer that has begun has no other hope.
+        let fits = |tokens| network.allow(tokens) || search.share.priority == Priority::Accepted;
+        if !fits(0) {
+            return Err(self.congested(query.now));
         }
+        // A job that is handed back has to be sent twice.
+        let search = &Search { is_choosy: search.is_choosy && !network.is_congested(), ..*search };
         let survey = self.survey(query, search.rank, rng.u64(..));
         let admits = |it: &Candidate| it.admits(search.left) && is_wanted(it);
         let mut candidates = self.candidates(query, &survey, search, &slots, &mut rng);
@@ -254,13 +260,15 @@ impl Pool {
             let others = all.filter(admits).take(SAMPLES[1]);
             candidates.extend(self.weigh(query, &survey, search, shortlist(others).collect()));
         }
-        candidates.iter_mut().for_each(|it| it.score += self.link_delay_s(query, it.slot, network));
-        let allowed = candidates.iter().filter(|it| {
-            admits(it) && network.allow(it.tokens.peer + it.tokens.store + it.tokens.computed / 4)
-        });
+        for it in &mut candidates {
+            let penalty = |to: &Endpoint| Some(network.penalty_s(query.now, &to.delay, it.tokens));
+            it.score += self.endpoints.read(it.slot, penalty).unwrap_or(0.0);
+        }
+        let lacking = |it: &Candidate| query.tokens as u32 - it.tokens.fast;
+        let allowed = candidates.iter().filter(|it| admits(it) && fits(lacking(it)));
         let Some(best) = allowed.min_by(|a, b| a.order(b)) else {
             if candidates.iter().any(admits) {
-                return Err(Shortage::Congested);
+                return Err(self.congested(query.now));
             }
             let excess =
                 candidates.iter().map(|it| it.estimate.wait() - it.max_wait_s(search.left));
@@ -275,19 +283,29 @@ impl Pool {
         let Some(route) = self.commit(query, &survey, search, best) else {
             return self.route(query, search, is_wanted);
         };
-        let ping = |it: &mut Endpoint| Some(it.delay.ping(query.now, network.wants_ping));
-        Ok(Route { ping: self.endpoints.write(route.slot, ping).unwrap_or(false), ..route })
+        Ok(Route { ping: self.ping(query.now, route.slot, lacking(best), &network), ..route })
     }
 
-    /// Whether the network can take so many more tokens for a request that has a worker.
-    fn may_send(&self, now: Time, tokens: u32) -> bool {
-        let Common { rng, congestion, .. } = &mut *self.common.lock();
-        congestion.sample(now, false, rng).allow(tokens)
+    /// Counts an order for so many tokens, and returns the ping that is to follow it, if any.
+    fn ping(&self, now: Time, slot: Slot, tokens: u32, network: &Conditions) -> Option<Time> {
+        let is_wanted = network.wants_ping || tokens >= SHORT_TOKENS / 2;
+        self.endpoints.write(slot, |it| it.delay.ping(now, tokens, is_wanted).then_some(()))?;
+        self.common.lock().congestion.pinged(now, tokens);
+        Some(now)
     }
 
-    fn link_delay_s(&self, query: &Query<'_>, slot: Slot, network: Conditions) -> f32 {
-        let excess = |it: &Endpoint| Some(it.delay.excess_s(query.now, network.delay_s));
-        self.endpoints.read(slot, excess).unwrap_or(0.0)
+    /// Admits so many more tokens for a job, and returns the ping that is to follow them.
+    fn resend(&self, now: Time, slot: Slot, tokens: u32) -> Result<Option<Time>, Shortage> {
+        let network = self.common.lock().congestion.conditions(now);
+        match network.allow(tokens) {
+            true => Ok(self.ping(now, slot, tokens, &network)),
+            false => Err(self.congested(now)),
+        }
+    }
+
+    fn congested(&self, now: Time) -> Shortage {
+        self.common.lock().congestion.refused(now);
+        Shortage::Congested
     }
 
     /// A sample can miss the few workers that have room. A search of all takes about a tenth of a
@@ -433,10 +451,17 @@ impl Pool {
             InFlightPrefix::of(rank, &query.keys[own as usize / CHUNK_BLOCKS * CHUNK_BLOCKS..]);
         let paces = self.endpoints.write(slot, |endpoint| {
             let load = endpoint.is_open().then_some(&mut endpoint.load)?;
-            load.add(&Demand { tenant: best.estimate.compute.tenant, share, tokens });
+            let demand = Demand { tenant: best.estimate.compute.tenant, share, tokens };
+            load.add(&demand);
             if let Some(prefix) = prefix {
                 self.in_flight.add(slot, &prefix);
-                load.in_flight.push(prefix);
+                load.in_flight.push(prefix.clone());
+                endpoint.unacknowledged.push(Unacknowledged {
+                    demand,
+                    prefix,
+                    sent: query.now,
+                    reports: 0,
+                });
             }
             Some(load.paces)
         })?;
@@ -461,7 +486,7 @@ impl Pool {
             plan,
             terms,
             compute_from,
-            ping: false,
+            ping: None,
         })
     }
 

@@ -68,8 +68,8 @@ pub enum Action {
     Wait,
     /// Begin an attempt.
     Start(Route),
-    /// Send the worker the prompt from this block on.
-    SendPrompt(usize),
+    /// Send the worker the prompt from this block on, and then any ping.
+    SendPrompt(usize, Option<Time>),
     SendPlan(Plan),
     /// An engine's stream has begun. Send the client its [head](Request::head).
     Begin,
@@ -275,8 +275,8 @@ impl Request {
         let is_relayed = self.head.as_ref().is_some_and(|head| head.relay.is_some());
         Ok(match update {
             Update::Progress(_) => Action::Wait,
-            Update::NeedTokens => self.resend(0, router),
-            Update::NeedTokensFrom(block) => self.resend(block as usize, router),
+            Update::NeedTokens => self.resend(slot, 0, router),
+            Update::NeedTokensFrom(block) => self.resend(slot, block as usize, router),
             Update::NeedPlan { held } => {
                 let plan = router.query(|pool, query| pool.replan(query, (slot, held), self.rank));
                 plan.map_or(Action::Wait, Action::SendPlan)
@@ -309,13 +309,14 @@ impl Request {
 
     /// A prompt is many times the size of an order, and on a congested network it is asked for
     /// just because copies are slow. So it has to be admitted like a new request.
-    fn resend(&self, from: usize, router: &mut impl Surroundings) -> Action {
+    fn resend(&self, slot: Slot, from: usize, router: &mut impl Surroundings) -> Action {
         router.query(|pool, query| {
             let from = from.min(query.keys.len());
             let tokens = (query.tokens - from * BLOCK_TOKENS) as u32;
-            match self.head.is_some() || pool.may_send(query.now, tokens) {
-                true => Action::SendPrompt(from),
-                false => Action::Refuse(Some(Shortage::Congested)),
+            match pool.resend(query.now, slot, tokens) {
+                Ok(ping) => Action::SendPrompt(from, ping),
+                Err(_) if self.head.is_some() => Action::SendPrompt(from, None),
+                Err(shortage) => Action::Refuse(Some(shortage)),
             }
         })
     }

@@ -156,7 +156,7 @@ pub enum ToRouter {
     Load(Load),
     Job(JobId, Update),
     /// Answers a ping as soon as it is read.
-    Pong,
+    Pong(Time),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -180,6 +180,6 @@ pub enum FromRouter {
     /// The router has caught up with the node's stream for the first time on this link.
     CaughtUp,
     Job(JobId, Order),
-    /// Measures how long orders queue on the job link. Only one is under way at a time.
-    Ping,
+    /// A reading of the router's clock, which shows how long orders queue on the job link.
+    Ping(Time),
 }

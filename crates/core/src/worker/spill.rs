@@ -26,6 +26,8 @@ const GATHER_BLOCKS: usize = 2_048;
 /// While a store has left an offer unanswered for this long, its writes wait. The network or the
 /// store is then congested, and requests need it more.
 const OFFER_LATE: Duration = Duration::from_millis(200);
+/// Past so many queued blocks, such writes of new blocks are dropped.
+const SAVED_UP_BLOCKS: usize = 2_048;
 const OFFER_TIMEOUT: Duration = Duration::from_secs(1);
 /// The latest unasked writes are kept, in case the store lacks the blocks before them.
 const KEPT_WRITES: usize = 32;
@@ -154,7 +156,9 @@ impl Spill {
         }
         let late = self.offers.iter_mut().take_while(|offer| offer.sent + OFFER_LATE <= now);
         late.for_each(|offer| offer.is_late = true);
-        if let Some(late) = self.offers.front().filter(|offer| offer.is_late) {
+        if let Some(late) = self.offers.front().filter(|offer| offer.is_late)
+            && self.blocks > SAVED_UP_BLOCKS
+        {
             // New blocks are offered again when they are evicted. Saved up, they would all leave
             // just as the network recovers.
             let is_shed = |it: &Write| it.store == late.store && it.chunk.fresh_from.is_some();

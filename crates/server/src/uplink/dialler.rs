@@ -237,7 +237,7 @@ impl Dialler {
         loop {
             match orders.recv().await {
                 Some(FromRouter::Job(id, order)) => self.holder.order(router, id, order),
-                Some(FromRouter::Ping) => _ = router.sender.send(&ToRouter::Pong),
+                Some(FromRouter::Ping(sent)) => _ = router.sender.send(&ToRouter::Pong(sent)),
                 _ => break,
             }
         }
@@ -290,7 +290,7 @@ impl Dialler {
                     this.for_each(|link| link.caught_up = true);
                 }),
                 FromRouter::TurnedAway(reason) => bail!("it turned this node away: {reason}"),
-                FromRouter::Welcome { .. } | FromRouter::Job(..) | FromRouter::Ping => {
+                FromRouter::Welcome { .. } | FromRouter::Job(..) | FromRouter::Ping(_) => {
                     bail!("it spoke out of turn")
                 }
             }

@@ -28,6 +28,12 @@ struct Flight {
 }
 
 impl Flight {
+    fn ping(&self, ping: Option<Time>, post: &mut Post<'_>) {
+        if let Some(((_, slot), now)) = self.attempt.zip(ping) {
+            post.send(slot.0 as NodeId, Message::Ping(self.pool, now));
+        }
+    }
+
     fn order(&self, order: Order, post: &mut Post<'_>) {
         if let Some((job, slot)) = self.attempt {
             post.send(slot.0 as NodeId, Message::Order { pool: self.pool, job, order });
@@ -127,7 +133,7 @@ impl Flights {
             {
                 self.step(ask, Input::Timer, post);
             }
-            Message::Pong(pool) => self.pools[pool].pong(post.now, Slot(from as u32)),
+            Message::Pong(pool, sent) => self.pools[pool].pong(post.now, Slot(from as u32), sent),
             Message::Leave(ask) => {
                 self.land(ask).inspect(|flight| flight.order(Order::Cancel, post));
             }
@@ -171,9 +177,6 @@ impl Flights {
         let is_refused = matches!(action, Action::Refuse(_));
         match action {
             Action::Start(route) => {
-                if route.ping {
-                    post.send(route.slot.0 as NodeId, Message::Ping(flight.pool));
-                }
                 let job = JobId(self.rng.u64(..));
                 (flight.attempt, flight.attempts) = (Some((job, route.slot)), flight.attempts + 1);
                 self.jobs.insert(job, ask);
@@ -187,8 +190,12 @@ impl Flights {
                     terms: route.terms,
                 };
                 flight.order(Order::Run(Box::new(job)), post);
+                flight.ping(route.ping, post);
             }
-            Action::SendPrompt(from) => flight.order(Order::Tokens(prompt.tokens_from(from)), post),
+            Action::SendPrompt(from, ping) => {
+                flight.order(Order::Tokens(prompt.tokens_from(from)), post);
+                flight.ping(ping, post);
+            }
             Action::SendPlan(plan) => flight.order(Order::Plan(plan), post),
             Action::Tokens(tokens) => {
                 flight.request.delivered(post.now);

@@ -135,7 +135,7 @@ impl Uplink {
                 self.roster.heard(link.router, now);
                 self.report_soon(post);
             }
-            (Message::Ping(pool), Some(_)) => post.send(from, Message::Pong(pool)),
+            (Message::Ping(pool, sent), Some(_)) => post.send(from, Message::Pong(pool, sent)),
             (Message::Repair(repair), Some(_)) => {
                 self.note_contents(body, now);
                 self.reporter.repair(from, repair, || (body.take_news(now).0, body.snapshot()));

@@ -40,7 +40,7 @@ impl Delay {
 
     /// The share of its pace that a fetch achieves.
     fn share(&self, now: Time) -> f32 {
-        HARMLESS.div_duration_f32(self.get(now).max(HARMLESS)).max(crate::routing::ck(25, 0.0))
+        HARMLESS.div_duration_f32(self.get(now).max(HARMLESS)).max(crate::routing::ck(25, 0.4))
     }
 }
 

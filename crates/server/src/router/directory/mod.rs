@@ -21,6 +21,7 @@ use anyhow::{Result, bail};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
+use quillpath_core::Time;
 use quillpath_core::index::{Index, Slot};
 use quillpath_core::model::ModelSpec;
 use quillpath_core::stream::{Leases, Progress};
@@ -80,7 +81,7 @@ pub trait Watcher: Send + Sync + 'static {
     fn update(&self, slot: Slot, id: JobId, update: Update);
 
     /// The worker has answered [`WorkerLink::ping`].
-    fn pong(&self, _slot: Slot) {}
+    fn pong(&self, _slot: Slot, _sent: Time) {}
 
     /// The worker's link has closed, or has been silent for long. The slot may be used again.
     fn left(&self, slot: Slot);
@@ -94,8 +95,8 @@ impl WorkerLink {
         self.0.send(&FromRouter::Job(id, order))
     }
 
-    pub fn ping(&self) -> Result<(), Closed> {
-        self.0.send(&FromRouter::Ping)
+    pub fn ping(&self, now: Time) -> Result<(), Closed> {
+        self.0.send(&FromRouter::Ping(now))
     }
 }
 

@@ -181,7 +181,7 @@ async fn pass_updates(
     while let (Some(message), Some(watcher)) = (updates.recv().await, &watcher) {
         match message {
             ToRouter::Job(id, update) => watcher.update(slot, id, update),
-            ToRouter::Pong => watcher.pong(slot),
+            ToRouter::Pong(sent) => watcher.pong(slot, sent),
             _ => break,
         }
     }

@@ -91,17 +91,17 @@ impl Driver {
                 Action::Wait => continue,
                 Action::Start(route) => {
                     let (slot, Context { shared, model, .. }) = (route.slot, &self.context);
-                    if route.ping {
-                        shared.workers.ping(slot);
-                    }
+                    let ping = route.ping;
                     let order = self.context.order(route, self.state.output()).await;
                     self.attempt = shared.workers.begin(slot, model, order);
+                    self.ping(ping);
                     next = self.attempt.is_none().then_some(Input::LinkLost);
                     continue;
                 }
-                Action::SendPrompt(from) => {
+                Action::SendPrompt(from, ping) => {
                     self.context.shared.prompts_resent.inc();
                     self.send(Order::Tokens(self.context.tokens_from(from).await));
+                    self.ping(ping);
                     continue;
                 }
                 Action::SendPlan(plan) => {
@@ -143,6 +143,10 @@ impl Driver {
         if let Some(attempt) = &self.attempt {
             attempt.send(order);
         }
+    }
+
+    fn ping(&self, ping: Option<Time>) {
+        self.attempt.as_ref().zip(ping).inspect(|(attempt, now)| attempt.ping(*now));
     }
 
     fn head(&self) -> &Head {

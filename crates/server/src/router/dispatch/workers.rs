@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
+use quillpath_core::Time;
 use quillpath_core::index::Slot;
 use quillpath_core::model::ModelSpec;
 use quillpath_core::wire::{JobId, Load, Member, Order, Update};
@@ -53,10 +54,6 @@ impl Workers {
         Some(attempt)
     }
 
-    pub fn ping(&self, slot: Slot) {
-        self.get(slot).inspect(|worker| _ = worker.link.ping());
-    }
-
     fn get(&self, slot: Slot) -> Option<Arc<Worker>> {
         self.by_slot.read().get(&slot).cloned()
     }
@@ -95,8 +92,8 @@ impl Watcher for Workers {
         }
     }
 
-    fn pong(&self, slot: Slot) {
-        self.get(slot).inspect(|worker| worker.model.pool.pong(clock::now(), slot));
+    fn pong(&self, slot: Slot, sent: Time) {
+        self.get(slot).inspect(|worker| worker.model.pool.pong(clock::now(), slot, sent));
     }
 
     fn left(&self, slot: Slot) {
@@ -120,6 +117,10 @@ pub struct Attempt {
 }
 
 impl Attempt {
+    pub fn ping(&self, now: Time) {
+        _ = self.worker.link.ping(now);
+    }
+
     /// If the link has closed, the updates end.
     pub fn send(&self, order: Order) {
         _ = self.worker.link.send(self.id, order);
