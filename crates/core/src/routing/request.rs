@@ -322,7 +322,7 @@ impl Request {
     }
 
     fn take_tokens(&mut self, now: Time, tokens: Vec<OutputToken>) -> Result<Action, AttemptError> {
-        if !(1..=self.output.len()).contains(&tokens.len()) {
+        if !(self.output.len().min(1)..=self.output.len()).contains(&tokens.len()) {
             return Err(AttemptError::Failed);
         }
         let token_time = self.attempt.as_ref().and_then(|it| it.token_time).unwrap_or_default();
