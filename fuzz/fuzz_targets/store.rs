@@ -2,7 +2,7 @@
 #![no_main]
 
 use quillpath_core::store::{Catalog, Head, InMemory, Place};
-use quillpath_core::wire::{ToStore, WriteRequest};
+use quillpath_core::wire::ToStore;
 
 const CAPACITY: u64 = 100;
 
@@ -20,7 +20,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
             ToStore::Offer { chunks, .. } | ToStore::HandOver { chunks, .. } => {
                 assert!(restored.offer(chunks).iter().all(|&held| held <= 64));
             }
-            ToStore::Write(WriteRequest { chunk, .. }) => _ = restored.write(chunk),
+            ToStore::Write { chunk, .. } => _ = restored.write(chunk),
         }
         fresh.serve(request);
         assert!(restored.blocks().max(fresh.catalog.blocks()) <= CAPACITY);

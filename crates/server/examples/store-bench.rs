@@ -12,7 +12,6 @@ use clap::Parser;
 use quillpath_core::BlockKey;
 use quillpath_core::wire::{
     ChunkName, ChunkOffer, ChunkRead, ChunkWrite, FetchId, FromStore, Label, ShortKey, ToStore,
-    WriteRequest,
 };
 use quillpath_server::args::Profile;
 use quillpath_server::link::{LinkArgs, Network, Receiver, Sender};
@@ -61,7 +60,7 @@ impl Client {
     fn write(&self, runs: impl Iterator<Item = u64>) -> Result<()> {
         for keys in runs.map(run) {
             let chunk = ChunkWrite::new(Label::default(), &keys, 0, self.records(&keys).into());
-            self.sender.send(&ToStore::Write(WriteRequest { id: FetchId(0), chunk }))?;
+            self.sender.send(&ToStore::Write { id: FetchId(0), chunk })?;
         }
         Ok(())
     }

@@ -112,8 +112,8 @@ impl Message {
             Self::FromPeer(
                 reply @ (FromPeer::Records { records, .. } | FromPeer::Relayed { records, .. }),
             ) => framed(reply) + real(records),
-            Self::ToStore(request @ ToStore::Write(writes)) => {
-                framed(request) + writes.iter().map(|(_, records)| real(records)).sum::<usize>()
+            Self::ToStore(request @ ToStore::Write { chunk, .. }) => {
+                framed(request) + real(&chunk.records)
             }
             Self::ToStore(request) => framed(request),
             Self::FromStore(replies) => replies.iter().map(stored).sum(),

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use super::{Catalog, Rejected};
-use crate::wire::{ChunkRead, ChunkWrite, FromStore, ToStore, WriteRequest};
+use crate::wire::{ChunkRead, ChunkWrite, FromStore, ToStore};
 
 pub struct InMemory {
     pub catalog: Catalog,
@@ -24,7 +24,7 @@ impl InMemory {
             ToStore::Offer { id, chunks } | ToStore::HandOver { id, chunks } => {
                 vec![FromStore::Held { id, blocks: self.catalog.offer(&chunks) }]
             }
-            ToStore::Write(WriteRequest { id, chunk }) => match self.write(&chunk) {
+            ToStore::Write { id, chunk } => match self.write(&chunk) {
                 Err(Rejected::Detached { held }) => {
                     vec![FromStore::Held { id, blocks: vec![held] }]
                 }

@@ -5,7 +5,6 @@ use proptest::prelude::*;
 use super::*;
 use crate::wire::{
     ChunkName, ChunkOffer, ChunkRead, ChunkWrite, Event, FetchId, Label, ShortKey, ToStore,
-    WriteRequest,
 };
 use crate::{BlockKey, CHUNK_BLOCKS, Hint, Tenant};
 
@@ -320,7 +319,7 @@ proptest! {
         let chunks: Vec<_> = steps.iter().map(|(_, path, blocks)| chain(path, *blocks)).collect();
         for ((store, ..), keys) in steps.iter().zip(&chunks) {
             let write = ChunkWrite::new(REUSED, keys, 0, records(keys).into());
-            stores[*store].serve(ToStore::Write(WriteRequest { id: FetchId(0), chunk: write }));
+            stores[*store].serve(ToStore::Write { id: FetchId(0), chunk: write });
         }
         let [from, to] = &mut stores;
         let mut runs: Vec<_> = from.catalog.list(0..from.catalog.slots()).collect();
@@ -328,7 +327,7 @@ proptest! {
         for Listed { run, .. } in runs {
             let records = from.records[run.slot as usize].clone().into();
             let write = ChunkWrite { records, ..from.catalog.write_of(run).unwrap() };
-            prop_assert_eq!(to.serve(ToStore::Write(WriteRequest { id: FetchId(0), chunk: write })), []);
+            prop_assert_eq!(to.serve(ToStore::Write { id: FetchId(0), chunk: write }), []);
         }
         for keys in &chunks {
             let extracts = to.catalog.read(&read(keys, 0));

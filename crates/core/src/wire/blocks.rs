@@ -161,18 +161,6 @@ impl ChunkWrite {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct WriteRequest {
-    pub id: FetchId,
-    pub chunk: ChunkWrite,
-}
-
-impl WriteRequest {
-    pub fn iter(&self) -> impl Iterator<Item = (FetchId, &Bytes)> {
-        std::iter::once((self.id, &self.chunk.records))
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToStore {
     /// Asks for each chunk's records. Every chunk gets one [`FromStore::Records`]. A store looks
     /// on the other stores for a chunk that is named by its last block and that it lacks.
@@ -180,7 +168,7 @@ pub enum ToStore {
     /// Asks how many leading blocks of each chunk the store holds, and counts as a use of those.
     Offer { id: FetchId, chunks: Vec<ChunkOffer> },
     /// There is no reply, unless it skips more than the store holds. Then it counts as an offer.
-    Write(WriteRequest),
+    Write { id: FetchId, chunk: ChunkWrite },
     /// A read from another store, which is not passed on again.
     Find { id: FetchId, chunks: Vec<ChunkRead> },
     /// An offer from another store. The reply waits until there is room for the writes, and has no

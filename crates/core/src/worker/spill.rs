@@ -10,9 +10,7 @@ use std::time::Duration;
 use super::cache::Chunk;
 use super::outbox::{Outbox, Output};
 use crate::store::Placement;
-use crate::wire::{
-    ChunkName, ChunkOffer, ChunkWrite, FetchId, Label, Member, ShortKey, ToStore, WriteRequest,
-};
+use crate::wire::{ChunkName, ChunkOffer, ChunkWrite, FetchId, Label, Member, ShortKey, ToStore};
 use crate::{CHUNK_BLOCKS, Hint, Time};
 
 /// Room for the longest prompt and a quarter more: about four seconds of the outbound link.
@@ -262,8 +260,7 @@ impl Spill {
         let write = ChunkWrite::new(label(chunk), &chunk.span.keys, *skip, records);
         let (id, blocks) = (out.fetch_id(), write.blocks());
         out.counts.blocks_written += blocks as u64;
-        let message =
-            Output::ToStore(store.clone(), ToStore::Write(WriteRequest { id, chunk: write }));
+        let message = Output::ToStore(store.clone(), ToStore::Write { id, chunk: write });
         if next.skip > 0 {
             self.kept.truncate(KEPT_WRITES - 1);
             self.kept.push_front((id, next));

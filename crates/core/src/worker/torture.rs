@@ -16,7 +16,7 @@ use crate::routing::DEADLINE;
 use crate::scheduler::{Priority, Share};
 use crate::wire::{
     self, ChunkName, ChunkRead, FetchId, FromPeer, FromStore, HomedRead, JobId, Order, Outline,
-    Plan, Rank, RelayTerms, ShortKey, Terms, ToStore, Update, WriteRequest,
+    Plan, Rank, RelayTerms, ShortKey, Terms, ToStore, Update,
 };
 use crate::{BLOCK_TOKENS, CHUNK_BLOCKS, Namespace, Span};
 
@@ -370,7 +370,7 @@ impl Bench {
                 ) => {
                     self.outbound_s += paces.copy_s(tokens_in(records), 0);
                 }
-                Output::ToStore(_, ToStore::Write(WriteRequest { chunk, .. })) => {
+                Output::ToStore(_, ToStore::Write { chunk, .. }) => {
                     self.outbound_s += paces.copy_s(0, tokens_in(&chunk.records));
                 }
                 _ => self.requests.push(output),

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use quillpath_core::wire::{
-    ChunkOffer, ChunkRead, ChunkWrite, FetchId, FromStore, Member, ToStore, WriteRequest,
+    ChunkOffer, ChunkRead, ChunkWrite, FetchId, FromStore, Member, ToStore,
 };
 use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
@@ -126,10 +126,6 @@ impl Peers {
 
     pub fn write(&self, store: &Member, write: ChunkWrite) {
         let id = FetchId(self.requests.fetch_add(1, Ordering::Relaxed));
-        self.links.send(
-            clock::now(),
-            store.clone(),
-            ToStore::Write(WriteRequest { id, chunk: write }),
-        );
+        self.links.send(clock::now(), store.clone(), ToStore::Write { id, chunk: write });
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use quillpath_core::wire::{ChunkRead, FetchId, FromStore, ToStore, WriteRequest};
+use quillpath_core::wire::{ChunkRead, FetchId, FromStore, ToStore};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -95,7 +95,7 @@ impl Service {
                 let blocks = if takes { shard.offer(&chunks) } else { Vec::new() };
                 reply(FromStore::Held { id, blocks });
             }
-            ToStore::Write(WriteRequest { id, chunk }) => {
+            ToStore::Write { id, chunk } => {
                 if let Some(held) = shard.write(chunk) {
                     reply(FromStore::Held { id, blocks: vec![held] });
                 }

@@ -33,6 +33,7 @@ const VOUCH_INTERVAL: Duration = Duration::from_secs(10);
 const SILENT_CHECKS: u32 = 4;
 /// Once the job link has closed, the time for the reason to arrive on the stream link.
 const LAST_WORDS: Duration = Duration::from_millis(100);
+const RETIRING_POLL: Duration = Duration::from_millis(20);
 
 pub struct Dialler {
     shared: Arc<Shared>,
@@ -215,8 +216,13 @@ impl Dialler {
         if news.has_retirements() {
             self.retire();
         }
+        let holder = self.holder.clone();
         tokio::spawn(async move {
             ledger.saved().await;
+            // An operator takes the confirmation of a purge to mean that the blocks are gone.
+            while holder.is_retiring() && !sender.is_closed() {
+                sleep(RETIRING_POLL).await;
+            }
             let _ = sender.send(&ToRouter::Noted);
         });
     }

@@ -53,7 +53,8 @@ impl Store {
     }
 
     pub fn serve(&mut self, request: ToStore) -> Vec<FromStore> {
-        if matches!((&request, self.mood), (_, Mood::Silent) | (ToStore::Write(_), Mood::Full)) {
+        if matches!((&request, self.mood), (_, Mood::Silent) | (ToStore::Write { .. }, Mood::Full))
+        {
             return Vec::new();
         }
         let mut replies = self.contents.serve(request);
