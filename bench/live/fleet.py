@@ -1,0 +1,115 @@
+"""Engines from the user's command, a bridge for each, and a router."""
+
+import contextlib
+import os
+import signal
+import socket
+import subprocess
+from collections.abc import Callable, Iterable, Iterator
+from pathlib import Path
+
+from cluster import binary, eventually, request
+
+KEYS = {"acme": "sk-acme", "globex": "sk-globex"}
+
+
+def free_port() -> int:
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        return int(listener.getsockname()[1])
+
+
+def answers(url: str) -> bool:
+    with contextlib.suppress(OSError):
+        return request(url).status == 200
+    return False
+
+
+class Program:
+    """A process and its children."""
+
+    def __init__(self, argv: Iterable[object], log: Path, ready: str) -> None:
+        self.argv, self.log, self.ready = [str(word) for word in argv], log, ready
+        self.start()
+
+    def start(self) -> None:
+        with self.log.open("a") as log:
+            self.process = subprocess.Popen(
+                self.argv, stdout=log, stderr=log, start_new_session=True
+            )
+
+    def signal(self, number: signal.Signals) -> None:
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(self.process.pid, number)
+
+    def kill(self) -> None:
+        self.signal(signal.SIGKILL)
+        self.process.wait()
+
+    def await_ready(self) -> None:
+        def is_ready() -> bool:
+            if self.process.poll() is not None:
+                raise RuntimeError(f"{self.argv[0]} ended:\n{self.log.read_text()[-2000:]}")
+            return answers(self.ready)
+
+        eventually(is_ready, f"{self.ready}; see {self.log}", seconds=900)
+
+
+class Fleet:
+    def __init__(self, command: list[str], count: int, logs: Path, stack: contextlib.ExitStack):
+        self.logs, self.stack = logs, stack
+        self.listen = f"127.0.0.1:{free_port()}"
+        self.url, self.admin = (f"http://127.0.0.1:{free_port()}" for _ in range(2))
+        self.engines: dict[str, Program] = {}
+        self.bridges: dict[str, Program] = {}
+        self.has_events = any("{events}" in word for word in command)
+        self.tenants = logs / "tenants.toml"
+        self.tenants.write_text("".join(f'tenants.{n}.keys = ["{k}"]\n' for n, k in KEYS.items()))
+        for name in (f"engine-{number}" for number in range(count)):
+            self.add_engine(name, command)
+        for engine in self.engines.values():
+            engine.await_ready()
+        self.direct = [engine.ready.removesuffix("/health") for engine in self.engines.values()]
+        self.model: str = request(f"{self.direct[0]}/v1/models").json()["data"][0]["id"]
+
+    def add_engine(self, name: str, command: list[str]) -> None:
+        ports = {field: free_port() for field in ("{port}", "{events}", "{replay}")}
+        for field, port in ports.items():
+            command = [word.replace(field, str(port)) for word in command]
+        url, admin = f"http://127.0.0.1:{ports['{port}']}", f"127.0.0.1:{free_port()}"
+        self.engines[name] = self.run(command, name, f"{url}/health")
+        flags = [f"--name={name}", f"--engine={url}", f"--admin={admin}"]
+        if self.has_events:
+            flags += [f"--engine-events=tcp://127.0.0.1:{ports['{events}']}", "--bind-events"]
+            flags += [f"--engine-replay=tcp://127.0.0.1:{ports['{replay}']}"]
+        else:
+            flags += ["--tenant=acme"]
+        argv = [binary(), "bridge", f"--routers={self.listen}", *flags]
+        self.bridges[name] = self.run(argv, f"{name}-bridge", f"http://{admin}/ready")
+
+    def run(self, argv: Iterable[object], name: str, ready: str) -> Program:
+        program = Program(argv, self.logs / f"{name}.log", ready)
+        self.stack.callback(program.kill)
+        return program
+
+    @contextlib.contextmanager
+    def routed(self, tokenizer: Path | None) -> Iterator[None]:
+        addresses = {"http": self.url, "admin": self.admin, "listen": self.listen}
+        flags = [f"--{name}={it.removeprefix('http://')}" for name, it in addresses.items()]
+        flags += [f"--tenants={self.tenants}", *([f"--tokenizer={tokenizer}"] if tokenizer else [])]
+        argv = [binary(), "router", "--name=router", *flags]
+        self.router = self.run(argv, "router", f"{self.url}/health")
+        self.await_ready()
+        yield
+        self.router.kill()
+
+    def await_ready(self) -> None:
+        for program in [*self.engines.values(), self.router, *self.bridges.values()]:
+            program.await_ready()
+
+    def await_credit(self, prompt: list[int], holds: Callable[[set[str]], bool]) -> None:
+        def attempt() -> bool:
+            body = {"tenant": "acme", "model": self.model, "prompt": prompt}
+            holders = request(f"{self.admin}/explain", body).json()["holders"]
+            return holds({holder["node"] for holder in holders})
+
+        eventually(attempt, "credit to change")
