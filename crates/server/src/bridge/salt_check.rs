@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use quillpath_core::engine::{SaltCheck, trial_salt};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Bridge;
 use super::health::TICK;
@@ -56,11 +56,23 @@ impl Bridge {
         loop {
             let stranger = self.hit(&trial_salt(fastrand::u64(..)), &prompt).await?;
             self.record(SaltCheck::judge(owner, stranger.unwrap_or(0)));
-            sleep(pause).await;
-            while self.args.let_engine_idle && self.state.lock().jobs.is_empty() {
-                sleep(PAUSES[0]).await;
-            }
+            self.await_next_trial(Instant::now() + pause).await;
             pause = PAUSES[1].min(2 * pause);
+        }
+    }
+
+    /// A trial also times the engine, so one comes early if that is in doubt.
+    async fn await_next_trial(&self, due: Instant) {
+        loop {
+            sleep(PAUSES[0]).await;
+            let state = self.state.lock();
+            let is_wanted = match state.jobs.is_empty() {
+                true if self.args.let_engine_idle => false,
+                is_idle => Instant::now() >= due || is_idle && state.queue.doubts_rate(),
+            };
+            if is_wanted {
+                return;
+            }
         }
     }
 

@@ -45,20 +45,22 @@ impl Queue {
     /// Takes the engine's gauges, if it has any. Call it a few times a second.
     pub fn observe(&mut self, now: Time, gauges: Option<Gauges>) {
         self.accrue(now);
-        let before = std::mem::replace(&mut self.seats.gauges, gauges);
+        self.seats.gauges = gauges;
         let (answers, turns) = (self.answers.len() as u32, self.turns().count() as u32);
         let is_overdue = |turn: Running| now - turn.sent > 2 * (turn.due - turn.sent) + OVERDUE;
         let is_stuck = self.turns().any(is_overdue);
-        let is_full = match (before, gauges) {
+        let seems_full = match gauges {
             // A request also waits while the engine computes the prompt before it.
-            (Some(before), Some(Gauges { running, waiting, max_running, .. })) => {
-                let computes_none = running <= answers && waiting >= turns;
-                let is_blocked = waiting > turns || computes_none && is_stuck;
-                waiting > 0 && (max_running == Some(running) || before.waiting > 0 && is_blocked)
-            }
-            _ => is_stuck && self.turns().all(|turn| turn.tokens < SHORT_TOKENS),
+            Some(it) => it.waiting > turns || is_stuck && it.running <= answers && it.waiting > 0,
+            None => is_stuck && self.turns().all(|turn| turn.tokens < SHORT_TOKENS),
         };
+        let seemed_full = std::mem::replace(&mut self.seats.seemed_full, seems_full);
+        let is_at_limit = |it: Gauges| it.waiting > 0 && it.max_running == Some(it.running);
+        let is_full = seems_full && seemed_full || gauges.is_some_and(is_at_limit);
         self.seats.observe(now, gauges.map_or(answers, |it| it.running), is_full);
+        if !seems_full && !is_full {
+            self.bound_rate(now);
+        }
         let has_none_waiting = gauges.is_some_and(|it| it.waiting == 0);
         let is_held = self.jobs.len() > turns as usize;
         for job in self.jobs.values_mut() {
@@ -68,6 +70,19 @@ impl Queue {
                 turn.is_timed &= !self.seats.is_full;
                 turn.due = if is_early && now - turn.sent > OVERDUE { now } else { turn.due };
             }
+        }
+    }
+
+    /// An engine that has slowed down may end no turn for a long time. But it cannot have computed
+    /// more than it was given.
+    fn bound_rate(&mut self, now: Time) {
+        let long = self.turns().filter(|turn| turn.is_timed && turn.tokens >= SHORT_TOKENS);
+        let Some(oldest) = long.min_by_key(|turn| turn.sent) else { return };
+        let given = self.turns().filter(|turn| turn.sent <= oldest.sent).map(|turn| turn.tokens);
+        let ended = self.computed.saturating_sub(oldest.computed_before) as u32;
+        let (tokens, took) = (ended + given.sum::<u32>(), now - oldest.sent);
+        if self.speed.is_far_slower(tokens, took) {
+            self.speed.learn_rate(now, tokens, took);
         }
     }
 
@@ -103,6 +118,7 @@ impl Queue {
         let job = self.jobs.get_mut(&ticket)?;
         let turn = job.turn.take()?;
         let (cached, cached_anywhere) = (job.entry.cached, job.entry.cached_anywhere);
+        let is_fetching = job.fetch_to > cached;
         let others = self.computed.saturating_sub(turn.computed_before) as u32;
         self.computed += u64::from(turn.tokens);
         self.busy_until = self.busy_until.min(now + self.given());
@@ -122,14 +138,13 @@ impl Queue {
         // How much of a longer turn was computed meanwhile is only a guess.
         let beside = self.turns().map(|other| other.tokens).max().unwrap_or(0).max(others);
         let is_clear = turn.is_timed && (beside < CHUNK_TOKENS || beside <= 2 * turn.tokens);
-        // The latency follows the batch, so it does not wait for the end of a long answer.
-        let tokens = turn.tokens + others;
-        if is_clear
-            && was_seen
-            && !self.speed.shows_rate(tokens, now - sent)
-            && cached_anywhere <= cached
-        {
-            self.speed.learn(now, tokens, now - sent);
+        // Only an unforeseen hit could make the engine seem faster than it is, so other samples
+        // need not wait for the usage at the end of a long answer.
+        let (tokens, took) = (turn.tokens + others, now - sent);
+        let may_have_hit = self.speed.shows_rate(tokens, took) || cached_anywhere > cached;
+        let is_slow = !is_fetching && self.speed.is_far_slower(tokens, took);
+        if is_clear && was_seen && (!may_have_hit || is_slow) {
+            self.speed.learn(now, tokens, took);
             return Some((turn, None));
         }
         Some((turn, is_clear.then_some(timing)))

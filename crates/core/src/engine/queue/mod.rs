@@ -285,12 +285,6 @@ impl Queue {
         let Some(job) = self.jobs.remove(&ticket) else { return };
         self.order.charge(now, job.admitted, self.speed.seconds(job.served));
         self.busy_until = self.busy_until.min(now + self.given());
-        // An engine so slow that every long prompt is given up on would otherwise teach nothing.
-        if let Some(turn) = job.turn.filter(|turn| turn.is_timed && turn.tokens >= CHUNK_TOKENS)
-            && job.own.min(now - turn.sent) > 2 * (turn.due - turn.sent) + Duration::from_secs(1)
-        {
-            self.speed.learn_rate(now, turn.tokens, now - turn.sent);
-        }
     }
 
     /// How long the engine should need for all that it has been given.
@@ -309,6 +303,11 @@ impl Queue {
 
     pub fn latency(&self) -> f32 {
         self.speed.latency()
+    }
+
+    /// Whether the rate rests on one slow sample, which a pause may have caused.
+    pub fn doubts_rate(&self) -> bool {
+        self.speed.is_in_doubt
     }
 
     pub fn gauges(&self) -> Option<Gauges> {

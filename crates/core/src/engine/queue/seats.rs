@@ -27,6 +27,8 @@ pub struct Seats {
     learnt: Option<(u32, Time)>,
     /// Requests are waiting in the engine for a seat or for memory.
     pub is_full: bool,
+    /// The last reading suggested so. One alone may be older than the turns that it is set against.
+    pub seemed_full: bool,
 }
 
 impl Seats {

@@ -58,6 +58,8 @@ impl Median {
 pub struct Speed {
     rate: Median,
     latency: Median,
+    /// The rate has fallen abruptly, and no later sample has confirmed or undone that.
+    pub is_in_doubt: bool,
 }
 
 impl Speed {
@@ -90,8 +92,17 @@ impl Speed {
     }
 
     pub fn learn_rate(&mut self, now: Time, tokens: u32, took: Duration) {
+        let is_abrupt = self.is_far_slower(tokens, took);
+        // Until an abrupt fall is believed, the engine is given ever more work that it cannot do.
+        if std::mem::replace(&mut self.is_in_doubt, is_abrupt) || is_abrupt {
+            self.rate = Median::default();
+        }
         let took = took.as_secs_f32();
         self.rate.add_rate(now, tokens, (took - self.latency()).max(took / 2.0));
+    }
+
+    pub fn is_far_slower(&self, tokens: u32, took: Duration) -> bool {
+        took.as_secs_f32() > 3.0 * (self.latency() + self.seconds(tokens)) + HEAVIEST_S
     }
 }
 

@@ -228,6 +228,19 @@ fn a_slow_engines_compute_does_not_count_as_waiting_and_a_fast_ones_does() {
 }
 
 #[test]
+fn a_slowdown_shows_before_any_turn_ends_and_the_next_sample_undoes_a_pause() {
+    let mut queue = Queue::default();
+    queue.timed(at(0), 500_000, Duration::from_secs(1));
+    let ticket = queue.admit(at(0), entry("acme", 20_000)).unwrap();
+    queue.ready(ticket, false, true);
+    queue.next_turn(at(0), |_| false).unwrap();
+    queue.observe(at(1000), None);
+    assert!(queue.rate() <= 20_000.0 && queue.doubts_rate());
+    queue.timed(at(2000), 5000, Duration::from_millis(10));
+    assert!(queue.rate() > 400_000.0 && !queue.doubts_rate());
+}
+
+#[test]
 fn unstreamed_requests_make_way_when_their_first_token_is_due() {
     let mut queue = Queue::default();
     let [first, second] = [(); 2].map(|()| queue.admit(at(0), entry("acme", 10_000)).unwrap());
@@ -259,7 +272,7 @@ fn routers_hear_of_a_shared_tier_only_while_it_hits() {
         let ticket = queue.admit(at(now), entry).unwrap();
         queue.ready(ticket, false, true);
         queue.next_turn(at(now), |_| false).unwrap();
-        now += 110;
+        now += if hit > 0 { 110 } else { 810 };
         queue.began(at(now), ticket);
         queue.finished(at(now), ticket, Counts { prompt: 8100, cached: Some(hit) }, 1);
         queue.leave(at(now), ticket);
