@@ -70,8 +70,10 @@ pub struct Running {
     pub to: u32,
     /// The tokens to compute.
     pub tokens: u32,
-    /// Those that the engine is thought to have computed when it was sent.
-    pub computed_before: u64,
+    /// Those of all the turns that had ended when it was sent.
+    pub ended_before: u64,
+    /// Of the turns then in the engine, the tokens that were thought to be computed already.
+    pub done_before: u32,
     pub is_long: bool,
     /// Nothing but computing has held it up, so its time shows the engine's speed.
     pub is_timed: bool,

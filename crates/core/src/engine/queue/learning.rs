@@ -78,19 +78,18 @@ impl Queue {
     fn bound_rate(&mut self, now: Time) {
         let long = self.turns().filter(|turn| turn.is_timed && turn.tokens >= SHORT_TOKENS);
         let Some(oldest) = long.min_by_key(|turn| turn.sent) else { return };
-        let given = self.turns().filter(|turn| turn.sent <= oldest.sent).map(|turn| turn.tokens);
-        let ended = self.computed.saturating_sub(oldest.computed_before) as u32;
-        let (tokens, took) = (ended + given.sum::<u32>(), now - oldest.sent);
-        if self.speed.is_far_slower(tokens, took) {
-            self.speed.learn_rate(now, tokens, took);
-        }
+        // Later turns share its steps only if the engine lets them pass.
+        let passes = self.slicing.passes.verdict() == Some(true);
+        let given = self.turns().filter(|it| passes || it.sent <= oldest.sent).map(|it| it.tokens);
+        let ended = (self.computed - oldest.ended_before) as u32;
+        self.speed.bound_rate(now, ended + given.sum::<u32>(), now - oldest.sent);
     }
 
     /// Learns from a request of the bridge's own, which an idle engine had to itself.
     pub fn timed(&mut self, now: Time, tokens: u32, took: Duration) {
         match tokens {
             0..FEWEST_TOKENS => self.speed.learn(now, tokens, took),
-            _ => self.speed.learn_rate(now, tokens, took),
+            _ => self.speed.time_rate(now, tokens, took),
         }
     }
 
@@ -115,11 +114,13 @@ impl Queue {
         was_seen: bool,
     ) -> Option<(Running, Option<Timing>)> {
         self.accrue(now);
+        if was_seen {
+            self.bound_rate(now);
+        }
         let job = self.jobs.get_mut(&ticket)?;
         let turn = job.turn.take()?;
         let (cached, cached_anywhere) = (job.entry.cached, job.entry.cached_anywhere);
-        let is_fetching = job.fetch_to > cached;
-        let others = self.computed.saturating_sub(turn.computed_before) as u32;
+        let others = ((self.computed - turn.ended_before) as u32).saturating_sub(turn.done_before);
         self.computed += u64::from(turn.tokens);
         self.busy_until = self.busy_until.min(now + self.given());
         if was_seen && turn.is_timed && !turn.is_long {
@@ -142,8 +143,7 @@ impl Queue {
         // need not wait for the usage at the end of a long answer.
         let (tokens, took) = (turn.tokens + others, now - sent);
         let may_have_hit = self.speed.shows_rate(tokens, took) || cached_anywhere > cached;
-        let is_slow = !is_fetching && self.speed.is_far_slower(tokens, took);
-        if is_clear && was_seen && (!may_have_hit || is_slow) {
+        if is_clear && was_seen && !may_have_hit {
             self.speed.learn(now, tokens, took);
             return Some((turn, None));
         }

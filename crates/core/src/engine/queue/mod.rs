@@ -32,6 +32,9 @@ use crate::{BLOCK_TOKENS, Hint, Time};
 /// The seconds of short jobs that the engine is given, beyond those that its latency keeps in
 /// flight. It bounds how long one tenant's flood holds up another's request.
 const WINDOW_S: f32 = 0.2;
+/// The most tokens of long turns that wait in the engine behind the longest. It limits the harm of
+/// a rate that is no longer true.
+const MOST_BEHIND: u32 = 16_384;
 const MAX_WAITING_BYTES: usize = 256 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -135,7 +138,7 @@ impl Queue {
         let ticket = self.choose(now)?;
         self.accrue(now);
         let done = self.given().saturating_sub(self.busy_until - now).as_secs_f32();
-        let computed_before = self.computed + (done * self.speed.rate()) as u64;
+        let done_before = (done * self.speed.rate()) as u32;
         let job = self.jobs.get_mut(&ticket)?;
         let (cached, remaining) = (job.entry.cached, job.remaining());
         let slice = self.slicing.slice(now, remaining, &self.speed);
@@ -154,7 +157,8 @@ impl Queue {
             due: self.busy_until + seconds(self.speed.latency()),
             to,
             tokens,
-            computed_before,
+            ended_before: self.computed,
+            done_before,
             is_long: remaining >= SHORT_TOKENS,
             is_timed: self.seats.limit().is_none_or(|limit| self.answers.len() < limit as usize),
         });
@@ -213,7 +217,7 @@ impl Queue {
         let (first, work) = self.order.next(now, ready.clone())?;
         // The clock may run ahead of the engine, so the turns that it has yet to end count too.
         let behind = tokens(true).sum::<u32>() - tokens(true).max().unwrap_or(0);
-        let has_room = self.speed.seconds(behind) < window;
+        let has_room = self.speed.seconds(behind) < window && behind < MOST_BEHIND;
         let overtakes = self.slicing.passes.verdict() == Some(true)
             && 2.0 * work.seconds < (self.busy_until - now).as_secs_f32();
         if !work.is_long || has_room && (now >= self.dry_at() || overtakes) {

@@ -92,17 +92,27 @@ impl Speed {
     }
 
     pub fn learn_rate(&mut self, now: Time, tokens: u32, took: Duration) {
-        let is_abrupt = self.is_far_slower(tokens, took);
-        // Until an abrupt fall is believed, the engine is given ever more work that it cannot do.
-        if std::mem::replace(&mut self.is_in_doubt, is_abrupt) || is_abrupt {
-            self.rate = Median::default();
-        }
+        self.is_in_doubt = false;
         let took = took.as_secs_f32();
         self.rate.add_rate(now, tokens, (took - self.latency()).max(took / 2.0));
     }
 
-    pub fn is_far_slower(&self, tokens: u32, took: Duration) -> bool {
-        took.as_secs_f32() > 3.0 * (self.latency() + self.seconds(tokens)) + HEAVIEST_S
+    /// Takes a sample that is sure not to make the engine seem slower than it is. Until an abrupt
+    /// fall is believed, the engine is given ever more work that it cannot do.
+    pub fn bound_rate(&mut self, now: Time, at_most: u32, took: Duration) {
+        if took.as_secs_f32() > 2.0 * (self.latency() + self.seconds(at_most)) + HEAVIEST_S {
+            self.rate = Median::default();
+            self.learn_rate(now, at_most, took);
+            self.is_in_doubt = true;
+        }
+    }
+
+    /// Takes a sample from an engine that had nothing else to do.
+    pub fn time_rate(&mut self, now: Time, tokens: u32, took: Duration) {
+        if self.is_in_doubt {
+            self.rate = Median::default();
+        }
+        self.learn_rate(now, tokens, took);
     }
 }
 
