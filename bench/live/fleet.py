@@ -55,7 +55,9 @@ class Program:
 
 
 class Fleet:
-    def __init__(self, command: list[str], count: int, logs: Path, stack: contextlib.ExitStack):
+    def __init__(
+        self, command: list[str], count: int, logs: Path, stack: contextlib.ExitStack
+    ) -> None:
         self.logs, self.stack = logs, stack
         self.listen = f"127.0.0.1:{free_port()}"
         self.url, self.admin = (f"http://127.0.0.1:{free_port()}" for _ in range(2))

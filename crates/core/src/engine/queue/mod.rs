@@ -20,7 +20,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 
 pub use self::job::Entry;
-use self::job::{Answer, CHUNK_TOKENS, Form, Job, Running};
+use self::job::{Answer, Form, Job, Running};
 pub use self::seats::Gauges;
 use self::seats::Seats;
 use self::slicing::{ALIGNMENT, Slicing};

@@ -1,5 +1,6 @@
 use std::collections::VecDeque;
 
+use super::job::CHUNK_TOKENS;
 use super::*;
 use crate::Tenant;
 use crate::engine::Counts;
