@@ -189,7 +189,7 @@ impl Api {
             .collect::<anyhow::Result<_>>()?;
         let listener = http::bind(args.http)
             .with_context(|| format!("cannot listen for clients on {}", args.http))?;
-        let cores = std::thread::available_parallelism()?.get();
+        let cores = tokio::runtime::Handle::current().metrics().num_workers();
         Ok(Arc::new(Self {
             address: listener.local_addr()?,
             listener: Mutex::new(Some(listener)),
