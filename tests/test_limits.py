@@ -1,11 +1,16 @@
-"""What runs out in a router is never taken from probes or from other tenants."""
+"""Tenants' limits across routers, and what happens when a router's own resources run out."""
 
 import contextlib
+import http.client
+import json
 import os
 import resource
+import signal
 import socket
+from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
+import pytest
 from clients import KEYS, complete, expected, prompt_of, text_of
 from cluster import binary, eventually, request, up
 
@@ -33,3 +38,80 @@ def test_idle_connections_past_the_limit_on_open_files_hang_nothing(tmp_path):
             tenants.write('[tenants.late]\nkeys = ["sk-late"]\n')
         late = {"authorization": "Bearer sk-late"}
         eventually(lambda: complete(router, prompt, headers=late).status == 200, "a reload")
+
+
+LIMITS = {
+    "requests": "requests_per_minute = 20",
+    "computed": "computed_tokens_per_minute = 2000",
+    "output": "output_tokens_per_minute = 200",
+    "open": "open_requests = 4",
+    "lasting": "open_requests = 2",
+}
+
+
+@pytest.fixture(scope="module")
+def limited(tmp_path_factory):
+    """Three routers, and a tenant for each of LIMITS whose key is its name."""
+    file = tmp_path_factory.mktemp("limits") / "tenants.toml"
+    entries = (f'[tenants.{name}]\nkeys = ["{name}"]\n{limit}\n' for name, limit in LIMITS.items())
+    file.write_text("".join(entries))
+    flags = ["--routers", 3, "--workers", 2, "--profile", "light", "--decode-tokens-per-s", 100]
+    with up(*flags, "--tenants", file) as cluster:
+        yield cluster
+
+
+def key(tenant):
+    return {"authorization": f"Bearer {tenant}"}
+
+
+def open_stream(stack, router, tenant):
+    """Begins an answer that lasts for minutes, and gives its status."""
+    connection = http.client.HTTPConnection(urlsplit(router.url).netloc)
+    stack.callback(connection.close)
+    body = json.dumps({"prompt": "a", "stream": True, "max_tokens": 30_000})
+    connection.request("POST", "/v1/completions", body, key(tenant))
+    return stack.enter_context(connection.getresponse()).status
+
+
+@pytest.mark.parametrize("tenant", ["requests", "computed", "output"])
+def test_a_burst_at_all_routers_gets_one_limit_between_them(limited, tenant):
+    def send(turn):
+        prompt = prompt_of(f"{tenant} {turn}", 100)
+        return complete(limited.routers[turn % 3], prompt, headers=key(tenant), max_tokens=10)
+
+    with ThreadPoolExecutor(60) as pool:
+        responses = list(pool.map(send, range(60)))
+    assert sorted(response.status for response in responses) == [200] * 20 + [429] * 40
+    refusal = next(response for response in responses if response.status == 429)
+    noun = {"requests": "requests", "computed": "tokens", "output": "output-tokens"}[tenant]
+    assert LIMITS[tenant] in refusal.json()["error"]["message"]
+    assert LIMITS[tenant].endswith(refusal.headers[f"x-ratelimit-limit-{noun}"])
+    assert refusal.headers[f"x-ratelimit-remaining-{noun}"] == "0"
+    assert 1 <= int(refusal.headers["retry-after"]) <= 66
+    body = {"max_tokens": 10, "messages": [{"role": "user", "content": "Hello"}]}
+    message = request(f"{limited.routers[0].url}/v1/messages", body, key(tenant))
+    assert message.json()["error"]["type"] == "rate_limit_error"
+    assert any(name.startswith("anthropic-ratelimit-") for name in message.headers)
+
+
+def test_open_requests_are_counted_across_routers_until_they_end(limited):
+    with contextlib.ExitStack() as stack:
+        statuses = [open_stream(stack, router, "open") for router in limited.routers * 2]
+        assert statuses == [200] * 4 + [429] * 2
+    router = limited.routers[2]
+    eventually(lambda: complete(router, "a", headers=key("open")).status == 200, "room")
+
+
+def test_a_limit_outlasts_any_router_that_stops(limited):
+    holder, *others = limited.routers
+    with contextlib.ExitStack() as stack:
+        assert [open_stream(stack, holder, "lasting") for _ in range(2)] == [200, 200]
+        for stopped in others:
+            os.kill(stopped.pid, signal.SIGSTOP)
+            stack.callback(os.kill, stopped.pid, signal.SIGCONT)
+            assert open_stream(stack, holder, "lasting") == 429
+    with contextlib.ExitStack() as stack:
+        eventually(lambda: open_stream(stack, others[0], "lasting") == 200, "room")
+        eventually(lambda: open_stream(stack, others[0], "lasting") == 200, "room")
+        os.kill(others[0].pid, signal.SIGKILL)
+        eventually(lambda: open_stream(stack, holder, "lasting") == 200, "the dead one's room")

@@ -8,6 +8,7 @@ pub mod index;
 mod key;
 pub mod ledger;
 pub mod model;
+pub mod quota;
 pub mod routing;
 pub mod scheduler;
 pub mod store;

@@ -347,6 +347,12 @@ impl Pool {
     }
 
     /// `spin` picks among sources of equal depth.
+    /// The tokens of a prompt that no node holds or is computing.
+    pub fn uncached_tokens(&self, query: &Query<'_>) -> u32 {
+        let survey = self.survey(query, Rank(u64::MAX), 0);
+        query.tokens as u32 - survey.store_to.max(survey.peer_to) * BLOCK_TOKENS as u32
+    }
+
     fn survey(&self, query: &Query<'_>, rank: Rank, spin: u64) -> Survey {
         let holders = query.lookup.deepest(SOURCES, spin, |slot| query.is_credited(slot));
         let usable = |slot, other| other < rank && query.is_credited(slot);

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::{JobId, Load, Order, Update, packed};
 use crate::ledger::Ledger;
 use crate::model::ModelSpec;
-use crate::{Hint, Time};
+use crate::{Hint, Time, quota};
 
 /// A node's name, and the `host:port` at which other nodes reach it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -155,6 +155,8 @@ pub enum ToRouter {
     Report(Report),
     Load(Load),
     Job(JobId, Update),
+    /// From another router, on a link that carries nothing else.
+    Quota(Box<quota::Call>),
     /// Answers a ping as soon as it is read.
     Pong(Time),
 }
@@ -180,6 +182,7 @@ pub enum FromRouter {
     /// The router has caught up with the node's stream for the first time on this link.
     CaughtUp,
     Job(JobId, Order),
+    Quota(quota::Reply),
     /// A reading of the router's clock, which shows how long orders queue on the job link.
     Ping(Time),
 }

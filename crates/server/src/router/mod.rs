@@ -6,6 +6,7 @@ pub mod directory;
 mod dispatch;
 pub mod metrics;
 mod page;
+pub mod quota;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -52,7 +53,8 @@ pub async fn run(args: Args) -> Result<()> {
     });
     data.as_deref().map(|folder| ledger.keep_in(folder)).transpose()?;
     let tenants = Tenants::open(args.api.tenants.as_deref())?;
-    let api = Api::new(&args.api, tenants.in_cluster(ledger.clone(), data.as_deref())?)?;
+    let tenants = tenants.in_cluster(ledger.clone(), data.as_deref())?;
+    let api = Api::new(&args.api, tenants, directory.quotas.clone())?;
     let memos = api.clone();
     tokio::spawn(ledger.follow_retirements(move |retired| {
         let memos = memos.clone();
@@ -60,7 +62,10 @@ pub async fn run(args: Args) -> Result<()> {
     }));
     let mut registry = crate::admin::registry();
     let dispatcher = Arc::new(Dispatcher::new(directory.clone(), &mut registry));
-    directory.start(network, dispatcher.workers()).await?;
+    directory.start(network.clone(), dispatcher.workers()).await?;
+    let (limited, members) = (api.clone(), directory.clone());
+    let peers = move || if limited.tenants().has_limits() { members.routers() } else { Vec::new() };
+    tokio::spawn(directory.quotas.clone().link(network, peers));
 
     let metrics = Metrics::new();
     let parts = admin::Parts {

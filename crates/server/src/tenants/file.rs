@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, anyhow};
 use quillpath_core::ledger::KeyId;
+use quillpath_core::quota::{Limits, Measure};
 use quillpath_core::scheduler::{Priority, Share};
 use sha2::{Digest, Sha256};
 use toml::Spanned;
@@ -27,6 +28,7 @@ pub struct Listing {
 pub struct Settings {
     pub keys: Vec<KeyId>,
     pub share: Share,
+    pub limits: Limits,
 }
 
 impl Listing {
@@ -76,7 +78,7 @@ fn listing(bytes: &[u8]) -> Result<Listing, Fault> {
         };
         for (name, settings) in tenants {
             let (tenant, mut keys) = (Arc::<str>::from(&**name.get_ref()), Vec::new());
-            let (listed, share) = entry(name, settings.get_ref())?;
+            let (listed, share, limits) = entry(name, settings.get_ref())?;
             for key in listed {
                 let secret = key.get_ref().as_str().filter(|secret| is_sendable(secret));
                 let secret = secret.ok_or_else(|| {
@@ -88,7 +90,7 @@ fn listing(bytes: &[u8]) -> Result<Listing, Fault> {
                     return Err(fault(key, "this key is listed twice; a key names one tenant"));
                 }
             }
-            listing.tenants.insert(tenant, Settings { keys, share });
+            listing.tenants.insert(tenant, Settings { keys, share, limits });
         }
     }
     // A file that is being rewritten is briefly empty, and must not lock everyone out.
@@ -98,13 +100,13 @@ fn listing(bytes: &[u8]) -> Result<Listing, Fault> {
     Ok(listing)
 }
 
-/// One tenant's keys, which are yet to be checked, and its share.
+/// One tenant's keys, which are yet to be checked, its share and its limits.
 fn entry<'a, T>(
     name: &Spanned<T>,
     settings: &'a DeValue<'a>,
-) -> Result<(&'a [Spanned<DeValue<'a>>], Share), Fault> {
+) -> Result<(&'a [Spanned<DeValue<'a>>], Share, Limits), Fault> {
     let missing = || fault(name, "expected [tenants.NAME] with keys = [\"KEY\"] below it");
-    let (mut keys, mut share) = (None, Share::default());
+    let (mut keys, mut share, mut limits) = (None, Share::default(), Limits::default());
     for (setting, value) in settings.as_table().ok_or_else(missing)? {
         let wrong = |problem| fault(value, problem);
         match &**setting.get_ref() {
@@ -123,13 +125,25 @@ fn entry<'a, T>(
                     _ => return Err(wrong("`priority` must be \"interactive\" or \"batch\"")),
                 };
             }
+            name if let Some(measure) = Measure::ALL.iter().find(|it| it.setting() == name) => {
+                let limit = limit(value.get_ref())
+                    .ok_or_else(|| wrong("a limit must be a whole number from 1 to 4294967295"))?;
+                limits.0[*measure as usize] = Some(limit);
+            }
             _ => {
-                let problem = "unknown setting; a tenant has `keys`, `weight` and `priority`";
-                return Err(fault(setting, problem));
+                let limits = Measure::ALL.map(Measure::setting).join(", ");
+                let problem =
+                    format!("unknown setting; a tenant has keys, weight, priority, {limits}");
+                return Err(fault(setting, &problem));
             }
         }
     }
-    Ok((&keys.ok_or_else(missing)?[..], share))
+    Ok((&keys.ok_or_else(missing)?[..], share, limits))
+}
+
+fn limit(value: &DeValue<'_>) -> Option<u32> {
+    let whole = value.as_integer()?;
+    u32::from_str_radix(whole.as_str(), whole.radix()).ok().filter(|&limit| limit > 0)
 }
 
 fn weight(value: &DeValue<'_>) -> Option<f32> {

@@ -16,6 +16,7 @@ use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
 use quillpath_core::Tenant;
 use quillpath_core::ledger::KeyId;
+use quillpath_core::quota::Limits;
 use quillpath_core::scheduler::Share;
 use tokio::sync::Notify;
 use tokio::time::sleep;
@@ -121,6 +122,17 @@ impl Tenants {
     pub fn share(&self, tenant: &Tenant) -> Share {
         let Some((_, listing)) = &self.file else { return Share::default() };
         listing.read().tenants.get(tenant.as_str()).map(|it| it.share).unwrap_or_default()
+    }
+
+    /// `None` if the tenant has no limit at all.
+    pub fn limits(&self, tenant: &Tenant) -> Option<Limits> {
+        let limits = self.file.as_ref()?.1.read().tenants.get(tenant.as_str())?.limits;
+        (limits != Limits::default()).then_some(limits)
+    }
+
+    pub fn has_limits(&self) -> bool {
+        let Some((_, listing)) = &self.file else { return false };
+        listing.read().tenants.values().any(|tenant| tenant.limits != Limits::default())
     }
 
     /// False only if there is a file, and `name` is not in it.

@@ -37,6 +37,7 @@ fn a_mistake_names_its_line_and_never_a_key() {
         ("[tenants.a]\nkeys = \"SECRET\"", "line 2: `keys` must be a list"),
         ("[tenants.a]\nkeys = [\"SECRET \"]", "line 2: a key must be"),
         ("[tenants.a]\nkeys = [\"\"]", "line 2: a key must be"),
+        ("[tenants.a]\nopen_requests = -1", "line 2: a limit must be"),
         ("[tenants.a]\n\nSECRET = 1", "line 3: unknown setting"),
         ("[tenants.a]\nSECRET = 1\nSECRET = 2", "line 3: duplicate"),
         ("[tenants]\nSECRET = \"a\"", "line 2: expected [tenants.NAME]"),

@@ -296,7 +296,10 @@ impl Dialler {
                     this.for_each(|link| link.caught_up = true);
                 }),
                 FromRouter::TurnedAway(reason) => bail!("it turned this node away: {reason}"),
-                FromRouter::Welcome { .. } | FromRouter::Job(..) | FromRouter::Ping(_) => {
+                FromRouter::Welcome { .. }
+                | FromRouter::Quota(_)
+                | FromRouter::Job(..)
+                | FromRouter::Ping(_) => {
                     bail!("it spoke out of turn")
                 }
             }

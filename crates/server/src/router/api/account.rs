@@ -1,6 +1,8 @@
 //! What each tenant is using of one router.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 
 use foldhash::HashMap;
 use parking_lot::RwLock;
@@ -14,6 +16,8 @@ use crate::http::{self, Claim, Connection};
 
 /// A request's tasks and state, and the buffers of its connection here and in the kernel.
 const REQUEST_BYTES: usize = 2 * http::BUFFER_BYTES + http::UNSENT_BYTES;
+/// A guess on the long side, so that a tenant's first burst stays within its limit.
+const FIRST_ANSWER_TOKENS: u32 = 2048;
 
 pub struct Accounts {
     memory: Arc<Budget>,
@@ -26,6 +30,8 @@ pub struct Account {
     pub turns: Turns,
     pub memory: Arc<Share>,
     connections: Arc<Share>,
+    /// The recent mean length of its answers from engines.
+    answer_tokens: AtomicU32,
 }
 
 /// All that the router has set aside for one request. It is kept until the response's last byte.
@@ -61,6 +67,7 @@ impl Accounts {
             turns: self.lines.turns(),
             memory: self.memory.share(),
             connections: self.connections.share(),
+            answer_tokens: FIRST_ANSWER_TOKENS.into(),
         };
         open.entry(tenant.clone()).or_insert_with(|| new().into()).clone()
     }
@@ -74,6 +81,17 @@ impl Accounts {
         let seat = account.connections.take(1).map_err(|_| RefusalKind::Connections)?;
         let memory = account.memory.take(REQUEST_BYTES)?;
         Ok(Reservation { account, memory, _connection: (seat, connection.claim(tenant)) })
+    }
+}
+
+impl Account {
+    /// Agents ask for up to 32,000 tokens and use hundreds, so `max_tokens` is no estimate.
+    pub fn usual_answer_tokens(&self) -> u32 {
+        self.answer_tokens.load(Relaxed).max(1)
+    }
+
+    pub fn note_answer(&self, tokens: u32) {
+        self.answer_tokens.store(self.usual_answer_tokens() / 4 * 3 + tokens.div_ceil(4), Relaxed);
     }
 }
 

@@ -11,7 +11,7 @@ use quillpath_core::wire::{EngineUsage, TokenSources};
 use quillpath_core::{Namespace, Time};
 use quillpath_prompt::Prompt;
 
-use super::Refusal;
+use super::{Refusal, Unread};
 
 /// Answers requests that the API has authenticated, checked and tokenised.
 pub trait Backend: Send + Sync + 'static {
@@ -23,6 +23,11 @@ pub trait Backend: Send + Sync + 'static {
 
     fn has_workers(&self) -> bool {
         true
+    }
+
+    /// How much of the prompt is likely to be computed.
+    fn uncached_tokens(&self, request: &Request) -> u32 {
+        request.prompt.token_count() as u32
     }
 
     /// Resolves when the first token is ready. Dropping the future cancels the request.
@@ -48,8 +53,9 @@ pub struct Request {
     pub path: &'static str,
     /// The headers to pass on to an engine. Empty for a stand-in.
     pub headers: Vec<(String, String)>,
-    /// The client's body, for an engine. Empty for a stand-in.
+    /// The completion or chat for an engine. Empty for a stand-in.
     pub body: Bytes,
+    pub unread: Unread,
 }
 
 /// An answer whose first token is ready. Dropping it cancels the rest.

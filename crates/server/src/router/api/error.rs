@@ -11,7 +11,9 @@ use super::share::Shortfall;
 use super::{Outcome, Refusal, RefusalKind, Reply};
 
 /// Clients treat a hint of zero as no hint, and the `openai` SDK gives up at one above 120 s.
-const RETRY_RANGE: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(30));
+const RETRY_RANGE: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(61));
+/// Jitter is up to half the wait, and at most this.
+const MAX_JITTER: Duration = Duration::from_secs(5);
 
 /// Whose clients a request comes from, which decides how errors are spelt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,6 +67,10 @@ impl ApiError {
 
     pub fn unavailable(message: &'static str) -> Self {
         Self { message: message.into(), ..RefusalKind::NoWorker.into() }
+    }
+
+    pub fn saying(self, message: String) -> Self {
+        Self { message: message.into(), ..self }
     }
 
     pub fn cause(&self) -> &'static str {
@@ -131,7 +137,8 @@ impl ApiError {
 
 /// Clients add no jitter to a hint, so those refused together would otherwise return together.
 pub fn hint_retry(headers: &mut HeaderMap, wait: Duration) {
-    let wait = wait.clamp(RETRY_RANGE.0, RETRY_RANGE.1).mul_f64(1.0 + fastrand::f64() / 2.0);
+    let wait = wait.clamp(RETRY_RANGE.0, RETRY_RANGE.1);
+    let wait = wait + (wait / 2).min(MAX_JITTER).mul_f64(fastrand::f64());
     let millis = wait.as_millis() as u64;
     headers.insert(header::RETRY_AFTER, millis.div_ceil(1000).into());
     headers.insert("retry-after-ms", millis.into());

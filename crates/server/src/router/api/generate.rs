@@ -7,10 +7,12 @@ use hyper::Response;
 use hyper::header::{HeaderName, HeaderValue};
 use quillpath_core::Time;
 use quillpath_core::model::OutputToken;
+use quillpath_core::quota::Measure;
 use quillpath_core::wire::{TokenSources, Update};
 use quillpath_prompt::Prompt;
 use serde_json::json;
 
+use super::account::Account;
 use super::body::{self, Reply};
 use super::error::ApiError;
 use super::format::{Shape, Sink, Usage};
@@ -25,7 +27,7 @@ use super::stand_in::StandIn;
 use super::stop::TOKEN_BYTES;
 use super::tally::Tally;
 use super::translate::{Translated, engine_error};
-use super::{Answer, Backend, Outcome, Request, relay};
+use super::{Answer, Backend, Outcome, Request, Unread, limits, relay};
 use crate::http::Connection;
 
 const DEFAULT_MAX_TOKENS: u32 = 16;
@@ -42,6 +44,7 @@ struct Admitted {
     asked: Asked,
     prompt: Arc<Prompt>,
     arrived: Time,
+    account: Arc<Account>,
 }
 
 /// How the pieces of an answer become a response.
@@ -60,6 +63,7 @@ impl<B: Backend> Service<B> {
         connection: &Arc<Connection>,
     ) -> Response<Reply> {
         let mut tally = Tally::open(self, shape, "", head);
+        let mut standing = Vec::new();
         let begun = async {
             let mut admitted = self.admit(shape, head, body, connection, &mut tally).await?;
             let plan = admitted.plan(head)?;
@@ -69,6 +73,11 @@ impl<B: Backend> Service<B> {
                 Plan::Translate | Plan::Relay => 0..admitted.max_tokens(),
             };
             let request = self.request(&mut admitted, head, wanted);
+            let output_tokens = match &plan {
+                Plan::StandIn { resumed_at, .. } => admitted.max_tokens() - resumed_at,
+                Plan::Translate | Plan::Relay => admitted.likely_engine_tokens(),
+            };
+            standing = self.ask_limits(&request, output_tokens, head, &mut tally).await?;
             let (answer, usage) = self.start(request, &mut tally).await?;
             Ok((admitted.asked, plan, answer, usage))
         };
@@ -97,7 +106,7 @@ impl<B: Backend> Service<B> {
                 Err(error) => tally.refuse(error),
             },
         };
-        response.headers_mut().extend(headers);
+        response.headers_mut().extend(headers.into_iter().chain(standing));
         response
     }
 
@@ -114,6 +123,9 @@ impl<B: Backend> Service<B> {
             Ok(mut admitted) => self.request(&mut admitted, head, 0..0),
             Err(error) => return tally.refuse(error),
         };
+        if let Err(error) = self.ask_limits(&request, 0, head, &mut tally).await {
+            return tally.refuse(error);
+        }
         let counts = |prompt: usize, cached: u32| {
             body::json(json!({"prompt_tokens": prompt, "cached_tokens": cached}).to_string())
         };
@@ -121,6 +133,7 @@ impl<B: Backend> Service<B> {
         let fetching = tokio::spawn(async move {
             // An engine has no slower tier that a bridge could fetch from.
             if request.model.is_engine() {
+                tally.permit.iter_mut().for_each(|it| it.charge(Measure::ComputedTokens, 0));
                 tally.end(Outcome::Answered);
                 return counts(prompt_tokens, 0);
             }
@@ -152,12 +165,13 @@ impl<B: Backend> Service<B> {
         let (tenant, arrived) = (head.tenant_now(&self.api.tenants)?, received.arrived);
         tally.watch = Some(self.api.tenants.watch(&tenant));
         let (mut asked, prompt) = self.prepare(shape, head, tenant, received, room).await?;
+        let account = room.account.clone();
         tally.prepared(arrived, &asked.model, asked.session.take());
-        Ok(Admitted { shape, asked, prompt: prompt.into(), arrived })
+        Ok(Admitted { shape, asked, prompt: prompt.into(), arrived, account })
     }
 
     fn request(&self, admitted: &mut Admitted, head: &Head, output: Range<u32>) -> Request {
-        let Admitted { shape, asked, prompt, arrived } = admitted;
+        let Admitted { shape, asked, prompt, arrived, account } = admitted;
         Request {
             model: asked.model.clone(),
             namespace: asked.namespace.clone(),
@@ -171,6 +185,27 @@ impl<B: Backend> Service<B> {
             path: shape.at_engine().path(),
             headers: if asked.model.is_engine() { head.engine_headers() } else { Vec::new() },
             body: std::mem::take(&mut asked.engine_body),
+            unread: Unread(account.memory.clone()),
+        }
+    }
+
+    /// Charges the request's estimates to its tenant, and gives the headers that say what is left.
+    async fn ask_limits(
+        &self,
+        request: &Request,
+        output_tokens: u32,
+        head: &Head,
+        tally: &mut Tally,
+    ) -> Result<Vec<(HeaderName, HeaderValue)>, ApiError> {
+        let tenant = &request.namespace.tenant;
+        let Some(limits) = self.api.tenants.limits(tenant) else { return Ok(Vec::new()) };
+        let estimate = [1, self.backend.uncached_tokens(request), output_tokens].map(i64::from);
+        let verdict;
+        (verdict, tally.permit) = self.api.quotas.ask(tenant, limits, estimate).await;
+        let headers = limits::headers(limits, verdict, head.dialect);
+        match verdict.refusal {
+            Some(refusal) => Err(limits::refusal(limits, refusal).with_headers(headers)),
+            None => Ok(headers),
         }
     }
 
@@ -190,6 +225,11 @@ impl<B: Backend> Service<B> {
 impl Admitted {
     fn max_tokens(&self) -> u32 {
         self.asked.max_tokens.unwrap_or(DEFAULT_MAX_TOKENS)
+    }
+
+    fn likely_engine_tokens(&self) -> u32 {
+        let most = self.asked.max_tokens.unwrap_or(u32::MAX).saturating_mul(self.asked.answers);
+        self.account.usual_answer_tokens().min(most)
     }
 
     fn plan(&mut self, head: &Head) -> Result<Plan, ApiError> {

@@ -13,6 +13,7 @@ mod format;
 mod generate;
 mod head;
 mod intake;
+mod limits;
 mod log;
 mod observer;
 mod offload;
@@ -48,12 +49,14 @@ use tokio_rustls::TlsAcceptor;
 pub use backend::{Answer, Backend, Piece, Request};
 pub use observer::{Observer, Outcome};
 pub use refusal::{Refusal, RefusalKind};
+pub use share::Unread;
 
 use self::account::Accounts;
 use self::batch::Batching;
 use self::body::Reply;
 use self::log::RequestLog;
 use self::service::Service;
+use super::quota::Quotas;
 use crate::host::{self, OpenFiles};
 use crate::http::{self, Limits};
 use crate::tenants::Tenants;
@@ -156,6 +159,7 @@ pub struct Api {
     tls: Option<TlsAcceptor>,
     limits: Limits,
     tenants: Tenants,
+    quotas: Arc<Quotas>,
     /// From then on the router answers even if it is not ready.
     warm_by: Instant,
     body_time: Duration,
@@ -170,7 +174,7 @@ pub struct Api {
 
 impl Api {
     /// Reads the files that `args` name and binds the port, so that mistakes show at once.
-    pub fn new(args: &ApiArgs, tenants: Tenants) -> anyhow::Result<Arc<Self>> {
+    pub fn new(args: &ApiArgs, tenants: Tenants, quotas: Arc<Quotas>) -> anyhow::Result<Arc<Self>> {
         ensure!(
             args.tenants.is_some() || args.http.ip().is_loopback(),
             "--http {} is beyond loopback, so it needs --tenants: without that file any key is served",
@@ -201,6 +205,7 @@ impl Api {
                 drain_time: DRAIN_TIME,
             },
             tenants,
+            quotas,
             warm_by: Instant::now() + WARM_UP_TIME,
             body_time: BODY_TIME,
             accounts: Accounts::new(sizes.request_bytes, sizes.connections, cores),

@@ -32,6 +32,8 @@ pub struct Asked {
     pub max_tokens: Option<u32>,
     pub stop: Vec<String>,
     pub is_streamed: bool,
+    /// `n` for each prompt of a batch.
+    pub answers: u32,
     pub session: Option<String>,
     pub envelope: Envelope,
     /// Empty unless an engine needs it.
@@ -113,11 +115,12 @@ impl<B: Backend> Service<B> {
         let pending = encoder.begin(&body, &model, &namespace)?;
         let engine_body =
             if model.is_engine() { encoder.engine_json(&body, &model) } else { Bytes::new() };
-        let Body { max_tokens, stop, session, stream_options, aliases, echo, .. } = body;
+        let Body { answers, max_tokens, stop, session, stream_options, aliases, echo, .. } = body;
         let (id, name) = (format!("{id:016x}"), model.name.clone());
         let envelope = Envelope { id, model: name, stream_options, aliases, echo };
         let is_streamed = body.stream;
         let asked = Asked {
+            answers,
             model,
             namespace,
             max_tokens,

@@ -18,6 +18,7 @@ pub enum RefusalKind {
     OverShare,
     Setbacks,
     Congestion,
+    TenantLimit,
     Connections,
     Memory,
     Tokenising,
@@ -27,11 +28,12 @@ pub enum RefusalKind {
 
 impl RefusalKind {
     /// In the order of their declaration.
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Queues,
         Self::OverShare,
         Self::Setbacks,
         Self::Congestion,
+        Self::TenantLimit,
         Self::Connections,
         Self::Memory,
         Self::Tokenising,
@@ -57,6 +59,7 @@ impl RefusalKind {
             Self::Congestion => {
                 ("congestion", "messages between the router and its workers are queueing")
             }
+            Self::TenantLimit => ("tenant_limit", "this tenant has reached one of its limits"),
             Self::Connections => ("connections", "the router has too many connections"),
             Self::Memory => ("memory", "the router's request memory is full"),
             Self::Tokenising => ("tokenising", "the router is too busy to tokenise in time"),
@@ -72,6 +75,7 @@ impl RefusalKind {
     pub(super) fn status(self) -> (StatusCode, &'static str) {
         match self {
             Self::NoWorker | Self::NotReady => (StatusCode::SERVICE_UNAVAILABLE, "no_worker"),
+            Self::TenantLimit => (StatusCode::TOO_MANY_REQUESTS, "rate_limit_exceeded"),
             _ => (StatusCode::TOO_MANY_REQUESTS, "overloaded"),
         }
     }

@@ -4,6 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
+use bytes::Bytes;
+
 /// A tenant may hold this many times what it leaves free. Alone, it gets seven eighths. As others
 /// take the rest, it is the first to be refused.
 const GREED: usize = 7;
@@ -51,6 +53,26 @@ impl Share {
     }
 }
 
+/// The memory for those parts of an answer whose size cannot be known before they come.
+#[derive(Clone)]
+pub struct Unread(pub(super) Arc<Share>);
+
+struct Charged(Bytes, #[expect(dead_code, reason = "it is held to be dropped")] Room);
+
+impl AsRef<[u8]> for Charged {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl Unread {
+    /// The same bytes, counted for as long as they exist, unless the tenant has no room for them.
+    pub fn charge(&self, bytes: Bytes) -> Option<Bytes> {
+        let room = self.0.take(bytes.len() + size_of::<Charged>()).ok()?;
+        Some(Bytes::from_owner(Charged(bytes, room)))
+    }
+}
+
 impl Room {
     pub fn amount(&self) -> usize {
         self.amount
@@ -87,6 +109,16 @@ impl Drop for Room {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn unread_bytes_count_until_they_are_dropped() {
+        let unread = Unread(Budget::new(8000).share());
+        let charge = || unread.charge(Bytes::from_static(&[7; 4000]));
+        let first = charge().unwrap();
+        assert_eq!((first.len(), charge()), (4000, None));
+        drop(first);
+        assert!(charge().is_some());
+    }
 
     #[test]
     fn a_tenant_that_has_taken_all_it_may_leaves_room_for_another() {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use hyper::Response;
 use quillpath_core::model::ModelSpec;
+use quillpath_core::quota::Measure;
 use quillpath_core::wire::{EngineUsage, TokenSources};
 use quillpath_core::{Tenant, Time};
 use serde::Serialize;
@@ -17,7 +18,11 @@ use super::log::RequestLog;
 use super::service::Service;
 use super::{Answer, Observer, Outcome, Reply};
 use crate::clock;
+use crate::router::quota::Permit;
 use crate::tenants::Watch;
+
+/// How far an answer may outrun its estimate before the arbiter is told.
+const UNCHARGED_TOKENS: i64 = 256;
 
 /// Reports a request's end when dropped, so that one whose client leaves is counted too.
 pub struct Tally {
@@ -34,6 +39,7 @@ pub struct Tally {
     /// These are held here because a tally lasts exactly as long as its request.
     pub room: Option<Reservation>,
     pub watch: Option<Watch>,
+    pub permit: Option<Permit>,
 }
 
 /// What only the log needs.
@@ -96,6 +102,7 @@ impl Tally {
             details: details.map(Box::new),
             room: None,
             watch: None,
+            permit: None,
         }
     }
 
@@ -126,13 +133,20 @@ impl Tally {
     }
 
     pub fn began(&mut self, answer: &impl Answer) {
-        self.sources = answer.sources();
+        self.count_prompt(answer.sources());
         if let Some(tenant) = &self.tenant {
             self.observer.began(tenant, clock::now() - self.arrived, self.sources);
         }
         if let Some(details) = &mut self.details {
             details.worker = Some(answer.worker().to_owned());
             details.first_token_ms = Some(millis_since(self.arrived));
+        }
+    }
+
+    fn count_prompt(&mut self, sources: TokenSources) {
+        self.sources = sources;
+        if let Some(permit) = &mut self.permit {
+            permit.charge(Measure::ComputedTokens, sources.computed.into());
         }
     }
 
@@ -143,12 +157,18 @@ impl Tally {
     /// `tokens` is how many this response has had in all.
     pub fn count_output(&mut self, tokens: u32) {
         self.output_tokens = tokens;
+        if let Some(permit) = &mut self.permit
+            && i64::from(tokens) >= permit.charged(Measure::OutputTokens) + UNCHARGED_TOKENS
+        {
+            permit.charge(Measure::OutputTokens, tokens.into());
+        }
     }
 
     /// An engine's own counts replace the router's estimates.
     pub fn correct(&mut self, usage: EngineUsage) {
         let fast = usage.cached.unwrap_or(self.sources.cached()).min(usage.prompt);
-        self.sources = TokenSources { fast, computed: usage.prompt - fast, peer: 0, store: 0 };
+        self.count_prompt(TokenSources { fast, computed: usage.prompt - fast, peer: 0, store: 0 });
+        self.room.iter().for_each(|room| room.account.note_answer(usage.completion));
         self.count_output(usage.completion);
     }
 
@@ -157,7 +177,7 @@ impl Tally {
     }
 
     pub fn refuse(mut self, error: ApiError) -> Response<Reply> {
-        (self.outcome, self.output_tokens) = (error.outcome(), 0);
+        self.outcome = error.outcome();
         error.refusal.inspect(|refusal| self.observer.refused(refusal.kind));
         if let Some(details) = &mut self.details {
             details.cause = Some(error.cause());
@@ -168,6 +188,18 @@ impl Tally {
 
 impl Drop for Tally {
     fn drop(&mut self) {
+        let was_refused =
+            matches!(self.outcome, Outcome::Busy | Outcome::NoWorker | Outcome::Invalid);
+        if was_refused {
+            (self.sources, self.output_tokens) = Default::default();
+        }
+        match &mut self.permit {
+            Some(permit) if was_refused => permit.refund(),
+            // Nobody knows how far an unstreamed answer had got, so its estimate stands.
+            Some(_) if self.outcome == Outcome::Cancelled && self.output_tokens == 0 => {}
+            Some(permit) => permit.charge(Measure::OutputTokens, self.output_tokens.into()),
+            None => {}
+        }
         self.observer.ended(self.tenant.as_ref(), self.outcome, self.output_tokens);
         // Without a valid key there is nobody to bill, and anybody could fill the disk.
         let (Some(details), Some(tenant)) = (&self.details, &self.tenant) else { return };

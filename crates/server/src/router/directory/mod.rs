@@ -35,6 +35,7 @@ use self::members::Members;
 pub use self::names::Receipt;
 use self::pace::Pace;
 use self::session::Reception;
+use super::quota::Quotas;
 use crate::admin::on_scrape;
 use crate::clock;
 use crate::ledger::SharedLedger;
@@ -118,6 +119,8 @@ pub struct Directory {
     index: Arc<Index>,
     leases: Arc<Leases>,
     ledger: SharedLedger,
+    /// Other routers reach it on the same port as nodes do.
+    pub quotas: Arc<Quotas>,
     /// It has traded ledgers with one of the routers of `join`.
     has_met: AtomicBool,
     members: Mutex<Members>,
@@ -138,6 +141,7 @@ impl Directory {
             )),
             leases: Arc::default(),
             ledger: SharedLedger::default(),
+            quotas: Quotas::new(),
             has_met: AtomicBool::new(false),
             members: Mutex::default(),
             queues: Default::default(),

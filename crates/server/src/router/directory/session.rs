@@ -78,6 +78,9 @@ impl Reception {
                     let _ = waiting.send(link);
                 }
             }
+            Ok(Some(ToRouter::Quota(hello))) => {
+                self.directory.quotas.clone().answer(*hello, link).await
+            }
             Ok(Some(ToRouter::Routers(routers))) => {
                 self.directory.members.lock().vouch(routers, clock::now());
                 let routers = vec![self.address.clone()];

@@ -93,7 +93,12 @@ impl Driver {
                     let (slot, Context { shared, model, .. }) = (route.slot, &self.context);
                     let ping = route.ping;
                     let order = self.context.order(route, self.state.output()).await;
-                    self.attempt = shared.workers.begin(slot, model, order);
+                    self.attempt = shared.workers.begin(
+                        slot,
+                        model,
+                        order,
+                        self.context.request.unread.clone(),
+                    );
                     self.ping(ping);
                     next = self.attempt.is_none().then_some(Input::LinkLost);
                     continue;

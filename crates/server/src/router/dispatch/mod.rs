@@ -102,6 +102,13 @@ impl Backend for Dispatcher {
         self.0.workers.models.has_workers()
     }
 
+    fn uncached_tokens(&self, request: &Request) -> u32 {
+        let Request { namespace, prompt, .. } = request;
+        let Some(model) = self.0.workers.models.served(&request.model) else { return 0 };
+        let ask = |query: &Query<'_>| model.pool.uncached_tokens(query);
+        self.0.query(namespace, prompt.keys(), prompt.token_count(), ask)
+    }
+
     async fn start(&self, request: Request) -> Result<Driver, Refusal> {
         let model = self.0.workers.models.served(&request.model).ok_or(RefusalKind::NoWorker)?;
         Driver::start(self.0.clone(), model, request).await

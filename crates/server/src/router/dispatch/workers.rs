@@ -13,17 +13,38 @@ use tokio::sync::mpsc;
 
 use super::models::{Model, Models};
 use crate::clock;
+use crate::router::api::Unread;
 use crate::router::directory::{Watcher, WorkerLink};
 
 /// A job whose client lets this many updates go unread is dropped, and begun again if it reads on.
 const UNREAD_UPDATES: usize = 4096;
+/// Past this many, an engine's unread events count against their tenant's memory. A stand-in's are
+/// counted from the start.
+const FREE_UPDATES: usize = 64;
 
 pub struct Worker {
     pub name: Arc<str>,
     model: Arc<Model>,
     link: WorkerLink,
     /// `None` once the worker has left.
-    jobs: Mutex<Option<HashMap<JobId, mpsc::Sender<Update>>>>,
+    jobs: Mutex<Option<HashMap<JobId, Inbox>>>,
+}
+
+/// Where a job's updates wait for its client.
+struct Inbox {
+    sender: mpsc::Sender<Update>,
+    memory: Unread,
+}
+
+impl Inbox {
+    fn put(&self, update: Update) -> Option<()> {
+        let is_behind = UNREAD_UPDATES - self.sender.capacity() > FREE_UPDATES;
+        let update = match update {
+            Update::RelayBody(bytes) if is_behind => Update::RelayBody(self.memory.charge(bytes)?),
+            update => update,
+        };
+        self.sender.try_send(update).ok()
+    }
 }
 
 impl Worker {
@@ -44,11 +65,17 @@ impl Workers {
     }
 
     /// Sends the order that starts a job, unless the slot no longer holds a worker of `model`.
-    pub fn begin(&self, slot: Slot, model: &Arc<Model>, order: Order) -> Option<Attempt> {
+    pub fn begin(
+        &self,
+        slot: Slot,
+        model: &Arc<Model>,
+        order: Order,
+        memory: Unread,
+    ) -> Option<Attempt> {
         let worker = self.get(slot).filter(|worker| Arc::ptr_eq(&worker.model, model))?;
         let id = JobId(self.jobs_begun.fetch_add(1, Ordering::Relaxed));
         let (sender, updates) = mpsc::channel(UNREAD_UPDATES);
-        worker.jobs.lock().as_mut()?.insert(id, sender);
+        worker.jobs.lock().as_mut()?.insert(id, Inbox { sender, memory });
         let attempt = Attempt { worker, id, updates, is_over: false };
         attempt.send(order);
         Some(attempt)
@@ -86,7 +113,7 @@ impl Watcher for Workers {
             worker.model.pool.report(slot, Load::clone(load));
         }
         if let Some(jobs) = &mut *worker.jobs.lock()
-            && jobs.get(&id).is_some_and(|job| job.try_send(update).is_err())
+            && jobs.get(&id).is_some_and(|job| job.put(update).is_none())
         {
             jobs.remove(&id);
         }

@@ -1,0 +1,323 @@
+//! Tenants' limits, held across routers.
+//!
+//! Each tenant has one *arbiter* among the routers, which every router asks before it starts one of
+//! that tenant's requests. A router also keeps its own part of the usage, and sends that to a new
+//! arbiter when the old one goes. So nothing has to be stored or agreed on.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Time;
+use crate::wire::Incarnation;
+
+/// Usage counts until a whole minute after the end of its second. A token bucket of the same size
+/// would let twice the limit through in a minute that follows a quiet one.
+const WINDOW_SECONDS: u64 = 61;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Measure {
+    Requests,
+    ComputedTokens,
+    OutputTokens,
+    OpenRequests,
+}
+
+impl Measure {
+    /// In the order of their declaration. All but the last are counted by the minute.
+    pub const ALL: [Self; 4] =
+        [Self::Requests, Self::ComputedTokens, Self::OutputTokens, Self::OpenRequests];
+
+    /// Its name in the tenants file.
+    pub fn setting(self) -> &'static str {
+        match self {
+            Self::Requests => "requests_per_minute",
+            Self::ComputedTokens => "computed_tokens_per_minute",
+            Self::OutputTokens => "output_tokens_per_minute",
+            Self::OpenRequests => "open_requests",
+        }
+    }
+}
+
+/// By [`Measure`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Limits(pub [Option<u32>; 4]);
+
+/// Of the measures that are counted by the minute. A correction may be negative.
+pub type Amounts = [i64; 3];
+
+/// A whole second on the clock of the router that served a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Second(u64);
+
+impl Second {
+    pub fn of(time: Time) -> Self {
+        Self((time - Time::ZERO).as_secs())
+    }
+
+    /// When its usage ceases to count.
+    fn expiry(self) -> Time {
+        Time::ZERO + Duration::from_secs(self.0.saturating_add(WINDOW_SECONDS))
+    }
+}
+
+/// Names a request among those of one router.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RequestId(pub u64);
+
+/// What one tenant has lately used through one router.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Usage {
+    /// Oldest first.
+    seconds: VecDeque<(Second, Amounts)>,
+    total: Amounts,
+    open: BTreeSet<RequestId>,
+}
+
+/// A change to a [`Usage`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Change {
+    Open(RequestId, Second, Amounts),
+    Add(Second, Amounts),
+    Close(RequestId),
+}
+
+impl Usage {
+    pub fn apply(&mut self, change: Change) {
+        let (second, amounts) = match change {
+            Change::Close(id) => {
+                self.open.remove(&id);
+                return;
+            }
+            Change::Add(second, amounts) => (second, amounts),
+            Change::Open(id, second, amounts) => {
+                self.open.insert(id);
+                (second, amounts)
+            }
+        };
+        let at = self.seconds.binary_search_by_key(&second, |&(it, _)| it).unwrap_or_else(|at| {
+            self.seconds.insert(at, (second, Amounts::default()));
+            at
+        });
+        for (measure, amount) in amounts.into_iter().enumerate() {
+            self.seconds[at].1[measure] += amount;
+            self.total[measure] += amount;
+        }
+    }
+
+    /// Says whether anything is left.
+    pub fn expire(&mut self, now: Time) -> bool {
+        while let Some((_, gone)) = self.seconds.pop_front_if(|(it, _)| it.expiry() <= now) {
+            self.total = std::array::from_fn(|measure| self.total[measure] - gone[measure]);
+        }
+        !(self.seconds.is_empty() && self.open.is_empty())
+    }
+}
+
+/// From a router to an arbiter.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Call {
+    /// Opens a link, and is repeated to show life. It has the sender's clock.
+    Hello(Incarnation, Time),
+    /// May this request start? If so, it is open and is charged its estimate.
+    Ask {
+        tenant: Arc<str>,
+        limits: Limits,
+        id: RequestId,
+        second: Second,
+        estimate: Amounts,
+    },
+    Change(Arc<str>, Change),
+    /// All of the sender's usage, in place of whatever the arbiter has.
+    Replace(Arc<str>, Usage),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Reply {
+    Hello(Incarnation),
+    Verdict(RequestId, Verdict),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Verdict {
+    /// By [`Measure`], and after this request if it may start.
+    pub remaining: [u32; 4],
+    /// The limit that refuses it for longest, and for how long.
+    pub refusal: Option<(Measure, Duration)>,
+}
+
+/// The router of the highest rank is a tenant's arbiter, so few change when one joins or leaves.
+pub fn rank(tenant: &str, router: Incarnation) -> u64 {
+    xxhash_rust::xxh3::xxh3_64_with_seed(tenant.as_bytes(), router.0)
+}
+
+/// The usage of the tenants that one router is the arbiter of.
+#[derive(Default)]
+pub struct Arbiter {
+    routers: BTreeMap<Incarnation, Router>,
+}
+
+#[derive(Default)]
+struct Router {
+    /// A reading of the arbiter's clock, and one of that router's.
+    clocks: (Time, Time),
+    tenants: BTreeMap<Arc<str>, Usage>,
+}
+
+impl Router {
+    fn clock(&self, now: Time) -> Time {
+        self.clocks.1 + (now - self.clocks.0)
+    }
+}
+
+impl Arbiter {
+    /// Each router's calls must come in order.
+    pub fn handle(&mut self, now: Time, from: Incarnation, call: Call) -> Option<Verdict> {
+        let (tenant, change, verdict) = match call {
+            Call::Hello(_, clock) => {
+                self.routers.entry(from).or_default().clocks = (now, clock);
+                return None;
+            }
+            Call::Replace(tenant, usage) => {
+                self.routers.entry(from).or_default().tenants.insert(tenant, usage);
+                return None;
+            }
+            Call::Change(tenant, change) => (tenant, change, None),
+            Call::Ask { tenant, limits, id, second, estimate } => {
+                let verdict = self.judge(now, &tenant, limits, estimate);
+                if verdict.refusal.is_some() {
+                    return Some(verdict);
+                }
+                (tenant, Change::Open(id, second, estimate), Some(verdict))
+            }
+        };
+        self.routers.entry(from).or_default().tenants.entry(tenant).or_default().apply(change);
+        verdict
+    }
+
+    /// A router has died, or has turned to other arbiters. What it used still counts.
+    pub fn left(&mut self, router: Incarnation) {
+        let tenants = self.routers.get_mut(&router).map(|router| router.tenants.values_mut());
+        tenants.into_iter().flatten().for_each(|usage| usage.open.clear());
+    }
+
+    /// Frees what no longer counts.
+    pub fn sweep(&mut self, now: Time) {
+        self.routers.retain(|_, router| {
+            let clock = router.clock(now);
+            router.tenants.retain(|_, usage| usage.expire(clock));
+            !router.tenants.is_empty() || (now - router.clocks.0).as_secs() < WINDOW_SECONDS
+        });
+    }
+
+    fn judge(&mut self, now: Time, tenant: &str, limits: Limits, estimate: Amounts) -> Verdict {
+        let mut used = [0; 4];
+        for router in self.routers.values_mut() {
+            let clock = router.clock(now);
+            let Some(usage) = router.tenants.get_mut(tenant) else { continue };
+            usage.expire(clock);
+            let [requests, computed, output] = usage.total;
+            let own = [requests, computed, output, usage.open.len() as i64];
+            used = std::array::from_fn(|measure| used[measure] + own[measure]);
+        }
+        let limits = limits.0.map(|limit| i64::from(limit.unwrap_or(u32::MAX)));
+        let wanted = [estimate[0], estimate[1], estimate[2], 1];
+        let refusals = Measure::ALL.into_iter().filter_map(|measure| {
+            let at = measure as usize;
+            // A request that is larger than a limit may start once nothing else counts against it.
+            let excess = used[at] + wanted[at].min(limits[at]) - limits[at];
+            (excess > 0 && wanted[at] > 0)
+                .then(|| (measure, self.time_to_free(now, tenant, measure, excess)))
+        });
+        let refusal = refusals.max_by_key(|&(_, wait)| wait);
+        let taken = |at: usize| used[at].max(0) + if refusal.is_none() { wanted[at] } else { 0 };
+        let remaining = std::array::from_fn(|at| (limits[at] - taken(at)).max(0) as u32);
+        Verdict { remaining, refusal }
+    }
+
+    fn time_to_free(&self, now: Time, tenant: &str, measure: Measure, mut excess: i64) -> Duration {
+        if measure == Measure::OpenRequests {
+            // Nobody knows when one will end.
+            return Duration::from_secs(1);
+        }
+        let mut freed_in = [0; WINDOW_SECONDS as usize + 1];
+        for router in self.routers.values() {
+            for (second, amounts) in router.tenants.get(tenant).iter().flat_map(|it| &it.seconds) {
+                let wait = (second.expiry() - router.clock(now)).as_secs_f32().ceil() as u64;
+                freed_in[wait.min(WINDOW_SECONDS) as usize] += amounts[measure as usize];
+            }
+        }
+        let enough = freed_in.into_iter().position(|freed| {
+            excess -= freed;
+            excess <= 0
+        });
+        Duration::from_secs(enough.map_or(WINDOW_SECONDS, |seconds| seconds as u64))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(millis: u64) -> Time {
+        Time::ZERO + Duration::from_millis(millis)
+    }
+
+    /// Router `n`'s clock is `n` hours ahead.
+    fn ask(
+        arbiter: &mut Arbiter,
+        millis: u64,
+        router: u64,
+        limits: Limits,
+        estimate: Amounts,
+    ) -> Verdict {
+        let (from, clock) = (Incarnation(router), at(millis + router * 3_600_250));
+        arbiter.handle(at(millis), from, Call::Hello(from, clock));
+        let (tenant, id, second) = ("acme".into(), RequestId(millis), Second::of(clock));
+        arbiter
+            .handle(at(millis), from, Call::Ask { tenant, limits, id, second, estimate })
+            .unwrap()
+    }
+
+    #[test]
+    fn no_minute_has_more_than_the_limit_or_much_less_whatever_the_clocks() {
+        let (mut arbiter, limits) = (Arbiter::default(), Limits([Some(100), None, None, None]));
+        let mut rng = fastrand::Rng::with_seed(1);
+        let granted: Vec<u64> = (0..600_000)
+            .step_by(70)
+            .filter(|&now| {
+                ask(&mut arbiter, now, rng.u64(..5), limits, [1, 9, 9]).refusal.is_none()
+            })
+            .collect();
+        assert!(granted.windows(101).all(|run| run[100] - run[0] >= 60_000));
+        assert!(granted.len() >= 970, "{}", granted.len());
+    }
+
+    #[test]
+    fn a_refusal_says_when_there_will_be_room_and_charges_nothing() {
+        let (mut arbiter, limits) = (Arbiter::default(), Limits([None, Some(1000), None, None]));
+        ask(&mut arbiter, 0, 0, limits, [1, 300, 0]);
+        assert_eq!(ask(&mut arbiter, 20_000, 1, limits, [1, 600, 0]).remaining[1], 100);
+        let mut wait = |now, tokens| {
+            let refusal = ask(&mut arbiter, now, 2, limits, [1, tokens, 0]).refusal;
+            refusal.map(|(_, wait)| wait.as_secs())
+        };
+        assert_eq!((wait(30_000, 200), wait(30_000, 5000)), (Some(31), Some(51)));
+        assert_eq!((wait(81_000, 5000), wait(82_000, 1)), (None, Some(60)));
+    }
+
+    #[test]
+    fn a_router_that_leaves_gives_back_its_open_requests_but_not_its_tokens() {
+        let (mut arbiter, limits) = (Arbiter::default(), Limits([None, None, Some(50), Some(1)]));
+        ask(&mut arbiter, 0, 1, limits, [1, 0, 20]);
+        let refusal = ask(&mut arbiter, 1, 2, limits, [1, 0, 20]).refusal;
+        assert_eq!(refusal.unwrap().0, Measure::OpenRequests);
+        arbiter.left(Incarnation(1));
+        assert_eq!(ask(&mut arbiter, 2, 2, limits, [1, 0, 20]).remaining[2..], [10, 0]);
+        arbiter.left(Incarnation(2));
+        arbiter.sweep(at(70_000));
+        assert!(arbiter.routers.is_empty());
+    }
+}

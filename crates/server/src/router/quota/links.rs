@@ -1,0 +1,104 @@
+//! The links on which routers ask each other. Each router dials every other.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use quillpath_core::quota::{Call, Reply};
+use quillpath_core::wire::{FromRouter, Incarnation, ToRouter};
+use tokio::time::{Instant, interval, sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::{LinkId, Quotas};
+use crate::clock;
+use crate::link::{Network, Receiver, Sender};
+
+/// How often a router looks for peers, greets them, and moves usage.
+const TICK: Duration = Duration::from_millis(250);
+/// A link that is silent for this long is closed, and its router's open requests are given back.
+const SILENCE: Duration = Duration::from_secs(2);
+
+impl Quotas {
+    /// Keeps a link to each address that `routers` gives.
+    pub async fn link(self: Arc<Self>, network: Network, routers: impl Fn() -> Vec<Arc<str>>) -> ! {
+        let mut dialling: HashMap<Arc<str>, AbortOnDropHandle<_>> = HashMap::default();
+        loop {
+            dialling.retain(|_, task| !task.is_finished());
+            for address in routers().into_iter().filter(|it| *it != network.advertised()) {
+                dialling.entry(address.clone()).or_insert_with(|| {
+                    AbortOnDropHandle::new(tokio::spawn(
+                        self.clone().dial(network.clone(), address),
+                    ))
+                });
+            }
+            self.keep_house();
+            sleep(TICK).await;
+        }
+    }
+
+    async fn dial(self: Arc<Self>, network: Network, address: Arc<str>) {
+        let Ok((sender, mut receiver)) = network.dial(&address).await else { return };
+        let (me, link) = {
+            let mut state = self.state.lock();
+            (state.me, LinkId(state.next_id()))
+        };
+        let (mut greetings, mut heard_at) = (interval(TICK), Instant::now());
+        loop {
+            let message = tokio::select! {
+                message = receiver.recv() => message,
+                _ = greetings.tick() => {
+                    _ = sender.send(&ToRouter::Quota(Call::Hello(me, clock::now()).into()));
+                    if heard_at.elapsed() > SILENCE { None } else { continue }
+                }
+            };
+            heard_at = Instant::now();
+            match message {
+                Some(FromRouter::Quota(Reply::Verdict(id, verdict))) => self.heard(id, verdict),
+                Some(FromRouter::Quota(Reply::Hello(router))) if !sender.is_closed() => {
+                    self.state.lock().peers.insert(link, (router, sender.clone()));
+                }
+                _ => break,
+            }
+        }
+        sender.close();
+        self.state.lock().lose(link);
+    }
+
+    /// Serves a link that another router has opened with `hello`.
+    pub async fn answer(
+        self: Arc<Self>,
+        hello: Call,
+        (sender, mut receiver): (Sender<FromRouter>, Receiver<ToRouter>),
+    ) {
+        let Call::Hello(from, _) = hello else { return };
+        let link = LinkId(self.state.lock().next_id());
+        self.state.lock().callers.insert(from, link);
+        let mut call = hello;
+        while let Some(reply) = self.arbitrate(from, link, call) {
+            reply.map(|reply| sender.send(&FromRouter::Quota(reply)));
+            let Ok(Some(ToRouter::Quota(next))) = timeout(SILENCE, receiver.recv()).await else {
+                break;
+            };
+            call = *next;
+        }
+        sender.close();
+        let mut state = self.state.lock();
+        if state.callers.get(&from) == Some(&link) {
+            state.callers.remove(&from);
+            state.arbiter.left(from);
+        }
+    }
+
+    /// Gives nothing if a newer link has replaced this one.
+    fn arbitrate(&self, from: Incarnation, link: LinkId, call: Call) -> Option<Option<Reply>> {
+        let mut state = self.state.lock();
+        state.callers.get(&from).filter(|latest| **latest == link)?;
+        let (is_hello, asked) = match call {
+            Call::Ask { id, .. } => (false, Some(id)),
+            _ => (matches!(call, Call::Hello(..)), None),
+        };
+        let verdict = asked.zip(state.arbiter.handle(clock::now(), from, call));
+        let verdict = verdict.map(|(id, verdict)| Reply::Verdict(id, verdict));
+        Some(verdict.or(is_hello.then_some(Reply::Hello(state.me))))
+    }
+}
