@@ -62,6 +62,18 @@ def test_stand_ins_answer_either_format_as_the_same_chat(router, streamed):
     eventually(lambda: second().usage.input_tokens_details.cached_tokens > len(tokens) - 17, "hit")
 
 
+def test_notice_of_a_turn_brings_its_prompt_into_a_workers_memory(router):
+    turn = [{"role": "user", "content": "This turn is coming. " * 50}]
+    body = {"system": SYSTEM, "tools": [TOOL], "max_tokens": 8, "messages": turn}
+    notice = request(f"{router.url}/v1/messages/prefetch", body, bearer()).json()
+    chat = [{"role": "system", "content": SYSTEM}, *turn]
+    tokens = tokenize(router, messages=chat, tools=[{"type": "function", "function": FUNCTION}])
+    assert notice["prompt_tokens"] == len(tokens)
+    whole = {"tier": "fast", "to_block": len(tokens) // 16}.items()
+    eventually(lambda: any(whole <= it.items() for it in router.holders("acme", tokens)), "credit")
+    assert message(router, False, turn, model="stand-in").content[0].text == expected(tokens, 8)
+
+
 def test_anthropics_sdk_counts_tokens_lists_models_and_reads_errors(router):
     client = anthropic.Anthropic(base_url=router.url, **options())
     counted = client.messages.count_tokens(model="stand-in", messages=[QUESTION])

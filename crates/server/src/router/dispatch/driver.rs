@@ -75,7 +75,8 @@ impl Driver {
     /// Runs until there is something for the client.
     async fn advance(&mut self) -> Result<Option<Piece>, Refusal> {
         let mut next = None;
-        while !self.state.is_finished() {
+        // Notice of a turn wants no tokens, and is over only once a worker has the prompt.
+        while !self.state.is_finished() || self.state.head().is_none() {
             let input = match next.take() {
                 Some(input) => input,
                 None => self.input().await,
