@@ -5,6 +5,7 @@ Run as a program, it reads its settings and then one request a line from standar
 
 import asyncio
 import gc
+import gzip
 import json
 import random
 import sys
@@ -59,6 +60,9 @@ class Client:
             # A resumed request is spelt differently, which must not change its digest.
             ends_with_prompt = (request["spin"] // 6 + number) % 3 == 0
             body = self.body(request["segments"], form, fields, ends_with_prompt)
+            # The agents that speak these APIs may compress their bodies.
+            if form in ("messages", "responses") and request["spin"] % 5 == 0:
+                body, headers["content-encoding"] = gzip.compress(body, 1), "gzip"
             attempt: Row = {"router": name, "sent": time.time(), "text": "", "gap": 0}
             attempt |= {"events": 0, "ids": []}
             request["attempts"].append(attempt)

@@ -8,6 +8,7 @@ from functools import partial
 import changes
 import congestion
 import pressure
+import returns
 from faults import TAP_MODES, Faults
 
 Step = Callable[[], Awaitable[None]]
@@ -83,6 +84,7 @@ def catalogue(faults: Faults) -> dict[str, dict[str, Step]]:
         "long-prompts-with-no-store": partial(pressure.long_prompts_with_no_store, faults),
         "starve-busy-worker": partial(pressure.starve_busy_worker, faults),
         "odd-worker": partial(changes.odd_worker, faults, False),
+        "bring-contexts-back": partial(returns.bring_back, faults),
         "resize-stores": partial(changes.resize_stores, faults),
     }
     return steps
