@@ -74,7 +74,7 @@ impl MissCost {
     /// In units of a block's read from the store.
     fn of(self, position: u32, usage: &Usage) -> f32 {
         let missing = usage.prompt_blocks.saturating_sub(position) as f32;
-        if missing <= self.direct {
+        if missing <= self.direct || usage.has_notice {
             1.0
         } else if missing <= self.relayed {
             RELAY_COST

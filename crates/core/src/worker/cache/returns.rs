@@ -29,9 +29,6 @@ const SMOOTHING: f32 = 0.5;
 const PRIOR_HAZARD: f32 = 0.2;
 const PRIOR_AGE_S: f32 = 10.0;
 const PRIOR_DECLINE: f32 = 1.5;
-/// Before anything is learnt, these histories are taken to return so much less often than others.
-const PRIOR_USED_ONCE: f32 = 0.7;
-const PRIOR_COPIED: f32 = 0.1;
 
 const CLASSES: usize = History::COUNT * AnswerLength::COUNT;
 type ByAge = [f32; AGES];
@@ -61,11 +58,7 @@ fn age_at_s(step: usize) -> f32 {
 
 /// Before anything is learnt, gaps are taken to be heavy-tailed, which makes eviction LRU.
 fn prior_hazard(class: usize, step: usize) -> f32 {
-    let factor = match class / AnswerLength::COUNT {
-        history if history == History::USED_ONCE.index() => PRIOR_USED_ONCE,
-        history if history == History::COPIED.index() => PRIOR_COPIED,
-        _ => 1.0,
-    };
+    let factor = History::prior(class / AnswerLength::COUNT);
     factor * PRIOR_HAZARD * (1.0 + age_at_s(step) / PRIOR_AGE_S).powf(-PRIOR_DECLINE)
 }
 

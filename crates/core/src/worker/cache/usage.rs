@@ -4,6 +4,14 @@ use std::time::Duration;
 
 use crate::Time;
 
+/// Runs whose uses are further apart than this are learnt about separately.
+const SLOW_GAP_S: f32 = 15.0;
+/// Prior rates of return, where that of a run which was used twice is 1.
+const PRIOR_USED_ONCE: f32 = 0.6;
+const PRIOR_FETCHED: f32 = 0.7;
+const PRIOR_COPIED: f32 = 0.1;
+const PRIOR_MORE_USES: f32 = 1.25;
+
 /// Where a run's blocks came from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Origin {
@@ -17,7 +25,7 @@ pub enum Origin {
 pub struct History(u8);
 
 impl History {
-    pub const COUNT: usize = 8;
+    pub const COUNT: usize = 9;
     /// Computed for one request, and used by no other.
     pub const USED_ONCE: Self = Self(0);
     /// Fetched for one request, and used by no other here.
@@ -25,9 +33,20 @@ impl History {
     /// A peer copied it after its last use. Its session has moved, unless it is a shared prefix.
     pub const COPIED: Self = Self(2);
 
-    /// Used again, usually after so many seconds. Each class spans a factor of three.
-    fn reused(gap_s: f32) -> Self {
-        Self(3 + [1.0, 4.0, 12.0, 36.0].iter().filter(|&&bound| gap_s >= bound).count() as u8)
+    /// Used so many times here, usually so many seconds apart.
+    fn reused(uses: u8, gap_s: f32) -> Self {
+        let times = u8::from(uses >= 3) + u8::from(uses >= 5);
+        Self(3 + 2 * times + u8::from(gap_s >= SLOW_GAP_S))
+    }
+
+    /// How often such runs are taken to return before anything is learnt, relative to each other.
+    pub fn prior(index: usize) -> f32 {
+        let reused = |times: i32| PRIOR_MORE_USES.powi(times);
+        let by_uses = [reused(0), reused(1), reused(2)];
+        match index {
+            0..3 => [PRIOR_USED_ONCE, PRIOR_FETCHED, PRIOR_COPIED][index],
+            _ => by_uses[(index - 3) / 2],
+        }
     }
 
     pub fn index(self) -> usize {
@@ -61,6 +80,8 @@ pub struct Usage {
     pub uses: u8,
     /// Its age is true time since a use, so what becomes of it can be learnt from.
     pub is_observed: bool,
+    /// Its client gives notice of turns, so a miss costs only the read.
+    pub has_notice: bool,
     pub origin: Origin,
     pub history: History,
     pub answer: AnswerLength,
@@ -81,6 +102,7 @@ impl Usage {
             last: now,
             uses: 0,
             is_observed: false,
+            has_notice: false,
             origin,
             history,
             answer,
@@ -100,12 +122,13 @@ impl Usage {
 
     pub fn after_use(self, now: Time, answer: AnswerLength, prompt_blocks: u32) -> Self {
         let mut next = Self { last: now, answer, prompt_blocks, ..self };
-        next.uses = self.uses.saturating_add(1);
-        // A turn and its notice are one return.
+        next.has_notice = [answer, self.answer].contains(&AnswerLength::NOTICE);
+        // A turn and its notice are one use.
+        next.uses = self.uses.saturating_add(u8::from(self.answer != AnswerLength::NOTICE));
         if self.uses > 0 && self.answer != AnswerLength::NOTICE {
             let gap_s = self.age(now).as_secs_f32().max(0.1);
             next.gap_s = if self.gap_s > 0.0 { (self.gap_s * gap_s).sqrt() } else { gap_s };
-            next.history = History::reused(next.gap_s);
+            next.history = History::reused(next.uses, next.gap_s);
         }
         next
     }
