@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{JobId, Load, Order, Update, packed};
@@ -159,6 +160,10 @@ pub enum ToRouter {
     Quota(Box<quota::Call>),
     /// Answers a ping as soon as it is read.
     Pong(Time),
+    /// On a job link: the node is stopping on purpose.
+    Leaving,
+    /// Another router's figures for operators, as JSON, on a link that carries nothing else.
+    Summary(Bytes),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -199,7 +199,7 @@ impl Bridge {
     }
 
     async fn drain(&self) {
-        self.state.lock().is_stopping = true;
+        self.uplink.leave_at(async { self.state.lock().is_stopping = true }).await;
         self.uplink.changed_urgently();
         while !self.state.lock().jobs.is_empty() {
             sleep(Duration::from_millis(20)).await;

@@ -94,9 +94,11 @@ pub async fn run(args: Args) -> Result<()> {
             };
             held.ranges(prompt).into_iter().map(holding).collect()
         });
-    admin::serve(&args.holder.node, registry, move || uplink.is_ready(), explain).await?;
+    let linked = uplink.clone();
+    admin::serve(&args.holder.node, registry, move || linked.is_ready(), explain).await?;
     tracing::info!(blocks = shard.metrics.blocks.get(), "the store is open");
 
+    let stop = uplink.leave_at(stop);
     service.run(listener, stop, Duration::from_secs(args.handover_s.into()), withdraw).await;
     // Not `spawn_blocking`: the runtime would wait for that without limit on a disk that hangs.
     let (closed, drained) = tokio::sync::oneshot::channel();

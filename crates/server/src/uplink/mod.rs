@@ -130,6 +130,12 @@ impl Uplink {
         self.0.block_secret.get_or_init(|| id);
     }
 
+    /// Waits for `stop`, and then tells the routers, so that they do not report this node as lost.
+    pub async fn leave_at(&self, stop: impl Future<Output = ()>) {
+        stop.await;
+        self.0.links.borrow().iter().for_each(|link| _ = link.jobs.send(&ToRouter::Leaving));
+    }
+
     pub fn ledger(&self) -> &SharedLedger {
         &self.0.ledger
     }

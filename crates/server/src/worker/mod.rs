@@ -84,7 +84,7 @@ pub async fn run(args: Args) -> Result<()> {
     admin::serve(&args.holder.node, routes::metrics(&host), move || reporter.is_ready(), routes)
         .await?;
 
-    stop.await;
+    uplink.leave_at(stop).await;
     host.change(|worker, _| worker.drain());
     let drained = host.until(|worker| worker.jobs() == 0 && !worker.is_spilling());
     if tokio::time::timeout(DRAIN_LIMIT, drained).await.is_err() {

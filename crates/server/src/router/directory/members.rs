@@ -11,6 +11,7 @@ use quillpath_core::stream::{Leases, MAX_SLOTS, report_interval};
 use quillpath_core::wire::{Fleet, FromRouter, Incarnation, Member, Role, SecretId};
 use tokio_util::sync::CancellationToken;
 
+use super::Departure;
 use crate::link::{Frame, Sender};
 
 /// A router is listed for this long after a node last vouched for it, which nodes do every 10 s.
@@ -30,6 +31,8 @@ pub struct Node {
     pub sender: Sender<FromRouter>,
     /// Changes to the ledger that it has been sent, and has not yet confirmed.
     pub unconfirmed: u32,
+    /// It has said that it is stopping.
+    pub is_leaving: bool,
     /// Cancelled once the node is removed, and the watcher has been told.
     pub gone: CancellationToken,
 }
@@ -71,6 +74,8 @@ pub struct Members {
     /// What every node has been told.
     told: Fleet,
     told_ledger: Arc<Ledger>,
+    /// The nodes that have gone since this was last taken.
+    pub departures: Vec<Departure>,
 }
 
 impl Members {
@@ -125,6 +130,10 @@ impl Members {
         if let Some(node) = self.nodes.remove(&slot) {
             self.slots.remove(&node.member.name);
             node.gone.cancel();
+            if self.departures.len() < MAX_SLOTS as usize {
+                self.departures
+                    .push(Departure { name: node.member.name, was_planned: node.is_leaving });
+            }
         }
     }
 
@@ -198,6 +207,10 @@ impl Members {
         }
         self.told_ledger = ledger;
         true
+    }
+
+    pub fn note_leaving(&mut self, slot: Slot) {
+        self.nodes.entry(slot).and_modify(|node| node.is_leaving = true);
     }
 
     pub fn noted(&mut self, slot: Slot) {

@@ -18,6 +18,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
@@ -42,6 +43,7 @@ use crate::ledger::SharedLedger;
 use crate::link::{Closed, Network, STALL_LIMIT, Sender};
 
 const ANNOUNCE_INTERVAL: Duration = Duration::from_secs(2);
+const UNREAD_SUMMARIES: usize = 2048;
 const QUIET_FAILURES: u32 = 8;
 const CHORE_INTERVAL: Duration = Duration::from_millis(50);
 /// Nodes redial twice a second or more, so by now all that are alive have dialled.
@@ -111,6 +113,14 @@ pub struct NodeStatus {
     /// The age of the newest echo that counts. There is none while the stream is out of step.
     pub lag: Option<Duration>,
     pub progress: Progress,
+    /// It has said that it is stopping.
+    pub is_leaving: bool,
+}
+
+/// A node whose link has closed.
+pub struct Departure {
+    pub name: Arc<str>,
+    pub was_planned: bool,
 }
 
 pub struct Directory {
@@ -124,6 +134,8 @@ pub struct Directory {
     /// It has traded ledgers with one of the routers of `join`.
     has_met: AtomicBool,
     members: Mutex<Members>,
+    /// What other routers have sent for operators, and has yet to be read.
+    summaries: Mutex<Vec<Bytes>>,
     queues: [Queue; QUEUES],
     stores_joined: AtomicUsize,
     pace: Arc<Pace>,
@@ -144,6 +156,7 @@ impl Directory {
             quotas: Quotas::new(),
             has_met: AtomicBool::new(false),
             members: Mutex::default(),
+            summaries: Mutex::default(),
             queues: Default::default(),
             stores_joined: AtomicUsize::new(0),
             pace: Arc::default(),
@@ -224,6 +237,7 @@ impl Directory {
             responsive: self.leases.is_responsive(slot, now),
             credited: self.leases.is_credited(slot, now),
             lag: self.leases.confirmed_at(slot).map(|confirmed| now - confirmed),
+            is_leaving: node.is_leaving,
             progress: streams.get(&slot).copied().unwrap_or_default(),
         });
         statuses.collect()
@@ -232,6 +246,21 @@ impl Directory {
     /// The addresses of the routers that this one has lately heard of, its own among them.
     pub fn routers(&self) -> Vec<Arc<str>> {
         self.members.lock().routers()
+    }
+
+    pub fn take_departures(&self) -> Vec<Departure> {
+        std::mem::take(&mut self.members.lock().departures)
+    }
+
+    fn keep_summary(&self, summary: Bytes) {
+        let mut unread = self.summaries.lock();
+        if unread.len() < UNREAD_SUMMARIES {
+            unread.push(summary);
+        }
+    }
+
+    pub fn take_summaries(&self) -> Vec<Bytes> {
+        std::mem::take(&mut self.summaries.lock())
     }
 
     pub fn register_metrics(self: &Arc<Self>, registry: &mut Registry) {

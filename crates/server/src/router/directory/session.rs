@@ -81,6 +81,14 @@ impl Reception {
             Ok(Some(ToRouter::Quota(hello))) => {
                 self.directory.quotas.clone().answer(*hello, link).await
             }
+            Ok(Some(ToRouter::Summary(mut summary))) => loop {
+                self.directory.keep_summary(summary);
+                let Ok(Some(ToRouter::Summary(next))) = timeout(STALL_LIMIT, link.1.recv()).await
+                else {
+                    break;
+                };
+                summary = next;
+            },
             Ok(Some(ToRouter::Routers(routers))) => {
                 self.directory.members.lock().vouch(routers, clock::now());
                 let routers = vec![self.address.clone()];
@@ -108,8 +116,16 @@ impl Reception {
                 return None;
             };
             let (sender, gone) = (sender.clone(), Default::default());
-            let node =
-                Node { member, role, incarnation, block_secret, sender, unconfirmed: 0, gone };
+            let node = Node {
+                member,
+                role,
+                incarnation,
+                block_secret,
+                sender,
+                unconfirmed: 0,
+                is_leaving: false,
+                gone,
+            };
             Some((node, ledger, jobs.await.ok()?))
         });
         let greeted = greeted.await;
@@ -143,7 +159,13 @@ impl Reception {
         match watcher {
             Ok(watcher) => {
                 queue.push(slot, Input::Joined(incarnation, sender.clone()));
-                let passing = pass_updates(updates, slot, watcher.cloned(), sender.clone());
+                let passing = pass_updates(
+                    self.directory.clone(),
+                    updates,
+                    slot,
+                    watcher.cloned(),
+                    sender.clone(),
+                );
                 let mut passing = self.job_runtime.spawn(passing);
                 let parts =
                     if watcher.is_some() { QUEUED_WORKER_PARTS } else { QUEUED_STORE_PARTS };
@@ -176,15 +198,17 @@ impl Reception {
 
 /// Reads a job link to its end, and then closes the stream link.
 async fn pass_updates(
+    directory: Arc<Directory>,
     mut updates: Receiver<ToRouter>,
     slot: Slot,
     watcher: Option<Arc<dyn Watcher>>,
     stream: Sender<FromRouter>,
 ) {
-    while let (Some(message), Some(watcher)) = (updates.recv().await, &watcher) {
-        match message {
-            ToRouter::Job(id, update) => watcher.update(slot, id, update),
-            ToRouter::Pong(sent) => watcher.pong(slot, sent),
+    while let Some(message) = updates.recv().await {
+        match (message, &watcher) {
+            (ToRouter::Job(id, update), Some(watcher)) => watcher.update(slot, id, update),
+            (ToRouter::Pong(sent), Some(watcher)) => watcher.pong(slot, sent),
+            (ToRouter::Leaving, _) => directory.members.lock().note_leaving(slot),
             _ => break,
         }
     }
