@@ -28,7 +28,10 @@ def vllm(folder: Path) -> Render:
     from vllm.entrypoints.anthropic.serving import AnthropicServingMessages
     from vllm.entrypoints.openai.chat_completion.protocol import ChatCompletionRequest
     from vllm.entrypoints.openai.responses.protocol import ResponsesRequest
-    from vllm.entrypoints.openai.responses.utils import construct_tool_dicts
+    from vllm.entrypoints.openai.responses.utils import (
+        construct_input_messages,
+        construct_tool_dicts,
+    )
     from vllm.platforms import current_platform
     from vllm.renderers.online_renderer import OnlineRenderer
     from vllm.renderers.registry import renderer_from_config
@@ -47,8 +50,13 @@ def vllm(folder: Path) -> Render:
     async def render(kind: str, body: Json) -> Any:
         if kind == "responses":
             asked = ResponsesRequest(**body)
+            messages = construct_input_messages(
+                request_instructions=asked.instructions, request_input=asked.input
+            )
+            # A chat has another name for these parts.
+            messages = json.dumps(messages, default=list).replace('"input_text"', '"text"')
             chat = ChatCompletionRequest(
-                messages=(await renderer.render_responses(asked)).messages,
+                messages=json.loads(messages),
                 tools=construct_tool_dicts(asked.template_tools(), "auto"),
                 reasoning_effort=asked.reasoning and asked.reasoning.effort,
             )
