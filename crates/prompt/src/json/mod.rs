@@ -2,6 +2,7 @@
 
 mod parse;
 pub(crate) mod read;
+mod unescape;
 mod write;
 
 use std::collections::HashMap;

@@ -1,11 +1,13 @@
 //! Parses JSON within a limit on the memory that its lists and objects take.
 
 use bytes::Bytes;
+use fearless_simd::{Level, dispatch};
 use jiter::{Jiter, JiterError, Peek};
 use memchr::memchr;
 use minijinja::Value;
 
 use super::Record;
+use super::unescape::unescape;
 use crate::BadRequest;
 use crate::cost::{CONTAINER_BYTES, Effort, MAX_STRUCTURE_BYTES, VALUE_BYTES};
 use crate::text::{Text, utf8};
@@ -55,11 +57,22 @@ impl ParseError {
 pub(crate) struct Parser {
     used: usize,
     limit: usize,
+    simd: Level,
+    /// Where a string is put together.
+    scratch: Vec<u8>,
+}
+
+/// A place in a JSON text.
+struct Cursor<'a> {
+    json: &'a [u8],
+    /// Where the part that `jiter` was given begins.
+    offset: usize,
+    jiter: Jiter<'a>,
 }
 
 impl Parser {
     pub fn new(effort: Effort) -> Self {
-        Self { used: 0, limit: effort.structure_bytes() }
+        Self { used: 0, limit: effort.structure_bytes(), simd: Level::new(), scratch: Vec::new() }
     }
 
     pub fn used_bytes(&self) -> usize {
@@ -71,12 +84,38 @@ impl Parser {
     }
 
     pub fn parse(&mut self, json: &[u8]) -> Result<Value, ParseError> {
-        // Strings with escapes are put together here, and growing it would copy them again.
-        let mut jiter = Jiter::with_tape(json, Vec::with_capacity(json.len()));
-        let first = jiter.peek()?;
-        let value = self.value(&mut jiter, first, 0)?;
-        jiter.finish()?;
-        Ok(value)
+        // Growing it would copy a long string again. The reader of strings writes ahead.
+        self.scratch.clear();
+        self.scratch.reserve(json.len() + 64);
+        let mut cursor = Cursor { json, offset: 0, jiter: Jiter::new(json) };
+        let mut parse = || {
+            let first = cursor.jiter.peek()?;
+            let value = self.value(&mut cursor, first, 0)?;
+            cursor.jiter.finish()?;
+            Ok(value)
+        };
+        parse().map_err(|mut error| {
+            if let ParseError::Syntax(error) = &mut error {
+                error.index += cursor.offset;
+            }
+            error
+        })
+    }
+
+    /// Most of a body is strings, which [`unescape`] reads several times faster than jiter does.
+    /// Jiter keeps no state but its position, so a new one goes on from the string's end.
+    fn string(&mut self, cursor: &mut Cursor) -> Result<Value, ParseError> {
+        let start = cursor.offset + cursor.jiter.current_index() + 1;
+        self.scratch.clear();
+        let read =
+            dispatch!(self.simd, simd => unescape(simd, &cursor.json[start..], &mut self.scratch));
+        let (Some(read), Ok(text)) = (read, simdutf8::basic::from_utf8(&self.scratch)) else {
+            // It says what is wrong.
+            return Ok(cursor.jiter.known_str()?.into());
+        };
+        cursor.offset = start + read;
+        cursor.jiter = Jiter::new(&cursor.json[cursor.offset..]);
+        Ok(text.into())
     }
 
     fn count(&mut self, bytes: usize) -> Result<(), ParseError> {
@@ -84,35 +123,40 @@ impl Parser {
         if self.is_over_limit() { Err(ParseError::TooLarge) } else { Ok(()) }
     }
 
-    fn value(&mut self, jiter: &mut Jiter, peek: Peek, depth: usize) -> Result<Value, ParseError> {
+    fn value(
+        &mut self,
+        cursor: &mut Cursor,
+        peek: Peek,
+        depth: usize,
+    ) -> Result<Value, ParseError> {
         self.count(VALUE_BYTES)?;
         Ok(match peek {
-            Peek::String => jiter.known_str()?.into(),
-            Peek::Null => jiter.known_null()?.into(),
-            Peek::True | Peek::False => jiter.known_bool(peek)?.into(),
+            Peek::String => self.string(cursor)?,
+            Peek::Null => cursor.jiter.known_null()?.into(),
+            Peek::True | Peek::False => cursor.jiter.known_bool(peek)?.into(),
             Peek::Array | Peek::Object if depth == MAX_DEPTH => return Err(ParseError::TooDeep),
             Peek::Array => {
                 self.count(CONTAINER_BYTES)?;
-                let (mut items, mut next) = (Vec::new(), jiter.known_array()?);
+                let (mut items, mut next) = (Vec::new(), cursor.jiter.known_array()?);
                 while let Some(peek) = next {
-                    items.push(self.value(jiter, peek, depth + 1)?);
-                    next = jiter.array_step()?;
+                    items.push(self.value(cursor, peek, depth + 1)?);
+                    next = cursor.jiter.array_step()?;
                 }
                 Value::from_object(items)
             }
             Peek::Object => {
                 self.count(CONTAINER_BYTES)?;
                 let (mut record, mut next) =
-                    (Record::default(), jiter.known_object()?.map(Text::from));
+                    (Record::default(), cursor.jiter.known_object()?.map(Text::from));
                 while let Some(name) = next {
                     self.count(VALUE_BYTES)?;
-                    let peek = jiter.peek()?;
-                    record.set(name, self.value(jiter, peek, depth + 1)?);
-                    next = jiter.next_key()?.map(Text::from);
+                    let peek = cursor.jiter.peek()?;
+                    record.set(name, self.value(cursor, peek, depth + 1)?);
+                    next = cursor.jiter.next_key()?.map(Text::from);
                 }
                 record.into()
             }
-            _ => number(utf8(jiter.known_number_bytes(peek)?)),
+            _ => number(utf8(cursor.jiter.known_number_bytes(peek)?)),
         })
     }
 }

@@ -157,6 +157,11 @@ fn bad_requests_name_their_cause() {
     let image = r#"{"messages": [{"role": "user", "content": [{"type": "image_url"}]}]}"#;
     for (kind, body, cause) in [
         (Kind::Completion, r#"{"prompt": "a""#, "not valid JSON"),
+        (
+            Kind::Completion,
+            "{\"a\": \"b\",\n\"prompt\": \"\\q\"}",
+            "invalid escape at line 2 column 13",
+        ),
         (Kind::Completion, "[]", "expected an object"),
         (Kind::Completion, "{}", "`prompt`: is required"),
         (Kind::Completion, r#"{"prompt": ""}"#, "empty"),
