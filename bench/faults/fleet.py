@@ -289,8 +289,15 @@ class Fleet:
             node.skew_ms = random.randrange(3_600_000)
             environment |= {"LD_PRELOAD": f"{self.folder}/skew.so", "SKEW_MS": str(node.skew_ms)}
         with self.log(node).open("a") as log:
+            # In the harness's own process group, a frozen node would get the whole group a SIGHUP
+            # when the shell that started the run exits.
             node.process = await asyncio.create_subprocess_exec(
-                *argv, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=environment
+                *argv,
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                env=environment,
+                start_new_session=True,
             )
 
     async def start(self, node: Node) -> float:
