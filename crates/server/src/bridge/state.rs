@@ -187,7 +187,7 @@ impl Bridge {
             tenant: relay.namespace.tenant.tag(),
             prompt_tokens: relay.prompt_tokens,
             cached: (held.len() * BLOCK_TOKENS) as u32,
-            cached_anywhere: relay.cached_anywhere,
+            cached_anywhere: if relay.is_rendered { relay.cached_anywhere } else { 0 },
             marks: relay
                 .hints
                 .iter()

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use super::job::{CHUNK_TOKENS, Job, Running, Timing};
 use super::slicing::ALIGNMENT;
-use super::speed::FEWEST_TOKENS;
 use super::{Gauges, Queue, Ticket, seconds};
 use crate::Time;
 use crate::engine::Counts;
@@ -87,10 +86,7 @@ impl Queue {
 
     /// Learns from a request of the bridge's own, which an idle engine had to itself.
     pub fn timed(&mut self, now: Time, tokens: u32, took: Duration) {
-        match tokens {
-            0..FEWEST_TOKENS => self.speed.learn(now, tokens, took),
-            _ => self.speed.time_rate(now, tokens, took),
-        }
+        self.speed.timed(now, tokens, took);
     }
 
     /// Learns from the usage with which an answer ends.
@@ -156,7 +152,8 @@ impl Queue {
         let tokens = to.saturating_sub(hit.unwrap_or(cached)) + others;
         // The last block or two of a turn may be computed however much is cached.
         let elsewhere = to.min(cached_anywhere).saturating_sub(ALIGNMENT);
-        if let Some(hit) = hit.filter(|_| elsewhere > cached + ALIGNMENT) {
+        // Blocks that came while it waited are counted in whole chunks, so a small gap proves nothing.
+        if let Some(hit) = hit.filter(|_| elsewhere > cached + 2 * CHUNK_TOKENS) {
             self.shared.hits.add(hit >= elsewhere);
             if hit >= elsewhere {
                 let reading = took.as_secs_f32() - self.speed.seconds(tokens - others);

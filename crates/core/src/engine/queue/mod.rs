@@ -17,7 +17,7 @@ mod tests;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 
 pub use self::job::Entry;
 use self::job::{Answer, Form, Job, Running};
@@ -74,12 +74,17 @@ pub struct Queue {
 
 impl Queue {
     /// Takes a job, unless it would wait longer than its terms allow or there is no room.
-    pub fn admit(&mut self, now: Time, entry: Entry) -> Option<Ticket> {
+    pub fn admit(&mut self, now: Time, mut entry: Entry) -> Option<Ticket> {
+        let coming: HashSet<_> =
+            self.jobs.values().flat_map(|it| it.entry.ahead()).copied().collect();
+        // A hit on what another job is bringing would look like one in a shared tier.
+        if entry.ahead().first().is_some_and(|mark| coming.contains(mark)) {
+            entry.cached_anywhere = 0;
+        }
         // The last token is always computed.
         let reach = entry.cached_anywhere.min(entry.prompt_tokens.saturating_sub(1));
         let fetch_to = self.shared.tokens_per_s().map_or(0, |_| reach);
         let Entry { tenant, terms, .. } = entry;
-        let coming = self.jobs.values().flat_map(|other| other.entry.ahead()).copied().collect();
         let computed = load::owed(&entry, fetch_to, &coming);
         let tokens = TokenSources { computed, ..TokenSources::default() };
         let estimate = self.backlog(now).estimate(&Demand { tenant, share: terms.share, tokens });

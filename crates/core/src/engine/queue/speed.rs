@@ -13,7 +13,7 @@ use crate::scheduler::SHORT_TOKENS;
 /// Tokens a second, until the first measurement.
 const GUESSED_RATE: f32 = 10_000.0;
 /// With fewer tokens than this, a turn's time is mostly latency.
-pub const FEWEST_TOKENS: u32 = 256;
+const FEWEST_TOKENS: u32 = 256;
 const SAMPLES: usize = 15;
 /// A new sample displaces all that are older than this.
 const MEMORY: Duration = Duration::from_secs(30);
@@ -107,9 +107,13 @@ impl Speed {
         }
     }
 
-    /// Takes a sample from an engine that had nothing else to do.
-    pub fn time_rate(&mut self, now: Time, tokens: u32, took: Duration) {
-        if self.is_in_doubt {
+    /// Takes a sample from an engine that had nothing else to do, and so can overrule older ones.
+    pub fn timed(&mut self, now: Time, tokens: u32, took: Duration) {
+        if tokens < FEWEST_TOKENS {
+            self.latency = Median::default();
+            return self.learn(now, tokens, took);
+        }
+        if self.is_in_doubt || self.seconds(tokens) > 2.0 * took.as_secs_f32() {
             self.rate = Median::default();
         }
         self.learn_rate(now, tokens, took);
