@@ -5,8 +5,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use minijinja::Value;
 use quillpath_core::MAX_OUTPUT_TOKENS;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::chat::Chat;
+use crate::chat::{Chat, Part};
 use crate::cost::{self, Effort};
 use crate::error::Fault;
 use crate::formats::{Translation, anthropic, openai, responses};
@@ -102,6 +103,20 @@ impl Body {
     /// of an I/O thread.
     pub fn parse_if_light(kind: Kind, bytes: &Bytes) -> Result<Option<Self>, BadRequest> {
         Self::parse_with(kind, bytes.clone(), Effort::Light)
+    }
+
+    /// A hash of what every request of a conversation has in common: the client's name for the
+    /// session, or else a chat's first message from the user.
+    pub fn conversation(&self) -> Option<u64> {
+        let texts = match (&self.session, &self.content.input) {
+            (Some(session), _) => return Some(xxh3_64(session.as_bytes())),
+            (None, Input::Chat(chat)) => &chat.messages.iter().find(|it| it.is("user"))?.content,
+            _ => return None,
+        };
+        Some(texts.parts.iter().fold(0, |hash, part| match part {
+            Part::Text(text) => xxh3_64_with_seed(text.as_bytes(), hash),
+            _ => hash,
+        }))
     }
 
     /// It is none if the body takes more than `effort`.

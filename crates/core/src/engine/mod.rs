@@ -7,6 +7,7 @@ mod mirror;
 mod offer;
 mod pulse;
 mod queue;
+mod score;
 #[cfg(test)]
 mod tests;
 
@@ -17,3 +18,4 @@ pub use self::mirror::{BadBatch, Batch, Mirror, PROOF_LIFE, Stamp, Verdict, tria
 pub use self::offer::{EngineKind, Offer};
 pub use self::pulse::Pulse;
 pub use self::queue::{Entry, Gauges, Queue, Ticket, Turn};
+pub use self::score::score;

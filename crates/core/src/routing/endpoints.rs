@@ -66,7 +66,7 @@ impl Endpoint {
     }
 
     pub fn is_open(&self) -> bool {
-        self.load.paces.compute > 0.0 && !self.load.draining
+        self.load.paces.compute > 0.0 && !self.load.draining && !self.load.down
     }
 
     pub fn is_good_source(&self, now: Time) -> bool {

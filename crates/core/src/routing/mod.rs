@@ -3,6 +3,7 @@
 mod congestion;
 mod endpoints;
 mod in_flight;
+mod offers;
 mod request;
 mod restore;
 mod score;
@@ -26,7 +27,9 @@ pub use stalls::Stalls;
 use self::congestion::{Conditions, Congestion};
 use self::endpoints::{Endpoint, Endpoints, Unacknowledged};
 use self::in_flight::InFlight;
+use self::offers::Offers;
 use self::survey::Survey;
+use crate::engine::{Catalog, Needs};
 use crate::index::{Lookup, Slot};
 use crate::scheduler::{Demand, Priority, SHORT_TOKENS, Share};
 use crate::stream::Leases;
@@ -71,12 +74,20 @@ pub struct Search<'a> {
     /// Whether a worker should hand the job back if it is much busier than the router thinks.
     pub is_choosy: bool,
     pub failed: &'a [Slot],
+    pub needs: Option<&'a Needs>,
 }
 
 impl Search<'_> {
     /// That of a request which has just arrived.
     pub fn new(rank: Rank) -> Self {
-        Self { rank, share: Share::default(), left: DEADLINE, is_choosy: true, failed: &[] }
+        Self {
+            rank,
+            share: Share::default(),
+            left: DEADLINE,
+            is_choosy: true,
+            failed: &[],
+            needs: None,
+        }
     }
 }
 
@@ -141,6 +152,7 @@ impl Route {
 pub struct Pool {
     endpoints: Endpoints,
     in_flight: InFlight,
+    offers: Offers,
     /// Every decision takes this lock, so no endpoint or index is searched under it.
     common: Mutex<Common>,
 }
@@ -163,11 +175,16 @@ impl Pool {
             search_at: Time::ZERO,
             congestion: Congestion::default(),
         });
-        Self { endpoints, in_flight, common }
+        Self { endpoints, in_flight, offers: Offers::default(), common }
     }
 
     pub fn is_empty(&self) -> bool {
         self.common.lock().slots.is_empty()
+    }
+
+    /// What its workers offer, if they are engines.
+    pub fn catalog(&self) -> Option<Arc<Catalog>> {
+        self.offers.catalog()
     }
 
     /// The worker gets no requests until it has reported its load.
@@ -182,6 +199,7 @@ impl Pool {
 
     pub fn leave(&self, slot: Slot) {
         if let Some(endpoint) = self.endpoints.empty(slot) {
+            self.offers.leave(slot);
             self.in_flight.replace(slot, &endpoint.load.in_flight, &[]);
             Arc::make_mut(&mut self.common.lock().slots).retain(|&other| other != slot);
         }
@@ -192,6 +210,7 @@ impl Pool {
             self.common.lock().congestion.observe_fetches(load.fetch_delay);
             let _freed_outside_the_lock = self.endpoints.write(slot, |endpoint| {
                 endpoint.complete(&mut load);
+                self.offers.report(slot, &load);
                 self.in_flight.replace(slot, &endpoint.load.in_flight, &load.in_flight);
                 endpoint.took_job |= load.compute.short_share > endpoint.load.compute.short_share;
                 Some(std::mem::replace(&mut endpoint.load, load))
@@ -371,7 +390,10 @@ impl Pool {
             return None;
         }
         self.endpoints.read(slot, |endpoint| {
-            let load = endpoint.is_open().then_some(&endpoint.load)?;
+            let is_able = endpoint.load.offer.as_ref().is_none_or(|offer| {
+                offer.serves(query.tenant) && search.needs.is_none_or(|it| it.are_met_by(offer))
+            });
+            let load = (is_able && endpoint.is_open()).then_some(&endpoint.load)?;
             let is_suspect = query.now < endpoint.suspect_until || search.failed.contains(&slot);
             Some(Candidate::new(slot, held, &demand(load), load, is_suspect))
         })

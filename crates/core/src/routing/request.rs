@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::{Candidate, Pool, Query, Route, Search, Shortage};
+use crate::engine::Needs;
 use crate::index::Slot;
 use crate::model::OutputToken;
 use crate::scheduler::{Priority, Share};
@@ -152,6 +153,7 @@ pub struct Request {
     failed: Vec<Slot>,
     /// The engine that answered with an error.
     erred: Option<Slot>,
+    needs: Option<Needs>,
     usage: Option<EngineUsage>,
 }
 
@@ -177,8 +179,14 @@ impl Request {
             full: Vec::new(),
             failed: Vec::new(),
             erred: None,
+            needs: None,
             usage: None,
         }
+    }
+
+    /// Keeps it to the engines that can answer it.
+    pub fn with_needs(self, needs: Needs) -> Self {
+        Self { needs: Some(needs), ..self }
     }
 
     pub fn output(&self) -> Range<u32> {
@@ -195,7 +203,7 @@ impl Request {
     }
 
     pub fn is_finished(&self) -> bool {
-        self.output.is_empty()
+        self.output.is_empty() && self.head.is_some()
     }
 
     /// The client has taken tokens, and wants more. Until then it may see none, if the answer is
@@ -385,6 +393,7 @@ impl Request {
             left: self.deadline() - now,
             is_choosy: self.refusals < CHOOSY_REFUSALS,
             failed: &self.failed,
+            needs: self.needs.as_ref(),
         };
         let is_wanted = |it: &Candidate| {
             !self.full.contains(&it.slot) && Some(it.slot) != self.erred && is_wanted(it)

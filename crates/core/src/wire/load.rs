@@ -1,8 +1,11 @@
 //! What a worker tells routers about its queues.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use super::{Rank, packed};
+use crate::engine::Offer;
 use crate::scheduler::{Backlog, Occupancy, SHORT_TOKENS};
 use crate::{BLOCK_TOKENS, BlockKey, Hint};
 
@@ -54,6 +57,12 @@ pub struct Load {
     pub in_flight: Vec<InFlightPrefix>,
     /// The worker finishes its jobs and takes no more.
     pub draining: bool,
+    /// The worker is a bridge whose engine is dead, hung or not yet tried.
+    pub down: bool,
+    /// The shares of an engine's memory and seats that requests use or wait for. They may pass 1.
+    pub engine_use: Option<[f32; 2]>,
+    /// What a bridge's engine serves.
+    pub offer: Option<Arc<Offer>>,
 }
 
 impl Load {

@@ -66,6 +66,9 @@ impl<K: Kernel> Worker<K> {
             fetch_delay: self.delays.peer.get(now).as_secs_f32(),
             in_flight: jobs().filter_map(Job::in_flight).collect(),
             draining: self.is_draining,
+            down: false,
+            offer: None,
+            engine_use: None,
         }
     }
 

@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use quillpath_core::engine::{
-    Agreement, Alarm, Entry, Isolation, Mirror, Pulse, Queue, SaltCheck, Ticket, Turn,
+    Agreement, Alarm, Entry, Isolation, Mirror, Offer, Pulse, Queue, SaltCheck, Ticket, Turn,
 };
 use quillpath_core::model::ModelSpec;
 use quillpath_core::wire::{Event, JobId, Load, Order, Relay, Update};
@@ -176,7 +176,22 @@ impl Bridge {
 
     pub fn current_load(&self) -> Load {
         let state = self.state.lock();
-        Load { draining: !self.takes_jobs(&state), ..state.queue.load(now()) }
+        let Listing { kind, window, aliases, adapters, .. } = state.listing.clone();
+        let offer = Offer {
+            kind,
+            window,
+            aliases,
+            adapters,
+            only_tenant: state.isolation.only_tenant().map(str::to_owned),
+            version: self.args.weights_version.clone(),
+            session_percent: self.args.session_percent,
+        };
+        Load {
+            offer: Some(offer.into()),
+            down: !self.is_serving(&state),
+            draining: state.is_stopping,
+            ..state.queue.load(now())
+        }
     }
 
     fn start(&self, router: &RouterLink, id: JobId, relay: Box<Relay>) {

@@ -133,7 +133,7 @@ impl Queue {
         let (sent, ended) = (turn.sent, was_seen.then_some(now));
         let timing = Timing { sent, ended, others, to: turn.to, cached, cached_anywhere };
         // How much of a longer turn was computed meanwhile is only a guess.
-        let beside = self.turns().map(|other| other.tokens).max().unwrap_or(0).max(others);
+        let beside = self.turns().map(|other| other.tokens).sum::<u32>().max(others);
         let is_clear = turn.is_timed && (beside < CHUNK_TOKENS || beside <= 2 * turn.tokens);
         // Only an unforeseen hit could make the engine seem faster than it is, so other samples
         // need not wait for the usage at the end of a long answer.
@@ -142,6 +142,13 @@ impl Queue {
         if is_clear && was_seen && !may_have_hit {
             self.speed.learn(now, tokens, took);
             return Some((turn, None));
+        }
+        // Whatever else held it up, the latency is no more than this.
+        if was_seen
+            && !is_clear
+            && took < seconds(self.speed.latency() + self.speed.seconds(turn.tokens))
+        {
+            self.speed.learn_latency(now, turn.tokens, took);
         }
         Some((turn, is_clear.then_some(timing)))
     }

@@ -81,6 +81,10 @@ impl Queue {
             memory: Occupancy::new(pinned + wanted.min(pinned), OVERBOOKING * capacity, blocks),
             seats: Occupancy::new(seated, seats, open()),
             queue: Occupancy::new(self.jobs.len(), MAX_JOBS, queued()),
+            engine_use: Some([
+                if capacity > 0 { (pinned + wanted) as f32 / capacity as f32 } else { 0.0 },
+                self.seats.limit().map_or(0.0, |limit| seated as f32 / limit.max(1) as f32),
+            ]),
             latency: self.speed.latency() + blocked.max(self.seat_wait(now, self.jobs.len())),
             ..Load::default()
         }

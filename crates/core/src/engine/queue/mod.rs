@@ -191,7 +191,7 @@ impl Queue {
         let tokens = |is_long| {
             self.turns().filter(move |turn| turn.is_long == is_long).map(|turn| turn.tokens)
         };
-        let window = WINDOW_S + 2.0 * self.speed.latency();
+        let window = crate::scheduler::knob(15, WINDOW_S) + 2.0 * self.speed.latency();
         if self.speed.seconds(tokens(false).sum()) >= window {
             return None;
         }
@@ -221,8 +221,12 @@ impl Queue {
         });
         let (first, work) = self.order.next(now, ready.clone())?;
         // The clock may run ahead of the engine, so the turns that it has yet to end count too.
-        let behind = tokens(true).sum::<u32>() - tokens(true).max().unwrap_or(0);
-        let has_room = self.speed.seconds(behind) < window && behind < MOST_BEHIND;
+        let behind =
+            tokens(true).chain(tokens(false)).sum::<u32>() - tokens(true).max().unwrap_or(0);
+        let has_room = self.speed.seconds(behind)
+            <= crate::scheduler::knob(13, 0.03)
+                + crate::scheduler::knob(14, 1.0) * self.speed.latency()
+            && behind < MOST_BEHIND;
         let overtakes = self.slicing.passes.verdict() == Some(true)
             && 2.0 * work.seconds < (self.busy_until - now).as_secs_f32();
         if !work.is_long || has_room && (now >= self.dry_at() || overtakes) {
@@ -292,7 +296,9 @@ impl Queue {
             self.answer_time.add(now, (now - answer.began).as_secs_f32(), 1.0);
         }
         let Some(job) = self.jobs.remove(&ticket) else { return };
-        self.order.charge(now, job.admitted, self.speed.seconds(job.served));
+        // A prompt that the engine rejected or never reached has cost it little.
+        let spent = self.speed.seconds(job.served).min(job.own.as_secs_f32());
+        self.order.charge(now, job.admitted, spent);
         self.busy_until = self.busy_until.min(now + self.given());
     }
 

@@ -17,9 +17,11 @@ const ARRIVALS: usize = 32;
 const MUCH_LONGER: u32 = 4;
 /// The longest slice, in seconds. A hit behind it must still meet its deadline.
 const LONGEST_S: f32 = 2.0;
-/// Every slice resends the prefix, so tiny ones would cost more than they save. The upper bound
-/// limits the harm of a rate that is no longer true.
-const SLICE_TOKENS: [u32; 2] = [1024, 32_768];
+/// Every slice resends the prefix, so tiny ones would cost more than they save.
+const FEWEST_TOKENS: u32 = 1024;
+/// These limit the harm of a rate that is no longer true. The second holds while hits are frequent.
+const MOST_TOKENS: u32 = 32_768;
+const BUSY_SLICE_TOKENS: u32 = 4096;
 /// Engines' usual block sizes divide this, so that no part of a slice is computed twice.
 pub const ALIGNMENT: u32 = 256;
 
@@ -40,24 +42,24 @@ impl Slicing {
 
     /// The tokens of the next slice, unless the `remaining` ones should go whole.
     pub fn slice(&self, now: Time, remaining: u32, speed: &Speed) -> Option<u32> {
-        let seconds = match self.passes.verdict() {
-            Some(true) if crate::scheduler::knob(10, 0.0) == 0.0 => return None,
-            None => LONGEST_S,
-            _ => (crate::scheduler::knob(11, 2.0) * speed.latency()
-                / self.hits_per_s(now, remaining))
+        if self.passes.verdict() == Some(true) && crate::scheduler::knob(10, 0.0) == 0.0 {
+            return None;
+        }
+        let hits_per_s = self.hits_per_s(now, remaining);
+        let seconds = (crate::scheduler::knob(11, 2.0) * speed.latency().max(1e-3) / hits_per_s)
             .sqrt()
-            .min(LONGEST_S),
-        };
-        let [fewest, most] = SLICE_TOKENS;
-        let tokens = ((seconds * speed.rate()) as u32).clamp(fewest, most);
+            .min(LONGEST_S);
+        let most = if hits_per_s > 1.0 { BUSY_SLICE_TOKENS } else { u32::MAX };
+        let tokens = ((seconds * speed.rate()) as u32).clamp(FEWEST_TOKENS, most.min(MOST_TOKENS));
         (remaining > tokens + tokens / 2).then_some(tokens.next_multiple_of(ALIGNMENT))
     }
 
     fn hits_per_s(&self, now: Time, remaining: u32) -> f32 {
         // Near its end a prompt is still passed by the hits that passed it before.
-        let longest = (remaining / MUCH_LONGER).max(SLICE_TOKENS[0]);
+        let longest = (remaining / MUCH_LONGER).max(FEWEST_TOKENS);
         let hits = self.arrivals.iter().filter(|(_, tokens)| *tokens < longest).count();
         let span = self.arrivals.back().map_or(0.0, |(oldest, _)| (now - *oldest).as_secs_f32());
-        (hits as f32 / span.max(1.0)).max(f32::MIN_POSITIVE)
+        // One alone shows no rate.
+        (hits.saturating_sub(1) as f32 / span.max(1.0)).max(f32::MIN_POSITIVE)
     }
 }

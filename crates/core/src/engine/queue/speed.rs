@@ -87,8 +87,12 @@ impl Speed {
         if self.shows_rate(tokens, took) {
             self.learn_rate(now, tokens, took);
         } else {
-            self.latency.add(now, (took.as_secs_f32() - self.seconds(tokens)).max(0.0), 1.0);
+            self.learn_latency(now, tokens, took);
         }
+    }
+
+    pub fn learn_latency(&mut self, now: Time, tokens: u32, took: Duration) {
+        self.latency.add(now, (took.as_secs_f32() - self.seconds(tokens)).max(0.0), 1.0);
     }
 
     pub fn learn_rate(&mut self, now: Time, tokens: u32, took: Duration) {

@@ -159,13 +159,11 @@ fn an_engine_with_slow_steps_is_never_starved_and_its_rate_is_told_from_its_late
 /// Returns the longest wait of a hit, and the slices, once the engine's way is known.
 fn hits_beside_cold_prompts(threshold: u32) -> (u64, u32) {
     let mut rig = Rig { threshold, ..Rig::new() };
-    for round in 0..4 {
-        if round == 3 {
-            (rig.waits, rig.slices) = Default::default();
-        }
-        rig.offer(2000, 100, 200);
+    // With no hits before it, the first cold prompt goes whole, and shows what the engine does.
+    for _ in 0..2 {
+        (rig.waits, rig.slices) = Default::default();
         rig.send(entry("acme", 30_000), 5);
-        rig.offer(5000, 100, 200);
+        rig.offer(7000, 100, 200);
     }
     assert!(rig.longest_wait(30_000) < 4000, "{}", rig.longest_wait(30_000));
     (rig.longest_wait(200), rig.slices)

@@ -259,7 +259,7 @@ impl Rig {
     }
 
     pub fn takes_jobs(&self) -> bool {
-        self.spy.0.lock().load.as_ref().is_some_and(|load| !load.draining)
+        self.spy.0.lock().load.as_ref().is_some_and(|load| !load.down)
     }
 
     /// The tokens of a prompt that the router credits.

@@ -42,7 +42,7 @@ pub struct NodeStatus {
     /// `worker` (bridges too) or `store`.
     pub role: String,
     pub address: Arc<str>,
-    /// `live`, `draining`, `resyncing` or `silent`.
+    /// `live`, `down`, `draining`, `resyncing` or `silent`.
     pub state: String,
     /// Routing uses what the index says of this node.
     pub credited: bool,
@@ -62,6 +62,7 @@ pub struct WorkerLoad {
     /// The copying that waits for the busier of its two links.
     pub copying_seconds: f32,
     pub draining: bool,
+    pub down: bool,
 }
 
 impl WorkerLoad {
@@ -72,6 +73,7 @@ impl WorkerLoad {
             short_share: load.compute.short_share,
             copying_seconds: load.inbound.seconds().max(load.outbound),
             draining: load.draining,
+            down: load.down,
         }
     }
 }
@@ -106,6 +108,7 @@ impl NodeStatus {
         let state = match (node.responsive, node.credited) {
             (false, _) => "silent",
             (true, false) => "resyncing",
+            (true, true) if load.is_some_and(|load| load.down) => "down",
             (true, true) if load.is_some_and(|load| load.draining) => "draining",
             (true, true) => "live",
         };

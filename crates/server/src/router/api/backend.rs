@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use quillpath_core::engine::{Catalog, Needs};
 use quillpath_core::model::{ModelSpec, OutputToken};
 use quillpath_core::scheduler::Share;
 use quillpath_core::wire::{EngineUsage, TokenSources};
@@ -18,6 +19,11 @@ pub trait Backend: Send + Sync + 'static {
     type Answer: Answer;
 
     fn models(&self) -> Vec<Arc<ModelSpec>>;
+
+    /// What the model's engines offer. `None` for a stand-in.
+    fn catalog(&self, _model: &ModelSpec) -> Option<Arc<Catalog>> {
+        None
+    }
 
     fn is_ready(&self) -> bool;
 
@@ -38,6 +44,7 @@ pub trait Backend: Send + Sync + 'static {
 pub struct Request {
     pub model: Arc<ModelSpec>,
     pub namespace: Namespace,
+    pub needs: Needs,
     pub share: Share,
     pub prompt: Arc<Prompt>,
     /// The answer's tokens that are wanted. Never empty.

@@ -176,6 +176,7 @@ impl<B: Backend> Service<B> {
             model: asked.model.clone(),
             namespace: asked.namespace.clone(),
             share: self.api.tenants.share(&asked.namespace.tenant),
+            needs: std::mem::take(&mut asked.needs),
             prompt: prompt.clone(),
             output,
             max_tokens: asked.max_tokens,

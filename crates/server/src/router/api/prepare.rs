@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hyper::StatusCode;
+use quillpath_core::engine::{Barred, Catalog, EngineKind, Needs};
 use quillpath_core::model::ModelSpec;
 use quillpath_core::{Namespace, Tenant, Time};
-use quillpath_prompt::{Body, Kind, Pending, Prompt, Tokens, peak_bytes};
+use quillpath_prompt::{Body, Dialect, Kind, Pending, Prompt, Tokens, peak_bytes};
 use tokio::time::Instant;
 
 use super::account::Reservation;
@@ -25,10 +26,16 @@ const TINY_BYTES: usize = 2048;
 /// Tokenising more bytes than this would hold up the other requests of an I/O thread.
 const LIGHT_TOKENIZE_BYTES: usize = 16 * 1024;
 
+/// A prompt that is not a chat is told from other sessions' by so many blocks.
+const OPENING_BLOCKS: usize = 512;
+
 /// What is kept of a request's body, besides its prompt.
 pub struct Asked {
     pub model: Arc<ModelSpec>,
     pub namespace: Namespace,
+    pub needs: Needs,
+    /// A hash of what its conversation's requests have in common, if it is for an engine.
+    conversation: Option<u64>,
     pub max_tokens: Option<u32>,
     pub stop: Vec<String>,
     pub is_streamed: bool,
@@ -78,7 +85,7 @@ impl<B: Backend> Service<B> {
         room: &mut Reservation,
     ) -> Result<(Asked, Prompt), ApiError> {
         let (account, id) = (room.account.clone(), head.answer_id);
-        let (asked, mut pending) = match Body::parse_if_light(shape.kind(), &bytes)? {
+        let (mut asked, mut pending) = match Body::parse_if_light(shape.kind(), &bytes)? {
             Some(body) => self.begin(tenant, id, body)?,
             None => {
                 room.hold(bytes.len() + peak_bytes(&bytes))?;
@@ -101,6 +108,11 @@ impl<B: Backend> Service<B> {
             false => pending.finish()?,
         };
         drop(bytes);
+        if let Some(catalog) = self.backend.catalog(&asked.model) {
+            let opening = || prompt.keys().iter().take(OPENING_BLOCKS).next_back();
+            let session = || asked.conversation.or_else(|| Some(opening()?.hint().0)).unwrap_or(0);
+            catalog.refine(&mut asked.needs, prompt.token_count(), session);
+        }
         room.hold(asked.held_bytes() + prompt.held_bytes())?;
         // With part of the index, it would have workers compute again what others hold. The wait
         // comes after tokenising, so that the memo fills meanwhile.
@@ -108,21 +120,25 @@ impl<B: Backend> Service<B> {
         Ok((asked, prompt))
     }
 
-    fn begin(&self, tenant: Tenant, id: u64, body: Body) -> Result<(Asked, Pending), ApiError> {
+    fn begin(&self, tenant: Tenant, id: u64, mut body: Body) -> Result<(Asked, Pending), ApiError> {
         let model = self.model(body.model.as_deref())?;
-        let namespace = Namespace { tenant, salt: body.cache_salt.clone() };
+        let mut namespace = Namespace { tenant, salt: body.cache_salt.clone() };
+        let needs = self.needs(&model, &mut body, &mut namespace)?;
+        let conversation = model.is_engine().then(|| body.conversation()).flatten();
         let encoder = self.api.encoder(&model.name);
         let pending = encoder.begin(&body, &model, &namespace)?;
         let engine_body =
             if model.is_engine() { encoder.engine_json(&body, &model) } else { Bytes::new() };
         let Body { answers, max_tokens, stop, session, stream_options, aliases, echo, .. } = body;
-        let (id, name) = (format!("{id:016x}"), model.name.clone());
+        let (id, name) = (format!("{id:016x}"), body.model.unwrap_or_else(|| model.name.clone()));
         let envelope = Envelope { id, model: name, stream_options, aliases, echo };
         let is_streamed = body.stream;
         let asked = Asked {
             answers,
             model,
             namespace,
+            needs,
+            conversation,
             max_tokens,
             stop,
             is_streamed,
@@ -131,6 +147,22 @@ impl<B: Backend> Service<B> {
             engine_body,
         };
         Ok((asked, pending))
+    }
+
+    /// Sets a request up for the engines of its model, if it has any.
+    fn needs(
+        &self,
+        model: &ModelSpec,
+        body: &mut Body,
+        namespace: &mut Namespace,
+    ) -> Result<Needs, ApiError> {
+        let Some(catalog) = self.backend.catalog(model) else { return Ok(Needs::default()) };
+        if catalog.tenants.as_ref().is_some_and(|it| !it.contains(namespace.tenant.as_str())) {
+            let message = Barred::Tenant(namespace.tenant.clone()).to_string();
+            return Err(ApiError::new(StatusCode::FORBIDDEN, "permission_denied", message));
+        }
+        body.dialect = dialect(&catalog);
+        Ok(catalog.needs(body.model.as_deref().filter(|&name| name != model.name), namespace))
     }
 
     /// A body's tokens, by way of no memo.
@@ -144,8 +176,9 @@ impl<B: Backend> Service<B> {
         room.hold(bytes.len() + peak_bytes(&bytes))?;
         let (service, is_heavy) = (self.clone(), bytes.len() > LIGHT_TOKENIZE_BYTES);
         let work = move || {
-            let body = Body::parse(kind, bytes)?;
+            let mut body = Body::parse(kind, bytes)?;
             let model = service.model(body.model.as_deref())?;
+            body.dialect = dialect(&service.backend.catalog(&model).unwrap_or_default());
             Ok(service.api.encoder(&model.name).tokenizer().encode_for(&body, &model)?)
         };
         match is_heavy {
@@ -157,7 +190,10 @@ impl<B: Backend> Service<B> {
     pub fn model(&self, name: Option<&str>) -> Result<Arc<ModelSpec>, ApiError> {
         let models = self.backend.models();
         let found = match name {
-            Some(name) => models.iter().find(|model| model.name == name),
+            Some(name) => models.iter().find(|model| model.name == name).or_else(|| {
+                let lists = |model| self.backend.catalog(model).is_some_and(|it| it.lists(name));
+                models.iter().find(|model| lists(model))
+            }),
             None => models.first().filter(|_| models.len() == 1),
         };
         found.cloned().ok_or_else(|| {
@@ -178,6 +214,10 @@ impl<B: Backend> Service<B> {
             }
         })
     }
+}
+
+fn dialect(catalog: &Catalog) -> Dialect {
+    if catalog.kind == EngineKind::Sglang { Dialect::Sglang } else { Dialect::default() }
 }
 
 /// Holds a request at a router that has just started, until `is_over`.

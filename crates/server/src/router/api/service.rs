@@ -167,16 +167,26 @@ impl<B: Backend> Service<B> {
 
     fn models(&self, head: &Head, only: Option<&str>) -> Result<Response<Reply>, ApiError> {
         head.tenant()?;
-        let describe = |model: &Arc<ModelSpec>| match head.dialect {
-            Dialect::OpenAi => json!({"id": model.name, "object": "model", "created": 0,
-                "owned_by": "quillpath", "max_model_len": MAX_PROMPT_TOKENS}),
-            Dialect::Anthropic => json!({"id": model.name, "type": "model",
-                "display_name": model.name, "created_at": "1970-01-01T00:00:00Z"}),
+        let describe = |model: &ModelSpec, name: &str| {
+            let catalog = self.backend.catalog(model).unwrap_or_default();
+            let window = catalog.window.unwrap_or(MAX_PROMPT_TOKENS as u32);
+            let parent = catalog.adapters.contains(name).then_some(&model.name);
+            match head.dialect {
+                Dialect::OpenAi => json!({"id": name, "object": "model", "created": 0,
+                    "owned_by": "quillpath", "max_model_len": window, "parent": parent}),
+                Dialect::Anthropic => json!({"id": name, "type": "model",
+                    "display_name": name, "created_at": "1970-01-01T00:00:00Z"}),
+            }
         };
-        if only.is_some() {
-            return Ok(body::json(describe(&self.model(only)?).to_string()));
+        if let Some(name) = only {
+            return Ok(body::json(describe(&*self.model(only)?, name).to_string()));
         }
-        let data: Vec<_> = self.backend.models().iter().map(describe).collect();
+        let mut data = Vec::new();
+        for model in self.backend.models() {
+            let catalog = self.backend.catalog(&model).unwrap_or_default();
+            let names = [&model.name].into_iter().chain(&catalog.aliases).chain(&catalog.adapters);
+            data.extend(names.map(|name| describe(&model, name)));
+        }
         Ok(body::json(json!({"object": "list", "data": data, "has_more": false}).to_string()))
     }
 }

@@ -64,7 +64,8 @@ impl Driver {
         let arrived = shared.stalls.arrival(clock::now(), request.arrived);
         let output = request.output.clone();
         let state =
-            routing::Request::new(arrived, rank, request.share, output, request.is_streamed);
+            routing::Request::new(arrived, rank, request.share, output, request.is_streamed)
+                .with_needs(request.needs.clone());
         let (attempt, worker, first, was_delivered) = Default::default();
         let context = Context { shared, model, request };
         let mut driver = Self { state, context, attempt, worker, first, was_delivered };
@@ -184,7 +185,7 @@ impl Context {
                 body: body.clone(),
                 prompt_tokens: prompt.token_count() as u32,
                 is_rendered: prompt.is_rendered(),
-                adapter: None,
+                adapter: self.request.needs.adapter.clone(),
                 cached_anywhere: route.held_anywhere * BLOCK_TOKENS as u32,
                 hints: prompt.keys().iter().map(|key| key.hint()).collect(),
                 terms,

@@ -10,6 +10,7 @@ use std::time::Duration;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::registry::Registry;
+use quillpath_core::engine::Catalog;
 use quillpath_core::index::Slot;
 use quillpath_core::model::ModelSpec;
 use quillpath_core::routing::{AttemptError, Query, Stalls};
@@ -96,6 +97,10 @@ impl Backend for Dispatcher {
 
     fn is_ready(&self) -> bool {
         self.0.directory.is_ready()
+    }
+
+    fn catalog(&self, model: &ModelSpec) -> Option<Arc<Catalog>> {
+        model.is_engine().then(|| self.0.workers.models.served(model)?.pool.catalog())?
     }
 
     fn has_workers(&self) -> bool {
