@@ -3,6 +3,7 @@
 mod congestion;
 mod endpoints;
 mod in_flight;
+mod memory;
 mod offers;
 mod request;
 mod restore;
@@ -27,6 +28,7 @@ pub use stalls::Stalls;
 use self::congestion::{Conditions, Congestion};
 use self::endpoints::{Endpoint, Endpoints, Unacknowledged};
 use self::in_flight::InFlight;
+use self::memory::MemoryShortage;
 use self::offers::Offers;
 use self::survey::Survey;
 use crate::engine::{Catalog, Needs};
@@ -164,6 +166,7 @@ struct Common {
     /// The whole fleet is not searched again before this.
     search_at: Time,
     congestion: Congestion,
+    memory: MemoryShortage,
 }
 
 impl Pool {
@@ -174,6 +177,7 @@ impl Pool {
             rng: fastrand::Rng::with_seed(seed),
             search_at: Time::ZERO,
             congestion: Congestion::default(),
+            memory: MemoryShortage::default(),
         });
         Self { endpoints, in_flight, offers: Offers::default(), common }
     }
@@ -258,9 +262,9 @@ impl Pool {
         search: &Search<'_>,
         is_wanted: impl Fn(&Candidate) -> bool,
     ) -> Result<Route, Shortage> {
-        let (network, mut rng, slots) = {
-            let Common { slots, rng, congestion, .. } = &mut *self.common.lock();
-            (congestion.conditions(query.now), rng.fork(), Arc::clone(slots))
+        let (network, memory, mut rng, slots) = {
+            let Common { slots, rng, congestion, memory, .. } = &mut *self.common.lock();
+            (congestion.conditions(query.now), *memory, rng.fork(), Arc::clone(slots))
         };
         // An answer that has begun has no other hope.
         let fits = |tokens| network.allow(tokens) || search.share.priority == Priority::Accepted;
@@ -280,7 +284,12 @@ impl Pool {
             candidates.extend(self.weigh(query, &survey, search, shortlist(others).collect()));
         }
         for it in &mut candidates {
-            let penalty = |to: &Endpoint| Some(network.penalty_s(query.now, &to.delay, it.tokens));
+            let penalty = |to: &Endpoint| {
+                Some(
+                    network.penalty_s(query.now, &to.delay, it.tokens)
+                        + memory.penalty_s(it, &to.load),
+                )
+            };
             it.score += self.endpoints.read(it.slot, penalty).unwrap_or(0.0);
         }
         let lacking = |it: &Candidate| query.tokens as u32 - it.tokens.fast;
@@ -504,6 +513,7 @@ impl Pool {
             if search.is_choosy { best.estimate.wait() + SURPRISE_S } else { f32::INFINITY };
         let max_wait = Duration::try_from_secs_f32(expected.min(best.max_wait_s(search.left)));
         let terms = Terms { rank, max_wait: max_wait.unwrap_or(Duration::MAX), share };
+        self.common.lock().memory.observe(paces.copy_s(0, tokens.store as usize));
         let compute_from = self.hasten(query, best, &paces, &mut plan);
         let held_anywhere = survey.holders.first().map_or(0, |&(_, held)| held);
         Some(Route {

@@ -17,6 +17,8 @@ const RELAY_SAMPLE: usize = 32;
 const RELAYS_NAMED: usize = 8;
 /// A worker with more seconds of copying than this is not asked.
 const RELAY_BACKLOG_S: f32 = 3.0;
+/// A relay takes the link from a copy that is late anyway, but not from one that is pressing.
+const PRESSING_WEIGHT: f32 = 5.0;
 
 impl Pool {
     /// Adds relays to the plan of a slow read. Returns the block from which to send tokens: the
@@ -49,7 +51,8 @@ impl Pool {
         let backlog = |&slot: &Slot| {
             self.endpoints.read(slot, |endpoint| {
                 let load = &endpoint.load;
-                let seconds = load.inbound.seconds() + load.outbound;
+                let seconds =
+                    load.inbound.seconds() + load.outbound + PRESSING_WEIGHT * load.pressing;
                 let is_fit = endpoint.is_open() && endpoint.is_good_source(query.now);
                 (is_fit && seconds < RELAY_BACKLOG_S).then(|| (seconds, endpoint.member.clone()))
             })

@@ -20,6 +20,9 @@ pub struct Paces {
 }
 
 impl Paces {
+    /// A turn should wait no longer than this for blocks that were computed before.
+    pub const TARGET_S: f32 = 0.49;
+
     /// The stand-in's hardware, at `speed` times its usual pace.
     pub fn stand_in(speed: f32) -> Self {
         Self { compute: 15_000.0 * speed, peer: 150_000.0 * speed, store: 75_000.0 * speed }
@@ -39,6 +42,8 @@ pub struct Load {
     /// The work that waits for the compute lane, and for the inbound link.
     pub compute: Backlog,
     pub inbound: Backlog,
+    /// Seconds of the inbound link that copies and relays need soon, or their turns will be late.
+    pub pressing: f32,
     /// Seconds of copying that wait for the outbound link.
     pub outbound: f32,
     /// The blocks that jobs have pinned or are about to.
@@ -69,9 +74,18 @@ impl Load {
     /// Whether predictions can be made from these numbers.
     pub fn is_plausible(&self) -> bool {
         let Paces { compute, peer, store } = self.paces;
-        [compute, peer, store, self.latency, self.fetch_delay, self.outbound, self.eviction_cost]
-            .iter()
-            .all(|n| n.is_finite() && *n >= 0.0)
+        [
+            compute,
+            peer,
+            store,
+            self.latency,
+            self.fetch_delay,
+            self.outbound,
+            self.eviction_cost,
+            self.pressing,
+        ]
+        .iter()
+        .all(|n| n.is_finite() && *n >= 0.0)
             && self.compute.is_plausible()
             && self.inbound.is_plausible()
     }

@@ -88,11 +88,17 @@ impl<K: Kernel> Worker<K> {
                 relays.decline_all_but(Some(id), &mut self.out);
                 let chunk = relays.take(id, self.kernel.record_bytes()).expect("it is ready");
                 let tokens = chunk.blocks * BLOCK_TOKENS;
-                self.out.counts.tokens_relayed += tokens as u64;
+                self.out.counts.blocks_relayed += chunk.blocks as u64;
                 self.inbound.begin(now, tokens, self.paces.store, Transfer::Relayed(chunk));
             }
         }
         true
+    }
+
+    pub(super) fn pressing_s(&self, now: Time) -> f32 {
+        let jobs = self.jobs.iter().filter(|job| job.haste != Haste::Late);
+        let own = jobs.map(|job| job.link_work(now, &self.paces).seconds.min(IN_TIME_S));
+        own.sum::<f32>() + if self.outbound.relays.is_pressing() { IN_TIME_S / 2.0 } else { 0.0 }
     }
 
     fn next_for_link(&self, now: Time) -> Option<Next> {

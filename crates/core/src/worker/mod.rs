@@ -78,6 +78,7 @@ pub struct Worker<K> {
     outbound: Outbound,
     spill: Spill,
     placement: Placement,
+    was_relaying: bool,
     is_emptying: bool,
     is_draining: bool,
     progress_at: Time,
@@ -108,6 +109,7 @@ impl<K: Kernel> Worker<K> {
             outbound: Outbound::default(),
             spill: Spill::default(),
             placement: Placement::default(),
+            was_relaying: false,
             is_emptying: false,
             is_draining: false,
             progress_at: Time::ZERO,
@@ -195,6 +197,8 @@ impl<K: Kernel> Worker<K> {
         let answers = self.decoder.len();
         let decode = self.decoder.poll(now, &mut self.cache, &mut self.out);
         self.load_changed |= self.decoder.len() != answers;
+        let is_relaying = self.outbound.relays.is_pressing();
+        self.load_changed |= std::mem::replace(&mut self.was_relaying, is_relaying) != is_relaying;
         self.make_room(now);
         self.spill.poll(now, &self.placement, &mut self.out);
         let held = (&mut self.cache, &mut self.spill);

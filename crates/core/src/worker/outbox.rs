@@ -28,8 +28,8 @@ pub struct Counts {
     pub tokens_peer: u64,
     pub tokens_store: u64,
     pub tokens_computed: u64,
-    /// Tokens that were read from the store for peers.
-    pub tokens_relayed: u64,
+    /// Read from the store for peers.
+    pub blocks_relayed: u64,
     pub blocks_evicted: u64,
     pub blocks_written: u64,
     pub blocks_spill_dropped: u64,

@@ -138,6 +138,11 @@ impl Relays {
         self.passing.pop_front()
     }
 
+    /// Whether it works for a turn that can be in time.
+    pub fn is_pressing(&self) -> bool {
+        self.open.iter().any(|it| !it.terms.is_late && it.asked.len() + it.arrived.len() > 0)
+    }
+
     /// The blocks in fast memory.
     pub fn blocks(&self) -> usize {
         self.passing.iter().map(|chunk| chunk.blocks).sum()

@@ -82,6 +82,11 @@ pub fn metrics(host: &Arc<Host>) -> Registry {
             ("worker_jobs_refused", "Jobs handed back at once", counts.jobs_refused),
             ("worker_jobs_abandoned", "Jobs dropped before a token", counts.jobs_abandoned),
             ("worker_evicted_blocks", "Blocks evicted from fast memory", counts.blocks_evicted),
+            (
+                "worker_relayed_blocks",
+                "Blocks read from the store for peers",
+                counts.blocks_relayed,
+            ),
             ("worker_written_blocks", "Blocks written to the store", counts.blocks_written),
             (
                 "worker_dropped_spill_blocks",

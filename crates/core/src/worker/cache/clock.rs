@@ -11,8 +11,6 @@ use crate::{BLOCK_TOKENS, Time};
 
 /// Blocks may come this far ahead of the store's pace, which the longest copy from a peer does not.
 const SLACK: Duration = Duration::from_secs(3);
-/// Blocks are taken to be this many times as far apart as the store would bring them.
-const STRETCH: f32 = 2.0;
 
 pub struct Clock {
     store_pace: f32,
@@ -24,12 +22,7 @@ pub struct Clock {
 
 impl Clock {
     pub fn new(store_pace: f32) -> Self {
-        Self {
-            store_pace: store_pace / STRETCH,
-            now: Time::ZERO,
-            lead: Duration::ZERO,
-            read_by: Time::ZERO,
-        }
+        Self { store_pace, now: Time::ZERO, lead: Duration::ZERO, read_by: Time::ZERO }
     }
 
     /// As of the last [`Self::tick`].

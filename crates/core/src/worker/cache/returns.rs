@@ -25,10 +25,13 @@ const PRIOR_WEIGHT: f32 = 0.5;
 const CLASS_PRIOR_WEIGHT: f32 = 1.0;
 /// The weight that an age gives to the evidence of the ages on either side of it.
 const SMOOTHING: f32 = 0.5;
+/// The power of one age's factor that the next age starts from, so that what is learnt about all
+/// blocks carries over to ages that none has reached.
+const CARRY: f32 = 0.7;
 /// The prior hazard of new blocks, the age from which it falls, and the power at which it does.
 const PRIOR_HAZARD: f32 = 0.2;
 const PRIOR_AGE_S: f32 = 10.0;
-const PRIOR_DECLINE: f32 = 1.5;
+const PRIOR_DECLINE: f32 = 1.8;
 
 const CLASSES: usize = History::COUNT * AnswerLength::COUNT;
 type ByAge = [f32; AGES];
@@ -134,18 +137,18 @@ impl Returns {
         }
         let mut hazard = EMPTY;
         hazard.copy_from_slice(&*self.prior);
-        self.scale(&mut hazard, &exposure, 0..CLASSES, PRIOR_WEIGHT);
+        self.scale(&mut hazard, &exposure, 0..CLASSES, (PRIOR_WEIGHT, CARRY));
         for first in (0..CLASSES).step_by(AnswerLength::COUNT) {
             self.scale(
                 &mut hazard,
                 &exposure,
                 first..first + AnswerLength::COUNT,
-                CLASS_PRIOR_WEIGHT,
+                (CLASS_PRIOR_WEIGHT, 0.0),
             );
         }
         for answer in 0..AnswerLength::COUNT {
             let classes = (answer..CLASSES).step_by(AnswerLength::COUNT);
-            self.scale(&mut hazard, &exposure, classes, CLASS_PRIOR_WEIGHT);
+            self.scale(&mut hazard, &exposure, classes, (CLASS_PRIOR_WEIGHT, 0.0));
         }
         for (class, density) in self.density.iter_mut().enumerate() {
             *density = densities(&hazard[class], &widths);
@@ -164,7 +167,7 @@ impl Returns {
         hazard: &mut Table,
         exposure: &Table,
         classes: impl Iterator<Item = usize> + Clone,
-        weight: f32,
+        (weight, carry): (f32, f32),
     ) {
         let (mut hits, mut expected) = ([0.0; AGES], [0.0; AGES]);
         for class in classes.clone() {
@@ -175,9 +178,14 @@ impl Returns {
         }
         let evidence = |by_age: &ByAge, step: usize| {
             let beside = by_age[step.saturating_sub(1)] + by_age[(step + 1).min(AGES - 1)];
-            by_age[step] + SMOOTHING * beside + weight * self.capacity
+            by_age[step] + SMOOTHING * beside
         };
-        let factors: ByAge = from_fn(|step| evidence(&hits, step) / evidence(&expected, step));
+        let (prior, mut factor) = (weight * self.capacity, 1.0_f32);
+        let factors: ByAge = from_fn(|step| {
+            factor = (evidence(&hits, step) + prior)
+                / (evidence(&expected, step) + prior / factor.powf(carry));
+            factor
+        });
         for class in classes {
             hazard[class].iter_mut().zip(factors).for_each(|(hazard, factor)| *hazard *= factor);
         }

@@ -9,7 +9,7 @@ use crate::Time;
 use crate::wire::Paces;
 
 /// Time kept in hand for round trips, and for the link's other jobs.
-const MARGIN_S: f32 = 0.05;
+const MARGIN_S: f32 = 0.08;
 /// The part of an idle lane that a job counts on, since other jobs' work goes first.
 const LANE_SHARE: f32 = 0.8;
 /// A job that cannot be in time gives way to those that can, unless it would be this much later.
@@ -34,7 +34,7 @@ pub struct Target(pub Time);
 
 impl Target {
     /// A turn should wait no longer than this for blocks that were computed before.
-    pub const WAIT: Duration = Duration::from_millis(490);
+    pub const WAIT: Duration = Duration::from_millis((Paces::TARGET_S * 1e3) as u64);
     /// The time that a notice is taken to give.
     pub const NOTICE: Duration = Duration::from_secs(2);
 

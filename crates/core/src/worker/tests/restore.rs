@@ -35,8 +35,8 @@ fn relays_bring_a_context_back_in_time_and_pay_for_every_block() {
     let (wait, sources) = fleet.ask(1, &prompt(&[(1, CONTEXT)]), 0, through(&[2, 3, 4]));
     let link_s = Paces::stand_in(1.0).copy_s(sources.peer as usize, sources.store as usize);
     assert!((link_s - 0.01..0.5).contains(&wait), "{wait} {sources:?}");
-    let relayed: u64 = fleet.workers.iter().map(|worker| worker.counts().tokens_relayed).sum();
-    assert!(relayed >= sources.peer.into());
+    let relayed: u64 = fleet.workers.iter().map(|worker| worker.counts().blocks_relayed).sum();
+    assert!(relayed * 16 >= sources.peer.into());
     assert!(fleet.workers[2..].iter().all(|worker| worker.blocks() == 0));
 }
 
