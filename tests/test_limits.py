@@ -45,7 +45,10 @@ LIMITS = {
     "computed": "computed_tokens_per_minute = 2000",
     "output": "output_tokens_per_minute = 200",
     "open": "open_requests = 4",
-    "lasting": "open_requests = 2",
+    "dying": "open_requests = 2",
+    "frozen": "open_requests = 2",
+    # So many, that the router which a test kills is the arbiter of some.
+    **{f"once-{n}": "requests_per_minute = 1" for n in range(20)},
 }
 
 
@@ -102,16 +105,22 @@ def test_open_requests_are_counted_across_routers_until_they_end(limited):
     eventually(lambda: complete(router, "a", headers=key("open")).status == 200, "room")
 
 
-def test_a_limit_outlasts_any_router_that_stops(limited):
-    holder, *others = limited.routers
+def test_a_dead_routers_requests_still_count_but_are_no_longer_open(limited):
+    survivor, _, doomed = limited.routers
+    once = [key(tenant) for tenant in LIMITS if tenant.startswith("once")]
+    assert {complete(doomed, "a", headers=it).status for it in once} == {200}
     with contextlib.ExitStack() as stack:
-        assert [open_stream(stack, holder, "lasting") for _ in range(2)] == [200, 200]
-        for stopped in others:
-            os.kill(stopped.pid, signal.SIGSTOP)
-            stack.callback(os.kill, stopped.pid, signal.SIGCONT)
-            assert open_stream(stack, holder, "lasting") == 429
+        statuses = [open_stream(stack, router, "dying") for router in (doomed, doomed, survivor)]
+        assert statuses == [200, 200, 429]
+        os.kill(doomed.pid, signal.SIGKILL)
+        eventually(lambda: open_stream(stack, survivor, "dying") == 200, "the dead one's room")
+    assert {complete(survivor, "a", headers=it).status for it in once} == {429}
+
+
+def test_a_frozen_router_holds_up_no_tenant_and_loosens_no_limit(limited):
+    awake, frozen, _ = limited.routers
     with contextlib.ExitStack() as stack:
-        eventually(lambda: open_stream(stack, others[0], "lasting") == 200, "room")
-        eventually(lambda: open_stream(stack, others[0], "lasting") == 200, "room")
-        os.kill(others[0].pid, signal.SIGKILL)
-        eventually(lambda: open_stream(stack, holder, "lasting") == 200, "the dead one's room")
+        assert [open_stream(stack, awake, "frozen") for _ in range(2)] == [200, 200]
+        os.kill(frozen.pid, signal.SIGSTOP)
+        stack.callback(os.kill, frozen.pid, signal.SIGCONT)
+        assert open_stream(stack, awake, "frozen") == 429

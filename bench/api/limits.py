@@ -1,4 +1,4 @@
-"""How closely tenants' limits hold across routers, judged by what their clients got."""
+"""How closely tenants' limits hold across routers."""
 
 import contextlib
 import http.client
@@ -9,6 +9,7 @@ import signal
 import tempfile
 import threading
 import time
+from datetime import datetime
 from pathlib import Path
 
 from cluster import Node, request, up
@@ -44,11 +45,18 @@ def client(routers: list[Node], setting: str, seed: int, until: float, uses: lis
         time.sleep(0.1)
 
 
+def logged_answers(log: Path, tenant: str) -> list[Use]:
+    """From first token to end. A busy client's own clock would make answers seem to overlap."""
+    lines = map(json.loads, log.read_text().splitlines())
+    own = (it for it in lines if it["tenant"] == tenant and it["outcome"] == "answered")
+    ends = ((datetime.fromisoformat(it["time"]).timestamp(), it) for it in own)
+    return [(end - (it["total_ms"] - it["first_token_ms"]) / 1000, end, 1) for end, it in ends]
+
+
 def figures(setting: str, uses: list[Use], start: float, seconds: float) -> dict[str, float]:
     """The most in any minute or at any moment, and the mean, as percentages of the limit."""
     if setting == "open_requests":
-        # A client's clock also runs while its request and answer travel, so 20 ms are left out.
-        most = max(sum(a + 0.01 <= at + 0.01 < b - 0.01 for a, b, _ in uses) for at, *_ in uses)
+        most = max(sum(a <= at < b for a, b, _ in uses) for at, *_ in uses)
         mean = sum(b - a for a, b, _ in uses) / seconds
     else:
         most = max(sum(n for a, _, n in uses if at <= a < at + 60) for at, *_ in uses)
@@ -65,7 +73,8 @@ def measure(seconds: float, kill: bool) -> dict[str, dict[str, float]]:
         file.write_text("".join(entry.format(*limit) for limit in LIMITS.items()))
         flags = ["--routers", 4, "--workers", 8, "--stores", 0, "--profile", "light"]
         flags += ["--decode-tokens-per-s", 100, "--log", "error", "--tenants", file]
-        with up(*flags) as cluster:
+        log = Path(folder, "requests.jsonl")
+        with up(*flags, f"--router-arg=--request-log={log}") as cluster:
             start = time.monotonic()
             uses: dict[str, list[Use]] = {setting: [] for setting in LIMITS}
             threads = [
@@ -80,4 +89,5 @@ def measure(seconds: float, kill: bool) -> dict[str, dict[str, float]]:
                 os.kill(cluster.routers[1].pid, signal.SIGKILL)
             for thread in threads:
                 thread.join()
+        uses["open_requests"] = logged_answers(log, "open_requests")
     return {setting: figures(setting, got, start, seconds) for setting, got in uses.items()}

@@ -1,8 +1,8 @@
 //! Tenants' limits, held across routers.
 //!
 //! Each tenant has one *arbiter* among the routers, which every router asks before it starts one of
-//! that tenant's requests. A router also keeps its own part of the usage, and sends that to a new
-//! arbiter when the old one goes. So nothing has to be stored or agreed on.
+//! that tenant's requests. A router keeps its own part of the usage, with a copy at the arbiter
+//! and at the next in rank, and sends it anew when those change. Nothing is stored or agreed on.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;

@@ -1,6 +1,7 @@
 //! Serves HTTP/1.1 and HTTP/2, with a bound on everything that a connection can hold.
 
 mod connections;
+mod linger;
 mod origin;
 mod streams;
 
@@ -34,6 +35,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 pub use self::connections::{Claim, Connection};
+pub use self::linger::Lingering;
 pub use self::origin::is_from_another_site;
 
 use self::connections::Connections;

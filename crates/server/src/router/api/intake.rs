@@ -11,13 +11,14 @@ use futures_util::StreamExt;
 use http_body_util::BodyExt;
 use hyper::StatusCode;
 use hyper::body::{Body, Incoming};
-use hyper::header::{CONTENT_ENCODING, HeaderMap};
+use hyper::header::CONTENT_ENCODING;
+use hyper::http::request::Parts;
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncReadExt};
 use tokio_util::io::StreamReader;
 
 use super::account::Reservation;
 use super::error::ApiError;
-use crate::http::MAX_BODY_BYTES;
+use crate::http::{Lingering, MAX_BODY_BYTES};
 
 /// Other tenants get a turn after this much, which takes up to 0.3 ms to decompress.
 const STEP_BYTES: usize = 256 * 1024;
@@ -38,13 +39,14 @@ enum Encoding {
 
 /// A request's body, yet to be read.
 pub struct Upload {
-    body: Incoming,
+    body: Lingering,
     /// `None` if it is not supported.
     encoding: Option<Encoding>,
 }
 
 impl Upload {
-    pub fn new(headers: &HeaderMap, body: Incoming) -> Self {
+    pub fn new(request: &Parts, body: Incoming) -> Self {
+        let (headers, body) = (&request.headers, Lingering::new(body, request.version));
         let name = headers.get(CONTENT_ENCODING).map(|name| name.as_bytes().to_ascii_lowercase());
         let encoding = match name.as_deref() {
             None | Some(b"" | b"identity") => Some(Encoding::Plain),

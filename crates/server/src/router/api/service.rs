@@ -90,7 +90,7 @@ impl<B: Backend> http::Handler for Service<B> {
         let (parts, body) = request.into_parts();
         let head = Head::read(&parts, &self.api.tenants);
         let may_leave_unread = !body.is_end_stream() && parts.version != Version::HTTP_2;
-        let body = Upload::new(&parts.headers, body);
+        let body = Upload::new(&parts, body);
         Box::pin(async move {
             let response = self.serve(endpoint, &head, body, &connection).await;
             let mut response = response.unwrap_or_else(|error| error.response(head.dialect));

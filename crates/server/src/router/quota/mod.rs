@@ -26,11 +26,14 @@ pub struct Quotas {
 }
 
 /// Names one link, so that a router which is reached again is sent all usage again.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct LinkId(u64);
 
 /// This router's way to itself.
 const LOCAL: LinkId = LinkId(0);
+
+/// A tenant's arbiter, and the router that would follow it.
+type Holders = [Option<LinkId>; 2];
 
 struct State {
     me: Incarnation,
@@ -41,8 +44,8 @@ struct State {
     callers: HashMap<Incarnation, LinkId>,
     /// The other routers that answer.
     peers: HashMap<LinkId, (Incarnation, Sender<ToRouter>)>,
-    /// This router's part of each tenant's usage, and the arbiter that has a copy.
-    own: HashMap<Arc<str>, (Usage, Option<LinkId>)>,
+    /// This router's part of each tenant's usage, and the routers that have a copy.
+    own: HashMap<Arc<str>, (Usage, Holders)>,
     waiting: HashMap<RequestId, Question>,
 }
 
@@ -83,7 +86,7 @@ impl Quotas {
         estimate: Amounts,
     ) -> Decision {
         let tenant: Arc<str> = tenant.as_str().into();
-        // Each round that fails removes a peer, and this router always answers itself.
+        // A round fails only if the set of routers changes, and this one always answers itself.
         loop {
             let (answer, answered) = oneshot::channel();
             let (id, link, verdict) = {
@@ -107,15 +110,15 @@ impl Quotas {
     fn heard(self: &Arc<Self>, id: RequestId, verdict: Verdict) {
         let mut state = self.state.lock();
         let Some(question) = state.waiting.remove(&id) else { return };
-        let Question { link, tenant, second, estimate, answer } = question;
-        // If the arbiter has changed since, the question is asked again.
-        let Some((usage, _)) = state.own.get_mut(&tenant).filter(|own| own.1 == Some(link)) else {
-            return;
-        };
-        let permit = verdict.refusal.is_none().then(|| {
-            usage.apply(Change::Open(id, second, estimate));
-            Permit { quotas: self.clone(), tenant, id, second, charged: estimate }
-        });
+        let Question { tenant, second, estimate, answer, .. } = question;
+        let Some((usage, [_, deputy])) = state.own.get_mut(&tenant) else { return };
+        let open = verdict.refusal.is_none().then_some(Change::Open(id, second, estimate));
+        open.into_iter().for_each(|open| usage.apply(open));
+        if let (Some(open), Some(deputy)) = (open, *deputy) {
+            state.call(deputy, Call::Change(tenant.clone(), open));
+        }
+        let permit =
+            open.map(|_| Permit { quotas: self.clone(), tenant, id, second, charged: estimate });
         drop(state);
         if let Err((_, Some(mut unwanted))) = answer.send((verdict, permit)) {
             unwanted.refund();
@@ -152,26 +155,36 @@ impl State {
         None
     }
 
-    /// The tenant's arbiter. It is first sent any usage that it lacks.
+    /// The tenant's arbiter. A router that has become one of its holders is first sent its usage.
     fn follow_arbiter(&mut self, tenant: &Arc<str>) -> LinkId {
         let peers = self.peers.iter().map(|(&link, &(router, _))| (link, router));
-        let routers = peers.chain([(LOCAL, self.me)]);
-        let best = routers.max_by_key(|&(link, router)| (rank(tenant, router), link.0));
-        let link = best.map_or(LOCAL, |(link, _)| link);
-        let (usage, arbiter) = self.own.entry(tenant.clone()).or_default();
-        if *arbiter != Some(link) {
-            let (usage, former) = (usage.clone(), arbiter.replace(link));
-            former.map(|former| self.call(former, Call::Replace(tenant.clone(), Usage::default())));
-            self.call(link, Call::Replace(tenant.clone(), usage));
+        let mut best = [None; 2];
+        for (link, router) in peers.chain([(LOCAL, self.me)]) {
+            let ranked = Some((rank(tenant, router), link));
+            best = [best[0].max(ranked), best[1].max(best[0].min(ranked))];
         }
-        link
+        let holders = best.map(|ranked| ranked.map(|(_, link)| link));
+        let (usage, known) = self.own.entry(tenant.clone()).or_default();
+        if *known != holders {
+            let (usage, former) = (usage.clone(), std::mem::replace(known, holders));
+            for link in former.into_iter().filter(|it| !holders.contains(it)).flatten() {
+                self.call(link, Call::Replace(tenant.clone(), Usage::default()));
+            }
+            // Even one that stays on may have granted a request that will now be asked again.
+            for link in holders.into_iter().flatten() {
+                self.call(link, Call::Replace(tenant.clone(), usage.clone()));
+            }
+            self.waiting.retain(|_, question| question.tenant != *tenant);
+        }
+        holders[0].unwrap_or(LOCAL)
     }
 
     fn change(&mut self, tenant: &Arc<str>, change: Change) {
-        let Some((usage, Some(link))) = self.own.get_mut(tenant) else { return };
+        let Some((usage, holders)) = self.own.get_mut(tenant) else { return };
         usage.apply(change);
-        let link = *link;
-        self.call(link, Call::Change(tenant.clone(), change));
+        for link in (*holders).into_iter().flatten() {
+            self.call(link, Call::Change(tenant.clone(), change));
+        }
     }
 
     fn lose(&mut self, link: LinkId) {

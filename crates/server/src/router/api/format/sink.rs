@@ -27,6 +27,7 @@ impl Sink {
         self.bytes.reserve(bytes);
     }
 
+    #[inline]
     pub fn put(&mut self, text: &str) -> &mut Self {
         self.bytes.extend_from_slice(text.as_bytes());
         self

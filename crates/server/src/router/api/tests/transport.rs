@@ -74,3 +74,22 @@ async fn unread_errors_do_not_pile_up_on_an_http2_connection() {
     }
     assert_eq!(bad[0].status(), 400);
 }
+
+#[tokio::test]
+async fn a_refused_http2_request_may_still_be_sent_to_its_end() {
+    let router = Router::start(Script::Whole);
+    let (mut sender, connection) =
+        http2::handshake(TokioExecutor::new(), TokioIo::new(router.connect().await)).await.unwrap();
+    tokio::spawn(connection);
+    let sent = Arc::new(AtomicUsize::new(0));
+    let count = sent.clone();
+    let pieces = futures_util::stream::iter((0..32).map(move |_| {
+        count.fetch_add(1, SeqCst);
+        std::io::Result::Ok(hyper::body::Frame::data(Bytes::from(vec![b' '; 1 << 20])))
+    }));
+    let request = hyper::Request::post(format!("http://localhost{COMPLETIONS}"));
+    let response =
+        sender.send_request(request.body(http_body_util::StreamBody::new(pieces)).unwrap());
+    assert_eq!(response.await.unwrap().status(), 413);
+    eventually("all is sent", async || sent.load(SeqCst) == 32).await;
+}
