@@ -13,7 +13,7 @@ use crate::error::Fault;
 use crate::formats::{Translation, anthropic, openai, responses};
 use crate::ids::UnreadIds;
 use crate::json::read::{self, Read, flag, integer, string};
-use crate::json::{self, ParseError, Parser, Record};
+use crate::json::{self, ParseError, Parser, Record, Spellings};
 use crate::text::{Text, utf8};
 use crate::{BadRequest, Dialect, ToolAlias};
 
@@ -81,6 +81,7 @@ pub(crate) struct Content {
     pub objection: Option<BadRequest>,
     /// The other fields of its chat completion, if it came in a format that engines are not sent.
     pub settings: Option<Record>,
+    pub spellings: Option<Spellings>,
     pub body_bytes: usize,
     pub structure_bytes: usize,
 }
@@ -125,6 +126,8 @@ impl Body {
             return Ok(None);
         }
         let (bytes, mut parser) = (json::without_bom(bytes), Parser::new(effort));
+        let is_translated = !matches!(kind, Kind::Completion | Kind::Chat | Kind::Tokenize);
+        parser.spellings = is_translated.then(|| Spellings::new(bytes.clone()));
         // `/tokenize` takes no shortcut, so that the others can be checked against it.
         let cut = (kind == Kind::Completion).then(|| UnreadIds::cut_from(&bytes)).flatten();
         let parsed = parser.parse(cut.as_ref().map_or(&bytes[..], |(_, rest)| rest));
@@ -210,6 +213,7 @@ impl Reader<'_> {
                 is_approximate,
                 objection: self.objection.map(BadRequest::from),
                 settings,
+                spellings: self.parser.spellings.take(),
                 body_bytes: bytes.len(),
                 structure_bytes: self.parser.used_bytes(),
             }),
@@ -247,7 +251,7 @@ impl Reader<'_> {
             self.object(fault);
             let sources =
                 Record::default().with_fields(self.fields, &["tools", "messages", "prompt"]);
-            Input::Text(utf8(&json::compact(&sources.into(), 0)).into())
+            Input::Text(utf8(&json::compact(&sources.into())).into())
         })
     }
 

@@ -113,7 +113,7 @@ impl Chat {
         let mut text = Vec::new();
         let mut line = |bytes: &[u8]| [bytes, b"\n"].map(|bytes| text.extend_from_slice(bytes));
         for tool in self.tools.iter().flatten() {
-            line(&json::compact(&tool.function, 0));
+            line(&json::compact(&tool.function));
         }
         for message in &self.messages {
             line(message.role.as_bytes());
@@ -122,7 +122,7 @@ impl Chat {
             }
             for call in &message.calls {
                 line(call.name.as_bytes());
-                line(&json::compact(&call.arguments, 0));
+                line(&json::compact(&call.arguments));
             }
         }
         text
@@ -174,6 +174,14 @@ impl Part {
     pub fn image(url: Text) -> Self {
         let image = Record::default().with("url", url);
         Self::Opaque(json::typed("image_url").with("image_url", image).into())
+    }
+
+    /// As a template takes it.
+    pub fn to_record(&self) -> Record {
+        match self {
+            Self::ToolReference(name) => json::typed("tool_reference").with("name", name),
+            _ => json::typed("text").with("text", self.text()),
+        }
     }
 
     /// An opaque part gives a hash of itself, so that prompts with different images differ.

@@ -44,13 +44,6 @@ fn with_settings(mut variables: Record, chat: &Chat, switches: &[&str]) -> Recor
     variables
 }
 
-fn part_value(part: &Part) -> Record {
-    match part {
-        Part::ToolReference(name) => typed("tool_reference").with("name", name),
-        _ => typed("text").with("text", part.text()),
-    }
-}
-
 fn has_references(message: &Message) -> bool {
     message.content.parts.iter().any(|part| matches!(part, Part::ToolReference(_)))
 }
@@ -111,9 +104,9 @@ mod vllm {
     fn message(message: &Message, wants_parts: bool) -> Record {
         let content = match wants_parts && (!message.is("tool") || has_references(message)) {
             true if message.is("system") => {
-                list(message.texts().map(|text| part_value(&Part::Text(text))))
+                list(message.texts().map(|text| Part::Text(text).to_record()))
             }
-            true => list(message.content.parts.iter().map(part_value)),
+            true => list(message.content.parts.iter().map(Part::to_record)),
             // Only on this way to a string are empty parts kept.
             false if wants_parts => Text::join(&Vec::from_iter(message.texts()), "\n").into(),
             false => joined(message).into(),
@@ -196,7 +189,7 @@ mod sglang {
         let shown = || parts.iter().filter(|part| !is_thought(part));
         let is_structured = !message.is("tool") || has_references(message);
         let content = match wants_parts && message.content.is_list && is_structured {
-            true => list(shown().map(part_value)),
+            true => list(shown().map(Part::to_record)),
             false => {
                 let texts = shown().filter(|part| !matches!(part, Part::ToolReference(_)));
                 Text::join(&texts.map(Part::text).collect::<SmallVec<[_; 2]>>(), " ").into()

@@ -111,8 +111,13 @@ impl Tokenizer {
         else {
             return body.bytes.clone();
         };
-        let request = openai::write_chat(&self.arranged(chat, reader), settings.clone());
-        json::compact(&request, body.bytes.len() + 2048).into()
+        let (chat, spellings) = (self.arranged(chat, reader), body.content.spellings.as_ref());
+        // Calls are spelt a little longer in a chat.
+        let expected_bytes = body.bytes.len() * 9 / 8 + 2048;
+        json::compact_with(expected_bytes, spellings, |out| {
+            openai::write_chat(out, &chat, settings)
+        })
+        .into()
     }
 
     fn arranged<'a>(&self, chat: &'a Chat, reader: Reader) -> Cow<'a, Chat> {

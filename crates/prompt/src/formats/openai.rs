@@ -8,7 +8,7 @@ use crate::chat::{Call, Chat, Content, Message, Part, Tool};
 use crate::error::Fault;
 use crate::ids::bad_id;
 use crate::json::read::{self, Read, each, flag, object, string, text};
-use crate::json::{self, Parser, Record, list, typed};
+use crate::json::{self, Parser, Record, Writer, Written, list, typed};
 use crate::text::{Text, utf8};
 
 /// A completion's `prompt`, and how many prompts it holds. Those of a batch are joined, so that the
@@ -113,41 +113,55 @@ fn tool(tool: &Record) -> Read<Tool> {
     Ok(Tool { function, defer_loading: tool.read("defer_loading", flag)? })
 }
 
-/// The chat completion that [`chat`] reads back as `chat`.
-pub(crate) fn write_chat(chat: &Chat, settings: Record) -> Value {
+/// Writes the chat completion that [`chat`] reads back as `chat`.
+pub(crate) fn write_chat(out: &mut Writer, chat: &Chat, settings: &Record) -> Written {
     let tools = chat.tools.as_ref().map(|tools| {
         list(tools.iter().map(|tool| typed("function").with("function", tool.function.clone())))
     });
     let variables = (!chat.variables.fields().is_empty()).then(|| chat.variables.clone());
-    let mut body = (settings.with_some("tools", tools))
+    let mut fields = (settings.clone().with_some("tools", tools))
         .with_some("tool_choice", chat.tool_choice.clone())
         .with_some("reasoning_effort", chat.reasoning_effort.as_ref())
         .with_some("chat_template_kwargs", variables);
     if chat.continue_final_message {
-        body = body.with("add_generation_prompt", false).with("continue_final_message", true);
+        fields = fields.with("add_generation_prompt", false).with("continue_final_message", true);
     }
-    body.with("messages", list(chat.messages.iter().map(write_message))).into()
+    out.object(|out| {
+        out.fields(&fields)?;
+        out.key("messages")?
+            .list(&chat.messages, |out, it| out.object(|out| write_message(out, it)))
+    })
 }
 
-fn write_message(message: &Message) -> Record {
-    let content = match &message.content.parts[..] {
-        [] => Value::from(""),
-        [Part::Text(text)] if !message.content.is_list => text.into(),
-        parts => list(parts.iter().map(|part| match part {
-            Part::Opaque(part) => part.clone(),
-            Part::ToolReference(name) => typed("tool_reference").with("name", name).into(),
-            Part::Text(text) | Part::Thinking(text) => typed("text").with("text", text).into(),
-        })),
-    };
-    let calls = message.calls.iter().map(|call| {
-        let arguments = json::compact(&call.arguments, 0);
-        let function =
-            Record::default().with("name", &call.name).with("arguments", utf8(&arguments));
-        typed("function").with("id", &call.id).with("function", function)
-    });
-    (Record::default().with("role", &message.role).with("content", content))
-        // Every engine knows this name. Only some know `reasoning`.
-        .with_some("reasoning_content", message.reasoning.as_ref())
-        .with_some("tool_calls", (!message.calls.is_empty()).then(|| list(calls)))
-        .with_some("tool_call_id", message.tool_call_id.as_ref())
+fn write_message(out: &mut Writer, message: &Message) -> Written {
+    out.key("role")?.string(&message.role)?;
+    out.key("content")?;
+    match &message.content.parts[..] {
+        [] => out.string("")?,
+        [Part::Text(text)] if !message.content.is_list => out.string(text)?,
+        parts => out.list(parts, |out, part| match part {
+            Part::Opaque(part) => out.value(part),
+            _ => out.object(|out| out.fields(&part.to_record())),
+        })?,
+    }
+    // Every engine knows this name for reasoning. Only some know `reasoning`.
+    for (name, text) in
+        [("reasoning_content", &message.reasoning), ("tool_call_id", &message.tool_call_id)]
+    {
+        text.iter().try_for_each(|text| out.key(name)?.string(text))?;
+    }
+    if !message.calls.is_empty() {
+        out.key("tool_calls")?
+            .list(&message.calls, |out, it| out.object(|out| write_call(out, it)))?;
+    }
+    Ok(())
+}
+
+fn write_call(out: &mut Writer, call: &Call) -> Written {
+    out.key("type")?.string("function")?;
+    out.key("id")?.string(&call.id)?;
+    out.key("function")?.object(|out| {
+        out.key("name")?.string(&call.name)?;
+        out.key("arguments")?.string(utf8(&json::compact(&call.arguments)))
+    })
 }

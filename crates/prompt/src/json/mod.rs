@@ -2,6 +2,7 @@
 
 mod parse;
 pub(crate) mod read;
+mod spellings;
 mod unescape;
 mod write;
 
@@ -13,7 +14,8 @@ use minijinja::value::{Enumerator, Object, ObjectExt};
 use smallvec::SmallVec;
 
 pub(crate) use self::parse::{ParseError, Parser, replace_lone_surrogates, without_bom};
-pub(crate) use self::write::{Layout, compact, write};
+pub(crate) use self::spellings::Spellings;
+pub(crate) use self::write::{Layout, Writer, Written, compact, compact_with, write};
 use crate::text::Text;
 
 /// An object with more keys than this is worth a hash table.

@@ -6,8 +6,8 @@ use jiter::{Jiter, JiterError, Peek};
 use memchr::memchr;
 use minijinja::Value;
 
-use super::Record;
 use super::unescape::unescape;
+use super::{Record, Spellings};
 use crate::BadRequest;
 use crate::cost::{CONTAINER_BYTES, Effort, MAX_STRUCTURE_BYTES, VALUE_BYTES};
 use crate::text::{Text, utf8};
@@ -60,6 +60,8 @@ pub(crate) struct Parser {
     simd: Level,
     /// Where a string is put together.
     scratch: Vec<u8>,
+    /// Filled in, if it is set.
+    pub spellings: Option<Spellings>,
 }
 
 /// A place in a JSON text.
@@ -72,7 +74,13 @@ struct Cursor<'a> {
 
 impl Parser {
     pub fn new(effort: Effort) -> Self {
-        Self { used: 0, limit: effort.structure_bytes(), simd: Level::new(), scratch: Vec::new() }
+        Self {
+            used: 0,
+            limit: effort.structure_bytes(),
+            simd: Level::new(),
+            scratch: Vec::new(),
+            spellings: None,
+        }
     }
 
     pub fn used_bytes(&self) -> usize {
@@ -115,7 +123,11 @@ impl Parser {
         };
         cursor.offset = start + read;
         cursor.jiter = Jiter::new(&cursor.json[cursor.offset..]);
-        Ok(text.into())
+        let string = Value::from(text);
+        if let Some(spellings) = &mut self.spellings {
+            spellings.note(&string, cursor.json, start - 1..cursor.offset);
+        }
+        Ok(string)
     }
 
     fn count(&mut self, bytes: usize) -> Result<(), ParseError> {

@@ -81,6 +81,22 @@ fn a_messages_request_becomes_a_chat() {
 }
 
 #[test]
+fn long_texts_reach_the_engine_unchanged() {
+    let long = |word: &str| format!("{word} \"é\"\\\n").repeat(30);
+    let arguments = json!({"text": long("inner")}).to_string();
+    let body = json!({"instructions": long("rules"), "input": [
+        {"type": "function_call", "call_id": "1", "name": "f", "arguments": arguments},
+        {"type": "function_call_output", "call_id": "1", "output": long("output")},
+    ]});
+    let messages = json!([
+        {"role": "system", "content": long("rules")},
+        {"role": "assistant", "content": "", "tool_calls": [call("1", "f", &arguments)]},
+        {"role": "tool", "content": long("output"), "tool_call_id": "1"},
+    ]);
+    assert_eq!(sent(Kind::Responses, &body)["messages"], messages);
+}
+
+#[test]
 fn the_line_that_changes_on_every_turn_is_dropped() {
     let (line, user) =
         ("x-anthropic-billing-header: cch=1a2b;", json!({"role": "user", "content": "a"}));

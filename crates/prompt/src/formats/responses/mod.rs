@@ -72,7 +72,7 @@ pub(crate) fn echo(body: &Record) -> String {
         "top_p",
         "metadata",
     ];
-    let json = json::compact(&defaults.with_fields(body, &repeated).into(), 0);
+    let json = json::compact(&defaults.with_fields(body, &repeated).into());
     utf8(&json[1..json.len() - 1]).to_owned()
 }
 
