@@ -16,6 +16,7 @@ mod formats;
 mod ids;
 mod json;
 mod memo;
+mod naming;
 mod needs;
 mod prompt;
 mod python;

@@ -5,9 +5,9 @@
 //! tokenising on to the last safe cut before that end. So the entry depends on nothing but what its
 //! name covers, and serves every prompt that opens with those bytes.
 //!
-//! Large pages hash ten times faster than small ones, as BLAKE3 works on 16 KiB side by side, but
-//! they leave more of a known prefix to be tokenised again. So pages of the next size cover the two
-//! places where prompts part ways: the first page that is new, and what follows the last.
+//! Large pages need fewer look-ups and less memory than small ones, but they leave more of a known
+//! prefix to be tokenised again. So pages of the next size cover the two places where prompts part
+//! ways: the first page that is new, and what follows the last.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -17,6 +17,7 @@ use quick_cache::{OptionsBuilder, Weighter};
 use quillpath_core::ledger::Retired;
 use quillpath_core::{BLOCK_TOKENS, BlockKey, Owner};
 
+use crate::naming::{Namer, PageName};
 use crate::source::Source;
 
 const PAGE_BYTES: [usize; 3] = [16 * 1024, 2 * 1024, 512];
@@ -54,9 +55,6 @@ pub(crate) struct Page {
     pub end: Checkpoint,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(crate) struct PageName(blake3::Hash);
-
 /// One page of a source.
 pub(crate) struct Lookup {
     pub name: PageName,
@@ -68,7 +66,10 @@ pub(crate) struct Lookup {
 ///
 /// The cache keeps new entries on probation in 3% of its room, so pages that are seen once cannot
 /// push out those that recur.
-pub(crate) struct Memo(Cache<PageName, Arc<Page>, Footprint>);
+pub(crate) struct Memo {
+    pages: Cache<PageName, Arc<Page>, Footprint>,
+    namer: Namer,
+}
 
 impl Memo {
     pub fn new(bytes: usize) -> Self {
@@ -77,14 +78,15 @@ impl Memo {
             .weight_capacity(bytes as u64)
             .build()
             .expect("the capacity is set");
-        Self(Cache::with_options(options, Footprint, Default::default(), Default::default()))
+        let pages = Cache::with_options(options, Footprint, Default::default(), Default::default());
+        Self { pages, namer: Namer::new() }
     }
 
     /// The pages of `source`, in the order of their ends. Only a page that is not known has others
     /// inside it.
     pub fn recall(&self, root: BlockKey, source: &Source) -> Vec<Lookup> {
         let Some(reading) = source.reading() else { return Vec::new() };
-        let start = PageName(blake3::Hasher::new().update(&root.0).update(&[reading]).finalize());
+        let start = PageName::start(root, reading);
         let mut pages = Vec::with_capacity(source.bytes().len() / PAGE_BYTES[0] + 16);
         self.divide(&PAGE_BYTES, start, source.bytes(), 0, &mut pages);
         pages
@@ -103,7 +105,7 @@ impl Memo {
         let mut all_known = true;
         while start + size < bytes.len() {
             let range = start..start + size;
-            let name = PageName(blake3::keyed_hash(before.0.as_bytes(), &bytes[range.clone()]));
+            let name = self.namer.name(before, &bytes[range.clone()]);
             let known = self.get(&name);
             if all_known && known.is_none() {
                 all_known = false;
@@ -116,19 +118,19 @@ impl Memo {
     }
 
     pub fn get(&self, name: &PageName) -> Option<Arc<Page>> {
-        self.0.get(name)
+        self.pages.get(name)
     }
 
     pub fn insert(&self, name: PageName, page: Page) {
-        self.0.insert(name, Arc::new(page));
+        self.pages.insert(name, Arc::new(page));
     }
 
     pub fn retire(&self, retired: &Retired) {
-        self.0.retain(|_, page| !retired.covers(page.owner));
+        self.pages.retain(|_, page| !retired.covers(page.owner));
     }
 
     pub fn bytes(&self) -> usize {
-        self.0.weight() as usize
+        self.pages.weight() as usize
     }
 }
 
