@@ -45,6 +45,8 @@ pub struct Outlook {
     pub is_heavy: bool,
     /// The short and the long work that it competes with. Heavier hitters do not count.
     pub rivals: [f32; 2],
+    /// The seconds that it would save by passing a heavy hitter's short jobs.
+    pub passed: f32,
 }
 
 impl Backlog {
@@ -97,6 +99,7 @@ impl Backlog {
 
     pub fn outlook(&self, work: &Work) -> Outlook {
         let (rank, owed) = (self.rank_of(work), self.flow_of(work).map_or(0.0, |flow| flow.owed));
+        let is_saturated = self.short_share >= knob(10, 0.9);
         let (mut ahead, mut rivals) = (0.0, [0.0; 2]);
         for flow in self.flows.iter().filter(|flow| flow.priority <= work.share.priority) {
             let is_first = flow.priority < work.share.priority;
@@ -106,9 +109,10 @@ impl Backlog {
                 (true, _) => flow.is_long <= work.is_long,
                 // Long jobs age while this one waits, so their length does not let it pass them.
                 (false, true) => is_rival,
-                (false, false) => flow.rank <= rank,
+                (false, false) if is_saturated || flow.is_long == work.is_long => flow.rank <= rank,
+                (false, false) => work.is_long || flow.rank <= work.seconds,
             };
-            ahead += if is_first || goes_before { flow.seconds } else { 0.0 };
+            ahead += if is_first || goes_before { flow.seconds * if is_own && !work.is_long && !is_first { knob(11, 1.0) } else { 1.0 } } else { 0.0 };
             rivals[usize::from(flow.is_long)] += if is_rival { flow.seconds } else { 0.0 };
         }
         // Work that is yet to come may go first too. Routers move short jobs away from long ones,
@@ -117,11 +121,12 @@ impl Backlog {
         let short = if work.is_long { self.short_share } else { 0.0 };
         let overtaking = match work.share.priority {
             Priority::Accepted => 0.0,
-            Priority::Interactive if !is_heavy => short.min(self.light_share) / 2.0,
+            Priority::Interactive if !is_heavy && is_saturated => short.min(self.light_share) / 2.0,
+            Priority::Interactive if !is_heavy => short / 2.0,
             Priority::Interactive => (self.light_share * knob(5, 0.6)).max(short / 2.0),
             Priority::Batch => self.light_share.max(self.short_share),
         };
         let wait = (ahead + work.seconds) / (1.0 - overtaking).max(LEAST_SHARE) - work.seconds;
-        Outlook { wait, is_heavy, rivals }
+        Outlook { wait, is_heavy, rivals, passed: if is_saturated { short * work.seconds } else { 0.0 } }
     }
 }

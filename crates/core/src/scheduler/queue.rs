@@ -40,6 +40,8 @@ struct Account {
     /// Already divided by the tenant's weight, and as of `since`.
     debt: f32,
     since: Time,
+    /// Its long jobs found short ones filling the resource, and so pass a heavy hitter's.
+    passes_short: bool,
 }
 
 impl Account {
@@ -104,12 +106,23 @@ fn groups<T>(jobs: impl Iterator<Item = (T, Work)>) -> SmallVec<[Group<T>; 4]> {
 impl FairQueue {
     /// The job to serve next, of those that are `ready`. Of equals, the earlier one wins.
     pub fn next<T>(&self, now: Time, ready: impl Iterator<Item = (T, Work)>) -> Option<T> {
-        let firsts = groups(ready).into_iter().filter_map(|Group { queued, first }| {
+        let mut firsts: [Option<(Flow, Work, T)>; 2] = [None, None];
+        for Group { queued, first } in groups(ready) {
             let by_length = |a: &(T, Work), b: &(T, Work)| length(&a.1).total_cmp(&length(&b.1));
-            let (job, work) = first.into_iter().flatten().min_by(by_length)?;
-            Some((work.share.priority, self.flow(now, queued, &work).rank, job))
-        });
-        firsts.min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1))).map(|(.., job)| job)
+            let Some((job, work)) = first.into_iter().flatten().min_by(by_length) else { continue };
+            let (flow, best) = (self.flow(now, queued, &work), &mut firsts[usize::from(work.is_long)]);
+            if best.as_ref().is_none_or(|(it, ..)| (flow.priority, flow.rank) < (it.priority, it.rank)) {
+                *best = Some((flow, work, job));
+            }
+        }
+        match firsts {
+            [Some((short, work, short_job)), Some((long, _, long_job))] => {
+                let passes = self.accounts.get(&(long.tenant, true)).is_some_and(|it| it.passes_short);
+                let rank = if passes { short.rank } else { length(&work) };
+                Some(if (long.priority, long.rank) < (short.priority, rank) { long_job } else { short_job })
+            }
+            [short, long] => short.or(long).map(|(.., job)| job),
+        }
     }
 
     fn flow(&self, now: Time, queued: ByLength, first: &Work) -> Flow {
@@ -146,7 +159,8 @@ impl FairQueue {
         }
         let admitted = Admitted { account: (work.tenant, work.is_long), weight: work.share.weight };
         let account = self.accounts.entry(admitted.account).or_default();
-        *account = Account { jobs: account.jobs + 1, debt: account.debt(now), since: now };
+        let passes_short = account.passes_short && account.jobs > 0 || self.short.share(now) >= knob(10, 0.9);
+        *account = Account { jobs: account.jobs + 1, debt: account.debt(now), since: now, passes_short };
         admitted
     }
 
@@ -154,11 +168,8 @@ impl FairQueue {
     /// make long jobs take turns, and all end late.
     pub fn charge(&mut self, now: Time, job: Admitted, seconds: f32) {
         let Some(account) = self.accounts.get_mut(&job.account) else { return };
-        *account = Account {
-            jobs: account.jobs - 1,
-            debt: account.debt + seconds / job.weight,
-            since: now,
-        };
+        (account.jobs, account.since) = (account.jobs - 1, now);
+        account.debt += seconds / job.weight;
         // Taking the same from all keeps the differences between tenants, which decide their order.
         let excess = (account.debt - knob(2, MAX_DEBT_S)).max(0.0);
         self.accounts.retain(|&(_, is_long), account| {
