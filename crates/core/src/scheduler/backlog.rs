@@ -88,9 +88,7 @@ impl Backlog {
 
     /// The tenant's own flow that `work` would join or follow.
     fn flow_of(&self, work: &Work) -> Option<&Flow> {
-        let own =
-            self.flows.iter().filter(|it| it.tenant == work.tenant && it.is_long <= work.is_long);
-        own.max_by_key(|flow| flow.is_long)
+        self.flows.iter().find(|it| (it.tenant, it.is_long) == (work.tenant, work.is_long))
     }
 
     fn rank_of(&self, work: &Work) -> f32 {
@@ -99,7 +97,8 @@ impl Backlog {
 
     pub fn outlook(&self, work: &Work) -> Outlook {
         let (rank, owed) = (self.rank_of(work), self.flow_of(work).map_or(0.0, |flow| flow.owed));
-        let is_saturated = self.short_share >= knob(10, 0.9);
+        let is_saturated = self.short_share >= knob(10, 0.95);
+        let mut behind = 0.0f32;
         let (mut ahead, mut rivals) = (0.0, [0.0; 2]);
         for flow in self.flows.iter().filter(|flow| flow.priority <= work.share.priority) {
             let is_first = flow.priority < work.share.priority;
@@ -112,18 +111,20 @@ impl Backlog {
                 (false, false) if is_saturated || flow.is_long == work.is_long => flow.rank <= rank,
                 (false, false) => work.is_long || flow.rank <= work.seconds,
             };
-            ahead += if is_first || goes_before { flow.seconds * if is_own && !work.is_long && !is_first { knob(11, 1.0) } else { 1.0 } } else { 0.0 };
+            ahead += if is_first || goes_before { flow.seconds * if is_own && !work.is_long && !is_first { knob(11, 0.5) } else { 1.0 } } else { 0.0 };
+            behind += if is_rival || flow.is_long { 0.0 } else { flow.seconds };
             rivals[usize::from(flow.is_long)] += if is_rival { flow.seconds } else { 0.0 };
         }
         // Work that is yet to come may go first too. Routers move short jobs away from long ones,
         // so only about half of them stay.
+        rivals[0] += (behind * knob(14, 1.0)).min(knob(13, 0.5));
         let is_heavy = owed >= Flow::heavy_s();
         let short = if work.is_long { self.short_share } else { 0.0 };
         let overtaking = match work.share.priority {
             Priority::Accepted => 0.0,
             Priority::Interactive if !is_heavy && is_saturated => short.min(self.light_share) / 2.0,
             Priority::Interactive if !is_heavy => short / 2.0,
-            Priority::Interactive => (self.light_share * knob(5, 0.6)).max(short / 2.0),
+            Priority::Interactive => (self.light_share * knob(5, 0.5)).max(short / 2.0),
             Priority::Batch => self.light_share.max(self.short_share),
         };
         let wait = (ahead + work.seconds) / (1.0 - overtaking).max(LEAST_SHARE) - work.seconds;

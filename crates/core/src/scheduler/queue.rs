@@ -28,11 +28,6 @@ const MAX_DEBT_S: f32 = 8.0;
 /// Seconds of short work and of long work.
 type ByLength = [f32; 2];
 
-/// What counts against a job: short work, and for a long job all work.
-fn counted([short, long]: ByLength, is_long: bool) -> f32 {
-    if is_long { short + long } else { short }
-}
-
 /// One tenant's short work or its long work.
 #[derive(Clone, Copy, Default)]
 struct Account {
@@ -133,12 +128,12 @@ impl FairQueue {
             if class {
                 (debt - knob(1, 2.0)).max(0.0) + behind / share.weight
             } else {
-                (debt + behind / share.weight - knob(8, 1.0)).max(0.0)
+                (debt + behind / share.weight - knob(8, 1.0)).clamp(0.0, knob(15, 99.0))
             }
         });
-        let owed = counted(owed, is_long);
+        let owed = owed[usize::from(is_long)];
         // A heavy hitter's jobs age only among themselves, or its flood would get ahead by waiting.
-        let aged = if owed < Flow::heavy_s() || knob(3, 0.0) > 0.0 { overdue(first) } else { 0.0 };
+        let aged = if owed < Flow::heavy_s() || !is_long && knob(3, 0.0) > 0.0 { overdue(first) } else { 0.0 };
         let rank = owed + seconds / waiters as f32 / share.weight - aged;
         Flow {
             tenant,
@@ -159,7 +154,7 @@ impl FairQueue {
         }
         let admitted = Admitted { account: (work.tenant, work.is_long), weight: work.share.weight };
         let account = self.accounts.entry(admitted.account).or_default();
-        let passes_short = account.passes_short && account.jobs > 0 || self.short.share(now) >= knob(10, 0.9);
+        let passes_short = account.passes_short && account.jobs > 0 || self.short.share(now) >= knob(10, 0.95);
         *account = Account { jobs: account.jobs + 1, debt: account.debt(now), since: now, passes_short };
         admitted
     }
