@@ -47,7 +47,7 @@ impl Candidate {
     pub fn new(slot: Slot, held: u32, demand: &Demand, load: &Load, is_suspect: bool) -> Self {
         let estimate = load.estimate(demand);
         // A copy takes the same time from the link's other users.
-        let mut score = estimate.first_token() + estimate.copy.seconds + knob(12, 2.0) * estimate.lane.passed;
+        let mut score = estimate.first_token() + estimate.copy.seconds;
         if !estimate.compute.is_long {
             // One short job delays others little, but the rest of its session follows it here. So
             // it answers for the delay that this worker's short jobs cause together.

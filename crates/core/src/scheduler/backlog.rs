@@ -45,8 +45,6 @@ pub struct Outlook {
     pub is_heavy: bool,
     /// The short and the long work that it competes with. Heavier hitters do not count.
     pub rivals: [f32; 2],
-    /// The seconds that it would save by passing a heavy hitter's short jobs.
-    pub passed: f32,
 }
 
 impl Backlog {
@@ -75,8 +73,7 @@ impl Backlog {
             |it: &&mut Flow| (it.tenant, it.priority, it.is_long) == (tenant, priority, is_long);
         match self.flows.iter_mut().find(is_same) {
             Some(flow) => {
-                flow.owed += seconds / work.share.weight;
-                (flow.seconds, flow.rank) = (flow.seconds + seconds, rank);
+                                (flow.seconds, flow.rank) = (flow.seconds + seconds, rank);
             }
             None if seconds > 0.0 => {
                 let owed = rank - seconds / work.share.weight;
@@ -92,13 +89,11 @@ impl Backlog {
     }
 
     fn rank_of(&self, work: &Work) -> f32 {
-        self.flow_of(work).map_or(0.0, |flow| flow.rank.max(0.0)) + work.seconds / work.share.weight
+        self.flow_of(work).map_or(0.0, |flow| flow.owed) + work.seconds / work.share.weight
     }
 
     pub fn outlook(&self, work: &Work) -> Outlook {
         let (rank, owed) = (self.rank_of(work), self.flow_of(work).map_or(0.0, |flow| flow.owed));
-        let is_saturated = self.short_share >= knob(10, 0.95);
-        let mut behind = 0.0f32;
         let (mut ahead, mut rivals) = (0.0, [0.0; 2]);
         for flow in self.flows.iter().filter(|flow| flow.priority <= work.share.priority) {
             let is_first = flow.priority < work.share.priority;
@@ -108,26 +103,22 @@ impl Backlog {
                 (true, _) => flow.is_long <= work.is_long,
                 // Long jobs age while this one waits, so their length does not let it pass them.
                 (false, true) => is_rival,
-                (false, false) if is_saturated || flow.is_long == work.is_long => flow.rank <= rank,
-                (false, false) => work.is_long || flow.rank <= work.seconds,
+                (false, false) => flow.rank <= rank,
             };
-            ahead += if is_first || goes_before { flow.seconds * if is_own && !work.is_long && !is_first { knob(11, 0.5) } else { 1.0 } } else { 0.0 };
-            behind += if is_rival || flow.is_long { 0.0 } else { flow.seconds };
+            ahead += if is_first || goes_before { flow.seconds * if is_own && !work.is_long && !is_first { knob(11, 1.0) } else { 1.0 } } else { 0.0 };
             rivals[usize::from(flow.is_long)] += if is_rival { flow.seconds } else { 0.0 };
         }
         // Work that is yet to come may go first too. Routers move short jobs away from long ones,
         // so only about half of them stay.
-        rivals[0] += (behind * knob(14, 1.0)).min(knob(13, 0.5));
         let is_heavy = owed >= Flow::heavy_s();
         let short = if work.is_long { self.short_share } else { 0.0 };
         let overtaking = match work.share.priority {
             Priority::Accepted => 0.0,
-            Priority::Interactive if !is_heavy && is_saturated => short.min(self.light_share) / 2.0,
-            Priority::Interactive if !is_heavy => short / 2.0,
-            Priority::Interactive => (self.light_share * knob(5, 0.5)).max(short / 2.0),
+            Priority::Interactive if !is_heavy => short.min(self.light_share) / 2.0,
+            Priority::Interactive => (self.light_share * knob(5, 0.6)).max(short / 2.0),
             Priority::Batch => self.light_share.max(self.short_share),
         };
         let wait = (ahead + work.seconds) / (1.0 - overtaking).max(LEAST_SHARE) - work.seconds;
-        Outlook { wait, is_heavy, rivals, passed: if is_saturated { short * work.seconds } else { 0.0 } }
+        Outlook { wait, is_heavy, rivals }
     }
 }

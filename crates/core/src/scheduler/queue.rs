@@ -35,8 +35,6 @@ struct Account {
     /// Already divided by the tenant's weight, and as of `since`.
     debt: f32,
     since: Time,
-    /// Its long jobs found short ones filling the resource, and so pass a heavy hitter's.
-    passes_short: bool,
 }
 
 impl Account {
@@ -101,39 +99,23 @@ fn groups<T>(jobs: impl Iterator<Item = (T, Work)>) -> SmallVec<[Group<T>; 4]> {
 impl FairQueue {
     /// The job to serve next, of those that are `ready`. Of equals, the earlier one wins.
     pub fn next<T>(&self, now: Time, ready: impl Iterator<Item = (T, Work)>) -> Option<T> {
-        let mut firsts: [Option<(Flow, Work, T)>; 2] = [None, None];
-        for Group { queued, first } in groups(ready) {
+        let firsts = groups(ready).into_iter().filter_map(|Group { queued, first }| {
             let by_length = |a: &(T, Work), b: &(T, Work)| length(&a.1).total_cmp(&length(&b.1));
-            let Some((job, work)) = first.into_iter().flatten().min_by(by_length) else { continue };
-            let (flow, best) = (self.flow(now, queued, &work), &mut firsts[usize::from(work.is_long)]);
-            if best.as_ref().is_none_or(|(it, ..)| (flow.priority, flow.rank) < (it.priority, it.rank)) {
-                *best = Some((flow, work, job));
-            }
-        }
-        match firsts {
-            [Some((short, work, short_job)), Some((long, _, long_job))] => {
-                let passes = self.accounts.get(&(long.tenant, true)).is_some_and(|it| it.passes_short);
-                let rank = if passes { short.rank } else { length(&work) };
-                Some(if (long.priority, long.rank) < (short.priority, rank) { long_job } else { short_job })
-            }
-            [short, long] => short.or(long).map(|(.., job)| job),
-        }
+            let (job, work) = first.into_iter().flatten().min_by(by_length)?;
+            Some((work.share.priority, self.flow(now, queued, &work).rank, job))
+        });
+        firsts.min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1))).map(|(.., job)| job)
     }
 
     fn flow(&self, now: Time, queued: ByLength, first: &Work) -> Flow {
         let Work { tenant, share, seconds, is_long, waiters, .. } = *first;
-        let owed = [false, true].map(|class| {
-            let debt = self.accounts.get(&(tenant, class)).map_or(0.0, |it| it.debt(now));
-            let behind = queued[usize::from(class)] - if class == is_long { seconds } else { 0.0 };
-            if class {
-                (debt - knob(1, 2.0)).max(0.0) + behind / share.weight
-            } else {
-                (debt + behind / share.weight - knob(8, 1.0)).clamp(0.0, knob(15, 99.0))
-            }
-        });
-        let owed = owed[usize::from(is_long)];
+        let debt = self.accounts.get(&(tenant, is_long)).map_or(0.0, |it| it.debt(now));
+        let behind = (queued[usize::from(is_long)] - seconds) / share.weight;
+        let used = debt + behind * knob(10, 2.0);
+        let grace = if is_long { knob(1, 4.0) } else { knob(8, 6.0) };
+        let owed = (used - knob(12, 0.5)).clamp(0.0, knob(13, 0.2)) + knob(14, 2.0) * (used - grace).max(0.0);
         // A heavy hitter's jobs age only among themselves, or its flood would get ahead by waiting.
-        let aged = if owed < Flow::heavy_s() || !is_long && knob(3, 0.0) > 0.0 { overdue(first) } else { 0.0 };
+        let aged = if owed < Flow::heavy_s() || knob(3, 0.0) > 0.0 { overdue(first) } else { 0.0 };
         let rank = owed + seconds / waiters as f32 / share.weight - aged;
         Flow {
             tenant,
@@ -154,8 +136,7 @@ impl FairQueue {
         }
         let admitted = Admitted { account: (work.tenant, work.is_long), weight: work.share.weight };
         let account = self.accounts.entry(admitted.account).or_default();
-        let passes_short = account.passes_short && account.jobs > 0 || self.short.share(now) >= knob(10, 0.95);
-        *account = Account { jobs: account.jobs + 1, debt: account.debt(now), since: now, passes_short };
+        *account = Account { jobs: account.jobs + 1, debt: account.debt(now), since: now };
         admitted
     }
 
@@ -163,10 +144,13 @@ impl FairQueue {
     /// make long jobs take turns, and all end late.
     pub fn charge(&mut self, now: Time, job: Admitted, seconds: f32) {
         let Some(account) = self.accounts.get_mut(&job.account) else { return };
-        (account.jobs, account.since) = (account.jobs - 1, now);
-        account.debt += seconds / job.weight;
+        *account = Account {
+            jobs: account.jobs - 1,
+            debt: account.debt + seconds / job.weight,
+            since: now,
+        };
         // Taking the same from all keeps the differences between tenants, which decide their order.
-        let excess = (account.debt - knob(2, MAX_DEBT_S)).max(0.0);
+        let excess = (account.debt - knob(2, 12.0)).max(0.0);
         self.accounts.retain(|&(_, is_long), account| {
             account.debt =
                 (account.debt - if is_long == job.account.1 { excess } else { 0.0 }).max(0.0);
@@ -185,7 +169,7 @@ impl FairQueue {
             let none = Work::new(tenant, Share::default(), 0.0, 0.0);
             let is_listed =
                 flows.iter().any(|it: &Flow| (it.tenant, it.is_long) == (tenant, is_long));
-            if account.debt(now) > Flow::heavy_s() && !is_listed {
+            if account.debt(now) > 4.0 && !is_listed {
                 flows.push(self.flow(now, [0.0; 2], &Work { is_long, ..none }));
             }
         }
