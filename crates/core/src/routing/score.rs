@@ -47,7 +47,7 @@ impl Candidate {
     pub fn new(slot: Slot, held: u32, demand: &Demand, load: &Load, is_suspect: bool) -> Self {
         let estimate = load.estimate(demand);
         // A copy takes the same time from the link's other users.
-        let mut score = estimate.first_token() + estimate.copy.seconds;
+        let mut score = estimate.first_token() + estimate.copy.seconds + estimate.lane.passed;
         if !estimate.compute.is_long {
             // One short job delays others little, but the rest of its session follows it here. So
             // it answers for the delay that this worker's short jobs cause together.
@@ -77,8 +77,8 @@ impl Candidate {
         match compute.share.priority {
             // It has no other hope.
             Priority::Accepted => f32::INFINITY,
-            _ if lane.is_heavy && !compute.is_long => {
-                affordable.min(knob(9, HEAVY_WAIT_S) + copy.seconds)
+            _ if lane.is_shed => {
+                affordable.min(knob(9, 0.7) + copy.seconds)
             }
             _ => affordable,
         }

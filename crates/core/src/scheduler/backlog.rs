@@ -45,6 +45,8 @@ pub struct Outlook {
     pub is_heavy: bool,
     /// The short and the long work that it competes with. Heavier hitters do not count.
     pub rivals: [f32; 2],
+    pub passed: f32,
+    pub is_shed: bool,
 }
 
 impl Backlog {
@@ -94,18 +96,21 @@ impl Backlog {
 
     pub fn outlook(&self, work: &Work) -> Outlook {
         let (rank, owed) = (self.rank_of(work), self.flow_of(work).map_or(0.0, |flow| flow.owed));
+        let mut passed = 0.0;
+        let is_shed = self.flow_of(&Work { is_long: false, ..*work }).is_some_and(|it| it.owed >= Flow::heavy_s());
         let (mut ahead, mut rivals) = (0.0, [0.0; 2]);
         for flow in self.flows.iter().filter(|flow| flow.priority <= work.share.priority) {
             let is_first = flow.priority < work.share.priority;
             let is_own = flow.tenant == work.tenant;
             let is_rival = is_first || is_own || flow.owed < owed + Flow::heavy_s();
             let goes_before = match (is_own, flow.is_long && work.is_long) {
-                (true, _) => flow.is_long <= work.is_long,
+                (true, _) => flow.is_long <= work.is_long || flow.rank < 0.0,
                 // Long jobs age while this one waits, so their length does not let it pass them.
-                (false, true) => is_rival,
+                (false, true) => flow.rank < rank + Flow::heavy_s(),
                 (false, false) => flow.rank <= rank,
             };
             ahead += if is_first || goes_before { flow.seconds * if is_own && !work.is_long && !is_first { knob(11, 1.0) } else { 1.0 } } else { 0.0 };
+            passed += if is_rival && !is_first && !goes_before && flow.is_long && work.is_long { flow.seconds } else { 0.0 };
             rivals[usize::from(flow.is_long)] += if is_rival { flow.seconds } else { 0.0 };
         }
         // Work that is yet to come may go first too. Routers move short jobs away from long ones,
@@ -119,6 +124,6 @@ impl Backlog {
             Priority::Batch => self.light_share.max(self.short_share),
         };
         let wait = (ahead + work.seconds) / (1.0 - overtaking).max(LEAST_SHARE) - work.seconds;
-        Outlook { wait, is_heavy, rivals }
+        Outlook { wait, is_heavy, rivals, passed, is_shed }
     }
 }

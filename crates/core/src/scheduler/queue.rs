@@ -100,10 +100,13 @@ impl FairQueue {
     /// The job to serve next, of those that are `ready`. Of equals, the earlier one wins.
     pub fn next<T>(&self, now: Time, ready: impl Iterator<Item = (T, Work)>) -> Option<T> {
         let firsts = groups(ready).into_iter().filter_map(|Group { queued, first }| {
-            let by_length = |a: &(T, Work), b: &(T, Work)| length(&a.1).total_cmp(&length(&b.1));
-            let (job, work) = first.into_iter().flatten().min_by(by_length)?;
-            Some((work.share.priority, self.flow(now, queued, &work).rank, job))
-        });
+            let [short, long] = first.map(|it| it.map(|(job, work)| (self.flow(now, queued, &work), length(&work), job)));
+            match (short, long) {
+                // A tenant that cannot even have its hits served loses its misses first.
+                (Some(short), Some(long)) if short.0.owed < Flow::heavy_s() && long.1 < short.1 => Some(long),
+                (short, long) => short.or(long),
+            }
+        }).map(|(flow, _, job)| (flow.priority, flow.rank, job));
         firsts.min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1))).map(|(.., job)| job)
     }
 
@@ -111,8 +114,8 @@ impl FairQueue {
         let Work { tenant, share, seconds, is_long, waiters, .. } = *first;
         let debt = self.accounts.get(&(tenant, is_long)).map_or(0.0, |it| it.debt(now));
         let behind = (queued[usize::from(is_long)] - seconds) / share.weight;
-        let used = debt + behind * knob(10, 2.0);
-        let grace = if is_long { knob(1, 4.0) } else { knob(8, 6.0) };
+        let used = debt + behind * knob(10, 3.0);
+        let grace = if is_long { knob(1, 7.0) } else { knob(8, 7.0) };
         let owed = (used - knob(12, 0.5)).clamp(0.0, knob(13, 0.2)) + knob(14, 2.0) * (used - grace).max(0.0);
         // A heavy hitter's jobs age only among themselves, or its flood would get ahead by waiting.
         let aged = if owed < Flow::heavy_s() || knob(3, 0.0) > 0.0 { overdue(first) } else { 0.0 };
@@ -169,7 +172,7 @@ impl FairQueue {
             let none = Work::new(tenant, Share::default(), 0.0, 0.0);
             let is_listed =
                 flows.iter().any(|it: &Flow| (it.tenant, it.is_long) == (tenant, is_long));
-            if account.debt(now) > 4.0 && !is_listed {
+            if account.debt(now) > 7.0 && !is_listed {
                 flows.push(self.flow(now, [0.0; 2], &Work { is_long, ..none }));
             }
         }
