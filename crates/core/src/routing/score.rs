@@ -22,9 +22,6 @@ const MOST_DISPLACED: f32 = 2.0;
 /// The part of a request's remaining time that a predicted wait may use up: 6 s at first. The rest
 /// covers a small prompt's compute, and the prediction's error.
 const AFFORDABLE: f32 = 0.65;
-/// The longest predicted wait for a heavy hitter's short jobs, so that little is left to drain
-/// when its flood ends.
-const HEAVY_WAIT_S: f32 = 2.0;
 
 /// One worker that a request could go to.
 #[derive(Clone, Copy, Debug)]
@@ -72,14 +69,11 @@ impl Candidate {
 
     /// The longest wait at which a request with so much time `left` is taken here.
     pub fn max_wait_s(&self, left: Duration) -> f32 {
-        let Estimate { compute, lane, copy, .. } = self.estimate;
+        let Estimate { compute, .. } = self.estimate;
         let affordable = (AFFORDABLE * left.as_secs_f32()).max(1.0);
         match compute.share.priority {
             // It has no other hope.
             Priority::Accepted => f32::INFINITY,
-            _ if lane.is_shed => {
-                affordable.min(knob(9, 0.7) + copy.seconds)
-            }
             _ => affordable,
         }
     }

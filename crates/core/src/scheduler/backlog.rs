@@ -97,7 +97,7 @@ impl Backlog {
     pub fn outlook(&self, work: &Work) -> Outlook {
         let (rank, owed) = (self.rank_of(work), self.flow_of(work).map_or(0.0, |flow| flow.owed));
         let mut passed = 0.0;
-        let is_shed = self.flow_of(&Work { is_long: false, ..*work }).is_some_and(|it| it.owed >= Flow::heavy_s());
+        let is_shed = self.flow_of(&Work { is_long: false, ..*work }).is_some_and(|it| it.owed >= Flow::heavy_s() && it.seconds > knob(9, 1.0) / (1.0 + work.seconds / knob(15, 0.03)));
         let (mut ahead, mut rivals) = (0.0, [0.0; 2]);
         for flow in self.flows.iter().filter(|flow| flow.priority <= work.share.priority) {
             let is_first = flow.priority < work.share.priority;

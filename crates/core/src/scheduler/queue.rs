@@ -115,7 +115,7 @@ impl FairQueue {
         let debt = self.accounts.get(&(tenant, is_long)).map_or(0.0, |it| it.debt(now));
         let behind = (queued[usize::from(is_long)] - seconds) / share.weight;
         let used = debt + behind * knob(10, 3.0);
-        let grace = if is_long { knob(1, 7.0) } else { knob(8, 7.0) };
+        let grace = if is_long { knob(1, 7.0) } else { knob(8, 10.0) };
         let owed = (used - knob(12, 0.5)).clamp(0.0, knob(13, 0.2)) + knob(14, 2.0) * (used - grace).max(0.0);
         // A heavy hitter's jobs age only among themselves, or its flood would get ahead by waiting.
         let aged = if owed < Flow::heavy_s() || knob(3, 0.0) > 0.0 { overdue(first) } else { 0.0 };
@@ -153,7 +153,7 @@ impl FairQueue {
             since: now,
         };
         // Taking the same from all keeps the differences between tenants, which decide their order.
-        let excess = (account.debt - knob(2, 12.0)).max(0.0);
+        let excess = (account.debt - knob(2, 14.0)).max(0.0);
         self.accounts.retain(|&(_, is_long), account| {
             account.debt =
                 (account.debt - if is_long == job.account.1 { excess } else { 0.0 }).max(0.0);
