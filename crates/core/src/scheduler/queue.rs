@@ -32,6 +32,7 @@ type ByLength = [f32; 2];
 #[derive(Clone, Copy, Default)]
 struct Account {
     jobs: u32,
+    queued: f32,
     /// Already divided by the tenant's weight, and as of `since`.
     debt: f32,
     since: Time,
@@ -51,6 +52,7 @@ impl Account {
 pub struct Admitted {
     account: (TenantTag, bool),
     weight: f32,
+    queued: f32,
 }
 
 #[derive(Default)]
@@ -113,10 +115,7 @@ impl FairQueue {
     fn flow(&self, now: Time, queued: ByLength, first: &Work) -> Flow {
         let Work { tenant, share, seconds, is_long, waiters, .. } = *first;
         let debt = self.accounts.get(&(tenant, is_long)).map_or(0.0, |it| it.debt(now));
-        let behind = (queued[usize::from(is_long)] - seconds) / share.weight;
-        let used = debt + behind * knob(10, 3.0);
-        let grace = if is_long { knob(1, 7.0) } else { knob(8, 10.0) };
-        let owed = (used - knob(12, 0.5)).clamp(0.0, knob(13, 0.2)) + knob(14, 2.0) * (used - grace).max(0.0);
+        let owed = (debt - 0.5).clamp(0.0, 0.2) + (debt - knob(1, 8.0)).max(0.0);
         // A heavy hitter's jobs age only among themselves, or its flood would get ahead by waiting.
         let aged = if owed < Flow::heavy_s() || knob(3, 0.0) > 0.0 { overdue(first) } else { 0.0 };
         let rank = owed + seconds / waiters as f32 / share.weight - aged;
@@ -137,9 +136,17 @@ impl FairQueue {
             self.short.add(now, if work.is_long { 0.0 } else { work.seconds });
             self.light.add(now, if is_heavy { 0.0 } else { work.seconds });
         }
-        let admitted = Admitted { account: (work.tenant, work.is_long), weight: work.share.weight };
+        let queued = work.seconds.min(2.0) / work.share.weight;
+        let admitted = Admitted { account: (work.tenant, work.is_long), weight: work.share.weight, queued };
         let account = self.accounts.entry(admitted.account).or_default();
-        *account = Account { jobs: account.jobs + 1, debt: account.debt(now), since: now };
+        *account = Account { jobs: account.jobs + 1, queued: account.queued + queued, debt: account.debt(now), since: now };
+        let keys = [false, true].map(|it| (work.tenant, it));
+        if keys.iter().filter_map(|key| self.accounts.get(key)).map(|it| it.queued).sum::<f32>() > knob(10, 4.1) {
+            for key in keys {
+                let account = self.accounts.entry(key).or_default();
+                (account.debt, account.since) = (account.debt(now).max(knob(1, 8.0) + 5.0), now);
+            }
+        }
         admitted
     }
 
@@ -149,11 +156,12 @@ impl FairQueue {
         let Some(account) = self.accounts.get_mut(&job.account) else { return };
         *account = Account {
             jobs: account.jobs - 1,
+            queued: account.queued - job.queued,
             debt: account.debt + seconds / job.weight,
             since: now,
         };
         // Taking the same from all keeps the differences between tenants, which decide their order.
-        let excess = (account.debt - knob(2, 14.0)).max(0.0);
+        let excess = (account.debt - knob(1, 8.0) - 8.0).max(0.0);
         self.accounts.retain(|&(_, is_long), account| {
             account.debt =
                 (account.debt - if is_long == job.account.1 { excess } else { 0.0 }).max(0.0);
@@ -172,7 +180,7 @@ impl FairQueue {
             let none = Work::new(tenant, Share::default(), 0.0, 0.0);
             let is_listed =
                 flows.iter().any(|it: &Flow| (it.tenant, it.is_long) == (tenant, is_long));
-            if account.debt(now) > 7.0 && !is_listed {
+            if account.debt(now) > knob(1, 8.0) && !is_listed {
                 flows.push(self.flow(now, [0.0; 2], &Work { is_long, ..none }));
             }
         }
