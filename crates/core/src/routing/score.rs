@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use crate::index::Slot;
-use crate::scheduler::{Demand, Estimate, Priority, knob};
+use crate::scheduler::{Demand, Estimate, Priority};
 use crate::wire::{Load, TokenSources};
 
 /// Short jobs answer for no more than this much of the long work that they hold up. Without the
@@ -43,21 +43,23 @@ pub struct Candidate {
 impl Candidate {
     pub fn new(slot: Slot, held: u32, demand: &Demand, load: &Load, is_suspect: bool) -> Self {
         let estimate = load.estimate(demand);
-        // A copy takes the same time from the link's other users.
-        let mut score = estimate.first_token() + estimate.copy.seconds + estimate.lane.passed;
+        // A copy takes the same time from the link's other users, and a long job from the longer ones.
+        let mut score = estimate.first_token() + estimate.copy.seconds + estimate.lane.overtaken;
         if !estimate.compute.is_long {
             // One short job delays others little, but the rest of its session follows it here. So
             // it answers for the delay that this worker's short jobs cause together.
             let [short, long] = estimate.lane.rivals;
             score += short + load.compute.short_share * long.min(MOST_HELD_UP_S);
         }
-        score += knob(6, FULL_S)
-            * load.memory.share().max(load.seats.share()).min(1.0).powf(knob(7, 2.0));
+        score += FULL_S * load.memory.share().max(load.seats.share()).min(1.0).powi(2);
         // New blocks displace others, some of which will have to be read back.
         let added = demand.tokens.peer + demand.tokens.store + demand.tokens.computed;
         if load.paces.store > 0.0 {
             score += load.paces.copy_s(0, added as usize)
                 * (load.eviction_cost * STAY_S).min(MOST_DISPLACED);
+        }
+        if load.offer.is_some() {
+            score = crate::engine::score(&estimate, load);
         }
         let (tokens, pace) = (demand.tokens, load.paces.compute);
         Self { slot, held, tokens, estimate, pace, is_suspect, score }
@@ -69,12 +71,10 @@ impl Candidate {
 
     /// The longest wait at which a request with so much time `left` is taken here.
     pub fn max_wait_s(&self, left: Duration) -> f32 {
-        let Estimate { compute, .. } = self.estimate;
-        let affordable = (AFFORDABLE * left.as_secs_f32()).max(1.0);
-        match compute.share.priority {
+        match self.estimate.compute.share.priority {
             // It has no other hope.
             Priority::Accepted => f32::INFINITY,
-            _ => affordable,
+            _ => (AFFORDABLE * left.as_secs_f32()).max(1.0),
         }
     }
 

@@ -2,11 +2,16 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Priority, Work, knob};
+use super::{Priority, Work};
 use crate::TenantTag;
 
-/// Work that is overtaken by all else is expected to get at least this part of the resource.
-const LEAST_SHARE: f32 = 0.1;
+/// A tenant whose penalty is this large is a heavy hitter. It is about the length of a cold prompt,
+/// so such a tenant goes behind nearly all other work.
+pub(super) const HEAVY_S: f32 = 2.5;
+/// The queue of short work that a flood may keep for a job of no length, so that little is
+/// left to drain when it ends. It is halved for a job as long as the second, which is a
+/// usual cache hit, and so on: dear jobs are refused first.
+const FLOOD_QUEUE_S: [f32; 2] = [0.6, 0.03];
 
 /// One tenant's short jobs or its long ones.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -15,16 +20,23 @@ pub(super) struct Flow {
     pub priority: Priority,
     pub is_long: bool,
     pub seconds: f32,
-    /// The tenant's debt and the work behind its first job, over its weight.
-    pub owed: f32,
-    /// The lowest is served first.
-    pub rank: f32,
+    /// What the tenant's debt adds to its jobs' ranks.
+    pub penalty: f32,
+    /// These are the short jobs of a tenant that asks for more than the fleet can do.
+    pub is_flood: bool,
+    /// The ranks of its first job and its last. The lowest is served first.
+    pub ranks: [f32; 2],
 }
 
 impl Flow {
-    /// A tenant with this much debt is a heavy hitter. One cold prompt does not make it one.
-    pub fn heavy_s() -> f32 {
-        knob(4, 2.5)
+    /// The seconds of its work that rank before `rank`, if they are spread evenly.
+    fn before(&self, rank: f32) -> f32 {
+        let [first, last] = self.ranks;
+        if rank >= last {
+            self.seconds
+        } else {
+            self.seconds * ((rank - first) / (last - first)).max(0.0)
+        }
     }
 }
 
@@ -41,12 +53,14 @@ pub struct Backlog {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Outlook {
     pub wait: f32,
-    /// Its tenant is a heavy hitter here.
-    pub is_heavy: bool,
     /// The short and the long work that it competes with. Heavier hitters do not count.
     pub rivals: [f32; 2],
-    pub passed: f32,
-    pub is_shed: bool,
+    /// The part of its long rivals that it would go ahead of.
+    pub overtaken: f32,
+    /// Its tenant is a heavy hitter here.
+    pub is_heavy: bool,
+    /// Its tenant is flooding, and has all the work queued that it may.
+    pub is_full: bool,
 }
 
 impl Backlog {
@@ -60,70 +74,76 @@ impl Backlog {
     }
 
     pub fn is_plausible(&self) -> bool {
+        let is_sound = |it: &Flow| {
+            it.seconds >= 0.0 && (it.seconds + it.penalty + it.ranks[0] + it.ranks[1]).is_finite()
+        };
         [self.short_share, self.light_share].iter().all(|share| (0.0..=1.0).contains(share))
-            && self
-                .flows
-                .iter()
-                .all(|it| it.seconds >= 0.0 && (it.seconds + it.owed + it.rank).is_finite())
+            && self.flows.iter().all(is_sound)
     }
 
     /// Counts work that the worker has not reported yet.
     pub fn add(&mut self, work: &Work) {
-        let Work { tenant, seconds, is_long, .. } = *work;
-        let (priority, rank) = (work.share.priority, self.rank_of(work));
+        let Work { tenant, seconds, is_long, share, .. } = *work;
+        let (priority, penalty) = (share.priority, self.penalty(work));
+        let rank = penalty + seconds / share.weight;
         let is_same =
             |it: &&mut Flow| (it.tenant, it.priority, it.is_long) == (tenant, priority, is_long);
-        match self.flows.iter_mut().find(is_same) {
-            Some(flow) => {
-                                (flow.seconds, flow.rank) = (flow.seconds + seconds, rank);
-            }
-            None if seconds > 0.0 => {
-                let owed = rank - seconds / work.share.weight;
-                self.flows.push(Flow { tenant, priority, is_long, seconds, owed, rank });
-            }
-            None => {}
+        if let Some(flow) = self.flows.iter_mut().find(is_same) {
+            flow.seconds += seconds;
+            flow.ranks = [flow.ranks[0].min(rank), flow.ranks[1].max(rank)];
+        } else if seconds > 0.0 {
+            self.flows.push(Flow {
+                tenant,
+                priority,
+                is_long,
+                seconds,
+                penalty,
+                is_flood: false,
+                ranks: [rank; 2],
+            });
         }
     }
 
-    /// The tenant's own flow that `work` would join or follow.
-    fn flow_of(&self, work: &Work) -> Option<&Flow> {
-        self.flows.iter().find(|it| (it.tenant, it.is_long) == (work.tenant, work.is_long))
+    fn flow(&self, tenant: TenantTag, is_long: bool) -> Option<&Flow> {
+        self.flows.iter().find(|it| (it.tenant, it.is_long) == (tenant, is_long))
     }
 
-    fn rank_of(&self, work: &Work) -> f32 {
-        self.flow_of(work).map_or(0.0, |flow| flow.owed) + work.seconds / work.share.weight
+    fn penalty(&self, work: &Work) -> f32 {
+        self.flow(work.tenant, work.is_long).map_or(0.0, |flow| flow.penalty)
     }
 
     pub fn outlook(&self, work: &Work) -> Outlook {
-        let (rank, owed) = (self.rank_of(work), self.flow_of(work).map_or(0.0, |flow| flow.owed));
-        let mut passed = 0.0;
-        let is_shed = self.flow_of(&Work { is_long: false, ..*work }).is_some_and(|it| it.owed >= Flow::heavy_s() && it.seconds > knob(9, 1.0) / (1.0 + work.seconds / knob(15, 0.03)));
-        let (mut ahead, mut rivals) = (0.0, [0.0; 2]);
-        for flow in self.flows.iter().filter(|flow| flow.priority <= work.share.priority) {
-            let is_first = flow.priority < work.share.priority;
-            let is_own = flow.tenant == work.tenant;
-            let is_rival = is_first || is_own || flow.owed < owed + Flow::heavy_s();
-            let goes_before = match (is_own, flow.is_long && work.is_long) {
-                (true, _) => flow.is_long <= work.is_long || flow.rank < 0.0,
-                // Long jobs age while this one waits, so their length does not let it pass them.
-                (false, true) => flow.rank < rank + Flow::heavy_s(),
-                (false, false) => flow.rank <= rank,
+        let (penalty, priority) = (self.penalty(work), work.share.priority);
+        let rank = penalty + work.seconds / work.share.weight;
+        let (mut ahead, mut rivals, mut overtaken) = (0.0, [0.0; 2], 0.0);
+        for flow in self.flows.iter().filter(|flow| flow.priority <= priority) {
+            let before = match (flow.is_long, work.is_long) {
+                _ if flow.priority < priority => flow.seconds,
+                // Long jobs age while this one waits, so a little length does not let it pass them.
+                (true, true) => flow.before(rank + HEAVY_S),
+                (false, true) if flow.tenant == work.tenant => flow.seconds,
+                (true, false) if flow.tenant == work.tenant => flow.before(0.0),
+                _ => flow.before(rank),
             };
-            ahead += if is_first || goes_before { flow.seconds * if is_own && !work.is_long && !is_first { knob(11, 1.0) } else { 1.0 } } else { 0.0 };
-            passed += if is_rival && !is_first && !goes_before && flow.is_long && work.is_long { flow.seconds } else { 0.0 };
-            rivals[usize::from(flow.is_long)] += if is_rival { flow.seconds } else { 0.0 };
+            ahead += before;
+            if flow.priority < priority || flow.penalty < penalty + HEAVY_S {
+                rivals[usize::from(flow.is_long)] += flow.seconds;
+                overtaken += if flow.is_long && work.is_long { flow.seconds - before } else { 0.0 };
+            }
         }
         // Work that is yet to come may go first too. Routers move short jobs away from long ones,
         // so only about half of them stay.
-        let is_heavy = owed >= Flow::heavy_s();
+        let is_heavy = penalty >= HEAVY_S;
         let short = if work.is_long { self.short_share } else { 0.0 };
-        let overtaking = match work.share.priority {
+        let overtaking = match priority {
             Priority::Accepted => 0.0,
-            Priority::Interactive if !is_heavy => short.min(self.light_share) / 2.0,
-            Priority::Interactive => (self.light_share * knob(5, 0.6)).max(short / 2.0),
-            Priority::Batch => self.light_share.max(self.short_share),
+            Priority::Interactive if !is_heavy => short.min(self.light_share),
+            Priority::Interactive | Priority::Batch => short.max(self.light_share),
         };
-        let wait = (ahead + work.seconds) / (1.0 - overtaking).max(LEAST_SHARE) - work.seconds;
-        Outlook { wait, is_heavy, rivals, passed, is_shed }
+        let wait = (ahead + work.seconds) / (1.0 - overtaking / 2.0) - work.seconds;
+        let allowed = FLOOD_QUEUE_S[0] / (1.0 + work.seconds / FLOOD_QUEUE_S[1]);
+        let own = self.flow(work.tenant, false).filter(|_| priority != Priority::Accepted);
+        let is_full = own.is_some_and(|own| own.is_flood && own.seconds > allowed);
+        Outlook { wait, rivals, overtaken, is_heavy, is_full }
     }
 }

@@ -62,7 +62,8 @@ impl Load {
             link,
             lane,
             latency: self.latency,
-            has_room: (!lane.is_shed || share.priority == super::Priority::Accepted) && held.iter().all(|(it, amount)| it.has_room(tenant, share.priority, *amount)),
+            has_room: !lane.is_full
+                && held.iter().all(|(it, amount)| it.has_room(tenant, share.priority, *amount)),
             is_over_share: link.is_heavy
                 || lane.is_heavy
                 || held.iter().any(|it| it.0.bars(tenant)),

@@ -6,6 +6,7 @@
 //! one [`Load`](crate::wire::Load), from which they and the routers make the same [`Estimate`].
 
 mod backlog;
+mod debt;
 mod estimate;
 mod meter;
 mod occupancy;
@@ -18,10 +19,11 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 pub use self::backlog::Backlog;
+pub use self::debt::Admitted;
 pub use self::estimate::{Demand, Estimate};
 pub use self::meter::Efficiency;
 pub use self::occupancy::Occupancy;
-pub use self::queue::{Admitted, FairQueue};
+pub use self::queue::FairQueue;
 use crate::TenantTag;
 
 /// Work that takes less time than computing so many tokens is short. Cache hits fall well below it

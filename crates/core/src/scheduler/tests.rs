@@ -63,7 +63,7 @@ fn a_quiet_tenant_goes_ahead_of_a_flood_of_any_length_and_routers_can_tell() {
         for quiet in [0.015, 2.0] {
             let mut server = Server::default();
             server.add(work(0, Share::default(), length), count);
-            server.run_for(8);
+            server.run_for(16);
             let quiet = work(1, Share::default(), quiet);
             assert!(server.backlog().outlook(&quiet).wait < 0.5, "{length} {quiet:?}");
             server.add(quiet, 1);
