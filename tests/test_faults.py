@@ -12,6 +12,7 @@ sys.path.append(str(ROOT / "bench/faults"))
 
 import check_answers
 import check_credit
+import check_recovery
 import check_service
 import check_tenants
 from record import Record, Recorder, Verdict
@@ -30,7 +31,8 @@ def test_every_promise_holds_through_every_kind_of_fault():
     figures = harness("--quick")
     # A run that never resumed a stream, used a tier or saw credit lapse would prove nothing of it.
     proofs = ["resumed_streams", "tokens_peer", "tokens_store", "stale_after_silence_s"]
-    for figure in [*proofs, "answered_as_chat", "stopped_answers", "credit_due_on_return"]:
+    proofs += [f"answered_as_{form}" for form in ("chat", "messages", "responses")]
+    for figure in [*proofs, "stopped_answers", "credit_due_on_return"]:
         assert figures[figure] > 0, figure
 
 
@@ -202,3 +204,56 @@ def test_an_unstreamed_answer_is_allowed_its_decoding_and_no_more(
 
     found = breaches(check, tmp_path, [fault("slow fleet", "", 1, slow_until) | {"speed": 0.4}])
     assert len(found) == is_breach, found
+
+
+def request_at(at, head, router="router-0", **attempt):
+    attempt = {"router": router, "sent": at, "head": head, "ended": head, "end": "whole"} | attempt
+    row = {"kind": "request", "at": at, "due": at, "tenant": "acme", "salt": "", "stream": True}
+    return row | {"segments": [["seen", 16]], "attempts": [{"status": 200} | attempt]}
+
+
+@pytest.mark.parametrize(
+    ("new", "is_breach"),
+    [
+        pytest.param(request_at(25, 26), True, id="went ahead"),
+        pytest.param(request_at(21, 26), False, id="came before the stall could be known"),
+        pytest.param(request_at(25, 30), False, id="accepted after the error"),
+        pytest.param(request_at(25, 26, "router-1"), False, id="at another router"),
+        pytest.param(request_at(25, 26, status=429), False, id="refused"),
+    ],
+)
+def test_no_new_request_may_pass_a_stream_that_is_then_given_up(tmp_path, new, is_breach):
+    lost = request_at(15, 16, last=20, ended=29.3, end="error")
+    assert len(breaches(check_answers.check_precedence, tmp_path, [lost, new])) == is_breach
+
+
+@pytest.mark.parametrize(("has_room", "is_breach"), [(True, True), (False, False)])
+def test_one_refusal_in_thousands_is_a_breach_while_there_is_room(tmp_path, has_room, is_breach):
+    rows = [request_at(20, 21)] * 3000 + [request_at(20, 21, status=429, end="refused")]
+
+    def check(record, verdict):
+        check_service.check_refusals(record, record.requests, verdict)
+
+    found = breaches(check, tmp_path, [*rows, fault("kill", "dead", 19, 25) | {"room": has_room}])
+    assert len(found) == is_breach, found
+
+
+@pytest.mark.parametrize(("computed_s", "is_breach"), [(9, False), (1, True)])
+def test_a_large_prompt_is_allowed_only_the_compute_that_it_got(tmp_path, computed_s, is_breach):
+    request = request_at(20, 38, end="refused", gap=0) | {"segments": [["large", 200_000]]}
+
+    def check(record, verdict):
+        check_answers.check_wait(record, request, request["attempts"][0], verdict)
+
+    progress = {"kind": "progress", "segment": "large", "seconds": computed_s}
+    assert len(breaches(check, tmp_path, [progress])) == is_breach
+
+
+@pytest.mark.parametrize(("slow_second", "is_breach"), [(22, False), (23, True), (29, True)])
+def test_recovery_lasts_until_the_last_second_that_misses_the_limits(
+    tmp_path, slow_second, is_breach
+):
+    times = (20 + tenth / 10 for tenth in range(120))
+    rows = [request_at(at, at + (0.6 if int(at) == slow_second else 0.4)) for at in times]
+    dip = fault("dip", "slowed", 18, 20) | {"room": False, "recovery": 12}
+    assert len(breaches(check_recovery.check, tmp_path, [dip, *rows])) == is_breach

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import json
 import os
+from collections import Counter
 from itertools import product
 
 import web
@@ -100,6 +101,31 @@ async def purge_tenant(faults: Faults) -> None:
     # The worker that was cut off has to dial again before it hears of the purge.
     await asyncio.sleep(6)
     await expect_gone(faults, segment)
+
+
+async def limit_tenant(faults: Faults) -> None:
+    """A limit holds across routers. If one dies, only what it served itself may be forgotten."""
+    fleet, limit = faults.fleet, 100
+
+    async def accepted_by_router() -> Counter[str]:
+        async def ask(number: int) -> Row:
+            await asyncio.sleep(number / 60)
+            marks = {"key": fleet.keys[LEAVER], "is_hog": True, "is_limited": True}
+            return await faults.watch.ask(LEAVER, faults.traffic.mix.fresh(20), **marks)
+
+        attempts = await asyncio.gather(*map(ask, range(3 * limit)))
+        return Counter(attempt["router"] for attempt in attempts if attempt["end"] == "whole")
+
+    fleet.write_tenants(fleet.keys, f"requests_per_minute = {limit}\n")
+    await asyncio.sleep(RELOAD_SECONDS)
+    first = await accepted_by_router()
+    faults.audit("service", "a limit holds", abs(first.total() - limit) <= limit / 10, first)
+    router = faults.rng.choice(fleet.of("router"))
+    async with faults.killed([router], "kill"):
+        more = await accepted_by_router()
+    is_kept = more.total() <= first[router.name] + limit / 10
+    faults.audit("service", "a limit outlives a router", is_kept, (router.name, first, more))
+    fleet.write_tenants(fleet.keys)
 
 
 async def odd_worker(faults: Faults, is_alone: bool) -> None:

@@ -142,9 +142,12 @@ def check_text(
             verdict.breach("answers", f"finish, usage and sources were {what} {where}")
 
 
-def is_explicit(refusal: Row) -> bool:
+def is_explicit(refusal: Row, is_limited: bool) -> bool:
     seconds, ms = (int(hint) if hint and hint.isdigit() else -1 for hint in refusal["retry"])
-    is_named = refusal["error"] == REFUSALS[refusal["status"]]
+    is_named = refusal["error"] in (
+        REFUSALS[refusal["status"]],
+        is_limited and "rate_limit_exceeded",
+    )
     return is_named and ms >= 0 and seconds == math.ceil(ms / 1000)
 
 
@@ -157,7 +160,7 @@ def check_ending(record: Record, request: Row, attempt: Row, verdict: Verdict) -
     if end in ("short", "garbled", "hung"):
         verdict.breach("answers", f"a response was {end} {where} {attempt.get('error', '')}")
     elif status in REFUSALS:
-        if end == "refused" and not is_explicit(attempt):
+        if end == "refused" and not is_explicit(attempt, "is_limited" in request):
             what = f"{attempt['error']} had the hints {attempt['retry']}"
             verdict.breach("waits", f"a {status} {what} {where}")
     elif status and status != (400 if "invalid" in request else 200):

@@ -199,9 +199,9 @@ class Fleet:
             for node in self.of("worker")[::8] + self.of("store")[:1]:
                 await self.add_tap(node)
 
-    def write_tenants(self, keys: dict[str, str]) -> None:
+    def write_tenants(self, keys: dict[str, str], settings_of_last: str = "") -> None:
         entries = (f'[tenants.{name}]\nkeys = ["{key}"]\n' for name, key in keys.items())
-        (self.folder / "tenants.new").write_text("".join(entries))
+        (self.folder / "tenants.new").write_text("".join(entries) + settings_of_last)
         (self.folder / "tenants.new").replace(self.folder / "tenants.toml")
 
     async def certify(self) -> None:

@@ -55,6 +55,7 @@ def catalogue(faults: Faults) -> dict[str, dict[str, Step]]:
         "cold-start": faults.cold_start,
         "replace-tenant": partial(changes.replace_tenant, faults),
         "purge-tenant": partial(changes.purge_tenant, faults),
+        "limit-tenant": partial(changes.limit_tenant, faults),
         "lossy-fleet": partial(pressure.lose_packets, faults),
         **{f"hog-{kind}": partial(pressure.beside_hog, faults, kind) for kind in pressure.HOGS},
     }
