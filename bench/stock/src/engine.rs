@@ -67,6 +67,8 @@ pub struct Engine {
     /// Like vLLM, an idle engine tells of a reset only with its next request.
     withholds: AtomicBool,
     ids: AtomicU64,
+    /// The jobs that have had their first token.
+    decoding: AtomicU64,
     listeners: Arc<Mutex<HashMap<JobId, mpsc::UnboundedSender<Update>>>>,
     /// The prompts whose blocks may be among the events not yet published.
     prompts: Mutex<HashMap<JobId, Prompt>>,
@@ -99,6 +101,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         news,
         withholds: AtomicBool::new(false),
         ids: AtomicU64::new(0),
+        decoding: AtomicU64::new(0),
         listeners: Arc::default(),
         prompts: Mutex::default(),
     });
@@ -124,12 +127,14 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 pub struct Job {
     engine: Arc<Engine>,
     id: JobId,
+    is_decoding: bool,
     updates: mpsc::UnboundedReceiver<Update>,
 }
 
 impl Drop for Job {
     fn drop(&mut self) {
         self.engine.order(self.id, Order::Cancel);
+        self.engine.decoding.fetch_sub(self.is_decoding.into(), Relaxed);
         self.engine.listeners.lock().remove(&self.id);
     }
 }
@@ -162,7 +167,7 @@ impl Backend for Engine {
             terms,
         };
         self.order(id, Order::Run(Box::new(job)));
-        Job { engine: self.clone(), id, updates }
+        Job { engine: self.clone(), id, is_decoding: false, updates }
     }
 }
 
@@ -202,7 +207,8 @@ impl Tokens for Job {
         loop {
             match self.updates.recv().await? {
                 Update::Began { sources, tokens, .. } => {
-                    *cached = sources.cached();
+                    (*cached, self.is_decoding) = (sources.cached(), true);
+                    self.engine.decoding.fetch_add(1, Relaxed);
                     return Some(tokens);
                 }
                 Update::Tokens(tokens) => return Some(tokens),
@@ -237,11 +243,11 @@ async fn drop_events(State(engine): State<Arc<Engine>>, body: Bytes) -> Result<(
 /// The gauges that other routers read from vLLM, and the worker's own counts.
 async fn metrics(State(engine): State<Arc<Engine>>) -> String {
     let (blocks, jobs, counts) = engine.host.inspect(|w, _| (w.blocks(), w.jobs(), w.counts()));
-    let running = jobs.min(1);
+    let running = jobs.min(1 + engine.decoding.load(Relaxed) as usize);
     let labels = format!("{{engine=\"0\",model_name=\"{}\"}}", engine.model.name);
     // vLLM counts only the blocks of running requests as used.
     let longest = engine.prompts.lock().values().map(|prompt| prompt.keys.len()).max();
-    let usage = (running * longest.unwrap_or(0)) as f64 / engine.capacity as f64;
+    let usage = (running.min(1) * longest.unwrap_or(0)) as f64 / engine.capacity as f64;
     let gauge = |name, value| format!("# TYPE vllm:{name} gauge\nvllm:{name}{labels} {value}\n");
     let tokens = |source, n| format!("quillpath_worker_tokens_total{{source=\"{source}\"}} {n}\n");
     [
