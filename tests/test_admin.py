@@ -91,8 +91,13 @@ def test_status_reports_each_router_as_text_and_as_json(cluster, router):
     before = answered()
     complete(router, prompt_of("status", 100))
     eventually(lambda: answered() == before + 1, "the request to be counted")
-    text = quillpath("status", "--admin", router.admin).stdout
-    assert "router-0: ready" in text and "3 of 3 credited" in text and "acme" in text
+    parts = ["seen from router-0", "router-1", "3 of 3 workers live", "Saturation", "acme"]
+
+    def is_whole():
+        text = quillpath("status", "--admin", router.admin).stdout
+        return all(part in text for part in parts)
+
+    eventually(is_whole, "a sample of both routers")
 
 
 def test_status_says_when_it_has_reached_another_role(cluster):

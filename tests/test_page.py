@@ -43,7 +43,7 @@ def test_it_shows_traffic_and_who_would_win_a_prompt(page, router):
     worker = complete(router, prompt).headers["x-quillpath-worker"]
     eventually(lambda: any(h["node"] == worker for h in router.holders("acme", prompt)), "credit")
     page.goto(router.admin)
-    expect(page.locator("#health")).to_have_text("ready")
+    expect(page.locator("#health")).to_have_text("healthy")
     expect(page.locator("#heat div")).to_have_count(3)
     expect(page.locator("#tenants")).to_contain_text("acme")
     expect(page.locator("#stream-figures")).to_contain_text("5 / 5")
@@ -60,11 +60,13 @@ def test_it_shows_traffic_and_who_would_win_a_prompt(page, router):
 
 def test_2400_workers_fit_one_screen_and_names_stay_text(page, router):
     complete(router, prompt_of("page", 100))
+    eventually(lambda: router.call("/status").json()["cluster"]["tenants"], "a sample")
     status = router.call("/status").json()
     worker = next(node for node in status["nodes"] if node["role"] == "worker")
     status["nodes"] = [worker | {"name": f"worker-{number}"} for number in range(2399)]
     status["nodes"].append(worker | {"name": MARKUP, "credited": False, "state": "silent"})
-    status["traffic"]["busiest_tenants"][0]["name"] = MARKUP
+    status["cluster"]["tenants"][0]["name"] = status["cluster"]["routers"][0]["name"] = MARKUP
+    status["health"] = {"level": "degraded", "problems": [MARKUP]}
     page.route("**/status", lambda route: route.fulfill(json=status))
     page.goto(router.admin)
 
@@ -74,9 +76,9 @@ def test_2400_workers_fit_one_screen_and_names_stay_text(page, router):
     assert last["width"] >= 7 and last["y"] + last["height"] < 768
     cells.last.hover()
     expect(page.locator("#heat-detail")).to_contain_text("worker-2398 at")
-    expect(page.locator("#heat-legend")).to_contain_text("no credit (1)")
-    expect(page.locator("#streams")).to_contain_text(MARKUP)
-    expect(page.locator("#tenants")).to_contain_text(MARKUP)
+    expect(page.locator("#heat-legend")).to_contain_text("silent (1)")
+    for panel in ["problems", "routers", "trouble", "streams", "tenants"]:
+        expect(page.locator(f"#{panel}")).to_contain_text(MARKUP)
     expect(page.locator("img")).to_have_count(0)
 
 
@@ -90,5 +92,5 @@ def test_it_asks_for_the_token_and_says_when_the_router_is_gone(page, tmp_path):
         expect(page.locator("#login-problem")).to_have_text("That is not the token.")
         page.fill("#token", token.read_text())
         page.keyboard.press("Enter")
-        expect(page.locator("#health")).to_have_text("ready")
+        expect(page.locator("#health")).to_have_text("healthy")
     expect(page.locator("#health")).to_have_text("not answering")

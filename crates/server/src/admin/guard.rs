@@ -18,7 +18,17 @@ use crate::http::is_from_another_site;
 const SHORTEST_TOKEN: usize = 16;
 
 /// Paths that reveal nothing: probes carry no token, and the live page must load to ask for one.
-const OPEN_PATHS: [&str; 5] = ["/live", "/ready", "/", "/page.js", "/page.css"];
+const OPEN_PATHS: [&str; 9] = [
+    "/live",
+    "/ready",
+    "/",
+    "/page.css",
+    "/page.js",
+    "/draw.js",
+    "/traffic.js",
+    "/nodes.js",
+    "/explain.js",
+];
 
 pub(super) enum Guard {
     /// Callers show the token with this digest.

@@ -5,6 +5,7 @@ pub mod api;
 pub mod directory;
 mod dispatch;
 pub mod metrics;
+pub mod monitor;
 mod page;
 pub mod quota;
 
@@ -19,7 +20,9 @@ use self::api::{Api, ApiArgs};
 use self::directory::{Directory, DirectoryArgs};
 use self::dispatch::Dispatcher;
 use self::metrics::Metrics;
+use self::monitor::Monitor;
 use crate::args::NodeArgs;
+use crate::clock;
 use crate::link::Network;
 use crate::shutdown;
 use crate::tenants::Tenants;
@@ -65,18 +68,26 @@ pub async fn run(args: Args) -> Result<()> {
     directory.start(network.clone(), dispatcher.workers()).await?;
     let (limited, members) = (api.clone(), directory.clone());
     let peers = move || if limited.tenants().has_limits() { members.routers() } else { Vec::new() };
-    tokio::spawn(directory.quotas.clone().link(network, peers));
+    tokio::spawn(directory.quotas.clone().link(network.clone(), peers));
 
-    let metrics = Metrics::new();
+    let metrics = Metrics::new(clock::now());
+    let monitor = Monitor::new(
+        &args.node.name,
+        network,
+        directory.clone(),
+        metrics.clone(),
+        dispatcher.clone(),
+    );
     let parts = admin::Parts {
         api: api.clone(),
         directory,
         metrics: metrics.clone(),
+        monitor: monitor.clone(),
         dispatcher: dispatcher.clone(),
     };
     admin::serve(&args.node, parts, registry).await?;
     tracing::info!("serving clients on {}", api.address());
-    api.serve(dispatcher, metrics, stop).await;
+    monitor.run_while(api.serve(dispatcher, metrics, stop)).await;
     Ok(())
 }
 

@@ -10,24 +10,25 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
+use axum::http::StatusCode;
+use axum::response::IntoResponse;
 use axum::routing::get;
 use prometheus_client::registry::Registry;
 use quillpath_core::index::Slot;
 use quillpath_core::model::ModelSpec;
 use quillpath_core::wire::{Load, TokenSources};
 use quillpath_core::{BlockKey, Namespace};
-use tokio::time::{MissedTickBehavior, interval};
 
 pub use names::{Purge, Purged, Redefine, Redefined};
-pub use status::{IndexStatus, NodeStatus, Status, WorkerLoad};
+pub use status::{IndexStatus, Status};
 
 use super::api::Api;
 use super::directory::Directory;
-use super::metrics::{Metrics, SAMPLE_INTERVAL};
+use super::metrics::Metrics;
+use super::monitor::Monitor;
 use super::page;
 use crate::admin::{self, Scrape};
 use crate::args::NodeArgs;
-use crate::clock;
 
 /// What the admin API asks of the dispatcher. None of it changes anything.
 pub trait Inspect: Send + Sync + 'static {
@@ -73,6 +74,7 @@ pub struct Parts {
     pub api: Arc<Api>,
     pub directory: Arc<Directory>,
     pub metrics: Arc<Metrics>,
+    pub monitor: Arc<Monitor>,
     pub dispatcher: Arc<dyn Inspect>,
 }
 
@@ -81,28 +83,22 @@ pub struct Parts {
 /// The metrics of requests, streams and worker load are added to `registry`.
 pub async fn serve(node: &NodeArgs, parts: Parts, mut registry: Registry) -> anyhow::Result<()> {
     let parts = Arc::new(parts);
-    tokio::spawn(sample(parts.metrics.clone()));
-
     parts.directory.register_metrics(&mut registry);
     let scraped = parts.clone();
     admin::on_scrape(&mut registry, move |scrape| scraped.export(scrape));
 
     let (explained, reported, name) = (parts.clone(), parts.clone(), node.name.clone());
+    // At 2,400 workers it takes milliseconds, for which a thread of sockets must not stop.
+    let status = async move || {
+        let response =
+            tokio::task::spawn_blocking(move || Json(reported.status(name)).into_response());
+        response.await.map_err(|_| StatusCode::SERVICE_UNAVAILABLE)
+    };
     let routes = page::routes()
         .merge(names::routes(&parts))
         .route("/explain", admin::explain_with(move |question| explained.explain(question)))
-        .route("/status", get(async move || Json(reported.status(name))));
+        .route("/status", get(status));
     admin::serve(node, registry, move || parts.dispatcher.is_ready(), routes).await
-}
-
-async fn sample(metrics: Arc<Metrics>) {
-    let mut ticks = interval(SAMPLE_INTERVAL);
-    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    ticks.reset();
-    loop {
-        ticks.tick().await;
-        metrics.sample(clock::now());
-    }
 }
 
 impl Parts {
@@ -113,24 +109,6 @@ impl Parts {
             "Memory that the prompt memo uses",
             self.api.memo_bytes() as f64,
         )?;
-        scrape.gauge(
-            "misconfigured_workers",
-            "Workers whose model or block secret is not the cluster's; /status names them",
-            self.directory.problems().len() as f64,
-        )?;
-        // A series for each worker from each router would number tens of thousands.
-        let loads = self.dispatcher.loads();
-        let queues =
-            || loads.iter().map(|(_, load)| f64::from(WorkerLoad::of(load).queued_seconds));
-        scrape.gauge(
-            "fleet_queued_seconds",
-            "Compute time that waits at all workers together",
-            queues().fold(0.0, |sum, seconds| sum + seconds),
-        )?;
-        scrape.gauge(
-            "fleet_longest_queue_seconds",
-            "Compute time that waits at the busiest worker",
-            queues().fold(0.0, f64::max),
-        )
+        self.monitor.view().export(scrape)
     }
 }

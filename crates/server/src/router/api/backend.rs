@@ -72,6 +72,11 @@ pub trait Answer: Send + 'static {
 
     fn sources(&self) -> TokenSources;
 
+    /// The tokens of the prompt that some node was credited with when the request was routed.
+    fn credited_tokens(&self) -> u32 {
+        0
+    }
+
     /// The status and content type of an engine's response. `None` for a stand-in's.
     fn relay_head(&self) -> Option<(u16, &str)>;
 

@@ -216,6 +216,7 @@ impl<B: Backend> Service<B> {
         tally: &mut Tally,
     ) -> Result<(B::Answer, Usage), ApiError> {
         let prompt_tokens = request.prompt.token_count() as u32;
+        tally.sent(&request);
         let answer = tally.unless_removed(self.backend.start(request)).await??;
         tally.began(&answer);
         let cached_tokens = answer.sources().cached();

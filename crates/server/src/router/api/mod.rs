@@ -47,7 +47,7 @@ use tokio::time::Instant;
 use tokio_rustls::TlsAcceptor;
 
 pub use backend::{Answer, Backend, Piece, Request};
-pub use observer::{Observer, Outcome};
+pub use observer::{Job, Observer, Outcome, Served, Start};
 pub use refusal::{Refusal, RefusalKind};
 pub use share::Unread;
 

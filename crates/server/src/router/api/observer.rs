@@ -1,31 +1,92 @@
 //! What the API tells metrics about each request for an answer.
 
-use std::time::Duration;
+use std::sync::Arc;
 
 use hyper::StatusCode;
-use quillpath_core::Tenant;
+use quillpath_core::model::ModelSpec;
 use quillpath_core::wire::TokenSources;
+use quillpath_core::{Tenant, Time};
+use quillpath_prompt::Prompt;
 
-use super::RefusalKind;
+use super::{Answer, RefusalKind, Request};
+use crate::clock;
+use crate::router::metrics::NodeTag;
 
 /// Hears of requests for answers. It is called on the I/O threads, so it must be quick.
 ///
-/// Every request is `received` once and `ended` once. One that gets a first token `began` between.
+/// Every request is `received` once and `ended` once. Between them it may be `sent` to the backend,
+/// then have `began`, and then have been `served`.
 pub trait Observer: Send + Sync + 'static {
     fn received(&self) {}
 
-    /// `wait` runs from the request's last byte to its first token.
-    fn began(&self, _tenant: &Tenant, _wait: Duration, _sources: TokenSources) {}
+    fn sent(&self, _job: &Job) {}
+
+    fn began(&self, _job: &Job, _start: &Start) {}
+
+    /// It is known where the prompt came from: at once from a stand-in, at the end from an engine.
+    fn served(&self, _served: &Served<'_>) {}
 
     /// The router itself turned the request away. It is `ended` next.
     fn refused(&self, _kind: RefusalKind) {}
 
-    /// `tenant` is `None` if the key was wrong.
-    fn ended(&self, _tenant: Option<&Tenant>, _outcome: Outcome, _output_tokens: u32) {}
+    /// `tenant` is `None` if the key was wrong, and `job` if it was never sent.
+    fn ended(&self, _tenant: Option<&Tenant>, _job: Option<&Job>, _: Outcome, _output_tokens: u32) {
+    }
 }
 
 /// Observes nothing.
 impl Observer for () {}
+
+/// A request that has been handed to the backend.
+pub struct Job {
+    pub tenant: Tenant,
+    pub model: Arc<ModelSpec>,
+    pub prompt: Arc<Prompt>,
+    /// When its last byte was read.
+    pub arrived: Time,
+    /// False for a prefetch, and for an engine's unstreamed answer, which begins only as it ends.
+    pub shows_first_token: bool,
+}
+
+impl Job {
+    pub(super) fn of(request: &Request) -> Self {
+        let Request { namespace, model, prompt, output, is_streamed, arrived, .. } = request;
+        Self {
+            tenant: namespace.tenant.clone(),
+            model: model.clone(),
+            prompt: prompt.clone(),
+            arrived: *arrived,
+            shows_first_token: !output.is_empty() && (*is_streamed || !model.is_engine()),
+        }
+    }
+}
+
+/// The beginning of an answer.
+#[derive(Clone, Copy)]
+pub struct Start {
+    pub at: Time,
+    pub worker: NodeTag,
+    /// For an engine, these are a prediction.
+    pub sources: TokenSources,
+    pub credited_tokens: u32,
+}
+
+impl Start {
+    pub(super) fn of(answer: &impl Answer) -> Self {
+        Self {
+            at: clock::now(),
+            worker: NodeTag::of(answer.worker()),
+            sources: answer.sources(),
+            credited_tokens: answer.credited_tokens(),
+        }
+    }
+}
+
+pub struct Served<'a> {
+    pub job: &'a Job,
+    pub start: Start,
+    pub sources: TokenSources,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize)]
 #[serde(rename_all = "snake_case")]

@@ -45,7 +45,7 @@ impl RefusalKind {
         self.words().0
     }
 
-    pub(super) fn message(self) -> &'static str {
+    pub fn message(self) -> &'static str {
         self.words().1
     }
 

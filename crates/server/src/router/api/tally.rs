@@ -16,7 +16,7 @@ use super::format::Shape;
 use super::head::Head;
 use super::log::RequestLog;
 use super::service::Service;
-use super::{Answer, Observer, Outcome, Reply};
+use super::{Answer, Job, Observer, Outcome, Reply, Request, Served, Start};
 use crate::clock;
 use crate::router::quota::Permit;
 use crate::tenants::Watch;
@@ -29,6 +29,9 @@ pub struct Tally {
     observer: Arc<dyn Observer>,
     dialect: Dialect,
     tenant: Option<Tenant>,
+    job: Option<Job>,
+    /// Kept until an engine has given its own counts.
+    unserved: Option<Start>,
     pub outcome: Outcome,
     sources: TokenSources,
     output_tokens: u32,
@@ -95,6 +98,8 @@ impl Tally {
             observer: service.observer.clone(),
             dialect: head.dialect,
             tenant: head.tenant.clone(),
+            job: None,
+            unserved: None,
             outcome: Outcome::Cancelled,
             sources: TokenSources::default(),
             output_tokens: 0,
@@ -132,14 +137,27 @@ impl Tally {
         }
     }
 
+    pub fn sent(&mut self, request: &Request) {
+        self.observer.sent(self.job.insert(Job::of(request)));
+    }
+
     pub fn began(&mut self, answer: &impl Answer) {
         self.count_prompt(answer.sources());
-        if let Some(tenant) = &self.tenant {
-            self.observer.began(tenant, clock::now() - self.arrived, self.sources);
+        if let Some(job) = &self.job {
+            self.observer.began(job, self.unserved.insert(Start::of(answer)));
+            if !job.model.is_engine() {
+                self.served();
+            }
         }
         if let Some(details) = &mut self.details {
             details.worker = Some(answer.worker().to_owned());
             details.first_token_ms = Some(millis_since(self.arrived));
+        }
+    }
+
+    fn served(&mut self) {
+        if let (Some(job), Some(start)) = (&self.job, self.unserved.take()) {
+            self.observer.served(&Served { job, start, sources: self.sources });
         }
     }
 
@@ -192,6 +210,8 @@ impl Drop for Tally {
             matches!(self.outcome, Outcome::Busy | Outcome::NoWorker | Outcome::Invalid);
         if was_refused {
             (self.sources, self.output_tokens) = Default::default();
+        } else {
+            self.served();
         }
         match &mut self.permit {
             Some(permit) if was_refused => permit.refund(),
@@ -200,7 +220,12 @@ impl Drop for Tally {
             Some(permit) => permit.charge(Measure::OutputTokens, self.output_tokens.into()),
             None => {}
         }
-        self.observer.ended(self.tenant.as_ref(), self.outcome, self.output_tokens);
+        self.observer.ended(
+            self.tenant.as_ref(),
+            self.job.as_ref(),
+            self.outcome,
+            self.output_tokens,
+        );
         // Without a valid key there is nobody to bill, and anybody could fill the disk.
         let (Some(details), Some(tenant)) = (&self.details, &self.tenant) else { return };
         // Clients put their users' ids in a session's name.

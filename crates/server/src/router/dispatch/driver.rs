@@ -25,6 +25,7 @@ pub struct Driver {
     attempt: Option<Attempt>,
     /// The worker that began the answer.
     worker: Option<Arc<str>>,
+    credited_blocks: u32,
     first: Option<Piece>,
     /// The client has been sent tokens since the last piece was asked for.
     was_delivered: bool,
@@ -66,9 +67,10 @@ impl Driver {
         let state =
             routing::Request::new(arrived, rank, request.share, output, request.is_streamed)
                 .with_needs(request.needs.clone());
-        let (attempt, worker, first, was_delivered) = Default::default();
+        let (attempt, worker, credited_blocks, first, was_delivered) = Default::default();
         let context = Context { shared, model, request };
-        let mut driver = Self { state, context, attempt, worker, first, was_delivered };
+        let mut driver =
+            Self { state, context, attempt, worker, credited_blocks, first, was_delivered };
         driver.first = driver.advance().await?;
         Ok(driver)
     }
@@ -94,6 +96,7 @@ impl Driver {
                 Action::Start(route) => {
                     let (slot, Context { shared, model, .. }) = (route.slot, &self.context);
                     let ping = route.ping;
+                    self.credited_blocks = route.held_anywhere.max(route.plan.store_to);
                     let order = self.context.order(route, self.state.output()).await;
                     self.attempt = shared.workers.begin(
                         slot,
@@ -224,6 +227,10 @@ impl Answer for Driver {
 
     fn sources(&self) -> TokenSources {
         self.head().sources
+    }
+
+    fn credited_tokens(&self) -> u32 {
+        self.credited_blocks * BLOCK_TOKENS as u32
     }
 
     fn relay_head(&self) -> Option<(u16, &str)> {

@@ -1,31 +1,69 @@
-//! What is counted about requests.
+//! What is counted about requests. Counts add up over time and over routers.
+
+use std::collections::BTreeMap;
+use std::ops::AddAssign;
 
 use quillpath_core::wire::TokenSources;
 use serde::{Deserialize, Serialize};
 
+use super::waits::{Quantiles, Waits};
 use crate::router::api::Outcome;
 
-/// The upper bounds of the buckets for the time to first token, in seconds. The limits that are
-/// promised and measured (0.5, 3 and 10) are among them. They lie close together below 10, or a
-/// quantile would show waits of 6 s as nearly breaking the promise.
-const BOUNDS: [f64; 26] = [
-    0.001, 0.002, 0.005, 0.01, 0.02, 0.035, 0.05, 0.075, 0.1, 0.15, 0.2, 0.3, 0.5, 0.75, 1.0, 1.5,
-    2.0, 3.0, 4.0, 5.0, 6.0, 7.0, 8.0, 9.0, 10.0, 20.0,
-];
+/// The positions of breaks that are kept when counts are added.
+const KEPT_BREAKS: usize = 16;
 
-/// Requests that have ended, by outcome.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Requests {
-    pub answered: u64,
-    pub busy: u64,
-    pub no_worker: u64,
-    pub invalid: u64,
-    pub failed: u64,
-    pub cancelled: u64,
+/// A struct of counters whose names are also their labels.
+macro_rules! counters {
+    ($(#[$doc:meta])* $name:ident { $($(#[$field_doc:meta])* $field:ident),* $(,)? }) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+        pub struct $name {
+            $($(#[$field_doc])* pub $field: u64),*
+        }
+
+        impl $name {
+            pub fn labelled(&self) -> impl Iterator<Item = (&'static str, u64)> + use<> {
+                [$((stringify!($field), self.$field)),*].into_iter()
+            }
+
+            pub fn total(&self) -> u64 {
+                self.labelled().map(|(_, count)| count).sum()
+            }
+        }
+
+        impl AddAssign for $name {
+            fn add_assign(&mut self, other: Self) {
+                $(self.$field += other.$field;)*
+            }
+        }
+    };
+}
+
+counters! {
+    /// Requests that have ended, by outcome.
+    Requests { answered, busy, no_worker, invalid, failed, cancelled }
+}
+
+counters! {
+    /// Prompt tokens, by where the worker got them.
+    Tokens { fast, peer, store, computed }
+}
+
+counters! {
+    /// Computed prompt tokens, by why no cache gave them.
+    Misses {
+        never_seen,
+        evicted,
+        lost_with_node,
+        /// The engine's tokens were not the router's.
+        rendered_differently,
+        /// Another node had them or was computing them, but computing was as quick.
+        held_elsewhere,
+    }
 }
 
 impl Requests {
-    pub(super) fn add(&mut self, outcome: Outcome) {
+    pub(super) fn count(&mut self, outcome: Outcome) {
         *match outcome {
             Outcome::Answered => &mut self.answered,
             Outcome::Busy => &mut self.busy,
@@ -36,159 +74,118 @@ impl Requests {
         } += 1;
     }
 
-    pub fn labelled(&self) -> [(&'static str, u64); 6] {
-        [
-            ("answered", self.answered),
-            ("busy", self.busy),
-            ("no_worker", self.no_worker),
-            ("invalid", self.invalid),
-            ("failed", self.failed),
-            ("cancelled", self.cancelled),
-        ]
-    }
-
-    pub fn total(&self) -> u64 {
-        self.labelled().iter().map(|(_, count)| count).sum()
-    }
-
     pub fn refused(&self) -> u64 {
         self.busy + self.no_worker
     }
+}
 
-    fn since(&self, earlier: &Self) -> Self {
-        Self {
-            answered: self.answered - earlier.answered,
-            busy: self.busy - earlier.busy,
-            no_worker: self.no_worker - earlier.no_worker,
-            invalid: self.invalid - earlier.invalid,
-            failed: self.failed - earlier.failed,
-            cancelled: self.cancelled - earlier.cancelled,
-        }
+impl From<TokenSources> for Tokens {
+    fn from(TokenSources { fast, peer, store, computed }: TokenSources) -> Self {
+        let [fast, peer, store, computed] = [fast, peer, store, computed].map(u64::from);
+        Self { fast, peer, store, computed }
     }
 }
 
-/// Prompt tokens, by where the worker got them.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Tokens {
-    pub fast: u64,
-    pub peer: u64,
-    pub store: u64,
-    pub computed: u64,
-}
-
-impl Tokens {
-    pub(super) fn add(&mut self, sources: TokenSources) {
-        self.fast += u64::from(sources.fast);
-        self.peer += u64::from(sources.peer);
-        self.store += u64::from(sources.store);
-        self.computed += u64::from(sources.computed);
-    }
-
-    pub fn labelled(&self) -> [(&'static str, u64); 4] {
-        [
-            ("fast", self.fast),
-            ("peer", self.peer),
-            ("store", self.store),
-            ("computed", self.computed),
-        ]
-    }
-
-    pub fn total(&self) -> u64 {
-        self.fast + self.peer + self.store + self.computed
-    }
-
-    fn since(&self, earlier: &Self) -> Self {
-        Self {
-            fast: self.fast - earlier.fast,
-            peer: self.peer - earlier.peer,
-            store: self.store - earlier.store,
-            computed: self.computed - earlier.computed,
-        }
-    }
-}
-
-/// A histogram of waits. Unlike the metrics library's, it can be read back for the live page.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Waits {
-    counts: [u64; BOUNDS.len() + 1],
-    pub seconds: f64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Quantiles {
-    pub p50: f32,
-    pub p90: f32,
-    pub p99: f32,
-}
-
-impl Waits {
-    pub fn add(&mut self, seconds: f64) {
-        self.counts[BOUNDS.partition_point(|&bound| bound < seconds)] += 1;
-        self.seconds += seconds;
-    }
-
-    pub fn count(&self) -> u64 {
-        self.counts.iter().sum()
-    }
-
-    /// Each bucket's upper bound and own count.
-    pub fn buckets(&self) -> Vec<(f64, u64)> {
-        BOUNDS.into_iter().chain([f64::INFINITY]).zip(self.counts).collect()
-    }
-
-    /// Interpolates within a bucket, as Prometheus does.
-    fn quantile(&self, share: f64) -> f32 {
-        let mut rank = share * self.count() as f64;
-        let mut lower = 0.0;
-        for (upper, count) in BOUNDS.into_iter().zip(self.counts.map(|count| count as f64)) {
-            if rank <= count {
-                return (lower + (upper - lower) * rank / count) as f32;
-            }
-            (rank, lower) = (rank - count, upper);
-        }
-        lower as f32
-    }
-
-    fn quantiles_since(&self, earlier: &Self) -> Option<Quantiles> {
-        let counts = std::array::from_fn(|at| self.counts[at] - earlier.counts[at]);
-        let waits = Self { counts, seconds: self.seconds - earlier.seconds };
-        let [p50, p90, p99] =
-            (waits.count() > 0).then_some([0.5, 0.9, 0.99])?.map(|share| waits.quantile(share));
-        Some(Quantiles { p50, p90, p99 })
-    }
-}
-
-/// Everything since the router started.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Totals {
-    pub received: u64,
+/// The requests that were sent on to one model's workers.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ModelCounts {
     pub requests: Requests,
     pub prompt_tokens: Tokens,
-    pub output_tokens: u64,
-    pub first_token: Waits,
+    pub computed_tokens: Misses,
+    /// Computed tokens, by the number of cached tokens that came before them.
+    pub breaks: BTreeMap<u32, u64>,
 }
 
-impl Totals {
-    pub fn in_flight(&self) -> u64 {
-        self.received - self.requests.total()
+impl ModelCounts {
+    /// The positions after which most was computed, with those tokens.
+    pub fn worst_breaks(&self, count: usize) -> Vec<(u32, u64)> {
+        let mut breaks: Vec<_> = self.breaks.iter().map(|(&at, &tokens)| (at, tokens)).collect();
+        breaks.sort_by_key(|&(_, tokens)| std::cmp::Reverse(tokens));
+        breaks.truncate(count);
+        breaks
     }
 
-    pub fn since(&self, earlier: &Self, seconds: f32) -> Interval {
+    pub(super) fn trim(&mut self) {
+        self.breaks = self.worst_breaks(KEPT_BREAKS).into_iter().collect();
+    }
+}
+
+/// Everything that happened in a stretch of time.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Counts {
+    pub seconds: f32,
+    pub requests: Requests,
+    /// By cause.
+    pub refusals: BTreeMap<String, u64>,
+    pub output_tokens: u64,
+    pub first_token: Waits,
+    /// First tokens that came later than is promised.
+    pub late: u64,
+    pub models: BTreeMap<String, ModelCounts>,
+}
+
+/// Like `entry().or_default()`, but copies the key only if it is new.
+pub(super) fn slot<'a, V: Default>(map: &'a mut BTreeMap<String, V>, key: &str) -> &'a mut V {
+    if !map.contains_key(key) {
+        map.insert(key.to_owned(), V::default());
+    }
+    map.get_mut(key).expect("it was just inserted")
+}
+
+impl Counts {
+    /// Adds the counts of the time that followed.
+    pub fn extend(&mut self, later: &Self) {
+        self.seconds += later.seconds;
+        self.add(later);
+    }
+
+    /// Adds another router's counts of the same time.
+    pub fn join(&mut self, other: &Self) {
+        self.seconds = self.seconds.max(other.seconds);
+        self.add(other);
+    }
+
+    fn add(&mut self, other: &Self) {
+        self.requests += other.requests;
+        self.output_tokens += other.output_tokens;
+        self.first_token.add(&other.first_token);
+        self.late += other.late;
+        other.refusals.iter().for_each(|(cause, count)| *slot(&mut self.refusals, cause) += count);
+        for (name, theirs) in &other.models {
+            let ours = slot(&mut self.models, name);
+            ours.requests += theirs.requests;
+            ours.prompt_tokens += theirs.prompt_tokens;
+            ours.computed_tokens += theirs.computed_tokens;
+            theirs.breaks.iter().for_each(|(&at, n)| *ours.breaks.entry(at).or_default() += n);
+            ours.trim();
+        }
+    }
+
+    pub fn interval(&self) -> Interval {
+        let (mut prompt_tokens, mut computed_tokens) = Default::default();
+        for model in self.models.values() {
+            Tokens::add_assign(&mut prompt_tokens, model.prompt_tokens);
+            Misses::add_assign(&mut computed_tokens, model.computed_tokens);
+        }
         Interval {
-            seconds,
-            requests: self.requests.since(&earlier.requests),
-            prompt_tokens: self.prompt_tokens.since(&earlier.prompt_tokens),
-            first_token_seconds: self.first_token.quantiles_since(&earlier.first_token),
+            seconds: self.seconds,
+            requests: self.requests,
+            refusals: self.refusals.clone(),
+            prompt_tokens,
+            computed_tokens,
+            first_token_seconds: self.first_token.quantiles(),
         }
     }
 }
 
-/// What happened in a stretch of time.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+/// [`Counts`] as operators see them.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Interval {
     pub seconds: f32,
     pub requests: Requests,
+    pub refusals: BTreeMap<String, u64>,
     pub prompt_tokens: Tokens,
+    pub computed_tokens: Misses,
     /// `None` if no answer began.
     pub first_token_seconds: Option<Quantiles>,
 }

@@ -1,67 +1,86 @@
-//! Counts a router's requests, for Prometheus and for the live page.
+//! Counts a router's own requests, for Prometheus, the live page and other routers.
 
 mod counts;
 mod export;
+mod misses;
+mod resources;
+mod tenants;
 #[cfg(test)]
 mod tests;
+mod waits;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use quillpath_core::wire::TokenSources;
 use quillpath_core::{Tenant, Time};
 use serde::{Deserialize, Serialize};
 
-pub use counts::{Interval, Quantiles, Requests, Tokens};
+pub use counts::{Counts, Interval, Misses, ModelCounts, Requests, Tokens};
+pub use misses::{Losses, NodeTag, Sighting};
+pub use resources::{Capacity, Shares};
+pub use tenants::{TenantTraffic, notable};
+pub use waits::Quantiles;
 
-use super::api::{Observer, Outcome, RefusalKind};
-use crate::clock;
-use counts::Totals;
+use super::api::{Job, Observer, Outcome, RefusalKind, Served, Start};
+use counts::slot;
+use misses::{Explainer, Trace};
+use tenants::Accounts;
 
 /// How often [`Metrics::sample`] is called.
 pub const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
-const HISTORY_SAMPLES: usize = 120;
+pub const HISTORY_SAMPLES: usize = 120;
 const RECENT_SAMPLES: usize = 10;
-/// Without a tenants file any key makes a tenant. Those past this count only towards the totals.
-const MAX_TENANTS: usize = 4096;
-/// A full table makes room by forgetting tenants that have fallen below this rate.
-const IDLE_REQUESTS_PER_SECOND: f32 = 0.001;
+/// Served prompts that may wait for a sample. Any more are counted, but not by cause.
+const MAX_TRACES: usize = 200_000;
+/// Prompts of up to so many tokens are promised a first token within so long.
+const PROMISE: (usize, Duration) = (45_000, Duration::from_secs(10));
 
 pub struct Metrics {
-    started: Time,
-    counts: Mutex<Counts>,
-    /// The totals at each sample, oldest first. Never empty.
-    samples: Mutex<VecDeque<(Time, Totals)>>,
+    /// All that requests touch. What takes longer is left to the next sample.
+    live: Mutex<Live>,
+    sampling_mask: AtomicU32,
+    /// Locked before `live`.
+    past: Mutex<Past>,
+    explainer: Mutex<Explainer>,
 }
 
 #[derive(Default)]
-struct Counts {
-    totals: Totals,
-    refusals: [u64; RefusalKind::ALL.len()],
-    /// By name, since a name's generations would otherwise export the same series twice.
-    tenants: HashMap<String, TenantCounts>,
+struct Live {
+    in_flight: u64,
+    /// Since the last sample.
+    counts: Counts,
+    traces: Vec<Trace>,
+    tenants: Accounts,
 }
 
-/// One tenant's requests since the router started.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct TenantCounts {
-    /// Averaged over about the last ten seconds.
-    pub requests_per_second: f32,
-    pub requests: Requests,
-    pub prompt_tokens: Tokens,
-    pub slowest_first_token_seconds: f32,
-    #[serde(skip)]
-    sampled_requests: u64,
+struct Past {
+    sampled_at: Time,
+    totals: Counts,
+    /// Oldest first.
+    samples: VecDeque<Counts>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
-pub struct TenantTraffic {
-    pub name: String,
-    #[serde(flatten)]
-    pub counts: TenantCounts,
+impl Past {
+    fn recent(&self) -> Counts {
+        let mut recent = Counts::default();
+        self.samples.iter().rev().take(RECENT_SAMPLES).for_each(|sample| recent.extend(sample));
+        recent
+    }
+}
+
+/// What a router has done lately.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Sample {
+    pub up_seconds: f32,
+    pub in_flight: u64,
+    /// Since the sample before, and in the last ten seconds.
+    pub latest: Counts,
+    pub recent: Counts,
+    pub sightings: Vec<Sighting>,
 }
 
 /// The requests that one router has served.
@@ -78,98 +97,132 @@ pub struct Traffic {
 }
 
 impl Metrics {
-    pub fn new() -> Arc<Self> {
-        let started = clock::now();
-        let samples = Mutex::new([(started, Totals::default())].into());
-        Arc::new(Self { started, counts: Mutex::default(), samples })
+    pub fn new(now: Time) -> Arc<Self> {
+        let (live, sampling_mask, explainer, totals, samples) = Default::default();
+        let past = Mutex::new(Past { sampled_at: now, totals, samples });
+        Arc::new(Self { live, sampling_mask, past, explainer })
     }
 
-    /// Closes one interval of the history.
-    pub fn sample(&self, now: Time) {
-        let mut samples = self.samples.lock();
-        let seconds = (now - samples[samples.len() - 1].0).as_secs_f32().max(f32::EPSILON);
-        let mut counts = self.counts.lock();
-        let kept = (-seconds / RECENT_SAMPLES as f32).exp();
-        let is_full = counts.tenants.len() >= MAX_TENANTS;
-        counts.tenants.retain(|_, tenant| {
-            let total = tenant.requests.total();
-            let rate = (total - tenant.sampled_requests) as f32 / seconds;
-            tenant.sampled_requests = total;
-            tenant.requests_per_second = kept * tenant.requests_per_second + (1.0 - kept) * rate;
-            !is_full || tenant.requests_per_second >= IDLE_REQUESTS_PER_SECOND
-        });
-        samples.push_back((now, counts.totals));
-        if samples.len() > HISTORY_SAMPLES + 1 {
-            samples.pop_front();
+    /// Closes one interval of the history. It may take milliseconds.
+    pub fn sample(&self, now: Time, fleets: &HashMap<String, Capacity>, losses: &Losses) -> Sample {
+        // It only rises, since chunks that were not followed would seem never to have been seen.
+        let workers = fleets.values().map(|fleet| fleet.workers).sum();
+        self.sampling_mask.fetch_max(misses::sampling_mask(workers), Ordering::Relaxed);
+
+        let (traces, mut explainer) =
+            (std::mem::take(&mut self.live.lock().traces), self.explainer.lock());
+        let mut explained = Counts::default();
+        for trace in traces {
+            explainer.explain(&trace, losses);
+            let breaks = &mut slot(&mut explained.models, &trace.model.name).breaks;
+            *breaks.entry(trace.break_at).or_default() += u64::from(trace.computed);
         }
+        for (model, misses) in explainer.report() {
+            slot(&mut explained.models, model).computed_tokens = misses;
+        }
+
+        let mut past = self.past.lock();
+        let seconds = (now - past.sampled_at).as_secs_f32().max(f32::EPSILON);
+        let mut live = self.live.lock();
+        live.tenants.sample(seconds, |model| fleets.get(model).copied().unwrap_or_default());
+        let (mut latest, in_flight) =
+            (Counts { seconds, ..std::mem::take(&mut live.counts) }, live.in_flight);
+        drop(live);
+        latest.join(&explained);
+        past.sampled_at = now;
+        past.totals.extend(&latest);
+        past.samples.push_back(latest.clone());
+        if past.samples.len() > HISTORY_SAMPLES {
+            past.samples.pop_front();
+        }
+        let (up_seconds, recent) = (past.totals.seconds, past.recent());
+        Sample { up_seconds, in_flight, latest, recent, sightings: explainer.take_news() }
     }
 
-    pub fn traffic(&self, now: Time, tenant_limit: usize) -> Traffic {
-        let totals = self.counts.lock().totals;
-        let mut tenants = self.tenants();
-        let tenant_count = tenants.len();
-        tenants
-            .sort_by(|a, b| b.counts.requests_per_second.total_cmp(&a.counts.requests_per_second));
-        tenants.truncate(tenant_limit);
+    /// Notes the chunks that another router has had served.
+    pub fn hear(&self, now: Time, sightings: &[Sighting]) {
+        self.explainer.lock().hear(now, sightings);
+    }
 
-        let samples = Vec::from(self.samples.lock().clone());
-        let between = |(from, before): &(Time, Totals), (to, after): &(Time, Totals)| {
-            after.since(before, (*to - *from).as_secs_f32())
-        };
-        let last = samples.len() - 1;
+    /// Everything since the router started, and the requests in flight.
+    fn totals(&self) -> (Counts, u64) {
+        let past = self.past.lock();
+        let (mut totals, live) = (past.totals.clone(), self.live.lock());
+        totals.extend(&live.counts);
+        (totals, live.in_flight)
+    }
+
+    pub fn traffic(&self, tenant_limit: usize) -> Traffic {
+        let ((totals, in_flight), tenants) = (self.totals(), self.tenants());
+        let past = self.past.lock();
         Traffic {
-            in_flight: totals.in_flight(),
-            since_start: between(&(self.started, Totals::default()), &(now, totals)),
-            recent: between(&samples[last.saturating_sub(RECENT_SAMPLES)], &samples[last]),
-            history: samples.windows(2).map(|pair| between(&pair[0], &pair[1])).collect(),
-            tenant_count,
-            busiest_tenants: tenants,
+            in_flight,
+            since_start: totals.interval(),
+            recent: past.recent().interval(),
+            history: past.samples.iter().map(Counts::interval).collect(),
+            tenant_count: tenants.len(),
+            busiest_tenants: notable(tenants, tenant_limit),
         }
     }
 
-    fn tenants(&self) -> Vec<TenantTraffic> {
-        let counts = self.counts.lock();
-        let tenants = counts.tenants.iter();
-        tenants.map(|(name, &counts)| TenantTraffic { name: name.clone(), counts }).collect()
-    }
-}
-
-impl Counts {
-    fn tenant(&mut self, tenant: &Tenant) -> Option<&mut TenantCounts> {
-        let name = tenant.as_str();
-        if self.tenants.len() < MAX_TENANTS && !self.tenants.contains_key(name) {
-            self.tenants.insert(name.to_owned(), TenantCounts::default());
-        }
-        self.tenants.get_mut(name)
+    pub fn tenants(&self) -> Vec<TenantTraffic> {
+        self.live.lock().tenants.all()
     }
 }
 
 impl Observer for Metrics {
     fn received(&self) {
-        self.counts.lock().totals.received += 1;
+        self.live.lock().in_flight += 1;
     }
 
-    fn began(&self, tenant: &Tenant, wait: Duration, sources: TokenSources) {
-        let mut counts = self.counts.lock();
-        counts.totals.first_token.add(wait.as_secs_f64());
-        counts.totals.prompt_tokens.add(sources);
-        if let Some(tenant) = counts.tenant(tenant) {
-            tenant.prompt_tokens.add(sources);
-            tenant.slowest_first_token_seconds =
-                tenant.slowest_first_token_seconds.max(wait.as_secs_f32());
+    fn sent(&self, job: &Job) {
+        let mut live = self.live.lock();
+        let used = live.tenants.of(job.tenant.as_str()).of(&job.model);
+        used.open_requests += 1;
+        used.open_tokens += job.prompt.token_count() as u64;
+    }
+
+    fn began(&self, job: &Job, start: &Start) {
+        let Live { counts, tenants, .. } = &mut *self.live.lock();
+        let tenant = tenants.of(job.tenant.as_str());
+        tenant.of(&job.model).tokens += start.sources.into();
+        if job.shows_first_token {
+            let wait = start.at - job.arrived;
+            counts.first_token.count(wait.as_secs_f64());
+            counts.late += u64::from(job.prompt.token_count() <= PROMISE.0 && wait > PROMISE.1);
+            let slowest = &mut tenant.traffic.slowest_first_token_seconds;
+            *slowest = slowest.max(wait.as_secs_f32());
+        }
+    }
+
+    fn served(&self, served: &Served<'_>) {
+        let trace = Trace::new(served, self.sampling_mask.load(Ordering::Relaxed));
+        let (job, tokens) = (served.job, served.sources.into());
+        let mut live = self.live.lock();
+        slot(&mut live.counts.models, &job.model.name).prompt_tokens += tokens;
+        live.tenants.of(job.tenant.as_str()).traffic.prompt_tokens += tokens;
+        if live.traces.len() < MAX_TRACES {
+            live.traces.push(trace);
         }
     }
 
     fn refused(&self, kind: RefusalKind) {
-        self.counts.lock().refusals[kind as usize] += 1;
+        *slot(&mut self.live.lock().counts.refusals, kind.name()) += 1;
     }
 
-    fn ended(&self, tenant: Option<&Tenant>, outcome: Outcome, output_tokens: u32) {
-        let mut counts = self.counts.lock();
-        counts.totals.requests.add(outcome);
-        counts.totals.output_tokens += u64::from(output_tokens);
-        if let Some(tenant) = tenant.and_then(|tenant| counts.tenant(tenant)) {
-            tenant.requests.add(outcome);
+    fn ended(&self, tenant: Option<&Tenant>, job: Option<&Job>, outcome: Outcome, output: u32) {
+        let Live { in_flight, counts, tenants, .. } = &mut *self.live.lock();
+        *in_flight -= 1;
+        counts.requests.count(outcome);
+        counts.output_tokens += u64::from(output);
+        let Some(tenant) = job.map(|job| &job.tenant).or(tenant) else { return };
+        let tenant = tenants.of(tenant.as_str());
+        tenant.traffic.requests.count(outcome);
+        if let Some(job) = job {
+            slot(&mut counts.models, &job.model.name).requests.count(outcome);
+            let used = tenant.of(&job.model);
+            used.open_requests -= 1;
+            used.open_tokens -= job.prompt.token_count() as u64;
         }
     }
 }

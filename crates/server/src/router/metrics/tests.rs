@@ -1,84 +1,229 @@
 use prometheus_client::encoding::prometheus_text::encode;
+use quillpath_core::Namespace;
+use quillpath_core::model::ModelSpec;
+use quillpath_core::wire::{Load, Paces, TokenSources};
+use quillpath_prompt::Prompt;
 
+use super::tenants::MAX_TENANTS;
 use super::*;
 use crate::admin;
 
-fn answer(metrics: &Metrics, tenant: &str, wait_ms: u64) {
-    let tenant = Tenant::new(tenant);
-    let sources = TokenSources { fast: 90, computed: 10, ..TokenSources::default() };
-    metrics.received();
-    metrics.began(&tenant, Duration::from_millis(wait_ms), sources);
-    metrics.ended(Some(&tenant), Outcome::Answered, 16);
+const MODEL: &str = "stand-in";
+
+fn at(seconds: u64) -> Time {
+    Time::ZERO + Duration::from_secs(seconds)
 }
 
-fn at(metrics: &Metrics, seconds: u64) -> Time {
-    metrics.started + Duration::from_secs(seconds)
+/// One router's metrics, on a clock that moves a second with each sample.
+struct Router {
+    metrics: Arc<Metrics>,
+    second: u64,
+    fleets: HashMap<String, Capacity>,
+    losses: Losses,
 }
 
-fn scrape(metrics: &Arc<Metrics>) -> String {
-    let (mut registry, exported) = (admin::registry(), metrics.clone());
-    admin::on_scrape(&mut registry, move |scrape| exported.export(scrape));
-    let mut text = String::new();
-    encode(&mut text, &registry).unwrap();
-    text
+impl Router {
+    fn of(workers: usize) -> Self {
+        let mut load = Load { paces: Paces::stand_in(1.0), ..Load::default() };
+        load.memory.limit = 200_000;
+        let mut fleet = Capacity::default();
+        (0..workers).for_each(|_| fleet.add(&load));
+        let fleets = [(MODEL.to_owned(), fleet)].into_iter().collect();
+        let mut router =
+            Self { metrics: Metrics::new(at(0)), second: 0, fleets, losses: Losses::default() };
+        router.tick();
+        router
+    }
+
+    fn tick(&mut self) -> Sample {
+        self.second += 1;
+        self.metrics.sample(at(self.second), &self.fleets, &self.losses)
+    }
+
+    /// A prompt of so many tokens, all the same.
+    fn job(&self, tenant: &str, token: u32, tokens: usize) -> Job {
+        let (model, namespace) = (Arc::new(ModelSpec::light(MODEL)), Namespace::new(tenant, ""));
+        let prompt = Prompt::from_tokens(namespace.root(&model), vec![token; tokens]).into();
+        Job {
+            tenant: namespace.tenant,
+            model,
+            prompt,
+            arrived: at(self.second),
+            shows_first_token: true,
+        }
+    }
+
+    fn begin(&self, job: &Job, start: Start, sources: TokenSources) {
+        self.metrics.received();
+        self.metrics.sent(job);
+        self.metrics.began(job, &start);
+        self.metrics.served(&Served { job, start, sources });
+    }
+
+    fn serve(&self, job: &Job, start: Start, sources: TokenSources) {
+        self.begin(job, start, sources);
+        self.metrics.ended(None, Some(job), Outcome::Answered, 16);
+    }
+
+    fn answer(&self, job: &Job, worker: &str, cached: u32) {
+        let start = start(job, worker, cached);
+        self.serve(job, start, start.sources);
+    }
+
+    fn misses(&mut self) -> Misses {
+        self.tick().latest.interval().computed_tokens
+    }
+
+    fn heaviest(&self) -> String {
+        self.metrics.traffic(1).busiest_tenants.remove(0).name
+    }
+
+    fn scrape(&self) -> String {
+        let (mut registry, exported) = (admin::registry(), self.metrics.clone());
+        admin::on_scrape(&mut registry, move |scrape| exported.export(scrape));
+        let mut text = String::new();
+        encode(&mut text, &registry).unwrap();
+        text
+    }
+}
+
+fn start(job: &Job, worker: &str, cached: u32) -> Start {
+    let computed = job.prompt.token_count() as u32 - cached;
+    Start {
+        at: job.arrived + Duration::from_millis(15),
+        worker: NodeTag::of(worker),
+        sources: TokenSources { fast: cached, computed, ..TokenSources::default() },
+        credited_tokens: cached,
+    }
 }
 
 #[test]
 fn a_tenant_is_labelled_with_its_exact_name() {
-    let metrics = Metrics::new();
-    answer(&metrics, "a\"b\\c\n", 1);
-    assert!(scrape(&metrics).contains(r#"{tenant="a\"b\\c\n",outcome="answered"} 1"#));
+    let router = Router::of(1);
+    router.answer(&router.job("a\"b\\c\n", 1, 100), "w", 0);
+    assert!(router.scrape().contains(r#"{tenant="a\"b\\c\n",outcome="answered"} 1"#));
 }
 
 #[test]
 fn refusals_are_counted_by_cause() {
-    let metrics = Metrics::new();
-    metrics.refused(RefusalKind::OverShare);
-    let text = scrape(&metrics);
+    let router = Router::of(1);
+    router.metrics.refused(RefusalKind::OverShare);
+    let text = router.scrape();
     assert!(text.contains("quillpath_refusals_total{cause=\"over_share\"} 1\n"), "{text}");
     assert!(text.contains("quillpath_refusals_total{cause=\"tokenising\"} 0\n"), "{text}");
 }
 
 #[test]
-fn a_long_wait_is_shown_to_within_a_second() {
-    let metrics = Metrics::new();
-    answer(&metrics, "slow", 5200);
-    let waits = metrics.traffic(at(&metrics, 1), 0).since_start.first_token_seconds.unwrap();
+fn a_long_wait_is_shown_to_within_a_second_and_is_late_only_if_promised() {
+    let router = Router::of(1);
+    let wait = |job: Job, seconds: f32| {
+        let start =
+            Start { at: job.arrived + Duration::from_secs_f32(seconds), ..start(&job, "w", 0) };
+        router.serve(&job, start, start.sources);
+    };
+    wait(router.job("slow", 1, 100), 5.2);
+    wait(Job { shows_first_token: false, ..router.job("unstreamed", 1, 100) }, 60.0);
+    let waits = router.metrics.traffic(0).since_start.first_token_seconds.unwrap();
     assert!((5.0..6.0).contains(&waits.p99));
+
+    wait(router.job("huge", 1, 200_000), 14.0);
+    assert!(router.scrape().contains("late_first_tokens_total 0\n"));
+    wait(router.job("late", 1, 100), 10.5);
+    assert!(router.scrape().contains("late_first_tokens_total 1\n"));
 }
 
 #[test]
 fn recent_figures_forget_what_the_totals_keep() {
-    let metrics = Metrics::new();
-    answer(&metrics, "early", 4000);
-    for second in 1..=200 {
-        (0..10).for_each(|_| answer(&metrics, "steady", 15));
-        metrics.sample(at(&metrics, second));
+    let mut router = Router::of(1);
+    router.answer(&router.job("early", 1, 1000), "w", 0);
+    for _ in 0..200 {
+        (0..10).for_each(|_| router.answer(&router.job("steady", 1, 100), "w", 90));
+        router.tick();
     }
-    metrics.received();
+    router.metrics.received();
 
-    let traffic = metrics.traffic(at(&metrics, 200), 1);
+    let traffic = router.metrics.traffic(1);
     assert_eq!((traffic.since_start.requests.answered, traffic.in_flight), (2001, 1));
     assert_eq!((traffic.recent.requests.answered, traffic.recent.seconds), (100, 10.0));
     assert_eq!(traffic.recent.prompt_tokens.computed, 1000);
     assert!((0.01..=0.02).contains(&traffic.recent.first_token_seconds.unwrap().p99));
     assert_eq!(traffic.history.len(), HISTORY_SAMPLES);
     assert_eq!(traffic.busiest_tenants[0].name.as_str(), "steady");
-    assert!((traffic.busiest_tenants[0].counts.requests_per_second - 10.0).abs() < 0.1);
+    assert!((traffic.busiest_tenants[0].requests_per_second - 10.0).abs() < 0.1);
 }
 
 #[test]
-fn any_number_of_tenants_takes_bounded_memory_and_series() {
-    let metrics = Metrics::new();
-    (0..10_000).for_each(|number| answer(&metrics, &format!("tenant-{number}"), 1));
-    assert_eq!(metrics.traffic(at(&metrics, 1), 0).tenant_count, MAX_TENANTS);
-
-    let text = scrape(&metrics);
+fn a_heavy_tenant_shows_however_late_and_rare_among_any_number() {
+    let mut router = Router::of(8);
+    let crowd = |router: &mut Router| {
+        (0..10_000).for_each(|n| router.answer(&router.job(&format!("t{n}"), 1, 10), "w", 0));
+        router.tick();
+    };
+    crowd(&mut router);
+    assert_eq!(router.metrics.traffic(0).tenant_count, MAX_TENANTS);
+    let text = router.scrape();
     assert!(text.contains("quillpath_requests_total{outcome=\"answered\"} 10000\n"), "{text}");
-    assert_eq!(text.matches("{tenant=").count(), 1000);
-    assert!(text.contains("first_token_seconds_bucket{le=\"+Inf\"} 10000\n"), "{text}");
+    assert_eq!(text.matches("{tenant=").count(), 75 * 14);
 
-    (1..=100).for_each(|second| metrics.sample(at(&metrics, second)));
-    answer(&metrics, "newcomer", 1);
-    assert_eq!(metrics.traffic(at(&metrics, 100), 1).busiest_tenants[0].name.as_str(), "newcomer");
+    router.answer(&router.job("rare", 1, 100_000), "w", 0);
+    crowd(&mut router);
+    assert_eq!(router.heaviest(), "rare");
+    (0..60).for_each(|_| _ = router.tick());
+    crowd(&mut router);
+    assert_eq!(router.heaviest(), "rare");
+
+    // It computes nothing and ends no request, but its answers pin memory.
+    let job = router.job("pinning", 1, 100_000);
+    let start = start(&job, "w", 100_000);
+    (0..100).for_each(|_| router.begin(&job, start, start.sources));
+    crowd(&mut router);
+    assert_eq!(router.heaviest(), "pinning");
+}
+
+#[test]
+fn computed_tokens_are_put_down_to_their_cause() {
+    let mut router = Router::of(8);
+    let job = |router: &Router| router.job("acme", 1, 4096 + 100);
+    router.answer(&job(&router), "a", 0);
+    assert_eq!(router.misses(), Misses { never_seen: 4196, ..Misses::default() });
+
+    router.answer(&job(&router), "a", 1024);
+    let sample = router.tick().latest;
+    assert_eq!(
+        sample.interval().computed_tokens,
+        Misses { evicted: 3072, never_seen: 100, ..Misses::default() }
+    );
+    assert_eq!(sample.models[MODEL].worst_breaks(1), [(1024, 3172)]);
+
+    router.losses.workers.insert(NodeTag::of("a"), at(router.second));
+    router.answer(&job(&router), "b", 0);
+    assert_eq!(router.misses().lost_with_node, 4096);
+
+    let spread = Start { credited_tokens: 4192, ..start(&job(&router), "c", 0) };
+    router.serve(&job(&router), spread, spread.sources);
+    assert_eq!(
+        router.misses(),
+        Misses { held_elsewhere: 4192, never_seen: 4, ..Misses::default() }
+    );
+
+    let engines = TokenSources { computed: 4300, ..TokenSources::default() };
+    router.serve(&job(&router), start(&job(&router), "c", 4192), engines);
+    let misses = router.misses();
+    assert!(misses.rendered_differently > 4290 && misses.total() == 4300, "{misses:?}");
+}
+
+#[test]
+fn a_sample_shared_between_routers_gives_the_proportions_at_2400_workers() {
+    let (mut first, mut second) = (Router::of(2400), Router::of(2400));
+    for token in 0..400 {
+        first.answer(&first.job("acme", token, 32 * 1024), "a", 0);
+    }
+    second.metrics.hear(at(0), &first.tick().sightings);
+    for token in 200..1000 {
+        second.answer(&second.job("acme", token, 32 * 1024), "b", 0);
+    }
+    let misses = second.misses();
+    assert_eq!(misses.total(), 800 * 32 * 1024);
+    let evicted = misses.evicted as f64 / misses.total() as f64;
+    assert!((0.15..0.35).contains(&evicted), "{misses:?}");
 }

@@ -4,10 +4,15 @@ use axum::Router;
 use axum::http::header;
 use axum::routing::get;
 
-const FILES: [(&str, &str, &str); 3] = [
+const SCRIPT: &str = "text/javascript; charset=utf-8";
+const FILES: [(&str, &str, &str); 7] = [
     ("/", "text/html; charset=utf-8", include_str!("index.html")),
     ("/page.css", "text/css; charset=utf-8", include_str!("page.css")),
-    ("/page.js", "text/javascript; charset=utf-8", include_str!("page.js")),
+    ("/page.js", SCRIPT, include_str!("page.js")),
+    ("/draw.js", SCRIPT, include_str!("draw.js")),
+    ("/traffic.js", SCRIPT, include_str!("traffic.js")),
+    ("/nodes.js", SCRIPT, include_str!("nodes.js")),
+    ("/explain.js", SCRIPT, include_str!("explain.js")),
 ];
 
 /// Has the browser refuse outside resources, and any attempt to turn a string into markup.

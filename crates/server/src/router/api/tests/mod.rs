@@ -140,7 +140,13 @@ impl Observer for Fleet {
         self.received.fetch_add(1, SeqCst);
     }
 
-    fn ended(&self, _: Option<&Tenant>, outcome: Outcome, output_tokens: u32) {
+    fn ended(
+        &self,
+        _: Option<&Tenant>,
+        _: Option<&super::Job>,
+        outcome: Outcome,
+        output_tokens: u32,
+    ) {
         self.ended.lock().push((outcome, output_tokens));
     }
 }

@@ -1,0 +1,57 @@
+//! `quillpath status`: what the live page shows, in a terminal.
+
+mod report;
+
+use std::io::{ErrorKind, Write};
+
+use anyhow::{Context, ensure};
+use futures_util::future::join_all;
+use quillpath_server::router::monitor::Level;
+
+use self::report::Report;
+use crate::client::{RouterArgs, router_status};
+
+pub const EXAMPLES: &str = "\
+Examples:
+  quillpath status --dir cluster
+  quillpath status --admin router.example:8001 --admin-token-file admin.token --json
+
+It exits with 1 in an outage, or if a router that it asks does not answer or is not ready.";
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    routers: RouterArgs,
+
+    /// Print one line of JSON for each router
+    #[arg(long)]
+    json: bool,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let (client, routers) = args.routers.connect()?;
+    let (mut statuses, mut problems) = (Vec::new(), Vec::new());
+    for answer in join_all(routers.iter().map(|admin| router_status(&client, admin))).await {
+        match answer {
+            Ok(status) => statuses.push(status),
+            Err(error) => problems.push(format!("{error:#}")),
+        }
+    }
+    // Every router describes the whole cluster, so one report is enough.
+    let worst = statuses.iter().rev().max_by_key(|status| status.health.level);
+    let lines: Vec<_> = match args.json {
+        true => statuses.iter().map(serde_json::to_string).collect::<Result<_, _>>()?,
+        false => Vec::from_iter(worst.map(|status| Report(status).to_string())),
+    };
+    match lines.iter().try_for_each(|text| writeln!(std::io::stdout(), "{text}")) {
+        Err(error) if error.kind() == ErrorKind::BrokenPipe => {}
+        written => written.context("cannot write the status")?,
+    }
+    let unready = statuses.iter().filter(|status| !status.ready);
+    problems.extend(unready.map(|status| format!("{} is not ready", status.name)));
+    if worst.is_some_and(|status| status.health.level == Level::Outage) {
+        problems.push("the cluster has an outage".into());
+    }
+    ensure!(problems.is_empty(), "{}", problems.join("\n       "));
+    Ok(())
+}

@@ -1,0 +1,253 @@
+//! One router's status as text.
+
+use std::cmp::Reverse;
+use std::fmt::{self, Display, Formatter};
+
+use quillpath_server::router::admin::Status;
+use quillpath_server::router::metrics::{Interval, Shares, Tokens};
+use quillpath_server::router::monitor::{Cluster, Level, ModelStatus, NodeStatus, State};
+
+/// Rows in the tables of nodes and of tenants. `--json` lists every node.
+const NODE_ROWS: usize = 20;
+const BUSIEST_ROWS: usize = 3;
+
+pub struct Report<'a>(pub &'a Status);
+
+impl Display for Report<'_> {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let Status { name, version, health, cluster, nodes, .. } = self.0;
+        let level = match health.level {
+            Level::Healthy => "Healthy",
+            Level::Degraded => "DEGRADED",
+            Level::Outage => "OUTAGE",
+        };
+        let (seconds, at) = (cluster.recent.seconds, date(self.0.time));
+        line(
+            f,
+            "",
+            format!("{level}: the {seconds:.0} s to {at}, seen from {name} (version {version})"),
+        )?;
+        health.problems.iter().try_for_each(|problem| line(f, "", format!("  {problem}")))?;
+        writeln!(f)?;
+        write_traffic(f, cluster)?;
+        let counts = ["worker", "store"].map(|role| {
+            let all = || {
+                nodes
+                    .iter()
+                    .chain(&self.0.gone)
+                    .filter(|it| it.role == role && it.state != State::Left)
+            };
+            format!(
+                "{} of {} {role}s live",
+                all().filter(|it| it.state == State::Live).count(),
+                all().count()
+            )
+        });
+        line(f, "Nodes", counts.join(", "))?;
+        cluster.models.iter().try_for_each(|model| write_model(f, model, &cluster.recent))?;
+        write_routers(f, self.0)?;
+        write_nodes(f, self.0)?;
+        write_tenants(f, cluster)
+    }
+}
+
+/// Names come from clients and from other nodes, and must not drive the terminal.
+fn printable(text: &str) -> String {
+    let escape = |c: char| if c.is_control() { c.escape_debug().to_string() } else { c.into() };
+    text.chars().map(escape).collect()
+}
+
+fn line(f: &mut Formatter<'_>, title: &str, text: String) -> fmt::Result {
+    let width = if title.is_empty() { 0 } else { 14 };
+    writeln!(f, "{title:<width$}{}", printable(&text))
+}
+
+fn rate(count: u64, interval: &Interval) -> String {
+    format!("{:.1}", count as f32 / interval.seconds.max(1.0))
+}
+
+fn cached(tokens: &Tokens) -> String {
+    percent(tokens.total() - tokens.computed, tokens.total())
+}
+
+/// The counts that are not zero, largest first, as shares of them all.
+fn parts<'a>(counts: impl Iterator<Item = (&'a str, u64)>) -> String {
+    let mut counts: Vec<_> = counts.filter(|(_, count)| *count > 0).collect();
+    counts.sort_by_key(|&(_, count)| Reverse(count));
+    let all = counts.iter().map(|(_, count)| count).sum();
+    let part = |&(name, count): &(&str, u64)| {
+        format!("{} {}", percent(count, all), name.replace('_', " "))
+    };
+    counts.iter().map(part).collect::<Vec<_>>().join(", ")
+}
+
+fn write_traffic(
+    f: &mut Formatter<'_>,
+    Cluster { recent, in_flight, .. }: &Cluster,
+) -> fmt::Result {
+    let requests = recent.requests;
+    let [answered, refused, failed, rejected] =
+        [requests.answered, requests.refused(), requests.failed, requests.invalid]
+            .map(|n| rate(n, recent));
+    let text = format!(
+        "{answered} answered, {refused} refused, {failed} failed, {rejected} rejected; {in_flight} open"
+    );
+    line(f, "Requests/s", text)?;
+    if !recent.refusals.is_empty() {
+        line(f, "Refused for", parts(recent.refusals.iter().map(|(cause, n)| (&**cause, *n))))?;
+    }
+    if let Some(wait) = recent.first_token_seconds {
+        let [p50, p90, p99] = [wait.p50, wait.p90, wait.p99].map(time);
+        line(f, "First token", format!("p50 {p50}, p90 {p90}, p99 {p99}"))?;
+    }
+    if recent.prompt_tokens.total() > 0 {
+        line(f, "Tokens", parts(recent.prompt_tokens.labelled()))?;
+    }
+    Ok(())
+}
+
+fn write_model(f: &mut Formatter<'_>, model: &ModelStatus, recent: &Interval) -> fmt::Result {
+    writeln!(f)?;
+    line(f, "Model", format!("{}, on {} workers", model.name, model.workers))?;
+    let demand =
+        model.demand.labelled().map(|(name, share)| format!("{name} {:.0}%", 100.0 * share));
+    line(f, "Saturation", format!("{:.0}% ({})", 100.0 * model.saturation, demand.join(", ")))?;
+    let tokens = &model.prompt_tokens;
+    if tokens.computed > 0 {
+        let (speed, share) =
+            (rate(tokens.computed, recent), percent(tokens.computed, tokens.total()));
+        line(
+            f,
+            "Computed",
+            format!(
+                "{speed} tokens/s, {share} of all: {}",
+                parts(model.computed_tokens.labelled())
+            ),
+        )?;
+        let breaks = model.breaks.iter().map(|it| {
+            format!("token {} ({})", it.after_tokens, percent(it.computed_tokens, tokens.computed))
+        });
+        line(f, "Breaks after", breaks.collect::<Vec<_>>().join(", "))?;
+    }
+    Ok(())
+}
+
+fn write_routers(f: &mut Formatter<'_>, status: &Status) -> fmt::Result {
+    let rows = status.cluster.routers.iter().map(|router| {
+        let recent = &router.recent;
+        [
+            router.name.clone(),
+            router.state.name().into(),
+            since(router.since, status.time),
+            router.workers.to_string(),
+            rate(recent.requests.answered, recent),
+            rate(recent.requests.refused(), recent),
+            recent.first_token_seconds.map_or("-".into(), |wait| time(wait.p99)),
+            cached(&recent.prompt_tokens),
+        ]
+    });
+    write_table(
+        f,
+        ["Router", "State", "Since", "Workers", "Answered/s", "Refused/s", "p99", "Cached"],
+        rows,
+    )
+}
+
+/// Lists the nodes in trouble, worst and latest first, then the workers with the longest queues.
+fn write_nodes(f: &mut Formatter<'_>, status: &Status) -> fmt::Result {
+    let queued = |node: &NodeStatus| node.load.map_or(0.0, |load| load.queued_seconds);
+    let (mut live, mut troubled): (Vec<_>, Vec<_>) =
+        status.nodes.iter().chain(&status.gone).partition(|node| node.state == State::Live);
+    troubled.sort_by_key(|node| (node.state, Reverse(node.since)));
+    live.retain(|node| queued(node) >= 0.1);
+    live.sort_by(|a, b| queued(b).total_cmp(&queued(a)));
+    let listed = troubled.iter().take(NODE_ROWS).chain(live.iter().take(BUSIEST_ROWS));
+    let rows = listed.map(|node| {
+        let [jobs, queued] = node.load.map_or(["-".into(), "-".into()], |load| {
+            [load.jobs.to_string(), time(load.queued_seconds)]
+        });
+        let since = since(node.since, status.time);
+        [
+            node.name.to_string(),
+            node.state.name().into(),
+            since,
+            node.address.to_string(),
+            jobs,
+            queued,
+        ]
+    });
+    write_table(f, ["Node", "State", "Since", "Address", "Jobs", "Queued"], rows)?;
+    for (worker, problem) in status.misconfigured.iter().take(NODE_ROWS) {
+        line(f, "", format!("MISCONFIGURED {worker}: {problem}"))?;
+    }
+    match [troubled.len(), status.misconfigured.len()].map(|n| n.saturating_sub(NODE_ROWS)) {
+        [0, 0] => Ok(()),
+        [some, others] => writeln!(f, "and {} more, which --json lists", some + others),
+    }
+}
+
+fn write_tenants(f: &mut Formatter<'_>, cluster: &Cluster) -> fmt::Result {
+    let uses =
+        |share: &Shares| format!("{:.1}% of {}", 100.0 * share.dominant().1, share.dominant().0);
+    let rows = cluster.tenants.iter().map(|tenant| {
+        [
+            tenant.name.clone(),
+            uses(&tenant.share),
+            uses(&tenant.share_last_minute),
+            format!("{:.1}", tenant.requests_per_second),
+            format!("{:.1}", tenant.refused_per_second),
+            tenant.open_requests.to_string(),
+            cached(&tenant.prompt_tokens),
+        ]
+    });
+    write_table(
+        f,
+        ["Tenant", "Now", "Last minute", "Requests/s", "Refused/s", "Open", "Cached"],
+        rows,
+    )
+}
+
+fn write_table<const N: usize>(
+    f: &mut Formatter<'_>,
+    heads: [&str; N],
+    rows: impl Iterator<Item = [String; N]>,
+) -> fmt::Result {
+    let mut rows: Vec<_> = rows.map(|row| row.map(|cell| printable(&cell))).collect();
+    if rows.is_empty() {
+        return Ok(());
+    }
+    rows.insert(0, heads.map(String::from));
+    let widths: [_; N] =
+        std::array::from_fn(|at| rows.iter().map(|row| row[at].chars().count()).max().unwrap_or(0));
+    writeln!(f)?;
+    for row in &rows {
+        write!(f, "{:<1$}", row[0], widths[0])?;
+        row.iter()
+            .zip(widths)
+            .skip(1)
+            .try_for_each(|(cell, width)| write!(f, "  {cell:>width$}"))?;
+        writeln!(f)?;
+    }
+    Ok(())
+}
+
+fn date(unix: u64) -> String {
+    jiff::Timestamp::from_second(unix as i64).unwrap_or_default().to_string()
+}
+
+fn since(then: u64, now: u64) -> String {
+    format!("{} ({})", date(then), time(now.saturating_sub(then).max(1) as f32))
+}
+
+fn time(seconds: f32) -> String {
+    match seconds {
+        ..1.0 => format!("{:.0} ms", seconds * 1000.0),
+        ..120.0 => format!("{seconds:.1} s"),
+        ..7200.0 => format!("{:.0} min", seconds / 60.0),
+        _ => format!("{:.0} h", seconds / 3600.0),
+    }
+}
+
+fn percent(part: u64, whole: u64) -> String {
+    if whole == 0 { "-".into() } else { format!("{:.1}%", 100.0 * part as f64 / whole as f64) }
+}

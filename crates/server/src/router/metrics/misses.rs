@@ -1,0 +1,208 @@
+//! Finds out why tokens were computed, by remembering a sample of the chunks that were served.
+//!
+//! Chunks are sampled by their marks, so all routers follow the same ones and tell each other of
+//! them. The sample gives the proportions, and the exact count of computed tokens gives the total.
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use quillpath_core::model::ModelSpec;
+use quillpath_core::{BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, Time};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use super::Misses;
+use crate::router::api::Served;
+
+const CHUNK_TOKENS: u32 = (CHUNK_BLOCKS * BLOCK_TOKENS) as u32;
+/// Chunks in each of the two generations that are remembered. Both together take 28 MB at most.
+const GENERATION: usize = 900_000;
+/// One chunk in as many is followed as the fleet has such groups of workers. A generation is then
+/// at least nine times the fleet's fast memory.
+const WORKERS_A_SAMPLE: usize = 32;
+/// The most chunks that a router tells others of at once.
+const MAX_NEWS: usize = 4096;
+
+/// Of a mark's bits, those that must be zero for its chunk to be followed.
+pub(super) fn sampling_mask(workers: usize) -> u32 {
+    (workers / WORKERS_A_SAMPLE).next_power_of_two() as u32 - 1
+}
+
+/// A hash of a node's name, which is the same on every router.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct NodeTag(u32);
+
+impl NodeTag {
+    pub fn of(name: &str) -> Self {
+        Self(crc32fast::hash(name.as_bytes()))
+    }
+}
+
+/// A chunk's fingerprint, and the worker that has just served it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Sighting(u32, NodeTag);
+
+/// When nodes last lost what they held.
+#[derive(Default)]
+pub struct Losses {
+    pub workers: HashMap<NodeTag, Time>,
+    /// The latest time at which a store that is still missing was there.
+    pub store: Option<Time>,
+}
+
+/// What is needed of one served prompt. Making it is all the work on the request's own thread.
+pub(super) struct Trace {
+    pub model: Arc<ModelSpec>,
+    worker: NodeTag,
+    times: [Time; 2],
+    /// Positions in the router's tokens: computing began, credit ended, and the prompt ended.
+    cached: u32,
+    credited: u32,
+    end: u32,
+    /// As the worker counts them.
+    pub computed: u32,
+    pub break_at: u32,
+    /// The engine missed what it was thought to hold, up to here.
+    misjudged: u32,
+    /// The number and fingerprint of each chunk that is followed.
+    chunks: SmallVec<[(u32, u32); 4]>,
+}
+
+impl Trace {
+    pub fn new(served: &Served<'_>, mask: u32) -> Self {
+        let (sources, end) = (served.sources, served.job.prompt.token_count() as u32);
+        let tokens = sources.cached() + sources.computed;
+        let marks = BlockKey::marks(served.job.prompt.keys()).zip(0..);
+        let followed = marks.filter(|(mark, _)| mark.0 as u32 & mask == 0);
+        let (expected, hit) = (served.start.sources.cached(), sources.cached());
+        // An engine's own eviction may also take a little by surprise.
+        let differs = tokens != end || hit < expected.saturating_sub(CHUNK_TOKENS);
+        Self {
+            model: served.job.model.clone(),
+            worker: served.start.worker,
+            times: [served.job.arrived, served.start.at],
+            cached: (u64::from(sources.cached()) * u64::from(end) / u64::from(tokens.max(1)))
+                as u32,
+            credited: served.start.credited_tokens,
+            end,
+            computed: sources.computed,
+            break_at: sources.cached(),
+            misjudged: if differs { expected } else { 0 },
+            chunks: followed.map(|(mark, chunk)| (chunk, (mark.0 >> 32) as u32)).collect(),
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Seen {
+    worker: NodeTag,
+    /// When it was last served, in tenths of a second.
+    at: u32,
+}
+
+fn tenths(time: Time) -> u32 {
+    (time.as_nanos() / 100_000_000) as u32
+}
+
+/// One model's computed tokens that have yet to be reported.
+#[derive(Default)]
+struct Pending {
+    exact: Misses,
+    /// Tokens in whole chunks, and what the sample says of those.
+    unexplained: u64,
+    sampled: Misses,
+}
+
+#[derive(Default)]
+pub(super) struct Explainer {
+    newer: HashMap<u32, Seen>,
+    older: HashMap<u32, Seen>,
+    pending: HashMap<String, Pending>,
+    news: HashMap<u32, NodeTag>,
+}
+
+impl Explainer {
+    /// Returns what was known of the chunk before.
+    fn remember(&mut self, chunk: u32, seen: Seen) -> Option<Seen> {
+        if self.newer.len() >= GENERATION {
+            std::mem::swap(&mut self.newer, &mut self.older);
+            self.newer.clear();
+        }
+        self.newer.insert(chunk, seen).or_else(|| self.older.get(&chunk).copied())
+    }
+
+    pub fn hear(&mut self, now: Time, sightings: &[Sighting]) {
+        for &Sighting(chunk, worker) in sightings {
+            self.remember(chunk, Seen { worker, at: tenths(now) });
+        }
+    }
+
+    pub fn explain(&mut self, trace: &Trace, losses: &Losses) {
+        let [arrived, began] = trace.times.map(tenths);
+        let whole = trace.end / CHUNK_TOKENS * CHUNK_TOKENS;
+        let misjudged = trace.misjudged.clamp(trace.cached, trace.end);
+        let known = trace.credited.clamp(misjudged, trace.end);
+        let mut sampled = Misses::default();
+        for &(number, chunk) in &trace.chunks {
+            let end = (number + 1) * CHUNK_TOKENS;
+            let tokens = end.saturating_sub(known).min(CHUNK_TOKENS);
+            let before = self.remember(chunk, Seen { worker: trace.worker, at: began });
+            let is_news = end > trace.cached || before.is_none_or(|it| it.worker != trace.worker);
+            if is_news && self.news.len() < MAX_NEWS {
+                self.news.insert(chunk, trace.worker);
+            }
+            let was_lost = |seen: Seen| {
+                let times = [losses.workers.get(&seen.worker).copied(), losses.store];
+                times.into_iter().flatten().any(|lost| tenths(lost) >= seen.at)
+            };
+            *match before {
+                None => &mut sampled.never_seen,
+                Some(seen) if was_lost(seen) => &mut sampled.lost_with_node,
+                Some(seen) if seen.at > arrived => &mut sampled.held_elsewhere,
+                Some(_) => &mut sampled.evicted,
+            } += u64::from(tokens);
+        }
+
+        // An engine may count other tokens than the router does.
+        let scaled = |tokens: u32| {
+            u64::from(tokens) * u64::from(trace.computed)
+                / u64::from(trace.end - trace.cached).max(1)
+        };
+        let [rendered_differently, held_elsewhere, unexplained] =
+            [misjudged - trace.cached, known - misjudged, whole.saturating_sub(known)].map(scaled);
+        // A prompt's last, partial chunk is not followed.
+        let never_seen =
+            u64::from(trace.computed) - rendered_differently - held_elsewhere - unexplained;
+        let pending = self.pending.entry(trace.model.name.clone()).or_default();
+        pending.exact +=
+            Misses { never_seen, rendered_differently, held_elsewhere, ..Misses::default() };
+        pending.unexplained += unexplained;
+        pending.sampled += sampled;
+    }
+
+    /// The causes of the tokens since the last call, by model. Tokens for which there is no sample
+    /// yet are kept for the next.
+    pub fn report(&mut self) -> impl Iterator<Item = (&str, Misses)> {
+        self.pending.iter_mut().map(|(model, pending)| {
+            let (mut misses, sampled) = (std::mem::take(&mut pending.exact), pending.sampled);
+            if sampled.total() > 0 {
+                let all = std::mem::take(pending).unexplained;
+                let part =
+                    |tokens: u64| (all as f64 * tokens as f64 / sampled.total() as f64) as u64;
+                let mut parts = Misses {
+                    evicted: part(sampled.evicted),
+                    lost_with_node: part(sampled.lost_with_node),
+                    held_elsewhere: part(sampled.held_elsewhere),
+                    ..Misses::default()
+                };
+                parts.never_seen = all.saturating_sub(parts.total());
+                misses += parts;
+            }
+            (model.as_str(), misses)
+        })
+    }
+
+    pub fn take_news(&mut self) -> Vec<Sighting> {
+        self.news.drain().map(|(chunk, worker)| Sighting(chunk, worker)).collect()
+    }
+}

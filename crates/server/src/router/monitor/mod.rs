@@ -1,0 +1,286 @@
+//! The whole cluster as an operator sees it: every router's traffic, every node, and a verdict.
+//!
+//! Nothing here is used to route, and none of it runs on a request's path.
+
+mod health;
+mod models;
+mod peers;
+mod roster;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use quillpath_core::Time;
+use quillpath_core::wire::Role;
+use serde::{Deserialize, Serialize};
+use tokio::time::{MissedTickBehavior, interval};
+
+pub use self::health::{Health, Level};
+pub use self::models::{Break, ModelStatus};
+pub use self::peers::RouterStatus;
+use self::peers::{Outbox, Peers, Summary};
+use self::roster::Roster;
+pub use self::roster::{NodeStatus, State, WorkerLoad};
+use super::admin::Inspect;
+use super::directory::Directory;
+use super::metrics::{
+    Capacity, Counts, HISTORY_SAMPLES, Interval, Metrics, SAMPLE_INTERVAL, TenantTraffic, notable,
+};
+use crate::admin::Scrape;
+use crate::clock;
+use crate::ledger::unix_time;
+use crate::link::Network;
+
+/// The tenants that are shown, and those that each router tells the others of.
+pub const LISTED_TENANTS: usize = 12;
+const SHARED_TENANTS: usize = 48;
+
+/// A time on both clocks: the one that measures, and the one that people read.
+#[derive(Clone, Copy)]
+struct Moment {
+    time: Time,
+    unix: u64,
+}
+
+impl Moment {
+    fn now() -> Self {
+        Self { time: clock::now(), unix: unix_time().as_secs() }
+    }
+}
+
+/// The requests of all the routers that answer.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Cluster {
+    pub in_flight: u64,
+    /// The last ten seconds.
+    pub recent: Interval,
+    /// Each second of the last two minutes, oldest first.
+    pub history: VecDeque<Interval>,
+    pub routers: Vec<RouterStatus>,
+    pub models: Vec<ModelStatus>,
+    /// Heaviest first.
+    pub tenants: Vec<TenantTraffic>,
+}
+
+pub struct View {
+    /// In Unix seconds.
+    pub time: u64,
+    pub health: Health,
+    pub cluster: Cluster,
+    /// Those that are gone too.
+    pub nodes: Vec<NodeStatus>,
+    pub misconfigured: BTreeMap<Arc<str>, String>,
+}
+
+pub struct Monitor {
+    name: String,
+    network: Network,
+    directory: Arc<Directory>,
+    metrics: Arc<Metrics>,
+    dispatcher: Arc<dyn Inspect>,
+    is_leaving: AtomicBool,
+    known: Mutex<Known>,
+}
+
+#[derive(Default)]
+struct Known {
+    roster: Roster,
+    peers: Peers,
+    history: VecDeque<Interval>,
+}
+
+impl Monitor {
+    pub fn new(
+        name: &str,
+        network: Network,
+        directory: Arc<Directory>,
+        metrics: Arc<Metrics>,
+        dispatcher: Arc<dyn Inspect>,
+    ) -> Arc<Self> {
+        let (name, (is_leaving, known)) = (name.to_owned(), Default::default());
+        Arc::new(Self { name, network, directory, metrics, dispatcher, is_leaving, known })
+    }
+
+    /// The address at which other nodes reach this router.
+    pub fn address(&self) -> Arc<str> {
+        self.network.advertised()
+    }
+
+    /// Samples and shares until `serving` ends, and then tells the other routers that it was meant to.
+    pub async fn run_while(self: Arc<Self>, serving: impl Future<Output = ()>) {
+        let (mut outbox, mut ticks) =
+            (Outbox::new(self.network.clone()), interval(SAMPLE_INTERVAL));
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut share = async || {
+            let monitor = self.clone();
+            if let Ok(summary) = tokio::task::spawn_blocking(move || monitor.sample()).await {
+                outbox.send(&summary, self.directory.routers());
+            }
+        };
+        let sharing = async {
+            loop {
+                ticks.tick().await;
+                share().await;
+            }
+        };
+        tokio::select! {
+            () = serving => {}
+            () = sharing => {}
+        }
+        self.is_leaving.store(true, Ordering::Relaxed);
+        share().await;
+        outbox.close().await;
+    }
+
+    /// Brings the roster up to date, and gives the capacity of each model.
+    fn survey(&self, roster: &mut Roster, now: Moment) -> HashMap<String, Capacity> {
+        let loads: HashMap<_, _> = self.dispatcher.loads().into_iter().collect();
+        // In this order, a node that leaves between the two is not listed as linked afterwards.
+        let (departures, linked) = (self.directory.take_departures(), self.directory.nodes());
+        let (mut fleets, ledger) =
+            (HashMap::<_, Capacity>::default(), self.directory.ledger().get());
+        fleets.extend(
+            self.dispatcher.models().iter().map(|it| (it.name.clone(), Capacity::default())),
+        );
+        for node in linked.iter().filter(|node| node.responsive) {
+            if let (Role::Worker(model), Some(load)) = (&node.role, loads.get(&node.slot))
+                && let Some(fleet) = fleets.get_mut(&model.name)
+                && !(load.draining || load.down)
+                && ledger.serves(model)
+            {
+                fleet.add(load);
+            }
+        }
+        roster.update(now, departures, linked, &loads);
+        fleets
+    }
+
+    fn sample(&self) -> Summary {
+        let (Known { roster, peers, history }, now) = (&mut *self.known.lock(), Moment::now());
+        for json in self.directory.take_summaries() {
+            match serde_json::from_slice::<Summary>(&json) {
+                // A router may be listed under a second address.
+                Ok(summary) if summary.address == self.network.advertised() => {}
+                Ok(summary) => {
+                    self.metrics.hear(now.time, &summary.sample.sightings);
+                    peers.hear(now, summary);
+                }
+                Err(error) => tracing::debug!("another router's summary is malformed: {error}"),
+            }
+        }
+        let fleets = self.survey(roster, now);
+        let summary = Summary {
+            name: self.name.clone(),
+            address: self.network.advertised(),
+            version: env!("CARGO_PKG_VERSION").into(),
+            is_ready: self.dispatcher.is_ready(),
+            is_leaving: self.is_leaving.load(Ordering::Relaxed),
+            workers: fleets.values().map(|fleet| fleet.workers).sum(),
+            sample: self.metrics.sample(now.time, &fleets, &roster.losses()),
+            tenants: notable(self.metrics.tenants(), SHARED_TENANTS),
+        };
+        peers.hear(now, summary.clone());
+
+        let mut latest = Counts::default();
+        peers.answering(now.time).for_each(|router| latest.join(&router.sample.latest));
+        history.push_back(latest.interval());
+        if history.len() > HISTORY_SAMPLES {
+            history.pop_front();
+        }
+        summary
+    }
+
+    /// Nodes are as they are now, and traffic as of the last samples. It may take milliseconds.
+    pub fn view(&self) -> View {
+        let (Known { roster, peers, history }, now) = (&mut *self.known.lock(), Moment::now());
+        let fleets: BTreeMap<_, _> = self.survey(roster, now).into_iter().collect();
+        let (mut recent, mut tenants) = (Counts::default(), HashMap::<_, TenantTraffic>::default());
+        for Summary { sample, tenants: theirs, .. } in peers.answering(now.time) {
+            recent.join(&sample.recent);
+            for tenant in theirs {
+                let sum = tenants.entry(&tenant.name).and_modify(|sum| sum.join(tenant));
+                sum.or_insert_with(|| tenant.clone());
+            }
+        }
+        let (mut nodes, misconfigured) = (roster.nodes(), self.directory.problems());
+        nodes.retain(|node| !(node.state.is_gone() && misconfigured.contains_key(&node.name)));
+        let model = |(name, capacity): (String, Capacity)| {
+            let counts = recent.models.get(&name).cloned().unwrap_or_default();
+            ModelStatus::new(&name, (&counts, recent.seconds), capacity, &nodes)
+        };
+        let cluster = Cluster {
+            in_flight: peers.answering(now.time).map(|router| router.sample.in_flight).sum(),
+            recent: recent.interval(),
+            history: history.clone(),
+            routers: peers.statuses(now.time),
+            models: fleets.into_iter().map(model).collect(),
+            tenants: notable(tenants.into_values().collect(), LISTED_TENANTS),
+        };
+        let names: Vec<_> = misconfigured.keys().map(|name| &**name).collect();
+        let health = Health::judge(now.unix, &cluster, &nodes, &names);
+        View { time: now.unix, health, cluster, nodes, misconfigured }
+    }
+}
+
+impl View {
+    /// A series for each worker from each router would number tens of thousands, so there are none.
+    pub fn export(&self, scrape: &mut Scrape) -> fmt::Result {
+        let help =
+            "0 if the cluster is healthy, 1 if degraded and 2 in an outage; /status says why";
+        scrape.gauge("health", help, f64::from(self.health.level as u8))?;
+        let models = || self.cluster.models.iter().map(|model| (model.name.as_str(), model));
+        scrape.gauges(
+            "saturation",
+            "The whole cluster's demand over capacity, for the resource that is fullest",
+            models().map(|(name, model)| ([("model", name)], model.saturation.into())),
+        )?;
+        scrape.gauges(
+            "resource_saturation",
+            "The whole cluster's demand over capacity",
+            models().flat_map(|(name, model)| {
+                let series = model.demand.labelled().into_iter();
+                series.map(move |(of, n)| ([("model", name), ("resource", of)], n.into()))
+            }),
+        )?;
+        scrape.gauges(
+            "workers",
+            "Workers that take requests",
+            models().map(|(name, model)| ([("model", name)], model.workers as f64)),
+        )?;
+        let mut counts = BTreeMap::new();
+        let routers = self.cluster.routers.iter().map(|router| ("router", router.state));
+        for key in routers.chain(self.nodes.iter().map(|node| (&*node.role, node.state))) {
+            *counts.entry(key).or_insert(0.0) += 1.0;
+        }
+        scrape.gauges(
+            "nodes",
+            "Nodes in each state. Those that are lost or have left count for a day",
+            counts
+                .into_iter()
+                .map(|((role, state), n)| ([("role", role), ("state", state.name())], n)),
+        )?;
+        scrape.gauge(
+            "misconfigured_workers",
+            "Workers whose model or block secret is not the cluster's; /status names them",
+            self.misconfigured.len() as f64,
+        )?;
+        let queues =
+            || self.nodes.iter().filter_map(|it| it.load).map(|it| f64::from(it.queued_seconds));
+        scrape.gauge(
+            "fleet_queued_seconds",
+            "Compute time that waits at all workers together",
+            queues().fold(0.0, |sum, seconds| sum + seconds),
+        )?;
+        scrape.gauge(
+            "fleet_longest_queue_seconds",
+            "Compute time that waits at the busiest worker",
+            queues().fold(0.0, f64::max),
+        )
+    }
+}

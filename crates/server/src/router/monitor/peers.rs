@@ -1,0 +1,153 @@
+//! What routers tell each other every second, so that each can show the whole cluster.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use quillpath_core::Time;
+use quillpath_core::wire::{FromRouter, ToRouter};
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
+
+use super::roster::LISTED_FOR;
+use super::{Moment, State};
+use crate::link::{Frame, Network};
+use crate::router::metrics::{Interval, SAMPLE_INTERVAL, Sample, TenantTraffic};
+
+/// A router that has not been heard for this long is silent, and is left out of the sums.
+const SILENT_AFTER: Duration = Duration::from_secs(4);
+const LOST_AFTER: Duration = Duration::from_secs(10);
+const MAX_ROUTERS: usize = 1024;
+const FAREWELL_TIME: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Summary {
+    pub name: String,
+    pub address: Arc<str>,
+    pub version: String,
+    pub is_ready: bool,
+    pub is_leaving: bool,
+    /// The workers that it can send requests to.
+    pub workers: usize,
+    pub sample: Sample,
+    pub tenants: Vec<TenantTraffic>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RouterStatus {
+    pub name: String,
+    pub address: Arc<str>,
+    pub version: String,
+    pub state: State,
+    /// When it started or, if it does not answer, was last heard, in Unix seconds.
+    pub since: u64,
+    pub workers: usize,
+    pub in_flight: u64,
+    pub recent: Interval,
+}
+
+/// The latest summary of every router, this one included, by address. Names may be alike.
+#[derive(Default)]
+pub(super) struct Peers(BTreeMap<Arc<str>, (Moment, Summary)>);
+
+impl Peers {
+    pub fn hear(&mut self, now: Moment, summary: Summary) {
+        // A router that is started again may have another address.
+        self.0.retain(|_, (heard, old)| {
+            let age = now.time - heard.time;
+            let is_replaced = old.name == summary.name && (age >= SILENT_AFTER || old.is_leaving);
+            age < LISTED_FOR && !is_replaced
+        });
+        self.0.insert(summary.address.clone(), (now, summary));
+        if self.0.len() > MAX_ROUTERS {
+            let oldest = self.0.iter().min_by_key(|(_, (heard, _))| heard.time);
+            oldest.map(|(address, _)| address.clone()).map(|address| self.0.remove(&address));
+        }
+    }
+
+    pub fn answering(&self, now: Time) -> impl Iterator<Item = &Summary> {
+        let fresh = self.0.values().filter(move |(heard, _)| now - heard.time < SILENT_AFTER);
+        fresh.map(|(_, summary)| summary)
+    }
+
+    pub fn statuses(&self, now: Time) -> Vec<RouterStatus> {
+        let status = |(heard, summary): &(Moment, Summary)| {
+            let (age, sample) = (now - heard.time, &summary.sample);
+            let is_heard = age < SILENT_AFTER;
+            let state = match (is_heard, summary.is_leaving) {
+                (true, true) => State::Draining,
+                (true, false) if summary.is_ready => State::Live,
+                (true, false) => State::Resyncing,
+                (false, true) => State::Left,
+                (false, false) if age < LOST_AFTER => State::Silent,
+                (false, false) => State::Lost,
+            };
+            let up_seconds = if is_heard { sample.up_seconds as u64 } else { 0 };
+            RouterStatus {
+                name: summary.name.clone(),
+                address: summary.address.clone(),
+                version: summary.version.clone(),
+                state,
+                since: heard.unix.saturating_sub(up_seconds),
+                workers: if is_heard { summary.workers } else { 0 },
+                in_flight: if is_heard { sample.in_flight } else { 0 },
+                recent: if is_heard { sample.recent.interval() } else { Interval::default() },
+            }
+        };
+        let mut statuses: Vec<_> = self.0.values().map(status).collect();
+        statuses.sort_by(|a, b| a.name.cmp(&b.name));
+        statuses
+    }
+}
+
+/// Sends this router's summaries to the others. One that is slow gets only the latest.
+pub(super) struct Outbox {
+    network: Network,
+    latest: watch::Sender<Option<Arc<Frame<ToRouter>>>>,
+    links: HashMap<Arc<str>, JoinHandle<()>>,
+}
+
+impl Outbox {
+    pub fn new(network: Network) -> Self {
+        Self { network, latest: watch::Sender::default(), links: HashMap::default() }
+    }
+
+    /// A link stays open when its router is no longer listed, as happens once all nodes are gone.
+    pub fn send(&mut self, summary: &Summary, routers: Vec<Arc<str>>) {
+        let json = serde_json::to_vec(summary).expect("a summary has only plain data");
+        self.latest.send_replace(Frame::new(&ToRouter::Summary(json.into())).ok().map(Arc::new));
+        self.links.retain(|_, link| !link.is_finished());
+        for address in routers.into_iter().filter(|it| *it != self.network.advertised()) {
+            let (network, latest) = (self.network.clone(), self.latest.subscribe());
+            (self.links.entry(address.clone()))
+                .or_insert_with(|| tokio::spawn(keep_told(network, address, latest)));
+        }
+    }
+
+    /// Gives the last summary a moment to be sent.
+    pub async fn close(self) {
+        drop(self.latest);
+        _ = timeout(FAREWELL_TIME, futures_util::future::join_all(self.links.into_values())).await;
+    }
+}
+
+async fn keep_told(
+    network: Network,
+    address: Arc<str>,
+    mut latest: watch::Receiver<Option<Arc<Frame<ToRouter>>>>,
+) {
+    let Ok((sender, _receiver)) = network.dial::<ToRouter, FromRouter>(&address).await else {
+        return sleep(SAMPLE_INTERVAL / 2).await;
+    };
+    loop {
+        let frame = latest.borrow_and_update().clone();
+        let is_sent = frame.is_none_or(|frame| sender.send_frame(&frame).is_ok());
+        sender.drain_to(0).await;
+        if !is_sent || latest.changed().await.is_err() {
+            return sender.close();
+        }
+    }
+}

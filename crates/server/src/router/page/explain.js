@@ -1,0 +1,66 @@
+// The box that says what would become of a prompt.
+
+import { $, SOURCES, bar, clock, element, fill, percent, plural, sum, table, time, whole } from "./draw.js";
+
+function question() {
+  const text = $("prompt").value;
+  let body = { prompt: text };
+  try {
+    const json = JSON.parse(text);
+    if (Array.isArray(json)) body = typeof json[0] === "object" ? { messages: json } : { prompt: json };
+    else if (json.prompt || json.messages) body = json;
+  } catch {
+    // It is plain text.
+  }
+  const tenant = $("tenant").value || body.tenant || "default";
+  const model = $("model").value || undefined;
+  return { model, ...body, tenant, cache_salt: $("salt").value || body.cache_salt };
+}
+
+function verdict({ tokens, blocks, holders, candidates, refusal }) {
+  const holding = new Set(holders.map(({ node }) => node)).size;
+  const held = `${plural(tokens, "token")} in ${plural(blocks, "whole block")}, held by ${plural(holding, "node")}. `;
+  if (refusal) return [held, element("b", "bad", `It would be refused: ${refusal}.`)];
+  const best = candidates.find((candidate) => candidate.admits !== false);
+  const cached = percent(tokens - best.tokens.computed, tokens);
+  const plan = `compute ${plural(best.tokens.computed, "token")}, find ${cached} cached`;
+  return [held, `${best.node} scores best: it would ${plan}, and answer in about ${time(best.first_token_seconds)}.`];
+}
+
+function showExplanation(answer) {
+  const blocks = (ranges) => sum(ranges.map((range) => range.to_block - range.from_block));
+  const span = (range) => [range.from_block / answer.blocks, range.to_block / answer.blocks];
+  // Every worker may hold a system prompt, so each tier shows only the nodes that hold most.
+  const bars = (tier, ranges) => {
+    const nodes = [...Map.groupBy(ranges, ({ node }) => node).values()];
+    const shown = nodes.sort((a, b) => blocks(b) - blocks(a)).slice(0, 4);
+    const more = nodes.length - shown.length;
+    const rest = more ? [element("div", "quiet", `and ${plural(more, "other node")} (${tier})`)] : [];
+    const line = (held) => bar(held[0].node, tier.replace(" ", "-"), held.map(span), `${tier}, ${plural(blocks(held), "block")}`);
+    return [...shown.map(line), ...rest];
+  };
+  const held = (name) => answer.holders.filter(({ tier }) => tier === name);
+  fill("verdict", ...verdict(answer));
+  fill("holders", ...bars("fast", held("fast")), ...bars("in flight", answer.in_flight), ...bars("store", held("store")));
+  const row = ({ node, tokens, first_token_seconds, score, admits }) => [
+    node,
+    ...SOURCES.map((source) => whole(tokens[source])),
+    time(first_token_seconds),
+    admits !== false ? score.toFixed(3) : element("span", "bad", "too busy"),
+  ];
+  const heads = ["Candidate", "Fast", "Peer", "Store", "Computed", "First token", "Score"];
+  table("candidates", heads, answer.candidates.slice(0, 5).map(row));
+}
+
+export async function explain(call) {
+  getSelection().removeAllRanges();
+  const asked = question();
+  try {
+    showExplanation(await call("explain", asked));
+  } catch (error) {
+    fill("verdict", element("span", "bad", error.message));
+    fill("holders");
+    fill("candidates");
+  }
+  fill("asked", `For the tenant ${asked.tenant}, as of ${clock(Date.now() / 1000)}. It is not refreshed.`);
+}

@@ -1,0 +1,116 @@
+// The panels about requests: how many, how quick, why refused or computed, and whose.
+
+import {
+  SOURCES, bar, chart, element, figures, fill, linearAxis, percent, plural, short, suggest, table, time,
+  total, waitAxis, whole, words,
+} from "./draw.js";
+
+export const refused = (requests) => requests.busy + requests.no_worker;
+export const rate = (count, { seconds }) => (seconds ? count / seconds : 0);
+export const cached = (tokens) => percent(total(tokens) - tokens.computed, total(tokens));
+
+const OUTCOMES = { answered: (it) => it.answered, refused, failed: (it) => it.failed, rejected: (it) => it.invalid };
+const MISSES = ["never_seen", "evicted", "lost_with_node", "rendered_differently", "held_elsewhere"];
+const REFUSALS = {
+  queues: "The workers' queues are full. See Saturation.",
+  over_share: "A tenant is over its share of a busy fleet.",
+  setbacks: "The workers that were tried did not answer in time.",
+  congestion: "Messages to workers are queueing. Look at the network.",
+  tenant_limit: "A tenant has reached a limit of the tenants file.",
+  connections: "A router has too many connections.",
+  memory: "A router's request memory is full.",
+  tokenising: "A router is short of CPU.",
+  no_worker: "No worker serves the model.",
+  not_ready: "A router is starting.",
+};
+/** Above this, waits grow quickly. */
+const BUSY = 0.8;
+
+function showRates({ recent, history, in_flight }) {
+  const over = (names, value) =>
+    Object.fromEntries(names.map((name) => [name, history.map((second) => value(second, name))]));
+
+  const outcomes = Object.keys(OUTCOMES);
+  const requests = (interval, name) => rate(OUTCOMES[name](interval.requests), interval);
+  figures("requests-figures", [
+    ...outcomes.map((name) => [short(requests(recent, name)), name, name]),
+    [short(in_flight), "open"],
+  ]);
+  chart("requests-chart", over(outcomes, requests), linearAxis, { stacked: true });
+
+  const quantiles = ["p50", "p90", "p99"];
+  const wait = (interval, name) => interval.first_token_seconds?.[name];
+  figures("wait-figures", quantiles.map((name) => [time(wait(recent, name)), name, name]));
+  chart("wait-chart", over(quantiles, wait), waitAxis, { stacked: false });
+
+  for (const [id, field, names] of [["tokens", "prompt_tokens", SOURCES], ["misses", "computed_tokens", MISSES]]) {
+    const figure = (name) => [percent(recent[field][name], total(recent[field])), words(name), name];
+    figures(`${id}-figures`, names.map(figure));
+    const tokens = (interval, name) => rate(interval[field][name], interval);
+    chart(`${id}-chart`, over(names, tokens), linearAxis, { stacked: true });
+  }
+}
+
+function showModels({ models, recent }) {
+  const row = ({ name, prompt_tokens: tokens, computed_tokens: misses, breaks }) => {
+    const cause = MISSES.reduce((a, b) => (misses[b] > misses[a] ? b : a));
+    const place = (it) => `${whole(it.after_tokens)} (${percent(it.computed_tokens, tokens.computed)})`;
+    return [
+      name,
+      cached(tokens),
+      short(rate(tokens.computed, recent)),
+      total(misses) ? `${words(cause)} (${percent(misses[cause], total(misses))})` : "–",
+      breaks.map(place).join(", ") || "–",
+    ];
+  };
+  table("models", ["Model", "Cached", "Computed/s", "Mostly", "Prefixes break after token"], models.map(row));
+
+  const gauges = ({ name, workers, saturation, demand }) => [
+    element("p", "figures", element("span", "",
+      element("b", saturation >= BUSY ? "bad" : "", workers ? percent(saturation, 1) : "–"),
+      `${name}, on ${plural(workers, "worker")}`)),
+    ...Object.entries(demand).map(([resource, share]) =>
+      bar(resource, share >= BUSY ? "failed" : "answered", [[0, share]], percent(share, 1))),
+  ];
+  const advice = `Above ${percent(BUSY, 1)}, add workers, unless one tenant or lost cache is the cause.`;
+  fill("saturation", ...models.flatMap(gauges), element("p", "quiet", advice));
+}
+
+function showRefusals({ recent, tenants }) {
+  const causes = Object.entries(recent.refusals).sort((a, b) => b[1] - a[1]);
+  const all = total(recent.refusals);
+  const lines = causes.flatMap(([cause, count]) => [
+    bar(cause, "refused", [[0, count / all]], `${short(rate(count, recent))}/s`),
+    element("p", "quiet note", REFUSALS[cause] ?? ""),
+  ]);
+  if (!all) return fill("refusals", element("p", "quiet", "None in the last 10 s."));
+  const [most] = tenants.toSorted((a, b) => b.refused_per_second - a.refused_per_second);
+  const [heaviest] = tenants.toSorted((a, b) => dominant(b.share)[1] - dominant(a.share)[1]);
+  const whose = most && [
+    element("p", "", "Refused most: ", element("b", "", most.name), `, ${short(most.refused_per_second)}/s.`),
+    element("p", "", "Uses most: ", element("b", "", heaviest.name), `, ${describe(heaviest.share)}.`),
+  ];
+  fill("refusals", ...lines, ...(whose ?? []));
+}
+
+const dominant = (share) => Object.entries(share).reduce((a, b) => (b[1] > a[1] ? b : a));
+const describe = (share) => `${percent(dominant(share)[1], 1)} of ${dominant(share)[0]}`;
+
+function showTenants({ tenants }) {
+  const row = (tenant) => [
+    tenant.name,
+    describe(tenant.share),
+    describe(tenant.share_last_minute),
+    tenant.requests_per_second.toFixed(1),
+    element("span", tenant.refused_per_second >= 0.05 ? "bad" : "", tenant.refused_per_second.toFixed(1)),
+    whole(tenant.open_requests),
+    cached(tenant.prompt_tokens),
+  ];
+  const heads = ["Tenant", "Now", "Last minute", "Requests/s", "Refused/s", "Open", "Cached"];
+  table("tenants", heads, tenants.map(row), "None yet.");
+  suggest("tenant-names", tenants.map(({ name }) => name).sort());
+}
+
+export function showTraffic({ cluster }) {
+  for (const show of [showRates, showModels, showRefusals, showTenants]) show(cluster);
+}
