@@ -24,6 +24,7 @@ WORKLOADS = [
     "agents",
     "long-answers",
     "working-set",
+    "returning",
     "flash-crowd",
     "invalidation",
     "noisy-tenant",
@@ -46,6 +47,7 @@ def parse_options() -> argparse.Namespace:
     add("--quick", action="store_true", help="8 small workers, and three steps with no search")
     add("--workload", nargs="+", default=["steady"], choices=[*WORKLOADS, "flood", "all"])
     add("--trace", type=Path, help="replay this file instead of a workload")
+    add("--sessions", help="agents' sessions a worker instead, to search from or as a list")
     add("--seed", type=int, nargs="+", help="one run each (default: fresh ones)")
     add("--runs", type=int, default=1, help="how many fresh seeds")
     add("--workers", type=int, help="default: 24")
@@ -63,12 +65,13 @@ def parse_options() -> argparse.Namespace:
     add("--load", default="", help="more flags for `quillpath load`, as in --load='--format chat'")
     add("--out", type=Path, help="keep each run's JSON and HTML reports in this folder")
     options = parser.parse_args()
-    if options.kill and not (options.no_search and options.rate and "," not in options.rate):
-        parser.error("--kill needs --no-search and one --rate")
+    level = options.rate or options.sessions or (options.trace and "its own pace")
+    if options.kill and not (options.no_search and level and "," not in level):
+        parser.error("--kill needs --no-search, and one --rate, one --sessions or a --trace")
     small = options.quick or options.profile == "full"
     options.blocks_per_worker = options.blocks_per_worker or (50_000 if small else 200_000)
     options.workers = options.workers or (8 if options.quick else 24)
-    if options.quick and not options.rate and not options.trace:
+    if options.quick and not level:
         # A search can take six minutes. These are about 81, 87 and 93% of steady's ceiling.
         rates = (rate * options.workers * options.speed for rate in (28, 30, 32))
         options.rate, options.no_search = ",".join(map(str, rates)), True
@@ -107,7 +110,10 @@ def measure(case: Case, options: argparse.Namespace) -> dict[str, Any]:
     if case.traffic == "long-answers":
         up += ["--decode-tokens-per-s", "50"]
     load = [cluster.binary(), "load", "--json", "--seed", str(case.seed)]
-    load += ["--trace", str(options.trace)] if options.trace else ["--workload", case.traffic]
+    if options.sessions:
+        load += ["--sessions", options.sessions]
+    else:
+        load += ["--trace", str(options.trace)] if options.trace else ["--workload", case.traffic]
     load += ["--rate", options.rate] if options.rate else []
     load += [] if options.no_search else ["--search"]
     load += ["--report", str(options.out / f"{case.label}.html")] if options.out else []
@@ -151,6 +157,8 @@ def rows(label: str, result: dict[str, Any], every_step: bool) -> list[list[str]
     for step in steps:
         tokens = step["tokens"] or {}
         notes = [*step["breaches"], *result["warnings"]]
+        if step["sessions"]:
+            notes += [f"{step['sessions']} sessions a worker"]
         if "recovery_s" in step:
             notes += [f"{step['refused']} refused, within the limits after {step['recovery_s']} s"]
         table.append(
@@ -194,6 +202,7 @@ def main() -> int:
         options.out.mkdir(parents=True, exist_ok=True)
     workloads = WORKLOADS if "all" in options.workload else options.workload
     traffic = [options.trace.stem] if options.trace else workloads
+    traffic = ["sessions"] if options.sessions else traffic
     seeds = options.seed or [random.randrange(10**6) for _ in range(options.runs)]
     programs = [str(Path(path).resolve()) for path in options.binary or [cluster.binary()]]
     cases = [

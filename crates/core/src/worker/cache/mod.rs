@@ -272,6 +272,7 @@ impl Cache {
     /// Counts the use of the blocks before `pin` by a request for so many tokens of answer.
     pub fn note_use(&mut self, pin: &Pin, answer_tokens: u32) {
         let (now, answer) = (self.clock.now(), AnswerLength::of(answer_tokens));
+        self.eviction.returns.note_prompt(pin.position);
         let mut next = pin.run;
         while let Some(run) = next.map(|id| &mut self.runs[id as usize]) {
             self.eviction.returns.used(now, &run.usage, run.keys.len());

@@ -23,10 +23,13 @@ const MEMORY: Duration = Duration::from_secs(900);
 /// few long contexts for all blocks together, and more for a class.
 const PRIOR_WEIGHT: f32 = 0.5;
 const CLASS_PRIOR_WEIGHT: f32 = 1.0;
+/// A prior gives way at once where hits fall short of it by twice this many standard deviations.
+/// Ages at which nothing returns are then soon known, and older blocks are tried instead.
+const SURPRISE: f32 = 0.6;
 /// The weight that an age gives to the evidence of the ages on either side of it.
 const SMOOTHING: f32 = 0.5;
-/// The power of one age's factor that the next age starts from, so that what is learnt about all
-/// blocks carries over to ages that none has reached.
+/// The power of one age's factor that the next age starts from, if it is above 1, so that
+/// what is learnt about all blocks carries over to ages that none has reached.
 const CARRY: f32 = 0.7;
 /// The prior hazard of new blocks, the age from which it falls, and the power at which it does.
 const PRIOR_HAZARD: f32 = 0.2;
@@ -80,6 +83,8 @@ pub struct Returns {
     density: Box<Table>,
     prior: Box<Table>,
     capacity: f32,
+    /// A running mean of the blocks in a prompt.
+    prompt_blocks: f32,
 }
 
 impl Returns {
@@ -87,9 +92,15 @@ impl Returns {
     pub fn new(capacity: usize) -> Self {
         let [hits, ended, density] = [EMPTY; 3].map(Box::new);
         let prior = Box::new(from_fn(|class| from_fn(|step| prior_hazard(class, step))));
-        let mut returns = Self { hits, ended, density, prior, capacity: capacity as f32 };
+        let mut returns =
+            Self { hits, ended, density, prior, capacity: capacity as f32, prompt_blocks: 1.0 };
         returns.fit(Time::ZERO, Duration::ZERO, std::iter::empty());
         returns
+    }
+
+    pub fn note_prompt(&mut self, blocks: usize) {
+        self.prompt_blocks += (blocks as f32 - self.prompt_blocks) / 16.0;
+        self.prompt_blocks = self.prompt_blocks.max(1.0);
     }
 
     pub fn used(&mut self, now: Time, usage: &Usage, blocks: usize) {
@@ -182,8 +193,11 @@ impl Returns {
         };
         let (prior, mut factor) = (weight * self.capacity, 1.0_f32);
         let factors: ByAge = from_fn(|step| {
-            factor = (evidence(&hits, step) + prior)
-                / (evidence(&expected, step) + prior / factor.powf(carry));
+            let (hits, expected) = (evidence(&hits, step), evidence(&expected, step));
+            let believed = (hits + prior) / (expected + prior / factor.max(1.0).powf(carry));
+            // Blocks are used a prompt at a time, which decides what chance alone could do.
+            let most = (hits.sqrt() + SURPRISE * self.prompt_blocks.sqrt()).powi(2);
+            factor = believed.min(most / expected);
             factor
         });
         for class in classes {

@@ -10,7 +10,7 @@ const SLOW_GAP_S: f32 = 15.0;
 const PRIOR_USED_ONCE: f32 = 0.6;
 const PRIOR_FETCHED: f32 = 0.7;
 const PRIOR_COPIED: f32 = 0.1;
-const PRIOR_MORE_USES: f32 = 1.25;
+const PRIOR_MORE_USES: f32 = 1.35;
 
 /// Where a run's blocks came from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
