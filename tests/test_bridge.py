@@ -21,26 +21,18 @@ def free_address():
         return f"127.0.0.1:{listener.getsockname()[1]}"
 
 
-class Fleet:
-    """One router, and a bridge and an engine for each of MODELS."""
+class Nodes:
+    """One router, and the bridges that join it."""
 
     def __init__(self, folder, stack):
         self.folder, self.stack = folder, stack
-        self.engines, self.urls, self.bridges = {}, {}, {}
+        self.bridges = {}
         entries = (f'[tenants.{name}]\nkeys = ["{key}"]\n' for name, key in KEYS.items())
         (folder / "tenants.toml").write_text("".join(entries))
-        (folder / "secret").write_text("a secret that only these engines know")
-        clients, nodes = free_address(), free_address()
-        flags = [f"--http={clients}", f"--listen={nodes}", f"--tenants={folder}/tenants.toml"]
+        clients, self.listen = free_address(), free_address()
+        flags = [f"--http={clients}", f"--listen={self.listen}", f"--tenants={folder}/tenants.toml"]
         self.router = self.node("router", "router", *flags)
         self.router.url = f"http://{clients}"
-        for name in MODELS:
-            self.urls[name] = f"http://{free_address()}"
-            self.start_engine(name)
-            events, replay = self.sockets(name)
-            flags = [f"--engine-events={events}", f"--engine-replay={replay}", f"--routers={nodes}"]
-            self.bridges[name] = self.node("bridge", name, f"--engine={self.urls[name]}", *flags)
-        self.await_ready()
 
     def spawn(self, *argv):
         process = self.stack.enter_context(subprocess.Popen(argv))
@@ -52,6 +44,31 @@ class Fleet:
         process = self.spawn(binary(), role, f"--name={name}", f"--admin={admin}", *flags)
         return Node(role, name, process.pid, process.args, f"http://{admin}")
 
+    def await_ready(self):
+        def is_ready():
+            with contextlib.suppress(OSError):
+                nodes = [self.router, *self.bridges.values()]
+                return all(request(f"{node.admin}/ready").status == 200 for node in nodes)
+
+        eventually(is_ready, "the bridges to join")
+
+
+class Fleet(Nodes):
+    """A bridge and an engine for each of MODELS."""
+
+    def __init__(self, folder, stack):
+        super().__init__(folder, stack)
+        self.engines, self.urls = {}, {}
+        (folder / "secret").write_text("a secret that only these engines know")
+        for name in MODELS:
+            self.urls[name] = f"http://{free_address()}"
+            self.start_engine(name)
+            events, replay = self.sockets(name)
+            flags = [f"--engine-events={events}", f"--engine-replay={replay}"]
+            flags += [f"--routers={self.listen}"]
+            self.bridges[name] = self.node("bridge", name, f"--engine={self.urls[name]}", *flags)
+        self.await_ready()
+
     def sockets(self, name):
         return [f"ipc://{self.folder}/{name}-{kind}" for kind in ("events", "replay")]
 
@@ -61,14 +78,6 @@ class Fleet:
         flags += [f"--events={events}", f"--replay={replay}", "--profile=light"]
         flags += [f"--block-secret-file={self.folder}/secret", "--decode-tokens-per-s=200"]
         self.engines[name] = self.spawn(f"{binary()}-stock", "engine", *flags)
-
-    def await_ready(self):
-        def is_ready():
-            with contextlib.suppress(OSError):
-                nodes = [self.router, *self.bridges.values()]
-                return all(request(f"{node.admin}/ready").status == 200 for node in nodes)
-
-        eventually(is_ready, "the bridges to join")
 
     def credited(self, prompt, tenant="acme"):
         return {holder["node"] for holder in self.router.holders(tenant, prompt, model="stand-in")}
