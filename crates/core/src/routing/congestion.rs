@@ -194,7 +194,7 @@ impl Conditions {
 
     /// Whether there is room to have so many tokens computed or copied.
     pub fn allow(&self, tokens: u32) -> bool {
-        self.room.is_none_or(|room| tokens as f32 * knob(22, 0.0) < room)
+        self.room.is_none_or(|room| tokens as f32 * knob(22, 0.1) < room)
     }
 
     /// The seconds that the network adds to a candidate's score.

@@ -18,7 +18,7 @@ const QUEUE_BLOCKS: usize = 20_480;
 /// New blocks gather for this long, so that a busy worker sends few messages.
 const GATHER_NEW: Duration = Duration::from_millis(50);
 /// The store nearly always holds evicted blocks already, so their offers can wait longer.
-const GATHER_EVICTED: Duration = Duration::from_millis(500);
+const GATHER_EVICTED: Duration = Duration::from_secs(2);
 /// Everything is sent early once this many blocks have gathered.
 const GATHER_BLOCKS: usize = 2_048;
 /// While a store has left an offer unanswered for this long, its writes wait. The network or the

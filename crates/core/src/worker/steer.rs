@@ -14,6 +14,9 @@ use crate::{BLOCK_TOKENS, Time};
 /// arrived elsewhere at the same moment.
 const FIRST_REPLAN: Duration = Duration::from_millis(10);
 
+/// The store may hold such a tail without routers knowing, but computing it takes at most 35 ms.
+const NEW_TAIL_BLOCKS: usize = 32;
+
 /// A job's dealings with its router about where to get blocks.
 pub struct Planning {
     tried_peers: Vec<Member>,
@@ -68,9 +71,20 @@ impl Job {
                 None => {}
             }
             self.drop_fetch(out);
+            if self.is_new_tail() {
+                break;
+            }
             self.fetch = Some(self.next_fetch(now, sources, out));
         }
         self.compute_at_pin(now, out)
+    }
+
+    /// Whether the job lacks only a short end that no router knows of anywhere. That is most
+    /// requests, and asking the store would cost each a round trip for nothing.
+    fn is_new_tail(&self) -> bool {
+        let (from, known) = (self.position(), self.plan.peer_to.max(self.plan.store_to) as usize);
+        from >= known.max(self.tokens_from).max(1)
+            && self.end() - from <= crate::routing::ck(28, NEW_TAIL_BLOCKS as f32) as usize
     }
 
     fn next_fetch(&mut self, now: Time, sources: &Sources<'_>, out: &mut Outbox) -> Fetch {
