@@ -12,8 +12,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::Time;
+use foldhash::HashMap;
+
+use crate::scheduler::SHORT_TOKENS;
 use crate::wire::TokenSources;
+use crate::{TenantTag, Time};
 
 /// With a shorter queueing delay than this there is no window.
 const STANDING_S: f32 = 0.12;
@@ -21,6 +24,13 @@ const STANDING_S: f32 = 0.12;
 const WINDOW_S: f32 = 0.25;
 /// A request's fixed messages load the network as much as so many tokens.
 const FIXED_TOKENS: u32 = 512;
+/// An order fits if this part of it does. Refusing large orders first answers more requests in a
+/// shortage, but their prompts all come back after it, and recovery takes longer.
+const SIZE_BIAS: f32 = 0.1;
+/// The part of the window that the tenants who ask for the most may use.
+const HEAVY_SHARE: f32 = 0.75;
+/// The least work in a window, and that in a new one, for which no rate has been measured.
+const WINDOWS: [f32; 2] = [8.0 * FIXED_TOKENS as f32, 32.0 * FIXED_TOKENS as f32];
 /// The delay is a median of at least so many pings, and it and the window change this often.
 const ROUND: (usize, Duration) = (8, Duration::from_millis(100));
 /// An unanswered ping, a measured delay and a window that has refused nothing count for this long.
@@ -32,20 +42,13 @@ const TOKENS_PER_DELAY: f32 = 2048.0;
 /// Shorter delays come and go on any busy machine.
 const NOISE_S: f32 = 0.03;
 
-pub fn knob(index: usize, default: f32) -> f32 {
-    static KNOBS: std::sync::LazyLock<Vec<Option<f32>>> = std::sync::LazyLock::new(|| {
-        std::env::var("CK").unwrap_or_default().split(',').map(|it| it.parse().ok()).collect()
-    });
-    KNOBS.get(index - 20).copied().flatten().unwrap_or(default)
-}
-
 /// The queueing on one job link.
 #[derive(Default)]
 pub(super) struct LinkDelay {
     /// The round trip with no queue, which distance alone sets.
     least: Option<Duration>,
-    /// When each unanswered ping left, and the work of the order before it.
-    pings: VecDeque<(Time, u32)>,
+    /// When each unanswered ping left, the work of the order before it, and whether it is a sample.
+    pings: VecDeque<(Time, u32, bool)>,
     last: (Time, Duration),
 }
 
@@ -53,24 +56,27 @@ pub(super) struct Pong {
     sent: Time,
     work: u32,
     least: Duration,
+    /// It was sent whatever its link and its order, so it speaks for the fleet.
+    is_sample: bool,
 }
 
 impl LinkDelay {
     /// A queue that was seen some time ago has had that long to drain.
     fn seconds(&self, now: Time) -> f32 {
         let (seen_at, seen) = self.last;
-        let oldest = self.pings.iter().map(|&(sent, _)| now - sent).find(|&age| age < MEMORY);
+        let oldest = self.pings.iter().map(|&(sent, ..)| now - sent).find(|&age| age < MEMORY);
         let unanswered = oldest.unwrap_or_default().saturating_sub(self.least.unwrap_or_default());
         unanswered.max(seen.saturating_sub(now - seen_at)).as_secs_f32()
     }
 
     /// Returns whether a ping is to follow an order for so many `tokens`.
-    pub fn ping(&mut self, now: Time, tokens: u32, is_wanted: bool) -> bool {
+    pub fn ping(&mut self, now: Time, tokens: u32, is_sample: bool) -> bool {
         let (seen_at, seen) = self.last;
-        while self.pings.pop_front_if(|(sent, _)| now - *sent >= MEMORY).is_some() {}
+        while self.pings.pop_front_if(|(sent, ..)| now - *sent >= MEMORY).is_some() {}
         let is_due = now - seen_at >= LINK_INTERVAL || seen.as_secs_f32() > STANDING_S;
-        let is_sent = is_wanted || is_due && self.pings.is_empty();
-        self.pings.extend(is_sent.then_some((now, FIXED_TOKENS + tokens)));
+        // A long job is remembered until its ping is answered.
+        let is_sent = is_sample || tokens >= SHORT_TOKENS / 2 || is_due && self.pings.is_empty();
+        self.pings.extend(is_sent.then_some((now, FIXED_TOKENS + tokens, is_sample)));
         is_sent
     }
 
@@ -78,7 +84,8 @@ impl LinkDelay {
         let least = *self.least.insert(self.least.map_or(now - sent, |it| it.min(now - sent)));
         self.last = (now, now - sent - least);
         let at = self.pings.iter().position(|ping| ping.0 == sent);
-        Pong { sent, work: at.and_then(|at| self.pings.remove(at)).map_or(0, |it| it.1), least }
+        let (_, work, is_sample) = at.and_then(|at| self.pings.remove(at)).unwrap_or_default();
+        Pong { sent, work, least, is_sample }
     }
 }
 
@@ -102,39 +109,58 @@ struct Window {
     /// The work that has arrived since the window last changed, and when that was.
     arrived: (u32, Time),
     ends: Time,
+    /// The work that each tenant has lately asked for, and the most of any.
+    demand: (HashMap<TenantTag, f32>, f32),
+}
+
+impl Window {
+    fn new(now: Time) -> Self {
+        Self { work: WINDOWS[1], arrived: (0, now), ends: now + MEMORY, demand: Default::default() }
+    }
+
+    /// `least` is a round trip with no queue.
+    fn arrived(&mut self, now: Time, work: u32, least: Duration) {
+        self.arrived.0 = self.arrived.0.saturating_add(work);
+        if now - self.arrived.1 >= ROUND.1 {
+            let rate = self.arrived.0 as f32 / (now - self.arrived.1).as_secs_f32();
+            let fitting = rate * (WINDOW_S + least.as_secs_f32());
+            // It grows by half in a round at most, which bounds a burst when the queues empty.
+            self.work += (fitting.clamp(WINDOWS[0], 3.0 * self.work) - self.work) / 4.0;
+            self.arrived = (0, now);
+            let (tenants, most) = &mut self.demand;
+            *most *= 0.9;
+            tenants.values_mut().for_each(|work| *work *= 0.9);
+            tenants.retain(|_, work| *work >= FIXED_TOKENS as f32);
+        }
+    }
+
+    fn work_for(&self, tenant: TenantTag) -> f32 {
+        let is_heavy = self.demand.0.get(&tenant).is_some_and(|&work| work > self.demand.1 / 4.0);
+        self.work * if is_heavy { HEAVY_SHARE } else { 1.0 }
+    }
 }
 
 impl Congestion {
-    pub fn observe(&mut self, now: Time, Pong { sent, work, least }: Pong) {
+    pub fn observe(&mut self, now: Time, Pong { sent, work, least, is_sample }: Pong) {
         if let Some((_, left)) = self.in_flight.iter_mut().rfind(|(from, _)| *from <= sent) {
             *left = left.saturating_sub(work);
         }
-        if let Some(window) = &mut self.window {
-            window.arrived.0 = window.arrived.0.saturating_add(work);
-            if now - window.arrived.1 >= ROUND.1 {
-                let rate = window.arrived.0 as f32 / (now - window.arrived.1).as_secs_f32();
-                let fitting = rate * (knob(20, WINDOW_S) + least.as_secs_f32());
-                window.work +=
-                    (fitting.min(knob(21, 3.0) * window.work) - window.work) / knob(24, 4.0);
-                window.arrived = (0, now);
-            }
-        }
+        self.window.iter_mut().for_each(|window| window.arrived(now, work, least));
         let (delays, began) = &mut self.round;
         // So few pings say little of the fleet, and so little traffic needs no window.
         if now - *began > MEMORY / 2 {
             (self.delay_s, *began) = (0.0, now);
             delays.clear();
         }
-        delays.push(now - sent - least);
+        delays.extend(is_sample.then_some(now - sent - least));
         if delays.len() >= ROUND.0 && now - *began >= ROUND.1 {
             let middle = delays.len() / 2;
             let median = delays.select_nth_unstable(middle).1.as_secs_f32();
             delays.clear();
             *began = now;
             // One slow round is a burst, or a pause of the router. Two are a standing queue.
-            if median.min(std::mem::replace(&mut self.delay_s, median)) > knob(26, STANDING_S) {
-                let work = (knob(27, 32.0) as u32 * FIXED_TOKENS) as f32;
-                self.window.get_or_insert(Window { work, arrived: (0, now), ends: now + MEMORY });
+            if median.min(std::mem::replace(&mut self.delay_s, median)) > STANDING_S {
+                self.window.get_or_insert_with(|| Window::new(now));
             }
         }
     }
@@ -145,7 +171,9 @@ impl Congestion {
 
     /// A ping follows an order for so many tokens.
     pub fn pinged(&mut self, now: Time, tokens: u32) {
-        self.next_ping = now + ROUND.1 / (ROUND.0 as u32 + 2);
+        if now >= self.next_ping {
+            self.next_ping = now + ROUND.1 / (ROUND.0 as u32 + 2);
+        }
         match self.in_flight.back_mut() {
             Some((from, work)) if now - *from < ROUND.1 => {
                 *work = work.saturating_add(FIXED_TOKENS + tokens)
@@ -154,14 +182,20 @@ impl Congestion {
         }
     }
 
-    /// Something did not fit, so the window is still needed.
-    pub fn refused(&mut self, now: Time) {
-        self.window.iter_mut().for_each(|window| window.ends = now + MEMORY);
+    /// Notes a tenant's order. One that did not fit shows that the window is still needed.
+    pub fn asked(&mut self, now: Time, tenant: TenantTag, tokens: u32, did_fit: bool) {
+        let Some(Window { ends, demand: (tenants, most), .. }) = &mut self.window else { return };
+        let work = tenants.entry(tenant).or_default();
+        *work += (FIXED_TOKENS + tokens) as f32;
+        *most = most.max(*work);
+        *ends = if did_fit { *ends } else { now + MEMORY };
     }
 
     /// What one decision is to go by.
-    pub fn conditions(&mut self, now: Time) -> Conditions {
-        while self.in_flight.pop_front_if(|(from, _)| now - *from >= MEMORY).is_some() {}
+    pub fn conditions(&mut self, now: Time, tenant: TenantTag) -> Conditions {
+        // Work that is far later than the rest is stuck on a few links, and must not fill the window.
+        let stuck = Duration::from_secs_f32(2.0 * (WINDOW_S + self.delay_s)).min(MEMORY);
+        while self.in_flight.pop_front_if(|(from, _)| now - *from >= stuck).is_some() {}
         self.window.take_if(|window| {
             window.ends <= now && self.delay_s < STANDING_S || window.ends + MEMORY <= now
         });
@@ -169,10 +203,7 @@ impl Congestion {
         let delay_s = if now - self.round.1 < MEMORY { self.delay_s } else { 0.0 };
         let least_s = self.window.as_ref().map_or(0.0, |_| STANDING_S);
         Conditions {
-            room: self
-                .window
-                .as_ref()
-                .map(|it| it.work.max((8 * FIXED_TOKENS) as f32) - in_flight()),
+            room: self.window.as_ref().map(|it| it.work_for(tenant) - in_flight()),
             delay_s: delay_s.max(self.fetch_delay_s).max(least_s),
             wants_ping: now >= self.next_ping || self.window.is_some(),
         }
@@ -194,7 +225,7 @@ impl Conditions {
 
     /// Whether there is room to have so many tokens computed or copied.
     pub fn allow(&self, tokens: u32) -> bool {
-        self.room.is_none_or(|room| tokens as f32 * knob(22, 0.1) < room)
+        self.room.is_none_or(|room| tokens as f32 * SIZE_BIAS < room)
     }
 
     /// The seconds that the network adds to a candidate's score.
@@ -204,6 +235,73 @@ impl Conditions {
     pub fn penalty_s(&self, now: Time, link: &LinkDelay, tokens: TokenSources) -> f32 {
         let copied = (tokens.peer + tokens.store) as f32;
         (link.seconds(now) - STANDING_S - 2.0 * self.delay_s).max(0.0)
-            + (self.delay_s - NOISE_S).max(0.0) * copied / knob(23, TOKENS_PER_DELAY)
+            + (self.delay_s - NOISE_S).max(0.0) * copied / TOKENS_PER_DELAY
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Tenant;
+
+    const STEP: Duration = Duration::from_millis(1);
+
+    /// A thousand orders a second, of which every fiftieth is a quiet tenant's, share one queue.
+    #[derive(Default)]
+    struct Path {
+        now: Time,
+        congestion: Congestion,
+        link: LinkDelay,
+        /// When the queue will have drained, and when each ping in it leaves and was sent.
+        free_at: Time,
+        pings: VecDeque<(Time, Time)>,
+    }
+
+    impl Path {
+        /// Returns the refusals of the loud tenant and of the quiet one.
+        fn run(&mut self, seconds: u32, each_order: Duration) -> [u32; 2] {
+            let mut refused = [0; 2];
+            for step in 0..1000 * seconds {
+                self.now += STEP;
+                let (now, who) = (self.now, usize::from(step % 50 == 0));
+                while let Some((_, sent)) = self.pings.pop_front_if(|(due, _)| *due <= now) {
+                    self.congestion.observe(now, self.link.pong(now, sent));
+                }
+                let tenant = Tenant::new(["loud", "quiet"][who]).tag();
+                let network = self.congestion.conditions(now, tenant);
+                self.congestion.asked(now, tenant, 200, network.allow(200));
+                if !network.allow(200) {
+                    refused[who] += 1;
+                    continue;
+                }
+                self.free_at = self.free_at.max(now) + each_order;
+                if self.link.ping(now, 200, network.wants_ping) {
+                    self.congestion.pinged(now, 200);
+                    self.pings.push_back((self.free_at, now));
+                }
+            }
+            refused
+        }
+    }
+
+    #[test]
+    fn a_shortage_is_used_in_full_behind_a_short_queue_and_spares_a_quiet_tenant() {
+        let mut path = Path::default();
+        assert_eq!(path.run(2, STEP * 4 / 5), [0, 0]);
+        path.run(3, 2 * STEP);
+        let [loud, quiet] = path.run(10, 2 * STEP);
+        assert!((4_900..5_200).contains(&loud) && quiet == 0, "{loud} {quiet}");
+        assert!(path.free_at - path.now < Duration::from_millis(300));
+        path.run(1, STEP * 4 / 5);
+        assert_eq!(path.run(5, STEP * 4 / 5), [0, 0]);
+        assert!(path.congestion.window.is_none());
+    }
+
+    #[test]
+    fn a_pause_of_the_router_refuses_nothing() {
+        let mut path = Path::default();
+        path.run(2, STEP / 2);
+        path.now += Duration::from_millis(700);
+        assert_eq!(path.run(2, STEP / 2), [0, 0]);
     }
 }

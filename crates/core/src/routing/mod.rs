@@ -20,7 +20,6 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-pub use congestion::knob as ck;
 pub use request::{Action, AttemptError, DEADLINE, Head, Input, Request, Step, Surroundings};
 pub use score::Candidate;
 pub use stalls::Stalls;
@@ -211,7 +210,11 @@ impl Pool {
 
     pub fn report(&self, slot: Slot, mut load: Load) {
         if load.is_plausible() {
-            self.common.lock().congestion.observe_fetches(load.fetch_delay);
+            // A mean can do without the reports that would have to wait for a decision.
+            self.common
+                .try_lock()
+                .iter_mut()
+                .for_each(|it| it.congestion.observe_fetches(load.fetch_delay));
             let _freed_outside_the_lock = self.endpoints.write(slot, |endpoint| {
                 endpoint.complete(&mut load);
                 self.offers.report(slot, &load);
@@ -264,12 +267,17 @@ impl Pool {
     ) -> Result<Route, Shortage> {
         let (network, memory, mut rng, slots) = {
             let Common { slots, rng, congestion, memory, .. } = &mut *self.common.lock();
-            (congestion.conditions(query.now), *memory, rng.fork(), Arc::clone(slots))
+            (
+                congestion.conditions(query.now, query.tenant.tag()),
+                *memory,
+                rng.fork(),
+                Arc::clone(slots),
+            )
         };
         // An answer that has begun has no other hope.
         let fits = |tokens| network.allow(tokens) || search.share.priority == Priority::Accepted;
         if !fits(0) {
-            return Err(self.congested(query.now));
+            return Err(self.congested(query));
         }
         // A job that is handed back has to be sent twice.
         let search = &Search { is_choosy: search.is_choosy && !network.is_congested(), ..*search };
@@ -296,7 +304,7 @@ impl Pool {
         let allowed = candidates.iter().filter(|it| admits(it) && fits(lacking(it)));
         let Some(best) = allowed.min_by(|a, b| a.order(b)) else {
             if candidates.iter().any(admits) {
-                return Err(self.congested(query.now));
+                return Err(self.congested(query));
             }
             let excess =
                 candidates.iter().map(|it| it.estimate.wait() - it.max_wait_s(search.left));
@@ -311,28 +319,48 @@ impl Pool {
         let Some(route) = self.commit(query, &survey, search, best) else {
             return self.route(query, search, is_wanted);
         };
-        Ok(Route { ping: self.ping(query.now, route.slot, lacking(best), &network), ..route })
+        Ok(Route { ping: self.ping(query, route.slot, lacking(best), &network), ..route })
+    }
+
+    /// Whether the network could take a tenant's request. Asking before its prompt is read spares
+    /// the router's own processors, which may be what messages are queueing for.
+    pub fn has_way(&self, now: Time, tenant: &Tenant) -> bool {
+        let congestion = &mut self.common.lock().congestion;
+        let has_way = congestion.conditions(now, tenant.tag()).allow(0);
+        if !has_way {
+            congestion.asked(now, tenant.tag(), 0, false);
+        }
+        has_way
     }
 
     /// Counts an order for so many tokens, and returns the ping that is to follow it, if any.
-    fn ping(&self, now: Time, slot: Slot, tokens: u32, network: &Conditions) -> Option<Time> {
-        let is_wanted = network.wants_ping || tokens >= SHORT_TOKENS / 2;
-        self.endpoints.write(slot, |it| it.delay.ping(now, tokens, is_wanted).then_some(()))?;
-        self.common.lock().congestion.pinged(now, tokens);
+    fn ping(
+        &self,
+        query: &Query<'_>,
+        slot: Slot,
+        tokens: u32,
+        network: &Conditions,
+    ) -> Option<Time> {
+        let now = query.now;
+        self.endpoints
+            .write(slot, |it| it.delay.ping(now, tokens, network.wants_ping).then_some(()))?;
+        let congestion = &mut self.common.lock().congestion;
+        congestion.pinged(now, tokens);
+        congestion.asked(now, query.tenant.tag(), tokens, true);
         Some(now)
     }
 
     /// Admits so many more tokens for a job, and returns the ping that is to follow them.
-    fn resend(&self, now: Time, slot: Slot, tokens: u32) -> Result<Option<Time>, Shortage> {
-        let network = self.common.lock().congestion.conditions(now);
+    fn resend(&self, query: &Query<'_>, slot: Slot, tokens: u32) -> Result<Option<Time>, Shortage> {
+        let network = self.common.lock().congestion.conditions(query.now, query.tenant.tag());
         match network.allow(tokens) {
-            true => Ok(self.ping(now, slot, tokens, &network)),
-            false => Err(self.congested(now)),
+            true => Ok(self.ping(query, slot, tokens, &network)),
+            false => Err(self.congested(query)),
         }
     }
 
-    fn congested(&self, now: Time) -> Shortage {
-        self.common.lock().congestion.refused(now);
+    fn congested(&self, query: &Query<'_>) -> Shortage {
+        self.common.lock().congestion.asked(query.now, query.tenant.tag(), 0, false);
         Shortage::Congested
     }
 

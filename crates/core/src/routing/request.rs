@@ -321,7 +321,7 @@ impl Request {
         router.query(|pool, query| {
             let from = from.min(query.keys.len());
             let tokens = (query.tokens - from * BLOCK_TOKENS) as u32;
-            match pool.resend(query.now, slot, tokens) {
+            match pool.resend(query, slot, tokens) {
                 Ok(ping) => Action::SendPrompt(from, ping),
                 Err(_) if self.head.is_some() => Action::SendPrompt(from, None),
                 Err(shortage) => Action::Refuse(Some(shortage)),

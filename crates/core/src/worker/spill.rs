@@ -7,6 +7,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use foldhash::HashMap;
+
 use super::cache::Chunk;
 use super::outbox::{Outbox, Output};
 use crate::store::Placement;
@@ -26,6 +28,8 @@ const GATHER_BLOCKS: usize = 2_048;
 const OFFER_LATE: Duration = Duration::from_millis(200);
 /// Past so many queued blocks, such writes of new blocks are dropped.
 const SAVED_UP_BLOCKS: usize = 2_048;
+/// Writes get no reply, so an empty offer follows so many blocks of them, to see if they arrive.
+const UNCONFIRMED_BLOCKS: usize = 192;
 const OFFER_TIMEOUT: Duration = Duration::from_secs(1);
 /// The latest unasked writes are kept, in case the store lacks the blocks before them.
 const KEPT_WRITES: usize = 32;
@@ -79,6 +83,8 @@ pub struct Spill {
     unfound: Vec<(Member, Vec<Chunk>)>,
     writes: VecDeque<Write>,
     kept: VecDeque<(FetchId, Write)>,
+    /// The blocks written to each store since it was last offered any.
+    unconfirmed: HashMap<Member, usize>,
     /// The blocks in every stage but `kept`.
     blocks: usize,
 }
@@ -195,9 +201,12 @@ impl Spill {
         by_keys: bool,
         out: &mut Outbox,
     ) {
-        if chunks.is_empty() {
+        if chunks.is_empty()
+            && self.unconfirmed.get(&store).is_none_or(|&it| it < UNCONFIRMED_BLOCKS)
+        {
             return;
         }
+        self.unconfirmed.remove(&store);
         let offer = |chunk: &Chunk| {
             let keys = || ChunkName::Keys(ShortKey::of(&chunk.span.keys));
             let name = if by_keys { keys() } else { ChunkName::Last(last(chunk)) };
@@ -260,6 +269,7 @@ impl Spill {
         let write = ChunkWrite::new(label(chunk), &chunk.span.keys, *skip, records);
         let (id, blocks) = (out.fetch_id(), write.blocks());
         out.counts.blocks_written += blocks as u64;
+        *self.unconfirmed.entry(store.clone()).or_default() += blocks;
         let message = Output::ToStore(store.clone(), ToStore::Write { id, chunk: write });
         if next.skip > 0 {
             self.kept.truncate(KEPT_WRITES - 1);

@@ -83,8 +83,7 @@ impl Job {
     /// requests, and asking the store would cost each a round trip for nothing.
     fn is_new_tail(&self) -> bool {
         let (from, known) = (self.position(), self.plan.peer_to.max(self.plan.store_to) as usize);
-        from >= known.max(self.tokens_from).max(1)
-            && self.end() - from <= crate::routing::ck(28, NEW_TAIL_BLOCKS as f32) as usize
+        from >= known.max(self.tokens_from).max(1) && self.end() - from <= NEW_TAIL_BLOCKS
     }
 
     fn next_fetch(&mut self, now: Time, sources: &Sources<'_>, out: &mut Outbox) -> Fetch {

@@ -32,8 +32,9 @@ use self::handshake::{Credentials, Proved, Side};
 
 /// The time allowed for connecting and proving the secret.
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(3);
-/// Connections that may be proving the secret at once. Others wait in the kernel's queue.
-const MAX_HANDSHAKES: usize = 1024;
+/// Connections that may be proving the secret at once. Others wait in the kernel's queue, where
+/// they take none of the files that clients need.
+const MAX_HANDSHAKES: usize = 256;
 /// A whole fleet dials a restarted router at the same moment.
 const ACCEPT_QUEUE: u32 = 8192;
 

@@ -55,6 +55,7 @@ fn requests_are_placed_and_no_prefix_is_left_in_flight_while_workers_report_come
         assert!(outcomes.iter().all(Result::is_ok));
     });
     assert_eq!(pool.loads().count(), WORKERS as usize);
+    (0..WORKERS).for_each(|slot| pool.pong(Time::ZERO, Slot(slot), Time::ZERO));
     (0..WORKERS).for_each(|slot| pool.report(Slot(slot), idle()));
     for keys in prompts {
         assert_eq!(pool.in_flight.deepest(keys, usize::MAX, 0, |_, _| true), []);

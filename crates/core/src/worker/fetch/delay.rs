@@ -12,6 +12,9 @@ const PATIENCE: u32 = 4;
 const MOST_PATIENCE: Duration = Duration::from_secs(2);
 /// Without news a delay fades with this time constant, so that a slow source is tried again.
 const MEMORY: Duration = Duration::from_secs(3);
+/// Delays never make a copy look dearer than computing again, which would turn a shortage of
+/// network into one of compute. A source that is really so slow loses its race.
+const LEAST_SHARE: f32 = 0.4;
 /// The weight of each new sample.
 const GAIN: f32 = 0.125;
 
@@ -40,7 +43,7 @@ impl Delay {
 
     /// The share of its pace that a fetch achieves.
     fn share(&self, now: Time) -> f32 {
-        HARMLESS.div_duration_f32(self.get(now).max(HARMLESS)).max(crate::routing::ck(25, 0.4))
+        HARMLESS.div_duration_f32(self.get(now).max(HARMLESS)).max(LEAST_SHARE)
     }
 }
 

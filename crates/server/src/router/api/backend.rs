@@ -9,7 +9,7 @@ use quillpath_core::engine::{Catalog, Needs};
 use quillpath_core::model::{ModelSpec, OutputToken};
 use quillpath_core::scheduler::Share;
 use quillpath_core::wire::{EngineUsage, TokenSources};
-use quillpath_core::{Namespace, Time};
+use quillpath_core::{Namespace, Tenant, Time};
 use quillpath_prompt::Prompt;
 
 use super::{Refusal, Unread};
@@ -28,6 +28,11 @@ pub trait Backend: Send + Sync + 'static {
     fn is_ready(&self) -> bool;
 
     fn has_workers(&self) -> bool {
+        true
+    }
+
+    /// False if any request of this tenant would be refused, so that none is worth reading.
+    fn has_way(&self, _tenant: &Tenant) -> bool {
         true
     }
 

@@ -84,6 +84,9 @@ impl<B: Backend> Service<B> {
         Received { bytes, since, .. }: Received,
         room: &mut Reservation,
     ) -> Result<(Asked, Prompt), ApiError> {
+        if !self.backend.has_way(&tenant) {
+            return Err(RefusalKind::Congestion.into());
+        }
         let (account, id) = (room.account.clone(), head.answer_id);
         let (mut asked, mut pending) = match Body::parse_if_light(shape.kind(), &bytes)? {
             Some(body) => self.begin(tenant, id, body)?,

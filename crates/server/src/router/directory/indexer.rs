@@ -17,11 +17,11 @@ use super::Directory;
 use crate::clock;
 use crate::link::Sender;
 
-/// One queue serves the workers, and the rest serve the stores. A store's snapshot takes a thousand
+/// Half of the queues serve the workers, and half the stores. A store's snapshot takes a thousand
 /// times as long as a worker's, and must not be in the way of the workers' events.
-pub const QUEUES: usize = 5;
+pub const QUEUES: usize = 8;
 /// Past this, a queue's links drop batches. The gaps withdraw credit, and are repaired later.
-const MAX_QUEUED_BYTES: usize = 256 << 20;
+const MAX_QUEUED_BYTES: usize = 64 << 20;
 /// Inputs taken between looks at the repairs.
 const ROUND: usize = 64;
 const SUMMARY_INTERVAL: Duration = Duration::from_millis(100);
@@ -96,10 +96,9 @@ pub struct Summary {
 impl Directory {
     /// The queue for a node that joins.
     pub(super) fn choose_queue(&self, role: &Role) -> &Queue {
-        &self.queues[match role {
-            Role::Worker(_) => 0,
-            Role::Store => 1 + self.stores_joined.fetch_add(1, Ordering::Relaxed) % (QUEUES - 1),
-        }]
+        let kind = usize::from(*role == Role::Store);
+        let turn = self.joined[kind].fetch_add(1, Ordering::Relaxed);
+        &self.queues[2 * turn % QUEUES + kind]
     }
 
     /// The threads end once the directory is dropped.

@@ -63,7 +63,10 @@ pub struct DirectoryArgs {
 
 impl Default for DirectoryArgs {
     fn default() -> Self {
-        Self { index_memory_mib: 8192, join: Vec::new() }
+        Self {
+            index_memory_mib: (crate::host::memory_bytes() / 5).min(8 << 30) >> 20,
+            join: Vec::new(),
+        }
     }
 }
 
@@ -137,7 +140,8 @@ pub struct Directory {
     /// What other routers have sent for operators, and has yet to be read.
     summaries: Mutex<Vec<Bytes>>,
     queues: [Queue; QUEUES],
-    stores_joined: AtomicUsize,
+    /// How many workers and stores have ever joined.
+    joined: [AtomicUsize; 2],
     pace: Arc<Pace>,
     ready: AtomicBool,
 }
@@ -158,7 +162,7 @@ impl Directory {
             members: Mutex::default(),
             summaries: Mutex::default(),
             queues: Default::default(),
-            stores_joined: AtomicUsize::new(0),
+            joined: Default::default(),
             pace: Arc::default(),
             ready: AtomicBool::new(false),
         })

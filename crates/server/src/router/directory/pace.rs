@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-/// A longer nap saves little more CPU. One of 500 µs costs a quarter of a core more.
-const LONGEST_NAP: Duration = Duration::from_micros(1500);
+/// Urgent reports wait out two naps, so they are no longer than this.
+const LONGEST_NAP: Duration = Duration::from_millis(3);
 /// The nap grows by this for every 240 nodes.
 const NAP_STEP: Duration = Duration::from_micros(333);
 /// The least work between two offers of the processor.

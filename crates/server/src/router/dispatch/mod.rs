@@ -15,7 +15,7 @@ use quillpath_core::index::Slot;
 use quillpath_core::model::ModelSpec;
 use quillpath_core::routing::{AttemptError, Query, Stalls};
 use quillpath_core::wire::Load;
-use quillpath_core::{BlockKey, Namespace};
+use quillpath_core::{BlockKey, Namespace, Tenant};
 
 use self::driver::Driver;
 use self::models::Models;
@@ -105,6 +105,12 @@ impl Backend for Dispatcher {
 
     fn has_workers(&self) -> bool {
         self.0.workers.models.has_workers()
+    }
+
+    fn has_way(&self, tenant: &Tenant) -> bool {
+        let (models, now) = (self.0.workers.models.all(), clock::now());
+        let mut pools = models.iter().map(|it| &it.pool).filter(|it| !it.is_empty()).peekable();
+        pools.peek().is_none() || pools.any(|pool| pool.has_way(now, tenant))
     }
 
     fn uncached_tokens(&self, request: &Request) -> u32 {
