@@ -14,7 +14,7 @@ pub const SNAPSHOT_WINDOW_BYTES: usize = 256 << 10;
 
 /// A node that has been quiet may send so many reports in quick succession, this far apart. A
 /// client's next turn then finds its blocks credited, however soon it comes.
-const BURST: (u32, Duration) = (16, Duration::from_millis(5));
+const BURST: (u32, Duration) = (32, Duration::from_millis(5));
 
 /// The stream link to one router.
 pub trait Link {

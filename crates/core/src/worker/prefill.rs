@@ -295,6 +295,8 @@ impl<K: Kernel> Worker<K> {
         self.charge(now, job);
         self.cache.tick(now);
         self.cache.note_use(&job.pin, job.output.end);
+        // Until routers hear that a long job is over, they steer its next turn away from here.
+        self.is_urgent |= job.got.computed + job.got.cached() >= crate::scheduler::SHORT_TOKENS;
         self.load_changed = true;
         self.save(now, job.take_unsaved(&self.cache), job.store_is_damaged);
     }
