@@ -190,3 +190,23 @@ impl fmt::Display for Findings {
         )
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_fleet_uses_what_is_left_in_a_shortage_and_recovers_with_the_load_on() {
+        for (role, scarce) in [
+            (Role::Workers, Scarce::Network),
+            (Role::Routers, Scarce::Network),
+            (Role::Workers, Scarce::Processor),
+        ] {
+            let trial =
+                Trial { role, scarce, seconds: 4, headroom: 2.0, hosts: 2, rate: 24.0, seed: 1 };
+            let findings = trial.run();
+            let holds = findings.recovery_s <= 3 && findings.goodput >= 0.8 && findings.wrong == 0;
+            assert!(holds, "{trial:?}\n{findings}");
+        }
+    }
+}

@@ -18,6 +18,7 @@ pub use self::checks::Findings;
 pub use self::schedule::Schedule;
 use self::strike::Striker;
 use crate::Cluster;
+use crate::nodes::Exchange;
 
 /// Faults begin and end, and credit is looked at, on steps of this length.
 const STEP: Duration = Duration::from_millis(100);
@@ -47,13 +48,20 @@ fn play(schedule: &Schedule) -> Findings {
     let start = cluster.world.now();
     let mut checker = Checker::new(schedule, &cluster);
     let mut striker = Striker::new(schedule, start);
-    for (request, patience) in &schedule.requests {
+    let (looped, connections) = schedule.closed_loop;
+    let (open_loop, closed_loop) = schedule.requests.split_at(schedule.requests.len() - looped);
+    for (request, patience) in open_loop {
         cluster.send(start + request.at, request.clone(), *patience);
     }
-    let mut ended = Vec::new();
+    let (mut ended, mut sent) = (Vec::<Exchange>::new(), 0);
     let limit = striker.healed_at() + LONGEST_ENDING;
     while cluster.world.now() < limit && !(striker.is_done() && cluster.open_requests() == 0) {
         striker.act(&mut cluster);
+        let done = ended.iter().filter(|it| it.number >= open_loop.len()).count();
+        for (request, _) in &closed_loop[sent..looped.min(done + connections)] {
+            cluster.send(cluster.world.now().max(start + request.at), request.clone(), None);
+            sent += 1;
+        }
         checker.watch(&mut cluster);
         cluster.run_for(STEP);
         ended.append(&mut cluster.take_ended());

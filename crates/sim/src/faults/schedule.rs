@@ -29,6 +29,8 @@ pub enum Fault {
     /// A kill that nobody is told of.
     PowerLoss,
     Pause,
+    /// The worker runs for only this part of every tenth of a second.
+    Starve(f32),
     /// Nothing passes from the node to these, from them to the node, or either way.
     Cut {
         others: Range<NodeId>,
@@ -65,6 +67,9 @@ pub struct Schedule {
     pub(super) openings: Vec<Request>,
     /// Each with the time after which its client leaves.
     pub(super) requests: Vec<(Request, Option<Duration>)>,
+    /// So many of the last requests are one tenant's closed loop, on so many connections. Each
+    /// waits for an earlier one to end.
+    pub(super) closed_loop: (usize, usize),
     pub(super) strikes: Vec<Strike>,
 }
 
@@ -98,13 +103,83 @@ impl Schedule {
             tactics: Tactics::QUILLPATH,
             seed: rng.u64(..),
         };
-        let (openings, requests, strikes) = Default::default();
-        let mut schedule = Self { setup, has_room, openings, requests, strikes };
+        let (openings, requests, closed_loop, strikes) = Default::default();
+        let mut schedule = Self { setup, has_room, openings, requests, closed_loop, strikes };
         schedule.draw_traffic(rng);
         for _ in 0..rng.u32(1..=12) {
             schedule.draw_strike(rng);
         }
+        match rng.u8(..10) {
+            0 => schedule.draw_starvation(rng),
+            1 => schedule.draw_packet_loss(rng),
+            2 => schedule.draw_outage(rng),
+            3 => schedule.draw_closed_loop(rng),
+            4 if !has_room => schedule.draw_full_memory(rng),
+            _ => {}
+        }
         schedule
+    }
+
+    /// The workers that faults may strike, and the stores.
+    fn holders(&self) -> Range<NodeId> {
+        usize::from(self.has_room)..self.setup.fleet.workers as usize + self.setup.stores
+    }
+
+    fn draw_starvation(&mut self, rng: &mut Rng) {
+        let (start, share) = (millis(rng, TRAFFIC), pick(rng, &[0.02, 0.1, 0.5]));
+        let workers = self.holders().start..self.setup.fleet.workers as usize;
+        for node in workers.start..=rng.usize(workers) {
+            let time = start..start + STEP + millis(rng, LONGEST_FAULT);
+            self.add_strike(Strike { time, node, fault: Fault::Starve(share) });
+        }
+    }
+
+    /// TCP turns a lost packet into a stall of 200 ms, which doubles each time that it is lost again.
+    fn draw_packet_loss(&mut self, rng: &mut Rng) {
+        let (node, loss) = (rng.usize(self.holders()), pick(rng, &[0.1, 0.3, 0.5]));
+        let (mut at, others) = (millis(rng, TRAFFIC), 0..self.holders().end + self.setup.routers);
+        for _ in 0..12 {
+            let stall = 2 * STEP * (1 << (0..4).take_while(|_| rng.f32() < loss).count());
+            let outward = rng.bool();
+            let fault = Fault::Cut { others: others.clone(), outward, inward: !outward };
+            self.add_strike(Strike { time: at..at + stall, node, fault });
+            at += stall + millis(rng, STEP.div_f32(loss));
+        }
+    }
+
+    /// Every store and every worker that may fail does so at the same moment.
+    fn draw_outage(&mut self, rng: &mut Rng) {
+        let start = millis(rng, TRAFFIC);
+        let fault =
+            [Fault::Kill { wiped: false }, Fault::PowerLoss, Fault::Pause][rng.usize(..3)].clone();
+        for node in self.holders() {
+            let time = start..start + STEP + millis(rng, LONGEST_FAULT);
+            self.add_strike(Strike { time, node, fault: fault.clone() });
+        }
+    }
+
+    fn draw_closed_loop(&mut self, rng: &mut Rng) {
+        let (at, tenant) = (millis(rng, TRAFFIC), Tenant::new("looper"));
+        self.closed_loop = (160, 16);
+        for _ in 0..self.closed_loop.0 {
+            let segments = vec![Segment { id: rng.u64(..), tokens: rng.u32(1..200) }];
+            self.requests
+                .push((Request { at, tenant: tenant.clone(), segments, output_tokens: 1 }, None));
+        }
+    }
+
+    /// Slow answers pin twice the fleet's fast memory.
+    fn draw_full_memory(&mut self, rng: &mut Rng) {
+        let (start, fleet) = (millis(rng, TRAFFIC), self.setup.fleet);
+        self.setup.decode_tokens_per_s = Some(4.0);
+        for _ in 0..8 * fleet.workers {
+            let segments = vec![Segment { id: rng.u64(..), tokens: 4 * fleet.blocks_per_worker }];
+            let at = start + millis(rng, Duration::from_secs(2));
+            self.add_request(
+                Request { at, segments, output_tokens: 40, ..self.openings[0].clone() },
+                rng,
+            );
+        }
     }
 
     fn draw_traffic(&mut self, rng: &mut Rng) {
@@ -191,7 +266,10 @@ impl Schedule {
             13 => Fault::Corrupt,
             _ => Fault::Drain,
         };
-        let strike = Strike { time: start..start + length, node, fault };
+        self.add_strike(Strike { time: start..start + length, node, fault });
+    }
+
+    fn add_strike(&mut self, strike: Strike) {
         if !self.strikes.iter().any(|other| strike.clashes_with(other)) {
             self.strikes.push(strike);
         }
@@ -200,7 +278,10 @@ impl Schedule {
 
 impl Strike {
     pub fn stops_node(&self) -> bool {
-        matches!(self.fault, Fault::Kill { .. } | Fault::PowerLoss | Fault::Pause | Fault::Drain)
+        matches!(
+            self.fault,
+            Fault::Kill { .. } | Fault::PowerLoss | Fault::Pause | Fault::Starve(_) | Fault::Drain
+        )
     }
 
     /// A process can be stopped in only one way at a time.

@@ -6,6 +6,7 @@ use foldhash::HashMap;
 use quillpath_core::Time;
 use quillpath_core::worker::Worker;
 
+use super::STEP;
 use super::schedule::{Fault, Schedule, Strike};
 use crate::Cluster;
 use crate::message::NodeId;
@@ -57,6 +58,13 @@ impl<'a> Striker<'a> {
             Fault::Pause => {
                 let pause = cluster.world.now()..end;
                 cluster.world.network.pauses.push((node, pause));
+            }
+            Fault::Starve(share) => {
+                let steps = (0..).map(|step| cluster.world.now() + STEP * step);
+                let pauses: Vec<_> = (steps.take_while(|&at| at < end))
+                    .map(|at| (node, at + STEP.mul_f32(share)..end.min(at + STEP)))
+                    .collect();
+                cluster.world.network.pauses.extend(pauses);
             }
             Fault::Cut { ref others, outward, inward } => {
                 for other in others.clone() {
