@@ -13,9 +13,11 @@ use crate::{TenantTag, Time};
 /// The seconds of debt that drain in an idle second. So debt grows only for a tenant that keeps
 /// the resource busy for over two thirds of the time.
 const DRAIN: f32 = 2.0;
-/// Debt between these bounds counts in full at once. That is enough to put a flood of tiny jobs
-/// behind other tenants' cache hits, and too little to put a tenant behind their cold prompts.
-const PROMPT_DEBT_S: [f32; 2] = [0.5, 0.7];
+/// Debt below this has no effect. Every tenant has a little after each job.
+const LEAST_DEBT_S: f32 = 0.5;
+/// So much of the rest counts at once, and wanes as a job waits. That puts a flood of tiny jobs
+/// behind other tenants' cache hits, and holds no job of a mere crowd back for longer.
+pub(super) const YIELD_S: f32 = 0.2;
 /// More counts only past this. A crowd that the fleet can carry by holding cold prompts back a
 /// little stays below it.
 const GRACE_S: f32 = 8.0;
@@ -44,8 +46,8 @@ impl Account {
     }
 
     fn penalty(&self, now: Time) -> f32 {
-        let (debt, [least, most]) = (self.debt(now), PROMPT_DEBT_S);
-        debt.clamp(least, most) - least + (debt - GRACE_S).max(0.0)
+        let debt = self.debt(now);
+        (debt - LEAST_DEBT_S).clamp(0.0, YIELD_S) + (debt - GRACE_S).max(0.0)
     }
 }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 use super::backlog::{Backlog, Flow, HEAVY_S};
-use super::debt::{Admitted, Debts};
+use super::debt::{Admitted, Debts, YIELD_S};
 use super::meter::Meter;
 use super::{Priority, Work};
 use crate::Time;
@@ -68,7 +68,8 @@ impl FairQueue {
                 .map_or_else(|| self.debts.penalty(now, tenant, is_long), |it| it.flow.penalty);
             let overdue = waited.saturating_sub(AGEING_AFTER).as_secs_f32();
             // A heavy hitter's jobs age only among themselves, or its flood would get ahead by waiting.
-            let aged = if penalty < HEAVY_S { overdue } else { 0.0 };
+            let yielded = penalty.min(YIELD_S).min(waited.as_secs_f32());
+            let aged = if penalty < HEAVY_S { overdue + yielded } else { 0.0 };
             let rank = (penalty + seconds / share.weight) / waiters as f32 - aged;
             let length = seconds / waiters as f32 - overdue;
             let Some(head) = head else {

@@ -9,6 +9,9 @@ use crate::{BLOCK_TOKENS, Time};
 /// The most jobs that may wait for their first token, and the most answers in progress.
 const MAX_JOBS: usize = 1024;
 const MAX_ANSWERS: usize = 65_536;
+/// A job is charged for at least so many tokens, about a usual cache hit. Shortest-first favours
+/// tinier ones, so a flood of them has to run into debt sooner.
+const LEAST_CHARGE: usize = 192;
 
 impl Job {
     /// What it still needs, by the source that is expected to give it.
@@ -78,7 +81,7 @@ impl<K: Kernel> Worker<K> {
         let Some([lane, link]) = job.admitted.take() else { return };
         let TokenSources { peer, store, computed, .. } = job.got;
         let computed = computed as usize + if job.rest_paid { job.rest().len() } else { 0 };
-        self.lane_queue.charge(now, lane, computed as f32 / self.paces.compute);
+        self.lane_queue.charge(now, lane, computed.max(LEAST_CHARGE) as f32 / self.paces.compute);
         self.inbound_queue.charge(now, link, self.paces.copy_s(peer as usize, store as usize));
     }
 }
