@@ -88,9 +88,7 @@ twice the limit in that way, sized and chunked.
 The first version had one queue for tokeniser threads and one budget for bodies, freed when the body
 was dropped. Reading it against a field report, where one client's oversized prompts shut out all the
 others, showed two faults. One tenant could fill either, and a long stream kept its prompt after its
-body's share was freed. Now the share lasts as long as the request, a tenant may hold seven times what
-it leaves free, and each tenant has a few places in the line for a thread. Connections are counted
-before any key is seen, so that limit is still shared.
+body's share was freed. [What runs out in a router](router-resources.md) has the design that followed.
 
 ## Two mistakes in the benchmark
 

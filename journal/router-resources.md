@@ -1,0 +1,78 @@
+# What runs out in a router, and whose it is
+
+Figures are from a shared 32-core machine with a load average of 30 to 60, for a router with two I/O threads.
+`bench/run api --only flood` repeats the floods.
+
+## How we knew
+
+With 1,400 idle connections under `ulimit -n 1024`, requests and `/live` hung. Thirty-two long answers with stop
+lists delayed another tenant by 2 s. And with `--request-mib 256`, 1,000 unread streams of 131,072 tokens were all
+accepted, and took 627 MB in the router and 3,860 MB in the kernel.
+
+## Connections
+
+| Option | Why not |
+|---|---|
+| Lower the limit to fit `ulimit -n`, and answer 429 past it | It saves `/live`, but a connection has no owner until its first request, so anyone could still get everyone refused |
+| A limit for each address | Every client of a gateway has one address |
+| A short timeout for the first request | It only sets the rate that a flood needs |
+| Close the oldest idle connection | A flood of new ones closes a quiet tenant's pool, and a request may be on its way over it |
+
+We close the oldest idle connections of whoever has the most, with all that have shown no key as one owner. A
+connection with a request in flight is never closed, and those are limited for each tenant, so some can always
+be closed. One that is under 100 ms old is waited for, because its request may not have been read yet. A flood can so
+slow accepting to ten times the unclaimed connections a second, which matters only at limits of a few hundred.
+
+The table is scanned when it is full and a thirty-second is closed at once. An ordered list would have needed a shared
+lock twice in every request. The admin port uses the same code: probes claim nothing, and other requests at most half.
+
+## Memory
+
+Our wrong guess was that unread answers pile up in the router. Most were in the kernel, which takes up to 4 MB for each
+socket and charges it to the container. `TCP_NOTSENT_LOWAT` limits that without limiting the bytes in flight, as a small
+`SO_SNDBUF` would. An unstreamed answer also ceased to be counted once it was handed to hyper, so it is now
+handed over in slices, by a body that holds its reservation.
+
+| 1,000 unread answers, `--request-mib 256` | Accepted | Router, MB | Kernel's send queues, MB |
+|---|--:|--:|--:|
+| 674b11b, whole | 1,000 | 77 | 1,003 |
+| 674b11b, streamed | 1,000 | 627 | 3,860 |
+| Now, whole | 78 | 163 | 1 |
+| Now, streamed | 255 | 208 | 11 |
+
+A stand-in's answer is reserved before it starts, since its size is known and an accepted answer must not fail for
+memory. For an engine's stream the worst case is over a megabyte, so its events are charged only once 64 are unread.
+
+Tenants used to share 4,096 slots by a hash of their name. With 2,000 tenants, 39% have a neighbour, whose flood would get them
+refused. Each now has an account of its own.
+
+The rule that a tenant may hold seven times what it leaves free stays. Exact equal shares would need accepted answers to be dropped.
+Beside a tenant at its limit, another gets 11% of the budget at once, and more as the first one's requests end.
+
+## CPU
+
+Stop strings were each searched for afresh at every token. A sorted list with the live partial matches looks at each byte once.
+We read the API of `aho-corasick` as giving no depth for a state, which holding tokens back needs, and did not try it.
+
+A faster scan alone would not be fair, because the runtime serves tasks in order: 500 busy connections get 500 turns to a quiet tenant's one.
+So before each slice of work a task takes one of its tenant's few permits and yields. Permits were first sized by the machine's cores, which
+for two threads on 32 cores let 64 through, and gave 19 ms at p50 beside tool histories. They now follow the I/O threads.
+
+| Another tenant's tiny request, p50 / p99 in ms, beside | 674b11b | Now |
+|---|--:|--:|
+| 32 connections of long answers with 64 stop strings | 2,041 / 2,041 | 0.5 / 4.5 |
+| 500 connections of histories with 200 tool calls | 4.8 / 31 | 3.0 / 9.3 |
+| 500 connections of 131,072-token streams | 1.0 / 136 | 5.5 / 28 |
+| 3,000 unread answers | 1.9 / 64 | 0.3 / 5.4 |
+
+These are single runs of 2 s. The median beside long streams is worse than before. We suspect the smaller socket buffers,
+which wake each stream more often, and have not confirmed it.
+
+The threads for long parses had as many turns for one tenant as for all, so one tenant could fill them for seconds. All tenants together
+now have twice one tenant's turns.
+
+## HTTP/2 brought its own
+
+A client can stall one stream and go on reading the socket, so each stream's task has a write timeout of its own. Errors belong to no
+tenant, so only 16 may wait on a connection. And dropping a refused body resets the stream, which made curl report a framing error in place
+of the 413, so the rest is read and discarded as for HTTP/1.1.
