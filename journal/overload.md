@@ -1,5 +1,8 @@
 # Refusing early and fairly
 
+These are the rules of 674b11b, an alarm in each router. A [fair queue at each worker](scheduler.md) has since replaced them, and
+[one deadline](request.md) the rules on waiting.
+
 ## The problem
 
 Offered five times its rate, the fleet should still answer 90% of it, spare the tenants who did not cause
