@@ -18,4 +18,4 @@ pub use self::mirror::{BadBatch, Batch, Mirror, PROOF_LIFE, Stamp, Verdict, tria
 pub use self::offer::{EngineKind, Offer};
 pub use self::pulse::Pulse;
 pub use self::queue::{Entry, Gauges, Queue, Ticket, Turn};
-pub use self::score::score;
+pub use self::score::{COMPUTE_WEIGHT, price_s, score};

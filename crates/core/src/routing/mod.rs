@@ -5,6 +5,7 @@ mod endpoints;
 mod in_flight;
 mod memory;
 mod offers;
+mod popularity;
 mod request;
 mod restore;
 mod score;
@@ -29,6 +30,7 @@ use self::endpoints::{Endpoint, Endpoints, Unacknowledged};
 use self::in_flight::InFlight;
 use self::memory::MemoryShortage;
 use self::offers::Offers;
+use self::popularity::Popularity;
 use self::survey::Survey;
 use crate::engine::{Catalog, Needs};
 use crate::index::{Lookup, Slot};
@@ -154,6 +156,7 @@ pub struct Pool {
     endpoints: Endpoints,
     in_flight: InFlight,
     offers: Offers,
+    popularity: Mutex<Popularity>,
     /// Every decision takes this lock, so no endpoint or index is searched under it.
     common: Mutex<Common>,
 }
@@ -178,7 +181,13 @@ impl Pool {
             congestion: Congestion::default(),
             memory: MemoryShortage::default(),
         });
-        Self { endpoints, in_flight, offers: Offers::default(), common }
+        Self {
+            endpoints,
+            in_flight,
+            offers: Offers::default(),
+            popularity: Mutex::default(),
+            common,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -290,6 +299,9 @@ impl Pool {
             let all = self.sample(query, &survey, search, &slots, &mut rng);
             let others = all.filter(admits).take(SAMPLES[1]);
             candidates.extend(self.weigh(query, &survey, search, shortlist(others).collect()));
+        }
+        if self.catalog().is_some() {
+            self.popularity.lock().reprice(query, &survey, &mut candidates);
         }
         for it in &mut candidates {
             let penalty = |to: &Endpoint| {

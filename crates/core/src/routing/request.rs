@@ -475,10 +475,14 @@ impl Request {
             return Step { ended: None, action: Action::Wait };
         };
         attempt.heard = now;
-        let pace = router.query(|pool, _| pool.pace(attempt.slot));
+        let (pace, is_engine) =
+            router.query(|pool, _| (pool.pace(attempt.slot), pool.catalog().is_some()));
         self.leave(AttemptError::Slow, router, |it| {
-            let is_faster = it.pace >= FASTER * pace && !it.is_suspect;
-            is_faster && it.estimate.first_token() < left.as_secs_f32()
+            // An engine lags for want of a seat, so what counts is whether another has one.
+            let has_seat = is_engine && 4.0 * it.estimate.wait() < left.as_secs_f32();
+            (has_seat || it.pace >= FASTER * pace)
+                && !it.is_suspect
+                && it.estimate.first_token() < left.as_secs_f32()
         })
     }
 }

@@ -30,13 +30,6 @@ use crate::TenantTag;
 /// and cold prompts well above.
 pub const SHORT_TOKENS: u32 = 2048;
 
-pub(crate) fn knob(index: usize, default: f32) -> f32 {
-    static KNOBS: std::sync::LazyLock<Vec<Option<f32>>> = std::sync::LazyLock::new(|| {
-        std::env::var("KNOBS").unwrap_or_default().split(',').map(|it| it.parse().ok()).collect()
-    });
-    KNOBS.get(index).copied().flatten().unwrap_or(default)
-}
-
 /// Each class is served only while the ones before it have nothing to do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Priority {

@@ -102,7 +102,7 @@ pub struct Answer {
     pub began: Time,
     /// As in [`Job`], until it began.
     pub own: Duration,
-    pub blocks: usize,
+    pub tokens: u32,
     pub timing: Option<Timing>,
 }
 

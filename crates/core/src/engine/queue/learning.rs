@@ -92,13 +92,18 @@ impl Queue {
     /// Learns from the usage with which an answer ends.
     pub fn finished(&mut self, now: Time, ticket: Ticket, usage: Counts, output_tokens: u32) {
         self.begin_answer(now, ticket, false);
-        let Some(timing) = self.answers.get_mut(&ticket).and_then(|it| it.timing.take()) else {
-            return;
-        };
+        let Some(answer) = self.answers.get_mut(&ticket) else { return };
+        let scale = (usage.prompt as f32 / answer.tokens.max(1) as f32).clamp(0.1, 10.0);
+        // Lengths differ by a template's few tokens too, which says nothing of longer prompts.
+        if usage.prompt >= CHUNK_TOKENS {
+            self.speed.scale.add(now, scale, 1.0);
+        }
+        let Some(timing) = answer.timing.take() else { return };
+        let hit = usage.cached.map(|hit| (hit as f32 / scale) as u32);
         // An unstreamed answer's time says something of prefill only if it hardly decoded.
-        let uncached = usage.prompt.saturating_sub(usage.cached.unwrap_or(timing.cached));
+        let uncached = timing.to.saturating_sub(hit.unwrap_or(timing.cached));
         if timing.ended.is_some() || output_tokens <= (uncached / 256).max(1) {
-            self.learn(now, Timing { to: usage.prompt, ..timing }, usage.cached);
+            self.learn(now, timing, hit);
         }
     }
 

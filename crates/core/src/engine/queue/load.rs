@@ -16,6 +16,12 @@ const OVERBOOKING: usize = 2;
 /// below the wait at which they would be refused.
 const MOST_SEAT_WAIT_S: f32 = 4.0;
 
+/// Answers that fill an engine are taken to last at least this long, whatever earlier ones did.
+const SHORTEST_ANSWER_S: f32 = 4.0;
+/// Beyond this, an engine's latency follows the prompts in its last few steps, and would only
+/// drive sessions to and fro.
+const MOST_LATENCY_S: f32 = 0.1;
+
 /// The tokens that a job has to compute, of those that are not `coming` by way of other jobs.
 pub fn owed(entry: &Entry, fetch_to: u32, coming: &HashSet<Hint>) -> u32 {
     let shared = entry.ahead().iter().take_while(|mark| coming.contains(mark)).count() as u32;
@@ -40,7 +46,8 @@ impl Queue {
         let lacking = (self.answers.len() + ahead + 1).saturating_sub(limit as usize);
         let ages = self.answers.values().map(|answer| (now - answer.began).as_secs_f32());
         let age = ages.sum::<f32>() / self.answers.len().max(1) as f32;
-        let answer_time = self.answer_time.get().unwrap_or(0.0).max(2.0 * age);
+        let answer_time =
+            self.answer_time.get().unwrap_or(0.0).max(2.0 * age).max(SHORTEST_ANSWER_S);
         (lacking as f32 * answer_time / limit.max(1) as f32).min(MOST_SEAT_WAIT_S)
     }
 
@@ -66,7 +73,10 @@ impl Queue {
         let pinned = (gauges.memory_share * capacity as f32) as usize;
         let held_back = self.owing().filter(|(job, _)| job.turn.is_none());
         let wanted = held_back.map(|(_, owed)| owed as usize / BLOCK_TOKENS).sum::<usize>();
-        let blocks = self.answers.values().map(|answer| (answer.tenant, answer.blocks));
+        let blocks = self
+            .answers
+            .values()
+            .map(|answer| (answer.tenant, answer.tokens as usize / BLOCK_TOKENS));
         let seats = self.seats.limit().map_or(0, |limit| {
             let turnover = self.answer_time.get().map_or(0.0, |time| MOST_SEAT_WAIT_S / time);
             OVERBOOKING * (limit as f32 * turnover.clamp(1.0, 100.0)).max(8.0) as usize
@@ -85,7 +95,8 @@ impl Queue {
                 if capacity > 0 { (pinned + wanted) as f32 / capacity as f32 } else { 0.0 },
                 self.seats.limit().map_or(0.0, |limit| seated as f32 / limit.max(1) as f32),
             ]),
-            latency: self.speed.latency() + blocked.max(self.seat_wait(now, self.jobs.len())),
+            latency: self.speed.latency().min(MOST_LATENCY_S)
+                + blocked.max(self.seat_wait(now, self.jobs.len())),
             ..Load::default()
         }
     }

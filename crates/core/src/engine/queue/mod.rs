@@ -27,7 +27,7 @@ use self::slicing::{ALIGNMENT, Slicing};
 use self::speed::{Median, SharedTier, Speed};
 use crate::scheduler::{Demand, FairQueue, SHORT_TOKENS, Work};
 use crate::wire::TokenSources;
-use crate::{BLOCK_TOKENS, Hint, Time};
+use crate::{Hint, Time};
 
 /// The seconds of short jobs that the engine is given, beyond those that its latency keeps in
 /// flight. It bounds how long one tenant's flood holds up another's request.
@@ -35,6 +35,9 @@ const WINDOW_S: f32 = 0.2;
 /// The most tokens of long turns that wait in the engine behind the longest. It limits the harm of
 /// a rate that is no longer true.
 const MOST_BEHIND: u32 = 16_384;
+/// A long turn is sent once the engine has no more than its latency and this many seconds to
+/// compute behind the longest. More would lengthen its steps, and so the times between tokens.
+const SLACK_S: f32 = 0.03;
 const MAX_WAITING_BYTES: usize = 256 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -120,7 +123,7 @@ impl Queue {
 
     /// Whether the job would be computed in slices if its tokens were at hand.
     pub fn would_slice(&self, now: Time, ticket: Ticket) -> bool {
-        let slice = |job: &Job| self.slicing.slice(now, job.remaining(), &self.speed);
+        let slice = |job: &Job| self.slicing.slice(now, job.remaining(), 1, &self.speed);
         self.jobs.get(&ticket).and_then(slice).is_some()
     }
 
@@ -142,11 +145,15 @@ impl Queue {
         }
         let ticket = self.choose(now)?;
         self.accrue(now);
+        let next_mark = |job: &Job| job.entry.ahead().first().copied();
+        let mark = self.jobs.get(&ticket).and_then(next_mark);
+        let waiters = self.jobs.values().filter(|job| mark.is_some() && next_mark(job) == mark);
+        let waiters = waiters.count().max(1);
         let done = self.given().saturating_sub(self.busy_until - now).as_secs_f32();
         let done_before = (done * self.speed.rate()) as u32;
         let job = self.jobs.get_mut(&ticket)?;
         let (cached, remaining) = (job.entry.cached, job.remaining());
-        let slice = self.slicing.slice(now, remaining, &self.speed);
+        let slice = self.slicing.slice(now, remaining, waiters, &self.speed);
         let (to, turn) = match slice.filter(|_| job.form.is_some_and(|form| form.is_sliceable)) {
             Some(tokens) => {
                 let to = (job.start() + tokens) / ALIGNMENT * ALIGNMENT;
@@ -179,9 +186,7 @@ impl Queue {
 
     /// When a long turn must be sent for the engine not to run dry.
     fn dry_at(&self) -> Time {
-        Time::ZERO
-            + (self.busy_until
-                - (Time::ZERO + seconds(self.speed.latency() * crate::scheduler::knob(12, 0.5))))
+        Time::ZERO + (self.busy_until - (Time::ZERO + seconds(self.speed.latency() * 0.5)))
     }
 
     fn choose(&self, now: Time) -> Option<Ticket> {
@@ -191,7 +196,7 @@ impl Queue {
         let tokens = |is_long| {
             self.turns().filter(move |turn| turn.is_long == is_long).map(|turn| turn.tokens)
         };
-        let window = crate::scheduler::knob(15, WINDOW_S) + 2.0 * self.speed.latency();
+        let window = WINDOW_S + 2.0 * self.speed.latency();
         if self.speed.seconds(tokens(false).sum()) >= window {
             return None;
         }
@@ -223,10 +228,8 @@ impl Queue {
         // The clock may run ahead of the engine, so the turns that it has yet to end count too.
         let behind =
             tokens(true).chain(tokens(false)).sum::<u32>() - tokens(true).max().unwrap_or(0);
-        let has_room = self.speed.seconds(behind)
-            <= crate::scheduler::knob(13, 0.03)
-                + crate::scheduler::knob(14, 1.0) * self.speed.latency()
-            && behind < MOST_BEHIND;
+        let has_room =
+            self.speed.seconds(behind) <= SLACK_S + self.speed.latency() && behind < MOST_BEHIND;
         let overtakes = self.slicing.passes.verdict() == Some(true)
             && 2.0 * work.seconds < (self.busy_until - now).as_secs_f32();
         if !work.is_long || has_room && (now >= self.dry_at() || overtakes) {
@@ -286,8 +289,8 @@ impl Queue {
         let Some(job) = self.jobs.remove(&ticket) else { return };
         self.order.charge(now, job.admitted, self.speed.seconds(job.served));
         let (tenant, own) = (job.entry.tenant, learning::allowance(&job));
-        let blocks = job.entry.prompt_tokens as usize / BLOCK_TOKENS;
-        self.answers.insert(ticket, Answer { tenant, began: now, own, blocks, timing });
+        let tokens = job.entry.prompt_tokens;
+        self.answers.insert(ticket, Answer { tenant, began: now, own, tokens, timing });
     }
 
     pub fn leave(&mut self, now: Time, ticket: Ticket) {

@@ -2,9 +2,9 @@
 //!
 //! Most engines finish a prompt that they have begun before they look at the next, so a hit waits
 //! for all of it. The bridge can ask for ever longer prefixes instead, which the engine's cache
-//! keeps, and let hits pass in between. Each slice costs the cold prompt the engine's latency `L`,
-//! and costs each hit half a slice. With `n` hits a second, the sum is least at slices of
-//! `sqrt(2 L / n)` seconds.
+//! keeps, and let hits pass in between. Each slice costs the `w` requests that wait for the prompt
+//! the engine's latency `L`, and costs each hit half a slice. With `n` hits a second, the sum is
+//! least at slices of `sqrt(2 w L / n)` seconds.
 
 use std::collections::VecDeque;
 
@@ -41,14 +41,13 @@ impl Slicing {
     }
 
     /// The tokens of the next slice, unless the `remaining` ones should go whole.
-    pub fn slice(&self, now: Time, remaining: u32, speed: &Speed) -> Option<u32> {
-        if self.passes.verdict() == Some(true) && crate::scheduler::knob(10, 0.0) == 0.0 {
+    pub fn slice(&self, now: Time, remaining: u32, waiters: usize, speed: &Speed) -> Option<u32> {
+        if self.passes.verdict() == Some(true) {
             return None;
         }
         let hits_per_s = self.hits_per_s(now, remaining);
-        let seconds = (crate::scheduler::knob(11, 2.0) * speed.latency().max(1e-3) / hits_per_s)
-            .sqrt()
-            .min(LONGEST_S);
+        let seconds =
+            (2.0 * speed.latency().max(1e-3) * waiters as f32 / hits_per_s).sqrt().min(LONGEST_S);
         let most = if hits_per_s > 1.0 { BUSY_SLICE_TOKENS } else { u32::MAX };
         let tokens = ((seconds * speed.rate()) as u32).clamp(FEWEST_TOKENS, most.min(MOST_TOKENS));
         (remaining > tokens + tokens / 2).then_some(tokens.next_multiple_of(ALIGNMENT))

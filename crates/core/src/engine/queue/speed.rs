@@ -58,14 +58,20 @@ impl Median {
 pub struct Speed {
     rate: Median,
     latency: Median,
+    /// The engine's tokens for each that routers count, who may only be guessing.
+    pub scale: Median,
     /// The rate has fallen abruptly, and no later sample has confirmed or undone that.
     pub is_in_doubt: bool,
 }
 
 impl Speed {
-    /// Uncached tokens a second.
+    /// Uncached tokens a second. Here, tokens are as routers count them.
     pub fn rate(&self) -> f32 {
-        self.rate.get().unwrap_or(GUESSED_RATE)
+        self.rate.get().unwrap_or(GUESSED_RATE) / self.scale()
+    }
+
+    fn scale(&self) -> f32 {
+        self.scale.get().unwrap_or(1.0)
     }
 
     /// The seconds to a first token when there is nothing to compute.
@@ -98,7 +104,11 @@ impl Speed {
     pub fn learn_rate(&mut self, now: Time, tokens: u32, took: Duration) {
         self.is_in_doubt = false;
         let took = took.as_secs_f32();
-        self.rate.add_rate(now, tokens, (took - self.latency()).max(took / 2.0));
+        self.rate.add_rate(
+            now,
+            (tokens as f32 * self.scale()) as u32,
+            (took - self.latency()).max(took / 2.0),
+        );
     }
 
     /// Takes a sample that is sure not to make the engine seem slower than it is. Until an abrupt
@@ -112,10 +122,12 @@ impl Speed {
     }
 
     /// Takes a sample from an engine that had nothing else to do, and so can overrule older ones.
+    /// These `tokens` are the engine's own.
     pub fn timed(&mut self, now: Time, tokens: u32, took: Duration) {
-        if tokens < FEWEST_TOKENS {
+        let (is_tiny, tokens) = (tokens < FEWEST_TOKENS, (tokens as f32 / self.scale()) as u32);
+        if is_tiny {
             self.latency = Median::default();
-            return self.learn(now, tokens, took);
+            return self.learn_latency(now, tokens, took);
         }
         if self.is_in_doubt || self.seconds(tokens) > 2.0 * took.as_secs_f32() {
             self.rate = Median::default();
