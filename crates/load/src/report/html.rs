@@ -1,17 +1,22 @@
 //! The report as one HTML file, with no scripts and nothing loaded from outside.
 
+use std::ops::Range;
+
 use minijinja::{Environment, context};
 use plotters::prelude::*;
 
 use super::text::{percent, time, verdict};
-use super::{Moment, Report, StepReport};
-use crate::measure::{MINIMUM_RUN, Quantiles, Summary};
+use super::{Moment, Report, StepReport, Waits};
+use crate::measure::{MINIMUM_RUN, Quantiles};
 
 const SIZE: (u32, u32) = (900, 320);
-/// The logarithmic axis of waits, in milliseconds. Endless waits are drawn at its top.
-const WAITS: std::ops::Range<f64> = 1.0..30_000.0;
+/// The logarithmic axis of waits, in milliseconds.
+const WAITS: Range<f64> = 1.0..30_000.0;
 const COLOURS: [RGBColor; 3] =
     [RGBColor(0, 114, 178), RGBColor(230, 159, 0), RGBColor(204, 51, 17)];
+/// The colour of a plot of shares, and the least percentage that its axis reaches.
+const REFUSED: (RGBColor, f64) = (COLOURS[2], 1.0);
+const OFFERED: (RGBColor, f64) = (RGBColor(90, 90, 90), 100.0);
 const FONT: (&str, u32) = ("sans-serif", 16);
 
 struct Point {
@@ -23,37 +28,50 @@ struct Point {
 
 impl Report {
     pub fn html(&self) -> anyhow::Result<String> {
-        let mut by_rate: Vec<_> = self.steps.iter().map(|step| &step.summary).collect();
-        by_rate.sort_by(|a, b| a.offer.rate.total_cmp(&b.offer.rate));
+        let mut by_rate: Vec<_> = self.steps.iter().collect();
+        by_rate.sort_by(|a, b| a.summary.offer.rate.total_cmp(&b.summary.offer.rate));
         // A backlog has no time to grow in a short step, so it is not on the line of whole ones.
-        let is_whole = |summary: &Summary| summary.offer.seconds >= MINIMUM_RUN.as_secs_f64();
-        let has_whole = by_rate.iter().any(|summary| is_whole(summary));
-        let against_load = |waits: fn(&Summary) -> Quantiles, label| {
-            let point = |summary: &&Summary| Point {
-                x: summary.offer.rate,
-                waits: waits(summary),
-                is_apart: has_whole && !is_whole(summary),
+        let is_whole = |step: &StepReport| step.summary.offer.seconds >= MINIMUM_RUN.as_secs_f64();
+        let has_whole = by_rate.iter().any(|step| is_whole(step));
+        let rates = span(by_rate.iter().map(|step| step.summary.offer.rate));
+        let against_load = |waits: fn(Waits) -> Quantiles, label| {
+            let point = |step: &&StepReport| {
+                let (x, is_apart) = (step.summary.offer.rate, has_whole && !is_whole(step));
+                Some(Point { x, waits: waits(step.answered_waits?), is_apart })
             };
-            let points: Vec<_> = by_rate.iter().map(point).collect();
-            let left = points.first().map_or(0.0, |lowest| 0.95 * lowest.x);
-            plot_waits(&points, left, "Requests a second", label)
+            let points: Vec<_> = by_rate.iter().filter_map(point).collect();
+            plot_waits(&points, rates.clone(), "Requests a second", label)
+        };
+        let refused_at = |step: &&StepReport| {
+            (
+                step.summary.offer.rate,
+                step.summary.refused as f64 / step.summary.offer.requests.max(1) as f64,
+            )
         };
         let steps = self.steps.iter().map(|step| {
-            let StepReport { summary, timeline, .. } = step;
-            let point =
-                |m: &Moment| Point { x: m.second as f64, waits: m.extra_wait, is_apart: false };
-            let waits: Vec<_> = timeline.iter().map(point).collect();
+            let StepReport { summary, timeline, answered_waits, .. } = step;
+            let point = |m: &Moment| {
+                Some(Point { x: m.second as f64, waits: m.answered_waits?.extra_wait, is_apart: false })
+            };
+            let waits: Vec<_> = timeline.iter().filter_map(point).collect();
+            let seconds = 0.0..span(timeline.iter().map(|m| m.second as f64)).end;
+            let over_time = |share: fn(&Moment) -> f64, label, look| {
+                let shares = timeline.iter().map(|m| (m.second as f64, share(m))).collect();
+                plot_shares(shares, seconds.clone(), ["Seconds", label], look)
+            };
             Ok(context! {
                 rate => format!("{:.1}", summary.offer.rate),
                 seconds => format!("{:.0}", summary.offer.seconds),
                 share => percent(summary.share_of_ceiling),
-                waits => [summary.first_token.p50, summary.first_token.p99,
-                    summary.extra_wait.p90, summary.extra_wait.p99].map(time).to_vec(),
+                waits => answered_waits.map_or(vec!["none".into(); 4], |Waits { first_token, extra_wait }| {
+                    [first_token.p50, first_token.p99, extra_wait.p90, extra_wait.p99].map(time).to_vec()
+                }),
                 refused => summary.refused,
                 verdict => verdict(summary),
                 is_main => self.main_step().is_some_and(|main| std::ptr::eq(main, step)),
-                over_time => plot_waits(&waits, 0.0, "Seconds", "Extra wait, ms")?,
-                offered => plot_offer(timeline)?,
+                over_time => plot_waits(&waits, seconds.clone(), "Seconds", "Extra wait, ms")?,
+                refusals => over_time(|m| m.refused as f64 / m.requests as f64, "Refused, %", REFUSED)?,
+                offered => over_time(|m| m.compute_share, "Offered, %", OFFERED)?,
             })
         });
         let page = context! {
@@ -61,19 +79,31 @@ impl Report {
             rows => self.rows().into_iter().map(|(label, text)| vec![label.into(), text])
                 .collect::<Vec<Vec<String>>>(),
             steps => steps.collect::<anyhow::Result<Vec<_>>>()?,
-            first_token => against_load(|summary| summary.first_token, "First token, ms")?,
-            extra_wait => against_load(|summary| summary.extra_wait, "Extra wait, ms")?,
+            first_token => against_load(|waits| waits.first_token, "First token, ms")?,
+            extra_wait => against_load(|waits| waits.extra_wait, "Extra wait, ms")?,
+            refusals => plot_shares(by_rate.iter().map(refused_at).collect(), rates.clone(),
+                ["Requests a second", "Refused, %"], REFUSED)?,
         };
         Ok(Environment::new().render_named_str("report.html", include_str!("report.html"), page)?)
     }
 }
 
-fn plot_waits(points: &[Point], left: f64, x_label: &str, y_label: &str) -> anyhow::Result<String> {
+/// An axis with a little room on both sides of these rising values.
+fn span(mut values: impl DoubleEndedIterator<Item = f64>) -> Range<f64> {
+    let first = values.next().unwrap_or(0.0);
+    0.95 * first..1.05 * values.next_back().unwrap_or(first).max(1.0)
+}
+
+fn plot_waits(
+    points: &[Point],
+    xs: Range<f64>,
+    x_label: &str,
+    y_label: &str,
+) -> anyhow::Result<String> {
     let mut svg = String::new();
     {
         let area = SVGBackend::with_string(&mut svg, SIZE).into_drawing_area();
-        let right = points.last().map_or(1.0, |last| 1.05 * last.x.max(1.0));
-        let mut chart = frame(&area).build_cartesian_2d(left..right, WAITS.log_scale())?;
+        let mut chart = frame(&area).build_cartesian_2d(xs, WAITS.log_scale())?;
         (chart.configure_mesh().x_desc(x_label).y_desc(y_label).label_style(FONT))
             .x_label_formatter(&|&x| (x as f32).to_string())
             .y_label_formatter(&|y| format!("{y:.0}"))
@@ -93,22 +123,27 @@ fn plot_waits(points: &[Point], left: f64, x_label: &str, y_label: &str) -> anyh
     Ok(svg)
 }
 
-fn plot_offer(timeline: &[Moment]) -> anyhow::Result<String> {
+fn plot_shares(
+    shares: Vec<(f64, f64)>,
+    xs: Range<f64>,
+    [x_label, y_label]: [&str; 2],
+    (colour, least_top): (RGBColor, f64),
+) -> anyhow::Result<String> {
     let mut svg = String::new();
     {
         let area = SVGBackend::with_string(&mut svg, (SIZE.0, 200)).into_drawing_area();
-        let points = timeline.iter().map(|m| (m.second as f64, 100.0 * m.compute_share));
-        let right = timeline.last().map_or(1.0, |moment| 1.05 * moment.second.max(1) as f64);
-        let top = points.clone().map(|(_, y)| y).fold(100.0, f64::max);
-        let mut chart = frame(&area).build_cartesian_2d(0.0..right, 0.0..1.05 * top)?;
-        (chart.configure_mesh().x_desc("Seconds").y_desc("Offered, %").label_style(FONT))
-            .x_label_formatter(&f64::to_string)
-            .y_label_formatter(&f64::to_string)
+        let points = shares.iter().map(|&(x, share)| (x, 100.0 * share));
+        let top = points.clone().map(|(_, y)| y).fold(least_top, f64::max);
+        let mut chart = frame(&area).build_cartesian_2d(xs, 0.0..1.05 * top)?;
+        (chart.configure_mesh().x_desc(x_label).y_desc(y_label).label_style(FONT))
+            .x_label_formatter(&|&x| (x as f32).to_string())
+            .y_label_formatter(&|&y| (y as f32).to_string())
             .y_labels(5)
             .max_light_lines(0)
             .draw()?;
-        let grey = RGBColor(90, 90, 90);
-        chart.draw_series(AreaSeries::new(points, 0.0, grey.mix(0.15)).border_style(grey))?;
+        let dots = points.clone().filter(|_| shares.len() < 30);
+        chart.draw_series(dots.map(|point| Circle::new(point, 4, colour.filled())))?;
+        chart.draw_series(AreaSeries::new(points, 0.0, colour.mix(0.15)).border_style(colour))?;
     }
     Ok(svg)
 }

@@ -2,6 +2,8 @@
 
 mod html;
 mod run;
+#[cfg(test)]
+mod tests;
 mod text;
 
 use std::collections::BTreeMap;
@@ -16,6 +18,8 @@ use crate::measure::{Outcome, Quantiles, Record, Summary};
 
 /// A timeline has one point a second, unless that would be more than this many.
 const MOST_MOMENTS: u64 = 600;
+/// Sessions take minutes to fill the caches, so only a step this long counts for them.
+const SESSIONS_RUN_S: f64 = 300.0;
 
 #[derive(Serialize)]
 pub struct Report {
@@ -45,7 +49,25 @@ pub struct StepReport {
     /// The generator's own, which is part of every wait.
     pub lateness: Quantiles,
     pub resends: u64,
+    /// Unlike the summary's, these leave out the requests that got no answer.
+    pub answered_waits: Option<Waits>,
     pub timeline: Vec<Moment>,
+}
+
+#[derive(Clone, Copy, Serialize)]
+pub struct Waits {
+    pub first_token: Quantiles,
+    pub extra_wait: Quantiles,
+}
+
+impl Waits {
+    fn of_answered<'a>(records: impl Iterator<Item = &'a Record>, fleet: &Fleet) -> Option<Self> {
+        let answered: Vec<_> = records.filter(|record| record.first_token().is_finite()).collect();
+        (!answered.is_empty()).then(|| Self {
+            first_token: Quantiles::of(answered.iter().map(|record| record.first_token())),
+            extra_wait: Quantiles::of(answered.iter().map(|record| record.extra_wait(fleet))),
+        })
+    }
 }
 
 /// The requests that were scheduled from `second` until the next moment.
@@ -54,6 +76,9 @@ pub struct Moment {
     pub second: u64,
     pub requests: usize,
     pub unanswered: usize,
+    /// Those of the unanswered that got a 429 or 503.
+    pub refused: usize,
+    pub answered_waits: Option<Waits>,
     /// Their never-seen tokens, as a share of the fleet's compute pace.
     pub compute_share: f64,
     pub first_token: Quantiles,
@@ -70,8 +95,15 @@ impl Report {
             answered >= 100 && tokens.is_some_and(|tokens| tokens.computed_per_never_seen < 0.9)
         };
         let mut warnings = Vec::new();
-        if run.fast_tiers == FastTiers::NotFull {
-            warnings.push("some fast tier was not full at the start".to_owned());
+        match run.fast_tiers {
+            FastTiers::NotFull => {
+                warnings.push("some fast tier was not full at the start".to_owned())
+            }
+            FastTiers::Unverified => warnings.push(
+                "the fast tiers were not seen to be full; --cluster lets the workers be asked"
+                    .into(),
+            ),
+            FastTiers::Full | FastTiers::ColdStart => {}
         }
         if count > 1 {
             warnings.push(format!("this is only shard {index}/{count}; --merge gives the whole"));
@@ -106,7 +138,7 @@ impl Report {
             sustained_step: best.map(|(index, _)| index),
             sustained_sessions: steps
                 .iter()
-                .filter(|it| it.summary.sustained)
+                .filter(|it| it.summary.sustained && it.summary.offer.seconds >= SESSIONS_RUN_S)
                 .filter_map(|it| it.sessions)
                 .max(),
             checked: run.checked,
@@ -137,6 +169,8 @@ impl StepReport {
             unanswered: (records.iter())
                 .filter(|record| !matches!(record.outcome, Outcome::Answered { .. }))
                 .count(),
+            refused: records.iter().filter(|it| matches!(it.outcome, Outcome::Refused)).count(),
+            answered_waits: Waits::of_answered(records.iter().copied(), fleet),
             compute_share: records.iter().map(|r| f64::from(r.demand.never_seen)).sum::<f64>()
                 / fleet_tokens,
             first_token: Quantiles::of(records.iter().map(|record| record.first_token())),
@@ -148,6 +182,7 @@ impl StepReport {
             summary: Summary::of(&step.records, step.duration, fleet),
             lateness: Quantiles::of(step.lateness.iter().map(|&seconds| seconds.into())),
             resends: step.resends,
+            answered_waits: Waits::of_answered(step.records.iter(), fleet),
             timeline: moments.into_iter().map(moment).collect(),
         }
     }

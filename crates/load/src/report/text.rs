@@ -29,8 +29,15 @@ pub fn verdict(summary: &Summary) -> String {
     }
 }
 
-/// One step in one line.
+/// Names come from traces, and causes from servers. Neither may drive the terminal.
+fn printable(text: &str) -> String {
+    let escape = |c: char| if c.is_control() { c.escape_debug().to_string() } else { c.into() };
+    text.chars().map(escape).collect()
+}
+
+/// One step in one line. Its answers are yet to be checked, so it is not called sustained.
 pub fn step_line(summary: &Summary) -> String {
+    let summary = &Summary { sustained: false, ..summary.clone() };
     format!(
         "{:>8.1}/s for {:>3.0} s, {:>5} of the ceiling, extra wait p90 {:>7} p99 {:>7}: {}",
         summary.offer.rate,
@@ -110,6 +117,10 @@ impl StepReport {
             ("Extra wait", spread(summary.extra_wait)),
             ("  cold requests", cold),
         ];
+        if let Some(waits) = self.answered_waits.filter(|_| (*answered as u64) < offer.requests) {
+            rows.push(("  answered only", spread(waits.extra_wait)));
+            rows.insert(5, ("  answered only", spread(waits.first_token)));
+        }
         if let Some(each) = self.sessions {
             rows.insert(0, ("Sessions", format!("{each} a worker")));
         }
@@ -150,7 +161,9 @@ impl StepReport {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}", self.title())?;
-        self.rows().iter().try_for_each(|(label, text)| write!(f, "\n  {label:<18}{text}"))
+        write!(f, "{}", printable(&self.title()))?;
+        self.rows()
+            .iter()
+            .try_for_each(|(label, text)| write!(f, "\n  {label:<18}{}", printable(text)))
     }
 }
