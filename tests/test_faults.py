@@ -27,6 +27,7 @@ def harness(*arguments):
     return json.loads(run.stdout.splitlines()[-1])
 
 
+@pytest.mark.long
 def test_every_promise_holds_through_every_kind_of_fault():
     figures = harness("--quick")
     # A run that never resumed a stream, used a tier or saw credit lapse would prove nothing of it.
@@ -36,17 +37,20 @@ def test_every_promise_holds_through_every_kind_of_fault():
         assert figures[figure] > 0, figure
 
 
+@pytest.mark.long
 def test_the_promises_hold_when_links_are_encrypted_and_wall_clocks_disagree():
     faults = "cut-worker-both,restart-store,restart-router"
     figures = harness("--quick", "--tls", "--skew", "--only", faults)
     assert figures["stale_after_silence_s"] > 0 and figures["tokens_peer"] > 0
 
 
+@pytest.mark.long
 def test_a_worker_whose_events_do_not_arrive_does_not_hold_a_restarted_router_up():
     faults = "restart-router-beside-delay-events,restart-router-beside-lose-events"
     assert harness("--quick", "--only", faults)["credit_due_on_return"] > 0
 
 
+@pytest.mark.long
 def test_the_promises_for_engines_hold_through_bridges():
     faults = "kill-engine,lose-events-engine,pause-worker"
     figures = harness("--quick", "--bridged", "--only", faults)
