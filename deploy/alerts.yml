@@ -14,6 +14,33 @@ groups:
         labels: {severity: page}
         annotations:
           summary: No router answers its scrape.
+      - alert: QuillpathOutage
+        expr: max(quillpath_health) == 2
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: A model has no worker, or half of all requests are refused or fail.
+          action: Run `quillpath status`, which names the cause.
+      # The bridge of a dead engine still answers its scrape. The wait lets a model load.
+      - alert: QuillpathEngineDown
+        expr: quillpath_bridge_engine_up == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: The engine behind {{ $labels.instance }} has not answered for ten minutes.
+      - alert: QuillpathEngineDied
+        expr: quillpath_bridge_engine_up == 0 and max_over_time(quillpath_bridge_engine_up[10m]) == 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: The engine behind {{ $labels.instance }} has stopped answering.
+      - alert: QuillpathWorkersMisconfigured
+        expr: max(quillpath_misconfigured_workers) > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: Workers have another model definition or block secret than the cluster.
+          action: Run `quillpath status`, which names them.
       - alert: QuillpathNodesDown
         expr: avg(up{job="quillpath"}) < 0.97
         for: 5m
@@ -50,6 +77,13 @@ groups:
         annotations:
           summary: Over 5% of requests have a wrong key or a bad body.
           action: Check that the tenants file reached every router. Their logs name a bad line.
+      - alert: QuillpathEngineNotIsolating
+        expr: quillpath_bridge_salt_check{result=~"ignored|unproven"} == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The engine behind {{ $labels.instance }} was not shown to keep tenants apart.
+          action: Its bridge's log says what the trial of `cache_salt` showed, and what to change.
 
   - name: quillpath-five-seconds
     rules:
@@ -78,18 +112,23 @@ groups:
   - name: quillpath-ten-seconds
     rules:
       - alert: QuillpathFirstTokenLate
-        expr: >-
-          sum(increase(quillpath_time_to_first_token_seconds_count[5m]))
-          - sum(increase(quillpath_time_to_first_token_seconds_bucket{le=~"10(.0)?"}[5m])) > 0.5
+        expr: sum(increase(quillpath_late_first_tokens_total[5m])) > 0
         labels: {severity: page}
         annotations:
-          summary: A first token took over 10 s. Only prompts of over 45,000 tokens may.
+          summary: A prompt of up to 45,000 tokens waited over 10 s for its first token.
       - alert: QuillpathRefusing
         expr: >-
-          sum(rate(quillpath_requests_total{outcome=~"busy|no_worker"}[5m]))
+          sum(rate(quillpath_refusals_total{cause!="tenant_limit"}[5m]))
           / sum(rate(quillpath_requests_total[5m])) > 0.001
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: Over 0.1% of requests are refused.
-          action: Add workers, or see whether the share of computed tokens has risen.
+          summary: Over 0.1% of requests are refused, apart from those past a tenant's own limit.
+          action: The live page shows the cause, and which tenants use most.
+      - alert: QuillpathSaturated
+        expr: max by (model) (avg_over_time(quillpath_saturation[5m])) > 0.85
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: The workers of {{ $labels.model }} are nearly full.
+          action: Add workers, unless one tenant or a fall in the hit rate is the cause.

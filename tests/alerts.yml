@@ -15,7 +15,18 @@ tests:
       - {series: quillpath_streams, values: 24x20}
       - {series: quillpath_streams_credited, values: 24x19 23}
       - {series: quillpath_stream_lag_seconds, values: 0.01x20}
-      - {series: quillpath_time_to_first_token_seconds_count, values: 0+10000x20}
+      - {series: 'quillpath_refusals_total{cause="queues"}', values: 0+1x20}
+      - {series: 'quillpath_refusals_total{cause="tenant_limit"}', values: 0+500x20}
+      - {series: quillpath_health, values: 0x18 1 2}
+      - {series: quillpath_misconfigured_workers, values: 0x20}
+      - {series: 'quillpath_saturation{model="m"}', values: 0.7x17 1.2 1.2 0.7}
+      - {series: 'quillpath_bridge_engine_up{instance="serving"}', values: 1x20}
+      - {series: 'quillpath_bridge_engine_up{instance="loading"}', values: _x14 0x6}
+      - {series: 'quillpath_bridge_salt_check{result="honoured"}', values: 1x20}
+      - {series: 'quillpath_bridge_salt_check{result="ignored"}', values: 0x20}
+      # Huge prompts may take over 10 s.
+      - {series: quillpath_late_first_tokens_total, values: 0x20}
+      - {series: quillpath_time_to_first_token_seconds_count, values: 0+10010x20}
       - {series: 'quillpath_time_to_first_token_seconds_bucket{le="10.0"}', values: 0+10000x20}
     promql_expr_test:
       - {expr: 'ALERTS{alertstate="firing"}', eval_time: 20m, exp_samples: []}
@@ -34,8 +45,14 @@ tests:
       - {series: quillpath_streams_credited, values: 23x20}
       - {series: quillpath_stream_lag_seconds, values: 2x20}
       - {series: quillpath_bridge_mismatch_alarm, values: 1x20}
-      - {series: quillpath_time_to_first_token_seconds_count, values: 0+100x18 1901 2001}
-      - {series: 'quillpath_time_to_first_token_seconds_bucket{le="10.0"}', values: 0+100x20}
+      - {series: quillpath_late_first_tokens_total, values: 0x18 1 1}
+      - {series: 'quillpath_refusals_total{cause="queues"}', values: 0+1x20}
+      - {series: quillpath_health, values: 2x20}
+      - {series: quillpath_misconfigured_workers, values: 1x20}
+      - {series: 'quillpath_saturation{model="m"}', values: 0.9x20}
+      - {series: 'quillpath_bridge_engine_up{instance="never"}', values: 0x20}
+      - {series: 'quillpath_bridge_engine_up{instance="died"}', values: 1x17 0 0 0}
+      - {series: 'quillpath_bridge_salt_check{result="ignored"}', values: 1x20}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
@@ -51,3 +68,9 @@ tests:
           - {labels: '{alertname="QuillpathEngineMispredicted"}', value: 1}
           - {labels: '{alertname="QuillpathFirstTokenLate"}', value: 1}
           - {labels: '{alertname="QuillpathRefusing"}', value: 1}
+          - {labels: '{alertname="QuillpathOutage"}', value: 1}
+          - {labels: '{alertname="QuillpathEngineDown"}', value: 1}
+          - {labels: '{alertname="QuillpathEngineDied"}', value: 1}
+          - {labels: '{alertname="QuillpathWorkersMisconfigured"}', value: 1}
+          - {labels: '{alertname="QuillpathEngineNotIsolating"}', value: 1}
+          - {labels: '{alertname="QuillpathSaturated"}', value: 1}
