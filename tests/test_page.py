@@ -94,3 +94,29 @@ def test_it_asks_for_the_token_and_says_when_the_router_is_gone(page, tmp_path):
         page.keyboard.press("Enter")
         expect(page.locator("#health")).to_have_text("healthy")
     expect(page.locator("#health")).to_have_text("not answering")
+
+
+@pytest.mark.parametrize("is_phone", [False, True])
+def test_details_stay_open_and_text_stays_selected_through_refreshes(browser, router, is_phone):
+    size = {"width": 360, "height": 740} if is_phone else {"width": 1366, "height": 768}
+    with browser.new_context(viewport=size, has_touch=is_phone, is_mobile=is_phone) as context:
+        page = context.new_page()
+        press = (lambda it: it.tap()) if is_phone else (lambda it: it.click())
+        complete(router, prompt_of("selected", 100))
+        page.goto(router.admin)
+        expect(page.locator("#tenants")).to_contain_text("acme")
+        press(page.locator("#heat div").nth(1))
+        press(page.get_by_text("Event streams"))
+        page.evaluate(
+            "getSelection().selectAllChildren(document.querySelector('#tenants tr + tr'))"
+        )
+        selected = page.evaluate("getSelection().toString()")
+
+        for number in range(3):
+            complete(router, prompt_of(f"selected {number}", 1000))
+            with page.expect_response("**/status"):
+                pass
+        assert selected and page.evaluate("getSelection().toString()") == selected
+        expect(page.locator("#heat-detail")).to_contain_text("worker-1 at")
+        expect(page.locator("#streams")).to_be_visible()
+        assert page.evaluate("document.documentElement.scrollWidth") == size["width"]

@@ -69,6 +69,11 @@ impl Backlog {
         self.flows.iter().fold(0.0, |sum, flow| sum + flow.seconds)
     }
 
+    /// The same by tenant. A tenant may come more than once.
+    pub fn by_tenant(&self) -> impl Iterator<Item = (TenantTag, f32)> {
+        self.flows.iter().map(|flow| (flow.tenant, flow.seconds))
+    }
+
     pub fn is_empty(&self) -> bool {
         self.seconds() == 0.0
     }

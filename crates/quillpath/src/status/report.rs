@@ -197,12 +197,13 @@ fn write_tenants(f: &mut Formatter<'_>, cluster: &Cluster) -> fmt::Result {
             format!("{:.1}", tenant.requests_per_second),
             format!("{:.1}", tenant.refused_per_second),
             tenant.open_requests.to_string(),
+            time(tenant.queued_seconds),
             cached(&tenant.prompt_tokens),
         ]
     });
     write_table(
         f,
-        ["Tenant", "Now", "Last minute", "Requests/s", "Refused/s", "Open", "Cached"],
+        ["Tenant", "Now", "Last minute", "Requests/s", "Refused/s", "Open", "Queued", "Cached"],
         rows,
     )
 }

@@ -98,7 +98,11 @@ pub async fn run(args: Args) -> Result<()> {
     admin::serve(&args.holder.node, registry, move || linked.is_ready(), explain).await?;
     tracing::info!(blocks = shard.metrics.blocks.get(), "the store is open");
 
-    let stop = uplink.leave_at(stop);
+    let stop = async {
+        uplink.leave_at(stop).await;
+        // A store with nothing to hand over closes its links at once.
+        uplink.flush().await;
+    };
     service.run(listener, stop, Duration::from_secs(args.handover_s.into()), withdraw).await;
     // Not `spawn_blocking`: the runtime would wait for that without limit on a disk that hangs.
     let (closed, drained) = tokio::sync::oneshot::channel();

@@ -22,6 +22,8 @@ pub struct TenantTraffic {
     pub requests_per_second: f32,
     pub refused_per_second: f32,
     pub open_requests: u64,
+    /// Compute time that waits at workers. It is known only for the cluster as a whole.
+    pub queued_seconds: f32,
     /// Of the fleets of the models that it uses, over the last few seconds.
     pub share: Shares,
     pub share_last_minute: Shares,

@@ -16,12 +16,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use quillpath_core::Time;
-use quillpath_core::wire::Role;
+use quillpath_core::index::Slot;
+use quillpath_core::wire::{Load, Role};
+use quillpath_core::{TenantTag, Time};
 use serde::{Deserialize, Serialize};
 use tokio::time::{MissedTickBehavior, interval};
 
 pub use self::health::{Health, Level};
+use self::models::CLEARING_S;
 pub use self::models::{Break, ModelStatus};
 pub use self::peers::RouterStatus;
 use self::peers::{Outbox, Peers, Summary};
@@ -139,8 +141,12 @@ impl Monitor {
     }
 
     /// Brings the roster up to date, and gives the capacity of each model.
-    fn survey(&self, roster: &mut Roster, now: Moment) -> HashMap<String, Capacity> {
-        let loads: HashMap<_, _> = self.dispatcher.loads().into_iter().collect();
+    fn survey(
+        &self,
+        roster: &mut Roster,
+        now: Moment,
+        loads: &HashMap<Slot, Load>,
+    ) -> HashMap<String, Capacity> {
         // In this order, a node that leaves between the two is not listed as linked afterwards.
         let (departures, linked) = (self.directory.take_departures(), self.directory.nodes());
         let (mut fleets, ledger) =
@@ -157,7 +163,7 @@ impl Monitor {
                 fleet.add(load);
             }
         }
-        roster.update(now, departures, linked, &loads);
+        roster.update(now, departures, linked, loads);
         fleets
     }
 
@@ -174,7 +180,7 @@ impl Monitor {
                 Err(error) => tracing::debug!("another router's summary is malformed: {error}"),
             }
         }
-        let fleets = self.survey(roster, now);
+        let fleets = self.survey(roster, now, &self.dispatcher.loads().into_iter().collect());
         let summary = Summary {
             name: self.name.clone(),
             address: self.network.advertised(),
@@ -199,7 +205,8 @@ impl Monitor {
     /// Nodes are as they are now, and traffic as of the last samples. It may take milliseconds.
     pub fn view(&self) -> View {
         let (Known { roster, peers, history }, now) = (&mut *self.known.lock(), Moment::now());
-        let fleets: BTreeMap<_, _> = self.survey(roster, now).into_iter().collect();
+        let loads = self.dispatcher.loads().into_iter().collect();
+        let fleets: BTreeMap<_, _> = self.survey(roster, now, &loads).into_iter().collect();
         let (mut recent, mut tenants) = (Counts::default(), HashMap::<_, TenantTraffic>::default());
         for Summary { sample, tenants: theirs, .. } in peers.answering(now.time) {
             recent.join(&sample.recent);
@@ -208,6 +215,8 @@ impl Monitor {
                 sum.or_insert_with(|| tenant.clone());
             }
         }
+        let mut tenants: Vec<_> = tenants.into_values().collect();
+        add_queued_work(&mut tenants, loads.values());
         let (mut nodes, misconfigured) = (roster.nodes(), self.directory.problems());
         nodes.retain(|node| !(node.state.is_gone() && misconfigured.contains_key(&node.name)));
         let model = |(name, capacity): (String, Capacity)| {
@@ -220,11 +229,26 @@ impl Monitor {
             history: history.clone(),
             routers: peers.statuses(now.time),
             models: fleets.into_iter().map(model).collect(),
-            tenants: notable(tenants.into_values().collect(), LISTED_TENANTS),
+            tenants: notable(tenants, LISTED_TENANTS),
         };
         let names: Vec<_> = misconfigured.keys().map(|name| &**name).collect();
         let health = Health::judge(now.unix, &cluster, &nodes, &names);
         View { time: now.unix, health, cluster, nodes, misconfigured }
+    }
+}
+
+/// Workers serve a flood last, so it may get little done while it fills every queue.
+fn add_queued_work<'a>(
+    tenants: &mut [TenantTraffic],
+    loads: impl ExactSizeIterator<Item = &'a Load>,
+) {
+    let (fleet_seconds, mut queued) = (loads.len().max(1) as f32 * CLEARING_S, HashMap::default());
+    for (tenant, seconds) in loads.flat_map(|load| load.compute.by_tenant()) {
+        *queued.entry(tenant).or_insert(0.0) += seconds;
+    }
+    for tenant in tenants {
+        tenant.queued_seconds = queued.get(&TenantTag::of(&tenant.name)).copied().unwrap_or(0.0);
+        tenant.share.compute += tenant.queued_seconds / fleet_seconds;
     }
 }
 

@@ -6,7 +6,7 @@ use super::NodeStatus;
 use crate::router::metrics::{Capacity, Misses, ModelCounts, Requests, Shares, Tokens};
 
 /// Queued work counts as the load that would clear it in this long, which is the longest wait.
-const CLEARING_S: f32 = 10.0;
+pub(super) const CLEARING_S: f32 = 10.0;
 /// What refused requests would have cost is a guess, so they at most double the figure.
 const MOST_UNMET: f32 = 2.0;
 const LISTED_BREAKS: usize = 3;

@@ -1,8 +1,9 @@
 use std::time::Duration;
 
-use quillpath_core::index::Slot;
 use quillpath_core::model::ModelSpec;
-use quillpath_core::wire::{Load, Member, Paces};
+use quillpath_core::wire::{Member, Paces};
+
+use quillpath_core::scheduler::{Share, Work};
 
 use super::*;
 use crate::router::directory::{self, Departure};
@@ -80,4 +81,17 @@ fn saturation_follows_the_fullest_resource_and_passes_one_under_overload() {
     assert_eq!(model(Load::default(), requests(100, 50), 150_000).saturation, 1.5);
     let decoding = Load { engine_use: Some([0.3, 0.9]), ..Load::default() };
     assert_eq!(model(decoding, requests(100, 0), 1000).demand.dominant(), ("seats", 0.9));
+}
+
+#[test]
+fn a_tenant_that_fills_the_queues_outranks_one_that_gets_more_done() {
+    let mut tenants = [("usual", 0.3), ("flood", 0.15)].map(|(name, compute)| {
+        let mut tenant = TenantTraffic { name: name.into(), ..TenantTraffic::default() };
+        tenant.share.compute = compute;
+        tenant
+    });
+    let mut load = Load::default();
+    load.compute.add(&Work::new(TenantTag::of("flood"), Share::default(), 5.0, 15_000.0));
+    add_queued_work(&mut tenants, [&load].into_iter());
+    assert_eq!(notable(tenants.into(), 1)[0].name, "flood");
 }

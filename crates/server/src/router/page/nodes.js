@@ -94,7 +94,7 @@ function showTrouble({ nodes, gone, misconfigured, time: now }) {
   const row = (node) => [
     node.name,
     stateOf(node),
-    node.problem ? element("span", "long", node.problem) : `${node.address}, since ${since(node.since, now)}`,
+    node.problem ? element("span", "long", node.problem) : `since ${since(node.since, now)}, at ${node.address}`,
   ];
   const rest = troubled.length - LISTED_ROWS;
   const more = rest > 0 ? [[`and ${whole(rest)} more`, "", "quillpath status --json lists them all"]] : [];

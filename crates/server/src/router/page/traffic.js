@@ -88,7 +88,7 @@ function showRefusals({ recent, tenants }) {
   const [heaviest] = tenants.toSorted((a, b) => dominant(b.share)[1] - dominant(a.share)[1]);
   const whose = most && [
     element("p", "", "Refused most: ", element("b", "", most.name), `, ${short(most.refused_per_second)}/s.`),
-    element("p", "", "Uses most: ", element("b", "", heaviest.name), `, ${describe(heaviest.share)}.`),
+    element("p", "", "Heaviest: ", element("b", "", heaviest.name), `, ${describe(heaviest.share)}.`),
   ];
   fill("refusals", ...lines, ...(whose ?? []));
 }
@@ -104,9 +104,10 @@ function showTenants({ tenants }) {
     tenant.requests_per_second.toFixed(1),
     element("span", tenant.refused_per_second >= 0.05 ? "bad" : "", tenant.refused_per_second.toFixed(1)),
     whole(tenant.open_requests),
+    time(tenant.queued_seconds),
     cached(tenant.prompt_tokens),
   ];
-  const heads = ["Tenant", "Now", "Last minute", "Requests/s", "Refused/s", "Open", "Cached"];
+  const heads = ["Tenant", "Now", "Last minute", "Requests/s", "Refused/s", "Open", "Queued", "Cached"];
   table("tenants", heads, tenants.map(row), "None yet.");
   suggest("tenant-names", tenants.map(({ name }) => name).sort());
 }

@@ -1,0 +1,82 @@
+"""Real incidents, as `/status` and `quillpath status` report them. test_page.py has the browser."""
+
+import os
+import signal
+import time
+
+from clients import KEYS, complete, prompt_of, quillpath
+from cluster import eventually, up
+
+LIGHT = ["--profile", "light", "--stores", 0]
+
+
+def status(router):
+    return router.call("/status").json()
+
+
+def states(router):
+    report = status(router)
+    nodes = [*report["cluster"]["routers"], *report["nodes"], *report["gone"]]
+    return {node["name"]: node["state"] for node in nodes}
+
+
+def await_states(router, **expected):
+    expected = {name.replace("_", "-"): state for name, state in expected.items()}
+    eventually(lambda: expected.items() <= states(router).items(), f"the states {expected}")
+
+
+def test_lost_nodes_stay_listed_and_stopped_ones_are_no_problem():
+    with up("--profile", "light", "--routers", 3, "--workers", 3, "--stores", 2) as cluster:
+        router = cluster["router-0"]
+        await_states(router, router_1="live", router_2="live", worker_0="live", store_0="live")
+        for name in ["router-1", "worker-0", "store-0"]:
+            os.kill(cluster[name].pid, signal.SIGTERM)
+        await_states(router, router_1="left", worker_0="left", store_0="left")
+        assert status(router)["health"] == {"level": "healthy", "problems": []}
+
+        before = time.time()
+        os.kill(cluster["router-2"].pid, signal.SIGKILL)
+        os.kill(cluster["worker-1"].pid, signal.SIGSTOP)
+        await_states(router, router_2="lost", worker_1="lost")
+        os.kill(cluster["worker-1"].pid, signal.SIGKILL)
+        frozen = next(node for node in status(router)["gone"] if node["name"] == "worker-1")
+        assert before - 1 <= frozen["since"] <= time.time() - 5
+        asked = quillpath("status", "--admin", router.admin)
+        assert asked.returncode == 0 and asked.stdout.startswith("DEGRADED")
+        assert "1 router is lost: router-2." in asked.stdout
+
+        os.kill(cluster["worker-2"].pid, signal.SIGKILL)
+        await_states(router, worker_2="lost")
+        asked = quillpath("status", "--admin", router.admin)
+        assert asked.returncode == 1 and "No worker takes requests." in asked.stdout
+        assert "2 workers are lost: worker-1, worker-2." in asked.stdout
+
+
+def test_one_router_explains_the_misses_of_prompts_that_another_served():
+    with up(*LIGHT, "--routers", 2, "--workers", 2, tenants=KEYS) as cluster:
+        first, second = cluster.routers
+        prompt = prompt_of("misses", 4096)
+
+        def causes(router):
+            return status(router)["traffic"]["since_start"]["computed_tokens"]
+
+        def send(router, other, cause, requests):
+            worker = complete(router, prompt).headers["x-quillpath-worker"]
+            eventually(lambda: causes(router)[cause] == 4096, cause)
+            # The tenants' counts travel with the news of the chunks.
+            eventually(
+                lambda: (
+                    sum(t["prompt_tokens"]["computed"] for t in status(other)["cluster"]["tenants"])
+                    == 4096 * requests
+                ),
+                "the other router to hear",
+            )
+            return cluster[worker]
+
+        worker = send(first, second, "never_seen", 1)
+        worker.call("/reset_prefix_cache", {})
+        eventually(lambda: not second.holders("acme", prompt), "credit to end")
+        worker = send(second, first, "evicted", 2)
+        os.kill(worker.pid, signal.SIGKILL)
+        await_states(first, **{worker.name: "lost"})
+        send(first, second, "lost_with_node", 3)
