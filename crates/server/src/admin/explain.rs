@@ -74,11 +74,12 @@ impl Question {
     /// The prompt's tokens. `tokenizer` is called only for text.
     pub fn tokens<'a>(
         &mut self,
+        model: &ModelSpec,
         tokenizer: impl FnOnce() -> Result<&'a Tokenizer, Failure>,
     ) -> Result<Vec<u32>, Failure> {
         match self.ids.take() {
             Some(ids) if ids.len() <= MAX_PROMPT_TOKENS => Ok(ids),
-            _ => tokenizer()?.encode(&self.body).map_err(Failure::bad_request),
+            _ => Ok(tokenizer()?.encode_for(&self.body, model).map_err(Failure::bad_request)?.ids),
         }
     }
 
@@ -117,7 +118,7 @@ pub fn explain_route(
     // Nothing else on these nodes needs a tokeniser, and a thousand of them may share a machine.
     let tokenizer = OnceLock::new();
     let answer = move |mut question: Question| {
-        let tokens = question.tokens(|| {
+        let tokens = question.tokens(&spec, || {
             tokenizer
                 .get_or_init(|| Tokenizer::load(folder.as_deref()))
                 .as_ref()

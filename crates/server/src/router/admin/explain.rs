@@ -12,6 +12,7 @@ use serde::Serialize;
 use super::{Candidate, Parts, Reasons};
 use crate::admin::{Failure, Holding, Question, Tier};
 use crate::clock;
+use crate::router::api::suit_engines;
 
 #[derive(Serialize)]
 pub(super) struct Explanation {
@@ -42,8 +43,12 @@ impl Parts {
         question.namespace.tenant = self.api.tenants().named(question.namespace.tenant.as_str());
         let models = self.dispatcher.models();
         let model = choose(&models, question.body.model.as_deref())?;
-        let name = model.map_or(DEFAULT_NAME, |model| &model.name);
-        let tokens = question.tokens(|| Ok(self.api.encoder(name).tokenizer()))?;
+        let unnamed = ModelSpec::full(DEFAULT_NAME);
+        let spec = model.unwrap_or(&unnamed);
+        if let Some(catalog) = self.dispatcher.catalog(spec) {
+            suit_engines(&catalog, spec, &mut question.body, &mut question.namespace);
+        }
+        let tokens = question.tokens(spec, || Ok(self.api.encoder(&spec.name).tokenizer()))?;
         let (holders, reasons) = match model {
             Some(model) => {
                 let keys = question.keys(model, &tokens);

@@ -14,6 +14,7 @@ use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use axum::routing::get;
 use prometheus_client::registry::Registry;
+use quillpath_core::engine::Catalog;
 use quillpath_core::index::Slot;
 use quillpath_core::model::ModelSpec;
 use quillpath_core::wire::{Load, TokenSources};
@@ -35,6 +36,8 @@ pub trait Inspect: Send + Sync + 'static {
     fn is_ready(&self) -> bool;
 
     fn models(&self) -> Vec<Arc<ModelSpec>>;
+
+    fn catalog(&self, model: &ModelSpec) -> Option<Arc<Catalog>>;
 
     /// Each worker's latest report.
     fn loads(&self) -> Vec<(Slot, Load)>;

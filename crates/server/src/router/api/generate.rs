@@ -59,7 +59,7 @@ impl<B: Backend> Service<B> {
         &self,
         shape: Shape,
         head: &Head,
-        body: Upload,
+        body: &mut Upload,
         connection: &Arc<Connection>,
     ) -> Response<Reply> {
         let mut tally = Tally::open(self, shape, "", head);
@@ -115,7 +115,7 @@ impl<B: Backend> Service<B> {
         &self,
         shape: Shape,
         head: &Head,
-        body: Upload,
+        body: &mut Upload,
         connection: &Arc<Connection>,
     ) -> Response<Reply> {
         let mut tally = Tally::open(self, shape, PREFETCH, head);
@@ -155,7 +155,7 @@ impl<B: Backend> Service<B> {
         &self,
         shape: Shape,
         head: &Head,
-        body: Upload,
+        body: &mut Upload,
         connection: &Arc<Connection>,
         tally: &mut Tally,
     ) -> Result<Admitted, ApiError> {

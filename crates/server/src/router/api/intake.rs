@@ -42,10 +42,12 @@ pub struct Upload {
     body: Lingering,
     /// `None` if it is not supported.
     encoding: Option<Encoding>,
+    is_read: bool,
 }
 
 impl Upload {
     pub fn new(request: &Parts, body: Incoming) -> Self {
+        let is_read = body.is_end_stream();
         let (headers, body) = (&request.headers, Lingering::new(body, request.version));
         let name = headers.get(CONTENT_ENCODING).map(|name| name.as_bytes().to_ascii_lowercase());
         let encoding = match name.as_deref() {
@@ -55,24 +57,32 @@ impl Upload {
             Some(b"zstd") => Some(Encoding::Zstd),
             Some(_) => None,
         };
-        Self { body, encoding }
+        Self { body, encoding, is_read }
     }
 
-    pub async fn read(self, room: &mut Reservation, limit: Duration) -> Result<Bytes, ApiError> {
+    pub fn is_read(&self) -> bool {
+        self.is_read
+    }
+
+    pub async fn read(
+        &mut self,
+        room: &mut Reservation,
+        limit: Duration,
+    ) -> Result<Bytes, ApiError> {
         tokio::time::timeout(limit, self.collect(room)).await.unwrap_or_else(|_| {
             let message = format!("the request body did not arrive within {limit:?}");
             Err(ApiError::new(StatusCode::REQUEST_TIMEOUT, "request_timeout", message))
         })
     }
 
-    async fn collect(self, room: &mut Reservation) -> Result<Bytes, ApiError> {
+    async fn collect(&mut self, room: &mut Reservation) -> Result<Bytes, ApiError> {
         let encoding = self.encoding.ok_or_else(unsupported)?;
         let declared = self.body.size_hint().exact().map(|bytes| bytes as usize);
         if declared.is_some_and(|bytes| bytes > MAX_BODY_BYTES) {
             return Err(too_large());
         }
         let mut sent = 0;
-        let pieces = self.body.into_data_stream().map(move |piece| {
+        let pieces = (&mut self.body).into_data_stream().map(move |piece| {
             let piece = piece.map_err(|_| io::ErrorKind::ConnectionAborted)?;
             sent += piece.len();
             if sent > MAX_BODY_BYTES { Err(io::ErrorKind::FileTooLarge) } else { Ok(piece) }
@@ -92,6 +102,7 @@ impl Upload {
                 let most = STEP_BYTES.min(capacity - bytes.len());
                 let read = reader.read_buf(&mut (&mut bytes).limit(most)).await;
                 if read.map_err(|error| encoding.fault(&error))? == 0 {
+                    self.is_read = true;
                     bytes.shrink_to(bytes.len() + 1);
                     return Ok(bytes.into());
                 }
@@ -109,7 +120,10 @@ impl Upload {
 }
 
 impl Encoding {
-    fn decoder(self, body: impl AsyncBufRead + Send + 'static) -> Pin<Box<dyn AsyncRead + Send>> {
+    fn decoder<'a>(
+        self,
+        body: impl AsyncBufRead + Send + 'a,
+    ) -> Pin<Box<dyn AsyncRead + Send + 'a>> {
         match self {
             Self::Plain => Box::pin(body),
             Self::Gzip => {

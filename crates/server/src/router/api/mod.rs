@@ -48,6 +48,7 @@ use tokio_rustls::TlsAcceptor;
 
 pub use backend::{Answer, Backend, Piece, Request};
 pub use observer::{Job, Observer, Outcome, Served, Start};
+pub use prepare::suit_engines;
 pub use refusal::{Refusal, RefusalKind};
 pub use share::Unread;
 

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use hyper::StatusCode;
 use quillpath_core::engine::{Barred, Catalog, EngineKind, Needs};
 use quillpath_core::model::ModelSpec;
-use quillpath_core::{Namespace, Tenant, Time};
+use quillpath_core::{Namespace, Tenant, TenantTag, Time};
 use quillpath_prompt::{Body, Dialect, Kind, Pending, Prompt, Tokens, peak_bytes};
 use tokio::time::Instant;
 
@@ -64,7 +64,7 @@ pub struct Received {
 impl<B: Backend> Service<B> {
     pub async fn receive(
         &self,
-        body: Upload,
+        body: &mut Upload,
         room: &mut Reservation,
     ) -> Result<Received, ApiError> {
         let bytes = body.read(room, self.api.body_time).await?;
@@ -113,7 +113,9 @@ impl<B: Backend> Service<B> {
         drop(bytes);
         if let Some(catalog) = self.backend.catalog(&asked.model) {
             let opening = || prompt.keys().iter().take(OPENING_BLOCKS).next_back();
-            let session = || asked.conversation.or_else(|| Some(opening()?.hint().0)).unwrap_or(0);
+            let named = head.session.as_deref().map(|name| TenantTag::of(name).0);
+            let known = named.or(asked.conversation);
+            let session = || known.or_else(|| Some(opening()?.hint().0)).unwrap_or(0);
             catalog.refine(&mut asked.needs, prompt.token_count(), session);
         }
         room.hold(asked.held_bytes() + prompt.held_bytes())?;
@@ -164,15 +166,14 @@ impl<B: Backend> Service<B> {
             let message = Barred::Tenant(namespace.tenant.clone()).to_string();
             return Err(ApiError::new(StatusCode::FORBIDDEN, "permission_denied", message));
         }
-        body.dialect = dialect(&catalog);
-        Ok(catalog.needs(body.model.as_deref().filter(|&name| name != model.name), namespace))
+        Ok(suit_engines(&catalog, model, body, namespace))
     }
 
     /// A body's tokens, by way of no memo.
     pub async fn tokens(
         &self,
         kind: Kind,
-        body: Upload,
+        body: &mut Upload,
         room: &mut Reservation,
     ) -> Result<Tokens, ApiError> {
         let Received { bytes, since, .. } = self.receive(body, room).await?;
@@ -217,6 +218,17 @@ impl<B: Backend> Service<B> {
             }
         })
     }
+}
+
+/// Has a request rendered and keyed as its model's engines would, and says which can serve it.
+pub fn suit_engines(
+    catalog: &Catalog,
+    model: &ModelSpec,
+    body: &mut Body,
+    namespace: &mut Namespace,
+) -> Needs {
+    body.dialect = dialect(catalog);
+    catalog.needs(body.model.as_deref().filter(|&name| name != model.name), namespace)
 }
 
 fn dialect(catalog: &Catalog) -> Dialect {

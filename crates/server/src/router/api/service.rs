@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use hyper::body::{Body as _, Incoming};
+use hyper::body::Incoming;
 use hyper::header::{ALLOW, CONNECTION, HeaderValue};
 use hyper::{Method, Response, StatusCode, Version};
 use percent_encoding::percent_decode_str;
@@ -89,14 +89,14 @@ impl<B: Backend> http::Handler for Service<B> {
         };
         let (parts, body) = request.into_parts();
         let head = Head::read(&parts, &self.api.tenants);
-        let may_leave_unread = !body.is_end_stream() && parts.version != Version::HTTP_2;
-        let body = Upload::new(&parts, body);
+        let is_http1 = parts.version != Version::HTTP_2;
+        let mut body = Upload::new(&parts, body);
         Box::pin(async move {
-            let response = self.serve(endpoint, &head, body, &connection).await;
+            let response = self.serve(endpoint, &head, &mut body, &connection).await;
             let mut response = response.unwrap_or_else(|error| error.response(head.dialect));
             // A body that is left unread ends the connection. Say so, or the client might send its
             // next request on it.
-            if may_leave_unread && response.status().is_client_error() {
+            if is_http1 && !body.is_read() {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }
             tracing::debug!(status = response.status().as_u16(), trace = ?head.trace, "responding");
@@ -135,7 +135,7 @@ impl<B: Backend> Service<B> {
         &self,
         endpoint: Result<Endpoint, ApiError>,
         head: &Head,
-        body: Upload,
+        body: &mut Upload,
         connection: &Arc<Connection>,
     ) -> Result<Response<Reply>, ApiError> {
         let reserve = || self.api.accounts.reserve(head.tenant()?, connection);

@@ -78,8 +78,7 @@ impl Driver {
     /// Runs until there is something for the client.
     async fn advance(&mut self) -> Result<Option<Piece>, Refusal> {
         let mut next = None;
-        // Notice of a turn wants no tokens, and is over only once a worker has the prompt.
-        while !self.state.is_finished() || self.state.head().is_none() {
+        while !self.state.is_finished() {
             let input = match next.take() {
                 Some(input) => input,
                 None => self.input().await,

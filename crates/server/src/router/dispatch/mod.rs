@@ -135,6 +135,10 @@ impl Inspect for Dispatcher {
         Backend::models(self)
     }
 
+    fn catalog(&self, model: &ModelSpec) -> Option<Arc<Catalog>> {
+        Backend::catalog(self, model)
+    }
+
     fn loads(&self) -> Vec<(Slot, Load)> {
         let mut loads = Vec::new();
         for model in self.0.workers.models.all() {

@@ -26,6 +26,10 @@ async fn a_refusal_says_when_to_retry_with_jitter() {
         for _ in 0..10 {
             let got = router.complete(json!({"stream": true})).await;
             got.assert_error(status, "worker");
+            assert!(
+                !got.headers.contains_key("connection"),
+                "a refusal must cost no new connection"
+            );
             let millis: u32 = got.header("retry-after-ms").parse().unwrap();
             assert!((2000..=3000).contains(&millis));
             assert_eq!(got.header("retry-after"), millis.div_ceil(1000).to_string());
