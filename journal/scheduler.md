@@ -80,11 +80,13 @@ been refused for ever. The state now ends when the queue runs empty, as in CoDel
 
 An accepted answer is never taken back, so room for others has to be left in advance. A tenant may take more while it holds less than twelve times what is free.
 That is the dynamic threshold of shared-buffer switches. Ten times would miss the target of 90% by one large prompt. On real processes one tenant pins 92%, evenly, and a
-second is never refused. The score prices the square of a worker's use, which spreads a prefix when its holder is about half full.
+second is never refused. The score prices the square of a worker's use, which spreads a prefix when its holder is about half full. Half that price changed nothing that I could measure.
 
 ## Wrong guesses
 
 - That the crowd's trouble was the order of long and short jobs. I built rows 4 and 5 for it. A log of hand-backs then showed a fault in the
   prediction: a tenant's whole queue counted as ahead whenever its shortest job was. Reports now give each queue's first and last rank.
-- That "no fairness" was a safe control. It had the same faulty prediction, and one seed in three collapsed with it.
+- That "no fairness" was a safe control. It had the same faulty prediction, and gave the crowd a margin of 1.29.
 - That the worse working set (2 minutes of 6 held, against 5) was the scheduler's. The commit before it did the same.
+- That free decoding was free. The longest answer takes 10 ms of CPU, and was made in one go. Beside a tenant that asked for such answers and never read them, a quiet tenant's p90
+  was once 2.7 s on a busy machine. Such answers now take turns of 1,024 tokens.

@@ -17,6 +17,10 @@ const TICK: Duration = Duration::from_millis(5);
 /// A job that has lost this much time to its worker's want of CPU may do better elsewhere.
 pub const LAGGING_AFTER: Duration = Duration::from_secs(1);
 
+/// Without a pace, answers take turns of so many tokens, about 0.1 ms of CPU, between the worker's
+/// other duties. The longest answers would otherwise hold every tenant up for 10 ms each.
+const UNPACED_TURN: usize = 1024;
+
 pub struct Answer {
     pub tenant: TenantTag,
     pub seed: Seed,
@@ -48,8 +52,11 @@ impl Timing {
         self.gap
     }
 
-    /// How many of `unsent` tokens are due. Without a pace, that is all of them.
+    /// How many of `unsent` tokens are due.
     pub fn take_due(&mut self, now: Time, unsent: usize) -> usize {
+        if self.gap.is_zero() {
+            return unsent.min(UNPACED_TURN);
+        }
         // A worker that was held up does not make up for it with a burst.
         let late = now - 2 * TICK - self.held - self.next_at;
         self.next_at += late;
@@ -65,6 +72,10 @@ impl Timing {
     /// When to send next. Batches leave at multiples of their length after `epoch`, so that one
     /// worker's answers share a write.
     pub fn next_tick(&mut self, now: Time, unsent: u32, epoch: Time) -> Time {
+        if self.gap.is_zero() {
+            // Behind the others, even if the clock has not moved.
+            return now + Duration::from_nanos(1);
+        }
         let mut due = self.next_at;
         if self.gap < self.batch {
             due = round_up(due, self.batch, epoch).min(due + self.gap * (unsent - 1));
@@ -118,7 +129,8 @@ impl Decoder {
 
     pub fn poll(&mut self, now: Time, cache: &mut Cache, out: &mut Outbox) -> Option<Time> {
         let elapsed = now - std::mem::replace(&mut self.polled, now);
-        if let Some(&(tick, _)) = self.ticks.first() {
+        let is_paced = |ticket| !self.answers[ticket].1.timing.gap.is_zero();
+        if let Some(&(tick, _)) = self.ticks.first().filter(|(_, ticket)| is_paced(ticket)) {
             let lost = (now - 2 * TICK - tick).min(elapsed);
             self.efficiency.add(now, (elapsed - lost).min(PROGRESS_INTERVAL), lost);
         }
@@ -134,7 +146,11 @@ impl Decoder {
                 let left = decoding.mul_f32(1.0 / self.efficiency.share(now) - 1.0);
                 out.update(ticket, Update::Lagging(left));
             }
+            let was_turn = answer.timing.gap.is_zero();
             self.carry_on(now, ticket, answer, cache);
+            if was_turn {
+                break;
+            }
         }
         self.ticks.first().map(|&(tick, _)| tick)
     }
@@ -161,6 +177,8 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+    use crate::wire::{JobId, Paces};
+    use crate::worker::Caller;
 
     proptest! {
         #[test]
@@ -185,6 +203,22 @@ mod tests {
                 prop_assert!(made <= sent && sent - made <= allowed, "token {index}");
             }
         }
+    }
+
+    #[test]
+    fn unpaced_answers_take_turns() {
+        let (mut decoder, mut out) = (Decoder::default(), Outbox::default());
+        let mut cache = Cache::new(1, 80, &Paces::stand_in(1.0));
+        for (id, tokens) in [(0, 131_072), (1, 2_000)] {
+            let timing = Timing::new(Time::ZERO, None, Duration::ZERO);
+            let (tenant, seed, pin) = (TenantTag(id), Seed([0; 32]), Pin::before(0));
+            let answer = Answer { tenant, seed, unsent: 0..tokens, pin, timing };
+            decoder.carry_on(Time::ZERO, (Caller(0), JobId(id)), answer, &mut cache);
+        }
+        for micros in 1..=4 {
+            decoder.poll(Time::from_nanos(micros * 1000), &mut cache, &mut out);
+        }
+        assert_eq!((out.messages.len(), decoder.len()), (4, 1));
     }
 
     #[test]
