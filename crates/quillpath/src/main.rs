@@ -2,7 +2,6 @@
 
 mod cli;
 mod client;
-mod cores;
 mod demo;
 mod names;
 mod process;

@@ -84,9 +84,7 @@ pub fn on_every_core(main: impl Future<Output = anyhow::Result<()>>) -> anyhow::
 
 /// A router has no huge pages: in a virtual machine the first touch of one can take 10 ms.
 pub fn as_router(main: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
-    let mut builder = Builder::new_multi_thread();
-    crate::cores::follow(&mut builder).context("cannot start a thread")?;
-    block_on(&mut builder, main)
+    block_on(&mut Builder::new_multi_thread(), main)
 }
 
 fn block_on(

@@ -71,7 +71,7 @@ impl Job {
                 None => {}
             }
             self.drop_fetch(out);
-            if self.is_new_tail() {
+            if self.is_new_tail(now, sources) {
                 break;
             }
             self.fetch = Some(self.next_fetch(now, sources, out));
@@ -80,10 +80,14 @@ impl Job {
     }
 
     /// Whether the job lacks only a short end that no router knows of anywhere. That is most
-    /// requests, and asking the store would cost each a round trip for nothing.
-    fn is_new_tail(&self) -> bool {
+    /// requests, and asking the store would cost each a round trip for nothing. A slow store makes
+    /// more of them short.
+    fn is_new_tail(&self, now: Time, sources: &Sources<'_>) -> bool {
         let (from, known) = (self.position(), self.plan.peer_to.max(self.plan.store_to) as usize);
-        from >= known.max(self.tokens_from).max(1) && self.end() - from <= NEW_TAIL_BLOCKS
+        let delay = sources.delays.store.get(now).as_secs_f32();
+        let meanwhile = (delay * sources.paces.compute) as usize / BLOCK_TOKENS;
+        from >= known.max(self.tokens_from).max(1)
+            && self.end() - from <= NEW_TAIL_BLOCKS + meanwhile
     }
 
     fn next_fetch(&mut self, now: Time, sources: &Sources<'_>, out: &mut Outbox) -> Fetch {

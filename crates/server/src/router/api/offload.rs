@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use quillpath_prompt::BadRequest;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::yield_now;
@@ -17,6 +18,9 @@ use super::error::ApiError;
 
 /// For all of a request's waits in the API. It leaves most of the ten seconds to the worker.
 pub const MAX_WAIT: Duration = Duration::from_secs(3);
+/// Steps are short, so a line for them that takes this long is not a burst but a shortage of CPU.
+/// Letting it grow would cost memory and connections, and so leave less CPU still.
+const STANDING_WAIT: Duration = Duration::from_millis(500);
 
 /// Long computations. Each kind has a line of its own, so that new text never delays a hit.
 #[derive(Clone, Copy)]
@@ -29,16 +33,39 @@ pub enum Line {
     Tokenise,
 }
 
+struct Queue {
+    turns: Arc<Semaphore>,
+    /// How long the latest turn was waited for.
+    waited: Mutex<Duration>,
+}
+
+impl Queue {
+    fn new(turns: usize) -> Self {
+        Self { turns: Semaphore::new(turns).into(), waited: Mutex::default() }
+    }
+
+    async fn take(&self, line: Line) -> Option<OwnedSemaphorePermit> {
+        let is_full = matches!(line, Line::Steps) && self.turns.available_permits() == 0;
+        if is_full && *self.waited.lock() > STANDING_WAIT {
+            return None;
+        }
+        let began = Instant::now();
+        let turn = self.turns.clone().acquire_owned().await.ok();
+        *self.waited.lock() = began.elapsed();
+        turn
+    }
+}
+
 /// The turns of all tenants together: twice what one may have, so that one never takes the last.
 pub struct Lines {
     cores: usize,
-    all: [Arc<Semaphore>; 3],
+    all: [Queue; 3],
 }
 
 /// One tenant's turns.
 pub struct Turns {
     lines: Arc<Lines>,
-    own: [Arc<Semaphore>; 3],
+    own: [Queue; 3],
     pub reading: Throttle,
     pub writing: Throttle,
 }
@@ -62,14 +89,14 @@ fn one_tenants_turns(cores: usize) -> [usize; 3] {
 
 impl Lines {
     pub fn new(cores: usize) -> Arc<Self> {
-        let all = one_tenants_turns(cores).map(|turns| Semaphore::new(2 * turns).into());
+        let all = one_tenants_turns(cores).map(|turns| Queue::new(2 * turns));
         Arc::new(Self { cores, all })
     }
 
     pub fn turns(self: &Arc<Self>) -> Turns {
         Turns {
             lines: self.clone(),
-            own: one_tenants_turns(self.cores).map(|turns| Semaphore::new(turns).into()),
+            own: one_tenants_turns(self.cores).map(Queue::new),
             reading: Throttle(Semaphore::new(2 * self.cores)),
             writing: Throttle(Semaphore::new(2 * self.cores)),
         }
@@ -83,8 +110,8 @@ impl Turns {
         since: Instant,
     ) -> Result<[OwnedSemaphorePermit; 2], ApiError> {
         let turn = tokio::time::timeout_at(since + MAX_WAIT, async {
-            let own = self.own[line as usize].clone().acquire_owned().await.ok()?;
-            Some([own, self.lines.all[line as usize].clone().acquire_owned().await.ok()?])
+            let own = self.own[line as usize].take(line).await?;
+            Some([own, self.lines.all[line as usize].take(line).await?])
         });
         turn.await.ok().flatten().ok_or_else(|| RefusalKind::Tokenising.into())
     }
@@ -124,7 +151,6 @@ impl Turns {
 #[cfg(test)]
 mod tests {
     use futures_util::FutureExt;
-    use parking_lot::Mutex;
 
     use super::*;
 
@@ -137,6 +163,21 @@ mod tests {
             let taken: Vec<_> = std::iter::from_fn(|| take(&noisy)).collect();
             assert!(!taken.is_empty() && take(&quiet).is_some());
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_line_that_stands_refuses_at_once_until_it_has_a_free_turn() {
+        let queue = Queue::new(1);
+        let first = queue.take(Line::Steps).await;
+        let holder = async {
+            tokio::time::sleep(2 * STANDING_WAIT).await;
+            drop(first);
+        };
+        let (second, ()) = tokio::join!(queue.take(Line::Steps), holder);
+        assert!(second.is_some());
+        assert!(matches!(queue.take(Line::Steps).now_or_never(), Some(None)));
+        drop(second);
+        assert!(queue.take(Line::Steps).await.is_some());
     }
 
     #[tokio::test]
