@@ -97,6 +97,9 @@ mod vllm {
     }
 
     fn joined(message: &Message) -> Text {
+        if let ([Part::Text(text)], false) = (&message.content.parts[..], message.is("system")) {
+            return text.clone();
+        }
         let texts: SmallVec<[_; 2]> = message.texts().filter(|text| !text.is_empty()).collect();
         Text::join(&texts, "\n")
     }

@@ -35,8 +35,12 @@ pub(crate) fn prompts(prompt: &Value) -> Read<(Input, usize)> {
 }
 
 pub(crate) fn chat(body: &Record, parser: &mut Parser) -> Read<Chat> {
+    let mut messages = Vec::with_capacity(body.need("messages", read::items)?.len());
+    body.need("messages", |all| {
+        each::<_, ()>(all, |it| message(object(it)?, parser).map(|it| messages.push(it)))
+    })?;
     let chat = Chat {
-        messages: body.need("messages", |all| each(all, |it| message(object(it)?, parser)))?,
+        messages,
         tools: body.read("tools", |all| each(all, |it| tool(object(it)?)))?,
         tool_choice: body.get("tool_choice").cloned(),
         documents: body.get("documents").cloned(),

@@ -41,6 +41,7 @@ impl Record {
         &self.fields
     }
 
+    #[inline]
     fn place(&self, name: &str) -> Option<usize> {
         match &self.places {
             Some(places) => places.get(name).copied(),
@@ -49,11 +50,13 @@ impl Record {
     }
 
     /// A field that is null counts as absent.
+    #[inline]
     pub fn get(&self, name: &str) -> Option<&Value> {
         Some(&self.fields[self.place(name)?].1).filter(|value| !value.is_none())
     }
 
     /// As in Python, a repeated key keeps its first place and its last value.
+    #[inline]
     pub fn set(&mut self, name: Text, value: Value) {
         if let Some(place) = self.place(&name) {
             self.fields[place].1 = value;
@@ -61,18 +64,25 @@ impl Record {
         }
         self.fields.push((name, value));
         if self.fields.len() > FEW_KEYS {
-            let places = self.places.get_or_insert_default();
-            let new = self.fields.iter().enumerate().skip(places.len());
-            places.extend(new.map(|(place, (key, _))| ((**key).into(), place)));
+            self.index_new_keys();
         }
     }
 
+    #[cold]
+    fn index_new_keys(&mut self) {
+        let places = self.places.get_or_insert_default();
+        let new = self.fields.iter().enumerate().skip(places.len());
+        places.extend(new.map(|(place, (key, _))| ((**key).into(), place)));
+    }
+
+    #[inline]
     pub fn with(mut self, name: &str, value: impl Into<Value>) -> Self {
         self.set(name.into(), value.into());
         self
     }
 
     /// Leaves the field out if there is no value.
+    #[inline]
     pub fn with_some(self, name: &str, value: Option<impl Into<Value>>) -> Self {
         match value {
             Some(value) => self.with(name, value),

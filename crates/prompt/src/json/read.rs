@@ -11,6 +11,7 @@ pub(crate) type Read<T> = Result<T, Fault>;
 
 impl Record {
     /// A field that may be absent or null.
+    #[inline]
     pub fn read<'a, T>(
         &'a self,
         name: &str,
