@@ -233,7 +233,8 @@ impl Reader<'_> {
     fn native_input(&mut self, prompts: &mut usize) -> Input {
         let has_messages = self.fields.get("messages").is_some();
         let input = match self.kind == Kind::Chat || self.kind == Kind::Tokenize && has_messages {
-            true => openai::chat(self.fields, self.parser).map(|chat| Input::Chat(chat.into())),
+            true => openai::chat(self.fields, self.parser, &mut self.objection)
+                .map(|chat| Input::Chat(chat.into())),
             false => self.fields.need("prompt", openai::prompts).map(|(input, count)| {
                 *prompts = count;
                 input

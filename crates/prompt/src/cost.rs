@@ -76,6 +76,6 @@ pub fn peak_bytes(body: &[u8]) -> usize {
     let rendering = 8 * body.len() + 4 * structure.min(MAX_STRUCTURE_BYTES);
     // By then the values are gone. The tokeniser's worst cases are one long word, and a word for
     // each byte with no cut between them.
-    let long_word = 80 * body.len().min(2 * WORD_WINDOW_BYTES);
+    let long_word = 112 * body.len().min(2 * WORD_WINDOW_BYTES);
     rendering.max(long_word).max(32 * body.len().min(MAX_KEYED_BYTES))
 }

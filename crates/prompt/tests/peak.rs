@@ -1,6 +1,7 @@
 //! `peak_bytes` is no less than what the dearest bodies really take. This test has a process to
 //! itself, since it counts every allocation.
 
+use std::fs;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -14,7 +15,7 @@ static ALLOCATOR: PeakAlloc = PeakAlloc;
 
 /// A body, and what is repeated in place of its `@`. Each copy has its number in place of `#`.
 #[rustfmt::skip]
-const SHAPES: [(Kind, &str, &str); 11] = [
+const SHAPES: [(Kind, &str, &str); 12] = [
     (Kind::Chat, r#"{"messages":[{"role":"user","content":"@"}]}"#, r"1\t"),
     (Kind::Chat, r#"{"messages":[{"role":"user","content":"@"}]}"#, "q"),
     (Kind::Chat, r#"{"messages":[{"role":"user","content":[@""]}]}"#, r#""a","#),
@@ -22,6 +23,7 @@ const SHAPES: [(Kind, &str, &str); 11] = [
     (Kind::Chat, r#"{"messages":[{"role":"user"}],"tools":[{"function":{"name":"f","parameters":[@0]}}]}"#, "{},"),
     (Kind::Chat, r#"{"messages":[{"role":"user"}],"chat_template_kwargs":{@"a":0}}"#, r##""#":0,"##),
     (Kind::Chat, r#"{"messages":[{"role":"assistant","tool_calls":[{"function":{"name":"f","arguments":"{\"a\":[@0]}"}}]}]}"#, r"\u007b\u007d\u002c"),
+    (Kind::Chat, r#"{"messages":[@0]}"#, "0,"),
     (Kind::Completion, r#"{"prompt":[@1]}"#, "1,"),
     (Kind::CountTokens, r#"{"messages":[{"role":"user","content":[@{"type":"text","text":"a"}]}]}"#, r#"{"type":"tool_result","tool_use_id":"1"},"#),
     (Kind::Responses, r#"{"input":"a","tools":[@{"type":"x"}]}"#, r##"{"type":"custom","name":"#"},"##),
@@ -31,8 +33,15 @@ const SHAPES: [(Kind, &str, &str); 11] = [
 #[test]
 fn no_body_takes_more_memory_than_is_counted() {
     let (model, namespace) = (ModelSpec::engine("m"), Namespace::new("t", ""));
+    // A template that loops over content gets it as objects, which is the dearer form.
+    let folder = tempfile::tempdir().unwrap();
+    let template = "{{ tools | tojson(indent=4) }}{% for m in messages %}{{ m | tojson }}\
+        {% for part in m.content %}{{ part.text }}{% endfor %}{% endfor %}";
+    fs::write(folder.path().join("chat_template.jinja"), template).unwrap();
+    fs::write(folder.path().join("tokenizer.json"), include_str!("../vocabulary/tokenizer.json"))
+        .unwrap();
     for (kind, frame, unit) in SHAPES {
-        let encoder = Encoder::new(Arc::new(Tokenizer::load(None).unwrap()), 0);
+        let encoder = Encoder::new(Arc::new(Tokenizer::load(Some(folder.path())).unwrap()), 0);
         let units = (0..300_000 / unit.len()).map(|number| unit.replace('#', &number.to_string()));
         let bytes = Bytes::from(frame.replace('@', &units.collect::<String>()));
         ALLOCATOR.reset_peak_usage();

@@ -34,11 +34,21 @@ pub(crate) fn prompts(prompt: &Value) -> Read<(Input, usize)> {
     })
 }
 
-pub(crate) fn chat(body: &Record, parser: &mut Parser) -> Read<Chat> {
+/// A message that cannot be read sets `fault` and is taken as its JSON. An engine may understand it,
+/// and the keys of the turns before it should stay as they were.
+pub(crate) fn chat(body: &Record, parser: &mut Parser, fault: &mut Option<Fault>) -> Read<Chat> {
     let mut messages = Vec::with_capacity(body.need("messages", read::items)?.len());
-    body.need("messages", |all| {
-        each::<_, ()>(all, |it| message(object(it)?, parser).map(|it| messages.push(it)))
-    })?;
+    let mut read = |given| {
+        let read = message(object(given)?, parser).unwrap_or_else(|found| {
+            fault.get_or_insert_with(|| found.at(format_args!("messages[{}]", messages.len())));
+            Message::new("user", Text::from(utf8(&json::compact(given))))
+        });
+        // A template may get each part as an object, even one that was sent as a string.
+        parser.count_objects(read.content.parts.len().saturating_sub(1));
+        messages.push(read);
+        Ok(())
+    };
+    body.need("messages", |all| each::<_, ()>(all, &mut read))?;
     let chat = Chat {
         messages,
         tools: body.read("tools", |all| each(all, |it| tool(object(it)?)))?,

@@ -130,6 +130,11 @@ impl Parser {
         Ok(string)
     }
 
+    /// Counts objects that will be made from what was parsed.
+    pub fn count_objects(&mut self, objects: usize) {
+        self.used += objects * CONTAINER_BYTES;
+    }
+
     fn count(&mut self, bytes: usize) -> Result<(), ParseError> {
         self.used += bytes;
         if self.is_over_limit() { Err(ParseError::TooLarge) } else { Ok(()) }

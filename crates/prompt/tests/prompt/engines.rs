@@ -65,13 +65,14 @@ fn a_session_keeps_its_keys_when_it_cannot_be_rendered() {
 }
 
 #[test]
-fn a_first_image_keeps_the_keys_before_it_and_decides_those_after() {
+fn an_image_or_an_unknown_shape_keeps_the_keys_before_it() {
     let (encoder, text) = (encoder(embedded()), user("fn main() {}\n".repeat(60)));
     let chat = |messages| on_engine(&encoder, Kind::Chat, &json!({"messages": messages}));
     let before = chat(json!([text]));
     let [one, other] = ["one", "other"].map(|data| chat(json!([text, image(data), text])));
     assert!(before.is_rendered());
     assert_extends(&one, &before);
+    assert_extends(&chat(json!([text, user(json!({"novel": true}))])), &before);
     assert_ne!(one.keys().last(), other.keys().last());
     // Megabytes of base64 are not counted as tokens.
     assert!(chat(json!([image(&"A".repeat(2_000_000))])).token_count() < 100);
