@@ -294,7 +294,9 @@ impl Reader<'_> {
             _ if self.fields.get("max_completion_tokens").is_some() => "max_completion_tokens",
             _ => "max_tokens",
         };
-        Ok(self.fields.read(name, integer)?.map(|count| self.within_limit(name, count)))
+        // Engines also take a number that is written as a string.
+        let count = self.fields.read(name, integer).map_err(|fault| self.object(fault));
+        Ok(count.ok().flatten().map(|count| self.within_limit(name, count)))
     }
 
     fn within_limit(&mut self, name: &str, count: i64) -> u32 {

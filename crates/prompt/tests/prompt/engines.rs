@@ -83,7 +83,9 @@ fn an_engine_is_not_held_to_a_stand_ins_limits() {
     let (encoder, text) = (encoder(embedded()), "let value = read(path);\n".repeat(50));
     let complete = |body| on_engine(&encoder, Kind::Completion, &body);
     let alone = complete(json!({"prompt": text, "n": 3, "max_tokens": 0, "stop": vec!["a"; 100]}));
-    assert!(alone.is_rendered());
+    assert!(
+        alone.is_rendered() && complete(json!({"prompt": "a", "max_tokens": "4"})).is_rendered()
+    );
     let batch = json!({"prompt": [text, "another"], "n": 2});
     assert_eq!(Body::parse(Kind::Completion, batch.to_string().into()).unwrap().answers, 4);
     assert_extends(&complete(batch), &alone);

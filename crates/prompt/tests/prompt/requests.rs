@@ -172,6 +172,7 @@ fn bad_requests_name_their_cause() {
         (Kind::Completion, r#"{"prompt": [-1]}"#, "token id -1"),
         (Kind::Completion, r#"{"prompt": "a", "n": 2}"#, "`n`"),
         (Kind::Completion, r#"{"prompt": "a", "max_tokens": 0}"#, "`max_tokens`"),
+        (Kind::Completion, r#"{"prompt": "a", "max_tokens": "4"}"#, "a whole number"),
         (Kind::Completion, r#"{"prompt": "a", "stop": [""]}"#, "`stop`"),
         (Kind::Completion, r#"{"prompt": "a", "stop": 1}"#, "`stop`"),
         (Kind::Completion, &long_value, "expected a boolean"),
