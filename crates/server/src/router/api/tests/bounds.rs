@@ -118,6 +118,7 @@ async fn unread_answers_count_against_their_tenants_share_of_memory() {
             let mut status = [0; 12];
             socket.read_exact(&mut status).await.unwrap();
             if !status.ends_with(b"200") {
+                socket.shutdown().await.unwrap();
                 break read_to_close(socket).await;
             }
             assert!(unread.len() < 56, "32 MiB cannot hold so many");
