@@ -154,6 +154,8 @@ def is_explicit(refusal: Row, is_limited: bool) -> bool:
 def check_ending(record: Record, request: Row, attempt: Row, verdict: Verdict) -> None:
     end, status = attempt["end"], attempt.get("status")
     where = f"from {attempt['router']} {record.when(attempt['ended'])}"
+    if end in ("refused", "error") and not (attempt["error"] or record.setup["bridged"]):
+        verdict.breach("answers", f"an error had no code {where}: {attempt['message']}")
     if "is_doomed" in request and (end == "error" or status == 401):
         verdict.count("ended_with_their_tenant")
         return

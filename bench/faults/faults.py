@@ -19,7 +19,8 @@ from record import Fault
 from traffic import SALT, Traffic
 from watch import Marker, Watch
 
-DRAIN_SECONDS = {"router": 25, "worker": 20, "store": 28}
+# A store may take 20 s more to hand its blocks over, but one of this size must not need them.
+DRAIN_SECONDS = {"router": 25, "worker": 20, "store": 8}
 READY_SECONDS = 12
 # A throttled link queues two seconds of packets, and drops the rest.
 THROTTLED_BITS, THROTTLED_QUEUE_BYTES = 256_000, 64_000

@@ -48,7 +48,9 @@ def credentials(form: str, key: str) -> dict[str, str]:
 def note_error(form: str, body: Row, attempt: Row) -> None:
     error = body.get("error") or body.get("response", {}).get("error") or body
     # An engine's own errors may have no code.
-    code = ERROR_TYPES.get(error["type"], "other") if form == "messages" else error.get("code")
+    code = (
+        ERROR_TYPES.get(error["type"], error["type"]) if form == "messages" else error.get("code")
+    )
     attempt |= {"error": code, "message": error["message"]}
 
 
