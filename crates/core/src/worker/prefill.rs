@@ -158,7 +158,7 @@ impl<K: Kernel> Worker<K> {
             .and_then(|it| Some((job.key_at(start - 1)?, Some(it))));
         let (parent, previous) = match staged.map_or_else(|| self.last_block(job), Ok) {
             Ok(last) => last,
-            Err(position) => return self.discard_damaged(index, position),
+            Err(position) => return self.discard_damaged(now, index, position),
         };
         let after = After { namespace: &job.namespace, parent, previous };
         let tokens = job.tokens_from(start).expect("a job needs the lane only once it has tokens");
@@ -241,14 +241,7 @@ impl<K: Kernel> Worker<K> {
         while let Some(index) = self.jobs.iter().position(Job::is_complete) {
             match self.read(&self.jobs[index]) {
                 Ok(seed) => self.answer(now, index, seed),
-                // A false outline fails every time, and would cost the blocks' true users them.
-                Err(0) if self.jobs[index].was_unreadable && self.jobs[index].tokens_from > 0 => {
-                    self.fail(now, self.jobs[index].ticket);
-                }
-                Err(position) => {
-                    self.jobs[index].was_unreadable = true;
-                    self.discard_damaged(index, position);
-                }
+                Err(position) => self.discard_damaged(now, index, position),
             }
         }
     }
@@ -311,10 +304,15 @@ impl<K: Kernel> Worker<K> {
 
     /// Drops a damaged block before a job's pin. Damage is seldom single, so the search goes back
     /// to the first damaged block rather than finding them one slice at a time.
-    fn discard_damaged(&mut self, index: usize, position: usize) {
+    fn discard_damaged(&mut self, now: Time, index: usize, position: usize) {
+        let first = self.read(&self.jobs[index]).err().unwrap_or(position);
+        let job = &mut self.jobs[index];
+        // A false outline fails every time, and would cost the blocks' true users them.
+        if std::mem::replace(&mut job.was_unreadable, true) && first == 0 && job.tokens_from > 0 {
+            let ticket = job.ticket;
+            return self.fail(now, ticket);
+        }
         self.out.counts.checks_failed += 1;
-        let job = &self.jobs[index];
-        let first = self.read(job).err().unwrap_or(position);
         let doomed = self.cache.begin_discard(&job.pin, first);
         self.discard(doomed);
     }

@@ -275,6 +275,35 @@ fn an_outline_of_another_tenants_blocks_gets_no_answer_from_them() {
 }
 
 #[test]
+fn an_outline_of_another_tenants_first_block_cannot_keep_its_owner_from_an_answer() {
+    let (mut fleet, prompt) = (Fleet::new(1, 200_000), prompt(&[(1, 2_048)]));
+    let owner = fleet.send(0, "acme", &prompt, 0, Plan::default());
+    fleet.workers[0].handle_order(fleet.now, (ROUTER, JobId(0)), Order::Tokens(prompt.clone()));
+    let keys = Namespace::new("acme", "").root(&model()).chain(&prompt).take(1).collect();
+    let job = wire::Job {
+        namespace: Namespace::new("globex", ""),
+        prompt: Outline { span: Span { chunk: 0, keys }, tokens: vec![7; 32] },
+        output: 0..4,
+        batch: Duration::ZERO,
+        plan: Plan::default(),
+        terms: Terms { rank: Rank(9), max_wait: Duration::MAX, ..Terms::default() },
+    };
+    let worker = &mut fleet.workers[0];
+    worker.handle_order(fleet.now, (ROUTER, JobId(9)), Order::Run(job.into()));
+    let mut endings = Vec::new();
+    for _ in 0..1_000 {
+        fleet.now += Duration::from_millis(1);
+        worker.poll(fleet.now);
+        endings.extend(worker.take_outputs().filter_map(|output| match output {
+            Output::Update((_, id), Update::Failed) => Some((id, false)),
+            Output::Update((_, id), Update::Began { .. }) => Some((id, true)),
+            _ => None,
+        }));
+    }
+    assert_eq!(endings, [(JobId(9), false), (JobId(owner as u64), true)]);
+}
+
+#[test]
 fn a_worker_that_lacks_an_omitted_prefix_asks_for_it() {
     let mut fleet = Fleet::new(1, 200_000);
     assert_eq!(fleet.ask(0, &prompt(&[(1, 9_000)]), 5, Plan::default()).1.computed, 9_000);
