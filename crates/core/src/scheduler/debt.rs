@@ -30,8 +30,9 @@ const FLOOD_S: f32 = 3.6;
 #[derive(Clone, Copy, Default)]
 struct Account {
     jobs: u32,
-    /// Both are divided by the tenant's weight.
+    /// It takes no account of weight, which says nothing of whether the fleet has room.
     queued: f32,
+    /// It is divided by the tenant's weight.
     debt: f32,
     /// When `debt` was last brought up to date.
     since: Time,
@@ -89,7 +90,7 @@ impl Debts {
 
     pub fn admit(&mut self, now: Time, work: &Work) -> Admitted {
         let Work { tenant, is_long, share: Share { weight, .. }, .. } = *work;
-        let queued = (work.seconds / weight).min(FLOOD_S / 2.5);
+        let queued = work.seconds.min(FLOOD_S / 2.5);
         let accounts = self.0.entry(tenant).or_default();
         let is_flood = accounts[0].queued + accounts[1].queued + queued > FLOOD_S;
         // Below the most, which leaves room for floods to differ by their weights.

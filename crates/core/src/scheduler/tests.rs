@@ -113,6 +113,18 @@ fn a_tenants_long_work_does_not_hold_up_its_short_jobs() {
 }
 
 #[test]
+fn a_flood_is_told_by_its_queue_whatever_its_weight() {
+    for weight in [0.01, 1.0, 100.0] {
+        for (count, is_flood) in [(3, false), (30, true)] {
+            let (mut server, job) =
+                (Server::default(), work(0, Share { weight, ..Share::default() }, 0.13));
+            server.add(job, count);
+            assert_eq!(server.backlog().outlook(&job).is_full, is_flood, "{weight} {count}");
+        }
+    }
+}
+
+#[test]
 fn a_flood_is_forgiven() {
     let mut server = Server::default();
     server.add(work(0, Share::default(), 0.1), 4);

@@ -97,7 +97,17 @@ fn listing(bytes: &[u8]) -> Result<Listing, Fault> {
     if listing.tenants.is_empty() {
         return Err(fault(&file, "no tenants; add [tenants.NAME] and keys = [\"KEY\"] below it"));
     }
+    scale_weights(&mut listing);
     Ok(listing)
+}
+
+/// Only the ratios of weights have a meaning, but the scheduler's thresholds suit a weight of 1. So
+/// that becomes the median.
+fn scale_weights(listing: &mut Listing) {
+    let mut weights: Vec<_> = listing.tenants.values().map(|it| it.share.weight).collect();
+    weights.sort_by(f32::total_cmp);
+    let median = 1.0_f32.clamp(weights[(weights.len() - 1) / 2], weights[weights.len() / 2]);
+    listing.tenants.values_mut().for_each(|it| it.share.weight /= median);
 }
 
 /// One tenant's keys, which are yet to be checked, its share and its limits.

@@ -76,10 +76,21 @@ fn a_share_has_defaults_and_follows_the_file() {
         ("weight = 1_000", 1000.0, Priority::Interactive),
         ("weight = 0.25\npriority = 'batch'", 0.25, Priority::Batch),
     ] {
-        reload(&tenants, &format!("{OTHER}{settings}"));
+        reload(&tenants, &format!("{OTHER}{settings}\n[tenants.plain]\nkeys = []"));
         assert_eq!(tenants.share(&other), Share { weight, priority });
     }
     assert_eq!(tenants.identify(Some(b"other")), Some(other));
+}
+
+#[test]
+fn only_the_ratios_of_weights_count() {
+    let shares = |weights: [u32; 3]| {
+        let entry = |(at, weight)| format!("[tenants.{at}]\nkeys = []\nweight = {weight}\n");
+        let tenants = open(weights.iter().enumerate().map(entry).collect::<String>()).unwrap();
+        ["0", "1", "2"].map(|name| tenants.share(&Tenant::new(name)).weight)
+    };
+    assert_eq!(shares([100, 100, 100]), [1.0; 3]);
+    assert_eq!(shares([50, 400, 100]), [0.5, 4.0, 1.0]);
 }
 
 #[tokio::test]

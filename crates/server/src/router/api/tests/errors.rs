@@ -115,7 +115,11 @@ async fn the_file_decides_a_requests_share_whatever_its_body_says() {
     use quillpath_core::scheduler::{Priority, Share};
 
     let file = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&file, "[tenants.a]\nkeys = ['k']\nweight = 3\npriority = 'batch'").unwrap();
+    std::fs::write(
+        &file,
+        "[tenants.a]\nkeys = ['k']\nweight = 3\npriority = 'batch'\n[tenants.b]\nkeys = []",
+    )
+    .unwrap();
     let script = Script::Relay(200, "application/json", vec![Ok("{}")]);
     let router = Router::configured(script, &["--tenants", file.path().to_str().unwrap()], |_| {});
     let body = r#"{"model": "engine", "prompt": "hi", "priority": -100}"#;
