@@ -81,10 +81,11 @@ function showRouters({ cluster, address, time: now }) {
       time(recent.first_token_seconds?.p99),
       cached(recent.prompt_tokens),
     ];
-    return [name, stateOf(router), since(router.since, now), ...(recent.seconds ? traffic : traffic.map(() => "–"))];
+    const when = recent.seconds ? `up ${time(Math.max(1, now - router.since))}` : since(router.since, now);
+    return [name, stateOf(router), when, ...(recent.seconds ? traffic : traffic.map(() => "–"))];
   };
   const routers = cluster.routers.toSorted((a, b) => (a.state === "live") - (b.state === "live") || byName(a.name, b.name));
-  table("routers", ["Router", "State", "Since", "Workers", "Answered/s", "Refused/s", "p99", "Cached"], routers.map(row));
+  table("routers", ["Router", "State", "", "Workers", "Answered/s", "Refused/s", "p99", "Cached"], routers.map(row));
 }
 
 function showTrouble({ nodes, gone, misconfigured, time: now }) {
