@@ -3,6 +3,7 @@
 import os
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from clients import KEYS, complete, prompt_of, quillpath
 from cluster import eventually, up
@@ -80,3 +81,28 @@ def test_one_router_explains_the_misses_of_prompts_that_another_served():
         os.kill(worker.pid, signal.SIGKILL)
         await_states(first, **{worker.name: "lost"})
         send(first, second, "lost_with_node", 3)
+
+
+def test_a_flood_shows_in_the_verdict_the_tenants_and_what_a_prompt_would_meet():
+    with (
+        ThreadPoolExecutor(8) as pool,
+        up(*LIGHT, "--workers", 1, "--speed", 0.01, tenants=KEYS) as cluster,
+    ):
+        router = cluster.routers[0]
+        assert complete(router, [1, 2, 3], "globex").status == 200
+
+        def is_seen():
+            # Each takes 4 s of the worker, so most are refused.
+            prompts = [prompt_of(time.time() + number, 600) for number in range(8)]
+            [pool.submit(complete, router, prompt) for prompt in prompts]
+            report = status(router)
+            question = {"tenant": "acme", "prompt": prompt_of("more", 600)}
+            return (
+                report["health"]["level"] == "outage"
+                and report["cluster"]["tenants"][0]["name"] == "acme"
+                and report["cluster"]["models"][0]["saturation"] > 1
+                and "too busy" in (router.call("/explain", question).json()["refusal"] or "")
+            )
+
+        eventually(is_seen, "the flood to show", 60)
+        pool.shutdown(wait=False, cancel_futures=True)

@@ -1,10 +1,13 @@
 """The live page, in a real browser."""
 
 import json
+import os
+import re
 import shutil
+import signal
 
 import pytest
-from clients import complete, prompt_of
+from clients import KEYS, complete, prompt_of
 from cluster import eventually, up
 from playwright.sync_api import expect, sync_playwright
 
@@ -94,6 +97,20 @@ def test_it_asks_for_the_token_and_says_when_the_router_is_gone(page, tmp_path):
         page.keyboard.press("Enter")
         expect(page.locator("#health")).to_have_text("healthy")
     expect(page.locator("#health")).to_have_text("not answering")
+
+
+def test_the_prompt_box_dates_its_result_and_says_what_would_be_refused(page):
+    with up("--profile", "light", "--workers", 1, "--stores", 0, tenants=KEYS) as cluster:
+        page.goto(cluster.routers[0].admin)
+        explain(page, "initech", "hello")
+        expect(page.locator("#verdict")).to_contain_text("not in the tenants file")
+        expect(page.locator("#asked")).to_contain_text(re.compile(r"initech, as of \d\d:\d\d:\d\d"))
+
+        os.kill(cluster.workers[0].pid, signal.SIGKILL)
+        expect(page.locator("#health")).to_have_text("outage")
+        expect(page.locator("#trouble")).to_contain_text(re.compile(r"worker-0lost.*since \d\d:"))
+        explain(page, "acme", "hello")
+        expect(page.locator("#verdict")).to_contain_text("It would be refused: no worker")
 
 
 @pytest.mark.parametrize("is_phone", [False, True])

@@ -56,8 +56,13 @@ pub async fn serve(
     tracing::info!(address = %listener.local_addr()?, "serving the admin API");
 
     let (registry, ready) = (Arc::new(registry), Arc::new(ready));
+    // A router's takes milliseconds at 2,400 workers, for which a thread of sockets must not stop.
+    let scrape = async move |headers| {
+        let response = tokio::task::spawn_blocking(move || metrics(&registry, &headers));
+        response.await.map_err(|_| StatusCode::SERVICE_UNAVAILABLE)
+    };
     let app = routes
-        .route("/metrics", get(async move |headers| metrics(&registry, &headers)))
+        .route("/metrics", get(scrape))
         .route("/live", get("live\n"))
         .route("/ready", get(async move || readiness(ready())))
         .fallback(async || Failure(StatusCode::NOT_FOUND, NO_SUCH_PATH.into()))

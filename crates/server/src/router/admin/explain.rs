@@ -12,7 +12,7 @@ use serde::Serialize;
 use super::{Candidate, Parts, Reasons};
 use crate::admin::{Failure, Holding, Question, Tier};
 use crate::clock;
-use crate::router::api::suit_engines;
+use crate::router::api::{RefusalKind, suit_engines};
 
 #[derive(Serialize)]
 pub(super) struct Explanation {
@@ -21,6 +21,8 @@ pub(super) struct Explanation {
     holders: Vec<Holding>,
     in_flight: Vec<InFlight>,
     candidates: Vec<Scored>,
+    /// Why the request would be turned away now.
+    refusal: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -36,6 +38,7 @@ struct Scored {
     tokens: TokenSources,
     first_token_seconds: f32,
     score: f32,
+    admits: bool,
 }
 
 impl Parts {
@@ -67,16 +70,46 @@ impl Parts {
                 to_block: blocks.end,
             })
         };
-        let scored = |Candidate { slot, tokens, wait, score }| {
+        let scored = |Candidate { slot, tokens, wait, score, admits }| {
             let first_token_seconds = wait.as_secs_f32();
-            Some(Scored { node: self.name(slot)?, tokens, first_token_seconds, score })
+            Some(Scored { node: self.name(slot)?, tokens, first_token_seconds, score, admits })
         };
+        let candidates: Vec<_> = reasons.candidates.into_iter().filter_map(scored).collect();
         Ok(Explanation {
+            refusal: self.refusal(
+                question.namespace.tenant.as_str(),
+                spec,
+                tokens.len(),
+                &candidates,
+            ),
             tokens: tokens.len(),
             blocks: tokens.len() / quillpath_core::BLOCK_TOKENS,
             holders,
             in_flight: reasons.in_flight.into_iter().filter_map(in_flight).collect(),
-            candidates: reasons.candidates.into_iter().filter_map(scored).collect(),
+            candidates,
+        })
+    }
+
+    fn refusal(
+        &self,
+        tenant: &str,
+        model: &ModelSpec,
+        tokens: usize,
+        candidates: &[Scored],
+    ) -> Option<String> {
+        let catalog = self.dispatcher.catalog(model).unwrap_or_default();
+        Some(if !self.api.tenants().admits(tenant) {
+            "that tenant is not in the tenants file".into()
+        } else if catalog.tenants.as_ref().is_some_and(|served| !served.contains(tenant)) {
+            "no engine of this model serves that tenant".into()
+        } else if let Some(window) = catalog.window.filter(|&window| tokens > window as usize) {
+            format!("the model's window is {window} tokens")
+        } else if candidates.is_empty() {
+            RefusalKind::NoWorker.message().into()
+        } else if !candidates.iter().any(|candidate| candidate.admits) {
+            RefusalKind::Queues.message().into()
+        } else {
+            return None;
         })
     }
 

@@ -70,6 +70,8 @@ pub struct Candidate {
     pub wait: Duration,
     /// The lowest wins.
     pub score: f32,
+    /// It has room, and would begin in time.
+    pub admits: bool,
 }
 
 /// The parts of a router that the admin API reads.

@@ -13,7 +13,7 @@ use prometheus_client::registry::Registry;
 use quillpath_core::engine::Catalog;
 use quillpath_core::index::Slot;
 use quillpath_core::model::ModelSpec;
-use quillpath_core::routing::{AttemptError, Query, Stalls};
+use quillpath_core::routing::{AttemptError, DEADLINE, Query, Stalls};
 use quillpath_core::wire::Load;
 use quillpath_core::{BlockKey, Namespace, Tenant};
 
@@ -162,6 +162,7 @@ impl Inspect for Dispatcher {
             tokens: candidate.tokens,
             wait: Duration::try_from_secs_f32(candidate.estimate.first_token()).unwrap_or_default(),
             score: candidate.score,
+            admits: candidate.admits(DEADLINE),
         });
         Reasons { in_flight, candidates: candidates.collect() }
     }

@@ -21,7 +21,7 @@ function verdict({ tokens, blocks, holders, candidates, refusal }) {
   const holding = new Set(holders.map(({ node }) => node)).size;
   const held = `${plural(tokens, "token")} in ${plural(blocks, "whole block")}, held by ${plural(holding, "node")}. `;
   if (refusal) return [held, element("b", "bad", `It would be refused: ${refusal}.`)];
-  const best = candidates.find((candidate) => candidate.admits !== false);
+  const best = candidates.find((candidate) => candidate.admits);
   const cached = percent(tokens - best.tokens.computed, tokens);
   const plan = `compute ${plural(best.tokens.computed, "token")}, find ${cached} cached`;
   return [held, `${best.node} scores best: it would ${plan}, and answer in about ${time(best.first_token_seconds)}.`];
@@ -46,7 +46,7 @@ function showExplanation(answer) {
     node,
     ...SOURCES.map((source) => whole(tokens[source])),
     time(first_token_seconds),
-    admits !== false ? score.toFixed(3) : element("span", "bad", "too busy"),
+    admits ? score.toFixed(3) : element("span", "bad", "too busy"),
   ];
   const heads = ["Candidate", "Fast", "Peer", "Store", "Computed", "First token", "Score"];
   table("candidates", heads, answer.candidates.slice(0, 5).map(row));
