@@ -29,8 +29,9 @@ Chat chunks may mix the pieces of several calls, while a Messages block must be 
 appears would corrupt mixed calls, and holding all calls would show nothing while a model writes a long file. The first call is streamed and the rest
 wait for the end, with pings meanwhile.
 
-A response's last events repeat its whole text, and a router that resumes a stream has none of it. So it has the answer decoded from the start and
-sends only the new part. Leaving the text out would give SDKs a short answer that looks whole. The ids are made from the request's digest, since the SDK
+A response's last events repeat its whole text, and a router that resumes a stream has none of it. Leaving it out would give SDKs a short
+answer that looks whole. We first decoded from the start and sent only the new part, but at 50 tokens a second a resume after 500 then showed nothing
+for 10 s. Now a second job decodes the old part meanwhile. The ids are made from the request's digest, since the SDK
 refuses a stream whose response changes its id.
 
 ## Sessions do not route

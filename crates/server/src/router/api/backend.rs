@@ -46,13 +46,14 @@ pub trait Backend: Send + Sync + 'static {
     -> impl Future<Output = Result<Self::Answer, Refusal>> + Send;
 }
 
+#[derive(Clone)]
 pub struct Request {
     pub model: Arc<ModelSpec>,
     pub namespace: Namespace,
     pub needs: Needs,
     pub share: Share,
     pub prompt: Arc<Prompt>,
-    /// The answer's tokens that are wanted. Never empty.
+    /// The answer's tokens that are wanted. None, for notice of a turn.
     pub output: Range<u32>,
     /// As the client gave it. An engine has a default of its own.
     pub max_tokens: Option<u32>,

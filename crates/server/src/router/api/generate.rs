@@ -3,6 +3,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use futures_util::FutureExt;
+use futures_util::future::{OptionFuture, try_join};
 use hyper::Response;
 use hyper::header::{HeaderName, HeaderValue};
 use quillpath_core::Time;
@@ -23,7 +25,7 @@ use super::prepare::Asked;
 use super::reply::{self, Writer};
 use super::resume::Digest;
 use super::service::{PREFETCH, Service};
-use super::stand_in::StandIn;
+use super::stand_in::{EarlierText, StandIn};
 use super::stop::TOKEN_BYTES;
 use super::tally::Tally;
 use super::translate::{Translated, engine_error};
@@ -49,7 +51,12 @@ struct Admitted {
 
 /// How the pieces of an answer become a response.
 enum Plan {
-    StandIn { output: Box<Output>, sink: Sink, resumed_at: u32 },
+    /// `replay` is there if the text that the client already has is needed again.
+    StandIn {
+        output: Box<Output>,
+        sink: Sink,
+        replay: Option<Box<Output>>,
+    },
     Translate,
     Relay,
 }
@@ -66,25 +73,26 @@ impl<B: Backend> Service<B> {
         let mut standing = Vec::new();
         let begun = async {
             let mut admitted = self.admit(shape, head, body, connection, &mut tally).await?;
-            let plan = admitted.plan(head)?;
+            let mut plan = admitted.plan(head)?;
             tally.hold_more(admitted.answer_bytes())?;
-            let wanted = match &plan {
-                Plan::StandIn { output, .. } => output.wanted(),
-                Plan::Translate | Plan::Relay => 0..admitted.max_tokens(),
+            let (wanted, output_tokens) = match &plan {
+                Plan::StandIn { output, .. } => {
+                    (output.wanted(), admitted.max_tokens() - output.resumed_at())
+                }
+                _ => (0..admitted.max_tokens(), admitted.likely_engine_tokens()),
             };
             let request = self.request(&mut admitted, head, wanted);
-            let output_tokens = match &plan {
-                Plan::StandIn { resumed_at, .. } => admitted.max_tokens() - resumed_at,
-                Plan::Translate | Plan::Relay => admitted.likely_engine_tokens(),
-            };
             standing = self.ask_limits(&request, output_tokens, head, &mut tally).await?;
-            let (answer, usage) = self.start(request, &mut tally).await?;
-            Ok((admitted.asked, plan, answer, usage))
+            let earlier = self.replay(&mut plan, &request, &admitted.account);
+            let ((answer, usage), earlier) =
+                try_join(self.start(request, &mut tally), earlier).await?;
+            Ok((admitted.asked, plan, answer, usage, earlier))
         };
-        let (Asked { envelope, is_streamed, .. }, plan, mut answer, usage) = match begun.await {
-            Ok(begun) => begun,
-            Err(error) => return tally.refuse(error),
-        };
+        let (Asked { envelope, is_streamed, .. }, plan, mut answer, usage, earlier) =
+            match begun.await {
+                Ok(begun) => begun,
+                Err(error) => return tally.refuse(error),
+            };
         let headers = source_headers(&answer);
         let writer = |sink| match is_streamed {
             true => Writer::stream(shape.format(envelope), sink, usage),
@@ -93,9 +101,9 @@ impl<B: Backend> Service<B> {
         let batching = &self.api.batching;
         let mut response = match plan {
             Plan::Relay => relay::respond(answer, tally, batching).await,
-            Plan::StandIn { output, sink, resumed_at } => {
+            Plan::StandIn { output, sink, .. } => {
                 let mut writer = writer(sink);
-                let source = StandIn::new(answer, *output, resumed_at, usage, &mut writer);
+                let source = StandIn::new(answer, *output, earlier, usage, &mut writer);
                 reply::respond(source, writer, tally, &batching.count_only()).await
             }
             Plan::Translate => match engine_failure(&mut answer, &mut tally).await {
@@ -210,6 +218,28 @@ impl<B: Backend> Service<B> {
         }
     }
 
+    /// Starts the plan's second job, if it has one. Both are accepted before the response begins.
+    fn replay(
+        &self,
+        plan: &mut Plan,
+        request: &Request,
+        account: &Arc<Account>,
+    ) -> impl Future<Output = Result<Option<EarlierText>, ApiError>> + use<'_, B> {
+        let job = match plan {
+            Plan::StandIn { output, replay, .. } => replay.take().map(|whole| {
+                let request = Request { output: whole.wanted(), ..request.clone() };
+                let (tokens, account) = (output.resumed_at(), account.clone());
+                // Boxed, so that other requests carry no room for it.
+                Box::pin(async move {
+                    let answer = self.backend.start(request).await?;
+                    Ok(EarlierText::collect(answer, *whole, tokens, account))
+                })
+            }),
+            Plan::Translate | Plan::Relay => None,
+        };
+        OptionFuture::from(job).map(Option::transpose)
+    }
+
     async fn start(
         &self,
         request: Request,
@@ -260,12 +290,9 @@ impl Admitted {
                 asked.envelope.id = digest.as_str().to_owned();
             }
         }
-        let needed_from = if shape.repeats_text() { 0 } else { resumed_at };
-        Ok(Plan::StandIn {
-            output: Output::new(max_tokens, stop, needed_from).into(),
-            sink,
-            resumed_at,
-        })
+        let replay = (shape.repeats_text() && resumed_at > 0)
+            .then(|| Output::new(max_tokens, stop.clone(), 0).into());
+        Ok(Plan::StandIn { output: Output::new(max_tokens, stop, resumed_at).into(), sink, replay })
     }
 
     /// The most that the answer takes while its client does not read it. An engine's whole response

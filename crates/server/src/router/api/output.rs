@@ -30,6 +30,10 @@ impl Output {
         self.wanted.clone()
     }
 
+    pub fn resumed_at(&self) -> u32 {
+        self.resumed_at
+    }
+
     pub fn settled(&self) -> u32 {
         self.settled
     }

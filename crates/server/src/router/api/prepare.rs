@@ -49,8 +49,9 @@ pub struct Asked {
 
 impl Asked {
     pub fn held_bytes(&self) -> usize {
+        let stop_bytes: usize = self.stop.iter().map(String::len).sum();
         // A stream writes the echo twice at its start.
-        self.engine_body.len() + 3 * self.envelope.echo.len()
+        self.engine_body.len() + 3 * self.envelope.echo.len() + stop_bytes
     }
 }
 

@@ -26,7 +26,7 @@ pub trait Source: Send + 'static {
 
 /// Where an answer's events go.
 pub struct Writer {
-    format: Box<dyn Format>,
+    pub format: Box<dyn Format>,
     pub out: Sink,
     /// The answer so far, if it is not streamed.
     blocks: Option<Vec<(Block, String)>>,

@@ -1,7 +1,11 @@
 //! The events of a stand-in's answer: one block of text, with a delta for each token.
 
-use quillpath_core::model::OutputToken;
+use std::sync::Arc;
 
+use quillpath_core::model::OutputToken;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::account::Account;
 use super::error::ApiError;
 use super::format::{Block, Ending, Usage};
 use super::output::Output;
@@ -20,27 +24,67 @@ pub struct StandIn<A> {
     answer: A,
     output: Output,
     usage: Usage,
-    /// The tokens that the client had before it resumed.
-    resumed_at: u32,
+    earlier: Option<EarlierText>,
     /// The latest piece, of which the first `taken` tokens are dealt with.
     tokens: Vec<OutputToken>,
     taken: usize,
     in_turn: usize,
 }
 
+/// The text that a client had before it resumed, for a format whose last events repeat it. It is
+/// decoded again by a job of its own, so that the new tokens need not wait for it.
+pub struct EarlierText(AbortOnDropHandle<Result<String, ApiError>>);
+
+impl EarlierText {
+    /// `output` is of the whole answer, since a stop string may end past the first `tokens`.
+    pub fn collect(
+        mut answer: impl Answer,
+        mut output: Output,
+        tokens: u32,
+        account: Arc<Account>,
+    ) -> Self {
+        Self(AbortOnDropHandle::new(tokio::spawn(async move {
+            let mut text = String::new();
+            while output.settled() < tokens && output.finish().is_none() {
+                let Some(Piece::Tokens(piece)) = answer.next().await? else {
+                    return Err(broken_off());
+                };
+                for slice in piece.chunks(TURN_TOKENS) {
+                    account.turns.writing.give_way().await;
+                    output.push(slice, |count, token| {
+                        text.push_str(if count <= tokens { ascii(token) } else { "" });
+                    });
+                }
+                answer.delivered();
+            }
+            Ok(text)
+        })))
+    }
+}
+
+fn ascii(token: &[u8]) -> &str {
+    str::from_utf8(token).expect("a stand-in's text is ASCII")
+}
+
 impl<A> StandIn<A> {
     pub fn new(
         answer: A,
         output: Output,
-        resumed_at: u32,
+        earlier: Option<EarlierText>,
         usage: Usage,
         writer: &mut Writer,
     ) -> Self {
         writer.block(Block::Text);
-        if resumed_at > 0 {
+        if output.resumed_at() > 0 {
             writer.out.clear();
+            writer.format.skip(output.resumed_at());
         }
-        Self { answer, output, usage, resumed_at, tokens: Vec::new(), taken: 0, in_turn: 0 }
+        Self { answer, output, usage, earlier, tokens: Vec::new(), taken: 0, in_turn: 0 }
+    }
+
+    fn ending(&self) -> Option<Ending> {
+        let usage = Usage { output_tokens: self.output.settled(), ..self.usage };
+        Some(Ending { finish: self.output.finish().filter(|_| self.earlier.is_none())?, usage })
     }
 }
 
@@ -50,6 +94,11 @@ impl<A: Answer> Source for StandIn<A> {
         writer: &mut Writer,
         tally: &mut Tally,
     ) -> Result<Option<Ending>, ApiError> {
+        if let Some(EarlierText(text)) = self.earlier.take_if(|_| self.output.finish().is_some()) {
+            let text = tally.unless_removed(text).await?.map_err(|_| broken_off())??;
+            writer.format.prepend(&text);
+            return Ok(self.ending());
+        }
         if self.taken == self.tokens.len() {
             let piece = next_piece(&mut self.answer, tally).await?;
             let Some(Piece::Tokens(tokens)) = piece else { return Err(broken_off()) };
@@ -68,18 +117,13 @@ impl<A: Answer> Source for StandIn<A> {
         }
         self.output.push(batch, |count, text| {
             writer.out.tokens = count;
-            writer.delta(str::from_utf8(text).expect("a stand-in's text is ASCII"));
-            if count <= self.resumed_at {
-                writer.out.clear();
-            }
+            writer.delta(ascii(text));
         });
         if !writer.out.is_empty() {
             self.answer.delivered();
         }
-        let output_tokens = self.output.settled();
-        tally.count_output(output_tokens.saturating_sub(self.resumed_at));
-        writer.out.tokens = output_tokens;
-        let usage = Usage { output_tokens, ..self.usage };
-        Ok(self.output.finish().map(|finish| Ending { finish, usage }))
+        writer.out.tokens = self.output.settled();
+        tally.count_output(self.output.settled().saturating_sub(self.output.resumed_at()));
+        Ok(self.ending())
     }
 }

@@ -127,6 +127,12 @@ pub trait Format: Send {
 
     fn fail(&mut self, out: &mut Sink, error: &ApiError);
 
+    /// The client had this many deltas before it resumed.
+    fn skip(&mut self, _deltas: u32) {}
+
+    /// Gives the text of those, before `close`, if the format [repeats it](Shape::repeats_text).
+    fn prepend(&mut self, _text: &str) {}
+
     /// Shows a client that the engine is at work, though it has nothing to send.
     fn ping(&mut self, out: &mut Sink) {
         out.put(": ping\n\n");

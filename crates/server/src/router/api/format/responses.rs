@@ -214,6 +214,14 @@ impl Format for Responses {
         self.items.last_mut().expect("a delta follows its block").1.push_str(text);
     }
 
+    fn skip(&mut self, deltas: u32) {
+        self.events += deltas;
+    }
+
+    fn prepend(&mut self, text: &str) {
+        self.items[0].1.insert_str(0, text);
+    }
+
     fn close(&mut self, out: &mut Sink, ending: &Ending) {
         let status = status(&ending.finish);
         self.end_item(out, status);

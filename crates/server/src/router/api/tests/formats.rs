@@ -87,6 +87,22 @@ async fn another_router_resumes_either_format_after_any_token() {
 }
 
 #[tokio::test]
+async fn a_resumed_response_sends_new_tokens_before_the_old_are_decoded_again() {
+    let router = Router::start(Script::Whole);
+    let body = hello(RESPONSES, json!({"stream": true})).to_string();
+    let id = events(&router.post(RESPONSES, &[], &body).await).swap_remove(8).0.unwrap();
+    *router.fleet.script.lock() = Script::PauseAt(2);
+    let head = format!("POST {RESPONSES} HTTP/1.1\r\nconnection: close\r\nlast-event-id: {id}");
+    let request = format!("{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+    let (mut socket, mut early) = (router.send(&request).await, Vec::new());
+    while !String::from_utf8_lossy(&early).contains(":8\nevent: response.output_text.delta") {
+        assert_ne!(socket.read_buf(&mut early).await.unwrap(), 0);
+    }
+    router.fleet.gate.cancel();
+    assert!(read_to_close(socket).await.contains("event: response.incomplete"));
+}
+
+#[tokio::test]
 async fn failures_are_spelt_as_each_format_does() {
     let router = Router::start(Script::FailAt(3));
     for path in [MESSAGES, RESPONSES] {
