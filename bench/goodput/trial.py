@@ -52,11 +52,11 @@ def measure(fleet: Fleet, flags: list[str]) -> dict[str, Any]:
     with (fleet.folder / "report").open("w") as output:
         load = subprocess.Popen(argv, stdout=output, stderr=subprocess.PIPE, text=True)
     assert load.stderr
-    # It prints a line after the warm-up and after each step.
-    marks = []
+    # It prints a line after the warm-up, if there is one, and after each step.
+    marks = [totals(fleet)]
     for line in load.stderr:
         print(line, end="", file=sys.stderr, flush=True)
-        marks.append(totals(fleet))
+        marks = [*(marks if "/s for" in line or len(marks) > 1 else []), totals(fleet)]
     load.wait()
     report: dict[str, Any] = json.loads((fleet.folder / "report").read_text())
     for step, before, after in zip(report["steps"], marks, marks[1:], strict=False):

@@ -1,8 +1,9 @@
-//! Which prefixes draw more work than their holders can do.
+//! Which prefixes are worth a second holder among engines.
 //!
 //! Engines cannot copy blocks, so a second holder costs a whole recompute. No single request gains
 //! enough to pay for that until the first holder's queue is seconds long, and by then its other
-//! sessions are fleeing too. A prefix that is *hot* is therefore replicated early, at a token price.
+//! sessions are fleeing too. So a popular chunk's price is shared among the requests to come. It
+//! falls with the square of their rate, since each both shares the cost and adds to the queue.
 
 use std::time::Duration;
 
@@ -13,68 +14,53 @@ use super::{Candidate, Query};
 use crate::engine::{COMPUTE_WEIGHT, price_s};
 use crate::{BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, Hint, Time};
 
-/// Work is forgotten with this time constant.
-const MEMORY_S: f32 = 1.0;
-/// A prefix is hot if it asks for more than this share of each holder's compute.
-const HOT_SHARE: f32 = 0.35;
-/// One request adds at most so many seconds, so that a few long ones do not look like a crowd.
-const MOST_S: f32 = 0.05;
-/// The weight of computing a hot prefix again.
-const HOT_PRICE: f32 = 0.05;
+const CHUNK_TOKENS: u32 = (CHUNK_BLOCKS * BLOCK_TOKENS) as u32;
 const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Popularity {
-    /// For each chunk's mark, the share of one engine that the requests through it have asked for.
-    shares: HashMap<Hint, (Time, f32)>,
+    /// For each chunk's mark, the requests of about the last second.
+    rates: HashMap<Hint, (Time, f32)>,
     swept: Time,
 }
 
-fn decayed(now: Time, (then, share): (Time, f32)) -> f32 {
-    share * (-(now - then).as_secs_f32() / MEMORY_S).exp()
+fn decayed(now: Time, (then, rate): (Time, f32)) -> f32 {
+    rate * (-(now - then).as_secs_f32()).exp()
 }
 
 impl Popularity {
     /// Counts a request for engines, and corrects its candidates' scores.
     pub fn reprice(&mut self, query: &Query<'_>, survey: &Survey, candidates: &mut [Candidate]) {
-        let Some(pace) = candidates.iter().map(|it| it.pace).reduce(f32::min) else { return };
-        let known = &query.keys[..survey.peer_to as usize];
-        let new = query.tokens - known.len() * BLOCK_TOKENS;
-        self.count(query.now, known, price_s(new as u32, pace));
         let mut sources: Vec<_> = survey.sources().collect();
         sources.sort_unstable_by_key(|&(slot, to)| (slot, u32::MAX - to));
         sources.dedup_by_key(|&mut (slot, _)| slot);
         let depths: Vec<_> = sources.into_iter().map(|(_, to)| to).collect();
-        let hot = self.hot_to(query.now, known, &depths) * BLOCK_TOKENS as u32;
-        for it in candidates {
-            let discounted = hot.saturating_sub(it.tokens.fast).min(it.tokens.computed);
-            it.score -= (COMPUTE_WEIGHT - HOT_PRICE) * price_s(discounted, it.pace);
+        let discounts = self.count(query.now, &query.keys[..survey.peer_to as usize], &depths);
+        for it in candidates.iter_mut().filter(|it| it.tokens.peer == 0) {
+            let lacking = discounts.iter().skip(it.tokens.fast.div_ceil(CHUNK_TOKENS) as usize);
+            it.score -= COMPUTE_WEIGHT * lacking.sum::<f32>() * price_s(CHUNK_TOKENS, it.pace);
             // An engine answers only once it has all of the prefix that it is computing.
             it.score += price_s(it.tokens.fast - it.held * BLOCK_TOKENS as u32, it.pace);
         }
     }
 
-    /// Counts a request that needs so many `seconds` beyond its known `prefix`.
-    fn count(&mut self, now: Time, prefix: &[BlockKey], seconds: f32) {
+    /// Returns the share of each chunk's price that later requests would bear. `depths` are those
+    /// of the prefix's holders and producers.
+    fn count(&mut self, now: Time, prefix: &[BlockKey], depths: &[u32]) -> Vec<f32> {
         if now - self.swept > SWEEP_INTERVAL {
-            self.shares.retain(|_, &mut share| decayed(now, share) > MOST_S);
+            self.rates.retain(|_, &mut rate| decayed(now, rate) > 0.5);
             self.swept = now;
         }
-        for mark in BlockKey::marks(prefix) {
-            let share = self.shares.entry(mark).or_default();
-            *share = (now, decayed(now, *share) + seconds.min(MOST_S) / MEMORY_S);
-        }
-    }
-
-    /// The blocks of a prompt that are hot. `depths` are those of its holders and producers.
-    fn hot_to(&self, now: Time, prefix: &[BlockKey], depths: &[u32]) -> u32 {
-        let is_hot = |&(chunk, mark): &(usize, Hint)| {
+        let discount = |(chunk, mark): (usize, Hint)| {
+            let entry = self.rates.entry(mark).or_default();
+            let rate = decayed(now, *entry);
+            *entry = (now, rate + 1.0);
             let holders = depths.iter().filter(|&&to| to as usize > chunk * CHUNK_BLOCKS).count();
-            let share = self.shares.get(&mark).map_or(0.0, |&share| decayed(now, share));
-            share > HOT_SHARE * holders.max(1) as f32
+            // One session alone may send a request a second, and gains nothing from a copy.
+            let each = (rate - 1.0).max(0.0) / (holders + 1) as f32;
+            1.0 - 1.0 / (1.0 + each * each)
         };
-        let deepest = BlockKey::marks(prefix).enumerate().rfind(is_hot);
-        deepest.map_or(0, |(chunk, _)| ((chunk + 1) * CHUNK_BLOCKS) as u32)
+        BlockKey::marks(prefix).enumerate().map(discount).collect()
     }
 }
 
@@ -85,17 +71,17 @@ mod tests {
     use crate::model::ModelSpec;
 
     #[test]
-    fn only_the_shared_part_of_a_crowds_prompts_is_hot_and_only_until_it_has_enough_holders() {
+    fn only_the_shared_part_of_a_crowds_prompts_is_cheap_and_less_so_with_more_holders() {
         let root = Namespace::new("acme", "").root(&ModelSpec::engine("m"));
-        let keys =
-            |own: u32| Vec::from_iter(root.chain(&[vec![0; 3072], vec![own; 2048]].concat()));
+        let keys = |own| Vec::from_iter(root.chain(&[vec![0; 2048], vec![own; 1024]].concat()));
         let (mut popularity, mut now) = (Popularity::default(), Time::ZERO);
-        for request in 1..200 {
-            now += Duration::from_millis(30);
-            popularity.count(now, &keys(request), 0.03);
+        for request in 1..100 {
+            now += Duration::from_millis(100);
+            popularity.count(now, &keys(request), &[]);
         }
-        let hot_to = |now, holders| popularity.hot_to(now, &keys(199), &vec![192; holders]);
-        assert_eq!([1, 2, 3].map(|holders| hot_to(now, holders)), [192, 192, 0]);
-        assert_eq!(hot_to(now + Duration::from_secs(2), 1), 0);
+        let mut discounts = |now, holders| popularity.count(now, &keys(200), &vec![192; holders]);
+        assert!(matches!(discounts(now, 1)[..], [0.9..1.0, 0.9..1.0, 0.0]));
+        assert!(matches!(discounts(now, 8)[..], [0.3..0.6, 0.3..0.6, 0.0]));
+        assert_eq!(discounts(now + Duration::from_secs(3), 1), [0.0; 3]);
     }
 }

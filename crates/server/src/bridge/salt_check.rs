@@ -39,26 +39,34 @@ impl Bridge {
     }
 
     async fn try_salts(&self) -> anyhow::Result<std::convert::Infallible> {
-        let longest = self.state.lock().listing.window.map_or(u32::MAX, |window| window / 2);
-        let (mut prompt, mut owner) = (Vec::new(), 0);
-        for tokens in PROMPT_TOKENS {
-            prompt = (0..tokens.min(longest)).map(|_| fastrand::u32(32..256)).collect();
-            let salt = trial_salt(fastrand::u64(..));
-            self.hit(&salt, &prompt).await?;
-            let repeat = self.hit(&salt, &prompt).await?;
-            owner = repeat.unwrap_or(0);
-            if repeat != Some(0) || tokens >= longest {
-                break;
-            }
-        }
-        sleep(WRITE_TIME).await;
-        let mut pause = PAUSES[0];
+        let (mut prompt, mut owner, mut pause) = (Vec::new(), 0, PAUSES[0]);
         loop {
+            // A busy engine may have evicted the prompt before it was repeated.
+            if SaltCheck::judge(owner, 0) == SaltCheck::Unproven {
+                (prompt, owner) = self.cache_a_prompt().await?;
+            }
             let stranger = self.hit(&trial_salt(fastrand::u64(..)), &prompt).await?;
             self.record(SaltCheck::judge(owner, stranger.unwrap_or(0)));
             self.await_next_trial(Instant::now() + pause).await;
             pause = PAUSES[1].min(2 * pause);
         }
+    }
+
+    /// Returns the prompt, and the tokens that hit when it was repeated under the same salt.
+    async fn cache_a_prompt(&self) -> anyhow::Result<(Vec<u32>, u32)> {
+        let longest = self.state.lock().listing.window.map_or(u32::MAX, |window| window / 2);
+        let (mut prompt, mut repeat) = (Vec::new(), None);
+        for tokens in PROMPT_TOKENS {
+            prompt = (0..tokens.min(longest)).map(|_| fastrand::u32(32..256)).collect();
+            let salt = trial_salt(fastrand::u64(..));
+            self.hit(&salt, &prompt).await?;
+            repeat = self.hit(&salt, &prompt).await?;
+            if repeat != Some(0) || tokens >= longest {
+                break;
+            }
+        }
+        sleep(WRITE_TIME).await;
+        Ok((prompt, repeat.unwrap_or(0)))
     }
 
     /// A trial also times the engine, so one comes early if that is in doubt.
