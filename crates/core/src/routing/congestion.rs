@@ -29,10 +29,13 @@ const FIXED_TOKENS: u32 = 512;
 const SIZE_BIAS: f32 = 0.1;
 /// The part of the window that the tenants who ask for the most may use.
 const HEAVY_SHARE: f32 = 0.75;
-/// The least work in a window, and that in a new one, for which no rate has been measured.
-const WINDOWS: [f32; 2] = [8.0 * FIXED_TOKENS as f32, 32.0 * FIXED_TOKENS as f32];
-/// The delay is a median of at least so many pings, and it and the window change this often.
-const ROUND: (usize, Duration) = (8, Duration::from_millis(100));
+/// The least work in a window.
+const LEAST_WINDOW: f32 = 8.0 * FIXED_TOKENS as f32;
+/// A ping that speaks for the fleet follows an order this often, and so many of them are judged.
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
+const SAMPLES: usize = 16;
+/// The window changes this often.
+const ROUND: Duration = Duration::from_millis(100);
 /// An unanswered ping, a measured delay and a window that has refused nothing count for this long.
 const MEMORY: Duration = Duration::from_secs(2);
 /// A link in use is pinged at least this often.
@@ -47,8 +50,8 @@ const NOISE_S: f32 = 0.03;
 pub(super) struct LinkDelay {
     /// The round trip with no queue, which distance alone sets.
     least: Option<Duration>,
-    /// When each unanswered ping left, the work of the order before it, and whether it is a sample.
-    pings: VecDeque<(Time, u32, bool)>,
+    /// When each unanswered ping left, and the work of the order before it.
+    pings: VecDeque<(Time, u32)>,
     last: (Time, Duration),
 }
 
@@ -56,8 +59,6 @@ pub(super) struct Pong {
     sent: Time,
     work: u32,
     least: Duration,
-    /// It was sent whatever its link and its order, so it speaks for the fleet.
-    is_sample: bool,
 }
 
 impl LinkDelay {
@@ -70,13 +71,13 @@ impl LinkDelay {
     }
 
     /// Returns whether a ping is to follow an order for so many `tokens`.
-    pub fn ping(&mut self, now: Time, tokens: u32, is_sample: bool) -> bool {
+    pub fn ping(&mut self, now: Time, tokens: u32, is_wanted: bool) -> bool {
         let (seen_at, seen) = self.last;
         while self.pings.pop_front_if(|(sent, ..)| now - *sent >= MEMORY).is_some() {}
         let is_due = now - seen_at >= LINK_INTERVAL || seen.as_secs_f32() > STANDING_S;
         // A long job is remembered until its ping is answered.
-        let is_sent = is_sample || tokens >= SHORT_TOKENS / 2 || is_due && self.pings.is_empty();
-        self.pings.extend(is_sent.then_some((now, FIXED_TOKENS + tokens, is_sample)));
+        let is_sent = is_wanted || tokens >= SHORT_TOKENS / 2 || is_due && self.pings.is_empty();
+        self.pings.extend(is_sent.then_some((now, FIXED_TOKENS + tokens)));
         is_sent
     }
 
@@ -84,18 +85,22 @@ impl LinkDelay {
         let least = *self.least.insert(self.least.map_or(now - sent, |it| it.min(now - sent)));
         self.last = (now, now - sent - least);
         let at = self.pings.iter().position(|ping| ping.0 == sent);
-        let (_, work, is_sample) = at.and_then(|at| self.pings.remove(at)).unwrap_or_default();
-        Pong { sent, work, least, is_sample }
+        let (_, work) = at.and_then(|at| self.pings.remove(at)).unwrap_or_default();
+        Pong { sent, work, least }
     }
 }
 
 /// The queueing on all of a router's job links.
 #[derive(Default)]
 pub(super) struct Congestion {
-    /// The delays of this round's pings, and when it began.
-    round: (Vec<Duration>, Time),
-    /// The last round's median.
+    /// When the latest samples left, and how long those that are answered queued.
+    samples: VecDeque<(Time, Option<Duration>)>,
+    /// Their median, and their round trip with no queue.
     delay_s: f32,
+    least: Duration,
+    /// The work that has lately been sent each second, and that which it does not count yet.
+    work_per_s: f32,
+    work_since_sample: f32,
     /// The mean of the delays in the latest reports.
     fetch_delay_s: f32,
     next_ping: Time,
@@ -114,18 +119,23 @@ struct Window {
 }
 
 impl Window {
-    fn new(now: Time) -> Self {
-        Self { work: WINDOWS[1], arrived: (0, now), ends: now + MEMORY, demand: Default::default() }
+    fn new(now: Time, work: f32) -> Self {
+        Self {
+            work: work.max(LEAST_WINDOW),
+            arrived: (0, now),
+            ends: now + MEMORY,
+            demand: Default::default(),
+        }
     }
 
     /// `least` is a round trip with no queue.
     fn arrived(&mut self, now: Time, work: u32, least: Duration) {
         self.arrived.0 = self.arrived.0.saturating_add(work);
-        if now - self.arrived.1 >= ROUND.1 {
+        if now - self.arrived.1 >= ROUND {
             let rate = self.arrived.0 as f32 / (now - self.arrived.1).as_secs_f32();
             let fitting = rate * (WINDOW_S + least.as_secs_f32());
             // It grows by half in a round at most, which bounds a burst when the queues empty.
-            self.work += (fitting.clamp(WINDOWS[0], 3.0 * self.work) - self.work) / 4.0;
+            self.work += (fitting.clamp(LEAST_WINDOW, 3.0 * self.work) - self.work) / 4.0;
             self.arrived = (0, now);
             let (tenants, most) = &mut self.demand;
             *most *= 0.9;
@@ -141,45 +151,61 @@ impl Window {
 }
 
 impl Congestion {
-    pub fn observe(&mut self, now: Time, Pong { sent, work, least, is_sample }: Pong) {
+    pub fn observe(&mut self, now: Time, Pong { sent, work, least }: Pong) {
         if let Some((_, left)) = self.in_flight.iter_mut().rfind(|(from, _)| *from <= sent) {
             *left = left.saturating_sub(work);
         }
         self.window.iter_mut().for_each(|window| window.arrived(now, work, least));
-        let (delays, began) = &mut self.round;
-        // So few pings say little of the fleet, and so little traffic needs no window.
-        if now - *began > MEMORY / 2 {
-            (self.delay_s, *began) = (0.0, now);
-            delays.clear();
+        if let Some(sample) = self.samples.iter_mut().rfind(|it| it.0 == sent) {
+            (sample.1, self.least) = (Some(now - sent - least), least);
         }
-        delays.extend(is_sample.then_some(now - sent - least));
-        if delays.len() >= ROUND.0 && now - *began >= ROUND.1 {
-            let middle = delays.len() / 2;
-            let median = delays.select_nth_unstable(middle).1.as_secs_f32();
-            delays.clear();
-            *began = now;
-            // One slow round is a burst, or a pause of the router. Two are a standing queue.
-            if median.min(std::mem::replace(&mut self.delay_s, median)) > STANDING_S {
-                self.window.get_or_insert_with(|| Window::new(now));
-            }
+    }
+
+    /// Judges the samples that have had time to return. One that has not counts at its age, since
+    /// in a flood the answers come far too late to act on.
+    fn judge(&mut self, now: Time) {
+        while self.samples.pop_front_if(|(sent, _)| now - *sent >= MEMORY / 2).is_some() {}
+        let delay_s = |&(sent, delay): &(Time, Option<Duration>)| {
+            let age = (now - sent).saturating_sub(self.least);
+            (age.as_secs_f32() > STANDING_S).then(|| delay.unwrap_or(age).as_secs_f32())
+        };
+        let mut delays: Vec<_> =
+            self.samples.iter().rev().filter_map(delay_s).take(SAMPLES).collect();
+        delays.sort_unstable_by(f32::total_cmp);
+        // Fewer say little of the fleet, and so little traffic needs no window.
+        self.delay_s = if delays.len() < SAMPLES { 0.0 } else { delays[SAMPLES / 2] };
+        if self.delay_s > 0.0 && delays[SAMPLES / 4] > STANDING_S {
+            // It begins at the usual traffic, so that a short hiccup of the network refuses nothing.
+            let work = self.work_per_s * WINDOW_S;
+            self.window.get_or_insert_with(|| Window::new(now, work));
+        }
+    }
+
+    /// Counts an order for so many tokens, and the ping that follows it, if any.
+    pub fn sent(&mut self, now: Time, tenant: TenantTag, tokens: u32, is_pinged: bool) {
+        let work = FIXED_TOKENS + tokens;
+        self.asked(now, tenant, tokens, true);
+        self.work_since_sample += work as f32;
+        if !is_pinged {
+            return;
+        }
+        match self.in_flight.back_mut() {
+            Some((from, sum)) if now - *from < ROUND => *sum = sum.saturating_add(work),
+            _ => self.in_flight.push_back((now, work)),
+        }
+        if now >= self.next_ping {
+            let passed = now - self.next_ping + SAMPLE_INTERVAL;
+            let kept = (-passed.div_duration_f32(MEMORY)).exp();
+            let added = std::mem::take(&mut self.work_since_sample) / MEMORY.as_secs_f32();
+            self.work_per_s = kept * self.work_per_s + added;
+            self.next_ping = now + SAMPLE_INTERVAL;
+            self.samples.push_back((now, None));
+            self.judge(now);
         }
     }
 
     pub fn observe_fetches(&mut self, delay_s: f32) {
         self.fetch_delay_s += (delay_s - self.fetch_delay_s) / 256.0;
-    }
-
-    /// A ping follows an order for so many tokens.
-    pub fn pinged(&mut self, now: Time, tokens: u32) {
-        if now >= self.next_ping {
-            self.next_ping = now + ROUND.1 / (ROUND.0 as u32 + 2);
-        }
-        match self.in_flight.back_mut() {
-            Some((from, work)) if now - *from < ROUND.1 => {
-                *work = work.saturating_add(FIXED_TOKENS + tokens)
-            }
-            _ => self.in_flight.push_back((now, FIXED_TOKENS + tokens)),
-        }
     }
 
     /// Notes a tenant's order. One that did not fit shows that the window is still needed.
@@ -200,7 +226,7 @@ impl Congestion {
             window.ends <= now && self.delay_s < STANDING_S || window.ends + MEMORY <= now
         });
         let in_flight = || self.in_flight.iter().map(|&(_, work)| work as f32).sum::<f32>();
-        let delay_s = if now - self.round.1 < MEMORY { self.delay_s } else { 0.0 };
+        let delay_s = if now - self.next_ping < MEMORY { self.delay_s } else { 0.0 };
         let least_s = self.window.as_ref().map_or(0.0, |_| STANDING_S);
         Conditions {
             room: self.window.as_ref().map(|it| it.work_for(tenant) - in_flight()),
@@ -269,14 +295,15 @@ mod tests {
                 }
                 let tenant = Tenant::new(["loud", "quiet"][who]).tag();
                 let network = self.congestion.conditions(now, tenant);
-                self.congestion.asked(now, tenant, 200, network.allow(200));
                 if !network.allow(200) {
+                    self.congestion.asked(now, tenant, 200, false);
                     refused[who] += 1;
                     continue;
                 }
                 self.free_at = self.free_at.max(now) + each_order;
-                if self.link.ping(now, 200, network.wants_ping) {
-                    self.congestion.pinged(now, 200);
+                let is_pinged = self.link.ping(now, 200, network.wants_ping);
+                self.congestion.sent(now, tenant, 200, is_pinged);
+                if is_pinged {
                     self.pings.push_back((self.free_at, now));
                 }
             }
@@ -295,6 +322,14 @@ mod tests {
         path.run(1, STEP * 4 / 5);
         assert_eq!(path.run(5, STEP * 4 / 5), [0, 0]);
         assert!(path.congestion.window.is_none());
+    }
+
+    #[test]
+    fn a_network_that_nearly_stops_is_noticed_before_any_answer_shows_it() {
+        let mut path = Path::default();
+        path.run(5, STEP / 2);
+        let [loud, _] = path.run(1, 100 * STEP);
+        assert!(loud > 400, "{loud}");
     }
 
     #[test]

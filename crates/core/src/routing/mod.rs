@@ -136,6 +136,8 @@ pub struct Route {
     pub compute_from: u32,
     /// Send this ping after the order, and tell [`Pool::pong`] of the answer.
     pub ping: Option<Time>,
+    /// The worker is suspect, and was chosen for want of another.
+    is_last_resort: bool,
 }
 
 impl Route {
@@ -354,12 +356,11 @@ impl Pool {
         network: &Conditions,
     ) -> Option<Time> {
         let now = query.now;
-        self.endpoints
-            .write(slot, |it| it.delay.ping(now, tokens, network.wants_ping).then_some(()))?;
-        let congestion = &mut self.common.lock().congestion;
-        congestion.pinged(now, tokens);
-        congestion.asked(now, query.tenant.tag(), tokens, true);
-        Some(now)
+        let ping =
+            |it: &mut Endpoint| it.delay.ping(now, tokens, network.wants_ping).then_some(now);
+        let ping = self.endpoints.write(slot, ping);
+        self.common.lock().congestion.sent(now, query.tenant.tag(), tokens, ping.is_some());
+        ping
     }
 
     /// Admits so many more tokens for a job, and returns the ping that is to follow them.
@@ -565,6 +566,7 @@ impl Pool {
             terms,
             compute_from,
             ping: None,
+            is_last_resort: best.is_suspect,
         })
     }
 

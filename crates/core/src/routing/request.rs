@@ -36,7 +36,8 @@ const CHOOSY_REFUSALS: u32 = 2;
 /// How long a new request waits for a worker to appear. It covers a router that wakes from a
 /// pause to find every lease expired.
 const WORKER_GRACE: Duration = Duration::from_secs(1);
-/// The pause before looking for a worker again is half of the wait so far, within these bounds.
+/// The pause before looking for a worker again is half of the wait so far or of the time that is
+/// left, within these bounds.
 const RETRY_PAUSE: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(1)];
 
 /// What the router knows at the moment of a step.
@@ -125,6 +126,8 @@ pub struct Head {
 struct Attempt {
     slot: Slot,
     heard: Time,
+    /// Its worker is suspect and has not yet spoken, so a sound one is looked for meanwhile.
+    is_doubtful: bool,
     /// The worker's count of the time that was the job's own.
     own: Duration,
     /// The time to decode each token, once the first has come.
@@ -215,6 +218,7 @@ impl Request {
     pub fn wake_at(&self) -> Time {
         let next = match &self.attempt {
             Some(_) if self.is_bound_to_engine() => self.deadline(),
+            Some(it) if it.is_doubtful => self.retry_at.max(it.heard + SILENCE / 2),
             Some(attempt) => self.retry_at.max(attempt.heard + SILENCE),
             None => self.retry_at,
         };
@@ -273,7 +277,7 @@ impl Request {
     ) -> Result<Action, AttemptError> {
         let now = router.now();
         let Some(attempt) = &mut self.attempt else { return Ok(Action::Wait) };
-        attempt.heard = now;
+        (attempt.heard, attempt.is_doubtful) = (now, false);
         let (slot, has_tokens) = (attempt.slot, attempt.token_time.is_some());
         if let Update::Progress(own) | Update::Began { own, .. } = update {
             let more = own.saturating_sub(attempt.own);
@@ -400,7 +404,13 @@ impl Request {
         };
         let route = router.query(|pool, query| pool.route(query, &search, is_wanted))?;
         let (slot, own) = (route.slot, Duration::ZERO);
-        self.attempt = Some(Attempt { slot, heard: now, own, token_time: None });
+        self.attempt = Some(Attempt {
+            slot,
+            heard: now,
+            is_doubtful: route.is_last_resort,
+            own,
+            token_time: None,
+        });
         Ok(route)
     }
 
@@ -433,8 +443,8 @@ impl Request {
     }
 
     fn pause(&mut self, now: Time) {
-        self.retry_at =
-            now + ((now - self.waiting_since) / 2).clamp(RETRY_PAUSE[0], RETRY_PAUSE[1]);
+        let pause = ((now - self.waiting_since) / 2).min((self.deadline() - now) / 2);
+        self.retry_at = now + pause.clamp(RETRY_PAUSE[0], RETRY_PAUSE[1]);
     }
 
     /// Moves the job if another worker is `better`. If none is, the attempt goes on: it may only be
@@ -464,7 +474,9 @@ impl Request {
         let now = router.now();
         let Attempt { slot, heard, .. } =
             *self.attempt.as_ref().expect("only an attempt falls silent");
-        router.query(|pool, _| pool.suspect(now, slot));
+        if now - heard >= SILENCE {
+            router.query(|pool, _| pool.suspect(now, slot));
+        }
         self.leave(AttemptError::Silent, router, |it| !it.is_suspect || now - heard >= 2 * SILENCE)
     }
 

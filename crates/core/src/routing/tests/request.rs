@@ -191,3 +191,18 @@ fn an_answer_that_every_worker_hands_back_sends_few_orders() {
     }
     assert!(rig.router.now > Time::ZERO + 6 * SECOND && orders < 100, "{orders}");
 }
+
+#[test]
+fn a_job_that_was_moved_to_a_suspect_worker_goes_to_a_sound_one_as_soon_as_there_is_one() {
+    let mut rig = Rig::new(2);
+    let first = rig.start(Input::Timer).slot;
+    rig.step(Input::Update(began(Duration::ZERO)));
+    rig.router.pool.suspect(Time::ZERO + 3 * SECOND, Slot(1 - first.0));
+    assert!(matches!(rig.wake(), Action::Start(route) if route.is_last_resort));
+    let moved = rig.router.now;
+    rig.router.workers += 1;
+    rig.router.pool.join(Slot(2), member(Slot(2)));
+    rig.report_all(&at_pace(1.0));
+    assert!(matches!(rig.wake(), Action::Start(route) if route.slot == Slot(2)));
+    assert_eq!(rig.router.now - moved, SECOND);
+}
