@@ -36,8 +36,7 @@ const CHOOSY_REFUSALS: u32 = 2;
 /// How long a new request waits for a worker to appear. It covers a router that wakes from a
 /// pause to find every lease expired.
 const WORKER_GRACE: Duration = Duration::from_secs(1);
-/// The pause before looking for a worker again is half of the wait so far or of the time that is
-/// left, within these bounds.
+/// The pause before looking for a worker again is half of the wait so far, within these bounds.
 const RETRY_PAUSE: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(1)];
 
 /// What the router knows at the moment of a step.
@@ -443,7 +442,12 @@ impl Request {
     }
 
     fn pause(&mut self, now: Time) {
-        let pause = ((now - self.waiting_since) / 2).min((self.deadline() - now) / 2);
+        // An attempt that is under way sends nothing while it looks, so it can look often.
+        let pause = if self.attempt.is_some() {
+            2 * RETRY_PAUSE[0]
+        } else {
+            (now - self.waiting_since) / 2
+        };
         self.retry_at = now + pause.clamp(RETRY_PAUSE[0], RETRY_PAUSE[1]);
     }
 
@@ -458,7 +462,10 @@ impl Request {
         let slot = self.attempt.as_ref().map(|attempt| attempt.slot);
         self.failed.extend(slot);
         match self.route(router, |it| Some(it.slot) != slot && is_better(it)) {
-            Ok(route) => Step { ended: Some(error), action: Action::Start(route) },
+            Ok(route) => {
+                self.head.take_if(|head| head.relay.is_some());
+                Step { ended: Some(error), action: Action::Start(route) }
+            }
             Err(shortage) => {
                 self.failed.pop();
                 if shortage == Shortage::NoWorker && self.head.is_none() {
