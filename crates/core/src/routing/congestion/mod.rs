@@ -102,6 +102,7 @@ impl Congestion {
             && window.is_only_far(now, seen.as_secs_f32() - self.distance_s)
         {
             self.distance_s = seen.as_secs_f32().min(MOST_DISTANCE_S);
+            self.window.take_if(|_| seen.as_secs_f32() <= MOST_DISTANCE_S);
         }
         self.delay_s = (median - self.distance_s).max(0.0);
         if quartile - self.distance_s > STANDING_S {

@@ -19,7 +19,6 @@ pub struct Window {
     /// The work that has arrived since the window last changed, and when that was.
     arrived: (u32, Time),
     pub ends: Time,
-    first_work: f32,
     /// One tenant asks for most of the work, so a test need not touch the others.
     is_lopsided: bool,
     /// When the queue was last short.
@@ -36,7 +35,6 @@ impl Window {
             work: work.max(LEAST_WINDOW),
             arrived: (0, now),
             ends: now + MEMORY,
-            first_work: work,
             is_lopsided: false,
             drained: now,
             test: None,
@@ -52,9 +50,7 @@ impl Window {
         } else if self.test.is_none() && now - self.drained >= TEST_AFTER {
             self.test = Some((delay_s, now + Duration::from_secs_f32(WINDOW_S + 2.0 * delay_s)));
         }
-        let is_far = ended.is_some_and(|(before, _)| delay_s > 0.9 * before);
-        self.work = if is_far { self.work.max(self.first_work) } else { self.work };
-        is_far
+        ended.is_some_and(|(before, _)| delay_s > 0.9 * before)
     }
 
     /// `distance_s` is a round trip with no queue.
