@@ -37,7 +37,7 @@ pub struct Job {
     pub output: Range<u32>,
     pub batch: Duration,
     pub terms: Terms,
-    arrived: Time,
+    pub arrived: Time,
     /// Every key from the span's start to the prompt's last whole block.
     pub span: Span,
     /// The tokens from block `tokens_from` to the prompt's end.

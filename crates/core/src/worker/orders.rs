@@ -120,7 +120,11 @@ impl<K: Kernel> Worker<K> {
                 }
             }
             // Its router has long given up on such a job, but may be unable to say so.
-            while let Some(job) = self.jobs.iter().find(|job| job.is_stuck(now - DEADLINE)) {
+            let pace = self.paces.compute;
+            let is_orphan = |job: &&Job| {
+                job.is_stuck(now) && now - job.arrived > DEADLINE + time_for(job.own_tokens, pace)
+            };
+            while let Some(job) = self.jobs.iter().find(is_orphan) {
                 self.fail(now, job.ticket);
             }
             // Routers compare this worker's pace with others' before they move a job.

@@ -400,6 +400,24 @@ fn a_job_whose_router_is_frozen_holds_up_no_other() {
 }
 
 #[test]
+fn a_frozen_routers_jobs_end_at_their_deadline_however_late_they_asked_for_tokens() {
+    // They lack the same blocks, so each waits for the store, and then asks, in its turn.
+    let mut fleet = Fleet::warm(1, &prompt(&[(1, 1_100)]));
+    for _ in 0..20 {
+        fleet.send(0, "acme", &prompt(&[(1, 4_096)]), 1, Plan::default());
+    }
+    let worker = &mut fleet.workers[0];
+    let jobs_after = |millis: u64| {
+        for _ in 0..millis {
+            fleet.now += Duration::from_millis(1);
+            worker.poll(fleet.now);
+        }
+        worker.jobs()
+    };
+    assert_eq!([9_000, 1_000].map(jobs_after), [20, 0]);
+}
+
+#[test]
 fn a_twin_of_lower_rank_that_comes_later_is_not_counted_twice() {
     let (mut fleet, prompt) = (Fleet::new(1, 200_000), prompt(&[(1, 16_000)]));
     for rank in [2, 1] {
