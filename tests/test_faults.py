@@ -57,6 +57,12 @@ def test_the_promises_for_engines_hold_through_bridges():
     assert figures["stale_after_silence_s"] > 0 and figures["answered_as_chat"] > 0
 
 
+@pytest.mark.long
+def test_a_fleet_on_tight_links_recovers_from_a_dip():
+    figures = harness("--quick", "--congested", "1.5", "--load", "0.76", "--only", "dip-workers-2")
+    assert figures["recovery_2_s_dip_of_workers_s"] <= 3
+
+
 def test_a_cluster_that_the_harness_did_not_start_can_be_watched(cluster):
     files = ["--cluster", cluster.folder / "cluster.json"]
     files += ["--tenants", cluster.folder / "tenants.toml"]
