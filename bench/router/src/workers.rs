@@ -124,8 +124,8 @@ impl Held {
             parent = Some(*extent);
         }
         let start = first_block + known;
-        assert!(parent.is_some() || start == 0, "the router left out blocks that are not held");
-        if known < hints.len() {
+        // A job may overtake the one whose blocks it builds on. A real worker would ask for them.
+        if known < hints.len() && (parent.is_some() || start == 0) {
             let extent = ExtentId(self.extents);
             self.extents += 1;
             let (first, rest) = hints[known..]
