@@ -67,8 +67,9 @@ scheduler behind a live server lost its credit but kept taking requests, each of
 
 So a step is now part of the proof: no token or new batch for 2 s, no credit. On a live vLLM 0.32.0, credit
 ended 0.26, 0.16, 0.36, 1.03 and 0.72 s after five resets, 1.85 s after a SIGSTOP of the scheduler, and 2.05 s
-after `/pause`. The price is that credit also lapses during one step of over 2 s. Excusing an engine while it
-has a request in hand would reopen the hole, since a paused one always has.
+after `/pause`. Credit at first also lapsed during any step of over 2 s, which on a slow engine is every cold prompt. A step
+is now allowed four times the predicted time of the prompts in hand. An engine that is paused and reset just then keeps its
+credit for that long.
 
 ## What the engines' sources showed
 
@@ -88,6 +89,8 @@ object, and so pass the option that we meant to strip.
 
 ## Slices
 
+This and the next three sections describe the bridge of 674b11b. [batching.md](batching.md) says what has replaced parts of them.
+
 Holding requests back lets the bridge choose their order, but once a first-come engine has begun a cold
 30,000-token prompt, every hit waits 2 s. The engine's own cache offers a way out: ask it for ever longer
 prefixes, one token of output each, and let hits pass in between. The tokens come from the router, only for
@@ -102,8 +105,7 @@ Over eight first-come engines with steady traffic, in steps of 30 s on a shared 
 | 195 | 73% | refused (16%) | 0.12 / 0.24 s |
 
 Whole prompts also computed 1.5 to 1.65 times the never-seen tokens at the higher rates, against 1.04: hits
-fled a blocked engine and became cold prompts elsewhere. To repeat this, make `tokens_to_slice` in
-`bridge/job.rs` return `None`. On a live vLLM on two CPU threads, one cold prompt of 6,000 tokens took 6.16 s
+fled a blocked engine and became cold prompts elsewhere. On a live vLLM on two CPU threads, one cold prompt of 6,000 tokens took 6.16 s
 in slices, with 11 hits passing, and 6.13 s whole. A GPU will charge more for each slice.
 
 At first a prompt went whole if the engine had been quiet for 2 s. But cold prompts go to the quietest engine,
@@ -158,7 +160,6 @@ counts a chunk only for the first job that needs it.
 
 ## Not done
 
-- No GPU, no live SGLang and no real shared store were run.
-- Data-parallel ranks, adapters and disk tiers earn no credit.
-- An unstreamed answer hides its first token, so the queue moves on by its estimate.
+- No GPU and no real shared store were run.
+- Disk tiers earn no credit.
 - A bridge that starts after the replay buffer has rolled over still costs its engine the cache.
