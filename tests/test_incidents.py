@@ -1,12 +1,15 @@
 """Real incidents, as `/status` and `quillpath status` report them. test_page.py has the browser."""
 
+import contextlib
 import os
+import shutil
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from clients import KEYS, complete, prompt_of, quillpath
-from cluster import eventually, up
+from clients import KEYS, bearer, complete, prompt_of, quillpath
+from cluster import ROOT, eventually, request, up
+from test_bridge import Fleet
 
 LIGHT = ["--profile", "light", "--stores", 0]
 
@@ -106,3 +109,44 @@ def test_a_flood_shows_in_the_verdict_the_tenants_and_what_a_prompt_would_meet()
 
         eventually(is_seen, "the flood to show", 60)
         pool.shutdown(wait=False, cancel_futures=True)
+
+
+class OddlyRendering(Fleet):
+    """Unlike the router's, its engines' template opens with the number of messages."""
+
+    def spawn(self, *argv):
+        if argv[1] != "engine":
+            return super().spawn(*argv)
+        folder = self.folder / "vocabulary"
+        if not folder.exists():
+            template = shutil.copytree(ROOT / "crates/prompt/vocabulary", folder)
+            template /= "chat_template.jinja"
+            template.write_text("{{ messages | length }}" + template.read_text())
+        return super().spawn(*argv, f"--tokenizer={folder}")
+
+
+def test_engines_that_render_differently_or_die_are_shown_by_model(tmp_path_factory):
+    with contextlib.ExitStack() as stack:
+        fleet = OddlyRendering(tmp_path_factory.mktemp("i"), stack)
+        router = fleet.router
+        messages = [{"role": "user", "content": " ".join(map(str, range(2000)))}]
+
+        def is_blamed():
+            messages.extend({"role": role, "content": "more"} for role in ("assistant", "user"))
+            body = {"model": "other", "messages": messages, "max_tokens": 1}
+            assert request(f"{router.url}/v1/chat/completions", body, bearer()).status == 200
+            models = {model["name"]: model for model in status(router)["cluster"]["models"]}
+            assert not any(models["stand-in"]["computed_tokens"].values())
+            causes = models["other"]["computed_tokens"]
+            return causes["rendered_differently"] > sum(causes.values()) / 2
+
+        eventually(is_blamed, "the template to be blamed")
+        # These were not streamed, so they showed no first token.
+        assert status(router)["traffic"]["since_start"]["first_token_seconds"] is None
+
+        fleet.engines["c"].kill()
+        await_states(router, a="live", b="live", c="down")
+        asked = quillpath("status", "--admin", router.admin)
+        assert asked.returncode == 1 and "No worker serves other." in asked.stdout
+        bridge = fleet.bridges["c"]
+        eventually(lambda: "bridge_engine_up 0" in bridge.call("/metrics").text, "the gauge")

@@ -69,6 +69,7 @@ def test_2400_workers_fit_one_screen_and_names_stay_text(page, router):
     status["nodes"] = [worker | {"name": f"worker-{number}"} for number in range(2399)]
     status["nodes"].append(worker | {"name": MARKUP, "credited": False, "state": "silent"})
     status["cluster"]["tenants"][0]["name"] = status["cluster"]["routers"][0]["name"] = MARKUP
+    status["misconfigured"] = {"odd-worker": MARKUP}
     status["health"] = {"level": "degraded", "problems": [MARKUP]}
     page.route("**/status", lambda route: route.fulfill(json=status))
     page.goto(router.admin)
@@ -80,6 +81,7 @@ def test_2400_workers_fit_one_screen_and_names_stay_text(page, router):
     cells.last.hover()
     expect(page.locator("#heat-detail")).to_contain_text("worker-2398 at")
     expect(page.locator("#heat-legend")).to_contain_text("silent (1)")
+    expect(page.locator("#trouble")).to_contain_text("odd-workermisconfigured")
     for panel in ["problems", "routers", "trouble", "streams", "tenants"]:
         expect(page.locator(f"#{panel}")).to_contain_text(MARKUP)
     expect(page.locator("img")).to_have_count(0)

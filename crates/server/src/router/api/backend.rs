@@ -78,9 +78,8 @@ pub trait Answer: Send + 'static {
 
     fn sources(&self) -> TokenSources;
 
-    /// The tokens of the prompt that some node was credited with when the request was routed.
-    fn credited_tokens(&self) -> u32 {
-        0
+    fn credit(&self) -> Credit {
+        Credit::default()
     }
 
     /// The status and content type of an engine's response. `None` for a stand-in's.
@@ -97,6 +96,13 @@ pub trait Answer: Send + 'static {
     /// The next piece, beginning with the first, or `None` at the clean end. An error means that
     /// no worker can finish the answer. Not cancel-safe.
     fn next(&mut self) -> impl Future<Output = Result<Option<Piece>, Refusal>> + Send;
+}
+
+/// The tokens of a prompt that were thought to be cached when its request was routed.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Credit {
+    pub at_worker: u32,
+    pub anywhere: u32,
 }
 
 #[derive(Debug)]

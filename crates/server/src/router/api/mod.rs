@@ -46,7 +46,7 @@ use tokio::net::TcpListener;
 use tokio::time::Instant;
 use tokio_rustls::TlsAcceptor;
 
-pub use backend::{Answer, Backend, Piece, Request};
+pub use backend::{Answer, Backend, Credit, Piece, Request};
 pub use observer::{Job, Observer, Outcome, Served, Start};
 pub use prepare::suit_engines;
 pub use refusal::{Refusal, RefusalKind};

@@ -8,7 +8,7 @@ use quillpath_core::wire::TokenSources;
 use quillpath_core::{Tenant, Time};
 use quillpath_prompt::Prompt;
 
-use super::{Answer, RefusalKind, Request};
+use super::{Answer, Credit, RefusalKind, Request};
 use crate::clock;
 use crate::router::metrics::NodeTag;
 
@@ -66,9 +66,9 @@ impl Job {
 pub struct Start {
     pub at: Time,
     pub worker: NodeTag,
-    /// For an engine, these are a prediction.
+    /// For an engine, these may be a prediction.
     pub sources: TokenSources,
-    pub credited_tokens: u32,
+    pub credit: Credit,
 }
 
 impl Start {
@@ -77,7 +77,7 @@ impl Start {
             at: clock::now(),
             worker: NodeTag::of(answer.worker()),
             sources: answer.sources(),
-            credited_tokens: answer.credited_tokens(),
+            credit: answer.credit(),
         }
     }
 }

@@ -14,7 +14,7 @@ use super::Shared;
 use super::models::Model;
 use super::workers::Attempt;
 use crate::clock;
-use crate::router::api::{Answer, Piece, Refusal, RefusalKind, Request};
+use crate::router::api::{Answer, Credit, Piece, Refusal, RefusalKind, Request};
 
 /// Tokenising again more blocks than this takes too long for a thread that serves sockets.
 const INLINE_BLOCKS: usize = 256;
@@ -25,7 +25,7 @@ pub struct Driver {
     attempt: Option<Attempt>,
     /// The worker that began the answer.
     worker: Option<Arc<str>>,
-    credited_blocks: u32,
+    credit: Credit,
     first: Option<Piece>,
     /// The client has been sent tokens since the last piece was asked for.
     was_delivered: bool,
@@ -67,10 +67,9 @@ impl Driver {
         let state =
             routing::Request::new(arrived, rank, request.share, output, request.is_streamed)
                 .with_needs(request.needs.clone());
-        let (attempt, worker, credited_blocks, first, was_delivered) = Default::default();
+        let (attempt, worker, credit, first, was_delivered) = Default::default();
         let context = Context { shared, model, request };
-        let mut driver =
-            Self { state, context, attempt, worker, credited_blocks, first, was_delivered };
+        let mut driver = Self { state, context, attempt, worker, credit, first, was_delivered };
         driver.first = driver.advance().await?;
         Ok(driver)
     }
@@ -95,7 +94,10 @@ impl Driver {
                 Action::Start(route) => {
                     let (slot, Context { shared, model, .. }) = (route.slot, &self.context);
                     let ping = route.ping;
-                    self.credited_blocks = route.held_anywhere.max(route.plan.store_to);
+                    let [at_worker, anywhere] =
+                        [route.held, route.held_anywhere.max(route.plan.store_to)]
+                            .map(|blocks| blocks * BLOCK_TOKENS as u32);
+                    self.credit = Credit { at_worker, anywhere };
                     let order = self.context.order(route, self.state.output()).await;
                     self.attempt = shared.workers.begin(
                         slot,
@@ -228,8 +230,8 @@ impl Answer for Driver {
         self.head().sources
     }
 
-    fn credited_tokens(&self) -> u32 {
-        self.credited_blocks * BLOCK_TOKENS as u32
+    fn credit(&self) -> Credit {
+        self.credit
     }
 
     fn relay_head(&self) -> Option<(u16, &str)> {

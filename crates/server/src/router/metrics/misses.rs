@@ -64,6 +64,8 @@ pub(super) struct Trace {
     pub break_at: u32,
     /// The engine missed what it was thought to hold, up to here.
     misjudged: u32,
+    /// The router took its tokens for the engine's, which counted others.
+    is_misrendered: bool,
     /// The number and fingerprint of each chunk that is followed.
     chunks: SmallVec<[(u32, u32); 4]>,
 }
@@ -74,20 +76,21 @@ impl Trace {
         let tokens = sources.cached() + sources.computed;
         let marks = BlockKey::marks(served.job.prompt.keys()).zip(0..);
         let followed = marks.filter(|(mark, _)| mark.0 as u32 & mask == 0);
-        let (expected, hit) = (served.start.sources.cached(), sources.cached());
+        let (expected, hit) = (served.start.credit.at_worker, sources.cached());
         // An engine's own eviction may also take a little by surprise.
-        let differs = tokens != end || hit < expected.saturating_sub(CHUNK_TOKENS);
+        let missed = served.job.model.is_engine() && hit < expected.saturating_sub(CHUNK_TOKENS);
         Self {
             model: served.job.model.clone(),
             worker: served.start.worker,
             times: [served.job.arrived, served.start.at],
             cached: (u64::from(sources.cached()) * u64::from(end) / u64::from(tokens.max(1)))
                 as u32,
-            credited: served.start.credited_tokens,
+            credited: served.start.credit.anywhere,
             end,
             computed: sources.computed,
             break_at: sources.cached(),
-            misjudged: if differs { expected } else { 0 },
+            misjudged: if missed { expected } else { 0 },
+            is_misrendered: tokens != end && served.job.prompt.is_rendered(),
             chunks: followed.map(|(mark, chunk)| (chunk, (mark.0 >> 32) as u32)).collect(),
         }
     }
@@ -159,6 +162,8 @@ impl Explainer {
                 None => &mut sampled.never_seen,
                 Some(seen) if was_lost(seen) => &mut sampled.lost_with_node,
                 Some(seen) if seen.at > arrived => &mut sampled.held_elsewhere,
+                // A bridge stops expecting hits once they have failed to come.
+                Some(_) if trace.is_misrendered => &mut sampled.rendered_differently,
                 Some(_) => &mut sampled.evicted,
             } += u64::from(tokens);
         }
@@ -192,8 +197,9 @@ impl Explainer {
                 let mut parts = Misses {
                     evicted: part(sampled.evicted),
                     lost_with_node: part(sampled.lost_with_node),
+                    rendered_differently: part(sampled.rendered_differently),
                     held_elsewhere: part(sampled.held_elsewhere),
-                    ..Misses::default()
+                    never_seen: 0,
                 };
                 parts.never_seen = all.saturating_sub(parts.total());
                 misses += parts;

@@ -7,6 +7,7 @@ use quillpath_prompt::Prompt;
 use super::tenants::MAX_TENANTS;
 use super::*;
 use crate::admin;
+use crate::router::api::Credit;
 
 const MODEL: &str = "stand-in";
 
@@ -93,7 +94,7 @@ fn start(job: &Job, worker: &str, cached: u32) -> Start {
         at: job.arrived + Duration::from_millis(15),
         worker: NodeTag::of(worker),
         sources: TokenSources { fast: cached, computed, ..TokenSources::default() },
-        credited_tokens: cached,
+        credit: Credit { at_worker: cached, anywhere: cached },
     }
 }
 
@@ -199,7 +200,8 @@ fn computed_tokens_are_put_down_to_their_cause() {
     router.answer(&job(&router), "b", 0);
     assert_eq!(router.misses().lost_with_node, 4096);
 
-    let spread = Start { credited_tokens: 4192, ..start(&job(&router), "c", 0) };
+    let spread =
+        Start { credit: Credit { at_worker: 0, anywhere: 4192 }, ..start(&job(&router), "c", 0) };
     router.serve(&job(&router), spread, spread.sources);
     assert_eq!(
         router.misses(),
@@ -207,7 +209,8 @@ fn computed_tokens_are_put_down_to_their_cause() {
     );
 
     let engines = TokenSources { computed: 4300, ..TokenSources::default() };
-    router.serve(&job(&router), start(&job(&router), "c", 4192), engines);
+    let job = Job { model: ModelSpec::engine(MODEL).into(), ..job(&router) };
+    router.serve(&job, start(&job, "c", 4192), engines);
     let misses = router.misses();
     assert!(misses.rendered_differently > 4290 && misses.total() == 4300, "{misses:?}");
 }

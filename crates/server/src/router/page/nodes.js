@@ -39,7 +39,7 @@ function showWorkers() {
 
   // The cells shrink until the whole fleet fits in about the same area.
   const heat = $("heat");
-  const pitch = Math.max(5, Math.min(56, Math.floor(Math.sqrt((heat.clientWidth * 270) / cells.length))));
+  const pitch = Math.max(5, Math.min(56, Math.floor(Math.sqrt((heat.clientWidth * 320) / cells.length))));
   const gap = Math.ceil(pitch / 12);
   heat.style.setProperty("--cell", `${pitch - gap}px`);
   heat.style.setProperty("--gap", `${gap}px`);
