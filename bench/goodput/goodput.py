@@ -21,7 +21,7 @@ from typing import Any
 import cluster
 import peers
 import shapes
-from contestants import CONTESTANTS
+from contestants import BATCHING, CONTESTANTS
 
 TRIAL = Path(__file__).with_name("trial.py")
 # Dynamo listens on every address, so each fleet gets a network of loopback alone.
@@ -194,6 +194,8 @@ def parse_arguments() -> argparse.Namespace:
     args.routers = args.routers or [n for n in CONTESTANTS if n != "baseline" or args.baseline]
     if unknown := set(args.routers) - set(CONTESTANTS):
         parser.error(f"no such router: {', '.join(unknown)}")
+    if any(it.split("/")[0] in shapes.SHAPES and it.count("/") < 4 for it in args.only):
+        parser.error(f"{', '.join(shapes.SHAPES)} need two rates or more")
     if "baseline" in args.routers and not args.baseline:
         parser.error("the router `baseline` needs --baseline")
     return args
@@ -219,6 +221,7 @@ def main() -> None:
         for workload in args.workloads
         for name in args.routers
         for engines in (["own"] if CONTESTANTS[name].has_own_workers else args.engines)
+        if engines in BATCHING or not CONTESTANTS[name].engine_flags
     ]
     if args.only:
         wanted = [trial.split("/") for trial in args.only]

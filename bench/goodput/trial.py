@@ -20,7 +20,9 @@ from contestants import CONTESTANTS, FRONT, ROUTER_ADMIN, Fleet
 
 TOKENS = re.compile(r'^quillpath_worker_tokens_total\{source="(\w+)"\} (\d+)', re.MULTILINE)
 GAPS = re.compile(r'^vllm:inter_token_latency_seconds_bucket.*le="(.+)"\} (\d+)', re.MULTILINE)
-SETBACKS = re.compile(r'^quillpath_\w*(?:setbacks|refusals)_total\{cause="(\w+)"\} (\d+)', re.MULTILINE)
+SETBACKS = re.compile(
+    r'^quillpath_\w*(?:setbacks|refusals)_total\{cause="(\w+)"\} (\d+)', re.MULTILINE
+)
 
 
 def cpu_seconds(pid: int) -> float:
