@@ -100,11 +100,8 @@ def steady(fleet: Fleet, seconds: int) -> Rows:
             yield f"{name}_delay", {**milliseconds(stored + evicted), "events": 2 * len(stored)}
 
 
-def decisions(fleet: Fleet, seconds: int, tied: bool = True) -> Rows:
-    """The feeders and the pacing thread stand for other machines, so each has its own cores.
-
-    A router that has its cores to itself ties a request thread to each, and so does this.
-    """
+def decisions(fleet: Fleet, seconds: int) -> Rows:
+    """The feeders and the pacing thread stand for other machines, so each has its own cores."""
     pacing, *cores = sorted(os.sched_getaffinity(0))
     feeding, routing = cores[: len(cores) // 2], cores[len(cores) // 2 :]
     with on_cores(feeding), contextlib.closing(Rig(fleet)) as rig:
@@ -113,9 +110,6 @@ def decisions(fleet: Fleet, seconds: int, tied: bool = True) -> Rows:
             decider = rig.start_helper("decide", f"--listen={rig.address}", rate)
         decider.read()
         os.sched_setaffinity(decider.child.pid, [pacing])
-        if tied:
-            for thread, core in zip(decider.threads("tokio"), routing, strict=True):
-                os.sched_setaffinity(thread, [core])
 
         def measure(meanwhile: Callable[[], None] = lambda: None) -> dict[str, Any]:
             decider.tell(str(seconds))
@@ -132,16 +126,10 @@ def decisions(fleet: Fleet, seconds: int, tied: bool = True) -> Rows:
         # The first moments still belong to the start, and would make the idle figure look slow.
         decider.tell("2")
         decider.read()
-        name = "decide" if tied else "untied"
-        yield f"{name}_idle", measure()
+        yield "decide_idle", measure()
         rig.set_rate(RATE)
-        yield f"{name}_1x", measure()
-        yield f"{name}_resync", measure(kill_and_revive)
-
-
-def untied(fleet: Fleet, seconds: int) -> Rows:
-    """Decisions as in a router that has found other processes on its cores."""
-    return decisions(fleet, seconds, tied=False)
+        yield "decide_1x", measure()
+        yield "decide_resync", measure(kill_and_revive)
 
 
 def turnovers(fleet: Fleet, seconds: int) -> Rows:
@@ -179,12 +167,13 @@ def overload(fleet: Fleet, seconds: int) -> Rows:
         rig.set_rate(2 * RATE)
         router, _ = restart(rig)
         limit = int(rig.metrics()["index_memory_bytes"]) // 2 >> 20
-        # The thread that applies events is left a tenth of one processor by a busy neighbour.
-        [indexer], processor = router.threads("indexer-0"), {max(os.sched_getaffinity(0))}
+        # The threads that apply workers' events get a tenth of a processor beside a busy neighbour.
+        indexers = [router.threads(f"indexer-{queue}")[0] for queue in (0, 2, 4, 6)]
         neighbour = rig.start(sys.executable, "-c", "while True: pass")
-        for task in (indexer, neighbour.child.pid):
-            os.sched_setaffinity(task, processor)
-        os.setpriority(os.PRIO_PROCESS, indexer, os.getpriority(os.PRIO_PROCESS, 0) + 10)
+        for task in (*indexers, neighbour.child.pid):
+            os.sched_setaffinity(task, {max(os.sched_getaffinity(0))})
+        for task in indexers:
+            os.setpriority(os.PRIO_PROCESS, task, os.getpriority(os.PRIO_PROCESS, 0) + 16)
         yield "starved", observe(rig, router)
         neighbour.kill()
         start, nodes = time.monotonic(), fleet.workers + STORES
@@ -228,7 +217,7 @@ def bystander(fleet: Fleet, seconds: int) -> Rows:
 
 
 PARTS: dict[str, Callable[[Fleet, int], Rows]] = {
-    part.__name__: part for part in (steady, decisions, untied, overload, turnovers, bystander)
+    part.__name__: part for part in (steady, decisions, overload, turnovers, bystander)
 }
 
 
