@@ -39,6 +39,9 @@ struct Args {
     /// How many routers there are
     #[arg(long, default_value = "2")]
     routers: NonZeroUsize,
+    /// Divide the workers, routers and stores into so many cells, behind a gateway that hashes
+    #[arg(long, default_value = "1")]
+    cells: NonZeroUsize,
     /// How many stores there are
     #[arg(long, default_value_t = 2)]
     stores: usize,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use quillpath_core::worker::{Discipline, Tactics};
 use quillpath_load::measure::{Ledger, Offer, Outcome, Record, Search, Summary, recovery_s};
 use quillpath_load::workload::{Kind, Workload};
-use quillpath_load::{Fleet, Request, Trace, with_notice};
+use quillpath_load::{Fleet, Request, Trace, mix, tenant_number, with_notice};
 use quillpath_sim::{Cluster, Setup};
 
 use crate::Args;
@@ -34,11 +34,11 @@ pub fn play(args: &Args) -> ExitCode {
     ExitCode::SUCCESS
 }
 
-/// One cluster, and the traffic that it has seen.
+/// One fleet, and the traffic that it has seen.
 struct Session<'a> {
     args: &'a Args,
     fleet: Fleet,
-    cluster: Cluster,
+    cells: Vec<Cluster>,
     workload: Workload,
     ledger: Ledger,
     wrong: usize,
@@ -49,11 +49,12 @@ impl<'a> Session<'a> {
         let Args { workers, blocks_per_worker, speed, .. } = *args;
         let fleet = Fleet { workers, blocks_per_worker, speed };
         let discipline = if args.first_come { Discipline::FirstCome } else { Discipline::Shortest };
-        let mut cluster = Cluster::new(Setup {
-            fleet,
-            routers: args.routers.get(),
+        let count = args.cells.get();
+        let setup = Setup {
+            fleet: Fleet { workers: workers.div_ceil(count as u32), ..fleet },
+            routers: args.routers.get().div_ceil(count),
             shares_index: true,
-            stores: args.stores,
+            stores: args.stores.div_ceil(count),
             store_multiple: args.store_multiple,
             latency: Duration::from_micros(args.latency_us),
             event_delay: Duration::from_millis(args.event_delay_ms),
@@ -61,19 +62,24 @@ impl<'a> Session<'a> {
                 .or((args.workload == Kind::LongAnswers).then_some(50.0)),
             tactics: Tactics { discipline, write_early: !args.write_late },
             seed: args.seed,
-        });
+        };
+        let mut cells: Vec<_> = (0..count).map(|_| Cluster::new(setup)).collect();
         let mut workload = Workload::new(args.workload, fleet, args.seed);
         let mut ledger = Ledger::new(&fleet);
         let warm_up = match &args.trace {
             Some(trace) => trace.warm_up.clone(),
             None => {
-                cluster.warm_up((0..workload.fillers()).map(|index| workload.filler(index)));
+                for (first, cell) in (0..).zip(&mut cells) {
+                    let fillers = (first..workload.fillers()).step_by(count);
+                    cell.warm_up(fillers.map(|index| workload.filler(index)));
+                }
                 workload.warm_up()
             }
         };
-        cluster.warm_up(warm_up.into_iter().inspect(|it| _ = ledger.enter(it)));
+        let (dealt, _) = deal(warm_up.into_iter().inspect(|it| _ = ledger.enter(it)), count);
+        cells.iter_mut().zip(dealt).for_each(|(cell, requests)| cell.warm_up(requests.into_iter()));
         eprintln!("warmed up");
-        Self { args, fleet, cluster, workload, ledger, wrong: 0 }
+        Self { args, fleet, cells, workload, ledger, wrong: 0 }
     }
 
     fn search(&mut self, whole: Duration) {
@@ -106,7 +112,7 @@ impl<'a> Session<'a> {
         duration: Duration,
         victims: usize,
     ) -> Summary {
-        let kill = (victims > 0).then_some((duration / 3, victims));
+        let kill = (victims > 0).then_some((duration / 3, victims.div_ceil(self.cells.len())));
         let requests: Box<dyn Iterator<Item = Request>> = match self.args.notice {
             None => Box::new(requests),
             Some(lead) => {
@@ -119,13 +125,18 @@ impl<'a> Session<'a> {
             let demand = (!request.is_notice()).then(|| self.ledger.enter(request));
             entries.push((request.at, request.tenant.clone(), demand));
         });
-        let outcomes = self.cluster.play(requests, kill);
+        let (dealt, order) = deal(requests, self.cells.len());
+        let play = |(cell, requests): (&mut Cluster, Vec<_>)| {
+            cell.play(requests.into_iter(), kill).into_iter()
+        };
+        let mut outcomes: Vec<_> = self.cells.iter_mut().zip(dealt).map(play).collect();
+        let outcomes = order.into_iter().filter_map(|cell| outcomes[cell].next());
         let record = |((at, tenant, demand), outcome): ((_, _, Option<_>), Outcome)| {
             Some(Record { at, tenant, demand: demand?, outcome })
         };
         let records: Vec<_> = entries.into_iter().zip(outcomes).filter_map(record).collect();
         let summary = Summary::of(&records, duration, &self.fleet);
-        let setbacks = self.cluster.take_setbacks();
+        let setbacks = self.cells.iter_mut().map(Cluster::take_setbacks).sum::<u64>();
         let recovery = kill.map(|(at, _)| recovery_s(&records, at, &self.fleet));
         if self.args.json {
             let mut line = serde_json::to_value(&summary).expect("a summary is plain data");
@@ -162,6 +173,19 @@ impl<'a> Session<'a> {
         }
         best.1
     }
+}
+
+/// Divides requests as a gateway would, by a hash of the tenant and of what follows the system
+/// prompt. Returns each cell's requests, and each request's cell.
+fn deal(requests: impl Iterator<Item = Request>, cells: usize) -> (Vec<Vec<Request>>, Vec<usize>) {
+    let (mut dealt, mut order) = (vec![Vec::new(); cells], Vec::new());
+    for request in requests {
+        let opening = request.segments.iter().take(2).map(|segment| segment.id);
+        let cell = (opening.fold(tenant_number(&request.tenant), mix) % cells as u64) as usize;
+        dealt[cell].push(request);
+        order.push(cell);
+    }
+    (dealt, order)
 }
 
 fn print_line(summary: &Summary, setbacks: u64) {
