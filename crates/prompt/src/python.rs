@@ -22,6 +22,17 @@ pub(crate) fn str(value: &Value) -> Result<Value, Error> {
     }
 }
 
+/// The filter `string`.
+pub(crate) fn string(state: &State, value: &Value) -> Result<Value, Error> {
+    if value.as_str().is_some() { Ok(value.clone()) } else { paid_for(state, str(value)?) }
+}
+
+/// Spelling values out takes far longer than the copying that minijinja charges a filter for.
+fn paid_for(state: &State, text: Value) -> Result<Value, Error> {
+    state.consume_fuel(text.as_str().map_or(0, str::len) as u64 / 8)?;
+    Ok(text)
+}
+
 fn repr(value: &Value, text: &mut String) -> Result<(), Error> {
     let is_map = match value.kind() {
         ValueKind::Map => true,
@@ -59,7 +70,7 @@ pub(crate) fn float(number: f64) -> String {
 
 /// Python's `json.dumps`, which Hugging Face puts in place of the filter that escapes HTML.
 pub(crate) fn tojson(state: &State, value: &Value, options: Kwargs) -> Result<Value, Error> {
-    let write = |layout| Ok(utf8(&json::write(value, layout)?).into());
+    let write = |layout| paid_for(state, utf8(&json::write(value, layout)?).into());
     // Asking for an option allocates, even if none was given, and this runs for every tool call.
     if options.args().next().is_none() {
         return write(Layout::python());

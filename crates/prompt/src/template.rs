@@ -43,7 +43,7 @@ impl Template {
         environment
             .set_unknown_method_callback(minijinja_contrib::pycompat::unknown_method_callback);
         environment.add_filter("tojson", python::tojson);
-        environment.add_filter("string", python::str);
+        environment.add_filter("string", python::string);
         environment.set_formatter(|out, _, value| match value.as_str() {
             Some(text) => Ok(out.write_str(text)?),
             None => Ok(write!(out, "{}", python::str(value)?)?),

@@ -49,6 +49,10 @@ fn a_template_cannot_be_made_to_run_or_write_without_end() {
     for (template, cause) in [
         ("{% for a in messages %}{% set copy = 'x' * 1000000 ~ a.role %}{% endfor %}", "steps"),
         ("{% for a in messages %}{{ 'x' * 100000 }}{% endfor %}", "bytes"),
+        (
+            "{% set a = 'x' * 100000 %}{% for m in messages %}{% set b = [a] | tojson %}{% endfor %}",
+            "steps",
+        ),
         ("{% set text = documents | tojson(indent=8) %}", "bytes"),
     ] {
         let body = json!({"messages": vec![&user; 2000], "documents": nested});
