@@ -79,6 +79,46 @@ Eviction is `quick_cache`'s S3-FIFO, so that tails seen once leave first. Its te
 in a small memo each shard's probation queue was smaller than one page, and protected nothing. Shards are
 now at least 4 MiB.
 
+## Routers far below saturation
+
+A seen chat costs 0.13 CPU-ms at saturation, but 0.5 to 0.7 at 300 to 800 requests a second on a busy machine. We
+expected page faults, and found under one a request. A profile of steady editor traffic at 800 a second showed this.
+
+| Share of the router's samples | Chat | Token ids |
+|---|--:|--:|
+| The kernel, most of it waking and switching threads | 39% | 46% |
+| Reading strings (by jiter, at the time) | 8% | |
+| Copies | 4% | 3% |
+| Hashing pages with BLAKE3 | 4% | 7% |
+| Allocating | 5% | 6% |
+| Tokenising or reading new text, and its keys | 6% | 3% |
+| Looking pages up | 2% | 3% |
+
+So this crate is about a quarter of such a request, and no part of it is large. The cost is in waking threads, and in
+running everything on cold caches. The hash was the part that could still be cut.
+
+| µs to hash 112 KiB in pages of | 16 KiB | 2 KiB | 512 bytes |
+|---|--:|--:|--:|
+| BLAKE3 | 13.5 | 80 | 150 |
+| POLYVAL, from RustCrypto | 18 | 19 | 21 |
+| GMAC, from aws-lc (chosen) | 4.4 | 8.4 | 19 |
+
+A page's name never leaves the process, so it need not resist someone who knows the key. `naming.rs` has the argument.
+Seen token ids fell from 0.13 to 0.10 CPU-ms at saturation. The price is that no router can ever use another's memo.
+
+## How large the memo should be
+
+One router served steady chats for 16 workers, whose share of 1,900 MiB at 2,400 workers is 13 MiB. The four runs
+were side by side on a busy machine.
+
+| Memo, as at 2,400 workers | 450 MiB | 900 | 1,950 | 3,900 |
+|---|--:|--:|--:|--:|
+| Router CPU-ms a request | 0.86 | 0.75 | 0.63 | 0.61 |
+
+The default is at the knee, so we kept it. Keys are 1 byte a token of the 1.2 that the memo takes. Keeping only the half
+of each key that routing uses would save 40%, but a worker that fetches blocks is sent their whole keys, and every such
+request would have to be tokenised again. That was not built.
+
 ## A router with an empty memo
 
 A router restarted into 5,000 requests a second refused some for about 5 s. We expected to need a warm-up

@@ -4,6 +4,8 @@ The memo matches rendered text (memo.md), so these two steps are paid on every h
 CPU-ms a request on a shared machine, on which one binary read from 0.19 to 0.32 within ten minutes. Compare
 only within a table.
 
+The first sections describe 674b11b. The last says which of its fast paths remain.
+
 ## Lifting texts out
 
 Our first trials gave 30 to 47 µs for parsing. On our corpus, with an escape every 25 bytes or so,
@@ -101,3 +103,49 @@ parts, tiny messages, tools or keys of one object, base64, minified code, one le
 developer messages, ignored fields, reasoning and 64 long stop strings. The larger cost 5.0 to 8.3 times the
 smaller. Text with no cuts is the slow case, as documented: Russian with no punctuation costs 3.5 times what it
 does with a comma every ten words.
+
+## Which fast paths a library can replace
+
+The rule was to use a library wherever that costs a router under 10%. We also needed one parser for four formats,
+with a count of its values (request-cost.md). Bodies are now parsed by jiter into the values that templates take.
+
+| One body parsed 400 times, best time in µs | serde_json | simd-json | sonic-rs | jiter | Ours, with serde_json |
+|---|--:|--:|--:|--:|--:|
+| One message of 115 KB | 51 | 44 | 38 | 32 | 17 |
+| 100 tool calls and their results, 150 KB | 155 | 118 | 117 | 103 | 170 |
+
+On that evidence jiter cost 15 µs of a 150 µs request, and won on agents' chats, so 2c3a25b removed our reader of
+strings. **That was wrong.** The likely reason is that a branch predictor learns where one body's escapes are.
+A saturated router, sent 30 different repositories, showed the real cost.
+
+| Router CPU-ms, SmolLM2's template, median of 4 to 8 runs, busy machine | Before | 2c3a25b | Before, timed again | Now |
+|---|--:|--:|--:|--:|
+| A seen chat of 36,000 tokens | 0.135 | 0.19 | 0.19 | 0.17 |
+| 20 tools and 300 short messages | 0.38 | 0.51 | 0.47 | 0.53 |
+| Seen token ids | | | 0.13 | 0.10 |
+
+The last column includes the faster hash of memo.md. At 300 requests a second the seen chat costs 4 to 8% more than
+before (0.62 against 0.57 and 0.60). An agent's chat with Qwen3-Coder's template costs the same (2.3 against 2.4).
+
+| Fast path | Decision |
+|---|---|
+| Reading strings 64 bytes at a time | Kept, inside the one parser. Lifting texts out and putting them back is gone |
+| Rewriting sums in templates, with minijinja's unstable lexer | Removed. It saved about 8 µs (6%) on one long message, and nothing for templates with no such sums. On 300 short messages and a template that is all sums it saved about 15%, which we gave up to be rid of the interface |
+| Our writer for `tojson` | Replaced by jiter's, which has Python's separators and a buffer that can refuse to grow |
+| Leaving token ids as JSON, and reading them by the word | Kept. They save over a third of a request, as measured above |
+
+## Writing a chat for an engine
+
+A Messages or Responses request is sent to the engine as a chat, which means writing its text as JSON again. With
+jiter's writer that took this crate's work on a seen prompt from 48 to 92 µs, and on an agent's chat from 380 to 530.
+The parser now notes where each long string lay in the body, and the writer copies those bytes. The figures became
+54 to 60, and 445 to 500. Most of what remains is the JSON of each call's arguments.
+
+| Router CPU over a chat's, Qwen3-Coder's template, busy machine | Messages | Responses |
+|---|--:|--:|
+| Stand-ins, one long message | 1.03 | 1.03 |
+| Stand-ins, 20 tools and 100 calls | 1.03 | 1.04 |
+| Through a bridge, one long message | 1.10 | 1.10 |
+| Through a bridge, 20 tools and 100 calls | 1.11 | 1.11 |
+
+Each answer was one unstreamed token.

@@ -1,8 +1,9 @@
 # Rendering chats as the engine does
 
-A block key is a hash of tokens. If the router's tokens differ from an engine's in one place, every
-later key is wrong, and routing silently becomes random. So the template runs in minijinja with the
-environment that Hugging Face gives it, and messages are reshaped as vLLM's renderer reshapes them.
+A block key is a hash of tokens. If the router's tokens differ from an engine's in one place, the engine's
+events name none of the router's later keys. So the template runs in minijinja with the environment that
+Hugging Face gives it, and messages are reshaped as the engine reshapes them. unrendered.md covers what
+happens when that fails.
 
 ## What a wide comparison found
 
@@ -16,12 +17,32 @@ generation prompt. Nine templates differed, for two reasons.
 | `none is iterable` is true in minijinja. Templates ask it of absent tools, and then take their length | Qwen3-Coder, Nemotron 3 | Our own `iterable` test. Every request without tools had been refused |
 | Python prints `1e-05`, and minijinja does not pad the exponent | The same, and SmolLM3 | Printing goes through the writer that `tojson` already needed |
 
-All 118 now agree. CI keeps nine of them, on four tokenisers, to stay near a minute.
+All 118 then agreed. CI keeps nine of them, on four tokenisers, to stay near a minute. Qwen's and Llama's real
+vocabularies could not be downloaded, so their word patterns are tested on the embedded vocabulary.
 
-Not covered: vLLM itself was read, not run, so the test's reshaping of messages is our reading of it
-on both sides. Whether a template wants parts or text is decided by a pattern in its source, where vLLM
-walks the syntax tree and also follows macro arguments. Qwen's and Llama's real vocabularies could not
-be downloaded here, so their word patterns are tested on the embedded vocabulary.
+## Comparing with the engines themselves
+
+That test restated vLLM on both sides, so it could not see what we had misread. In front of real engines, a tool's
+`strict` flag or SGLang's order of fields took the router's credit from 96% to 2%. `tests/real/engines.py` now runs
+the request classes and renderers of vLLM 0.36 and SGLang 1.0.1, with no weights, over 220 templates and 25 requests.
+
+Our new reading of both sources was still wrong for 70 of the first 5,718 requests.
+
+| Difference | Outcome |
+|---|---|
+| vLLM drops empty text parts, except from a tool's result when the template wants parts | Fixed |
+| SGLang sets `low_effort` for Nemotron | Fixed |
+| SGLang tokenises the text of a continued message by itself | Left, and not compared. Only the last tokens differ |
+| For GLM, vLLM turns a tool search's result into references, if the tools were already declared | Left, and not compared. The engine gets our conversion, so the keys agree |
+| vLLM's Responses API orders a call's fields differently from its chats | The engine gets a chat, so the comparison now goes through one |
+| With SmolLM2, vLLM gave other tokens for the same text | `transformers` 5 rebuilds the splitter from the tokeniser's class, and drops the step for digits. SGLang does not. Left, and the comparison names the plain class |
+
+All 8,981 requests that the engines accept now agree. Live vLLM 0.32 counted the same tokens as the router for all 21
+chats. Live SGLang 0.5.23 did for those without tools, and counted 7 or 8 more for each tool, since it adds a null
+field that 1.0 does not. We follow the newest release, and do not ask an engine for its version.
+
+Whether a template wants parts or text is decided by patterns in its source, where the engines walk the syntax tree.
+minijinja offers its tree only as an unstable interface. The patterns follow aliases of `messages` and macro arguments.
 
 ## The embedded vocabulary
 
@@ -36,5 +57,4 @@ We assumed that cost follows length. It does not when the splitter finds no word
 letter took 3 s with SmolLM2 and 16 MB of spaces 7 s, only to be found too long. A bound from the
 longest token does not help, since some tokens are 64 spaces. Text over 1.5 MiB is now first counted in
 slices of 64 KiB, and refused once it is an eighth over the limit: 27 to 85 ms for those inputs. With
-SmolLM2 the spaces come to 250,000 tokens, which is a legal prompt, and still take about 6 s of a
-tokenising thread. Half a million one-letter messages take about 1 s to refuse.
+SmolLM2 the spaces come to 250,000 tokens, which is a legal prompt, so words have a limit too (request-cost.md).
