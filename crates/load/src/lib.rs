@@ -29,8 +29,8 @@ use anyhow::{Context, ensure};
 pub use crate::admin::AdminClient;
 pub use crate::args::{Args, EXAMPLES, positive};
 pub use crate::notice::with_notice;
-pub use crate::report::Report;
 use crate::report::Run;
+pub use crate::report::{Report, printable};
 pub use crate::request::{Fleet, Request, Segment, mix, tenant_number};
 pub use crate::trace::Trace;
 

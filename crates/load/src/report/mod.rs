@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 
 pub use self::run::{FastTiers, Run, Setup, Step};
-pub use self::text::step_line;
+pub use self::text::{printable, step_line};
 use crate::Fleet;
 use crate::args::Shard;
 use crate::measure::{Outcome, Quantiles, Record, Summary};

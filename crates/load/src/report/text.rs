@@ -29,8 +29,8 @@ pub fn verdict(summary: &Summary) -> String {
     }
 }
 
-/// Names come from traces, and causes from servers. Neither may drive the terminal.
-fn printable(text: &str) -> String {
+/// Escapes control characters, so that a name from outside cannot drive the terminal.
+pub fn printable(text: &str) -> String {
     let escape = |c: char| if c.is_control() { c.escape_debug().to_string() } else { c.into() };
     text.chars().map(escape).collect()
 }
@@ -118,8 +118,12 @@ impl StepReport {
             ("  cold requests", cold),
         ];
         if let Some(waits) = self.answered_waits.filter(|_| (*answered as u64) < offer.requests) {
-            rows.push(("  answered only", spread(waits.extra_wait)));
-            rows.insert(5, ("  answered only", spread(waits.first_token)));
+            for (label, waits) in
+                [("First token", waits.first_token), ("Extra wait", waits.extra_wait)]
+            {
+                let after = rows.iter().position(|row| row.0 == label).map_or(0, |at| at + 1);
+                rows.insert(after, ("  answered only", spread(waits)));
+            }
         }
         if let Some(each) = self.sessions {
             rows.insert(0, ("Sessions", format!("{each} a worker")));

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::fmt::{self, Display, Formatter};
 
+use quillpath_load::printable;
 use quillpath_server::router::admin::Status;
 use quillpath_server::router::metrics::{Interval, Shares, Tokens};
 use quillpath_server::router::monitor::{Cluster, Level, ModelStatus, NodeStatus, State};
@@ -49,12 +50,6 @@ impl Display for Report<'_> {
         write_nodes(f, self.0)?;
         write_tenants(f, cluster)
     }
-}
-
-/// Names come from clients and from other nodes, and must not drive the terminal.
-fn printable(text: &str) -> String {
-    let escape = |c: char| if c.is_control() { c.escape_debug().to_string() } else { c.into() };
-    text.chars().map(escape).collect()
 }
 
 fn line(f: &mut Formatter<'_>, title: &str, text: String) -> fmt::Result {

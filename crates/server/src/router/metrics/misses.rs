@@ -15,10 +15,10 @@ use super::Misses;
 use crate::router::api::Served;
 
 const CHUNK_TOKENS: u32 = (CHUNK_BLOCKS * BLOCK_TOKENS) as u32;
-/// Chunks in each of the two generations that are remembered. Both together take 28 MB at most.
+/// Chunks in each of the two generations that are remembered. Both together take 36 MB at most.
 const GENERATION: usize = 900_000;
 /// One chunk in as many is followed as the fleet has such groups of workers. A generation is then
-/// at least nine times the fleet's fast memory.
+/// at least four times the fleet's fast memory.
 const WORKERS_A_SAMPLE: usize = 32;
 /// The most chunks that a router tells others of at once.
 const MAX_NEWS: usize = 4096;
@@ -38,9 +38,9 @@ impl NodeTag {
     }
 }
 
-/// A chunk's fingerprint, and the worker that has just served it.
+/// A chunk's fingerprint, the worker that has just served it, and whether that computed it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Sighting(u32, NodeTag);
+pub struct Sighting(u32, NodeTag, bool);
 
 /// When nodes last lost what they held.
 #[derive(Default)]
@@ -101,6 +101,7 @@ struct Seen {
     worker: NodeTag,
     /// When it was last served, in tenths of a second.
     at: u32,
+    was_computed: bool,
 }
 
 fn tenths(time: Time) -> u32 {
@@ -121,22 +122,29 @@ pub(super) struct Explainer {
     newer: HashMap<u32, Seen>,
     older: HashMap<u32, Seen>,
     pending: HashMap<String, Pending>,
-    news: HashMap<u32, NodeTag>,
+    news: HashMap<u32, Sighting>,
 }
 
 impl Explainer {
     /// Returns what was known of the chunk before.
-    fn remember(&mut self, chunk: u32, seen: Seen) -> Option<Seen> {
+    fn remember(
+        &mut self,
+        Sighting(chunk, worker, is_computed): Sighting,
+        at: u32,
+    ) -> Option<Seen> {
         if self.newer.len() >= GENERATION {
             std::mem::swap(&mut self.newer, &mut self.older);
             self.newer.clear();
         }
-        self.newer.insert(chunk, seen).or_else(|| self.older.get(&chunk).copied())
+        let before = self.newer.get(&chunk).or_else(|| self.older.get(&chunk)).copied();
+        let was_computed = is_computed || before.is_some_and(|seen| seen.was_computed);
+        self.newer.insert(chunk, Seen { worker, at, was_computed });
+        before
     }
 
     pub fn hear(&mut self, now: Time, sightings: &[Sighting]) {
-        for &Sighting(chunk, worker) in sightings {
-            self.remember(chunk, Seen { worker, at: tenths(now) });
+        for &sighting in sightings {
+            self.remember(sighting, tenths(now));
         }
     }
 
@@ -144,15 +152,15 @@ impl Explainer {
         let [arrived, began] = trace.times.map(tenths);
         let whole = trace.end / CHUNK_TOKENS * CHUNK_TOKENS;
         let misjudged = trace.misjudged.clamp(trace.cached, trace.end);
-        let known = trace.credited.clamp(misjudged, trace.end);
         let mut sampled = Misses::default();
         for &(number, chunk) in &trace.chunks {
             let end = (number + 1) * CHUNK_TOKENS;
-            let tokens = end.saturating_sub(known).min(CHUNK_TOKENS);
-            let before = self.remember(chunk, Seen { worker: trace.worker, at: began });
-            let is_news = end > trace.cached || before.is_none_or(|it| it.worker != trace.worker);
+            let sighting = Sighting(chunk, trace.worker, end > trace.cached);
+            let before = self.remember(sighting, began);
+            let is_news = sighting.2 || before.is_none_or(|it| it.worker != trace.worker);
             if is_news && self.news.len() < MAX_NEWS {
-                self.news.insert(chunk, trace.worker);
+                let news = self.news.entry(chunk).or_insert(sighting);
+                *news = Sighting(chunk, trace.worker, news.2 || sighting.2);
             }
             let was_lost = |seen: Seen| {
                 let times = [losses.workers.get(&seen.worker).copied(), losses.store];
@@ -160,12 +168,15 @@ impl Explainer {
             };
             *match before {
                 None => &mut sampled.never_seen,
+                // A request that waited for this one's blocks may be counted first.
+                Some(seen) if seen.at >= arrived && !seen.was_computed => &mut sampled.never_seen,
+                Some(_) if end <= trace.credited => &mut sampled.held_elsewhere,
                 Some(seen) if was_lost(seen) => &mut sampled.lost_with_node,
                 Some(seen) if seen.at > arrived => &mut sampled.held_elsewhere,
                 // A bridge stops expecting hits once they have failed to come.
                 Some(_) if trace.is_misrendered => &mut sampled.rendered_differently,
                 Some(_) => &mut sampled.evicted,
-            } += u64::from(tokens);
+            } += u64::from(end.saturating_sub(misjudged).min(CHUNK_TOKENS));
         }
 
         // An engine may count other tokens than the router does.
@@ -173,14 +184,12 @@ impl Explainer {
             u64::from(tokens) * u64::from(trace.computed)
                 / u64::from(trace.end - trace.cached).max(1)
         };
-        let [rendered_differently, held_elsewhere, unexplained] =
-            [misjudged - trace.cached, known - misjudged, whole.saturating_sub(known)].map(scaled);
+        let [rendered_differently, unexplained] =
+            [misjudged - trace.cached, whole.saturating_sub(misjudged)].map(scaled);
         // A prompt's last, partial chunk is not followed.
-        let never_seen =
-            u64::from(trace.computed) - rendered_differently - held_elsewhere - unexplained;
+        let never_seen = u64::from(trace.computed) - rendered_differently - unexplained;
         let pending = self.pending.entry(trace.model.name.clone()).or_default();
-        pending.exact +=
-            Misses { never_seen, rendered_differently, held_elsewhere, ..Misses::default() };
+        pending.exact += Misses { never_seen, rendered_differently, ..Misses::default() };
         pending.unexplained += unexplained;
         pending.sampled += sampled;
     }
@@ -209,6 +218,6 @@ impl Explainer {
     }
 
     pub fn take_news(&mut self) -> Vec<Sighting> {
-        self.news.drain().map(|(chunk, worker)| Sighting(chunk, worker)).collect()
+        self.news.drain().map(|(_, sighting)| sighting).collect()
     }
 }

@@ -205,7 +205,7 @@ fn computed_tokens_are_put_down_to_their_cause() {
     router.serve(&job(&router), spread, spread.sources);
     assert_eq!(
         router.misses(),
-        Misses { held_elsewhere: 4192, never_seen: 4, ..Misses::default() }
+        Misses { held_elsewhere: 4096, never_seen: 100, ..Misses::default() }
     );
 
     let engines = TokenSources { computed: 4300, ..TokenSources::default() };
@@ -213,6 +213,17 @@ fn computed_tokens_are_put_down_to_their_cause() {
     router.serve(&job, start(&job, "c", 4192), engines);
     let misses = router.misses();
     assert!(misses.rendered_differently > 4290 && misses.total() == 4300, "{misses:?}");
+}
+
+#[test]
+fn a_new_prefix_that_two_requests_share_is_never_seen_whichever_computes_it() {
+    let mut router = Router::of(8);
+    let job = router.job("acme", 1, 4096);
+    router.answer(&job, "a", 4096);
+    let credit = Credit { at_worker: 0, anywhere: 4096 };
+    let computing = Start { credit, ..start(&job, "a", 0) };
+    router.serve(&job, computing, computing.sources);
+    assert_eq!(router.misses(), Misses { never_seen: 4096, ..Misses::default() });
 }
 
 #[test]
