@@ -4,7 +4,7 @@
 use std::collections::hash_map::Entry;
 use std::time::Duration;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
 
 use super::cache::{Chunk, Doomed, Origin};
@@ -84,7 +84,7 @@ impl<K: Kernel> Worker<K> {
 
     /// Settles what each job needs, and returns who waits for which block and when to look again.
     fn steer_jobs(&mut self, now: Time) -> (HashMap<BlockKey, Waiters>, Option<Time>) {
-        let mut waiters = HashMap::default();
+        let mut waiters = HashMap::<BlockKey, Waiters>::default();
         let mut wake = None;
         let sources = Sources {
             placement: &self.placement,
@@ -93,10 +93,21 @@ impl<K: Kernel> Worker<K> {
             delays: &self.delays,
             is_link_shared: self.jobs.iter().filter(|job| job.next_arrival().is_some()).count() > 1,
         };
+        // A router that owes one job its tokens may be frozen. Its other jobs would get stuck one
+        // after another, so other routers' jobs do not wait for those that lack theirs.
+        let stuck = self.jobs.iter().filter(|job| job.is_stuck(now));
+        let late_routers: HashSet<_> = stuck.map(|job| job.ticket.0).collect();
+        let is_doubtful =
+            |job: &Job| job.position() < job.tokens_from && late_routers.contains(&job.ticket.0);
         for leader in 0..self.jobs.len() {
             let (earlier, [job, ..]) = self.jobs.split_at_mut(leader) else { break };
             let key = job.next_key().filter(|_| !job.is_stuck(now));
             match key.map(|key| waiters.entry(key)) {
+                Some(Entry::Occupied(mut entry))
+                    if is_doubtful(&earlier[entry.get().leader]) && !is_doubtful(job) =>
+                {
+                    entry.get_mut().leader = leader;
+                }
                 Some(Entry::Occupied(entry)) => {
                     let Waiters { leader, count } = entry.into_mut();
                     *count += 1;

@@ -418,6 +418,34 @@ fn a_frozen_routers_jobs_end_at_their_deadline_however_late_they_asked_for_token
 }
 
 #[test]
+fn a_job_waits_for_only_one_of_a_frozen_routers_many_jobs() {
+    let (mut fleet, prompt) = (Fleet::new(1, 200_000), prompt(&[(1, 2_048)]));
+    let keys: Vec<_> = Namespace::new("acme", "").root(&model()).chain(&prompt).collect();
+    let (worker, frozen) = (&mut fleet.workers[0], Caller(0));
+    for rank in 0..=40 {
+        let (router, keys, tokens) = match rank {
+            40 => (ROUTER, Vec::new(), prompt.clone()),
+            _ => (frozen, keys.clone(), Vec::new()),
+        };
+        let job = wire::Job {
+            namespace: Namespace::new("acme", ""),
+            prompt: Outline { span: Span { chunk: 0, keys }, tokens },
+            output: 0..4,
+            batch: Duration::ZERO,
+            plan: Plan::default(),
+            terms: Terms { rank: Rank(rank), max_wait: Duration::MAX, ..Terms::default() },
+        };
+        worker.handle_order(fleet.now, (router, JobId(rank)), Order::Run(job.into()));
+    }
+    for _ in 0..600 {
+        fleet.now += Duration::from_millis(1);
+        worker.poll(fleet.now);
+    }
+    let is_answer = |it| matches!(it, Output::Update((ROUTER, _), Update::Began { .. }));
+    assert!(worker.take_outputs().any(is_answer));
+}
+
+#[test]
 fn a_twin_of_lower_rank_that_comes_later_is_not_counted_twice() {
     let (mut fleet, prompt) = (Fleet::new(1, 200_000), prompt(&[(1, 16_000)]));
     for rank in [2, 1] {
