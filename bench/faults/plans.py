@@ -83,6 +83,7 @@ def catalogue(faults: Faults) -> dict[str, dict[str, Step]]:
     steps["fleet"] |= {
         "long-prompts-in-overload": partial(pressure.long_prompts_in_overload, faults),
         "long-prompts-with-no-store": partial(pressure.long_prompts_with_no_store, faults),
+        "heal-router-late": partial(pressure.heal_late, faults),
         "starve-busy-worker": partial(pressure.starve_busy_worker, faults),
         "odd-worker": partial(changes.odd_worker, faults, False),
         "bring-contexts-back": partial(returns.bring_back, faults),

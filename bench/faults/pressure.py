@@ -144,6 +144,19 @@ async def fail_together(faults: Faults, fail: Failure) -> None:
         await streams
 
 
+async def heal_late(faults: Faults) -> None:
+    """A router is cut off until just before its streams' deadline, when new requests are waiting
+    too. One that is unstreamed has just been computed, and is being decoded."""
+    mix, router = faults.traffic.mix, faults.fleet.of("router")[0]
+    for seconds in (7.6, 8.2, 8.8):
+        fields = {"stream": False, "max_tokens": 24, "spin": 0}
+        asking = asyncio.create_task(faults.watch.ask(mix.tenants[1], mix.fresh(40_000), **fields))
+        await asyncio.sleep(4.2)
+        await faults.cut(router, faults.fleet.hosts, "both", [], seconds)
+        await asking
+        await asyncio.sleep(6)
+
+
 async def computing(faults: Faults, marker: Marker) -> list[Node]:
     """The worker on which a router counts for a cold prompt."""
     question = faults.watch.question(marker)
