@@ -211,7 +211,7 @@ impl Request {
     /// The client has taken tokens, and wants more. Until then it may see none, if the answer is
     /// unstreamed or they may begin a stop string, so all its waits share one deadline.
     pub fn delivered(&mut self, now: Time) {
-        self.waiting_since = now;
+        (self.waiting_since, self.share.priority) = (now, Priority::Accepted);
     }
 
     pub fn wake_at(&self) -> Time {
@@ -295,7 +295,6 @@ impl Request {
             Update::Began { sources, tokens, token_time, .. } if !is_relayed => {
                 self.attempt.iter_mut().for_each(|it| it.token_time = Some(token_time));
                 self.head.get_or_insert(Head { sources, relay: None });
-                self.share.priority = Priority::Accepted;
                 self.take_tokens(now, tokens)?
             }
             Update::Tokens(tokens) if has_tokens => self.take_tokens(now, tokens)?,

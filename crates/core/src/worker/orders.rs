@@ -98,22 +98,22 @@ impl<K: Kernel> Worker<K> {
         self.abandon(now, (router, JobId(0))..=(router, JobId(u64::MAX)));
     }
 
+    /// The time that does not count against a job's deadline.
+    pub(super) fn own_time(&self, job: &Job) -> Duration {
+        let small = SMALL_PROMPT * (self.paces.compute / Paces::stand_in(1.0).compute).min(1.0);
+        let is_large = (job.end() * BLOCK_TOKENS + job.rest().len()) as f32 > small;
+        let counts = is_large || job.terms.share.priority == Priority::Accepted;
+        time_for(if counts { job.own_tokens } else { 0 }, self.paces.compute)
+    }
+
     /// Shows routers that waiting jobs are alive. A stuck job falls silent, so that its router takes
     /// it elsewhere.
     pub(super) fn report_progress(&mut self, now: Time) -> Option<Time> {
         if self.progress_at <= now {
             self.progress_at = now + PROGRESS_INTERVAL;
-            let small = SMALL_PROMPT * (self.paces.compute / Paces::stand_in(1.0).compute).min(1.0);
             let pace = self.measured_paces(now).compute;
             for job in self.jobs.iter().filter(|job| !job.is_stuck(now)) {
-                let is_large = (job.end() * BLOCK_TOKENS + job.rest().len()) as f32 > small;
-                let counts = is_large || job.terms.share.priority == Priority::Accepted;
-                let own = if counts {
-                    time_for(job.own_tokens, self.paces.compute)
-                } else {
-                    Duration::ZERO
-                };
-                self.out.update(job.ticket, Update::Progress(own));
+                self.out.update(job.ticket, Update::Progress(self.own_time(job)));
                 if job.lag >= LAGGING_AFTER {
                     let left = time_for(job.tokens_to_compute(), pace);
                     self.out.update(job.ticket, Update::Lagging(left));

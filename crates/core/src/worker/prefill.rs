@@ -282,12 +282,12 @@ impl<K: Kernel> Worker<K> {
         self.out.counts.tokens_fast += u64::from(fast);
         let sources =
             TokenSources { fast, computed: computed + job.rest().len() as u32, ..job.got };
+        let own = self.own_time(&job);
         let timing = Timing::new(now, self.decode_pace, job.batch);
         let mut answer =
             Answer { tenant: job.owner.tag, seed, unsent: job.output, pin: job.pin, timing };
         let tokens = answer.take_due(now);
         let token_time = answer.timing.gap();
-        let own = time_for(job.own_tokens, self.paces.compute);
         self.out.update(job.ticket, Update::Began { sources, tokens, token_time, own });
         self.decoder.carry_on(now, job.ticket, answer, &mut self.cache);
     }

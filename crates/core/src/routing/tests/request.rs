@@ -146,11 +146,20 @@ fn an_answer_goes_on_ahead_of_new_work_unless_its_client_dropped_it() {
         let mut rig = Rig::new(2);
         rig.start(Input::Timer);
         rig.step(Input::Update(began(Duration::ZERO)));
+        rig.request.delivered(Time::ZERO);
         assert_eq!(
             (rig.start(input).terms.share.priority, rig.request.output()),
             (priority, 1..1000)
         );
     }
+}
+
+#[test]
+fn an_answer_that_its_client_has_not_seen_is_not_yet_accepted() {
+    let mut rig = Rig::new(2);
+    rig.start(Input::Timer);
+    rig.step(Input::Update(began(Duration::ZERO)));
+    assert_eq!(rig.start(Input::LinkLost).terms.share.priority, Priority::Interactive);
 }
 
 #[test]

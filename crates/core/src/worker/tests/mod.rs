@@ -138,7 +138,8 @@ impl Fleet {
             Output::Update(ticket, update) => {
                 let request = &mut self.requests[ticket.1.0 as usize];
                 match update {
-                    Update::Began { sources, tokens, .. } => {
+                    Update::Began { sources, tokens, own, .. } => {
+                        request.own = own;
                         request.first_token = Some((now - request.sent, sources));
                         request.tokens = tokens;
                     }
