@@ -25,6 +25,9 @@ write it. A chat or completion from an engine still passes through untouched, si
 Stand-ins' chats used to be copied together with no escaping. Through the common writer a token costs 0.11 to 0.13 µs in place of 0.09 to 0.10, where a
 paced token costs 12. We kept the one writer.
 
+Through a bridge the router also writes a chat and reads its chunks. With an unpaced stand-in engine on a very busy machine, that came to 1.09 to 1.14 times a chat's
+CPU for Messages and 1.15 to 1.21 for Responses, over four runs of each of two prompts. Single pairs ranged from 0.9 to 1.7. A paced engine's cost for each event was not measured.
+
 Chat chunks may mix the pieces of several calls, while a Messages block must be written in one run. Closing a block when another index
 appears would corrupt mixed calls, and holding all calls would show nothing while a model writes a long file. The first call is streamed and the rest
 wait for the end, with pings meanwhile.

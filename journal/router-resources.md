@@ -71,6 +71,8 @@ which wake each stream more often, and have not confirmed it.
 The threads for long parses had as many turns for one tenant as for all, so one tenant could fill them for seconds. All tenants together
 now have twice one tenant's turns.
 
+The reserve of open files has a price: under `ulimit -n 20000` one tenant can keep 12,300 streams open, where it could 19,000.
+
 ## HTTP/2 brought its own
 
 A client can stall one stream and go on reading the socket, so each stream's task has a write timeout of its own. Errors belong to no
