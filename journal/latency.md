@@ -77,3 +77,9 @@ a guess from the last two rows. We did not find where dealing starts to hurt.
 
 The first run of the day read 2.6 ms, and a later one 98 ms. During the second, the threads had been freed, and
 just after it a compiler was found on two of the router's four cores. Half load on four cores is overload on two.
+
+## Tying is gone
+
+At 2,400 real workers, routers on eight cores did the same with tied threads as with free ones, so the code went
+(eabe1f5). The gain above was on an idle machine, and is given up: a few milliseconds at p99, before a first token that
+takes tens of them.

@@ -53,3 +53,9 @@ flat, and mostly cache misses: about 250 µs a request at 240 workers, and 400 a
 
 One thing does grow, and the simulator does not charge for it. The report interval stops at 50 ms, so 10,000
 busy workers send each router up to 200,000 load reports a second, four times what routers were measured at.
+
+## What it missed
+
+It showed 2,400 workers at 92% of the ceiling while real ones [collapsed](congestion.md), because its messages cost
+nothing. Hosts now have links, queues and processors. Its own copies of probing and reporting are gone too, and it drives
+the `Prober` and `Reporter` that the server does.

@@ -119,3 +119,10 @@ would bring 1.09 to about 0.94. We left it, since staler loads cost the fleet mo
 | Decisions' p99 under events, µs | 286, 215, 438 | 327, 315, 729 |
 
 The CPU is within the noise and the tail is worse, so it was reverted. That leaves the yields and the loss of huge pages.
+
+## A fifth of the reports
+
+Every report crosses the network once for each router, so the interval is now 100 ms in a small fleet and 250 ms at
+2,400 workers. Long jobs are still reported at once, and a quiet node's first reports leave after 5 ms. This gives up
+the target of 100 ms for an event's delay. With 2,400 real workers a router takes about 10,000 reports a second for 0.6 of
+a core, of which indexing is 0.42. The streams benchmark was not run again.
