@@ -14,7 +14,7 @@ from pathlib import Path
 
 import pytest
 from clients import KEYS, complete, expected, sources, text_of
-from cluster import up
+from cluster import eventually, up
 
 RELEASES = ["0.1.0"]
 FLAGS = ["--workers", 1, "--stores", 2, "--store-blocks", 10_000, "--profile", "light"]
@@ -29,6 +29,10 @@ REQUESTS = [
 ]
 
 
+def is_empty(router):
+    return router.call("/status").json()["index"]["worker_blocks"] == 0
+
+
 @pytest.mark.parametrize("release", RELEASES)
 def test_every_block_that_a_release_stored_is_held_and_passes_its_check(release):
     archive = Path(__file__).parent / f"releases/{release}.tar.gz"
@@ -39,9 +43,13 @@ def test_every_block_that_a_release_stored_is_held_and_passes_its_check(release)
             tenant, salt = fields.get("tenant", "acme"), fields.get("cache_salt")
             ranges = [r for s in cluster.stores for r in s.holders(tenant, prompt, cache_salt=salt)]
             assert sum(r["to_block"] - r["from_block"] for r in ranges) == len(prompt) // 16
+            # A worker that held the trunk would compute a short branch, and not read it.
+            cluster.workers[0].call("/reset_prefix_cache", {})
+            eventually(lambda: is_empty(cluster.routers[0]), "the router to hear of the reset")
             response = complete(cluster.routers[0], prompt, **fields)
             assert text_of(response) == expected(prompt, **fields)
-            assert sources(response)["store"] > 0
+            # More than it shares with the trunk, so that the branch's own blocks are checked too.
+            assert sources(response)["store"] > (1504 if len(prompt) > 1504 else 0)
         assert (
             "quillpath_worker_failed_checks_total 0\n" in cluster.workers[0].call("/metrics").text
         )
