@@ -10,7 +10,7 @@ use super::outbox::{Outbox, Ticket};
 use super::pace::time_for;
 use super::staging::{Piece, Staging};
 use super::steer::Planning;
-use crate::scheduler::Admitted;
+use crate::scheduler::{Admitted, Priority};
 use crate::wire::{self, InFlightPrefix, Plan, Terms, TokenSources, Update};
 use crate::{BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, Namespace, Owner, Span, Time};
 
@@ -37,6 +37,8 @@ pub struct Job {
     pub output: Range<u32>,
     pub batch: Duration,
     pub terms: Terms,
+    /// That of its terms, or of a more urgent job that waits for the same blocks.
+    pub priority: Priority,
     pub arrived: Time,
     /// Every key from the span's start to the prompt's last whole block.
     pub span: Span,
@@ -100,6 +102,7 @@ impl Job {
             output: job.output,
             batch: job.batch,
             terms: job.terms,
+            priority: job.terms.share.priority,
             arrived: now,
             pin: Pin::before(span.start()),
             span,

@@ -2,7 +2,7 @@
 
 use super::job::Job;
 use super::{Kernel, Worker};
-use crate::scheduler::{Demand, Occupancy, Work};
+use crate::scheduler::{Demand, Occupancy, Share, Work};
 use crate::wire::{Load, Paces, TokenSources};
 use crate::{BLOCK_TOKENS, Time};
 
@@ -24,7 +24,8 @@ impl Job {
     }
 
     fn work(&self, now: Time, seconds: f32, paces: &Paces) -> Work {
-        let work = Work::new(self.owner.tag, self.terms.share, seconds, paces.compute);
+        let share = Share { priority: self.priority, ..self.terms.share };
+        let work = Work::new(self.owner.tag, share, seconds, paces.compute);
         Work { waited: self.waited(now, paces.compute), ..work }
     }
 

@@ -73,6 +73,12 @@ impl<K: Kernel> Worker<K> {
         if self.jobs.is_empty() {
             self.progress_at = now + PROGRESS_INTERVAL;
         }
+        // One job gets the blocks that several lack, so it must not wait at a lower priority.
+        for other in &mut self.jobs {
+            if other.priority > job.priority && job.common_blocks(other) > job.position() {
+                other.priority = job.priority;
+            }
+        }
         let place = self.jobs.partition_point(|other| other.terms.rank <= job.terms.rank);
         self.jobs.insert(place, job);
     }

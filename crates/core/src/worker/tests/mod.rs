@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use super::*;
 use crate::model::{ModelSpec, OutputToken};
+use crate::scheduler::{Priority, Share};
 use crate::store::InMemory;
 use crate::wire::{
     self, FromPeer, FromStore, JobId, Order, Outline, Plan, Rank, Terms, ToStore, TokenSources,
@@ -42,6 +43,8 @@ struct Fleet {
     orphan: Option<usize>,
     store: InMemory,
     mood: StoreMood,
+    /// That of the requests that are sent next.
+    share: Share,
     /// The worker that damages what it relays.
     liar: Option<usize>,
     requests: Vec<Request>,
@@ -79,6 +82,7 @@ impl Fleet {
             orphan: None,
             store: InMemory::new(1 << 20),
             mood: StoreMood::Honest,
+            share: Share::default(),
             liar: None,
             requests: Vec::new(),
         }
@@ -98,7 +102,7 @@ impl Fleet {
             output: 0..4,
             batch: Duration::ZERO,
             plan,
-            terms: Terms { rank: Rank(id as u64), max_wait: long / 2, ..Terms::default() },
+            terms: Terms { rank: Rank(id as u64), max_wait: long / 2, share: self.share },
         };
         self.workers[to].handle_order(self.now, (ROUTER, JobId(id as u64)), Order::Run(job.into()));
         let (prompt, sent) = (prompt.to_vec(), self.now);
@@ -503,6 +507,17 @@ fn a_flood_holds_up_nobody() {
     }
     fleet.run_for(Duration::from_secs(1));
     assert_near(fleet.ask(0, &prompt(&[(4, 60_000)]), 0, Plan::default()).0, 4.0);
+}
+
+#[test]
+fn an_accepted_answer_does_not_wait_behind_new_work_for_a_prefix_that_a_batch_job_began() {
+    let (mut fleet, shared) = (Fleet::new(1, 200_000), prompt(&[(1, 30_000)]));
+    fleet.share.priority = Priority::Batch;
+    fleet.send(0, "acme", &shared, 0, Plan::default());
+    fleet.share.priority = Priority::Interactive;
+    fleet.send(0, "globex", &prompt(&[(2, 15_000)]), 0, Plan::default());
+    fleet.share.priority = Priority::Accepted;
+    assert_near(fleet.ask(0, &shared, 0, Plan::default()).0, 2.0);
 }
 
 #[test]
