@@ -49,6 +49,9 @@ refused. Each now has an account of its own.
 The rule that a tenant may hold seven times what it leaves free stays. Exact equal shares would need accepted answers to be dropped.
 Beside a tenant at its limit, another gets 11% of the budget at once, and more as the first one's requests end.
 
+Under `ulimit -v 2097152` on 32 cores, a router failed to start in 16 of 30 tries. glibc reserves 64 MiB for each thread that calls its `malloc`, which raced with
+the threads' stacks. mimalloc now serves C code too: none of 30 failed, and an idle router reserves 1.1 GiB.
+
 ## CPU
 
 Stop strings were each searched for afresh at every token. A sorted list with the live partial matches looks at each byte once.

@@ -8,6 +8,7 @@ import resource
 import signal
 import socket
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from urllib.parse import urlsplit
 
 import pytest
@@ -38,6 +39,13 @@ def test_idle_connections_past_the_limit_on_open_files_hang_nothing(tmp_path):
             tenants.write('[tenants.late]\nkeys = ["sk-late"]\n')
         late = {"authorization": "Bearer sk-late"}
         eventually(lambda: complete(router, prompt, headers=late).status == 200, "a reload")
+
+
+def test_a_router_of_many_threads_leaves_room_under_a_limit_on_address_space(monkeypatch):
+    monkeypatch.setenv("TOKIO_WORKER_THREADS", "32")
+    with up("--workers", 1, "--profile", "light") as cluster:
+        pages = Path(f"/proc/{cluster.routers[0].pid}/statm").read_text().split()[0]
+        assert int(pages) * resource.getpagesize() < 1800 << 20
 
 
 LIMITS = {
