@@ -190,6 +190,23 @@ def test_a_later_overload_excuses_only_the_refusals_that_it_met(
 
 
 @pytest.mark.parametrize(
+    ("cut", "cut_at", "is_breach"),
+    [("router-1", 23, False), ("router-0", 23, True), ("router-1", 25, True)],
+)
+def test_a_later_partition_excuses_only_its_own_routers_refusals(tmp_path, cut, cut_at, is_breach):
+    times = (22 + tenth / 10 for tenth in range(40))
+    requests = [
+        request_at(at, at, "router-1", end="whole" if at < 23 else "refused") for at in times
+    ]
+
+    def check(record, verdict):
+        check_service.check_waking(record, 22, requests, verdict)
+
+    found = breaches(check, tmp_path, [fault("partition", "cut", cut_at, 40) | {"nodes": [cut]}])
+    assert len(found) == is_breach, found
+
+
+@pytest.mark.parametrize(
     ("slow_until", "tokens", "seconds", "is_breach"),
     [
         pytest.param(5, 13, 10.9, False, id="a second of decoding"),
