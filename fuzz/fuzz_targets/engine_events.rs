@@ -23,9 +23,9 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     }
     let mut listed = 0;
     for event in mirror.contents() {
-        let Event::Stored { hints, .. } = event else { panic!("contents hold {event:?}") };
-        assert!(hints.iter().all(|&hint| mirror.credits(hint)));
-        listed += hints.len();
+        let Event::Stored { short_hashes, .. } = event else { panic!("contents hold {event:?}") };
+        assert!(short_hashes.iter().all(|&short_hash| mirror.credits(short_hash)));
+        listed += short_hashes.len();
     }
     assert_eq!(listed, mirror.credited_blocks());
 });

@@ -8,7 +8,7 @@ use dynamo_kv_router::{ConcurrentRadixTreeCompressed, SyncIndexer, ThreadPoolInd
 use kv_index::{ChainBlockMap, ContentHash, SequenceHash, ShardedChainIndex, StoredBlock};
 use quillpath_core::index::{Index, Slot};
 use quillpath_core::wire::{Event, ExtentId};
-use quillpath_core::{BlockKey, Hint};
+use quillpath_core::{BlockKey, ShortHash};
 
 use crate::history::{Change, Kind};
 
@@ -78,7 +78,12 @@ impl Contender for Quillpath {
         match change.kind {
             Kind::Stored(parent) => {
                 let parent = parent.map(|(_, extent)| ExtentId(extent));
-                Event::Stored { extent, parent, start, hints: change.hashes().map(Hint).collect() }
+                Event::Stored {
+                    extent,
+                    parent,
+                    start,
+                    short_hashes: change.hashes().map(ShortHash).collect(),
+                }
             }
             Kind::Evicted => Event::Evicted { extent, from: start },
         }

@@ -13,7 +13,7 @@ use quillpath_core::model::ModelSpec;
 use quillpath_core::wire::{
     Event, ExtentId, Job, JobId, Load, Member, Order, Paces, Role, TokenSources, Update,
 };
-use quillpath_core::{BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, Hint};
+use quillpath_core::{BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, ShortHash};
 use quillpath_server::link::{LinkArgs, Network};
 use quillpath_server::uplink::{Holder, RouterLink, Uplink};
 
@@ -89,8 +89,8 @@ fn bookkeeper() -> Bookkeeper {
             if let Some((router, id)) = owed {
                 books.answer(&router, id, &job);
             }
-            let hints = hints(&job);
-            books.held.lock().store(job.prompt.span.start(), &hints);
+            let short_hashes = short_hashes(&job);
+            books.held.lock().store(job.prompt.span.start(), &short_hashes);
             books.uplink.changed();
         }
     });
@@ -103,40 +103,42 @@ fn parent(job: &Job) -> BlockKey {
 }
 
 /// Those of a job's blocks from the start of its span on.
-fn hints(job: &Job) -> Vec<Hint> {
+fn short_hashes(job: &Job) -> Vec<ShortHash> {
     let computed = parent(job).chain(&job.prompt.tokens);
-    job.prompt.span.keys.iter().copied().chain(computed).map(BlockKey::hint).collect()
+    job.prompt.span.keys.iter().copied().chain(computed).map(BlockKey::short_hash).collect()
 }
 
 #[derive(Default)]
 struct Held {
     /// Runs of blocks within one chunk, by their first.
-    runs: HashMap<Hint, (ExtentId, Box<[Hint]>)>,
+    runs: HashMap<ShortHash, (ExtentId, Box<[ShortHash]>)>,
     extents: u32,
     events: Vec<Event>,
 }
 
 impl Held {
-    fn store(&mut self, first_block: usize, hints: &[Hint]) {
+    fn store(&mut self, first_block: usize, short_hashes: &[ShortHash]) {
         let (mut known, mut parent) = (0, None);
-        while let Some((extent, run)) = hints.get(known).and_then(|hint| self.runs.get(hint)) {
-            known += run.iter().zip(&hints[known..]).take_while(|(a, b)| a == b).count();
+        while let Some((extent, run)) =
+            short_hashes.get(known).and_then(|short_hash| self.runs.get(short_hash))
+        {
+            known += run.iter().zip(&short_hashes[known..]).take_while(|(a, b)| a == b).count();
             parent = Some(*extent);
         }
         let start = first_block + known;
         // A job may overtake the one whose blocks it builds on. A real worker would ask for them.
-        if known < hints.len() && (parent.is_some() || start == 0) {
+        if known < short_hashes.len() && (parent.is_some() || start == 0) {
             let extent = ExtentId(self.extents);
             self.extents += 1;
-            let (first, rest) = hints[known..]
-                .split_at((CHUNK_BLOCKS - known % CHUNK_BLOCKS).min(hints.len() - known));
+            let (first, rest) = short_hashes[known..]
+                .split_at((CHUNK_BLOCKS - known % CHUNK_BLOCKS).min(short_hashes.len() - known));
             let runs = std::iter::once(first).chain(rest.chunks(CHUNK_BLOCKS));
             self.runs.extend(runs.map(|run| (run[0], (extent, run.into()))));
             self.events.push(Event::Stored {
                 extent,
                 parent,
                 start: start as u32,
-                hints: hints[known..].to_vec(),
+                short_hashes: short_hashes[known..].to_vec(),
             });
         }
     }

@@ -132,15 +132,17 @@ impl Translator {
         prompts: &'a HashMap<JobId, Prompt>,
     ) -> Option<EngineEvent<'a>> {
         match event {
-            Event::Stored { extent, start, hints, .. } => {
-                let block_hashes: Vec<_> = hints.iter().map(|hint| Hash::Short(hint.0)).collect();
+            Event::Stored { extent, start, short_hashes, .. } => {
+                let block_hashes: Vec<_> =
+                    short_hashes.iter().map(|short_hash| Hash::Short(short_hash.0)).collect();
                 self.0.entry(extent).or_insert((start, Vec::new())).1.extend(&block_hashes);
-                let (start, end) = (start as usize, start as usize + hints.len());
+                let (start, end) = (start as usize, start as usize + short_hashes.len());
                 let has_them = |prompt: &&Prompt| {
-                    prompt.keys.get(end - 1).map(|key| key.hint()) == hints.last().copied()
+                    prompt.keys.get(end - 1).map(|key| key.short_hash())
+                        == short_hashes.last().copied()
                 };
                 let prompt = prompts.values().find(has_them).expect("blocks come from prompts");
-                let parent = prompt.keys[..start].last().map(|key| Hash::Short(key.hint().0));
+                let parent = prompt.keys[..start].last().map(|key| Hash::Short(key.short_hash().0));
                 let tokens = &prompt.tokens[start * BLOCK_TOKENS..end * BLOCK_TOKENS];
                 Some(EngineEvent::stored(parent, block_hashes, tokens, &prompt.salt))
             }

@@ -67,7 +67,7 @@ impl Client {
 
     /// Uses runs as a worker that evicts them does, whether or not they are held.
     async fn offer(&mut self, runs: impl Iterator<Item = u64>) -> Result<()> {
-        let last = |keys: Vec<BlockKey>| ChunkName::Last(keys[keys.len() - 1].hint());
+        let last = |keys: Vec<BlockKey>| ChunkName::Last(keys[keys.len() - 1].short_hash());
         let offer = |name| ChunkOffer { name, label: Label::default() };
         let chunks = runs.map(run).map(last).map(offer).collect();
         self.sender.send(&ToStore::Offer { id: FetchId(0), chunks })?;
@@ -78,8 +78,9 @@ impl Client {
     async fn read(&mut self, runs: impl Iterator<Item = u64>, held: bool) -> Result<Duration> {
         let parts: Vec<_> = runs.map(run).collect();
         let read = |(keys, chunk): (&Vec<BlockKey>, u32)| {
-            let mark = BlockKey::marks(keys).next().filter(|_| held);
-            let name = mark.map_or_else(|| ChunkName::Keys(ShortKey::of(keys)), ChunkName::Last);
+            let chunk_hash = BlockKey::chunk_hashes(keys).next().filter(|_| held);
+            let name =
+                chunk_hash.map_or_else(|| ChunkName::Keys(ShortKey::of(keys)), ChunkName::Last);
             ChunkRead { chunk, name, skip: 0 }
         };
         let chunks = parts.iter().zip(0..).map(read).collect();

@@ -10,7 +10,7 @@ use quillpath_core::index::Slot;
 use quillpath_core::model::ModelSpec;
 use quillpath_core::routing::{Pool, Query, Search};
 use quillpath_core::wire::{JobId, Load, Member, Rank, Update};
-use quillpath_core::{BLOCK_TOKENS, BlockKey, Hint, Tenant};
+use quillpath_core::{BLOCK_TOKENS, BlockKey, ShortHash, Tenant};
 use quillpath_server::clock;
 use quillpath_server::link::{LinkArgs, Network};
 use quillpath_server::router::directory::{Directory, DirectoryArgs, Watcher, WorkerLink};
@@ -93,7 +93,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         tenant: Tenant::new("tenant"),
         prompts: prompts
             .iter()
-            .map(|prompt| prompt.hashes().map(Hint).map(key).collect())
+            .map(|prompt| prompt.hashes().map(ShortHash).map(key).collect())
             .collect(),
     });
     let runtime = tokio::runtime::Runtime::new()?;

@@ -13,7 +13,7 @@ use quillpath_core::scheduler::{Demand, Share};
 use quillpath_core::wire::{
     Event, ExtentId, InFlightPrefix, Load, Member, Paces, Rank, Role, TokenSources,
 };
-use quillpath_core::{BLOCK_TOKENS, CHUNK_BLOCKS, Hint, Namespace};
+use quillpath_core::{BLOCK_TOKENS, CHUNK_BLOCKS, Namespace, ShortHash};
 use quillpath_server::link::{LinkArgs, Network};
 use quillpath_server::uplink::{Holder, Uplink};
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -73,7 +73,7 @@ impl Holder for Node {
             Contents::Worker(worker) => {
                 worker.snapshot().into_iter().map(event).chain(state.marker.clone()).collect()
             }
-            Contents::Store(chunks) => vec![Event::ChunksStored(marks(chunks.clone()))],
+            Contents::Store(chunks) => vec![Event::ChunksStored(chunk_hashes(chunks.clone()))],
         };
         (std::mem::take(&mut state.events), contents)
     }
@@ -91,13 +91,13 @@ fn event(change: Change) -> Event {
             extent,
             parent: parent.map(|(_, extent)| ExtentId(extent + 1)),
             start: change.start,
-            hints: change.hashes().map(Hint).collect(),
+            short_hashes: change.hashes().map(ShortHash).collect(),
         },
     }
 }
 
-fn marks(chunks: Range<u64>) -> Vec<Hint> {
-    chunks.map(|chunk| Hint(block_hash(chunk, 0))).collect()
+fn chunk_hashes(chunks: Range<u64>) -> Vec<ShortHash> {
+    chunks.map(|chunk| ShortHash(block_hash(chunk, 0))).collect()
 }
 
 pub fn idle_load() -> Load {
@@ -116,8 +116,9 @@ impl State {
                 }
                 self.owed -= blocks as f64;
                 // One job, that is bringing in three chunks.
-                let marks = std::iter::repeat_with(|| Hint(rng.u64(..))).take(3).collect();
-                let in_flight = vec![InFlightPrefix { rank: Rank(rng.u64(..)), marks }];
+                let chunk_hashes =
+                    std::iter::repeat_with(|| ShortHash(rng.u64(..))).take(3).collect();
+                let in_flight = vec![InFlightPrefix { rank: Rank(rng.u64(..)), chunk_hashes }];
                 let load = self.load.insert(Load { in_flight, ..idle_load() });
                 let tokens = TokenSources { computed: rng.u32(..900), ..TokenSources::default() };
                 load.add(&Demand {
@@ -131,8 +132,9 @@ impl State {
                 // Half of a worker's updates are evictions. Each enters the store and displaces one.
                 let count = (self.owed / 2.0) as u64 / CHUNK_BLOCKS as u64;
                 self.owed -= (2 * count * CHUNK_BLOCKS as u64) as f64;
-                self.events.push(Event::ChunksEvicted(marks(held.start..held.start + count)));
-                self.events.push(Event::ChunksStored(marks(held.end..held.end + count)));
+                self.events
+                    .push(Event::ChunksEvicted(chunk_hashes(held.start..held.start + count)));
+                self.events.push(Event::ChunksStored(chunk_hashes(held.end..held.end + count)));
                 *held = held.start + count..held.end + count;
                 0
             }
@@ -142,8 +144,8 @@ impl State {
     fn set_marker(&mut self, token: Option<u32>) {
         let root = Namespace::new("marker", "").root(&model());
         self.marker = token.map(|token| {
-            let hints = vec![root.child(&[token; BLOCK_TOKENS]).hint()];
-            Event::Stored { extent: MARKER, parent: None, start: 0, hints }
+            let short_hashes = vec![root.child(&[token; BLOCK_TOKENS]).short_hash()];
+            Event::Stored { extent: MARKER, parent: None, start: 0, short_hashes }
         });
         self.events.push(self.marker.clone().unwrap_or(Event::Evicted { extent: MARKER, from: 0 }));
     }

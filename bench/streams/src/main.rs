@@ -10,7 +10,7 @@ mod history;
 use clap::Parser;
 use history::{SHAPES, Traffic};
 use quillpath_core::model::{DEFAULT_NAME, ModelSpec};
-use quillpath_core::{BlockKey, Hint};
+use quillpath_core::{BlockKey, ShortHash};
 
 /// As in the product.
 #[global_allocator]
@@ -45,8 +45,8 @@ fn model() -> ModelSpec {
     ModelSpec::light(DEFAULT_NAME)
 }
 
-fn key(hint: Hint) -> BlockKey {
-    BlockKey(u128::from(hint.0).to_le_bytes())
+fn key(short_hash: ShortHash) -> BlockKey {
+    BlockKey(u128::from(short_hash.0).to_le_bytes())
 }
 
 fn main() -> anyhow::Result<()> {

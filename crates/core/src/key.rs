@@ -17,7 +17,7 @@ pub const BLOCK_TOKENS: usize = 16;
 ///
 /// No cached run crosses a chunk's end, so whoever holds part of a chunk can find it by the
 /// chunk's first key, with no table of single blocks. The key of a chunk's last block is its
-/// *mark*: stores and work in flight are indexed by marks alone.
+/// *chunk hash*: stores and work in flight are indexed by chunk hashes alone.
 pub const CHUNK_BLOCKS: usize = 64;
 
 /// The unit of cache isolation, decided by the bearer key alone.
@@ -147,20 +147,22 @@ impl BlockKey {
         })
     }
 
-    pub fn hint(self) -> Hint {
-        Hint(bytemuck::pod_read_unaligned(&self.0[..8]))
+    pub fn short_hash(self) -> ShortHash {
+        ShortHash(bytemuck::pod_read_unaligned(&self.0[..8]))
     }
 
-    /// The marks of the whole chunks of `keys`, which must begin where a chunk does.
-    pub fn marks(keys: &[Self]) -> impl DoubleEndedIterator<Item = Hint> + ExactSizeIterator {
-        keys.as_chunks::<CHUNK_BLOCKS>().0.iter().map(|chunk| chunk[CHUNK_BLOCKS - 1].hint())
+    /// The hashes of the whole chunks of `keys`, which must begin where a chunk does.
+    pub fn chunk_hashes(
+        keys: &[Self],
+    ) -> impl DoubleEndedIterator<Item = ShortHash> + ExactSizeIterator {
+        keys.as_chunks::<CHUNK_BLOCKS>().0.iter().map(|chunk| chunk[CHUNK_BLOCKS - 1].short_hash())
     }
 }
 
 /// Half a key. It steers routing, and never decides what a block contains.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Pod, Zeroable)]
 #[repr(transparent)]
-pub struct Hint(pub u64);
+pub struct ShortHash(pub u64);
 
 /// Consecutive keys of one prompt, from the first block of a chunk on.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -18,7 +18,7 @@ pub mod wire;
 pub mod worker;
 
 pub use key::{
-    BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, Generation, Hint, Namespace, Owner, Span, Tenant,
+    BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, Generation, Namespace, Owner, ShortHash, Span, Tenant,
     TenantTag,
 };
 pub use time::Time;

@@ -13,7 +13,7 @@ use quillpath_load::{Fleet, Request};
 
 use crate::message::{Message, NodeId};
 use crate::model::Free;
-use crate::nodes::{Body, Client, Exchange, Flights, Holder, Node, Router, Store, Uplink, View};
+use crate::nodes::{Body, Client, Exchange, Holder, Node, Requests, Router, Store, Uplink, View};
 use crate::world::World;
 
 /// The paces during a warm-up, which is not measured.
@@ -223,7 +223,7 @@ impl Cluster {
     /// routers take part, since following so many long jobs would cost more than the run itself.
     pub fn warm_up(&mut self, requests: impl Iterator<Item = Request>) {
         let mut requests = requests.peekable();
-        self.change_flights(|flights| flights.pools_in_use = 1);
+        self.change_requests(|requests| requests.pools_in_use = 1);
         self.set_speed(WARM_UP_SPEED);
         while requests.peek().is_some() || self.open > 0 {
             let (now, room) = (self.world.now(), 2 * self.workers.len() - self.open);
@@ -235,10 +235,10 @@ impl Cluster {
             assert!(!outcomes.any(|it| matches!(it, Some(Outcome::Wrong))), "a wrong answer");
         }
         self.run_for(Duration::from_secs(2));
-        self.change_flights(|flights| flights.pools_in_use = flights.pools.len());
+        self.change_requests(|requests| requests.pools_in_use = requests.pools.len());
         self.set_speed(self.setup.fleet.speed as f32);
         self.run_for(PROBE_INTERVAL);
-        self.take_setbacks();
+        self.take_attempt_errors();
     }
 
     fn set_speed(&mut self, speed: f32) {
@@ -284,16 +284,18 @@ impl Cluster {
     }
 
     /// The attempts since the last call that ended without finishing their answer.
-    pub fn take_setbacks(&mut self) -> u64 {
-        let mut setbacks = 0;
-        self.change_flights(|flights| setbacks += std::mem::take(&mut flights.setbacks));
-        setbacks
+    pub fn take_attempt_errors(&mut self) -> u64 {
+        let mut attempt_errors = 0;
+        self.change_requests(|requests| {
+            attempt_errors += std::mem::take(&mut requests.attempt_errors)
+        });
+        attempt_errors
     }
 
-    fn change_flights(&mut self, mut change: impl FnMut(&mut Flights)) {
+    fn change_requests(&mut self, mut change: impl FnMut(&mut Requests)) {
         for id in self.routers.clone() {
             if let Some(Node::Router(router)) = self.world.node_mut(id) {
-                change(&mut router.flights);
+                change(&mut router.requests);
             }
         }
     }

@@ -72,7 +72,7 @@ pub struct Findings {
     pub goodput: f64,
     /// Seconds from the end of the shortage.
     pub recovery_s: u64,
-    pub setbacks: u64,
+    pub attempt_errors: u64,
     pub wrong: usize,
     pub computed_per_never_seen: f64,
     /// By second: the requests without an answer, and the first token at p90 of the others.
@@ -131,7 +131,7 @@ impl Trial {
             goodput: answered as f64 / (SHORTAGE * during.count() as f64),
             recovery_s: recovery_s(&records, shortage.end, &fleet),
             computed_per_never_seen: summary.tokens.unwrap_or_default().computed_per_never_seen,
-            setbacks: cluster.take_setbacks(),
+            attempt_errors: cluster.take_attempt_errors(),
             wrong: summary.wrong,
             timeline: records
                 .chunk_by(|a, b| a.at.as_secs() == b.at.as_secs())
@@ -177,7 +177,8 @@ fn second(records: &[Record]) -> (usize, f64) {
 
 impl fmt::Display for Findings {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { traffic: (bytes, messages), goodput, recovery_s, setbacks, wrong, .. } = self;
+        let Self { traffic: (bytes, messages), goodput, recovery_s, attempt_errors, wrong, .. } =
+            self;
         write!(f, "unanswered by second:")?;
         self.timeline.iter().try_for_each(|(unanswered, _)| write!(f, " {unanswered}"))?;
         write!(f, "\nfirst token at p90:")?;
@@ -185,7 +186,7 @@ impl fmt::Display for Findings {
         write!(
             f,
             "\n{bytes} bytes in {messages} messages a request | goodput {goodput:.2} | recovery \
-             {recovery_s} s | setbacks {setbacks} | computed x{:.2} | wrong {wrong}",
+             {recovery_s} s | setbacks {attempt_errors} | computed x{:.2} | wrong {wrong}",
             self.computed_per_never_seen
         )
     }

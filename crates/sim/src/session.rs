@@ -136,14 +136,14 @@ impl<'a> Session<'a> {
         };
         let records: Vec<_> = entries.into_iter().zip(outcomes).filter_map(record).collect();
         let summary = Summary::of(&records, duration, &self.fleet);
-        let setbacks = self.cells.iter_mut().map(Cluster::take_setbacks).sum::<u64>();
+        let attempt_errors = self.cells.iter_mut().map(Cluster::take_attempt_errors).sum::<u64>();
         let recovery = kill.map(|(at, _)| recovery_s(&records, at, &self.fleet));
         if self.args.json {
             let mut line = serde_json::to_value(&summary).expect("a summary is plain data");
-            (line["setbacks"], line["recovery_s"]) = (setbacks.into(), recovery.into());
+            (line["setbacks"], line["recovery_s"]) = (attempt_errors.into(), recovery.into());
             println!("{line}");
         } else {
-            print_line(&summary, setbacks);
+            print_line(&summary, attempt_errors);
             recovery.inspect(|seconds| println!("back within the limits after {seconds} s"));
         }
         self.wrong += summary.wrong;
@@ -188,12 +188,12 @@ fn deal(requests: impl Iterator<Item = Request>, cells: usize) -> (Vec<Vec<Reque
     (dealt, order)
 }
 
-fn print_line(summary: &Summary, setbacks: u64) {
+fn print_line(summary: &Summary, attempt_errors: u64) {
     let Summary { offer, extra_wait, cold_extra_wait, .. } = summary;
     let tokens = summary.tokens.unwrap_or_default();
     println!(
         "{} {:.0}/s, {:.1}% of ceiling, peak {:.0}% | first token p50 {:.3} | late {:.1}% extra p90 {:.2} p99 {:.2} \
-         cold {:.2} | left {:.2}% answered {:.0}/s refused {} (others {}) setbacks {setbacks} | peer {:.0} store {:.0} computed x{:.3}",
+         cold {:.2} | left {:.2}% answered {:.0}/s refused {} (others {}) setbacks {attempt_errors} | peer {:.0} store {:.0} computed x{:.3}",
         if summary.sustained { "held  " } else { "missed" },
         offer.rate,
         100.0 * summary.share_of_ceiling,

@@ -20,7 +20,7 @@ const BEGINNING: Time = Time::from_nanos(3_600_000_000_000);
 /// So many deliveries to one shard at one instant can only be a busy loop.
 const MOST_AT_ONCE: u32 = 1_000_000;
 
-struct Seat {
+struct Process {
     /// `None` while it is dead.
     node: Option<Node>,
     life: u32,
@@ -29,7 +29,7 @@ struct Seat {
 struct Shard {
     number: usize,
     agenda: Agenda<Envelope>,
-    seats: Vec<Seat>,
+    seats: Vec<Process>,
     hosts: Hosts,
     incoming: Vec<(Time, Envelope)>,
     outgoing: Vec<(Time, Envelope)>,
@@ -70,12 +70,12 @@ impl World {
     /// Makes room for the node with the next number.
     pub fn add(&mut self, shard: usize) {
         self.homes.push((shard, self.shards[shard].seats.len()));
-        self.shards[shard].seats.push(Seat { node: None, life: 0 });
+        self.shards[shard].seats.push(Process { node: None, life: 0 });
     }
 
     pub fn start(&mut self, id: NodeId, node: Node) {
         let seat = self.seat(id);
-        *seat = Seat { node: Some(node), life: seat.life + 1 };
+        *seat = Process { node: Some(node), life: seat.life + 1 };
         self.tell(self.now, id, Message::Start);
     }
 
@@ -132,7 +132,7 @@ impl World {
         self.shards[self.homes[envelope.to].0].incoming.push((at, envelope));
     }
 
-    fn seat(&mut self, id: NodeId) -> &mut Seat {
+    fn seat(&mut self, id: NodeId) -> &mut Process {
         let (shard, seat) = self.homes[id];
         &mut self.shards[shard].seats[seat]
     }

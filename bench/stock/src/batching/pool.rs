@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use hashlink::LinkedHashSet;
-use quillpath_core::Hint;
+use quillpath_core::ShortHash;
 use quillpath_core::model::{Link, Reader};
 
 use crate::events::Hash;
@@ -22,8 +22,8 @@ pub struct State {
 pub struct Pool {
     capacity: usize,
     /// Each cached block's state and its number of users.
-    cached: HashMap<Hint, (State, u32)>,
-    free: LinkedHashSet<Hint>,
+    cached: HashMap<ShortHash, (State, u32)>,
+    free: LinkedHashSet<ShortHash>,
     /// Blocks that no other request can use: partial ones, answers' and second copies.
     private: usize,
     pub evicted: Vec<Hash>,
@@ -44,18 +44,18 @@ impl Pool {
         self.capacity - self.occupied() + self.free.len()
     }
 
-    pub fn state(&self, hint: Hint) -> Option<&State> {
-        self.cached.get(&hint).map(|(state, _)| state)
+    pub fn state(&self, short_hash: ShortHash) -> Option<&State> {
+        self.cached.get(&short_hash).map(|(state, _)| state)
     }
 
     /// How many of these cached blocks `available` would lose if they were pinned.
-    pub fn unpinned(&self, hints: &[Hint]) -> usize {
-        hints.iter().filter(|hint| self.cached[hint].1 == 0).count()
+    pub fn unpinned(&self, short_hashes: &[ShortHash]) -> usize {
+        short_hashes.iter().filter(|short_hash| self.cached[short_hash].1 == 0).count()
     }
 
-    pub fn pin(&mut self, hint: Hint) {
-        self.cached.entry(hint).and_modify(|(_, users)| *users += 1);
-        self.free.remove(&hint);
+    pub fn pin(&mut self, short_hash: ShortHash) {
+        self.cached.entry(short_hash).and_modify(|(_, users)| *users += 1);
+        self.free.remove(&short_hash);
     }
 
     /// Takes private blocks, evicting others for them, unless there are too few.
@@ -65,29 +65,29 @@ impl Pool {
         }
         self.private += blocks;
         while self.occupied() > self.capacity {
-            let hint = self.free.pop_front().expect("enough blocks are available");
-            self.evicted.extend(self.cached.remove(&hint).and_then(|(state, _)| state.hash));
+            let short_hash = self.free.pop_front().expect("enough blocks are available");
+            self.evicted.extend(self.cached.remove(&short_hash).and_then(|(state, _)| state.hash));
         }
         true
     }
 
     /// Turns a private block into a cached and pinned one. Returns whether it is the first copy.
-    pub fn cache(&mut self, hint: Hint, state: &State) -> bool {
-        let is_new = !self.cached.contains_key(&hint);
-        self.cached.entry(hint).or_insert_with(|| (state.clone(), 0));
+    pub fn cache(&mut self, short_hash: ShortHash, state: &State) -> bool {
+        let is_new = !self.cached.contains_key(&short_hash);
+        self.cached.entry(short_hash).or_insert_with(|| (state.clone(), 0));
         self.private -= 1;
-        self.pin(hint);
+        self.pin(short_hash);
         is_new
     }
 
     /// Frees a request's blocks, tail first.
-    pub fn release(&mut self, hints: &[Hint], private: usize) {
+    pub fn release(&mut self, short_hashes: &[ShortHash], private: usize) {
         self.private -= private;
-        for hint in hints.iter().rev() {
-            let (_, users) = self.cached.get_mut(hint).expect("pinned blocks stay");
+        for short_hash in short_hashes.iter().rev() {
+            let (_, users) = self.cached.get_mut(short_hash).expect("pinned blocks stay");
             *users -= 1;
             if *users == 0 {
-                self.free.insert(*hint);
+                self.free.insert(*short_hash);
             }
         }
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quillpath_core::model::{ModelSpec, OutputToken, Reader, Seed};
-use quillpath_core::{BLOCK_TOKENS, Hint, Namespace};
+use quillpath_core::{BLOCK_TOKENS, Namespace, ShortHash};
 use tokio::sync::mpsc;
 
 use super::pool::{Pool, State};
@@ -52,7 +52,7 @@ pub type Output = (OutputToken, u32);
 pub struct Request {
     salt: String,
     tokens: Vec<u32>,
-    hints: Vec<Hint>,
+    short_hashes: Vec<ShortHash>,
     wanted: u32,
     pub outputs: mpsc::UnboundedSender<Output>,
     /// The tokens, of the prompt and then the answer, whose KV data is there.
@@ -79,7 +79,11 @@ impl Request {
         let namespace = Namespace::new("default", salt);
         Self {
             salt: salt.to_owned(),
-            hints: namespace.root(model).chain(&tokens).map(|key| key.hint()).collect(),
+            short_hashes: namespace
+                .root(model)
+                .chain(&tokens)
+                .map(|key| key.short_hash())
+                .collect(),
             state: root(model, salt),
             tokens,
             wanted,
@@ -139,7 +143,7 @@ impl Scheduler {
     pub fn step(&mut self) -> Option<Step> {
         let is_over = |it: &mut Request| it.answered == it.wanted || it.outputs.is_closed();
         for request in self.running.extract_if(.., is_over) {
-            self.pool.release(&request.hints[..request.shared], request.private);
+            self.pool.release(&request.short_hashes[..request.shared], request.private);
         }
         self.waiting.retain(|request| !request.outputs.is_closed());
         let (mut budget, mut stored) = (self.limits.max_num_batched_tokens, Vec::new());
@@ -178,15 +182,17 @@ impl Scheduler {
         let has_seat = self.running.len() < self.limits.max_num_seqs;
         let Some(request) = self.waiting.front().filter(|_| has_seat) else { return false };
         // The last token is always computed.
-        let usable = &request.hints[..(request.tokens.len() - 1) / BLOCK_TOKENS];
-        let hit = usable.iter().take_while(|&&hint| self.pool.state(hint).is_some()).count();
+        let usable = &request.short_hashes[..(request.tokens.len() - 1) / BLOCK_TOKENS];
+        let hit =
+            usable.iter().take_while(|&&short_hash| self.pool.state(short_hash).is_some()).count();
         let lacks = request.length().div_ceil(BLOCK_TOKENS) - hit;
         if lacks + self.pool.unpinned(&usable[..hit]) > self.pool.available() {
             return false;
         }
         let mut request = self.waiting.pop_front().expect("it was just seen");
-        request.hints[..hit].iter().for_each(|&hint| self.pool.pin(hint));
-        let last = request.hints[..hit].last().and_then(|&hint| self.pool.state(hint));
+        request.short_hashes[..hit].iter().for_each(|&short_hash| self.pool.pin(short_hash));
+        let last =
+            request.short_hashes[..hit].last().and_then(|&short_hash| self.pool.state(short_hash));
         request.state = last.cloned().unwrap_or_else(|| root(&self.model, &request.salt));
         (request.shared, request.computed) = (hit, hit * BLOCK_TOKENS);
         request.hit.get_or_insert(request.computed as u32);
@@ -198,7 +204,8 @@ impl Scheduler {
     /// The newest request gives up its memory, and later computes again whatever was evicted.
     fn preempt_last(&mut self) {
         let mut request = self.running.pop().expect("one of them needs memory");
-        self.pool.release(&request.hints[..request.shared], std::mem::take(&mut request.private));
+        self.pool
+            .release(&request.short_hashes[..request.shared], std::mem::take(&mut request.private));
         self.counts.preemptions += 1;
         self.waiting.push_front(request);
     }
@@ -209,7 +216,7 @@ impl Scheduler {
         let prompt_left = request.tokens.len().saturating_sub(request.computed);
         self.counts.computed += tokens.min(prompt_left) as u64;
         request.computed += tokens;
-        let whole = (request.computed / BLOCK_TOKENS).min(request.hints.len());
+        let whole = (request.computed / BLOCK_TOKENS).min(request.short_hashes.len());
         let mut first_new = None;
         for block in request.shared..whole {
             let tokens = &request.tokens[block * BLOCK_TOKENS..][..BLOCK_TOKENS];
@@ -217,9 +224,9 @@ impl Scheduler {
             request.state.hash =
                 Some(match self.limits.portable_hashes && request.salt.is_empty() {
                     true => Hash::portable(request.state.hash, tokens),
-                    false => Hash::Short(request.hints[block].0),
+                    false => Hash::Short(request.short_hashes[block].0),
                 });
-            if self.pool.cache(request.hints[block], &request.state) {
+            if self.pool.cache(request.short_hashes[block], &request.state) {
                 first_new.get_or_insert(block);
             }
             (request.shared, request.private) = (block + 1, request.private - 1);
@@ -232,7 +239,7 @@ impl Scheduler {
         let request = Some(&mut self.running[index]).filter(|it| it.computed == it.length())?;
         let seed = request.seed.get_or_insert_with(|| {
             let mut state = request.state.clone();
-            let rest = &request.tokens[request.hints.len() * BLOCK_TOKENS..];
+            let rest = &request.tokens[request.short_hashes.len() * BLOCK_TOKENS..];
             if !rest.is_empty() {
                 advance(&self.model, &mut state, rest);
             }
@@ -253,13 +260,13 @@ impl Scheduler {
         let evicted = std::mem::take(&mut self.pool.evicted);
         let removed = (!evicted.is_empty()).then(|| EngineEvent::removed(evicted));
         let stored = stored.iter().map(|(index, blocks)| {
-            let Request { hints, tokens, salt, .. } = &self.running[*index];
-            let hash = |hint: &Hint| self.pool.state(*hint)?.hash;
-            let parent = hints[..blocks.start].last().and_then(hash);
+            let Request { short_hashes, tokens, salt, .. } = &self.running[*index];
+            let hash = |short_hash: &ShortHash| self.pool.state(*short_hash)?.hash;
+            let parent = short_hashes[..blocks.start].last().and_then(hash);
             let tokens = &tokens[blocks.start * BLOCK_TOKENS..blocks.end * BLOCK_TOKENS];
             EngineEvent::stored(
                 parent,
-                hints[blocks.clone()].iter().filter_map(hash).collect(),
+                short_hashes[blocks.clone()].iter().filter_map(hash).collect(),
                 tokens,
                 salt,
             )

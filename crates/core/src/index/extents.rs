@@ -11,7 +11,7 @@ use super::holders::WorkerId;
 use super::memory::{Meter, heap_bytes};
 use super::stranded::{Strand, Stranded};
 use super::tree::{Segment, Tree};
-use crate::Hint;
+use crate::ShortHash;
 use crate::wire::ExtentId;
 
 /// Ids index a table, so a wild one must not size it.
@@ -88,7 +88,7 @@ impl Editor<'_, '_> {
         id: ExtentId,
         parent: Option<ExtentId>,
         start: u32,
-        hints: &[Hint],
+        short_hashes: &[ShortHash],
     ) -> Result<bool, ApplyError> {
         let extents = &*self.extents;
         let end = extents
@@ -98,33 +98,33 @@ impl Editor<'_, '_> {
         let fits = end.is_none_or(|end| end == start && parent == Some(id))
             && parent.is_some() == (start > 0);
         if !fits
-            || hints.is_empty()
+            || short_hashes.is_empty()
             || id.0 as usize >= MAX_EXTENTS
-            || start as usize + hints.len() > MAX_POSITION
+            || start as usize + short_hashes.len() > MAX_POSITION
         {
             return Err(Misplaced(id));
         }
         let table_growth =
             (id.0 as usize).saturating_sub(extents.by_id.len()) * size_of::<Extent>();
-        if !self.meter.has_room(size_of_val(hints) + table_growth) {
+        if !self.meter.has_room(size_of_val(short_hashes) + table_growth) {
             return Ok(false);
         }
         if let Some(strand) = parent.and_then(|parent| extents.stranded.get(parent)) {
-            let after = Fingerprint::of(strand.hint_at(start - 1).ok_or(Misplaced(id))?);
+            let after = Fingerprint::of(strand.short_hash_at(start - 1).ok_or(Misplaced(id))?);
             let stranded = &mut self.extents.stranded;
             let mut strand = stranded.remove(id, self.meter).unwrap_or(Strand {
                 after,
                 start,
-                hints: Vec::new(),
+                short_hashes: Vec::new(),
             });
-            strand.hints.extend_from_slice(hints);
+            strand.short_hashes.extend_from_slice(short_hashes);
             stranded.insert(id, strand, self.meter);
             return Ok(true);
         }
         parent.into_iter().for_each(|parent| self.make_way(parent, start));
-        self.list(id, parent, start, hints)?;
+        self.list(id, parent, start, short_hashes)?;
         if !self.extents.stranded.is_empty() {
-            self.rescue(id, start, hints)?;
+            self.rescue(id, start, short_hashes)?;
         }
         Ok(true)
     }
@@ -189,7 +189,7 @@ impl Editor<'_, '_> {
         id: ExtentId,
         parent: Option<ExtentId>,
         start: u32,
-        mut hints: &[Hint],
+        mut short_hashes: &[ShortHash],
     ) -> Result<(), ApplyError> {
         let mut after = match parent {
             Some(parent) => Some(
@@ -201,9 +201,11 @@ impl Editor<'_, '_> {
             ),
             None => None,
         };
-        while !hints.is_empty() {
-            let held =
-                self.tree.hold(self.worker, after, hints, self.meter).map_err(|_| Duplicate(id))?;
+        while !short_hashes.is_empty() {
+            let held = self
+                .tree
+                .hold(self.worker, after, short_hashes, self.meter)
+                .map_err(|_| Duplicate(id))?;
             if self.extents.listed(id).is_none() {
                 self.open(id, parent, start);
             }
@@ -213,7 +215,7 @@ impl Editor<'_, '_> {
             });
             let count = held.end - after.map_or(0, |segment| segment.end);
             self.extents.blocks += u64::from(count);
-            (after, hints) = (Some(held), &hints[count as usize..]);
+            (after, short_hashes) = (Some(held), &short_hashes[count as usize..]);
         }
         Ok(())
     }
@@ -271,21 +273,23 @@ impl Editor<'_, '_> {
     fn strand(&mut self, id: ExtentId) -> bool {
         let extent = &self.extents.by_id[id.0 as usize];
         let (start, blocks) = (extent.start, (extent.end() - extent.start) as usize);
-        let has_room = self.meter.has_room(blocks * size_of::<Hint>());
+        let has_room = self.meter.has_room(blocks * size_of::<ShortHash>());
         if has_room {
             let before = self.extents.by_id[extent.parent as usize].up_to(start);
-            let mut hints = Vec::with_capacity(1 + blocks);
+            let mut short_hashes = Vec::with_capacity(1 + blocks);
             for segment in before.iter().chain(&extent.segments) {
-                let wanted =
-                    segment.offset(start - 1 + hints.len() as u32)..segment.offset(segment.end);
+                let wanted = segment.offset(start - 1 + short_hashes.len() as u32)
+                    ..segment.offset(segment.end);
                 self.tree.read(segment.run, |run| {
-                    hints.extend(
-                        run.fingerprints()[wanted].iter().map(|fingerprint| fingerprint.hint()),
+                    short_hashes.extend(
+                        run.fingerprints()[wanted]
+                            .iter()
+                            .map(|fingerprint| fingerprint.short_hash()),
                     )
                 });
             }
-            let after = Fingerprint::of(hints.remove(0));
-            self.extents.stranded.insert(id, Strand { after, start, hints }, self.meter);
+            let after = Fingerprint::of(short_hashes.remove(0));
+            self.extents.stranded.insert(id, Strand { after, start, short_hashes }, self.meter);
         }
         self.cut(id, start);
         has_room
@@ -293,26 +297,32 @@ impl Editor<'_, '_> {
 
     fn evict_stranded(&mut self, id: ExtentId, from: u32) -> Result<(), ApplyError> {
         let stranded = &mut self.extents.stranded;
-        stranded.get(id).ok_or(UnknownExtent(id))?.hint_at(from).ok_or(Misplaced(id))?;
+        stranded.get(id).ok_or(UnknownExtent(id))?.short_hash_at(from).ok_or(Misplaced(id))?;
         if let Some(mut strand) =
             stranded.remove(id, self.meter).filter(|strand| from > strand.start)
         {
-            strand.hints.truncate((from - strand.start) as usize);
+            strand.short_hashes.truncate((from - strand.start) as usize);
             stranded.insert(id, strand, self.meter);
         }
         Ok(())
     }
 
-    /// Lists the stranded extents that `hints`, just listed as part of `id`, lead to.
-    fn rescue(&mut self, id: ExtentId, start: u32, hints: &[Hint]) -> Result<(), ApplyError> {
+    /// Lists the stranded extents that `short_hashes`, just listed as part of `id`, lead to.
+    fn rescue(
+        &mut self,
+        id: ExtentId,
+        start: u32,
+        short_hashes: &[ShortHash],
+    ) -> Result<(), ApplyError> {
         let mut reachable: Vec<_> =
-            self.extents.stranded.following(start, hints).map(|child| (id, child)).collect();
+            self.extents.stranded.following(start, short_hashes).map(|child| (id, child)).collect();
         while let Some((parent, id)) = reachable.pop() {
-            if let Some(Strand { start, hints, .. }) = self.extents.stranded.remove(id, self.meter)
+            if let Some(Strand { start, short_hashes, .. }) =
+                self.extents.stranded.remove(id, self.meter)
             {
-                self.list(id, Some(parent), start, &hints)?;
+                self.list(id, Some(parent), start, &short_hashes)?;
                 reachable.extend(
-                    self.extents.stranded.following(start, &hints).map(|child| (id, child)),
+                    self.extents.stranded.following(start, &short_hashes).map(|child| (id, child)),
                 );
             }
         }

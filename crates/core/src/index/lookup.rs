@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use super::fingerprint::{Fingerprint, Name};
 use super::holders::{Holders, WorkerId};
 use super::{Index, Slot};
-use crate::{BlockKey, CHUNK_BLOCKS, Hint};
+use crate::{BlockKey, CHUNK_BLOCKS, ShortHash};
 
 /// Who holds the blocks of one prompt.
 ///
@@ -46,11 +46,11 @@ impl<'a> Lookup<'a> {
     pub(super) fn new(index: &'a Index, keys: &'a [BlockKey]) -> Self {
         let (mut path, mut start) = (SmallVec::new(), 0);
         while let Some((first, rest)) = keys[start as usize..].split_first() {
-            let before = keys[..start as usize].last().map(|key| Fingerprint::of(key.hint()));
-            let may_go_on = index.tree.read(Name::new(before, first.hint()), |run| {
+            let before = keys[..start as usize].last().map(|key| Fingerprint::of(key.short_hash()));
+            let may_go_on = index.tree.read(Name::new(before, first.short_hash()), |run| {
                 // Asked for now, the holders arrive in the cache during the search.
                 std::hint::black_box(run.holders.longest());
-                let matched = 1 + run.search(1, rest, |key| key.hint());
+                let matched = 1 + run.search(1, rest, |key| key.short_hash());
                 let end = start + matched as u32;
                 let holders = run.holders.is_few().then(|| run.holders.clone());
                 path.push(Step { run: run.name, start, end, holders });
@@ -77,7 +77,7 @@ impl<'a> Lookup<'a> {
             return Some(read(holders, keys.len()));
         }
         self.index.tree.read(step.run, |run| {
-            read(&run.holders, 1 + run.confirm(1, &keys[1..], |key| key.hint()))
+            read(&run.holders, 1 + run.confirm(1, &keys[1..], |key| key.short_hash()))
         })
     }
 
@@ -137,27 +137,30 @@ impl<'a> Lookup<'a> {
         let first = from as usize / CHUNK_BLOCKS;
         let count = self.keys.len() / CHUNK_BLOCKS;
         let known = self.stores.get_or_init(|| vec![Cell::new(Stores::Unknown); count].into());
-        let marks = BlockKey::marks(self.keys.get(first * CHUNK_BLOCKS..).unwrap_or_default());
-        let is_stored = |&(mark, known): &(Hint, &Cell<Stores>)| match known.get() {
+        let chunk_hashes =
+            BlockKey::chunk_hashes(self.keys.get(first * CHUNK_BLOCKS..).unwrap_or_default());
+        let is_stored = |&(chunk_hash, known): &(ShortHash, &Cell<Stores>)| match known.get() {
             Stores::None => false,
             Stores::Include(store) if usable(store) => true,
             _ => {
                 known.set(Stores::None);
-                self.index.marks.any(mark, |store| {
+                self.index.chunk_hashes.any(chunk_hash, |store| {
                     known.set(Stores::Include(store));
                     usable(store)
                 })
             }
         };
-        let chunks = marks.zip(known.iter().skip(first)).take_while(is_stored).count();
+        let chunks = chunk_hashes.zip(known.iter().skip(first)).take_while(is_stored).count();
         from.max(((first + chunks) * CHUNK_BLOCKS) as u32)
     }
 
     /// Each usable store's runs of whole chunks, in blocks, ordered by slot and position.
     pub fn store_ranges(&self, usable: impl Fn(Slot) -> bool) -> Vec<(Slot, Range<u32>)> {
         let mut chunks = Vec::new();
-        for (start, mark) in (0..).step_by(CHUNK_BLOCKS).zip(BlockKey::marks(self.keys)) {
-            self.index.marks.any(mark, |store| {
+        for (start, chunk_hash) in
+            (0..).step_by(CHUNK_BLOCKS).zip(BlockKey::chunk_hashes(self.keys))
+        {
+            self.index.chunk_hashes.any(chunk_hash, |store| {
                 chunks.extend(usable(store).then_some((store, start)));
                 false
             });

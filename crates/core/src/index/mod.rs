@@ -1,14 +1,14 @@
-//! Which node holds which blocks: a radix tree for workers, and a set of chunk marks for stores.
+//! Which node holds which blocks: a radix tree for workers, and a set of chunk hashes for stores.
 //!
 //! Any number of threads may look up and apply at once. Each holds one small lock of the shared
-//! tables at a time, for one run or one mark, so a snapshot or a dead worker delays no reader for
+//! tables at a time, for one run or one chunk hash, so a snapshot or a dead worker delays no reader for
 //! longer than an ordinary event does. Start reading at `tree.rs`.
 
+mod chunk_hashes;
 mod extents;
 mod fingerprint;
 mod holders;
 mod lookup;
-mod marks;
 mod memory;
 mod run;
 mod shards;
@@ -25,9 +25,9 @@ use parking_lot::Mutex;
 
 use crate::wire::{Event, ExtentId};
 use crate::{BlockKey, CHUNK_BLOCKS};
+use chunk_hashes::ChunkHashes;
 use extents::{Editor, Extents};
 pub use lookup::Lookup;
-use marks::Marks;
 use memory::{Memory, Meter, Tier};
 use tree::Tree;
 
@@ -72,7 +72,7 @@ type Page = [Mutex<Holder>; 256];
 
 pub struct Index {
     tree: Tree,
-    marks: Marks,
+    chunk_hashes: ChunkHashes,
     holders: Box<[OnceLock<Box<Page>>]>,
     totals: Totals,
     pause: fn(),
@@ -99,7 +99,7 @@ impl Index {
         Self {
             tree: Tree::new(shards),
             // Marks are small, and arrive in bulk: fewer shards put more of them under each lock.
-            marks: Marks::new(shards.div_ceil(16), pause),
+            chunk_hashes: ChunkHashes::new(shards.div_ceil(16), pause),
             holders: (0..256).map(|_| OnceLock::new()).collect(),
             totals: Totals {
                 memory: Memory::new(memory_limit_bytes),
@@ -153,24 +153,25 @@ impl Index {
         let mut editor =
             Editor { worker: id, extents: &mut holder.extents, tree: &self.tree, meter };
         let had_room = match event {
-            Event::Stored { extent, parent, start, hints } => {
-                editor.store(*extent, *parent, *start, hints)
+            Event::Stored { extent, parent, start, short_hashes } => {
+                editor.store(*extent, *parent, *start, short_hashes)
             }
             Event::Evicted { extent, from } => editor.evict(*extent, *from),
-            Event::ChunksStored(marks) => {
-                let (added, had_room) = self.marks.insert(id, marks, &mut store_meter());
+            Event::ChunksStored(chunk_hashes) => {
+                let (added, had_room) =
+                    self.chunk_hashes.insert(id, chunk_hashes, &mut store_meter());
                 holder.is_store = true;
                 holder.chunks += added;
                 Ok(had_room)
             }
-            Event::ChunksEvicted(marks) => {
-                holder.chunks -= self.marks.remove(id, marks, &mut store_meter());
+            Event::ChunksEvicted(chunk_hashes) => {
+                holder.chunks -= self.chunk_hashes.remove(id, chunk_hashes, &mut store_meter());
                 Ok(true)
             }
             Event::Cleared => {
                 editor.clear(self.pause);
                 if holder.chunks > 0 {
-                    self.marks.clear(id, &mut store_meter());
+                    self.chunk_hashes.clear(id, &mut store_meter());
                 }
                 *holder = Holder::default();
                 Ok(true)

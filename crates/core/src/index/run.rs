@@ -3,7 +3,7 @@
 use super::fingerprint::{Fingerprint, Name};
 use super::holders::{Holders, WorkerId};
 use super::shards::Hashed;
-use crate::Hint;
+use crate::ShortHash;
 
 /// Bounds what is copied under a lock when a run outgrows its allocation.
 const MAX_BLOCKS: usize = 4096;
@@ -42,11 +42,11 @@ impl Run {
         &self.fingerprints
     }
 
-    /// Whether the block at `offset` has this hint. For the first block, the run's name has said so.
-    pub fn has(&self, offset: usize, hint: Hint) -> bool {
+    /// Whether the block at `offset` has this short hash. For the first block, the run's name has said so.
+    pub fn has(&self, offset: usize, short_hash: ShortHash) -> bool {
         self.fingerprints
             .get(offset)
-            .is_some_and(|&own| offset == 0 || own == Fingerprint::of(hint))
+            .is_some_and(|&own| offset == 0 || own == Fingerprint::of(short_hash))
     }
 
     /// The blocks from `offset` to the run's end, if only `worker` holds any, and nothing follows them.
@@ -67,21 +67,32 @@ impl Run {
     }
 
     /// How many of `blocks` equal the run's own from `offset` on, if probably all do.
-    pub fn confirm<T>(&self, offset: usize, blocks: &[T], hint: impl Fn(&T) -> Hint) -> usize {
+    pub fn confirm<T>(
+        &self,
+        offset: usize,
+        blocks: &[T],
+        short_hash: impl Fn(&T) -> ShortHash,
+    ) -> usize {
         let count = blocks.len().min(self.fingerprints.len() - offset);
         let all_match = count == 0
-            || self.fingerprints[offset + count - 1] == Fingerprint::of(hint(&blocks[count - 1]));
-        if all_match { count } else { self.search(offset, blocks, hint) }
+            || self.fingerprints[offset + count - 1]
+                == Fingerprint::of(short_hash(&blocks[count - 1]));
+        if all_match { count } else { self.search(offset, blocks, short_hash) }
     }
 
     /// How many of `blocks` equal the run's own from `offset` on.
     ///
     /// Keys are chained: if one matches, so do all before it. That allows a search, not a scan.
     /// The probes of a round do not depend on each other, so their cache misses overlap.
-    pub fn search<T>(&self, offset: usize, blocks: &[T], hint: impl Fn(&T) -> Hint) -> usize {
+    pub fn search<T>(
+        &self,
+        offset: usize,
+        blocks: &[T],
+        short_hash: impl Fn(&T) -> ShortHash,
+    ) -> usize {
         let own = &self.fingerprints[offset..];
         let Some(last) = own.len().min(blocks.len()).checked_sub(1) else { return 0 };
-        let matches = |at: usize| usize::from(own[at] == Fingerprint::of(hint(&blocks[at])));
+        let matches = |at: usize| usize::from(own[at] == Fingerprint::of(short_hash(&blocks[at])));
         // A prompt often leaves where another has.
         let branch = self.last_branch.saturating_sub(offset).min(last + 1);
         if branch > 0 && matches(branch - 1) == 1 && (branch > last || matches(branch) == 0) {
@@ -102,22 +113,31 @@ impl Run {
         low
     }
 
-    /// Lengthens `worker`'s holding of `offset` blocks by those of `hints` that the run has, or
+    /// Lengthens `worker`'s holding of `offset` blocks by those of `short_hashes` that the run has, or
     /// that it can take at its end. Returns how many that is.
     ///
-    /// `is_new` says that no child begins with the first hint, and that the caller will make one
+    /// `is_new` says that no child begins with the first short hash, and that the caller will make one
     /// if this returns 0.
-    pub fn hold(&mut self, worker: WorkerId, offset: usize, hints: &[Hint], is_new: bool) -> usize {
-        let has_first = self.has(offset, hints[0]);
-        let mut count =
-            if has_first { 1 + self.confirm(offset + 1, &hints[1..], |&hint| hint) } else { 0 };
+    pub fn hold(
+        &mut self,
+        worker: WorkerId,
+        offset: usize,
+        short_hashes: &[ShortHash],
+        is_new: bool,
+    ) -> usize {
+        let has_first = self.has(offset, short_hashes[0]);
+        let mut count = if has_first {
+            1 + self.confirm(offset + 1, &short_hashes[1..], |&short_hash| short_hash)
+        } else {
+            0
+        };
         let end = self.fingerprints.len();
         if offset + count == end && (!self.may_branch(end) || is_new && count == 0) {
-            let new = &hints[count..hints.len().min(MAX_BLOCKS - offset)];
+            let new = &short_hashes[count..short_hashes.len().min(MAX_BLOCKS - offset)];
             if end + new.len() > self.fingerprints.capacity() {
                 self.fingerprints.reserve_exact(new.len().max(end / 4));
             }
-            self.fingerprints.extend(new.iter().map(|&hint| Fingerprint::of(hint)));
+            self.fingerprints.extend(new.iter().map(|&short_hash| Fingerprint::of(short_hash)));
             count += new.len();
         }
         if count > 0 {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::fingerprint::Fingerprint;
 use super::memory::Meter;
-use crate::Hint;
+use crate::ShortHash;
 use crate::wire::ExtentId;
 
 /// An estimate of what the two trees spend on an extent.
@@ -14,20 +14,20 @@ pub(super) struct Strand {
     /// The block at `start - 1`.
     pub after: Fingerprint,
     pub start: u32,
-    pub hints: Vec<Hint>,
+    pub short_hashes: Vec<ShortHash>,
 }
 
 impl Strand {
     pub fn end(&self) -> u32 {
-        self.start + self.hints.len() as u32
+        self.start + self.short_hashes.len() as u32
     }
 
-    pub fn hint_at(&self, position: u32) -> Option<Hint> {
-        self.hints.get(position.checked_sub(self.start)? as usize).copied()
+    pub fn short_hash_at(&self, position: u32) -> Option<ShortHash> {
+        self.short_hashes.get(position.checked_sub(self.start)? as usize).copied()
     }
 
     fn bytes(&self) -> usize {
-        OVERHEAD_BYTES + self.hints.capacity() * size_of::<Hint>()
+        OVERHEAD_BYTES + self.short_hashes.capacity() * size_of::<ShortHash>()
     }
 }
 
@@ -63,13 +63,17 @@ impl Stranded {
         Some(strand)
     }
 
-    /// The extents that directly follow one of `hints`, of which the first is at position `start`.
-    pub fn following(&self, start: u32, hints: &[Hint]) -> impl Iterator<Item = ExtentId> {
-        let waiting = |(&hint, next)| {
-            let fingerprint = Fingerprint::of(hint);
+    /// The extents that directly follow one of `short_hashes`, of which the first is at position `start`.
+    pub fn following(
+        &self,
+        start: u32,
+        short_hashes: &[ShortHash],
+    ) -> impl Iterator<Item = ExtentId> {
+        let waiting = |(&short_hash, next)| {
+            let fingerprint = Fingerprint::of(short_hash);
             self.by_missing_block
                 .range((fingerprint, next, ExtentId(0))..=(fingerprint, next, ExtentId(u32::MAX)))
         };
-        hints.iter().zip(start + 1..).flat_map(waiting).map(|&(_, _, id)| id)
+        short_hashes.iter().zip(start + 1..).flat_map(waiting).map(|&(_, _, id)| id)
     }
 }

@@ -9,7 +9,7 @@ use foldhash::HashSet;
 
 use super::shards::spread;
 use super::*;
-use crate::Hint;
+use crate::ShortHash;
 
 const UNLIMITED: usize = usize::MAX;
 
@@ -38,12 +38,12 @@ fn prompts(rng: &mut Rng, count: usize, step: usize) -> Vec<Vec<BlockKey>> {
 }
 
 fn stored(extent: u32, parent: Option<u32>, start: usize, keys: &[BlockKey]) -> Event {
-    let hints = keys.iter().map(|key| key.hint()).collect();
+    let short_hashes = keys.iter().map(|key| key.short_hash()).collect();
     Event::Stored {
         extent: ExtentId(extent),
         parent: parent.map(ExtentId),
         start: start as u32,
-        hints,
+        short_hashes,
     }
 }
 
@@ -194,9 +194,14 @@ fn refusals_name_their_cause() {
 #[test]
 fn stores_are_credited_by_whole_chunks_that_need_not_start_the_prompt() {
     let (index, keys) = (Index::new(UNLIMITED), chain([0; 330]));
-    let marks: Vec<_> = BlockKey::marks(&keys).collect();
-    index.apply(Slot(1), &[Event::ChunksStored(vec![marks[1], marks[2], marks[4]])]).unwrap();
-    index.apply(Slot(2), &[Event::ChunksStored(vec![marks[2], marks[3]])]).unwrap();
+    let chunk_hashes: Vec<_> = BlockKey::chunk_hashes(&keys).collect();
+    index
+        .apply(
+            Slot(1),
+            &[Event::ChunksStored(vec![chunk_hashes[1], chunk_hashes[2], chunk_hashes[4]])],
+        )
+        .unwrap();
+    index.apply(Slot(2), &[Event::ChunksStored(vec![chunk_hashes[2], chunk_hashes[3]])]).unwrap();
     let lookup = index.lookup(&keys);
     assert_eq!(
         [10, 64, 100, 325].map(|from| lookup.stored_to(from, |_| true)),
@@ -207,7 +212,7 @@ fn stores_are_credited_by_whole_chunks_that_need_not_start_the_prompt() {
         lookup.store_ranges(|_| true),
         [(Slot(1), 64..192), (Slot(1), 256..320), (Slot(2), 128..256)]
     );
-    index.apply(Slot(1), &[Event::ChunksEvicted(vec![marks[1]])]).unwrap();
+    index.apply(Slot(1), &[Event::ChunksEvicted(vec![chunk_hashes[1]])]).unwrap();
     index.forget(Slot(2));
     assert_eq!(
         index.lookup(&keys).store_ranges(|_| true),
@@ -307,10 +312,13 @@ fn past_its_memory_limit_the_index_gives_less_credit_and_never_stale_credit() {
 #[test]
 fn a_store_past_the_memory_limit_loses_credit_for_what_it_evicts() {
     let (index, keys) = (Index::new(1000), chain([0; 64 * 500]));
-    let marks: Vec<_> = BlockKey::marks(&keys).collect();
-    index.apply(Slot(0), &[Event::ChunksStored(marks.clone())]).unwrap();
+    let chunk_hashes: Vec<_> = BlockKey::chunk_hashes(&keys).collect();
+    index.apply(Slot(0), &[Event::ChunksStored(chunk_hashes.clone())]).unwrap();
     assert!((64..64 * 200).contains(&index.lookup(&keys).stored_to(0, |_| true)));
-    assert_eq!(index.apply(Slot(0), &[Event::ChunksEvicted(marks)]), Err(ApplyError::Incomplete));
+    assert_eq!(
+        index.apply(Slot(0), &[Event::ChunksEvicted(chunk_hashes)]),
+        Err(ApplyError::Incomplete)
+    );
     assert_eq!((index.store_blocks(), index.memory_bytes()), (0, 0));
 }
 
@@ -318,7 +326,7 @@ fn a_store_past_the_memory_limit_loses_credit_for_what_it_evicts() {
 fn stores_give_up_their_room_when_workers_need_it() {
     const LIMIT: usize = 4 << 20;
     let (index, store) = (Index::new(LIMIT), Slot(0));
-    let chunks = [Event::ChunksStored((0..400_000).map(|n| Hint(spread(n))).collect())];
+    let chunks = [Event::ChunksStored((0..400_000).map(|n| ShortHash(spread(n))).collect())];
     index.apply(store, &chunks).unwrap();
     assert!(index.memory_bytes() > LIMIT / 2);
 

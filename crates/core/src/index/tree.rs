@@ -17,7 +17,7 @@ use super::holders::WorkerId;
 use super::memory::Meter;
 use super::run::Run;
 use super::shards::{self, Shards};
-use crate::Hint;
+use crate::ShortHash;
 
 const PLACEMENT_LOCKS: usize = 256;
 
@@ -79,13 +79,13 @@ impl Tree {
         Some(result)
     }
 
-    /// Lists `worker` for at least the first of `hints`, and for as many more as lie in the same
+    /// Lists `worker` for at least the first of `short_hashes`, and for as many more as lie in the same
     /// run. They follow `after`, for which it is listed, or else begin a prompt.
     pub fn hold(
         &self,
         worker: WorkerId,
         after: Option<Segment>,
-        hints: &[Hint],
+        short_hashes: &[ShortHash],
         meter: &mut Meter,
     ) -> Result<Segment, AlreadyHeld> {
         let before = Cell::new(None);
@@ -93,10 +93,10 @@ impl Tree {
             let offset = place.offset(place.end);
             let held = self.write(place.run, meter, |run| {
                 before.set(run.fingerprints()[..offset].last().copied());
-                if run.has(offset, hints[0]) && run.holders.blocks_of(worker) != offset {
+                if run.has(offset, short_hashes[0]) && run.holders.blocks_of(worker) != offset {
                     return Some(Err(AlreadyHeld));
                 }
-                let count = run.hold(worker, offset, hints, is_new) as u32;
+                let count = run.hold(worker, offset, short_hashes, is_new) as u32;
                 (count > 0).then_some(Ok(Segment { end: place.end + count, ..place }))
             });
             held.flatten()
@@ -106,29 +106,29 @@ impl Tree {
         }
 
         let (name, base) =
-            (Name::new(before.get(), hints[0]), after.map_or(0, |parent| parent.end));
+            (Name::new(before.get(), short_hashes[0]), after.map_or(0, |parent| parent.end));
         let _placing = self.placing(name);
         let child = Segment { run: name, base, end: base };
         if let Some(held) = hold_in(child, false, meter).or_else(|| hold_in(after?, true, meter)) {
             return held;
         }
-        Ok(self.insert(worker, child, hints, meter))
+        Ok(self.insert(worker, child, short_hashes, meter))
     }
 
     fn placing(&self, name: Name) -> MutexGuard<'_, ()> {
         self.placing[name.hash() as usize % PLACEMENT_LOCKS].lock()
     }
 
-    /// Makes the run that `empty` names, with as many of `hints` as a run can take.
+    /// Makes the run that `empty` names, with as many of `short_hashes` as a run can take.
     fn insert(
         &self,
         worker: WorkerId,
         empty: Segment,
-        hints: &[Hint],
+        short_hashes: &[ShortHash],
         meter: &mut Meter,
     ) -> Segment {
         let mut run = Run::new(empty.run);
-        let count = run.hold(worker, 0, hints, true) as u32;
+        let count = run.hold(worker, 0, short_hashes, true) as u32;
         meter.change(0, run.bytes());
         shards::insert(&mut self.runs.of(empty.run.hash()).write(), run, meter);
         Segment { end: empty.base + count, ..empty }
@@ -144,11 +144,12 @@ impl Tree {
         meter: &mut Meter,
     ) -> Option<Segment> {
         let (offset, end) = (segment.offset(from), segment.offset(segment.end));
-        let (name, hints) = self.read(segment.run, |run| {
+        let (name, short_hashes) = self.read(segment.run, |run| {
             let fingerprints =
                 run.dead_end(worker, offset).filter(|_| run.fingerprints().len() == end)?;
-            let hints: Vec<_> = fingerprints.iter().map(|fingerprint| fingerprint.hint()).collect();
-            Some((Name::new(Some(run.fingerprints()[offset - 1]), hints[0]), hints))
+            let short_hashes: Vec<_> =
+                fingerprints.iter().map(|fingerprint| fingerprint.short_hash()).collect();
+            Some((Name::new(Some(run.fingerprints()[offset - 1]), short_hashes[0]), short_hashes))
         })??;
         // The copy comes first, so that a reader always finds the blocks in one place or the other.
         // No writer can reach it while this lock is held.
@@ -157,7 +158,7 @@ impl Tree {
             return None;
         }
         let aside =
-            self.insert(worker, Segment { run: name, base: from, end: from }, &hints, meter);
+            self.insert(worker, Segment { run: name, base: from, end: from }, &short_hashes, meter);
         let moved = self.write(segment.run, meter, |run| {
             run.dead_end(worker, offset)?;
             run.release(worker, end, offset);

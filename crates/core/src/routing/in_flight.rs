@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use crate::index::Slot;
 use crate::wire::{InFlightPrefix, Rank};
-use crate::{BlockKey, CHUNK_BLOCKS, Hint};
+use crate::{BlockKey, CHUNK_BLOCKS, ShortHash};
 
 const SHARDS: usize = 256;
 const COUNTERS: usize = 1 << 16;
@@ -25,7 +25,7 @@ type Producers = SmallVec<[(Slot, Rank); 1]>;
 
 #[derive(Default)]
 #[repr(align(64))]
-struct Shard(Mutex<HashMap<Hint, Producers>>);
+struct Shard(Mutex<HashMap<ShortHash, Producers>>);
 
 /// One worker's prefixes must be changed by one thread at a time.
 pub struct InFlight {
@@ -45,27 +45,30 @@ impl Default for InFlight {
 }
 
 impl InFlight {
-    fn place(&self, mark: Hint) -> (&AtomicU32, &Shard) {
-        (&self.counters[mark.0 as usize % COUNTERS], &self.shards[mark.0 as usize % SHARDS])
+    fn place(&self, chunk_hash: ShortHash) -> (&AtomicU32, &Shard) {
+        (
+            &self.counters[chunk_hash.0 as usize % COUNTERS],
+            &self.shards[chunk_hash.0 as usize % SHARDS],
+        )
     }
 
     pub fn add(&self, slot: Slot, prefix: &InFlightPrefix) {
-        for &mark in &prefix.marks {
-            let (counter, shard) = self.place(mark);
+        for &chunk_hash in &prefix.chunk_hashes {
+            let (counter, shard) = self.place(chunk_hash);
             counter.fetch_add(1, Relaxed);
-            shard.0.lock().entry(mark).or_default().push((slot, prefix.rank));
+            shard.0.lock().entry(chunk_hash).or_default().push((slot, prefix.rank));
         }
     }
 
-    fn remove(&self, mark: Hint, producer: (Slot, Rank)) {
-        let (counter, shard) = self.place(mark);
+    fn remove(&self, chunk_hash: ShortHash, producer: (Slot, Rank)) {
+        let (counter, shard) = self.place(chunk_hash);
         counter.fetch_sub(1, Relaxed);
         let mut shard = shard.0.lock();
-        let producers = shard.get_mut(&mark).expect("every old prefix was added");
+        let producers = shard.get_mut(&chunk_hash).expect("every old prefix was added");
         let index = producers.iter().position(|&other| other == producer);
         producers.swap_remove(index.expect("as above"));
         if producers.is_empty() {
-            shard.remove(&mark);
+            shard.remove(&chunk_hash);
         }
     }
 
@@ -73,14 +76,14 @@ impl InFlight {
     pub fn replace(&self, slot: Slot, old: &[InFlightPrefix], new: &[InFlightPrefix]) {
         // A prefix usually just loses its first chunks, as they are done.
         let goes_on = |old: &InFlightPrefix, new: &InFlightPrefix| {
-            old.rank == new.rank && old.marks.ends_with(&new.marks)
+            old.rank == new.rank && old.chunk_hashes.ends_with(&new.chunk_hashes)
         };
         let mut fresh: Vec<_> = new.iter().collect();
         for prefix in old {
             let next = fresh.iter().position(|new| goes_on(prefix, new));
-            let kept = next.map_or(0, |index| fresh.swap_remove(index).marks.len());
-            for &mark in &prefix.marks[..prefix.marks.len() - kept] {
-                self.remove(mark, (slot, prefix.rank));
+            let kept = next.map_or(0, |index| fresh.swap_remove(index).chunk_hashes.len());
+            for &chunk_hash in &prefix.chunk_hashes[..prefix.chunk_hashes.len() - kept] {
+                self.remove(chunk_hash, (slot, prefix.rank));
             }
         }
         fresh.into_iter().for_each(|prefix| self.add(slot, prefix));
@@ -95,13 +98,13 @@ impl InFlight {
         usable: impl Fn(Slot, Rank) -> bool,
     ) -> Vec<Producer> {
         let mut found: Vec<Producer> = Vec::new();
-        for (chunk, mark) in BlockKey::marks(keys).enumerate().rev() {
-            let (counter, shard) = self.place(mark);
+        for (chunk, chunk_hash) in BlockKey::chunk_hashes(keys).enumerate().rev() {
+            let (counter, shard) = self.place(chunk_hash);
             if counter.load(Relaxed) == 0 {
                 continue;
             }
             let shard = shard.0.lock();
-            let Some(producers) = shard.get(&mark) else { continue };
+            let Some(producers) = shard.get(&chunk_hash) else { continue };
             let (first, last) = producers.split_at(spin as usize % producers.len());
             for &(slot, rank) in last.iter().chain(first) {
                 if found.len() == limit {

@@ -12,15 +12,15 @@ use foldhash::HashMap;
 use super::survey::Survey;
 use super::{Candidate, Query};
 use crate::engine::{COMPUTE_WEIGHT, price_s};
-use crate::{BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, Hint, Time};
+use crate::{BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, ShortHash, Time};
 
 const CHUNK_TOKENS: u32 = (CHUNK_BLOCKS * BLOCK_TOKENS) as u32;
 const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Popularity {
-    /// For each chunk's mark, the requests of about the last second.
-    rates: HashMap<Hint, (Time, f32)>,
+    /// For each chunk's hash, the requests of about the last second.
+    rates: HashMap<ShortHash, (Time, f32)>,
     swept: Time,
 }
 
@@ -51,8 +51,8 @@ impl Popularity {
             self.rates.retain(|_, &mut rate| decayed(now, rate) > 0.5);
             self.swept = now;
         }
-        let discount = |(chunk, mark): (usize, Hint)| {
-            let entry = self.rates.entry(mark).or_default();
+        let discount = |(chunk, chunk_hash): (usize, ShortHash)| {
+            let entry = self.rates.entry(chunk_hash).or_default();
             let rate = decayed(now, *entry);
             *entry = (now, rate + 1.0);
             let holders = depths.iter().filter(|&&to| to as usize > chunk * CHUNK_BLOCKS).count();
@@ -60,7 +60,7 @@ impl Popularity {
             let each = (rate - 1.0).max(0.0) / (holders + 1) as f32;
             1.0 - 1.0 / (1.0 + each * each)
         };
-        BlockKey::marks(prefix).enumerate().map(discount).collect()
+        BlockKey::chunk_hashes(prefix).enumerate().map(discount).collect()
     }
 }
 

@@ -8,10 +8,10 @@ use smallvec::SmallVec;
 
 use super::eviction::Eviction;
 use super::ghosts::Ghosts;
-use super::head::{Head, Origin, Place, Print, Size};
+use super::head::{Fingerprint, Head, Origin, Place, Size};
 use super::runs::{RunId, RunRef, Runs};
 use crate::wire::{ChunkName, ChunkOffer, ChunkRead, ChunkWrite, Event, Label, ShortKey};
-use crate::{BlockKey, CHUNK_BLOCKS, Hint, Owner};
+use crate::{BlockKey, CHUNK_BLOCKS, Owner, ShortHash};
 
 /// Keeps a frame of a snapshot small, however large the store.
 const MARKS_PER_EVENT: usize = 16_384;
@@ -64,8 +64,8 @@ pub struct Removed {
 #[derive(Clone, Copy, Debug)]
 pub struct Listed {
     pub run: RunRef,
-    /// The hint of the chunk's first key.
-    pub chunk: Hint,
+    /// The short hash of the chunk's first key.
+    pub chunk: ShortHash,
     /// Higher for runs that are evicted later, and so for a parent than for its children.
     pub worth: (bool, u64),
 }
@@ -136,8 +136,10 @@ impl Catalog {
         let (mut path, mut at, mut parent) = (Path::new(), 0, None);
         while let Some(slot) = keys.get(at).and_then(|&it| self.runs.starting_with(parent, at, it))
         {
-            let pairs = self.runs[slot].prints.iter().zip(&keys[at..]);
-            let matching = pairs.take_while(|(print, key)| **print == Print::of(**key)).count();
+            let pairs = self.runs[slot].fingerprints.iter().zip(&keys[at..]);
+            let matching = pairs
+                .take_while(|(fingerprint, key)| **fingerprint == Fingerprint::of(**key))
+                .count();
             path.push((slot, matching));
             (at, parent) = (at + matching, Some(slot));
         }
@@ -234,9 +236,16 @@ impl Catalog {
                 parent: self.runs[parent].id,
                 start: held as u8,
             });
-            let prints = keys[held..].iter().copied().map(Print::of).collect();
-            let head =
-                Head { id: RunId(self.next_id), origin, first, last, label, record_bytes, prints };
+            let fingerprints = keys[held..].iter().copied().map(Fingerprint::of).collect();
+            let head = Head {
+                id: RunId(self.next_id),
+                origin,
+                first,
+                last,
+                label,
+                record_bytes,
+                fingerprints,
+            };
             self.next_id += 1;
             self.insert(head, parent, None)
         });
@@ -286,15 +295,15 @@ impl Catalog {
     }
 
     fn insert(&mut self, head: Head, parent: Option<u32>, place: Option<Place>) -> RunRef {
-        let (blocks, label) = (head.prints.len() as u8, head.label);
+        let (blocks, label) = (head.fingerprints.len() as u8, head.label);
         let slot = self.runs.insert(head, parent, place);
         self.eviction.add(slot, blocks, label);
-        if let Some(mark) = self.runs[slot].mark() {
+        if let Some(chunk_hash) = self.runs[slot].chunk_hash() {
             match self.events.last_mut() {
-                Some(Event::ChunksStored(marks)) if marks.len() < MARKS_PER_EVENT => {
-                    marks.push(mark)
+                Some(Event::ChunksStored(chunk_hashes)) if chunk_hashes.len() < MARKS_PER_EVENT => {
+                    chunk_hashes.push(chunk_hash)
                 }
-                _ => self.events.push(Event::ChunksStored(vec![mark])),
+                _ => self.events.push(Event::ChunksStored(vec![chunk_hash])),
             }
         }
         self.runs.reference(slot)
@@ -309,7 +318,7 @@ impl Catalog {
         let (before, keep) = (self.blocks(), self.blocks().saturating_sub(blocks));
         while self.blocks() > keep {
             let slot = self.eviction.victim(is_proven).expect("blocks lie in runs");
-            self.ghosts.add(self.runs[slot].first, self.runs[slot].prints.len());
+            self.ghosts.add(self.runs[slot].first, self.runs[slot].fingerprints.len());
             self.remove(slot);
         }
         self.evicted_blocks += before - self.blocks();
@@ -352,12 +361,14 @@ impl Catalog {
         let run = self.runs.remove_leaf(slot);
         self.eviction.remove(slot);
         self.removed.push(Removed { id: run.id, place: run.place, size: run.size() });
-        if let Some(mark) = run.mark() {
+        if let Some(chunk_hash) = run.chunk_hash() {
             match self.events.last_mut() {
-                Some(Event::ChunksEvicted(marks)) if marks.len() < MARKS_PER_EVENT => {
-                    marks.push(mark)
+                Some(Event::ChunksEvicted(chunk_hashes))
+                    if chunk_hashes.len() < MARKS_PER_EVENT =>
+                {
+                    chunk_hashes.push(chunk_hash)
                 }
-                _ => self.events.push(Event::ChunksEvicted(vec![mark])),
+                _ => self.events.push(Event::ChunksEvicted(vec![chunk_hash])),
             }
         }
     }
@@ -384,8 +395,12 @@ impl Catalog {
 
     /// Events that rebuild the contents from nothing.
     pub fn snapshot(&self) -> Vec<Event> {
-        let marks: Vec<Hint> = self.runs.iter().filter_map(|(_, run)| run.mark()).collect();
-        marks.chunks(MARKS_PER_EVENT).map(|marks| Event::ChunksStored(marks.to_vec())).collect()
+        let chunk_hashes: Vec<ShortHash> =
+            self.runs.iter().filter_map(|(_, run)| run.chunk_hash()).collect();
+        chunk_hashes
+            .chunks(MARKS_PER_EVENT)
+            .map(|chunk_hashes| Event::ChunksStored(chunk_hashes.to_vec()))
+            .collect()
     }
 
     /// Exactly which blocks of a prompt are held. This is not a use.
@@ -419,13 +434,13 @@ impl Catalog {
             last: held.last,
             label: self.eviction.label(run.slot),
             record_bytes: held.record_bytes,
-            prints: held.prints.to_vec(),
+            fingerprints: held.fingerprints.to_vec(),
         })
     }
 
     /// All of a run's records.
     pub fn whole(&self, run: RunRef) -> Option<Extract> {
-        self.runs.get(run).map(|held| self.extract(run.slot, 0..held.prints.len()))
+        self.runs.get(run).map(|held| self.extract(run.slot, 0..held.fingerprints.len()))
     }
 
     /// The run that a head on disk describes, if its records still lie at `place`.
@@ -468,7 +483,11 @@ impl Catalog {
         let mut keys = Vec::with_capacity(held.end());
         for (slot, blocks) in self.path_to(run.slot) {
             keys.push(self.runs[slot].first);
-            keys.extend(self.runs[slot].prints[1..blocks].iter().map(|print| print.widen()));
+            keys.extend(
+                self.runs[slot].fingerprints[1..blocks]
+                    .iter()
+                    .map(|fingerprint| fingerprint.widen()),
+            );
         }
         let (label, records) = (self.eviction.label(run.slot), Bytes::new());
         Some(ChunkWrite {

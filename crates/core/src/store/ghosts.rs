@@ -1,6 +1,6 @@
 //! A lossy record of evicted runs, which tells the misses that a larger store would have spared.
 
-use super::head::Print;
+use super::head::Fingerprint;
 use crate::CHUNK_BLOCKS;
 use crate::wire::ShortKey;
 
@@ -18,7 +18,7 @@ impl Ghosts {
 
     fn locate(&self, first: ShortKey) -> (usize, u32) {
         let index = u64::from_le_bytes(first.0) % self.0.len() as u64;
-        (index as usize, bytemuck::cast::<_, u32>(Print::of(first)) & !LENGTH)
+        (index as usize, bytemuck::cast::<_, u32>(Fingerprint::of(first)) & !LENGTH)
     }
 
     pub fn add(&mut self, first: ShortKey, blocks: usize) {

@@ -4,16 +4,16 @@ use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};
 
 use super::RunId;
-use crate::wire::{Label, ShortKey, hint, packed};
-use crate::{CHUNK_BLOCKS, Hint};
+use crate::wire::{Label, ShortKey, packed, short_hash};
+use crate::{CHUNK_BLOCKS, ShortHash};
 
 /// The last quarter of a key. It only tells where two prompts with the same first key part: a false
 /// match (one parting in 2^32) yields a record that fails the worker's check.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Pod, Zeroable)]
 #[repr(transparent)]
-pub struct Print([u8; 4]);
+pub struct Fingerprint([u8; 4]);
 
-impl Print {
+impl Fingerprint {
     pub(super) fn of(key: ShortKey) -> Self {
         bytemuck::cast::<_, [Self; 2]>(key)[1]
     }
@@ -27,7 +27,7 @@ impl Print {
 
 /// Whether two short keys agree as far as both are known.
 pub(super) fn agree(one: ShortKey, other: ShortKey) -> bool {
-    one == other || one == Print::of(other).widen() || other == Print::of(one).widen()
+    one == other || one == Fingerprint::of(other).widen() || other == Fingerprint::of(one).widen()
 }
 
 /// Where a run's records lie on disk. The catalog only keeps this for its owner.
@@ -52,8 +52,8 @@ impl Size {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Origin {
-    /// The run begins a chunk, whose first key has this hint.
-    Chunk(#[serde(with = "hint")] Hint),
+    /// The run begins a chunk, whose first key has this short hash.
+    Chunk(#[serde(with = "short_hash")] ShortHash),
     /// The run follows block `start - 1` of the chunk, which lies in `parent`.
     Branch { parent: RunId, start: u8 },
 }
@@ -65,14 +65,14 @@ pub struct Head {
     pub id: RunId,
     pub origin: Origin,
     pub first: ShortKey,
-    /// The hint of the last key: the chunk's mark, if the run reaches the chunk's end.
-    #[serde(with = "hint")]
-    pub last: Hint,
+    /// The short hash of the last key: the chunk's hash, if the run reaches the chunk's end.
+    #[serde(with = "short_hash")]
+    pub last: ShortHash,
     pub label: Label,
     pub record_bytes: u32,
     /// One for each block.
     #[serde(with = "packed")]
-    pub prints: Vec<Print>,
+    pub fingerprints: Vec<Fingerprint>,
 }
 
 impl Head {
@@ -85,12 +85,12 @@ impl Head {
     }
 
     pub(super) fn is_sound(&self) -> bool {
-        self.prints.first() == Some(&Print::of(self.first))
-            && usize::from(self.start()) + self.prints.len() <= CHUNK_BLOCKS
+        self.fingerprints.first() == Some(&Fingerprint::of(self.first))
+            && usize::from(self.start()) + self.fingerprints.len() <= CHUNK_BLOCKS
             && self.id.0 < u64::MAX / 2
     }
 
     pub fn size(&self) -> Size {
-        Size { blocks: self.prints.len() as u8, record_bytes: self.record_bytes }
+        Size { blocks: self.fingerprints.len() as u8, record_bytes: self.record_bytes }
     }
 }

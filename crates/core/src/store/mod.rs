@@ -16,7 +16,7 @@ mod runs;
 mod tests;
 
 pub use catalog::{Catalog, Extract, Listed, Rejected, Removed, Written};
-pub use head::{Head, Origin, Place, Print, Size};
+pub use head::{Fingerprint, Head, Origin, Place, Size};
 pub use in_memory::InMemory;
 pub use placement::Placement;
 pub use runs::{RunId, RunRef};

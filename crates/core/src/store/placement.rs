@@ -2,10 +2,10 @@
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::Hint;
+use crate::ShortHash;
 use crate::wire::Member;
 
-/// Rendezvous hashing on the hint of a chunk's first key. Any worker can find a chunk without an
+/// Rendezvous hashing on the short hash of a chunk's first key. Any worker can find a chunk without an
 /// index, and a store that joins or leaves moves only its own share.
 #[derive(Clone, Default)]
 pub struct Placement {
@@ -21,7 +21,7 @@ impl Placement {
         self.stores.is_empty()
     }
 
-    pub fn home(&self, first: Hint) -> Option<&Member> {
+    pub fn home(&self, first: ShortHash) -> Option<&Member> {
         self.stores.iter().max_by_key(|store| xxh3_64_with_seed(store.name.as_bytes(), first.0))
     }
 
@@ -29,7 +29,7 @@ impl Placement {
     pub fn group<T>(
         &self,
         items: impl IntoIterator<Item = T>,
-        first: impl Fn(&T) -> Hint,
+        first: impl Fn(&T) -> ShortHash,
     ) -> Vec<(Member, Vec<T>)> {
         let mut groups: Vec<(Member, Vec<T>)> = Vec::new();
         for item in items {

@@ -8,9 +8,9 @@ use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
 use slab::Slab;
 
-use super::head::{Head, Origin, Place, Print, Size, agree};
+use super::head::{Fingerprint, Head, Origin, Place, Size, agree};
 use crate::wire::ShortKey;
-use crate::{CHUNK_BLOCKS, Hint};
+use crate::{CHUNK_BLOCKS, ShortHash};
 
 /// One table of millions of runs would hold up every read while it grew.
 const TABLES: usize = 256;
@@ -29,11 +29,11 @@ pub struct RunRef {
 
 pub(super) struct Run {
     pub id: RunId,
-    /// The hint of the chunk's first key.
-    pub chunk: Hint,
+    /// The short hash of the chunk's first key.
+    pub chunk: ShortHash,
     pub first: ShortKey,
-    pub last: Hint,
-    pub prints: Box<[Print]>,
+    pub last: ShortHash,
+    pub fingerprints: Box<[Fingerprint]>,
     pub record_bytes: u32,
     pub start: u8,
     /// Absent until the records are on disk.
@@ -46,20 +46,20 @@ pub(super) struct Run {
 
 impl Run {
     pub fn end(&self) -> usize {
-        usize::from(self.start) + self.prints.len()
+        usize::from(self.start) + self.fingerprints.len()
     }
 
     pub fn parent(&self) -> Option<u32> {
         some(self.parent)
     }
 
-    /// The mark of the chunk that this run completes.
-    pub fn mark(&self) -> Option<Hint> {
+    /// The hash of the chunk that this run completes.
+    pub fn chunk_hash(&self) -> Option<ShortHash> {
         (self.end() == CHUNK_BLOCKS).then_some(self.last)
     }
 
     pub fn size(&self) -> Size {
-        Size { blocks: self.prints.len() as u8, record_bytes: self.record_bytes }
+        Size { blocks: self.fingerprints.len() as u8, record_bytes: self.record_bytes }
     }
 
     fn first_hash(&self) -> u64 {
@@ -96,10 +96,10 @@ impl Tables {
 }
 
 fn first_hash(parent: u32, first: ShortKey) -> u64 {
-    FixedState::default().hash_one((parent, Print::of(first)))
+    FixedState::default().hash_one((parent, Fingerprint::of(first)))
 }
 
-fn last_hash(last: Hint) -> u64 {
+fn last_hash(last: ShortHash) -> u64 {
     FixedState::default().hash_one(last)
 }
 
@@ -161,7 +161,7 @@ impl Runs {
         })
     }
 
-    pub fn ending_with(&self, last: Hint) -> Option<u32> {
+    pub fn ending_with(&self, last: ShortHash) -> Option<u32> {
         self.by_last.find(last_hash(last), |slot| self[slot].last == last)
     }
 
@@ -188,7 +188,7 @@ impl Runs {
             last: head.last,
             record_bytes: head.record_bytes,
             start: head.start(),
-            prints: head.prints.into(),
+            fingerprints: head.fingerprints.into(),
             place,
             parent: parent.unwrap_or(NONE),
             child: NONE,

@@ -6,7 +6,7 @@ use super::*;
 use crate::wire::{
     ChunkName, ChunkOffer, ChunkRead, ChunkWrite, Event, FetchId, Label, ShortKey, ToStore,
 };
-use crate::{BlockKey, CHUNK_BLOCKS, Hint, Tenant};
+use crate::{BlockKey, CHUNK_BLOCKS, ShortHash, Tenant};
 
 /// With every use counting as a second one, eviction is plainly least recently used first.
 const REUSED: Label = Label { owner: None, reused: true };
@@ -34,11 +34,15 @@ fn held(catalog: &Catalog, keys: &[BlockKey]) -> usize {
     catalog.ranges(keys).first().map_or(0, |range| range.end)
 }
 
-fn fold(marks: &mut BTreeSet<Hint>, events: Vec<Event>) {
+fn fold(chunk_hashes: &mut BTreeSet<ShortHash>, events: Vec<Event>) {
     for event in events {
         match event {
-            Event::ChunksStored(new) => assert!(new.into_iter().all(|mark| marks.insert(mark))),
-            Event::ChunksEvicted(old) => assert!(old.iter().all(|mark| marks.remove(mark))),
+            Event::ChunksStored(new) => {
+                assert!(new.into_iter().all(|chunk_hash| chunk_hashes.insert(chunk_hash)))
+            }
+            Event::ChunksEvicted(old) => {
+                assert!(old.iter().all(|chunk_hash| chunk_hashes.remove(chunk_hash)))
+            }
             other => panic!("unexpected {other:?}"),
         }
     }
@@ -86,8 +90,8 @@ impl Naive {
         extracts.iter().flat_map(keys).collect()
     }
 
-    fn marks(&self) -> BTreeSet<Hint> {
-        self.runs.values().flat_map(|run| BlockKey::marks(&run.path)).collect()
+    fn chunk_hashes(&self) -> BTreeSet<ShortHash> {
+        self.runs.values().flat_map(|run| BlockKey::chunk_hashes(&run.path)).collect()
     }
 }
 
@@ -113,7 +117,7 @@ proptest! {
                 }
                 1 | 2 => {
                     let extracts = catalog.read(&read);
-                    let name = ChunkName::Last(keys[keys.len() - 1].hint());
+                    let name = ChunkName::Last(keys[keys.len() - 1].short_hash());
                     let is_an_end = naive.runs.values().any(|run| run.path == keys);
                     let by_last = catalog.read(&ChunkRead { name, ..read });
                     prop_assert_eq!(&by_last[..], if is_an_end { &extracts[..] } else { &[] });
@@ -153,7 +157,7 @@ proptest! {
             fold(&mut announced, catalog.take_events());
             prop_assert!(disk.keys().eq(naive.runs.keys()));
             prop_assert_eq!(catalog.blocks(), naive.blocks());
-            prop_assert_eq!(&announced, &naive.marks());
+            prop_assert_eq!(&announced, &naive.chunk_hashes());
         }
         let mut restarted = Catalog::new(capacity);
         // A crash while runs are being moved leaves two copies of them.

@@ -104,14 +104,18 @@ fn cut(events: Vec<Event>) -> impl Iterator<Item = Vec<Event>> {
 
 /// A store may name millions of chunks in one event. A worker's event is bounded by a prompt.
 fn split(event: Event) -> impl Iterator<Item = Event> {
-    const MARKS: usize = REPORT_BYTES / size_of::<crate::Hint>();
-    let (whole, marks, rebuild): (_, _, fn(_) -> _) = match event {
-        Event::ChunksStored(marks) if marks.len() > MARKS => (None, marks, Event::ChunksStored),
-        Event::ChunksEvicted(marks) if marks.len() > MARKS => (None, marks, Event::ChunksEvicted),
+    const MARKS: usize = REPORT_BYTES / size_of::<crate::ShortHash>();
+    let (whole, chunk_hashes, rebuild): (_, _, fn(_) -> _) = match event {
+        Event::ChunksStored(chunk_hashes) if chunk_hashes.len() > MARKS => {
+            (None, chunk_hashes, Event::ChunksStored)
+        }
+        Event::ChunksEvicted(chunk_hashes) if chunk_hashes.len() > MARKS => {
+            (None, chunk_hashes, Event::ChunksEvicted)
+        }
         event => (Some(event), Vec::new(), Event::ChunksStored),
     };
-    let pieces = (0..marks.len()).step_by(MARKS);
-    whole.into_iter().chain(
-        pieces.map(move |start| rebuild(marks[start..marks.len().min(start + MARKS)].to_vec())),
-    )
+    let pieces = (0..chunk_hashes.len()).step_by(MARKS);
+    whole.into_iter().chain(pieces.map(move |start| {
+        rebuild(chunk_hashes[start..chunk_hashes.len().min(start + MARKS)].to_vec())
+    }))
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 use super::*;
 use crate::index::{Index, Slot};
 use crate::wire::{Event, ExtentId, Fleet, Incarnation, Member, Repair, Report, ReportBody};
-use crate::{BlockKey, Hint, Time};
+use crate::{BlockKey, ShortHash, Time};
 
 pub const PROMPTS: usize = 4;
 pub const PROMPT_BLOCKS: usize = 8;
@@ -27,9 +27,10 @@ impl Cache {
         let (extent, was) = (ExtentId(prompt as u32), self.held[prompt]);
         self.held[prompt] = blocks;
         if blocks > was {
-            let hints = keys(prompt)[was..blocks].iter().map(|key| key.hint()).collect();
+            let short_hashes =
+                keys(prompt)[was..blocks].iter().map(|key| key.short_hash()).collect();
             let parent = (was > 0).then_some(extent);
-            self.events.push(Event::Stored { extent, parent, start: was as u32, hints });
+            self.events.push(Event::Stored { extent, parent, start: was as u32, short_hashes });
         } else if blocks < was {
             self.events.push(Event::Evicted { extent, from: blocks as u32 });
         }
@@ -50,7 +51,7 @@ impl Cache {
         for prompt in 0..PROMPTS {
             copy.set(prompt, self.held[prompt]);
             if prompt < paddings {
-                copy.events.push(Event::ChunksEvicted(vec![Hint(1); 6144]));
+                copy.events.push(Event::ChunksEvicted(vec![ShortHash(1); 6144]));
             }
         }
         copy.events
@@ -283,8 +284,9 @@ fn a_passing_stall_costs_few_streams_and_a_lasting_one_as_many_as_it_takes() {
 
 #[test]
 fn a_stores_huge_event_travels_in_small_parts() {
-    let marks: Vec<_> = (0..100_000).map(Hint).collect();
-    let parts = Publisher::new(Incarnation(1)).snapshot(vec![Event::ChunksStored(marks.clone())]);
+    let chunk_hashes: Vec<_> = (0..100_000).map(ShortHash).collect();
+    let parts =
+        Publisher::new(Incarnation(1)).snapshot(vec![Event::ChunksStored(chunk_hashes.clone())]);
     let mut arrived = Vec::new();
     for part in parts {
         assert!(part.weight() < 128 << 10);
@@ -293,9 +295,9 @@ fn a_stores_huge_event_travels_in_small_parts() {
             let Event::ChunksStored(piece) = event else { panic!() };
             arrived.extend(piece);
         }
-        assert_eq!(last, arrived.len() == marks.len());
+        assert_eq!(last, arrived.len() == chunk_hashes.len());
     }
-    assert_eq!(arrived, marks);
+    assert_eq!(arrived, chunk_hashes);
 }
 
 mod roster {

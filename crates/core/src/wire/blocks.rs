@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Rank, packed};
 use crate::scheduler::Share;
-use crate::{BlockKey, Hint, Owner, Span, TenantTag};
+use crate::{BlockKey, Owner, ShortHash, Span, TenantTag};
 
 /// Names one request among those that a worker sends to peers and stores.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -84,9 +84,9 @@ impl ShortKey {
 /// Names the leading blocks of one chunk.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ChunkName {
-    /// The hint of the last block, which stands for all before it. It finds them only if a write
+    /// The short hash of the last block, which stands for all before it. It finds them only if a write
     /// ended with that block, as one always has at a chunk's end.
-    Last(#[serde(with = "hint")] Hint),
+    Last(#[serde(with = "short_hash")] ShortHash),
     /// One to 64 keys. They find as many leading blocks as the store holds.
     Keys(#[serde(with = "packed")] Vec<ShortKey>),
 }
@@ -109,15 +109,15 @@ pub struct ChunkRead {
     pub skip: u8,
 }
 
-/// A read, and the hint of its chunk's first key, which decides the store to ask.
+/// A read, and the short hash of its chunk's first key, which decides the store to ask.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct HomedRead(#[serde(with = "hint")] pub Hint, pub ChunkRead);
+pub struct HomedRead(#[serde(with = "short_hash")] pub ShortHash, pub ChunkRead);
 
 impl ChunkRead {
-    /// A chunk that a router credits the stores with is asked for by its mark alone.
+    /// A chunk that a router credits the stores with is asked for by its chunk hash alone.
     pub fn new(chunk: usize, keys: &[BlockKey], skip: usize, is_credited: bool) -> Self {
-        let name = match BlockKey::marks(keys).next() {
-            Some(mark) if is_credited => ChunkName::Last(mark),
+        let name = match BlockKey::chunk_hashes(keys).next() {
+            Some(chunk_hash) if is_credited => ChunkName::Last(chunk_hash),
             _ => ChunkName::Keys(ShortKey::of(keys)),
         };
         Self { chunk: chunk as u32, name, skip: skip as u8 }
@@ -133,11 +133,11 @@ pub struct ChunkOffer {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ChunkWrite {
     pub label: Label,
-    /// The hint of the first key, which decides the store that the chunk belongs on.
-    #[serde(with = "hint")]
-    pub first: Hint,
-    #[serde(with = "hint")]
-    pub last: Hint,
+    /// The short hash of the first key, which decides the store that the chunk belongs on.
+    #[serde(with = "short_hash")]
+    pub first: ShortHash,
+    #[serde(with = "short_hash")]
+    pub last: ShortHash,
     /// One to 64 keys, from the chunk's first on.
     #[serde(with = "packed")]
     pub keys: Vec<ShortKey>,
@@ -150,7 +150,7 @@ pub struct ChunkWrite {
 impl ChunkWrite {
     /// `keys` must not be empty.
     pub fn new(label: Label, keys: &[BlockKey], skip: u8, records: Bytes) -> Self {
-        let (first, last) = (keys[0].hint(), keys[keys.len() - 1].hint());
+        let (first, last) = (keys[0].short_hash(), keys[keys.len() - 1].short_hash());
         Self { label, first, last, keys: ShortKey::of(keys), skip, records }
     }
 
@@ -185,16 +185,19 @@ pub enum FromStore {
 }
 
 /// Eight plain bytes, where a variable-length integer would take nine or ten.
-pub(crate) mod hint {
+pub(crate) mod short_hash {
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-    use crate::Hint;
+    use crate::ShortHash;
 
-    pub fn serialize<S: Serializer>(hint: &Hint, serializer: S) -> Result<S::Ok, S::Error> {
-        hint.0.to_le_bytes().serialize(serializer)
+    pub fn serialize<S: Serializer>(
+        short_hash: &ShortHash,
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        short_hash.0.to_le_bytes().serialize(serializer)
     }
 
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Hint, D::Error> {
-        <[u8; 8]>::deserialize(deserializer).map(|bytes| Hint(u64::from_le_bytes(bytes)))
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<ShortHash, D::Error> {
+        <[u8; 8]>::deserialize(deserializer).map(|bytes| ShortHash(u64::from_le_bytes(bytes)))
     }
 }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::{Load, Member, packed};
 use crate::model::OutputToken;
 use crate::scheduler::Share;
-use crate::{BLOCK_TOKENS, Hint, Namespace, Span};
+use crate::{BLOCK_TOKENS, Namespace, ShortHash, Span};
 
 /// Names one attempt at a request, among those of one router.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -157,7 +157,7 @@ pub struct Relay {
     pub cached_anywhere: u32,
     /// One for each of the prompt's blocks.
     #[serde(with = "packed")]
-    pub hints: Vec<Hint>,
+    pub short_hashes: Vec<ShortHash>,
     pub terms: Terms,
 }
 

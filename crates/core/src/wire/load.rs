@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::{Rank, packed};
 use crate::engine::Offer;
 use crate::scheduler::{Backlog, Occupancy, SHORT_TOKENS};
-use crate::{BLOCK_TOKENS, BlockKey, Hint};
+use crate::{BLOCK_TOKENS, BlockKey, ShortHash};
 
 /// A worker's speeds, in tokens a second.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -96,13 +96,13 @@ impl Load {
 pub struct InFlightPrefix {
     pub rank: Rank,
     #[serde(with = "packed")]
-    pub marks: Vec<Hint>,
+    pub chunk_hashes: Vec<ShortHash>,
 }
 
 impl InFlightPrefix {
     /// The chunks of `keys`, which begin where a chunk does, unless that is a short job.
     pub fn of(rank: Rank, keys: &[BlockKey]) -> Option<Self> {
         let is_long = keys.len() * BLOCK_TOKENS >= SHORT_TOKENS as usize;
-        is_long.then(|| Self { rank, marks: BlockKey::marks(keys).collect() })
+        is_long.then(|| Self { rank, chunk_hashes: BlockKey::chunk_hashes(keys).collect() })
     }
 }

@@ -5,7 +5,7 @@ use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serializer};
 
 #[cfg(target_endian = "big")]
-compile_error!("keys, tokens and hints are hashed and sent in little-endian memory order");
+compile_error!("keys, tokens and short hashes are hashed and sent in little-endian memory order");
 
 pub fn serialize<T: Pod, S: Serializer>(items: &[T], serializer: S) -> Result<S::Ok, S::Error> {
     serializer.serialize_bytes(bytemuck::cast_slice(items))
@@ -19,28 +19,34 @@ pub fn deserialize<'de, T: Pod, D: Deserializer<'de>>(deserializer: D) -> Result
     Ok(bytemuck::pod_collect_to_vec(bytes))
 }
 
-/// The hints of consecutive blocks. Every router gets them all, so each but the first is cut to
+/// The short hashes of consecutive blocks. Every router gets them all, so each but the first is cut to
 /// what an index keeps of it. The first may begin a prompt, and must then be told from all others.
 pub mod chain {
     use super::*;
-    use crate::Hint;
+    use crate::ShortHash;
 
     pub const KEPT_BYTES: usize = 5;
-    const FIRST_EXTRA: usize = size_of::<Hint>() - KEPT_BYTES;
+    const FIRST_EXTRA: usize = size_of::<ShortHash>() - KEPT_BYTES;
 
-    pub fn serialize<S: Serializer>(hints: &[Hint], serializer: S) -> Result<S::Ok, S::Error> {
-        let mut bytes = Vec::with_capacity(FIRST_EXTRA + hints.len() * KEPT_BYTES);
-        if let Some((first, rest)) = hints.split_first() {
+    pub fn serialize<S: Serializer>(
+        short_hashes: &[ShortHash],
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        let mut bytes = Vec::with_capacity(FIRST_EXTRA + short_hashes.len() * KEPT_BYTES);
+        if let Some((first, rest)) = short_hashes.split_first() {
             bytes.extend(first.0.to_le_bytes());
-            rest.iter().for_each(|hint| bytes.extend(&hint.0.to_le_bytes()[..KEPT_BYTES]));
+            rest.iter()
+                .for_each(|short_hash| bytes.extend(&short_hash.0.to_le_bytes()[..KEPT_BYTES]));
         }
         serializer.serialize_bytes(&bytes)
     }
 
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Hint>, D::Error> {
+    pub fn deserialize<'de, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<Vec<ShortHash>, D::Error> {
         let bytes = <&[u8]>::deserialize(deserializer)?;
         let widen = |kept: &[u8; KEPT_BYTES]| {
-            let mut whole = [0; size_of::<Hint>()];
+            let mut whole = [0; size_of::<ShortHash>()];
             whole[..KEPT_BYTES].copy_from_slice(kept);
             whole
         };
@@ -48,9 +54,9 @@ pub mod chain {
             None if bytes.is_empty() => Ok(Vec::new()),
             Some((&first, (rest, []))) => {
                 let all = [first].into_iter().chain(rest.iter().map(widen));
-                Ok(all.map(|bytes| Hint(u64::from_le_bytes(bytes))).collect())
+                Ok(all.map(|bytes| ShortHash(u64::from_le_bytes(bytes))).collect())
             }
-            _ => Err(D::Error::custom("a list of hints ends inside one")),
+            _ => Err(D::Error::custom("a list of short hashes ends inside one")),
         }
     }
 }
@@ -98,18 +104,18 @@ mod tests {
     use serde::Serialize;
 
     use super::*;
-    use crate::Hint;
+    use crate::ShortHash;
 
     #[derive(Debug, PartialEq, Serialize, Deserialize)]
-    struct Lists(#[serde(with = "tokens")] Vec<u32>, #[serde(with = "chain")] Vec<Hint>);
+    struct Lists(#[serde(with = "tokens")] Vec<u32>, #[serde(with = "chain")] Vec<ShortHash>);
 
     proptest! {
         #[test]
-        fn tokens_arrive_whole_and_later_hints_cut(words: Vec<u64>, shift in 32..64u32) {
+        fn tokens_arrive_whole_and_later_hashes_cut(words: Vec<u64>, shift in 32..64u32) {
             let tokens: Vec<_> = words.iter().map(|word| (word >> shift) as u32).collect();
-            let sent = Lists(tokens.clone(), words.iter().copied().map(Hint).collect());
+            let sent = Lists(tokens.clone(), words.iter().copied().map(ShortHash).collect());
             let bytes = postcard::to_io(&sent, Vec::new()).unwrap();
-            let cut = |(at, word): (usize, &u64)| Hint(if at == 0 { *word } else { word << 24 >> 24 });
+            let cut = |(at, word): (usize, &u64)| ShortHash(if at == 0 { *word } else { word << 24 >> 24 });
             let expected = Lists(tokens, words.iter().enumerate().map(cut).collect());
             prop_assert_eq!(postcard::from_bytes::<Lists>(&bytes).unwrap(), expected);
             prop_assert!(8 * bytes.len() <= 80 + words.len() * (40 + (64 - shift).max(8) as usize));

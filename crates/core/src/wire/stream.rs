@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::{JobId, Load, Order, Update, packed};
 use crate::ledger::Ledger;
 use crate::model::ModelSpec;
-use crate::{Hint, Time, quota};
+use crate::{ShortHash, Time, quota};
 
 /// A node's name, and the `host:port` at which other nodes reach it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -49,15 +49,15 @@ pub enum Event {
         parent: Option<ExtentId>,
         start: u32,
         #[serde(with = "packed::chain")]
-        hints: Vec<Hint>,
+        short_hashes: Vec<ShortHash>,
     },
     /// A worker lost the blocks of `extent` from position `from` on. If that is all of them, the
     /// extent is gone.
     Evicted { extent: ExtentId, from: u32 },
-    /// A store now holds every block of the chunks with these marks.
-    ChunksStored(#[serde(with = "packed")] Vec<Hint>),
-    /// A store no longer holds every block of the chunks with these marks.
-    ChunksEvicted(#[serde(with = "packed")] Vec<Hint>),
+    /// A store now holds every block of the chunks with these chunk hashes.
+    ChunksStored(#[serde(with = "packed")] Vec<ShortHash>),
+    /// A store no longer holds every block of the chunks with these chunk hashes.
+    ChunksEvicted(#[serde(with = "packed")] Vec<ShortHash>),
     /// The node holds nothing.
     Cleared,
 }
@@ -65,13 +65,13 @@ pub enum Event {
 impl Event {
     /// Roughly the bytes that the event takes in memory.
     pub fn weight(&self) -> usize {
-        let hints = match self {
-            Self::Stored { hints, .. } | Self::ChunksStored(hints) | Self::ChunksEvicted(hints) => {
-                hints.len()
-            }
+        let short_hashes = match self {
+            Self::Stored { short_hashes, .. }
+            | Self::ChunksStored(short_hashes)
+            | Self::ChunksEvicted(short_hashes) => short_hashes.len(),
             Self::Evicted { .. } | Self::Cleared => 0,
         };
-        size_of::<Self>() + hints * size_of::<Hint>()
+        size_of::<Self>() + short_hashes * size_of::<ShortHash>()
     }
 }
 

@@ -12,7 +12,7 @@ use super::frame::{Error, MAX_FRAME_BYTES, decode, encode};
 use super::*;
 use crate::index::{Index, Slot};
 use crate::stream::{Intake, Publisher};
-use crate::{Hint, Time};
+use crate::{ShortHash, Time};
 
 fn framed(body: &[u8]) -> Vec<u8> {
     [&(body.len() as u32).to_le_bytes(), body].concat()
@@ -49,13 +49,13 @@ fn noise() -> impl Strategy<Value = Vec<u8>> {
 fn wild_event() -> impl Strategy<Value = Event> {
     let number = || prop_oneof![8 => 0..4u32, 1 => any::<u32>(), 1 => Just(u32::MAX)];
     let extent = move || number().prop_map(ExtentId);
-    let hints = || prop::collection::vec((0..4u64).prop_map(Hint), 0..4);
+    let short_hashes = || prop::collection::vec((0..4u64).prop_map(ShortHash), 0..4);
     prop_oneof![
-        4 => (extent(), prop::option::of(extent()), number(), hints())
-            .prop_map(|(extent, parent, start, hints)| Event::Stored { extent, parent, start, hints }),
+        4 => (extent(), prop::option::of(extent()), number(), short_hashes())
+            .prop_map(|(extent, parent, start, short_hashes)| Event::Stored { extent, parent, start, short_hashes }),
         2 => (extent(), number()).prop_map(|(extent, from)| Event::Evicted { extent, from }),
-        1 => hints().prop_map(Event::ChunksStored),
-        1 => hints().prop_map(Event::ChunksEvicted),
+        1 => short_hashes().prop_map(Event::ChunksStored),
+        1 => short_hashes().prop_map(Event::ChunksEvicted),
         1 => Just(Event::Cleared),
     ]
 }

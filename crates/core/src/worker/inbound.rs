@@ -2,7 +2,7 @@
 
 use super::feed::PIECE_BLOCKS;
 use super::fetch::{Arrival, Fetch, Haste, Source};
-use super::job::Job;
+use super::job::PrefillJob;
 use super::kernel::Verified;
 use super::relay::Passing;
 use super::staging::Piece;
@@ -102,7 +102,7 @@ impl<K: Kernel> Worker<K> {
     }
 
     fn next_for_link(&self, now: Time) -> Option<Next> {
-        let own = |(index, job): (usize, &Job)| {
+        let own = |(index, job): (usize, &PrefillJob)| {
             let work = job.link_work(now, &self.paces);
             let seconds = match job.haste {
                 Haste::Late => work.seconds + LATE_S,

@@ -27,7 +27,7 @@ pub enum LaneNeed {
     Spare(usize),
 }
 
-pub struct Job {
+pub struct PrefillJob {
     pub ticket: Ticket,
     /// Tells this job from an earlier one with the same ticket.
     pub serial: u64,
@@ -77,7 +77,7 @@ pub struct Job {
     pub was_unreadable: bool,
 }
 
-impl Job {
+impl PrefillJob {
     pub fn new(
         now: Time,
         ticket: Ticket,

@@ -1,6 +1,6 @@
 //! A stand-in's jobs in the scheduler's terms.
 
-use super::job::Job;
+use super::job::PrefillJob;
 use super::{Kernel, Worker};
 use crate::scheduler::{Demand, Occupancy, Share, Work};
 use crate::wire::{Load, Paces, TokenSources};
@@ -13,7 +13,7 @@ const MAX_ANSWERS: usize = 65_536;
 /// tinier ones, so a flood of them has to run into debt sooner.
 const LEAST_CHARGE: usize = 192;
 
-impl Job {
+impl PrefillJob {
     /// What it still needs, by the source that is expected to give it.
     pub(super) fn demand(&self) -> Demand {
         let (peer, store) = self.blocks_to_copy();
@@ -69,7 +69,7 @@ impl<K: Kernel> Worker<K> {
             ),
             latency: 0.0,
             fetch_delay: self.delays.peer.get(now).as_secs_f32(),
-            in_flight: jobs().filter_map(Job::in_flight).collect(),
+            in_flight: jobs().filter_map(PrefillJob::in_flight).collect(),
             draining: self.is_draining,
             down: false,
             offer: None,
@@ -78,7 +78,7 @@ impl<K: Kernel> Worker<K> {
     }
 
     /// Charges the tenant of a job that has ended for what the job used.
-    pub(super) fn charge(&mut self, now: Time, job: &mut Job) {
+    pub(super) fn charge(&mut self, now: Time, job: &mut PrefillJob) {
         let Some([lane, link]) = job.admitted.take() else { return };
         let TokenSources { peer, store, computed, .. } = job.got;
         let computed = computed as usize + if job.rest_paid { job.rest().len() } else { 0 };

@@ -36,7 +36,7 @@ use self::decode::Decoder;
 use self::feed::Feed;
 use self::fetch::Delays;
 use self::inbound::Transfer;
-use self::job::Job;
+use self::job::PrefillJob;
 use self::outbound::Outbound;
 use self::outbox::Outbox;
 use self::pace::Paced;
@@ -65,7 +65,7 @@ pub struct Worker<K> {
     decode_pace: Option<f32>,
     cache: Cache,
     /// In order of rank.
-    jobs: Vec<Job>,
+    jobs: Vec<PrefillJob>,
     decoder: Decoder,
     lane: Paced<Slice>,
     /// The lane has had work ever since its last slice ended, so any gap is for want of CPU.

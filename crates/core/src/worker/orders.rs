@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use super::decode::LAGGING_AFTER;
-use super::job::Job;
+use super::job::PrefillJob;
 use super::pace::time_for;
 use super::{Caller, Kernel, Ticket, Worker};
 use crate::routing::DEADLINE;
@@ -41,7 +41,7 @@ impl<K: Kernel> Worker<K> {
         if job.prompt.token_count() > MAX_PROMPT_TOKENS || job.output.end > MAX_OUTPUT_TOKENS {
             return self.out.update(ticket, Update::Failed);
         }
-        let mut job = Job::new(now, ticket, self.out.counts.jobs_taken, job, &self.kernel);
+        let mut job = PrefillJob::new(now, ticket, self.out.counts.jobs_taken, job, &self.kernel);
         // Before its own pin counts, so that a prompt which fills the memory can run alone.
         let mut load = self.load(now);
         let pinned = self.cache.pinned();
@@ -89,7 +89,7 @@ impl<K: Kernel> Worker<K> {
     }
 
     fn abandon(&mut self, now: Time, tickets: RangeInclusive<Ticket>) {
-        let is_meant = |job: &mut Job| tickets.contains(&job.ticket);
+        let is_meant = |job: &mut PrefillJob| tickets.contains(&job.ticket);
         for mut job in self.jobs.extract_if(.., is_meant).collect::<Vec<_>>() {
             self.wind_up(now, &mut job);
             self.cache.release(job.pin);
@@ -105,7 +105,7 @@ impl<K: Kernel> Worker<K> {
     }
 
     /// The time that does not count against a job's deadline.
-    pub(super) fn own_time(&self, job: &Job) -> Duration {
+    pub(super) fn own_time(&self, job: &PrefillJob) -> Duration {
         let small = SMALL_PROMPT * (self.paces.compute / Paces::stand_in(1.0).compute).min(1.0);
         let is_large = (job.end() * BLOCK_TOKENS + job.rest().len()) as f32 > small;
         let counts = is_large || job.terms.share.priority == Priority::Accepted;
@@ -127,7 +127,7 @@ impl<K: Kernel> Worker<K> {
             }
             // Its router has long given up on such a job, but may be unable to say so.
             let pace = self.paces.compute;
-            let is_orphan = |job: &&Job| {
+            let is_orphan = |job: &&PrefillJob| {
                 job.is_stuck(now) && now - job.arrived > DEADLINE + time_for(job.own_tokens, pace)
             };
             while let Some(job) = self.jobs.iter().find(is_orphan) {

@@ -3,7 +3,7 @@
 
 use super::cache::Cache;
 use super::feed::Feed;
-use super::job::Job;
+use super::job::PrefillJob;
 use super::outbox::{Caller, Outbox, Output};
 use super::pace::Paced;
 use super::relay::Relays;
@@ -64,7 +64,7 @@ impl Outbound {
         &mut self,
         now: Time,
         (cache, spill): (&mut Cache, &mut Spill),
-        jobs: &[Job],
+        jobs: &[PrefillJob],
         paces: &Paces,
         out: &mut Outbox,
     ) -> Option<Time> {
@@ -94,7 +94,13 @@ impl Outbound {
         self.feeds.iter().map(|feed| feed.keepalive_at).chain(self.link.due()).min()
     }
 
-    fn end_exhausted(&mut self, now: Time, cache: &mut Cache, jobs: &[Job], out: &mut Outbox) {
+    fn end_exhausted(
+        &mut self,
+        now: Time,
+        cache: &mut Cache,
+        jobs: &[PrefillJob],
+        out: &mut Outbox,
+    ) {
         let is_exhausted = |feed: &mut Feed| {
             let is_coming = |(position, key)| {
                 let mut earlier = jobs.iter().take_while(|job| job.terms.rank < feed.rank);

@@ -53,7 +53,7 @@ impl Outbox {
         self.send(Output::Update(ticket, update));
     }
 
-    /// Sends each read to the store that the hint of its chunk's first key belongs on.
+    /// Sends each read to the store that the short hash of its chunk's first key belongs on.
     pub fn read(
         &mut self,
         placement: &Placement,

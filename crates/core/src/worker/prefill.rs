@@ -11,7 +11,7 @@ use super::cache::{Chunk, Doomed, Origin};
 use super::decode::{Answer, Timing};
 use super::fetch::{Fetch, Source, Sources};
 use super::inbound::Transfer;
-use super::job::{Job, LaneNeed};
+use super::job::{LaneNeed, PrefillJob};
 use super::kernel::{After, Kernel, Verified};
 use super::pace::time_for;
 use super::staging::Piece;
@@ -97,8 +97,9 @@ impl<K: Kernel> Worker<K> {
         // after another, so other routers' jobs do not wait for those that lack theirs.
         let stuck = self.jobs.iter().filter(|job| job.is_stuck(now));
         let late_routers: HashSet<_> = stuck.map(|job| job.ticket.0).collect();
-        let is_doubtful =
-            |job: &Job| job.position() < job.tokens_from && late_routers.contains(&job.ticket.0);
+        let is_doubtful = |job: &PrefillJob| {
+            job.position() < job.tokens_from && late_routers.contains(&job.ticket.0)
+        };
         for leader in 0..self.jobs.len() {
             let (earlier, [job, ..]) = self.jobs.split_at_mut(leader) else { break };
             let key = job.next_key().filter(|_| !job.is_stuck(now));
@@ -137,7 +138,7 @@ impl<K: Kernel> Worker<K> {
         if self.tactics.discipline == Discipline::FirstCome {
             return ready.next().map(|(index, _)| index);
         }
-        let work = |(index, job): (usize, &Job)| {
+        let work = |(index, job): (usize, &PrefillJob)| {
             let waiting = job.next_key().and_then(|key| waiters.get(&key));
             let waiters = waiting.filter(|w| w.leader == index).map_or(1, |w| w.count);
             (index, Work { waiters, ..job.lane_work(now, &self.paces) })
@@ -186,7 +187,7 @@ impl<K: Kernel> Worker<K> {
 
     /// The key and the checked record of the block before a job's pin, or that block's position if
     /// it is damaged.
-    fn last_block(&self, job: &Job) -> Result<(BlockKey, Option<&[u8]>), usize> {
+    fn last_block(&self, job: &PrefillJob) -> Result<(BlockKey, Option<&[u8]>), usize> {
         let mut keys = self.cache.before(&job.pin).flat_map(|run| run.keys.iter().rev().copied());
         let (Some(key), Some(run)) = (keys.next(), self.cache.before(&job.pin).next()) else {
             return Ok((job.root, None));
@@ -209,10 +210,11 @@ impl<K: Kernel> Worker<K> {
 
     /// Moves into the cache the blocks that their jobs have reached.
     fn append_staged(&mut self, now: Time) {
-        let take =
-            |(index, job): (usize, &mut Job)| Some((index, job.staging.take(job.position())?));
+        let take = |(index, job): (usize, &mut PrefillJob)| {
+            Some((index, job.staging.take(job.position())?))
+        };
         while let Some((index, piece)) = self.jobs.iter_mut().enumerate().find_map(take) {
-            let before: SmallVec<[_; 8]> = self.jobs.iter().map(Job::position).collect();
+            let before: SmallVec<[_; 8]> = self.jobs.iter().map(PrefillJob::position).collect();
             self.append(now, index, &piece);
             // Blocks that were computed just now are the own compute of every job that they move on.
             let computed_from = match piece.source {
@@ -249,7 +251,7 @@ impl<K: Kernel> Worker<K> {
     }
 
     fn answer_complete_jobs(&mut self, now: Time) {
-        while let Some(index) = self.jobs.iter().position(Job::is_complete) {
+        while let Some(index) = self.jobs.iter().position(PrefillJob::is_complete) {
             match self.read(&self.jobs[index]) {
                 Ok(seed) => self.answer(now, index, seed),
                 Err(position) => self.discard_damaged(now, index, position),
@@ -259,7 +261,7 @@ impl<K: Kernel> Worker<K> {
 
     /// Checks and reads every block of a job, from a root that this worker derived itself. Fails
     /// with the position of the first damaged one.
-    fn read(&self, job: &Job) -> Result<Seed, usize> {
+    fn read(&self, job: &PrefillJob) -> Result<Seed, usize> {
         let runs: Vec<_> = self.cache.before(&job.pin).collect();
         let mut parent = job.root;
         let mut checked = Vec::with_capacity(runs.len());
@@ -294,7 +296,7 @@ impl<K: Kernel> Worker<K> {
 
     /// Ends a job's fetch, and sends what it computed on its way to the store, where it outlives
     /// this worker.
-    pub(super) fn wind_up(&mut self, now: Time, job: &mut Job) {
+    pub(super) fn wind_up(&mut self, now: Time, job: &mut PrefillJob) {
         job.drop_fetch(&mut self.out);
         self.charge(now, job);
         self.cache.tick(now);

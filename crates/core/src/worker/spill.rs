@@ -13,7 +13,7 @@ use super::cache::Chunk;
 use super::outbox::{Outbox, Output};
 use crate::store::Placement;
 use crate::wire::{ChunkName, ChunkOffer, ChunkWrite, FetchId, Label, Member, ShortKey, ToStore};
-use crate::{CHUNK_BLOCKS, Hint, Time};
+use crate::{CHUNK_BLOCKS, ShortHash, Time};
 
 /// Room for the longest prompt and a quarter more: about four seconds of the outbound link.
 const QUEUE_BLOCKS: usize = 20_480;
@@ -93,12 +93,12 @@ fn blocks_in(chunk: &Chunk) -> usize {
     chunk.span.keys.len()
 }
 
-fn first(chunk: &Chunk) -> Hint {
-    chunk.span.keys[0].hint()
+fn first(chunk: &Chunk) -> ShortHash {
+    chunk.span.keys[0].short_hash()
 }
 
-fn last(chunk: &Chunk) -> Hint {
-    chunk.span.keys[blocks_in(chunk) - 1].hint()
+fn last(chunk: &Chunk) -> ShortHash {
+    chunk.span.keys[blocks_in(chunk) - 1].short_hash()
 }
 
 fn label(chunk: &Chunk) -> Label {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::fetch::{Fetch, Haste, PeerFetch, Sources, StoreFetch, Target};
-use super::job::{Job, LaneNeed};
+use super::job::{LaneNeed, PrefillJob};
 use super::outbox::Outbox;
 use super::pace::time_for;
 use crate::scheduler::SHORT_TOKENS;
@@ -30,7 +30,7 @@ impl Planning {
     }
 }
 
-impl Job {
+impl PrefillJob {
     /// Turns to the plan's peer, if it is new and has more than this job is about to get anyway.
     pub fn replan(&mut self, plan: Plan, out: &mut Outbox) {
         let tried = &self.planning.tried_peers;

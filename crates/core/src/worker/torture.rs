@@ -62,7 +62,9 @@ static PROMPTS: LazyLock<Vec<Prompt>> = LazyLock::new(|| {
 /// The keys that a read names, or none if the worker made them from a false outline.
 fn keys_named(name: &ChunkName) -> &'static [BlockKey] {
     let named = |keys: &'static [BlockKey]| match name {
-        ChunkName::Last(mark) => BlockKey::marks(keys).eq([*mark]).then_some(keys),
+        ChunkName::Last(chunk_hash) => {
+            BlockKey::chunk_hashes(keys).eq([*chunk_hash]).then_some(keys)
+        }
         ChunkName::Keys(short) => keys.get(..short.len()).filter(|it| ShortKey::of(it) == *short),
     };
     PROMPTS.iter().flat_map(|it| it.keys.chunks(CHUNK_BLOCKS)).find_map(named).unwrap_or_default()
@@ -286,7 +288,7 @@ impl Bench {
             Step::Relay { id, prompt, chunks } => {
                 let prompt = prompt.get(&PROMPTS);
                 let read = |(chunk, keys): (usize, &[BlockKey])| {
-                    HomedRead(keys[0].hint(), ChunkRead::new(chunk, keys, 0, true))
+                    HomedRead(keys[0].short_hash(), ChunkRead::new(chunk, keys, 0, true))
                 };
                 let reads =
                     prompt.keys.chunks(CHUNK_BLOCKS).enumerate().take(chunks).map(read).collect();

@@ -26,7 +26,7 @@ const STREAM_PATIENCE: Duration = Duration::from_secs(9);
 const WHOLE_PATIENCE: Duration = Duration::from_secs(6);
 
 /// An admitted request. Dropping it frees its place in the queue.
-pub struct Job {
+pub struct RelayJob {
     pub bridge: Arc<Bridge>,
     pub router: RouterLink,
     pub id: JobId,
@@ -43,7 +43,7 @@ pub struct Inbox {
     pub tokens: oneshot::Receiver<Vec<u32>>,
 }
 
-impl Drop for Job {
+impl Drop for RelayJob {
     fn drop(&mut self) {
         self.bridge.change(|state| {
             state.queue.leave(now(), self.ticket);
@@ -54,7 +54,7 @@ impl Drop for Job {
     }
 }
 
-impl Job {
+impl RelayJob {
     /// The router keeps the deadline, and cancels the job when that passes.
     pub async fn run(self, inbox: Inbox) {
         let outcome = tokio::select! {

@@ -213,7 +213,7 @@ fn explain_route(args: &Args, model: ModelSpec, ranks: Vec<Arc<Bridge>>) -> axum
     let holds = move |keys: &[BlockKey]| {
         let holding = |rank: &Arc<Bridge>| {
             let mirror = &rank.state.lock().mirror;
-            let held = keys.partition_point(|key| mirror.credits(key.hint()));
+            let held = keys.partition_point(|key| mirror.credits(key.short_hash()));
             Holding::fast(&rank.args.holder.name(), held)
         };
         ranks.iter().flat_map(holding).collect()

@@ -15,7 +15,7 @@ use tokio::time::timeout;
 
 use super::body::{Usage, is_aborted, streamed_error};
 use super::engine::{MAX_REPLY_BYTES, TooLong, read_whole};
-use super::job::Job;
+use super::job::RelayJob;
 use crate::clock::now;
 
 const JSON: &str = "application/json";
@@ -29,7 +29,7 @@ pub struct Forecast {
 }
 
 /// Each `relay_` method returns the job's last update, which it has not sent.
-impl Job {
+impl RelayJob {
     pub(super) async fn relay_whole(
         &self,
         response: Response<Incoming>,
@@ -86,7 +86,7 @@ impl Job {
                     state.streaming.insert(self.ticket);
                     // Requests that share the prompt need not wait for the end of this answer.
                     if !self.relay.is_rendered || !state.mirror.has_events() {
-                        state.mirror.served(&self.relay.hints, self.stamp);
+                        state.mirror.served(&self.relay.short_hashes, self.stamp);
                     }
                     state.queue.began(now(), self.ticket);
                 });
@@ -162,7 +162,7 @@ impl Job {
         let (relay, metrics) = (&self.relay, &self.bridge.metrics);
         self.bridge.change(|state| {
             state.pulse.stepped(now());
-            state.mirror.served(&relay.hints, self.stamp);
+            state.mirror.served(&relay.short_hashes, self.stamp);
             let usage = usage?;
             let engine = Counts { cached: state.hits(usage.counts.cached), ..usage.counts };
             let ours = Counts { prompt: relay.prompt_tokens, cached: Some(forecast.cached) };

@@ -14,7 +14,7 @@ use tokio::sync::{Notify, mpsc, oneshot, watch};
 
 use super::Args;
 use super::engine::{Engine, Listing};
-use super::job::{Inbox, Job};
+use super::job::{Inbox, RelayJob};
 use super::metrics::Metrics;
 use crate::clock::now;
 use crate::uplink::{Holder, RouterId, RouterLink, Uplink};
@@ -126,7 +126,8 @@ impl Bridge {
         let (now, wake_at) = (now(), guard.queue.wake_at(now()));
         let result = change(&mut guard);
         let State { queue, mirror, turns, pulse, .. } = &mut *guard;
-        while let Some((ticket, turn)) = queue.next_turn(now, |mark| mirror.holds(mark)) {
+        while let Some((ticket, turn)) = queue.next_turn(now, |chunk_hash| mirror.holds(chunk_hash))
+        {
             // A job has one turn at a time, and leaves the queue before it drops its receiver.
             turns.get(&ticket).and_then(|job| job.try_send(turn).ok());
         }
@@ -197,14 +198,15 @@ impl Bridge {
     fn start(&self, router: &RouterLink, id: JobId, relay: Box<Relay>) {
         let bridge = self.this.upgrade().expect("the bridge is in use");
         let mut state = self.state.lock();
-        let held = &relay.hints[..relay.hints.partition_point(|&hint| state.mirror.holds(hint))];
+        let held = &relay.short_hashes
+            [..relay.short_hashes.partition_point(|&short_hash| state.mirror.holds(short_hash))];
         let entry = Entry {
             tenant: relay.namespace.tenant.tag(),
             prompt_tokens: relay.prompt_tokens,
             cached: (held.len() * BLOCK_TOKENS) as u32,
             cached_anywhere: if relay.is_rendered { relay.cached_anywhere } else { 0 },
-            marks: relay
-                .hints
+            chunk_hashes: relay
+                .short_hashes
                 .iter()
                 .skip(CHUNK_BLOCKS - 1)
                 .step_by(CHUNK_BLOCKS)
@@ -227,10 +229,10 @@ impl Bridge {
         state.admitted += 1;
         state.turns.insert(ticket, give_turn);
         state.jobs.insert((router.id(), id), Handle { _wanted: wanted, tokens: Some(give_tokens) });
-        let relied_on = held.last().and_then(|&hint| state.mirror.served_at(hint));
+        let relied_on = held.last().and_then(|&short_hash| state.mirror.served_at(short_hash));
         let stamp = state.mirror.stamp();
         drop(state);
-        let job = Job { bridge, router: router.clone(), id, ticket, stamp, relied_on, relay };
+        let job = RelayJob { bridge, router: router.clone(), id, ticket, stamp, relied_on, relay };
         tokio::spawn(async move {
             tokio::select! {
                 () = job.run(Inbox { turns, tokens }) => {}

@@ -10,7 +10,7 @@ use bytemuck::{Pod, Zeroable};
 use bytes::Bytes;
 use quillpath_core::store::{Head, Origin, RunId};
 use quillpath_core::wire::{Label, ShortKey};
-use quillpath_core::{BlockKey, CHUNK_BLOCKS, Hint};
+use quillpath_core::{BlockKey, CHUNK_BLOCKS, ShortHash};
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, ErrorCode, OptionalExtension};
 
@@ -26,7 +26,7 @@ struct OldHead {
     first: BlockKey,
     parent_first: BlockKey,
     parent: u64,
-    last: Hint,
+    last: ShortHash,
     record_bytes: u32,
     start: u32,
 }
@@ -107,7 +107,7 @@ fn convert(id: RunId, bytes: &[u8]) -> Option<Head> {
     let old: OldHead = bytemuck::pod_read_unaligned(old);
     let prints = bytemuck::try_cast_slice(prints).ok().filter(|it| it.len() <= CHUNK_BLOCKS)?;
     let origin = match u8::try_from(old.start).ok()? {
-        0 => Origin::Chunk(old.first.hint()),
+        0 => Origin::Chunk(old.first.short_hash()),
         start => Origin::Branch { parent: RunId(old.parent), start },
     };
     Some(Head {
@@ -117,7 +117,7 @@ fn convert(id: RunId, bytes: &[u8]) -> Option<Head> {
         last: old.last,
         label: Label::default(),
         record_bytes: old.record_bytes,
-        prints: prints.to_vec(),
+        fingerprints: prints.to_vec(),
     })
 }
 

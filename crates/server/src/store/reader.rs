@@ -23,7 +23,7 @@ const MAX_WAIT: Duration = Duration::from_secs(2);
 
 pub type Reply = Arc<dyn Fn(FromStore) + Send + Sync>;
 
-pub(super) struct Job {
+pub(super) struct ReadTask {
     id: FetchId,
     chunks: Vec<Chunk>,
     reply: Reply,
@@ -104,7 +104,7 @@ impl Shard {
         let mut chunks = chunks.into_iter().peekable();
         while chunks.peek().is_some() {
             let chunks = chunks.by_ref().take(CHUNKS_PER_JOB).collect();
-            let job = Job { id, chunks, reply: reply.clone(), asked: Instant::now() };
+            let job = ReadTask { id, chunks, reply: reply.clone(), asked: Instant::now() };
             if let Some(job) =
                 self.reads.0.try_send(Some(job)).err().and_then(|full| full.into_inner())
             {
@@ -149,7 +149,7 @@ impl Shard {
         FromStore::Records { id, chunk: chunk.number, records }
     }
 
-    fn give_up(&self, job: &Job) {
+    fn give_up(&self, job: &ReadTask) {
         self.metrics.dropped_reads.inc_by(job.chunks.len() as u64);
         job.chunks.iter().for_each(|chunk| (job.reply)(nothing(job.id, chunk.number)));
     }

@@ -21,7 +21,7 @@ use quillpath_core::{BlockKey, Owner};
 use super::folder::Folder;
 use super::metrics::Metrics;
 use super::pending::{Change, Pending};
-use super::reader::{self, Job, READERS};
+use super::reader::{self, READERS, ReadTask};
 use super::room::Room;
 use super::segment::Records;
 use super::writer::Disk;
@@ -37,7 +37,7 @@ pub struct Shard {
     pub(super) wake_writer: Condvar,
     pub(super) folder: Arc<Folder>,
     pub(super) room: Room,
-    pub(super) reads: (flume::Sender<Option<Job>>, flume::Receiver<Option<Job>>),
+    pub(super) reads: (flume::Sender<Option<ReadTask>>, flume::Receiver<Option<ReadTask>>),
     pub(super) metrics: Metrics,
     changed: Box<dyn Fn() + Send + Sync>,
     threads: Mutex<Vec<JoinHandle<()>>>,

@@ -117,7 +117,7 @@ fn reads_are_exact_from_memory_from_disk_and_after_a_restart() {
         assert_eq!(store.read(&other[..40], 30), records(&other[30..40]));
         assert_eq!(store.read(&third, 0), records(&third[..20]));
         assert!(store.read(&third, 20).is_empty() && store.read(&chunk(2, 1, 64), 0).is_empty());
-        assert_eq!(store.0.snapshot().1, [Event::ChunksStored(vec![one[63].hint()])]);
+        assert_eq!(store.0.snapshot().1, [Event::ChunksStored(vec![one[63].short_hash()])]);
     };
     let store = Store::open(dir.path(), 1_000);
     store.write(&one);

@@ -8,7 +8,7 @@ use std::time::Instant;
 use quillpath_core::index::Slot;
 use quillpath_core::model::ModelSpec;
 use quillpath_core::wire::ExtentId;
-use quillpath_core::{BlockKey, Hint};
+use quillpath_core::{BlockKey, ShortHash};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
@@ -72,8 +72,8 @@ fn keys(prompt: u32) -> Vec<BlockKey> {
 }
 
 fn stored(prompt: u32) -> Event {
-    let hints = keys(prompt).iter().map(|key| key.hint()).collect();
-    Event::Stored { extent: ExtentId(prompt), parent: None, start: 0, hints }
+    let short_hashes = keys(prompt).iter().map(|key| key.short_hash()).collect();
+    Event::Stored { extent: ExtentId(prompt), parent: None, start: 0, short_hashes }
 }
 
 /// Answers every order with progress.
@@ -339,8 +339,8 @@ fn a_restarted_router_is_ready_with_the_whole_index_though_a_worker_is_frozen() 
     assert_eq!(workers[1].memory.routers_lost.load(Ordering::Relaxed), 1);
 }
 
-fn mark(number: u64) -> Hint {
-    Hint(number.wrapping_mul(0x9e37_79b9_7f4a_7c15))
+fn mark(number: u64) -> ShortHash {
+    ShortHash(number.wrapping_mul(0x9e37_79b9_7f4a_7c15))
 }
 
 #[test]
@@ -353,7 +353,7 @@ fn a_frozen_router_holds_up_nobody_and_credits_nothing_stale_when_it_wakes() {
     worker.change(Event::Cleared);
     // Far more than the link to the frozen router will hold.
     for prompt in 1..40 {
-        worker.change(Event::ChunksEvicted(vec![Hint(1); 100_000]));
+        worker.change(Event::ChunksEvicted(vec![ShortHash(1); 100_000]));
         worker.change(stored(prompt));
         soon(|| quick.credits(prompt));
     }

@@ -87,7 +87,7 @@ fn credit(router: &Router, prompt: &Prompt, now: Time) -> Vec<(Slot, Range<u32>)
 }
 
 fn in_flight(router: &Router, prompt: &Prompt, now: Time) -> Vec<(Slot, Range<u32>)> {
-    router.view.query(now, prompt, |query| router.flights.pools[0].explain(query).0)
+    router.view.query(now, prompt, |query| router.requests.pools[0].explain(query).0)
 }
 
 /// The leading tokens that two requests have in common.
@@ -233,7 +233,7 @@ impl<'a> Checker<'a> {
         for (id, router) in cluster.routers.clone().filter_map(|id| Some((id, cluster.router(id)?)))
         {
             let is_credited = |node| router.view.leases.is_credited(Slot(node as u32), now);
-            let idle = router.flights.pools[0].loads().filter(|(_, load)| {
+            let idle = router.requests.pools[0].loads().filter(|(_, load)| {
                 let is_empty = load.compute.is_empty() && load.inbound.is_empty();
                 let is_open = load.paces.compute > 0.0 && !load.draining;
                 is_open
@@ -242,7 +242,7 @@ impl<'a> Checker<'a> {
                     && load.outbound == 0.0
                     && load.memory.used + load.seats.used == 0
             });
-            if idle.count() < cluster.workers.len() || !router.flights.is_empty() {
+            if idle.count() < cluster.workers.len() || !router.requests.is_empty() {
                 return Some(format!("router {id} still counted load"));
             }
             if !(0..cluster.stores.end).all(is_credited) {

@@ -78,7 +78,7 @@ impl<'a> Striker<'a> {
             }
             Fault::Skew { seconds } => {
                 if let Some(Node::Router(router)) = cluster.world.node_mut(node) {
-                    router.flights.skew = seconds * 1_000_000_000;
+                    router.requests.skew = seconds * 1_000_000_000;
                 }
             }
             Fault::Mute => cluster.change(node, |it| it.is_mute = true),

@@ -1,15 +1,15 @@
 //! The processes of a cluster. Each joins the product's state machines as the server does.
 
 mod client;
-mod flights;
 mod holder;
+mod requests;
 mod router;
 mod store;
 mod uplink;
 
 pub use client::{Client, Exchange};
-pub use flights::Flights;
 pub use holder::{Body, Holder};
+pub use requests::Requests;
 pub use router::{Router, View};
 pub use store::{Mood, Store};
 pub use uplink::{Audit, Uplink, Weather};

@@ -10,7 +10,7 @@ use quillpath_core::routing::Pool;
 use quillpath_core::stream::{Intake, Leases, PROBE_INTERVAL, Prober, Turn, report_interval};
 use quillpath_core::wire::{Fleet, Incarnation, Member, ReportBody, ToRouter};
 
-use super::flights::Flights;
+use super::requests::Requests;
 use crate::message::{Message, NodeId};
 use crate::network::Post;
 
@@ -41,7 +41,7 @@ struct Session {
 /// the streams, and others that only place requests, each with its own [`Pool`] for every router.
 pub struct Router {
     pub view: View,
-    pub flights: Flights,
+    pub requests: Requests,
     intake: Option<Intake>,
     incarnation: Incarnation,
     sessions: Vec<Option<Session>>,
@@ -56,7 +56,7 @@ impl Router {
         let pools = (0..pools).map(|_| Pool::new(rng.u64(..))).collect();
         Self {
             intake: follows.then(|| Intake::new(view.index.clone(), view.leases.clone())),
-            flights: Flights::new(view.clone(), pools, rng.fork()),
+            requests: Requests::new(view.clone(), pools, rng.fork()),
             view,
             incarnation: Incarnation(seed),
             sessions: (0..stores.end).map(|_| None).collect(),
@@ -69,7 +69,7 @@ impl Router {
     pub fn handle(&mut self, from: NodeId, message: Message, post: &mut Post<'_>) {
         match message {
             Message::Start => {
-                self.flights.handle(from, message, post);
+                self.requests.handle(from, message, post);
                 for node in (0..self.sessions.len()).filter(|_| self.intake.is_some()) {
                     let phase = PROBE_INTERVAL.mul_f64(self.rng.f64());
                     post.remind(post.now + phase, Message::ProbeDue(node));
@@ -95,16 +95,16 @@ impl Router {
                     self.repair(post);
                 }
             }
-            message => self.flights.handle(from, message, post),
+            message => self.requests.handle(from, message, post),
         }
     }
 
     fn open(&mut self, node: NodeId, member: Member, session: Session, post: &mut Post<'_>) {
         let (slot, incarnation) = (Slot(node as u32), self.incarnation);
-        let (pools, follows) = (self.flights.pools.len(), self.intake.is_some());
+        let (pools, follows) = (self.requests.pools.len(), self.intake.is_some());
         post.send(node, Message::Welcome { incarnation, pools, follows });
         if session.store.is_none() {
-            self.flights.pools.iter_mut().for_each(|pool| pool.join(slot, member.clone()));
+            self.requests.pools.iter_mut().for_each(|pool| pool.join(slot, member.clone()));
         }
         if let Some(intake) = &mut self.intake {
             self.view.leases.answered(slot, post.now);
@@ -125,7 +125,7 @@ impl Router {
             self.view.leases.link_closed(slot);
             intake.leave(slot);
         }
-        self.flights.lose(slot, post);
+        self.requests.lose(slot, post);
     }
 
     fn probe(&mut self, node: NodeId, post: &mut Post<'_>) {
@@ -162,7 +162,7 @@ impl Router {
         let slot = Slot(node as u32);
         match (frame, &mut self.intake) {
             (ToRouter::Load(load), _) => {
-                let pools = &mut self.flights.pools[..self.flights.pools_in_use];
+                let pools = &mut self.requests.pools[..self.requests.pools_in_use];
                 pools.iter_mut().for_each(|pool| pool.report(slot, load.clone()));
             }
             (ToRouter::Report(report), Some(intake)) => {

@@ -8,7 +8,7 @@ use super::event::{EngineEvent, EngineHash, Medium, Stored};
 use super::salt::Salts;
 use super::served::Served;
 use super::tree::Tree;
-use crate::{BLOCK_TOKENS, BlockKey, Hint};
+use crate::{BLOCK_TOKENS, BlockKey, ShortHash};
 
 /// So many doubted blocks are kept, however few others there are.
 const FEW_DOUBTED: usize = 256;
@@ -32,19 +32,19 @@ pub struct Cache {
 struct Chain {
     key: BlockKey,
     /// The last whole block, if there is one.
-    last: Option<Hint>,
+    last: Option<ShortHash>,
     /// The tokens after it.
     rest: Vec<u32>,
 }
 
 struct Block {
     parent: Option<EngineHash>,
-    /// Our block before the first of `hints`.
-    after: Option<Hint>,
+    /// Our block before the first of `short_hashes`.
+    after: Option<ShortHash>,
     /// Our blocks that end within this one.
-    hints: Vec<Hint>,
+    short_hashes: Vec<ShortHash>,
     /// Our blocks that take tokens from this one and end within a descendant.
-    feeds: Vec<Hint>,
+    feeds: Vec<ShortHash>,
     end: Chain,
     /// By [`Medium`].
     copies: [u32; 2],
@@ -127,10 +127,19 @@ impl Cache {
             None => Chain { key: salts.root(&event.salt)?, last: None, rest: Vec::new() },
         };
         rest.extend_from_slice(tokens);
-        let hints: Vec<_> = key.chain(&rest).inspect(|&k| key = k).map(BlockKey::hint).collect();
-        let rest = rest[hints.len() * BLOCK_TOKENS..].to_vec();
-        let end = Chain { key, last: hints.last().copied().or(after), rest };
-        Some(Block { parent, after, hints, feeds: Vec::new(), end, copies: [0; 2], doubtful: 0 })
+        let short_hashes: Vec<_> =
+            key.chain(&rest).inspect(|&k| key = k).map(BlockKey::short_hash).collect();
+        let rest = rest[short_hashes.len() * BLOCK_TOKENS..].to_vec();
+        let end = Chain { key, last: short_hashes.last().copied().or(after), rest };
+        Some(Block {
+            parent,
+            after,
+            short_hashes,
+            feeds: Vec::new(),
+            end,
+            copies: [0; 2],
+            doubtful: 0,
+        })
     }
 
     /// Credits a block and its ancestors again, if they lost credit when an earlier block left
@@ -159,7 +168,7 @@ impl Cache {
 
     fn credit(&mut self, hash: EngineHash, is_new: bool) {
         let block = &self.blocks[&hash];
-        let (Some(&first), mut above) = (block.hints.first(), block.parent) else { return };
+        let (Some(&first), mut above) = (block.short_hashes.first(), block.parent) else { return };
         // The first of our blocks may begin in ancestors, and must go when any of them does.
         for _ in 1..BLOCK_TOKENS {
             let Some(hash) = above else { break };
@@ -167,17 +176,19 @@ impl Cache {
             if ancestor.end.rest.is_empty() {
                 break;
             }
-            ancestor.feeds.retain(|&hint| hint != first && self.tree.contains(hint));
+            ancestor
+                .feeds
+                .retain(|&short_hash| short_hash != first && self.tree.contains(short_hash));
             ancestor.feeds.push(first);
-            above = ancestor.parent.filter(|_| ancestor.hints.is_empty());
+            above = ancestor.parent.filter(|_| ancestor.short_hashes.is_empty());
         }
         let block = &self.blocks[&hash];
         let mut after = block.after;
-        for &hint in &block.hints {
-            if is_new || !self.tree.contains(hint) {
-                self.tree.hold(after, hint);
+        for &short_hash in &block.short_hashes {
+            if is_new || !self.tree.contains(short_hash) {
+                self.tree.hold(after, short_hash);
             }
-            after = Some(hint);
+            after = Some(short_hash);
         }
     }
 
@@ -199,8 +210,8 @@ impl Cache {
             && entry.get().copies == [0; 2]
         {
             let block = entry.remove();
-            block.feeds.iter().for_each(|&hint| self.tree.remove(hint));
-            block.hints.iter().rev().for_each(|&hint| self.tree.release(hint));
+            block.feeds.iter().for_each(|&short_hash| self.tree.remove(short_hash));
+            block.short_hashes.iter().rev().for_each(|&short_hash| self.tree.release(short_hash));
             // A hit that was only announced again is never removed a second time.
             if self.doubted.len() > self.blocks.len().max(FEW_DOUBTED) {
                 self.doubted.clear();

@@ -26,7 +26,7 @@ pub use self::salt::{OPEN_TENANT, trial_salt};
 pub use self::served::Stamp;
 use crate::model::ModelSpec;
 use crate::wire::Event;
-use crate::{BLOCK_TOKENS, Hint, Namespace, Time};
+use crate::{BLOCK_TOKENS, Namespace, ShortHash, Time};
 
 /// How long a probe vouches for the cache, from when it was sent. With a router's own lease on
 /// top, that stays under five seconds even if the bridge dies just after its engine.
@@ -140,19 +140,19 @@ impl Mirror {
     }
 
     /// The engine has computed a prompt. Credits what its events do not show of it.
-    pub fn served(&mut self, hints: &[Hint], stamp: Stamp) {
+    pub fn served(&mut self, short_hashes: &[ShortHash], stamp: Stamp) {
         let Cache { tree, served, block_size, .. } = &mut self.cache;
         // An engine keeps only whole blocks of its own size.
-        let kept = hints.len().saturating_sub(block_size.saturating_sub(1) / BLOCK_TOKENS);
-        if hints[..kept].last().is_some_and(|&last| !tree.contains(last)) {
-            served.add(tree, &hints[..kept], stamp, self.capacity);
+        let kept = short_hashes.len().saturating_sub(block_size.saturating_sub(1) / BLOCK_TOKENS);
+        if short_hashes[..kept].last().is_some_and(|&last| !tree.contains(last)) {
+            served.add(tree, &short_hashes[..kept], stamp, self.capacity);
             self.collect();
         }
     }
 
     /// When a block was last served, if that is all that its credit rests on.
-    pub fn served_at(&self, hint: Hint) -> Option<Stamp> {
-        self.cache.tree.served_at(hint)
+    pub fn served_at(&self, short_hash: ShortHash) -> Option<Stamp> {
+        self.cache.tree.served_at(short_hash)
     }
 
     /// A prompt that was last served at `stamp` has missed. Without events, only this shows how
@@ -301,13 +301,13 @@ impl Mirror {
     }
 
     /// Whether a block is credited. If it is, so is every earlier block of its prompt.
-    pub fn credits(&self, hint: Hint) -> bool {
-        self.shown && self.holds(hint)
+    pub fn credits(&self, short_hash: ShortHash) -> bool {
+        self.shown && self.holds(short_hash)
     }
 
     /// Whether the engine held a block when it was last heard from, however long ago.
-    pub fn holds(&self, hint: Hint) -> bool {
-        self.cache.tree.contains(hint) || self.served_at(hint).is_some()
+    pub fn holds(&self, short_hash: ShortHash) -> bool {
+        self.cache.tree.contains(short_hash) || self.served_at(short_hash).is_some()
     }
 }
 

@@ -11,7 +11,7 @@ use foldhash::HashMap;
 
 use super::event::EngineHash;
 use super::tree::Tree;
-use crate::Hint;
+use crate::ShortHash;
 
 const MAX_PROMPTS: usize = 1 << 16;
 
@@ -25,7 +25,7 @@ pub struct Served {
     /// What requests up to this one left in the cache is gone.
     evicted: Stamp,
     /// The last block of each credited prompt.
-    prompts: BTreeMap<Stamp, Hint>,
+    prompts: BTreeMap<Stamp, ShortHash>,
     /// The last block of each of the engine's stores, which it evicts first, and when it came.
     tails: HashMap<EngineHash, Stamp>,
 }
@@ -37,9 +37,15 @@ impl Served {
     }
 
     /// Credits a prompt, and drops the oldest until no more than `capacity` blocks are.
-    pub fn add(&mut self, tree: &mut Tree, hints: &[Hint], stamp: Stamp, capacity: usize) {
-        let Some(&last) = hints.last().filter(|_| stamp > self.evicted) else { return };
-        tree.serve(hints, stamp);
+    pub fn add(
+        &mut self,
+        tree: &mut Tree,
+        short_hashes: &[ShortHash],
+        stamp: Stamp,
+        capacity: usize,
+    ) {
+        let Some(&last) = short_hashes.last().filter(|_| stamp > self.evicted) else { return };
+        tree.serve(short_hashes, stamp);
         self.prompts.insert(stamp, last);
         while let Some((&oldest, _)) = self.prompts.first_key_value()
             && (tree.served() > capacity || self.prompts.len() > MAX_PROMPTS)

@@ -397,7 +397,7 @@ impl Rig {
         let stamp = self.mirror.stamp();
         self.publish(stored(&[hash], None, &[hash as u32; 16]));
         let keys = Namespace::new("default", "").root(&model()).chain(ours);
-        self.mirror.served(&keys.map(BlockKey::hint).collect::<Vec<_>>(), stamp);
+        self.mirror.served(&keys.map(BlockKey::short_hash).collect::<Vec<_>>(), stamp);
     }
 }
 
@@ -431,17 +431,18 @@ fn without_events_a_miss_a_failed_check_or_a_lack_of_room_ends_credit() {
     let mut mirror = Mirror::new(model(), None, false, 1);
     mirror.set_capacity(Some(3 * 16));
     mirror.expire(at(0), true);
-    for hint in 1..=4 {
+    for short_hash in 1..=4 {
         let stamp = mirror.stamp();
-        mirror.served(&[Hint(hint)], stamp);
+        mirror.served(&[ShortHash(short_hash)], stamp);
     }
-    let credited = |mirror: &Mirror| [1, 2, 3, 4].map(|hint| mirror.credits(Hint(hint)));
+    let credited =
+        |mirror: &Mirror| [1, 2, 3, 4].map(|short_hash| mirror.credits(ShortHash(short_hash)));
     assert_eq!(credited(&mirror), [false, true, true, true]);
-    mirror.missed(mirror.served_at(Hint(3)).unwrap());
+    mirror.missed(mirror.served_at(ShortHash(3)).unwrap());
     assert_eq!(credited(&mirror), [false, false, false, true]);
     let before = mirror.stamp();
     mirror.doubt(at(0));
-    mirror.served(&[Hint(1)], before);
+    mirror.served(&[ShortHash(1)], before);
     assert_eq!(credited(&mirror), [false; 4]);
 }
 

@@ -4,7 +4,7 @@ use foldhash::HashMap;
 use slab::Slab;
 
 use super::Stamp;
-use crate::Hint;
+use crate::ShortHash;
 use crate::wire::{Event, ExtentId};
 
 /// A tree of our own 16-token blocks. A block is in it only while all its ancestors are.
@@ -13,7 +13,7 @@ use crate::wire::{Event, ExtentId};
 /// hang below them, until events take them over or they are due to be evicted.
 #[derive(Default)]
 pub struct Tree {
-    places: HashMap<Hint, Place>,
+    places: HashMap<ShortHash, Place>,
     extents: Slab<Extent>,
     events: Vec<Event>,
     served: usize,
@@ -32,7 +32,7 @@ struct Place {
 struct Extent {
     parent: Option<ExtentId>,
     start: u32,
-    hints: Vec<Hint>,
+    short_hashes: Vec<ShortHash>,
     children: Vec<ExtentId>,
 }
 
@@ -47,76 +47,86 @@ impl Tree {
     }
 
     /// Whether a block is held.
-    pub fn contains(&self, hint: Hint) -> bool {
-        self.places.get(&hint).is_some_and(|place| place.holders > 0)
+    pub fn contains(&self, short_hash: ShortHash) -> bool {
+        self.places.get(&short_hash).is_some_and(|place| place.holders > 0)
     }
 
-    pub fn served_at(&self, hint: Hint) -> Option<Stamp> {
-        self.places.get(&hint).filter(|place| place.holders == 0).map(|place| place.stamp)
+    pub fn served_at(&self, short_hash: ShortHash) -> Option<Stamp> {
+        self.places.get(&short_hash).filter(|place| place.holders == 0).map(|place| place.stamp)
     }
 
     /// Counts one more holder of a block, unless its parent is not held.
-    pub fn hold(&mut self, parent: Option<Hint>, hint: Hint) {
+    pub fn hold(&mut self, parent: Option<ShortHash>, short_hash: ShortHash) {
         if parent.is_none_or(|parent| self.contains(parent)) {
-            let place = self.place(parent, hint);
+            let place = self.place(parent, short_hash);
             place.holders += 1;
             self.served -= usize::from(place.holders == 1);
         }
     }
 
-    pub fn serve(&mut self, hints: &[Hint], stamp: Stamp) {
-        for position in hints.partition_point(|&hint| self.contains(hint))..hints.len() {
-            let place = self.place(hints[..position].last().copied(), hints[position]);
+    pub fn serve(&mut self, short_hashes: &[ShortHash], stamp: Stamp) {
+        for position in short_hashes.partition_point(|&short_hash| self.contains(short_hash))
+            ..short_hashes.len()
+        {
+            let place =
+                self.place(short_hashes[..position].last().copied(), short_hashes[position]);
             place.stamp = place.stamp.max(stamp);
         }
     }
 
     /// Drops the blocks up to `last` that are not held, and were not served after `stamp`.
-    pub fn unserve(&mut self, last: Hint, stamp: Stamp) {
+    pub fn unserve(&mut self, last: ShortHash, stamp: Stamp) {
         let (mut next, mut first) = (Some(last), None);
-        while let Some(hint) = next.filter(|&it| self.served_at(it).is_some_and(|at| at <= stamp)) {
-            let Place { extent, position, .. } = self.places[&hint];
+        while let Some(short_hash) =
+            next.filter(|&it| self.served_at(it).is_some_and(|at| at <= stamp))
+        {
+            let Place { extent, position, .. } = self.places[&short_hash];
             let own = &self.extents[extent.0 as usize];
             let above = if position > own.start { Some(extent) } else { own.parent };
             let above = above.map(|id| &self.extents[id.0 as usize]);
-            (first, next) = (next, above.map(|it| it.hints[(position - 1 - it.start) as usize]));
+            (first, next) =
+                (next, above.map(|it| it.short_hashes[(position - 1 - it.start) as usize]));
         }
-        first.into_iter().for_each(|hint| self.remove(hint));
+        first.into_iter().for_each(|short_hash| self.remove(short_hash));
     }
 
     /// A block's place, which is made if need be. Its parent must be there.
-    fn place(&mut self, parent: Option<Hint>, hint: Hint) -> &mut Place {
-        if !self.places.contains_key(&hint) {
-            self.insert(parent, hint);
+    fn place(&mut self, parent: Option<ShortHash>, short_hash: ShortHash) -> &mut Place {
+        if !self.places.contains_key(&short_hash) {
+            self.insert(parent, short_hash);
         }
-        self.places.get_mut(&hint).expect("it has just been made")
+        self.places.get_mut(&short_hash).expect("it has just been made")
     }
 
-    fn insert(&mut self, parent: Option<Hint>, hint: Hint) {
+    fn insert(&mut self, parent: Option<ShortHash>, short_hash: ShortHash) {
         let parent = parent.map(|parent| self.places[&parent]);
         let (above, position) = parent.map_or((None, 0), |it| (Some(it.extent), it.position + 1));
         let ends_here = |&id: &ExtentId| {
             let extent = &self.extents[id.0 as usize];
-            extent.start + extent.hints.len() as u32 == position
+            extent.start + extent.short_hashes.len() as u32 == position
         };
         let id = above.filter(ends_here).unwrap_or_else(|| self.open(above, position));
-        self.extents[id.0 as usize].hints.push(hint);
-        self.places
-            .insert(hint, Place { extent: id, position, holders: 0, stamp: Stamp::default() });
+        self.extents[id.0 as usize].short_hashes.push(short_hash);
+        self.places.insert(
+            short_hash,
+            Place { extent: id, position, holders: 0, stamp: Stamp::default() },
+        );
         self.served += 1;
         match self.events.last_mut() {
-            Some(Event::Stored { extent, hints, .. }) if *extent == id => hints.push(hint),
+            Some(Event::Stored { extent, short_hashes, .. }) if *extent == id => {
+                short_hashes.push(short_hash)
+            }
             _ => self.events.push(Event::Stored {
                 extent: id,
                 parent: above,
                 start: position,
-                hints: vec![hint],
+                short_hashes: vec![short_hash],
             }),
         }
     }
 
     fn open(&mut self, parent: Option<ExtentId>, start: u32) -> ExtentId {
-        let extent = Extent { parent, start, hints: Vec::new(), children: Vec::new() };
+        let extent = Extent { parent, start, short_hashes: Vec::new(), children: Vec::new() };
         let id = ExtentId(self.extents.insert(extent) as u32);
         if let Some(parent) = parent {
             self.extents[parent.0 as usize].children.push(id);
@@ -125,16 +135,16 @@ impl Tree {
     }
 
     /// Counts one holder less. With the last, the block and its descendants go.
-    pub fn release(&mut self, hint: Hint) {
-        match self.places.get_mut(&hint).map(|place| &mut place.holders) {
+    pub fn release(&mut self, short_hash: ShortHash) {
+        match self.places.get_mut(&short_hash).map(|place| &mut place.holders) {
             Some(holders @ 2..) => *holders -= 1,
-            _ => self.remove(hint),
+            _ => self.remove(short_hash),
         }
     }
 
     /// Drops a block and its descendants, deepest first.
-    pub fn remove(&mut self, hint: Hint) {
-        let Some(place) = self.places.get(&hint) else { return };
+    pub fn remove(&mut self, short_hash: ShortHash) {
+        let Some(place) = self.places.get(&short_hash) else { return };
         let mut cuts = vec![(place.extent, place.position)];
         let mut visited = 0;
         while let Some(&(id, from)) = cuts.get(visited) {
@@ -150,11 +160,11 @@ impl Tree {
 
     fn cut(&mut self, id: ExtentId, position: u32) {
         let extent = &mut self.extents[id.0 as usize];
-        for hint in extent.hints.drain((position - extent.start) as usize..) {
-            let place = self.places.remove(&hint);
+        for short_hash in extent.short_hashes.drain((position - extent.start) as usize..) {
+            let place = self.places.remove(&short_hash);
             self.served -= usize::from(place.is_some_and(|place| place.holders == 0));
         }
-        if extent.hints.is_empty()
+        if extent.short_hashes.is_empty()
             && let Some(parent) = self.extents.remove(id.0 as usize).parent
         {
             self.extents[parent.0 as usize].children.retain(|&child| child != id);
@@ -182,7 +192,7 @@ impl Tree {
             extent: ExtentId(id as u32),
             parent: extent.parent,
             start: extent.start,
-            hints: extent.hints.clone(),
+            short_hashes: extent.short_hashes.clone(),
         };
         extents.into_iter().map(stored).collect()
     }

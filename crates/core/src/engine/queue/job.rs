@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::scheduler::Admitted;
 use crate::wire::Terms;
-use crate::{BLOCK_TOKENS, CHUNK_BLOCKS, Hint, TenantTag, Time};
+use crate::{BLOCK_TOKENS, CHUNK_BLOCKS, ShortHash, TenantTag, Time};
 
 pub const CHUNK_TOKENS: u32 = (CHUNK_BLOCKS * BLOCK_TOKENS) as u32;
 
@@ -16,27 +16,27 @@ pub struct Entry {
     pub cached: u32,
     /// The most tokens that any engine holds.
     pub cached_anywhere: u32,
-    /// The hint of the last block of each whole chunk.
-    pub marks: Vec<Hint>,
+    /// The short hash of the last block of each whole chunk.
+    pub chunk_hashes: Vec<ShortHash>,
     pub body_bytes: usize,
     pub terms: Terms,
 }
 
 impl Entry {
     /// Counts the blocks that other jobs have brought meanwhile.
-    pub(super) fn catch_up(&mut self, holds: impl Fn(Hint) -> bool) {
-        let more = self.ahead().iter().take_while(|&&mark| holds(mark)).count() as u32;
+    pub(super) fn catch_up(&mut self, holds: impl Fn(ShortHash) -> bool) {
+        let more = self.ahead().iter().take_while(|&&chunk_hash| holds(chunk_hash)).count() as u32;
         self.cached = self.cached.max((self.cached / CHUNK_TOKENS + more) * CHUNK_TOKENS);
     }
 
-    /// The marks of the chunks that are not yet cached.
-    pub(super) fn ahead(&self) -> &[Hint] {
-        self.marks.get((self.cached / CHUNK_TOKENS) as usize..).unwrap_or_default()
+    /// The hashes of the chunks that are not yet cached.
+    pub(super) fn ahead(&self) -> &[ShortHash] {
+        self.chunk_hashes.get((self.cached / CHUNK_TOKENS) as usize..).unwrap_or_default()
     }
 }
 
 /// A request that waits for its first token.
-pub struct Job {
+pub struct QueuedJob {
     pub entry: Entry,
     pub arrived: Time,
     pub admitted: Admitted,
@@ -79,7 +79,7 @@ pub struct Running {
     pub is_timed: bool,
 }
 
-impl Job {
+impl QueuedJob {
     /// The position from which the engine has to compute.
     pub fn start(&self) -> u32 {
         self.entry.cached.max(self.fetch_to)
@@ -100,7 +100,7 @@ impl Job {
 pub struct Answer {
     pub tenant: TenantTag,
     pub began: Time,
-    /// As in [`Job`], until it began.
+    /// As in [`QueuedJob`], until it began.
     pub own: Duration,
     pub tokens: u32,
     pub timing: Option<Timing>,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::job::{CHUNK_TOKENS, Job, Running, Timing};
+use super::job::{CHUNK_TOKENS, QueuedJob, Running, Timing};
 use super::slicing::ALIGNMENT;
 use super::{Gauges, Queue, Ticket, seconds};
 use crate::Time;
@@ -18,7 +18,7 @@ const LARGE: (u32, f32) = (45_000, 3.0);
 const MOST_OVERRUN: f32 = 10.0;
 
 /// The part of a job's time so far that does not count against its deadline.
-pub fn allowance(job: &Job) -> Duration {
+pub fn allowance(job: &QueuedJob) -> Duration {
     let ((tokens, predicted), own) = (job.size, job.own.as_secs_f32());
     let own = own.min(MOST_OVERRUN * predicted);
     if tokens > LARGE.0 || predicted.max(own) > LARGE.1 { seconds(own) } else { Duration::ZERO }

@@ -3,10 +3,10 @@
 use foldhash::HashSet;
 
 use super::Queue;
-use super::job::{CHUNK_TOKENS, Entry, Job};
+use super::job::{CHUNK_TOKENS, Entry, QueuedJob};
 use crate::scheduler::{Occupancy, SHORT_TOKENS};
 use crate::wire::{InFlightPrefix, Load, Paces};
-use crate::{BLOCK_TOKENS, Hint, Time};
+use crate::{BLOCK_TOKENS, ShortHash, Time};
 
 const MAX_JOBS: usize = 1024;
 /// A full engine frees seats and memory as answers end, so it is not a reason to refuse at once.
@@ -23,16 +23,17 @@ const SHORTEST_ANSWER_S: f32 = 4.0;
 const MOST_LATENCY_S: f32 = 0.1;
 
 /// The tokens that a job has to compute, of those that are not `coming` by way of other jobs.
-pub fn owed(entry: &Entry, fetch_to: u32, coming: &HashSet<Hint>) -> u32 {
-    let shared = entry.ahead().iter().take_while(|mark| coming.contains(mark)).count() as u32;
+pub fn owed(entry: &Entry, fetch_to: u32, coming: &HashSet<ShortHash>) -> u32 {
+    let shared =
+        entry.ahead().iter().take_while(|chunk_hash| coming.contains(chunk_hash)).count() as u32;
     let from = (entry.cached / CHUNK_TOKENS + shared) * CHUNK_TOKENS;
     entry.prompt_tokens.saturating_sub(from.max(entry.cached).max(fetch_to))
 }
 
 impl Queue {
     /// Each job, and the tokens that it has to compute and that no earlier job will bring.
-    fn owing(&self) -> impl Iterator<Item = (&Job, u32)> {
-        let mut coming = HashSet::<Hint>::default();
+    fn owing(&self) -> impl Iterator<Item = (&QueuedJob, u32)> {
+        let mut coming = HashSet::<ShortHash>::default();
         self.jobs.values().map(move |job| {
             let owed = owed(&job.entry, job.fetch_to, &coming);
             coming.extend(job.entry.ahead());
@@ -103,9 +104,9 @@ impl Queue {
 
     pub fn load(&self, now: Time) -> Load {
         let long = self.owing().filter(|&(_, owed)| owed >= SHORT_TOKENS);
-        let prefix = |(Job { entry, .. }, _): (&Job, u32)| InFlightPrefix {
+        let prefix = |(QueuedJob { entry, .. }, _): (&QueuedJob, u32)| InFlightPrefix {
             rank: entry.terms.rank,
-            marks: entry.ahead().to_vec(),
+            chunk_hashes: entry.ahead().to_vec(),
         };
         Load { in_flight: long.map(prefix).collect(), ..self.backlog(now) }
     }

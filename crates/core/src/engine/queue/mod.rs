@@ -20,14 +20,14 @@ use std::time::Duration;
 use foldhash::{HashMap, HashSet};
 
 pub use self::job::Entry;
-use self::job::{Answer, Form, Job, Running};
+use self::job::{Answer, Form, QueuedJob, Running};
 pub use self::seats::Gauges;
 use self::seats::Seats;
 use self::slicing::{ALIGNMENT, Slicing};
 use self::speed::{Median, SharedTier, Speed};
 use crate::scheduler::{Demand, FairQueue, SHORT_TOKENS, Work};
 use crate::wire::TokenSources;
-use crate::{Hint, Time};
+use crate::{ShortHash, Time};
 
 /// The seconds of short jobs that the engine is given, beyond those that its latency keeps in
 /// flight. It bounds how long one tenant's flood holds up another's request.
@@ -57,7 +57,7 @@ pub enum Turn {
 /// [leaves](Queue::leave). Ask for turns after every change and at [`Queue::wake_at`].
 #[derive(Default)]
 pub struct Queue {
-    jobs: BTreeMap<Ticket, Job>,
+    jobs: BTreeMap<Ticket, QueuedJob>,
     answers: HashMap<Ticket, Answer>,
     tickets: u64,
     order: FairQueue,
@@ -81,7 +81,7 @@ impl Queue {
         let coming: HashSet<_> =
             self.jobs.values().flat_map(|it| it.entry.ahead()).copied().collect();
         // A hit on what another job is bringing would look like one in a shared tier.
-        if entry.ahead().first().is_some_and(|mark| coming.contains(mark)) {
+        if entry.ahead().first().is_some_and(|chunk_hash| coming.contains(chunk_hash)) {
             entry.cached_anywhere = 0;
         }
         // The last token is always computed.
@@ -104,7 +104,7 @@ impl Queue {
         let remaining = entry.prompt_tokens.saturating_sub(entry.cached.max(fetch_to));
         let size = (remaining, self.speed.seconds(remaining));
         let (own, form, had_slice, turn, served) = Default::default();
-        let job = Job {
+        let job = QueuedJob {
             entry,
             arrived: now,
             admitted,
@@ -123,7 +123,7 @@ impl Queue {
 
     /// Whether the job would be computed in slices if its tokens were at hand.
     pub fn would_slice(&self, now: Time, ticket: Ticket) -> bool {
-        let slice = |job: &Job| self.slicing.slice(now, job.remaining(), 1, &self.speed);
+        let slice = |job: &QueuedJob| self.slicing.slice(now, job.remaining(), 1, &self.speed);
         self.jobs.get(&ticket).and_then(slice).is_some()
     }
 
@@ -135,8 +135,12 @@ impl Queue {
     }
 
     /// The next turn to send, if the engine has room. `holds` says which blocks it has now.
-    pub fn next_turn(&mut self, now: Time, holds: impl Fn(Hint) -> bool) -> Option<(Ticket, Turn)> {
-        let is_due = |job: &Job| job.hidden_turn().is_some_and(|turn| turn.due <= now);
+    pub fn next_turn(
+        &mut self,
+        now: Time,
+        holds: impl Fn(ShortHash) -> bool,
+    ) -> Option<(Ticket, Turn)> {
+        let is_due = |job: &QueuedJob| job.hidden_turn().is_some_and(|turn| turn.due <= now);
         while let Some((&ticket, _)) = self.jobs.iter().find(|(_, job)| is_due(job)) {
             self.begin_answer(now, ticket, false);
         }
@@ -145,9 +149,12 @@ impl Queue {
         }
         let ticket = self.choose(now)?;
         self.accrue(now);
-        let next_mark = |job: &Job| job.entry.ahead().first().copied();
-        let mark = self.jobs.get(&ticket).and_then(next_mark);
-        let waiters = self.jobs.values().filter(|job| mark.is_some() && next_mark(job) == mark);
+        let next_chunk_hash = |job: &QueuedJob| job.entry.ahead().first().copied();
+        let chunk_hash = self.jobs.get(&ticket).and_then(next_chunk_hash);
+        let waiters = self
+            .jobs
+            .values()
+            .filter(|job| chunk_hash.is_some() && next_chunk_hash(job) == chunk_hash);
         let waiters = waiters.count().max(1);
         let done = self.given().saturating_sub(self.busy_until - now).as_secs_f32();
         let done_before = (done * self.speed.rate()) as u32;
@@ -179,7 +186,7 @@ impl Queue {
 
     /// When the next turn may be due even if nothing happens.
     pub fn wake_at(&self, now: Time) -> Option<Time> {
-        let hidden = self.jobs.values().filter_map(Job::hidden_turn).map(|turn| turn.due);
+        let hidden = self.jobs.values().filter_map(QueuedJob::hidden_turn).map(|turn| turn.due);
         let is_held = self.jobs.values().any(|job| job.turn.is_none());
         hidden.chain(is_held.then(|| self.dry_at())).filter(|&time| time > now).min()
     }
@@ -201,10 +208,10 @@ impl Queue {
             return None;
         }
         // Of the jobs that need the same chunk next, only the earliest takes turns.
-        let mut crowds: HashMap<Hint, (Ticket, u32)> = HashMap::default();
+        let mut crowds: HashMap<ShortHash, (Ticket, u32)> = HashMap::default();
         for (&ticket, job) in &self.jobs {
-            if let Some(&mark) = job.entry.ahead().first() {
-                crowds.entry(mark).or_insert((ticket, 0)).1 += 1;
+            if let Some(&chunk_hash) = job.entry.ahead().first() {
+                crowds.entry(chunk_hash).or_insert((ticket, 0)).1 += 1;
             }
         }
         let waiting = self.jobs.iter().filter(|(_, job)| job.turn.is_none() && job.form.is_some());
@@ -213,7 +220,7 @@ impl Queue {
         for answer in self.answers.values().filter(|_| self.seats.is_full) {
             *seated.entry(answer.tenant).or_default() += 1.0;
         }
-        let claim = |Job { entry: Entry { tenant, terms, .. }, .. }: &Job| {
+        let claim = |QueuedJob { entry: Entry { tenant, terms, .. }, .. }: &QueuedJob| {
             let seats = seated.get(tenant).map_or(0.0, |seats| seats / terms.share.weight);
             (terms.share.priority, seats as u32)
         };
@@ -240,7 +247,7 @@ impl Queue {
         self.order.next(now, ready.filter(|(_, work)| !work.is_long)).map(|(ticket, _)| ticket)
     }
 
-    fn work(&self, now: Time, job: &Job, tokens: u32) -> Work {
+    fn work(&self, now: Time, job: &QueuedJob, tokens: u32) -> Work {
         let Entry { tenant, terms, .. } = job.entry;
         let work = Work::new(tenant, terms.share, self.speed.seconds(tokens), self.speed.rate());
         Work { waited: (now - job.arrived).saturating_sub(job.own), ..work }
@@ -256,9 +263,11 @@ impl Queue {
         let passed = now - std::mem::replace(&mut self.accrued, now);
         let running = self.jobs.iter().filter_map(|(&ticket, job)| Some((job.turn?.sent, ticket)));
         let Some((_, oldest)) = running.min().filter(|_| !self.seats.is_full) else { return };
-        let marks = self.jobs[&oldest].entry.ahead().to_vec();
+        let chunk_hashes = self.jobs[&oldest].entry.ahead().to_vec();
         for (&ticket, job) in &mut self.jobs {
-            if ticket == oldest || job.entry.ahead().first().is_some_and(|it| marks.contains(it)) {
+            if ticket == oldest
+                || job.entry.ahead().first().is_some_and(|it| chunk_hashes.contains(it))
+            {
                 job.own += passed;
             }
         }

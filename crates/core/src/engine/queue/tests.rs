@@ -12,9 +12,9 @@ fn at(millis: u64) -> Time {
 
 fn entry(tenant: &str, prompt_tokens: u32) -> Entry {
     let terms = Terms { max_wait: Duration::from_secs(6), ..Terms::default() };
-    let (cached, cached_anywhere, marks, body_bytes) = Default::default();
+    let (cached, cached_anywhere, chunk_hashes, body_bytes) = Default::default();
     let tenant = Tenant::new(tenant).tag();
-    Entry { tenant, prompt_tokens, cached, cached_anywhere, marks, body_bytes, terms }
+    Entry { tenant, prompt_tokens, cached, cached_anywhere, chunk_hashes, body_bytes, terms }
 }
 
 struct Sequence {
@@ -198,9 +198,10 @@ fn a_full_engine_shows_its_seats_and_the_next_goes_to_the_tenant_that_has_none()
 #[test]
 fn a_crowd_on_one_cold_prefix_counts_as_one_cold_prompt_and_waits_for_it() {
     let mut queue = Queue::default();
-    let marks: Vec<_> = (0..60).map(Hint).collect();
+    let chunk_hashes: Vec<_> = (0..60).map(ShortHash).collect();
     let join = |_| {
-        let entry = Entry { marks: marks.clone(), ..entry("acme", 60 * CHUNK_TOKENS + 100) };
+        let entry =
+            Entry { chunk_hashes: chunk_hashes.clone(), ..entry("acme", 60 * CHUNK_TOKENS + 100) };
         queue.admit(at(0), entry).inspect(|&ticket| queue.ready(ticket, false, true)).unwrap()
     };
     let crowd: Vec<_> = (0..20).map(join).collect();

@@ -59,9 +59,11 @@ pub fn push_stored(
     start: u32,
     keys: &[BlockKey],
 ) {
-    let new = keys.iter().map(|key| key.hint());
+    let new = keys.iter().map(|key| key.short_hash());
     match events.last_mut() {
-        Some(Event::Stored { extent: last, hints, .. }) if *last == extent => hints.extend(new),
-        _ => events.push(Event::Stored { extent, parent, start, hints: new.collect() }),
+        Some(Event::Stored { extent: last, short_hashes, .. }) if *last == extent => {
+            short_hashes.extend(new)
+        }
+        _ => events.push(Event::Stored { extent, parent, start, short_hashes: new.collect() }),
     }
 }

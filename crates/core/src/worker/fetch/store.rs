@@ -287,7 +287,7 @@ impl StoreFetch {
         let keys = keys_from(span, chunk);
         let keys = &keys[..keys.len().min(CHUNK_BLOCKS)];
         let is_credited = (chunk + 1) * CHUNK_BLOCKS <= self.stored_to;
-        HomedRead(keys[0].hint(), ChunkRead::new(chunk, keys, skip, is_credited))
+        HomedRead(keys[0].short_hash(), ChunkRead::new(chunk, keys, skip, is_credited))
     }
 
     fn oldest_relayed(&self) -> Option<(Time, FetchId)> {

@@ -300,7 +300,7 @@ impl Rig {
             is_rendered: true,
             adapter: None,
             cached_anywhere: cached as u32,
-            hints: root.chain(&vec![0; cached]).map(BlockKey::hint).collect(),
+            short_hashes: root.chain(&vec![0; cached]).map(BlockKey::short_hash).collect(),
             terms: Terms { max_wait: patience, ..Terms::default() },
         };
         let id = JobId(self.ids.fetch_add(1, Ordering::Relaxed));

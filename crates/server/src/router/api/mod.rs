@@ -47,7 +47,7 @@ use tokio::time::Instant;
 use tokio_rustls::TlsAcceptor;
 
 pub use backend::{Answer, Backend, Credit, Piece, Request};
-pub use observer::{Job, Observer, Outcome, Served, Start};
+pub use observer::{Dispatched, Observer, Outcome, Served, Start};
 pub use prepare::suit_engines;
 pub use refusal::{Refusal, RefusalKind};
 pub use share::Unread;

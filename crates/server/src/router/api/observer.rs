@@ -19,9 +19,9 @@ use crate::router::metrics::NodeTag;
 pub trait Observer: Send + Sync + 'static {
     fn received(&self) {}
 
-    fn sent(&self, _job: &Job) {}
+    fn sent(&self, _job: &Dispatched) {}
 
-    fn began(&self, _job: &Job, _start: &Start) {}
+    fn began(&self, _job: &Dispatched, _start: &Start) {}
 
     /// It is known where the prompt came from: at once from a stand-in, at the end from an engine.
     fn served(&self, _served: &Served<'_>) {}
@@ -30,7 +30,13 @@ pub trait Observer: Send + Sync + 'static {
     fn refused(&self, _kind: RefusalKind) {}
 
     /// `tenant` is `None` if the key was wrong, and `job` if it was never sent.
-    fn ended(&self, _tenant: Option<&Tenant>, _job: Option<&Job>, _: Outcome, _output_tokens: u32) {
+    fn ended(
+        &self,
+        _tenant: Option<&Tenant>,
+        _job: Option<&Dispatched>,
+        _: Outcome,
+        _output_tokens: u32,
+    ) {
     }
 }
 
@@ -38,7 +44,7 @@ pub trait Observer: Send + Sync + 'static {
 impl Observer for () {}
 
 /// A request that has been handed to the backend.
-pub struct Job {
+pub struct Dispatched {
     pub tenant: Tenant,
     pub model: Arc<ModelSpec>,
     pub prompt: Arc<Prompt>,
@@ -48,7 +54,7 @@ pub struct Job {
     pub shows_first_token: bool,
 }
 
-impl Job {
+impl Dispatched {
     pub(super) fn of(request: &Request) -> Self {
         let Request { namespace, model, prompt, output, is_streamed, arrived, .. } = request;
         Self {
@@ -83,7 +89,7 @@ impl Start {
 }
 
 pub struct Served<'a> {
-    pub job: &'a Job,
+    pub job: &'a Dispatched,
     pub start: Start,
     pub sources: TokenSources,
 }

@@ -116,7 +116,7 @@ impl<B: Backend> Service<B> {
             let opening = || prompt.keys().iter().take(OPENING_BLOCKS).next_back();
             let named = head.session.as_deref().map(|name| TenantTag::of(name).0);
             let known = named.or(asked.conversation);
-            let session = || known.or_else(|| Some(opening()?.hint().0)).unwrap_or(0);
+            let session = || known.or_else(|| Some(opening()?.short_hash().0)).unwrap_or(0);
             catalog.refine(&mut asked.needs, prompt.token_count(), session);
         }
         room.hold(asked.held_bytes() + prompt.held_bytes())?;

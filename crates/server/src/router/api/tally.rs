@@ -16,7 +16,7 @@ use super::format::Shape;
 use super::head::Head;
 use super::log::RequestLog;
 use super::service::Service;
-use super::{Answer, Job, Observer, Outcome, Reply, Request, Served, Start};
+use super::{Answer, Dispatched, Observer, Outcome, Reply, Request, Served, Start};
 use crate::clock;
 use crate::router::quota::Permit;
 use crate::tenants::Watch;
@@ -29,7 +29,7 @@ pub struct Tally {
     observer: Arc<dyn Observer>,
     dialect: Dialect,
     tenant: Option<Tenant>,
-    job: Option<Job>,
+    job: Option<Dispatched>,
     /// Kept until an engine has given its own counts.
     unserved: Option<Start>,
     pub outcome: Outcome,
@@ -138,7 +138,7 @@ impl Tally {
     }
 
     pub fn sent(&mut self, request: &Request) {
-        self.observer.sent(self.job.insert(Job::of(request)));
+        self.observer.sent(self.job.insert(Dispatched::of(request)));
     }
 
     pub fn began(&mut self, answer: &impl Answer) {

@@ -191,7 +191,7 @@ impl Context {
                 is_rendered: prompt.is_rendered(),
                 adapter: self.request.needs.adapter.clone(),
                 cached_anywhere: route.held_anywhere * BLOCK_TOKENS as u32,
-                hints: prompt.keys().iter().map(|key| key.hint()).collect(),
+                short_hashes: prompt.keys().iter().map(|key| key.short_hash()).collect(),
                 terms,
             }));
         }

@@ -1,6 +1,6 @@
 //! Finds out why tokens were computed, by remembering a sample of the chunks that were served.
 //!
-//! Chunks are sampled by their marks, so all routers follow the same ones and tell each other of
+//! Chunks are sampled by their chunk hashes, so all routers follow the same ones and tell each other of
 //! them. The sample gives the proportions, and the exact count of computed tokens gives the total.
 
 use std::sync::Arc;
@@ -23,7 +23,7 @@ const WORKERS_A_SAMPLE: usize = 32;
 /// The most chunks that a router tells others of at once.
 const MAX_NEWS: usize = 4096;
 
-/// Of a mark's bits, those that must be zero for its chunk to be followed.
+/// Of a chunk hash's bits, those that must be zero for its chunk to be followed.
 pub(super) fn sampling_mask(workers: usize) -> u32 {
     (workers / WORKERS_A_SAMPLE).next_power_of_two() as u32 - 1
 }
@@ -74,8 +74,8 @@ impl Trace {
     pub fn new(served: &Served<'_>, mask: u32) -> Self {
         let (sources, end) = (served.sources, served.job.prompt.token_count() as u32);
         let tokens = sources.cached() + sources.computed;
-        let marks = BlockKey::marks(served.job.prompt.keys()).zip(0..);
-        let followed = marks.filter(|(mark, _)| mark.0 as u32 & mask == 0);
+        let chunk_hashes = BlockKey::chunk_hashes(served.job.prompt.keys()).zip(0..);
+        let followed = chunk_hashes.filter(|(chunk_hash, _)| chunk_hash.0 as u32 & mask == 0);
         let (expected, hit) = (served.start.credit.at_worker, sources.cached());
         // An engine's own eviction may also take a little by surprise.
         let missed = served.job.model.is_engine() && hit < expected.saturating_sub(CHUNK_TOKENS);
@@ -91,7 +91,9 @@ impl Trace {
             break_at: sources.cached(),
             misjudged: if missed { expected } else { 0 },
             is_misrendered: tokens != end && served.job.prompt.is_rendered(),
-            chunks: followed.map(|(mark, chunk)| (chunk, (mark.0 >> 32) as u32)).collect(),
+            chunks: followed
+                .map(|(chunk_hash, chunk)| (chunk, (chunk_hash.0 >> 32) as u32))
+                .collect(),
         }
     }
 }

@@ -25,7 +25,7 @@ pub use resources::{Capacity, Shares};
 pub use tenants::{TenantTraffic, notable};
 pub use waits::Quantiles;
 
-use super::api::{Job, Observer, Outcome, RefusalKind, Served, Start};
+use super::api::{Dispatched, Observer, Outcome, RefusalKind, Served, Start};
 use counts::slot;
 use misses::{Explainer, Trace};
 use tenants::Accounts;
@@ -175,14 +175,14 @@ impl Observer for Metrics {
         self.live.lock().in_flight += 1;
     }
 
-    fn sent(&self, job: &Job) {
+    fn sent(&self, job: &Dispatched) {
         let mut live = self.live.lock();
         let used = live.tenants.of(job.tenant.as_str()).of(&job.model);
         used.open_requests += 1;
         used.open_tokens += job.prompt.token_count() as u64;
     }
 
-    fn began(&self, job: &Job, start: &Start) {
+    fn began(&self, job: &Dispatched, start: &Start) {
         let Live { counts, tenants, .. } = &mut *self.live.lock();
         let tenant = tenants.of(job.tenant.as_str());
         tenant.of(&job.model).tokens += start.sources.into();
@@ -210,7 +210,13 @@ impl Observer for Metrics {
         *slot(&mut self.live.lock().counts.refusals, kind.name()) += 1;
     }
 
-    fn ended(&self, tenant: Option<&Tenant>, job: Option<&Job>, outcome: Outcome, output: u32) {
+    fn ended(
+        &self,
+        tenant: Option<&Tenant>,
+        job: Option<&Dispatched>,
+        outcome: Outcome,
+        output: u32,
+    ) {
         let Live { in_flight, counts, tenants, .. } = &mut *self.live.lock();
         *in_flight -= 1;
         counts.requests.count(outcome);

@@ -42,10 +42,10 @@ impl Router {
     }
 
     /// A prompt of so many tokens, all the same.
-    fn job(&self, tenant: &str, token: u32, tokens: usize) -> Job {
+    fn job(&self, tenant: &str, token: u32, tokens: usize) -> Dispatched {
         let (model, namespace) = (Arc::new(ModelSpec::light(MODEL)), Namespace::new(tenant, ""));
         let prompt = Prompt::from_tokens(namespace.root(&model), vec![token; tokens]).into();
-        Job {
+        Dispatched {
             tenant: namespace.tenant,
             model,
             prompt,
@@ -54,19 +54,19 @@ impl Router {
         }
     }
 
-    fn begin(&self, job: &Job, start: Start, sources: TokenSources) {
+    fn begin(&self, job: &Dispatched, start: Start, sources: TokenSources) {
         self.metrics.received();
         self.metrics.sent(job);
         self.metrics.began(job, &start);
         self.metrics.served(&Served { job, start, sources });
     }
 
-    fn serve(&self, job: &Job, start: Start, sources: TokenSources) {
+    fn serve(&self, job: &Dispatched, start: Start, sources: TokenSources) {
         self.begin(job, start, sources);
         self.metrics.ended(None, Some(job), Outcome::Answered, 16);
     }
 
-    fn answer(&self, job: &Job, worker: &str, cached: u32) {
+    fn answer(&self, job: &Dispatched, worker: &str, cached: u32) {
         let start = start(job, worker, cached);
         self.serve(job, start, start.sources);
     }
@@ -88,7 +88,7 @@ impl Router {
     }
 }
 
-fn start(job: &Job, worker: &str, cached: u32) -> Start {
+fn start(job: &Dispatched, worker: &str, cached: u32) -> Start {
     let computed = job.prompt.token_count() as u32 - cached;
     Start {
         at: job.arrived + Duration::from_millis(15),
@@ -117,13 +117,13 @@ fn refusals_are_counted_by_cause() {
 #[test]
 fn a_long_wait_is_shown_to_within_a_second_and_is_late_only_if_promised() {
     let router = Router::of(1);
-    let wait = |job: Job, seconds: f32| {
+    let wait = |job: Dispatched, seconds: f32| {
         let start =
             Start { at: job.arrived + Duration::from_secs_f32(seconds), ..start(&job, "w", 0) };
         router.serve(&job, start, start.sources);
     };
     wait(router.job("slow", 1, 100), 5.2);
-    wait(Job { shows_first_token: false, ..router.job("unstreamed", 1, 100) }, 60.0);
+    wait(Dispatched { shows_first_token: false, ..router.job("unstreamed", 1, 100) }, 60.0);
     let waits = router.metrics.traffic(0).since_start.first_token_seconds.unwrap();
     assert!((5.0..6.0).contains(&waits.p99));
 
@@ -209,7 +209,7 @@ fn computed_tokens_are_put_down_to_their_cause() {
     );
 
     let engines = TokenSources { computed: 4300, ..TokenSources::default() };
-    let job = Job { model: ModelSpec::engine(MODEL).into(), ..job(&router) };
+    let job = Dispatched { model: ModelSpec::engine(MODEL).into(), ..job(&router) };
     router.serve(&job, start(&job, "c", 4192), engines);
     let misses = router.misses();
     assert!(misses.rendered_differently > 4290 && misses.total() == 4300, "{misses:?}");

@@ -143,7 +143,7 @@ impl Observer for Fleet {
     fn ended(
         &self,
         _: Option<&Tenant>,
-        _: Option<&super::Job>,
+        _: Option<&super::Dispatched>,
         outcome: Outcome,
         output_tokens: u32,
     ) {

@@ -8,17 +8,17 @@ use hashbrown::HashTable;
 use super::Slot;
 use super::memory::Meter;
 use super::shards::{self, Hashed, Shards, spread};
-use crate::Hint;
+use crate::ShortHash;
 
 const MARKS_PER_PAUSE: usize = 32;
 
-/// A store's slot in the low 16 bits, under 48 bits of a mark. The other 16 choose the shard.
+/// A store's slot in the low 16 bits, under 48 bits of a chunk hash. The other 16 choose the shard.
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Entry(u64);
 
 impl Entry {
-    fn new(mark: Hint, store: u16) -> Self {
-        Self(mark.0 << 16 | u64::from(store))
+    fn new(chunk_hash: ShortHash, store: u16) -> Self {
+        Self(chunk_hash.0 << 16 | u64::from(store))
     }
 
     fn store(self) -> u16 {
@@ -32,20 +32,20 @@ impl Hashed for Entry {
     }
 }
 
-pub(super) struct Marks {
+pub(super) struct ChunkHashes {
     shards: Shards<Entry>,
     pause: fn(),
 }
 
-impl Marks {
+impl ChunkHashes {
     pub fn new(shards: usize, pause: fn()) -> Self {
         Self { shards: Shards::new(shards), pause }
     }
 
-    /// Returns how many marks are new to the store, and whether there was room for all.
-    pub fn insert(&self, store: u16, marks: &[Hint], meter: &mut Meter) -> (u64, bool) {
+    /// Returns how many chunk hashes are new to the store, and whether there was room for all.
+    pub fn insert(&self, store: u16, chunk_hashes: &[ShortHash], meter: &mut Meter) -> (u64, bool) {
         let (mut added, mut had_room) = (0, true);
-        self.by_shard(store, marks, |table, entries| {
+        self.by_shard(store, chunk_hashes, |table, entries| {
             for &(_, entry) in entries {
                 let is_full = table.len() == table.capacity();
                 had_room &= meter.has_room(if is_full { table.allocation_size() } else { 0 });
@@ -58,10 +58,10 @@ impl Marks {
         (added, had_room)
     }
 
-    /// Returns how many of the marks the store had.
-    pub fn remove(&self, store: u16, marks: &[Hint], meter: &mut Meter) -> u64 {
+    /// Returns how many of the chunk hashes the store had.
+    pub fn remove(&self, store: u16, chunk_hashes: &[ShortHash], meter: &mut Meter) -> u64 {
         let mut removed = 0;
-        self.by_shard(store, marks, |table, entries| {
+        self.by_shard(store, chunk_hashes, |table, entries| {
             for &(_, entry) in entries {
                 if let Ok(found) = table.find_entry(entry.hash(), |&other| other == entry) {
                     found.remove();
@@ -73,15 +73,17 @@ impl Marks {
         removed
     }
 
-    /// Takes each lock once for several marks, so that the cache misses of a snapshot overlap.
+    /// Takes each lock once for several chunk hashes, so that the cache misses of a snapshot overlap.
     fn by_shard(
         &self,
         store: u16,
-        marks: &[Hint],
+        chunk_hashes: &[ShortHash],
         mut write: impl FnMut(&mut HashTable<Entry>, &[(usize, Entry)]),
     ) {
-        let place = |&mark: &Hint| (self.shards.number(spread(mark.0)), Entry::new(mark, store));
-        let mut entries: Vec<_> = marks.iter().map(place).collect();
+        let place = |&chunk_hash: &ShortHash| {
+            (self.shards.number(spread(chunk_hash.0)), Entry::new(chunk_hash, store))
+        };
+        let mut entries: Vec<_> = chunk_hashes.iter().map(place).collect();
         entries.sort_unstable_by_key(|&(shard, _)| shard);
         for some in entries.chunks(MARKS_PER_PAUSE) {
             for entries in some.chunk_by(|a, b| a.0 == b.0) {
@@ -101,10 +103,14 @@ impl Marks {
     }
 
     /// Offers the stores that hold a chunk to `accept`, and returns whether it accepted one.
-    pub fn any(&self, mark: Hint, mut accept: impl FnMut(Slot) -> bool) -> bool {
+    pub fn any(&self, chunk_hash: ShortHash, mut accept: impl FnMut(Slot) -> bool) -> bool {
         let holds = |&entry: &Entry| {
-            entry == Entry::new(mark, entry.store()) && accept(Slot(entry.store().into()))
+            entry == Entry::new(chunk_hash, entry.store()) && accept(Slot(entry.store().into()))
         };
-        self.shards.of(spread(mark.0)).read().find(Entry::new(mark, 0).hash(), holds).is_some()
+        self.shards
+            .of(spread(chunk_hash.0))
+            .read()
+            .find(Entry::new(chunk_hash, 0).hash(), holds)
+            .is_some()
     }
 }

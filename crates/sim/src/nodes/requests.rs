@@ -16,7 +16,7 @@ use crate::message::{AskId, Message, NodeId};
 use crate::model::Prompt;
 use crate::network::Post;
 
-struct Flight {
+struct OpenRequest {
     client: NodeId,
     pool: usize,
     prompt: Arc<Prompt>,
@@ -27,7 +27,7 @@ struct Flight {
     wake: Option<Time>,
 }
 
-impl Flight {
+impl OpenRequest {
     fn ping(&self, ping: Option<Time>, post: &mut Post<'_>) {
         if let Some(((_, slot), now)) = self.attempt.zip(ping) {
             post.send(slot.0 as NodeId, Message::Ping(self.pool, now));
@@ -63,17 +63,17 @@ impl Surroundings for Context<'_> {
     }
 }
 
-pub struct Flights {
+pub struct Requests {
     pub pools: Vec<Pool>,
     /// The first so many pools place requests and hear of load.
     pub pools_in_use: usize,
     /// How far the router's wall clock is out, in nanoseconds. Only ranks are read from it.
     pub skew: i64,
     /// Attempts that ended without finishing their answer.
-    pub setbacks: u64,
+    pub attempt_errors: u64,
     view: View,
     stalls: Stalls,
-    flights: HashMap<AskId, Flight>,
+    requests: HashMap<AskId, OpenRequest>,
     jobs: HashMap<JobId, AskId>,
     rng: Rng,
 }
@@ -87,24 +87,24 @@ impl View {
     }
 }
 
-impl Flights {
+impl Requests {
     pub fn new(view: View, pools: Vec<Pool>, rng: Rng) -> Self {
-        let (flights, jobs) = Default::default();
+        let (requests, jobs) = Default::default();
         Self {
             pools_in_use: pools.len(),
             pools,
             skew: 0,
-            setbacks: 0,
+            attempt_errors: 0,
             view,
             stalls: Stalls::new(Time::ZERO),
-            flights,
+            requests,
             jobs,
             rng,
         }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.flights.is_empty() && self.jobs.is_empty()
+        self.requests.is_empty() && self.jobs.is_empty()
     }
 
     pub fn handle(&mut self, from: NodeId, message: Message, post: &mut Post<'_>) {
@@ -123,19 +123,21 @@ impl Flights {
                 let request = Request::new(arrived, rank, Share::default(), output, true);
                 let (client, pool) = (from, self.rng.usize(..self.pools_in_use));
                 let (attempt, attempts, wake) = Default::default();
-                self.flights
-                    .insert(ask, Flight { client, pool, prompt, request, attempt, attempts, wake });
+                self.requests.insert(
+                    ask,
+                    OpenRequest { client, pool, prompt, request, attempt, attempts, wake },
+                );
                 self.step(ask, Input::Timer, post);
             }
             Message::Place(ask)
-                if let Some(flight) = self.flights.get_mut(&ask)
-                    && flight.wake.take_if(|wake| *wake <= post.now).is_some() =>
+                if let Some(open) = self.requests.get_mut(&ask)
+                    && open.wake.take_if(|wake| *wake <= post.now).is_some() =>
             {
                 self.step(ask, Input::Timer, post);
             }
             Message::Pong(pool, sent) => self.pools[pool].pong(post.now, Slot(from as u32), sent),
             Message::Leave(ask) => {
-                self.land(ask).inspect(|flight| flight.order(Order::Cancel, post));
+                self.land(ask).inspect(|open| open.order(Order::Cancel, post));
             }
             Message::Update(job, update) if let Some(&ask) = self.jobs.get(&job) => {
                 self.step(ask, Input::Update(update), post);
@@ -147,78 +149,78 @@ impl Flights {
     /// Fails over every request on a worker whose links have closed.
     pub fn lose(&mut self, slot: Slot, post: &mut Post<'_>) {
         self.pools.iter_mut().for_each(|pool| pool.leave(slot));
-        let is_lost = |flight: &Flight| flight.attempt.is_some_and(|it| it.1 == slot);
-        let lost = self.flights.iter().filter(|(_, flight)| is_lost(flight));
+        let is_lost = |open: &OpenRequest| open.attempt.is_some_and(|it| it.1 == slot);
+        let lost = self.requests.iter().filter(|(_, open)| is_lost(open));
         let mut lost: Vec<_> = lost.map(|(&ask, _)| ask).collect();
         lost.sort_unstable();
         lost.into_iter().for_each(|ask| self.step(ask, Input::LinkLost, post));
     }
 
     fn step(&mut self, ask: AskId, input: Input, post: &mut Post<'_>) {
-        let flight = self.flights.get_mut(&ask).expect("every caller has seen the request");
-        let (pool, client) = (&self.pools[flight.pool], flight.client);
-        match (&input, flight.attempt) {
+        let open = self.requests.get_mut(&ask).expect("every caller has seen the request");
+        let (pool, client) = (&self.pools[open.pool], open.client);
+        match (&input, open.attempt) {
             (Input::Update(Update::Refused(load)), Some((_, slot))) => {
                 pool.report(slot, *load.clone())
             }
             (&Input::Update(Update::Began { sources, .. }), _) => {
-                post.send(client, Message::Began { ask, sources, attempts: flight.attempts });
+                post.send(client, Message::Began { ask, sources, attempts: open.attempts });
             }
             _ => {}
         }
-        let (view, stalls, prompt) = (&self.view, &self.stalls, &*flight.prompt);
+        let (view, stalls, prompt) = (&self.view, &self.stalls, &*open.prompt);
         let Step { ended, action } =
-            flight.request.step(input, &mut Context { now: post.now, view, stalls, pool, prompt });
+            open.request.step(input, &mut Context { now: post.now, view, stalls, pool, prompt });
         if let Some(error) = ended {
-            self.setbacks += 1;
-            error.needs_cancel().then(|| flight.order(Order::Cancel, post));
-            flight.attempt.take().inspect(|(job, _)| _ = self.jobs.remove(job));
+            self.attempt_errors += 1;
+            error.needs_cancel().then(|| open.order(Order::Cancel, post));
+            open.attempt.take().inspect(|(job, _)| _ = self.jobs.remove(job));
         }
         let is_refused = matches!(action, Action::Refuse(_));
         match action {
             Action::Start(route) => {
                 let job = JobId(self.rng.u64(..));
-                (flight.attempt, flight.attempts) = (Some((job, route.slot)), flight.attempts + 1);
+                (open.attempt, open.attempts) = (Some((job, route.slot)), open.attempts + 1);
                 self.jobs.insert(job, ask);
                 let tokens = prompt.tokens_from(route.compute_from as usize);
                 let job = Job {
                     namespace: prompt.namespace.clone(),
                     prompt: route.outline(&prompt.keys, tokens),
-                    output: flight.request.output(),
+                    output: open.request.output(),
                     batch: Default::default(),
                     plan: route.plan,
                     terms: route.terms,
                 };
-                flight.order(Order::Run(Box::new(job)), post);
-                flight.ping(route.ping, post);
+                open.order(Order::Run(Box::new(job)), post);
+                open.ping(route.ping, post);
             }
             Action::SendPrompt(from, ping) => {
-                flight.order(Order::Tokens(prompt.tokens_from(from)), post);
-                flight.ping(ping, post);
+                open.order(Order::Tokens(prompt.tokens_from(from)), post);
+                open.ping(ping, post);
             }
-            Action::SendPlan(plan) => flight.order(Order::Plan(plan), post),
+            Action::SendPlan(plan) => open.order(Order::Plan(plan), post),
             Action::Tokens(tokens) => {
-                flight.request.delivered(post.now);
+                open.request.delivered(post.now);
                 post.send(client, Message::Tokens(ask, tokens));
             }
             Action::Refuse(_) => {
-                flight.order(Order::Cancel, post);
+                open.order(Order::Cancel, post);
                 post.send(client, Message::Refusal(ask));
             }
             Action::Wait | Action::Begin | Action::Relayed(_) => {}
         }
-        let due = flight.request.wake_at().max(post.now);
-        if is_refused || flight.request.is_finished() {
+        let due = open.request.wake_at().max(post.now);
+        if is_refused || open.request.is_finished() {
             self.land(ask);
-        } else if flight.wake.is_none_or(|wake| due < wake) {
-            flight.wake = Some(due);
+        } else if open.wake.is_none_or(|wake| due < wake) {
+            open.wake = Some(due);
             post.remind(due, Message::Place(ask));
         }
     }
 
-    fn land(&mut self, ask: AskId) -> Option<Flight> {
-        let flight = self.flights.remove(&ask)?;
-        flight.attempt.inspect(|(job, _)| _ = self.jobs.remove(job));
-        Some(flight)
+    fn land(&mut self, ask: AskId) -> Option<OpenRequest> {
+        let open = self.requests.remove(&ask)?;
+        open.attempt.inspect(|(job, _)| _ = self.jobs.remove(job));
+        Some(open)
     }
 }
