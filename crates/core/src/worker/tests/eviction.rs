@@ -63,3 +63,13 @@ fn the_copy_that_a_moved_session_leaves_behind_goes_first() {
     fleet.turn("acme", &prompt(&[(3, 4_096)]), 1.0);
     assert_eq!(fleet.held(0, "acme", &older), 4_096);
 }
+
+#[test]
+fn the_head_of_a_long_context_outlasts_newer_blocks_that_can_be_back_in_time() {
+    let (mut fleet, long) = (Fleet::new(1, 8_000), prompt(&[(0, 92_160)]));
+    fleet.turn("acme", &long, 7.0);
+    (1..=6).for_each(|id| fleet.turn("acme", &prompt(&[(id, 30_720)]), 2.5));
+    let held = fleet.held(0, "acme", &long);
+    assert!((92_160 - 75_000..92_160 - 37_000).contains(&held), "{held}");
+    assert_eq!(fleet.held(0, "acme", &prompt(&[(1, 30_720)])), 0);
+}
