@@ -1,0 +1,21 @@
+# A quicker `scripts/test`
+
+It took 15 minutes on 12 cores, nearly all of it waiting: the end-to-end tests ran one after another, and most of
+each is a cluster starting or a lease running out.
+
+| Change | Why |
+|---|---|
+| pytest runs one cluster for every two cores, and at most eight | Nodes have deadlines, so tests must not starve each other. With under four cores they still run one at a time |
+| The runs of the fault harness are marked `long`, and left to `.ci/run` | Each takes a minute or more, and checks timing, so each has the machine alone |
+| The stand-in engine is built while Cargo's tests run | Those mostly sleep |
+
+On 12 cores of a machine that was busy with other work, Cargo's tests then took 66 s and the 206 others 92 s. From a fresh
+clone the script took 6 min 13 s, of which the first build was 2 min 43 s.
+
+What is left is compiling. The engine is a workspace of its own, with other features, so it builds about 60 crates a
+second time. Making it a member would stop that, but `cargo build` would then need a C++ compiler.
+
+One test of memory had a margin that huge pages could use up. A store with 32 threads grows by 2 MB at a time for a
+dozen rounds, and then stays under 75 MB. That looked like a leak until a run of 40 rounds showed the plateau, and one
+without huge pages stayed between 30 and 36 MB. The test now turns them off, and keeps its limit. It still finds
+a leak, but no longer covers the allocator as a store runs it by default.
