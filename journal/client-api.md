@@ -109,6 +109,14 @@ user time, and looks like cache misses on a stream that last ran 50 ms ago.
 | Batch at the router those streams that began while it was quiet | Not built. They are an eighth of the benchmark's, so about 4% by the figures above |
 | A longer interval, or batching from fewer streams | Not taken. It would meet the target by making clients wait |
 
+## What a request's cost depends on
+
+Tool calls cost the most for their size, since the template runs in full. A worker's cost for a hit grows with the prompt,
+because it verifies every block that it uses. A stream keeps its prompt, so that another worker can finish it.
+
+A 144 KB chat of Rust source cost the router 0.30 ms plain, 0.67 ms as `gzip -6` (40 KB) and 0.53 ms as `zstd -3` (44 KB). The bytes
+saved take 8 ms at 100 Mbit/s, so compression pays over the internet and not within a data centre.
+
 ## The benchmarks did not check answers
 
 The router's benchmark had workers that gave every prompt the same token, so a wrong memo would only have

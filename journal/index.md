@@ -4,7 +4,7 @@ Every router holds all 480 million entries and applies 12 million updates a seco
 
 ## The plain version, and why it had to go
 
-The first index (3eae006, in `baseline`) was a radix tree of runs behind one lock. It worked out credit at lookup, by carrying every holder along the path, which made holes trivially safe. With only 240 workers of 48,000 blocks its lookups took 28 µs at p50, 303 µs at p99 under updates, and 2.5 ms during resynchronisation. The present one takes 2.9, 5.5 and 29 µs there. Memory was already right, since range events do that. The costs were the step per holder, the step per block and the lock.
+The first index (3eae006, and still in 218da95) was a radix tree of runs behind one lock. It worked out credit at lookup, by carrying every holder along the path, which made holes trivially safe. With only 240 workers of 48,000 blocks its lookups took 28 µs at p50, 303 µs at p99 under updates, and 2.5 ms during resynchronisation. The present one takes 2.9, 5.5 and 29 µs there. Memory was already right, since range events do that. The costs were the step per holder, the step per block and the lock.
 
 ## Let the writer deal with holes
 
@@ -76,6 +76,9 @@ other 16 bits are gone. So a run's name is now made from its first block's 48 bi
 first block is never beyond a hole, and uses its whole hint, so tenants are as far apart as before. With runs growing by a quarter instead of a
 half, `fleet-95` went from 1.52 to 0.97 GB.
 
+The 48 bits later became 40, which is all that events now carry, to make [reports smaller](congestion.md#bytes-and-packets). Where 100,000 prompts
+part ways, one new prompt in ten million gets a block of false credit. The index's benchmark has not been run since.
+
 ## Conversations
 
 A turn usually leaves the last prompt a block or two before its end. Each turn then began a run, and a lookup paid four cache misses in a row for each: 50 to 65 µs for 100.
@@ -134,6 +137,17 @@ A quiet VM, `fleet` at full size, three runs of each in turn.
 | CPU, ns an update | 5.0 to 5.6 | **5.9 to 7.1** |
 
 Updates became about a fifth dearer, which is 0.01 of a core at 12M a second. We did not find out which change did it.
+
+## Notes on the benchmark
+
+These are from the runs that docs/benchmarks/index.md reports, with 48 bits a block.
+
+- **The peers' settings.** SMG has the fewest shards that its limit of 1,024 workers allows. Dynamo is `ConcurrentRadixTreeCompressed` in a `ThreadPoolIndexer`, and its other back ends were not measured. It needs 90 GB or more for `one-prefix` and `no-sharing`. The peers report every holder, and are charged one store and one comparison for each.
+- **The lookups.** Half are new requests, and half edit the end of a prompt that some worker holds. Each is timed from its own start, so an index that falls behind the rate is not charged for that.
+- **The events.** Ours took 4.0 to 4.4 bytes an update, against at least 12. A worker keeps a 4-byte extent id for each cached run and 8 bytes for each extent. Keeping these and making the events cost it 2 to 4 ns an update. Stock engines send no such events, so a bridge keeps the table of blocks for each.
+- **The machine matters.** Our times are nearly all cache misses, so they follow the host's memory more than the peers' do. On a second machine, with lookups about a tenth slower than those reported, the three ratios on `fleet` were 12, 28 and 8.9.
+- **A lookup costs about 0.5 µs for each run on its path** when they are not in the CPU's cache. Three or four runs are usual. With `--conversations`, which has 100 turns each, p99 was 1.4 µs against SMG's 18 and Dynamo's 41. With a move after every ten turns it was 6.6 against 20 and 51.
+- **Forgetting a worker** took 0.1 to 0.4 ms, against 4 to 19 ms for SMG and 0.3 to 0.8 s for Dynamo. Forgetting a store took 0.1 s of the writer's time. While a tenth of the workers were forgotten and rebuilt without pause, our p99 on `fleet` was 6.6 µs, against 2.6 with no updates.
 
 ## Left open
 

@@ -17,7 +17,7 @@ their output has a limit. A small chat that runs out of an I/O thread's fuel is 
 ## Checking the estimate
 
 We ran 21 shapes of body, each at 16 MB or just under the limit on values, through three templates with a counting
-allocator. The slowest took 1.1 s and the largest 175 MiB. `tests/peak.rs` keeps twelve of them at a small size. Our
+allocator. The slowest took 1.1 s and the largest 175 MiB. `crates/prompt/tests/peak.rs` keeps twelve of them at a small size. Our
 first estimate was 8 times the text plus 4 times the parsed values, and it was too low in three ways.
 
 | Shape | Why | Now |

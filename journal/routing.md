@@ -6,7 +6,7 @@ The fleet is full when its lanes are. Editor traffic is half short jobs (about 1
 prompts (about 1.6 s each, 0.7% of requests). A sustained rate needs the short ones within 0.5 s at p90
 and the cold ones within 3 s, while every lane stays busy.
 
-The first whole version is tagged `baseline` (218da957a262aa6714d45ed5419f4a9db77784a2). It scores
+The first whole version is commit 218da95, called `baseline` below. It scores
 4 × (uncached time) + backlog, its workers are first come, first served, and the store gets only evicted
 blocks. On real processes it sustained 32% of the ceiling on steady traffic and 8% in a flash crowd. The
 code for peer copies, shortest-first and early writes was already in that commit, unused, so that each

@@ -37,6 +37,21 @@ So we wrote the log, in about 350 lines beside its writer. SQLite stays in the b
 
 It costs 15 to 20% more disk than SQLite did, and about 45 bytes more memory a run.
 
+These are single runs of `bench/run store --quick`, with 3 million blocks, on a busy machine. Each cell is the light / the full profile.
+
+| | SQLite (674b11b) | The log |
+|---|---|---|
+| Churn, bytes written a block | 2,626 / 5,314 | 103 / 338 |
+| Churn, CPU µs a block | 1.66 / 2.44 | 0.41 / 0.79 |
+| Burst, million blocks/s | 1.72 / 0.80 | 2.16 / 1.07 |
+| Cold reads, million blocks/s | 1.22 / 0.55 | 2.13 / 1.43 |
+| Cold reads, bytes from the device a block | 250 / 683 | 142 / 332 |
+| Disk, bytes a block | 115 / 352 | 133 / 418 |
+| Restart after SIGKILL, ms | 138 / 68 | 138 / 187 |
+| Memory just after it, bytes a block | 16 / 16 | 22 / 22 |
+
+A worker's link carries at most 4,700 blocks a second from the store. So 200 workers that read without pause need 0.1 cores for blocks in the page cache, and 0.7 for blocks on disk. Each message costs about 25 µs more at these rates, mostly in the kernel.
+
 ## The catalog
 
 - **Runs are found by their parent and first key, and by their last key.** Keys are chained, so the key after the last match names the child. 50,000 prompts that part at one block cost a lookup no more than two do.
@@ -48,7 +63,7 @@ It costs 15 to 20% more disk than SQLite did, and about 45 bytes more memory a r
 
 Of 5,800 bytes a request, 3,580 were keys and framing: each chunk's keys went in a read, an offer, a write and another offer at eviction. Now keys are cut to eight bytes, a credited or evicted chunk is named by its last block alone, and a job's new blocks are written unasked. That leaves 1,020. Four-byte keys would mismatch once in 86,000 lookups where 50,000 prompts part.
 
-Packets fell only from 12.0 to 8.5. About half of the rest are the read that each request makes for its uncredited tail, which nearly always misses. It stays, because it is how partial chunks are found, and how a router with no index loses no hits.
+Packets fell only from 12.0 to 8.5. About half of the rest were the read that each request made for its uncredited tail, which nearly always misses. That read is how partial chunks are found, and how a router with no index loses no hits, so only [a short tail skips it](congestion.md#bytes-and-packets).
 
 ## Failure
 

@@ -23,7 +23,7 @@ vocabularies could not be downloaded, so their word patterns are tested on the e
 ## Comparing with the engines themselves
 
 That test restated vLLM on both sides, so it could not see what we had misread. In front of real engines, a tool's
-`strict` flag or SGLang's order of fields took the router's credit from 96% to 2%. `tests/real/engines.py` now runs
+`strict` flag or SGLang's order of fields took the router's credit from 96% to 2%. `crates/prompt/tests/real/engines.py` now runs
 the request classes and renderers of vLLM 0.36 and SGLang 1.0.1, with no weights, over 220 templates and 25 requests.
 
 Our new reading of both sources was still wrong for 70 of the first 5,718 requests.
