@@ -32,8 +32,8 @@ make holes, which nothing else in the worker has to know about.
 
 ## What I missed
 
-Indexes hold 64 bits of each key. I first left keys public, reasoning that a hint cannot make an answer
-wrong. It cannot, but about 2³² hashes would find two sibling blocks with one hint, and a worker that held
+Indexes hold 64 bits of each key. I first left keys public, reasoning that a short hash cannot make an answer
+wrong. It cannot, but about 2³² hashes would find two sibling blocks with one short hash, and a worker that held
 both would lose its credit for every tenant. Keys are now seeded from the cluster secret.
 
 ## Computing a prefix once

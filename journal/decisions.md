@@ -61,7 +61,7 @@ takes two or three cores from requests, and goes wrong when two routers, or a ne
 1. Yields between reports took the small machine from 730 to 960 down to 180.
 2. Putting one report thread at a time among the requests showed where the rest was: 81 to 140 for the reader, the
    workers' indexer and the courier, and 196 to 246 for the stores' indexers. One store's batch runs for hundreds
-   of microseconds. So the index now calls back between marks, events and extents.
+   of microseconds. So the index now calls back between chunk hashes, events and extents.
 3. A rule of four times as much work as was given away, meant to protect leases, itself made bursts. Applying it only to a thread that
    is 10 ms behind took 180 to 114 and 149, and resynchronisation from 286 and 417 to 124 and 113.
 4. With a busy loop on each of the router's cores, yields took the events' p99 from 61 ms to 112 to 123. An offer that is

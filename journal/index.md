@@ -2,13 +2,15 @@
 
 Every router holds all 480 million entries and applies 12 million updates a second, while route decisions read it from several threads. Current figures are in docs/benchmarks/index.md. Those here were taken along the way on 32-core AMD EPYC virtual machines: "quiet" means that nothing else ran, and otherwise the load average was 20 to 70.
 
+A *run* is a stretch of blocks in the tree, and an *extent* is a stretch that a worker names by one id in its events. A *short hash* is 8 bytes of a block's key, and a *fingerprint* is the part of it that the tree keeps. A *chunk hash* stands for a whole chunk of 64 blocks.
+
 ## The plain version, and why it had to go
 
 The first index (3eae006, and still in 218da95) was a radix tree of runs behind one lock. It worked out credit at lookup, by carrying every holder along the path, which made holes trivially safe. With only 240 workers of 48,000 blocks its lookups took 28 µs at p50, 303 µs at p99 under updates, and 2.5 ms during resynchronisation. The present one takes 2.9, 5.5 and 29 µs there. Memory was already right, since range events do that. The costs were the step per holder, the step per block and the lock.
 
 ## Let the writer deal with holes
 
-Holes are rare and lookups are not, so the work moved to the writer, as one rule: **a worker is listed for a block only while it is listed for all before it.** An eviction that cuts below a child first moves the child and its descendants out of the tree, into the worker's private state. They come back when a block with the missing hint is stored, under whatever extent id.
+Holes are rare and lookups are not, so the work moved to the writer, as one rule: **a worker is listed for a block only while it is listed for all before it.** An eviction that cuts below a child first moves the child and its descendants out of the tree, into the worker's private state. They come back when a block with the missing short hash is stored, under whatever extent id.
 
 More followed from that rule than we expected:
 
@@ -18,7 +20,7 @@ More followed from that rule than we expected:
 
 The last point is why one tenant is no slower than many: adding a child to the system prompt touches none of its memory but a counter. It also avoids a limit that we met in SMG's index, which panicked while growing one run's table of children when we gave a prefix 900,000 tails.
 
-Chained keys also mean that if one block matches, all before it do. A writer that follows an existing run compares one hint an event, and a reader searches.
+Chained keys also mean that if one block matches, all before it do. A writer that follows an existing run compares one short hash an event, and a reader searches.
 
 The catch is that a new block could go in two places: at its parent's end, or in a run of its own. Two writers could do one each. They decide under a lock for that run's name, which readers never take. Removing that lock makes `threads_that_share_runs_each_see_their_own_worker_exactly` fail at once. There is no `unsafe`.
 
@@ -43,7 +45,7 @@ Locks do have a price. On a machine with two or three runnable threads to a core
 
 ## Lookups are cache misses
 
-The profile showed almost nothing but misses: the lock's line, the table's control bytes, the run, its hints. The hard shape was the one with no sharing, where SMG has no holders to report and streams through 18 KB of hashes quickly. At first we were only 1.5 times better there at p99 (quiet, 3.4 µs against 5.0).
+The profile showed almost nothing but misses: the lock's line, the table's control bytes, the run, its short hashes. The hard shape was the one with no sharing, where SMG has no holders to report and streams through 18 KB of hashes quickly. At first we were only 1.5 times better there at p99 (quiet, 3.4 µs against 5.0).
 
 | Change | p99 with no sharing, side by side, µs |
 |---|---|
@@ -54,7 +56,7 @@ Quiet, it is now 2.7 µs, and 2.4 to 3.0 times better.
 
 ## The store tier
 
-One flat set of chunk marks for all stores: 8 bytes an entry, 0.6 GB for 30 million. Inserting them one lock at a time cost 270 to 380 ns each, or 8 to 11 s of a router's restart. Sorting an event's marks by shard did little by itself at 8,000 marks an event (316 ns). With 1,024 shards it gave 185 ns, and with 256 it gave 154; we kept 1,024, because a table that doubles stops that shard's readers. The scorer asks how far the store reaches once for each candidate, so a lookup remembers its chunks: 7 µs the first time, 0.1 µs after.
+One flat set of chunk hashes for all stores: 8 bytes an entry, 0.6 GB for 30 million. Inserting them one lock at a time cost 270 to 380 ns each, or 8 to 11 s of a router's restart. Sorting an event's chunk hashes by shard did little by itself at 8,000 chunk hashes an event (316 ns). With 1,024 shards it gave 185 ns, and with 256 it gave 154; we kept 1,024, because a table that doubles stops that shard's readers. The scorer asks how far the store reaches once for each candidate, so a lookup remembers its chunks: 7 µs the first time, 0.1 µs after.
 
 ## The memory limit
 
@@ -67,13 +69,13 @@ Refusing the stream at the limit, as the plain version did, asks for a snapshot 
 
 ## 48 bits a block
 
-Memory was 9.8 times less than SMG's at 190,000 blocks, against a target of 10, and most of it was 8-byte hints. 32 bits would be wrong
+Memory was 9.8 times less than SMG's at 190,000 blocks, against a target of 10, and most of it was 8-byte short hashes. 32 bits would be wrong
 too often: a new repository would match one of the system prompt's 48,000 children once in 90,000 tries. With 48 bits that is once in six billion,
 and the harm is one block of false credit, which the worker finds out.
 
-But hints also named runs, among millions, and an extent that comes back from beyond a hole may have to begin a run at a block whose
+But short hashes also named runs, among millions, and an extent that comes back from beyond a hole may have to begin a run at a block whose
 other 16 bits are gone. So a run's name is now made from its first block's 48 bits and those of the block before, which gives 64. A prompt's
-first block is never beyond a hole, and uses its whole hint, so tenants are as far apart as before. With runs growing by a quarter instead of a
+first block is never beyond a hole, and uses its whole short hash, so tenants are as far apart as before. With runs growing by a quarter instead of a
 half, `fleet-95` went from 1.52 to 0.97 GB.
 
 The 48 bits later became 40, which is all that events now carry, to make [reports smaller](congestion.md#bytes-and-packets). Where 100,000 prompts
@@ -113,13 +115,13 @@ ten, for two locks held at once. It was not built.
 ## Stores at the memory limit
 
 The index kept what reached it first, and with half the memory it needed, stores' chunks left 60M to 177M of 480M fast blocks. A fixed part for stores would waste
-memory when the store is large and the fleet small. Dropping some shards of marks is no use either: a prompt's chunks are spread over all of them, and credit ends at the
+memory when the store is large and the fleet small. Dropping some shards of chunk hashes is no use either: a prompt's chunks are spread over all of them, and credit ends at the
 first that is missing. So stores may fill the index to seven eighths. When workers take it past fifteen sixteenths, stores that have over a quarter are forgotten, and come back
-into the eighth that they are sure of. The same test now keeps 282M fast blocks. Writing it found that a table of marks could double past the limit.
+into the eighth that they are sure of. The same test now keeps 282M fast blocks. Writing it found that a table of chunk hashes could double past the limit.
 
 ## A second reading
 
-The changes above were read again for wrong credit: the end that is set aside against readers and rival writers, names made from prints, events
+The changes above were read again for wrong credit: the end that is set aside against readers and rival writers, names made from fingerprints, events
 that miss what a full index dropped, and the order of the seats' and claims' locks. No way to credit a block that is not held was found.
 
 One promise in `Lookup`'s comment was too strong. A lookup comes back to a run that has many holders. If nearly all of them leave, and the last then sets the
@@ -151,5 +153,5 @@ These are from the runs that docs/benchmarks/index.md reports, with 48 bits a bl
 
 ## Left open
 
-- A worker that holds two blocks whose prints collide at one branch looks as if it repeats a block, and loses credit until it evicts one. No answer can be wrong. At first a tenant could force collisions, so keys now start from the cluster secret (0bfe32e).
+- A worker that holds two blocks whose fingerprints collide at one branch looks as if it repeats a block, and loses credit until it evicts one. No answer can be wrong. At first a tenant could force collisions, so keys now start from the cluster secret (0bfe32e).
 - Nothing chooses which fast blocks to keep at the limit. Whole workers would be more use than a part of each.

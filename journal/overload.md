@@ -52,7 +52,7 @@ Every rule so far had patched one average. Now an overload is a state with an en
 - It begins when a virtual queue of all demand reaches 3 s and a real job must wait long.
 - It ends by a cumulative sum test, halfway between the overload's mean demand and the fleet's pace. All use is then forgotten.
 - A router's part of the fleet is measured, from what workers say they have taken, and never less than an equal part.
-- A refused cold prefix counts once, by its chunks' marks. That replaced the cap of 8,192 tokens.
+- A refused cold prefix counts once, by its chunk hashes. That replaced the cap of 8,192 tokens.
 
 Simulated. *After* is the most refusals in the 80 s from 7 s after a fivefold flood of the harness's traffic, with a tenth of
 the workers killed, over 4 seeds on 20 workers and 24 on 8. The floods are of unique prompts on 24 workers, over 3 seeds, and

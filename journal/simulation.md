@@ -48,7 +48,7 @@ timers die with their node.
 | Only one router in eight takes part in the warm-up | Following claims was 35 to 50% of the warm-up with 64 routers |
 
 We expected something in the product to grow with the fleet. Only claims stood out, with a heap allocation
-for each of about 30 marks of a long job in every router, and those are now inline. The rest of the profile is
+for each of about 30 chunk hashes of a long job in every router, and those are now inline. The rest of the profile is
 flat, and mostly cache misses: about 250 µs a request at 240 workers, and 400 at 10,000.
 
 One thing does grow, and the simulator does not charge for it. The report interval stops at 50 ms, so 10,000

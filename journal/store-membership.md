@@ -15,7 +15,7 @@ Only the chosen design was built.
 | Stores only move chunks | Hits are lost until the move ends, which takes minutes for a large store |
 | Stores only look on each other | Partial chunks are never found, old stores stay full, and a store that leaves still takes its blocks |
 
-So stores do both. A worker asks for a credited chunk by its mark. A store that lacks it asks all the others, at a dozen bytes a chunk, and passes the answer on. Uncredited reads, which nearly always miss, are not passed on. Workers needed no new logic. Three seconds after the list settles, each store sends away what belongs elsewhere. The same run now computes 1.29 times the never-seen tokens, against 1.32 with no change. 1.2 million blocks moved in under a second on one machine.
+So stores do both. A worker asks for a credited chunk by its chunk hash. A store that lacks it asks all the others, at a dozen bytes a chunk, and passes the answer on. Uncredited reads, which nearly always miss, are not passed on. Workers needed no new logic. Three seconds after the list settles, each store sends away what belongs elsewhere. The same run now computes 1.29 times the never-seen tokens, against 1.32 with no change. 1.2 million blocks moved in under a second on one machine.
 
 ## What needed care
 
