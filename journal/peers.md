@@ -141,3 +141,12 @@ steady      improved dynamo-tuned   224   83%     56   1785   1418     1.03  (22
 steady      improved vllm-router    158   56%     49    499    399     1.05  (179) (177) 158
 steady      own      quillpath      243   87%     22    732    462     1.00  236 (252) 243
 ```
+
+## On batching engines
+
+vllm-router 0.2 at first computed 12 times the never-seen tokens, with no warning. It works out vLLM's block hashes itself, and
+ignores an engine whose layout it cannot verify. The batching engine got `--portable-hashes`, group fields and a topic, and the
+router a layout file, after which its own metrics showed hits.
+
+We expected a prefill threshold to help every router alike. It nearly doubled Dynamo's steady rate and left ours where it was, since
+slices already did that job. Our limit there is the cold prompts' own wait, so longer slices or none are the first thing to try.

@@ -125,14 +125,12 @@ impl Bridge {
         let mut guard = self.state.lock();
         let (now, wake_at) = (now(), guard.queue.wake_at(now()));
         let result = change(&mut guard);
-        let State { queue, mirror, turns, pulse, .. } = &mut *guard;
+        let State { queue, mirror, turns, .. } = &mut *guard;
         while let Some((ticket, turn)) = queue.next_turn(now, |chunk_hash| mirror.holds(chunk_hash))
         {
             // A job has one turn at a time, and leaves the queue before it drops its receiver.
             turns.get(&ticket).and_then(|job| job.try_send(turn).ok());
         }
-        let shows_decoding = queue.gauges().is_some_and(|gauges| gauges.progress.is_some());
-        pulse.expect(queue.given(), queue.answers() > 0 && !shows_decoding);
         if queue.wake_at(now) != wake_at {
             self.signals.rescheduled.notify_one();
         }
@@ -145,6 +143,9 @@ impl Bridge {
     pub fn refresh(&self) {
         let mut state = self.state.lock();
         let now = now();
+        let State { queue, pulse, .. } = &mut *state;
+        let shows_decoding = queue.gauges().is_some_and(|gauges| gauges.progress.is_some());
+        pulse.expect(queue.given(), queue.answers() > 0 && !shows_decoding);
         let is_up = state.has_probed && state.pulse.silent_since(now).is_none();
         let is_vouched = is_up && !state.pulse.declines() && state.pulse.has_published(now);
         let credit_changed = state.mirror.expire(now, is_vouched);

@@ -33,6 +33,9 @@ const PROMISE: Duration = Duration::from_secs(5);
 /// Stands for the end of a response whose bytes have been taken.
 pub const ENDED: Update = Update::RelayEnd(Bytes::new());
 
+/// A page of metrics that never comes.
+pub const STALLED: &str = "stalled";
+
 pub async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
     let deadline = Instant::now() + PROMISE;
     while !holds().await {
@@ -209,9 +212,13 @@ impl Rig {
         });
         let metrics_page = Arc::<Mutex<String>>::default();
         let page = metrics_page.clone();
+        let gauges = async move || {
+            let page = page.lock().clone();
+            if page == STALLED { std::future::pending().await } else { page }
+        };
         let app = Router::new()
             .route("/health", get(health))
-            .route("/metrics", get(async move || page.lock().clone()))
+            .route("/metrics", get(gauges))
             .route("/v1/models", get(async move || Json(json!({"data": [*listed.lock()]}))))
             .route("/v1/completions", complete);
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
