@@ -143,9 +143,11 @@ impl Bridge {
     pub fn refresh(&self) {
         let mut state = self.state.lock();
         let now = now();
-        let State { queue, pulse, .. } = &mut *state;
+        let State { queue, pulse, mirror, .. } = &mut *state;
         let shows_decoding = queue.gauges().is_some_and(|gauges| gauges.progress.is_some());
-        pulse.expect(queue.given(), queue.answers() > 0 && !shows_decoding);
+        // Without events a hit is a guess. llama.cpp shares no prefix between its slots.
+        let given = if mirror.has_events() { queue.given() } else { queue.given_uncached() };
+        pulse.expect(given, queue.answers() > 0 && !shows_decoding);
         let is_up = state.has_probed && state.pulse.silent_since(now).is_none();
         let is_vouched = is_up && !state.pulse.declines() && state.pulse.has_published(now);
         let credit_changed = state.mirror.expire(now, is_vouched);

@@ -319,6 +319,11 @@ impl Queue {
         self.time_for(self.turns().map(|turn| turn.tokens).sum())
     }
 
+    /// The same if none of it hits.
+    pub fn given_uncached(&self) -> Duration {
+        self.time_for(self.turns().map(|turn| turn.to).sum())
+    }
+
     pub fn time_for(&self, tokens: u32) -> Duration {
         seconds(self.speed.seconds(tokens))
     }

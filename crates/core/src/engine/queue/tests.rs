@@ -213,6 +213,7 @@ fn a_crowd_on_one_cold_prefix_counts_as_one_cold_prompt_and_waits_for_it() {
     queue.began(at(7000), crowd[0]);
     let cached = 60 * CHUNK_TOKENS;
     assert_eq!(queue.next_turn(at(7000), |_| true), Some((crowd[1], Turn::Whole { cached })));
+    assert_eq!([queue.given(), queue.given_uncached()].map(|it| it.as_secs()), [0, 6]);
 }
 
 #[test]

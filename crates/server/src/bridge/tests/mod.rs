@@ -275,6 +275,7 @@ async fn a_long_step_after_a_token_is_no_hang_on_an_engine_whose_gauges_wait_for
     rig.call().await.1.send(response).unwrap();
     write.send("data: 1\n\n").unwrap();
     assert!(matches!(rig.update().await, Update::RelayHead { .. }));
+    let _waits_for_a_seat = rig.call().await;
     *rig.metrics_page.lock() = STALLED.into();
     rig.relay(&open(), &json!({"stream": true}), 300_000, 0);
     let _computing = rig.call().await;
