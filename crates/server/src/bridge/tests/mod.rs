@@ -266,7 +266,7 @@ async fn a_full_engine_that_publishes_nothing_keeps_its_silent_answers() {
 
 #[tokio::test]
 async fn a_long_step_after_a_token_is_no_hang_on_an_engine_whose_gauges_wait_for_it() {
-    let mut rig = Rig::start(&[]).await;
+    let mut rig = Rig::start_with(&[], false).await;
     *rig.metrics_page.lock() = "llamacpp:n_decode_total 7\nllamacpp:requests_processing 1".into();
     let is_read = async || rig.metrics().await.contains("engine_running 1");
     eventually("its gauges are read", is_read).await;

@@ -189,6 +189,10 @@ pub struct Rig {
 
 impl Rig {
     pub async fn start(flags: &[&str]) -> Self {
+        Self::start_with(flags, true).await
+    }
+
+    pub async fn start_with(flags: &[&str], has_events: bool) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let endpoint = |name| format!("ipc://{}", folder.path().join(name).display());
         let stream = Stream::bind([endpoint("events"), endpoint("replay")]).await;
@@ -238,11 +242,12 @@ impl Rig {
         }
         let admin = TcpListener::bind("127.0.0.1:0").await.unwrap().local_addr().unwrap();
         let [events, replay] = &stream.endpoints;
-        let line = format!(
-            "bridge --name b --admin {admin} --routers {} --engine {url} \
-             --engine-events {events} --engine-replay {replay}",
-            network.advertised()
-        );
+        let routers = network.advertised();
+        let mut line =
+            format!("bridge --name b --admin {admin} --routers {routers} --engine {url}");
+        if has_events {
+            line += &format!(" --engine-events {events} --engine-replay {replay}");
+        }
         let Command { args } = Command::parse_from(line.split(' ').chain(flags.iter().copied()));
         tokio::spawn(async { serve(args, std::future::pending()).await.unwrap() });
         let admin = engine::Engine::new(&format!("http://{admin}").parse().unwrap(), None).unwrap();
