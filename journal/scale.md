@@ -32,3 +32,66 @@ above the limits for another 7 s, while it works off what it was holding with an
 
 Three runs of three minutes on one fleet refused nothing, with extra wait at p99 within 7 ms across routers and runs. The machines were new
 ones, so this does not show that the cause of the earlier refusals is gone. Routers now count refusals by cause, so the next episode will say.
+
+## 2,400 workers, after the cure for [congestion](congestion.md)
+
+The figures are on [the benchmark page](../docs/benchmarks/scale.md). The comparison at 40,000 a second used a build from
+before the last 40 minutes of changes, and the rest is of 018ce7b.
+
+| Tried | Result |
+|---|---|
+| 14 routers at 65,000 and 73,000 a second | The three or four slowest machines fell behind on tokenising, with 8,000 requests open. Routers now refuse before tokenising |
+| Huge pages, and tied threads | No difference |
+| A memo of 900 MiB | 5.1 GB a router, for 8% more CPU. Not kept |
+| 21 routers, 73,000 a second for 180 s | Spoiled: two more generators were preparing on each router's machine for the first 80 s. Answers fell to 46,000 a second, and were back at 65,000 a minute later. They were not checked |
+| 20 routers, 65,000 a second, no fault | Void: the warm-up overlapped it, with workers still sped up. It refused 6% |
+| A router restarted at 65,000 a second | Void: the script started it before its port was free, so it stayed down for the later steps |
+
+**One loop is left.** At 114% of the ceiling the routers' machines ran out of CPU. The threads that apply events compete
+with those that serve requests, so streams fell behind and were set aside, and 17 of 19 routers lost much of their credit.
+Computed tokens rose from 460 a request to 1,500, and store reads from 8 to 5,500. The snapshots that restore credit cost
+more CPU still. The window bounded the queues, and answers were slowly rising when the step ended. Starving a router on one
+machine never showed this, probably because 48 workers' events cost nothing.
+
+What to try, in order:
+
+1. Refuse requests when a router's stream lag passes about 0.3 s, so that credit is the last thing it gives up.
+2. Run the stream and index threads at a higher priority than requests.
+3. Let the window start wide. A step from idle trips it for two seconds. We think that new connections delay the pings, and
+   that the delivery rate is still that of an idle router.
+
+## The plan for 10,000 and 25,000 workers
+
+Every router follows every worker. At 65,000 requests a second that cost one router 1.16 cores of indexing and 0.33 of
+reading, 3.2 GB of index, and 280 bytes for each of the fleet's requests. Its own requests cost 0.5 CPU-ms each. The table
+extends those in a straight line, at 27 requests a second for each worker, with about 8 cores of requests in a router and three equal zones.
+
+| Workers | 2,400 | 10,000 | 25,000 |
+|---|--:|--:|--:|
+| Routers | 6 | 18 | 42 |
+| A router's cores for events | 1.5 | 6 | 16 |
+| Its index, GB | 3.2 | 13 | 33 |
+| Its sockets to workers | 4,800 | 20,000 | 50,000 |
+| A worker's sockets to routers, and reports a second | 12, 24 | 36, 72 | 84, 168 |
+| All routers' cores for events, and for requests | 9, 33 | 110, 135 | 660, 340 |
+| Events between zones, GB/s | 0.07 | 0.9 | 5.3 |
+
+**The mesh ends at about 10,000 workers.** There, events cost nearly as much as requests, the one thread that reads them
+is full, and a restarted router loads 13 GB. Beyond it the total grows with the square of the fleet.
+
+Cells cost hits and balance instead. `quillpath-sim --cells` hashes each request's tenant and opening to a cell, with no spill
+between cells. These are single runs of 480 workers of 50,000 blocks and 12 routers, at 91% of the ceiling.
+
+| Cells | Sustained | Extra wait p90, p99, s | Refused | Computed over never seen |
+|---|---|---|--:|--:|
+| 1 | yes | 0.13, 0.83 | 26 | 1.026 |
+| 3 | no | 0.40, 3.18 | 90 | 1.054 |
+| 12 | no | 3.27, refusals | 39,800 | 1.149 |
+
+These cells are small, and larger ones should even out better. Still, a plain hash gives up the last few percent of the ceiling. So:
+
+- Up to 10,000 workers, keep one mesh with few, large routers. Close the loop above, and read streams on several threads.
+- At 25,000, make each zone a mesh of about 8,000 workers. Events and copies then stay in their zone. The gateway hashes as above,
+  and needs bounded loads, so that new prefixes go to another cell when theirs is full.
+
+We did not build cells, since no target at 2,400 workers needs them.
