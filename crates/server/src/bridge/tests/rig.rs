@@ -33,7 +33,7 @@ const PROMISE: Duration = Duration::from_secs(5);
 /// Stands for the end of a response whose bytes have been taken.
 pub const ENDED: Update = Update::RelayEnd(Bytes::new());
 
-/// A page of metrics that never comes.
+/// A page of metrics that never comes, from an engine that answers no trial either.
 pub const STALLED: &str = "stalled";
 
 pub async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
@@ -205,8 +205,13 @@ impl Rig {
         let listed = card.clone();
         let ignores_salts = Arc::new(Mutex::new(false));
         let (leaks, tried) = (ignores_salts.clone(), Arc::new(Mutex::new(HashSet::new())));
+        let metrics_page = Arc::<Mutex<String>>::default();
+        let (page, shown) = (metrics_page.clone(), metrics_page.clone());
         let complete = post(async move |Json(body): Json<Value>| {
             if let Some(salt) = body["cache_salt"].as_str().filter(|it| it.contains(":trial:")) {
+                if *shown.lock() == STALLED {
+                    std::future::pending::<()>().await;
+                }
                 let key = format!("{}{}", body["prompt"], if *leaks.lock() { "" } else { salt });
                 return super::answer(600, if tried.lock().insert(key) { 0 } else { 592 });
             }
@@ -214,8 +219,6 @@ impl Rig {
             call.send((body, respond)).unwrap();
             response.await.unwrap_or_default()
         });
-        let metrics_page = Arc::<Mutex<String>>::default();
-        let page = metrics_page.clone();
         let gauges = async move || {
             let page = page.lock().clone();
             if page == STALLED { std::future::pending().await } else { page }
