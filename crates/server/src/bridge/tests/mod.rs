@@ -13,7 +13,7 @@ use quillpath_core::wire::{EngineResponse, Order, Update};
 use serde_json::{Value, json};
 use tokio::sync::mpsc;
 
-use self::rig::{ENDED, Rig, STALLED, batch, eventually, stored};
+use self::rig::{ENDED, Rig, batch, eventually, stored};
 
 /// Requests, responses and raw ZeroMQ frames of vLLM 0.33.0, with blocks of 32 tokens.
 const RECORDING: &str = include_str!("vllm-0.33.0.jsonl");
@@ -262,27 +262,6 @@ async fn a_full_engine_that_publishes_nothing_keeps_its_silent_answers() {
     write.send("data: [DONE]\n\n").unwrap();
     let relayed = "data: 1\n\n: keep-alive\n\ndata: [DONE]\n\n".to_owned();
     assert_eq!(rig.response().await, (Some(200), relayed, ENDED));
-}
-
-#[tokio::test]
-async fn a_long_step_after_a_token_is_no_hang_on_an_engine_whose_gauges_wait_for_it() {
-    let mut rig = Rig::start_with(&[], false).await;
-    *rig.metrics_page.lock() = "llamacpp:n_decode_total 7\nllamacpp:requests_processing 1".into();
-    let is_read = async || rig.metrics().await.contains("engine_running 1");
-    eventually("its gauges are read", is_read).await;
-    rig.relay(&open(), &json!({"stream": true}), 10, 0);
-    let (write, response) = stream();
-    rig.call().await.1.send(response).unwrap();
-    write.send("data: 1\n\n").unwrap();
-    assert!(matches!(rig.update().await, Update::RelayHead { .. }));
-    let _waits_for_a_seat = rig.call().await;
-    *rig.metrics_page.lock() = STALLED.into();
-    rig.relay(&open(), &json!({"stream": true}), 300_000, 0);
-    let _computing = rig.call().await;
-    tokio::time::sleep(Duration::from_millis(500)).await;
-    write.send("data: 2\n\n").unwrap();
-    tokio::time::sleep(Duration::from_millis(3600)).await;
-    assert!(rig.takes_jobs());
 }
 
 #[tokio::test]

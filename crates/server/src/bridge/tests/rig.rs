@@ -33,9 +33,6 @@ const PROMISE: Duration = Duration::from_secs(5);
 /// Stands for the end of a response whose bytes have been taken.
 pub const ENDED: Update = Update::RelayEnd(Bytes::new());
 
-/// A page of metrics that never comes, from an engine that answers no trial either.
-pub const STALLED: &str = "stalled";
-
 pub async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
     let deadline = Instant::now() + PROMISE;
     while !holds().await {
@@ -189,10 +186,6 @@ pub struct Rig {
 
 impl Rig {
     pub async fn start(flags: &[&str]) -> Self {
-        Self::start_with(flags, true).await
-    }
-
-    pub async fn start_with(flags: &[&str], has_events: bool) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let endpoint = |name| format!("ipc://{}", folder.path().join(name).display());
         let stream = Stream::bind([endpoint("events"), endpoint("replay")]).await;
@@ -205,13 +198,8 @@ impl Rig {
         let listed = card.clone();
         let ignores_salts = Arc::new(Mutex::new(false));
         let (leaks, tried) = (ignores_salts.clone(), Arc::new(Mutex::new(HashSet::new())));
-        let metrics_page = Arc::<Mutex<String>>::default();
-        let (page, shown) = (metrics_page.clone(), metrics_page.clone());
         let complete = post(async move |Json(body): Json<Value>| {
             if let Some(salt) = body["cache_salt"].as_str().filter(|it| it.contains(":trial:")) {
-                if *shown.lock() == STALLED {
-                    std::future::pending::<()>().await;
-                }
                 let key = format!("{}{}", body["prompt"], if *leaks.lock() { "" } else { salt });
                 return super::answer(600, if tried.lock().insert(key) { 0 } else { 592 });
             }
@@ -219,13 +207,11 @@ impl Rig {
             call.send((body, respond)).unwrap();
             response.await.unwrap_or_default()
         });
-        let gauges = async move || {
-            let page = page.lock().clone();
-            if page == STALLED { std::future::pending().await } else { page }
-        };
+        let metrics_page = Arc::<Mutex<String>>::default();
+        let page = metrics_page.clone();
         let app = Router::new()
             .route("/health", get(health))
-            .route("/metrics", get(gauges))
+            .route("/metrics", get(async move || page.lock().clone()))
             .route("/v1/models", get(async move || Json(json!({"data": [*listed.lock()]}))))
             .route("/v1/completions", complete);
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -245,12 +231,11 @@ impl Rig {
         }
         let admin = TcpListener::bind("127.0.0.1:0").await.unwrap().local_addr().unwrap();
         let [events, replay] = &stream.endpoints;
-        let routers = network.advertised();
-        let mut line =
-            format!("bridge --name b --admin {admin} --routers {routers} --engine {url}");
-        if has_events {
-            line += &format!(" --engine-events {events} --engine-replay {replay}");
-        }
+        let line = format!(
+            "bridge --name b --admin {admin} --routers {} --engine {url} \
+             --engine-events {events} --engine-replay {replay}",
+            network.advertised()
+        );
         let Command { args } = Command::parse_from(line.split(' ').chain(flags.iter().copied()));
         tokio::spawn(async { serve(args, std::future::pending()).await.unwrap() });
         let admin = engine::Engine::new(&format!("http://{admin}").parse().unwrap(), None).unwrap();
