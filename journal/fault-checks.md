@@ -4,15 +4,16 @@
 
 Unit tests and the simulator share the product's idea of the world. The promises are about what clients and
 `/explain` show while real processes fail. So `bench/faults` shares no code with the nodes: it has its own
-model, HTTP client and traffic, writes down everything, and judges the record afterwards. Its author wrote
-none of the product. A record can be judged again with other checks, which settled every dispute below.
+model, HTTP client and traffic, writes down everything, and judges the record afterwards. Each of its authors, all
+models, wrote none of the product. A record can be judged again with other checks, which settled every dispute below.
 
 ## Choices
 
 **Network namespaces, not proxies.** Nodes learn each other's addresses, so a proxy can cut a node off only if
 every listener has one and it can tell who dialled. Instead each node has a namespace, and a partition is a
 routing rule that drops real packets, acknowledgements included. It costs no CPU. The same namespaces give
-each store a small file system to fill, and end every process with the run. The kernel here had no `netem`.
+each store a small file system to fill, and end every process with the run. The kernel here had no `netem`, so random
+loss is an `nft` rule.
 
 **A tap for single messages.** TCP never loses or repeats one message, so a proxy on a few nodes does. It
 also makes the worker that heartbeats and never answers. It first pinned the wire's version, and broke twice
@@ -22,13 +23,33 @@ in half an hour. It now reads the tags from the source, and a run fails if a tap
 A worker is chosen as a victim because it holds a fresh marker, which is then sampled every 40 ms. The reverse
 is checked too, or a router that credited nothing would pass.
 
-**Refusals are checked.** A fleet that refuses everything keeps all five promises. Every product bug that
-the harness found but one was of this kind.
+**Refusals are checked.** A fleet that refuses everything keeps all five promises, and most bugs that the harness found were
+of this kind. The allowance was 0.1% of the requests that had room, and is now none. The record keeps each refusal's message.
+
+**Precedence is judged by what else was accepted.** From outside, nobody can say whether a worker could have finished a stream.
+But if its router accepted a request that came 3 s or more into the stall, one could. Before, any shortage excused a stream's error.
+
+**Own compute is measured.** A large prompt used to be excused its whole length at the compute pace. Where the harness sends one
+into an overload, it now asks the holders how far it got.
+
+**Congestion has hosts of five workers.** One worker's link at 1.25 times its mean could not carry a single copy in time, so
+the limits would fail with no fault. The step `calm` shows that they hold on the capped links before anything is done.
+
+**Chats without a new workload.** Chats as a population of their own would have changed the hit rates, and with them
+every limit's meaning. So every prompt contains the template's frames, and is spelt as ids, text, a chat, Messages or Responses.
+The wording has its own random draws. All forms must then hit each other's blocks.
+
+**Bridged answers.** An engine's salt comes from a secret and a random era, so the harness could not recompute its
+answers. A proxy before each engine would have cost too much CPU, and deriving the salt would have copied the product.
+The stand-in engine echoes it instead, and the harness checks that no two tenants share one.
 
 **The short run's size.** Ten workers and three routers took 1.7 cores before the flood began. On two cores
 the harness then timed its own delays, and reported waits of 17 s. Eight workers, two routers and slower,
-shorter answers take 1.05 cores, and 1.25 in the flood. `client_lag_s` says when a run was starved. Two runs
-side by side on a machine at load 65 still were, by 3 s, and failed; one had two waits of 11 s.
+shorter answers take 1.05 cores, and 1.25 in the flood.
+
+**Telling a starved harness from a fault.** Each breach says how late the clients were, if over 0.25 s. Runs that were 2.3, 3 and 8 s
+behind failed their overload checks or had waits of 11 s, and one that was 0.8 s behind had refusals after 10.02 and 10.09 s. Where lag
+does not settle it, the previous build runs beside the new one.
 
 ## What it found
 
@@ -38,33 +59,110 @@ side by side on a machine at load 65 still were, by 3 s, and failed; one had two
 | A refusal 10.7 s after a router woke, once in 321,000 requests | Buffered requests were dated from when they were read |
 | A woken router ended a stream that workers could have finished | Its own pause had used up the stream's patience |
 | The largest tenant was refused at 90% load, 20 s after a burst | Its own deferrals kept fair shares in force |
+| A restarted router computed 17 to 28% of warm tokens again | It served as soon as one worker had linked, while `/ready` still said 503 |
+| An unstreamed request was refused after 12.9 s, and a stream with `stop` strings was silent for 12.4 s | Each token restarted the deadline, though the client saw none |
+| Through a bridge, a 37,000-token prompt waited 14.7 s | A low estimate of the engine's pace counted as its own compute |
+| Bridges refused 5% in a cold start, and 10% of a quiet tenant in a flood | They queued and deferred differently from workers |
+| Prompts of 120,000 and 262,144 tokens were refused after their worker was killed | See [failover.md](failover.md). The first fix made a cut-off router hold requests for 9.3 s and not 2 |
+| On a throttled router, unstreamed requests were refused after 12.2 s | Tokens that trickled in counted as decoding |
+| A restarted router stayed unready, and after 10 s answered anyway | It waited for one node whose events were delayed. The first fix missed lost events |
 
-There were two runs of 20 minutes. The first, of c6b7a6e, kept the five promises through 478,573 requests, but
-failed its overload checks with its clients 8 s behind. The second, of fcd5e6e, had no breach in 478,633. Its narrowest
-margin was service 2 s after a flood: 95.3% answered, against 95%.
+These came after 674b11b, each within minutes of the change that caused it:
 
-No run of the unbroken product gave a wrong answer or a block across tenants.
+| Finding | Step | Cause |
+|---|---|---|
+| About 60 wrong answers with status 200, and then 503s from every router for good | `odd-worker-alone` | A restarted router kept no ledger by default and took a new odd worker's word. The dispute then stopped all routers |
+| One store's disk from another cluster turned every worker away | `foreign-disk` | Its ledger redefined the model |
+| One valid prefetch aborted a router | `bring-contexts-back` | A request for no tokens counted as finished before it began. The API's test had a fake backend |
+| At 5×, goodput was 0.81 to 0.87, and 52 to 66% were answered from 2 s afterwards | `overload` | The fair scheduler admitted a queue of 9 s, which drained only at the spare 26% |
+| At 55% of the ceiling with no fault, bridges refused 21%, with an extra wait of 3 to 7 s at p90 against 0.1 s | `--bridged` | The stand-in engine's gauges called decoding requests waiting, and routers had no score for engines yet |
+| 4 to 7 of 16 credited chunks were computed after a store joined | `resize-stores` | Workers did not tell stores which chunks were credited |
+| Streams ended in an error while their router accepted up to 143 new requests | `heal-router-late` | After a partition they slept on a suspect worker, or paused past their deadline |
+| Unstreamed prompts of 40,000 tokens were refused after 13 s | `heal-router-late` | A first token that no client saw set the prompt's compute aside |
+
+The last two came in one or two of a long run's 250 faults. Their step was written afterwards, and showed the late refusal six times in six.
+
+## What the new faults show on 674b11b
+
+| Step | 674b11b |
+|---|---|
+| `starve-busy-worker` | A job of 2 s was refused after 9.3 s, and an answer of 5.5 s took 28.9 s |
+| `long-prompts-with-no-store` | Refused on an idle fleet |
+| `long-prompts-in-overload` | Refused after 22.6 s, of which 10.6 s were compute |
+| `hog-long-answers` | 201 of the other tenants' requests were refused |
+| `stores-and-workers-killed`, `-paused` | 9 streams ended in an error, each behind about 100 new requests |
+| `--congested 1.5` | `calm` holds. After the first dip of 2 s it never recovers, and carries 1 to 29% of what it could |
+| `replace-tenant` | The removed tenant's stream went on, and the newcomer hit all 8,192 tokens |
+| `odd-worker`, `odd-worker-alone` | Wrong answers with status 200 |
+| `resize-stores` | 4 or 5 of 16 credited chunks were computed, on a join and on a drain |
+| `starve-ROLE`, `lossy-ROLE`, `lossy-fleet`, `hog-tiny-prompts`, `hog-long-prompts` | These hold. Tiny prompts cost a quiet tenant 2 s, which only `bench/run fairness` judges |
+
+Twice the failure of stores and workers together showed nothing: with a quarter of the workers, and then with half. Their streams
+shared prefixes that survivors held. It takes streams whose contexts are lost with their workers.
+
+**The 123 refusals.** One TLS run of 674b11b refused 123 of 162,806 requests with room, 108 of them at one router in the 7 s in which it also carried
+a cut-off router's clients. That record had no messages, and is gone. Fifteen more such steps on 674b11b refused none of 65,209, so the cause is not proved.
+The likeliest is that each router raised its overload alarm from its own traffic, a rule that no longer exists. Those steps did end 24 streams in an error behind new requests.
 
 ## Checks that were wrong, and excuses that were
 
-Each change to a failing check was read by someone else, who turned two down and tightened two.
+No limit, timing, workload or seed was changed to make a run pass. Someone else was given each replacement to read, and the same record was judged
+again. Small made-up records in `tests/test_faults.py` lie on both sides of each excuse.
 
-| The check said | Proposed change | Outcome |
+| The check said | In fact | Outcome |
 |---|---|---|
-| Work in flight was credit that its holder lacked | Do not compare it with holdings | Kept, with a new check that it ends with its request |
-| A frozen router's `event: error` had no cause | Excuse it | **Turned down.** The router was fixed |
-| Refusals after a router woke had room | Its backlog is a real overload | Kept, for 3 s and not 11, and service must then be back |
-| Clients that left did not free their workers | The fault began before the last one had ended | Kept, with a check that they really left |
-| Refusals 10 to 20 s after a flood had room | Measure room by the work still owed | **Turned down:** a fleet that admitted too much would excuse itself. That led to the latch above |
-| The same, after the latch was fixed | The flood had aged every tenant's repositories six times as fast. Never-seen tokens offered were 92 to 105% of the ceiling, not 74% | Kept: the flood has its own repositories, and the load offered is a figure. Quiet tenants now meet fewer cold prompts during a flood, so earlier fairness figures are not comparable |
-| A store was credited 9.3 s after an eviction | A full store had taken a spill and dropped it between two samples | A store is not compared within 1 s of a spill of those blocks |
+| Work in flight was credit that its holder lacked | It is not held yet | Not compared with holdings, but it must end with its request |
+| A frozen router's `event: error` had no cause | It had none | The excuse was **turned down**, and the router fixed |
+| Refusals after a router woke had room | Its backlog is a real overload | Excused for 3 s and not 11, and service must then be back |
+| Clients that left did not free their workers | The fault began before the last one had ended | It waits, and checks that they really left |
+| Refusals 10 to 20 s after a flood had room | They had | Measuring room by the work still owed was **turned down**: a fleet that admitted too much would excuse itself |
+| The same, after the product's fix | The flood aged every tenant's repositories six times as fast, so the load was 92 to 105% of the ceiling and not 74% | The flood has its own repositories. Earlier fairness figures are not comparable |
+| A slow fleet took 0.11 jobs a request | It divided by requests that were refused at once, and could never fail | Divided by those taken, it is 1.0 |
+| Five unstreamed answers waited up to 10.56 s | A slowed worker decodes slowly too | The real decoding time. An answer just after the slow spell can get 1.4 s that it did not need |
+| Only 20 to 87% were answered after a router woke | The next fault of the whole fleet began inside the window | Requests that meet it are left out and counted |
+| Only 87 to 93% were answered after a router woke | The window met a router's partition, which now begins with 429s where it gave 503s that clients took elsewhere | Requests at a router with a later fault of its own are left out and counted |
+| A bridge's blocks were not credited | It had changed its salts on restarting | Its next answer must show another era |
+| A router's clock was not skewed | The audit read an engine's `created` | It reads the `Date` header |
+| An engine's 400 was garbled | Engines' own errors are now relayed, and have no code | The first change excused routers too, and a reader caught it. Only bridged runs may lack one |
+| A store might take over 8 s to stop | It may now hand its blocks over first | Raising the limit to 28 s was **turned down**. It takes about 1 s |
+| A limit was exceeded after two routers died in turn | Each one's own usage may be forgotten | One router dies |
+| A store's join cost computed tokens | Some could be meant, since workers compute one end while reading the other | A control with no join sets the allowance |
+| A worker had ended by itself, with SIGHUP | The shell that began the run had exited while a node was frozen, and the kernel then hangs up on the whole group. It explains one router's earlier death too | Each node has a session of its own |
 
-One check could never fail: attempts on a slow fleet were divided by all requests, most of them refused at
-once, and came to 0.11. Divided by those that were taken, they are 1.0.
+The store's test of damaged heads was also changed after it failed. With a catalog of 200 blocks a run's own ancestors can fill it,
+and with 10,000 the old demand held for 30,000 cases. The test uses both sizes.
 
-The store's test of damaged heads had also been changed after it failed. The old form was wrong: with a
-catalog of 200 blocks a run's own ancestors can fill it, and with 10,000 the old demand held for 30,000 cases.
-The new form never made that demand without its exception, so the test now uses both sizes.
+### False alarms about staleness
+
+All have one root: a holder is sampled only now and then, and the hot marker comes and goes between samples. A log of each holder's own
+events would end that, but would be the product's word for itself. Taking answers as samples was another idea, but a frozen router dates them seconds late.
+
+| Reported | In fact | Rule |
+|---|---|---|
+| 9.3 s | A full store took a spill and dropped it between two samples | A store is not compared within 1 s of a spill of those blocks |
+| 6.7 to 9.7 s | Two silences of one worker were joined, and a store took a spill 60 ms before its pause | Credit that is never withdrawn dates from the first loss. The first correction missed stale credit that a reader injected |
+| 7.4 s | The worker copied the blocks and was reset, all within 0.28 s between samples | Across a reset, only credit that was already given dates from the older loss. At first this covered every marker, and now only the hot one |
+| 19 s | The worker was getting the hot marker again when it froze | Excused if the old credit was withdrawn and the node's next answer has the blocks |
+| 23 s | The same, but it was killed 20 ms into it | A kill counts like a reset |
+
+Credit that is withdrawn and then wrongly restored after a restart or reset still gets a fresh 5 s.
+
+### A false alarm about tenants
+
+One quick run in about thirty reported hits beyond what their tenant had sent, and 75 partitions of a router gave 72 such alarms.
+All 72 requests had lost a worker while they waited, and had found their own first try's blocks. After a partition heals, TCP comes back
+link by link, so for up to 3.5 s a job can reach a worker whose replies do not yet arrive. The check excused only 1 s.
+
+Lengthening that to 10 s would have excused most of a run. Instead the harness samples each router's count of lost attempts four times a second.
+A hit is excused only if that count rose while the request waited and the answer was right, which another tenant's blocks would not allow.
+Past 1 s it also takes a bad link and verified text; the first form lacked that. In 15 partitions the old rule would have excused 5,479 of 15,436
+requests and raised 37 alarms. The new one could excuse 575, and raised none. Capped links count as a fault for the whole run.
+
+### A starved stand-in engine
+
+The short run through bridges once refused 2 of 956 requests on two cores. I guessed that a failover starts its ageing afresh at the next bridge,
+and changed that. With 16 runs side by side, 14 failed with the change and 10 without it. `top` then showed the cause: eight unoptimised engines
+took a core and a half and fell below their pace. Built like the product, 16 of 16 held, and the longest wait fell from 9.3 s to 6.8.
 
 ## Failures that others have reported
 
@@ -100,161 +198,38 @@ These are 26 reports from the trackers of other routers and caches. A name with 
 | 25 | Evicted during the read | `swap-blocks`, `damaged-disk`, `corrupt` |
 | 26 | The salt stops at the fast tier | The harness's twin prompts and forged `tenant` fields, `test_after_a_spill_the_store_serves_the_owner_and_no_stranger` |
 
-The large fleet of reports 3, 7 and 12 is 64 workers in CI. With `LARGE_FLEET=1000` and a release build, the three tests passed on 24bbe79.
+The large fleet of reports 3, 7 and 12 is 64 workers in CI. With `LARGE_FLEET=1000` and a release build, the three tests passed shortly before 674b11b.
 
-## What was promised and not checked
+## The runs
 
-A second reader, who had written neither the product nor the harness, listed the promises of the brief, the contract
-and the docs against the checks.
+Before 674b11b there were 12 runs of 20 minutes, with 360,000 to 530,000 requests each. Four failed on faults of the product, three on wrong checks and one on a starved harness.
+None gave a wrong answer or a block across tenants. The narrowest margins were service after a flood or a router's pause (95.0 to 95.3%, against 95%) and a wait of 9.75 s,
+since a token that a `stop` string holds back can add 0.65 s to the deadline.
 
-| Promise | Was | Now |
-|---|---|---|
-| Chats, tools, and the memo's isolation | Never under faults | Sent, and recomputed from the harness's own copy of the template |
-| `stop`: text, finish reason, usage, held tokens, resuming | Never under faults | 15% of requests |
-| A digest does not depend on the JSON's spelling | No | A resumed body has its members in another order |
-| A returning router catches up before it answers | Excused for 10 s | No 200 before it is ready, and full credit from then |
-| No 200 before a token is ready | No | Checked |
-| The wait before a stream breaks or is left | Not timed | Timed |
-| An unstreamed request's ten seconds | Twenty after a fault | Ten |
-| A refusal's code, its jitter, `Retry-After` against `retry-after-ms` | Only that the headers were there | Checked |
-| Five seconds when clocks disagree | One clock | A time namespace for each process |
-| TLS, the full profile, bridges | No | Modes. One router of two serves HTTPS in every run |
+These are the runs since, in order. Short runs are left out where they only repeat a finding above. The machine's load average was 30 to 120 on 32 cores.
 
-Still not checked here: that *routing* uses no more credit than `/explain` shows, which cannot be seen from outside;
-single lost messages under TLS, where the tap would need the session's exported keys; and a live engine.
+| Code | Run | Requests | Outcome |
+|---|---|---|---|
+| With the fair scheduler | Long | 485,094 | **Failed:** the overload, and one stream behind new work |
+| The same | `--congested 1.5` | 123,541 | **Failed** as 674b11b does |
+| With congestion control | The same | 86,843 | Ended by the SIGHUP. Recovery took 11 s after the stores' long dip. The remaining steps took 9 s after starved workers and 6 s after a burst |
+| With admission tuned | TLS and skew, mixed, 14 minutes | | **Failed:** 20 streams behind new work, and two late unstreamed refusals |
+| The same | `--congested 1.25 --sdk-retries` | 123,693 | **Failed:** 4 to 12 s after seven shortages |
+| With store writes bounded | `--congested 1.5 --sdk-retries` | 123,909 | **Failed:** 9 s after starved workers, and 8 s after a burst |
+| Just before the freeze | Bridged, mixed, 9 minutes | 99,762 | **Failed:** two streams had a gap of 11.0 s and then finished, after their bridge froze and their router was cut off. The deadline should have ended them, and the cause was not found |
+| Frozen | Long | 451,560 | **Failed:** one stream behind new work, at a router that was cut off twice with 1.3 s between. A removed tenant's resume got a 400 and not a 401, at a router that had heard of the removal before it read the file |
+| Frozen | Bridged | 354,796 | **Failed:** a prompt of 36,505 tokens was refused after 10.9 s, when its engine froze |
+| Frozen | TLS and skew, mixed | 433,243 | **Failed:** one stream behind new work. Two prompts of 36,000 tokens were refused with room, after four workers died beside a store's partition. Two gaps took 10.1 and 10.3 s, which may include computing such a prompt again |
+| Frozen | `--congested 1.5` | 123,934 | **Failed:** 4 s after starved workers, and slow refusals meanwhile |
+| Final | Four runs of 9 to 11 minutes, and `--congested 1.25 --sdk-retries` | 1,126,074 | **Failed**, as [the results](../docs/benchmarks/faults.md#results) show |
+| Final | `heal-router-late` twice, on a quieter machine | 32,045 | Held |
 
-**Chats without a new workload.** Chats as a population of their own would have changed the hit rates, and with them
-every limit's meaning. So every prompt now contains the template's frames, and is spelt as ids, text or messages.
-The wording has its own random draws. The three forms must then hit each other's blocks, which is report 18.
+The three frozen runs also had 204 waits of 10 to 24 s, and the bridged one 154 refusals, all in the same minute. They were large prompts at first, so I guessed
+at a wait for tokens outside the deadline. But the runs shared only the machine, whose kernel had logged "TCP: out of memory": I was running the unread streams of
+`bench/run fairness` against 674b11b, which buffers them without limit. Run that trial alone.
 
-**Bridged answers.** An engine's salt comes from a secret and a random era, so the harness could not recompute its
-answers. A proxy before each engine would have cost too much CPU, and deriving the salt would have copied the product.
-The stand-in engine echoes it instead, and the harness checks that no two tenants share one.
+I also ran too much beside the final runs, and their clients fell up to 2 s behind. A run of `bench/run fairness` in those minutes, with its own clients 65 to 754 ms late
+at p99, missed six of its thirteen trials and refused up to 75 of the quiet tenant's 805 requests. So that promise does not hold on a host that is short of CPU.
 
-| What the new checks found | Cause |
-|---|---|
-| A restarted router computed 17 to 28% of warm tokens again | It served as soon as one worker had linked, while `/ready` still said 503. The first form of the test for report 6 found it |
-| An unstreamed request was refused after 12.9 s | Each token restarted the deadline, though the client saw none. A late *answer* (15.8 s) is within the contract's letter, but one deadline now covers both |
-| A stream had neither token nor refusal for 12.4 s | The same, for a token held back by a `stop` string |
-| Through a bridge, a 37,000-token prompt waited 14.7 s | A low estimate of the engine's pace counted as the prompt's own compute |
-| Bridges refused 5% in the 25th second of a cold start, and 10% of a quiet tenant in a flood | They queued and deferred differently from workers. Now 0% in both |
-
-A long run on five cores failed its overload checks with its clients 2.3 s behind. The flood takes 5.5.
-In one run a paused router ended with nothing in its log, at the moment that the shell which had started the run
-exited. It did not recur in later pauses, and a node that ends by itself is now reported with its exit code.
-
-## Three false alarms about staleness
-
-One quick run in six reported credit 6.7 to 9.7 s stale. Both cases were the check's. It joined two separate
-silences of one worker, and it read a store's unanswered samples as proof that it still lacked a spill which it had
-taken 60 ms before being paused. The first correction was too lax: an independent reader injected stale credit that
-lasted through a short silence, and it went unreported. Credit that is never withdrawn now dates from the first loss.
-Credit that is withdrawn and then wrongly restored after a restart would still get a fresh 5 s.
-
-The third dated new credit from a loss 7.4 s before. A client's answer shows that the worker copied those blocks at
-111.91 to 111.96 s, and the harness reset it at 111.99 s, all between samples at 111.85 and 112.13 s. The credit
-really went within 2.2 s. Now, across a gap in which the harness emptied the node, only credit that the router already
-gave before the gap is dated from the older loss. Taking answers as samples was the other idea, but a frozen router
-dates them seconds late. The lease mutant is still caught, 164 times.
-
-## A false alarm about tenants
-
-One quick run in about thirty reported hits beyond what their tenant had sent, around a router's partition. Seventy-five
-such partitions, 7 s apart, gave 72 of these alarms. A build that logged each failed attempt showed that all 72
-requests had lost a worker while they waited, and had found their own first try's blocks. Every answer was right.
-
-After a partition heals, TCP's retransmissions come back link by link and direction by direction. For up to 3.5 s a
-job can reach a worker whose replies do not yet arrive. The check excused a hit only until 1 s after a fault.
-
-Lengthening that to 10 s would have excused most of a run. Instead the harness samples each router's count of lost
-attempts four times a second. A hit is excused only if that count rose while the request waited, a fault had ended
-within 10 s, and the answer was right, which another tenant's blocks would not allow. If the router restarted
-before its count could be read, the old second applies. In a run of 15 partitions the old rule would have excused any
-hit by 5,479 of 15,436 requests and raised 37 alarms. The new one could excuse 575, and raised none. The tenant mutant
-is caught 139 times.
-
-## A third reading
-
-A model that had written neither the product nor the checks read both against the promises, and repeated the runs after the last fixes.
-
-### The two replacements above
-
-Both were in, and both were laxer than the old checks in a corner. Small made-up records in `tests/test_faults.py` now lie on both
-sides of these excuses, and the replacements passed three that they should have failed.
-
-| Check | Wrongly excused | Now |
-|---|---|---|
-| Tenants | A hit up to 10 s after any fault, though only TCP's backoff lasts so long. A hit whose client got no text, so that nothing showed whose blocks they were | Past 1 s it takes a bad link and verified text |
-| Staleness | Restored credit for any marker across a reset, though only the hot marker is ever sent again | Only the hot marker |
-
-In one long run all 884 excused hits also lay within the old rule's second. Two things still pass that the old checks would have reported: a
-falsely reported hit with a right answer, within 10 s of a partition and beside a lost attempt; and wrongly restored credit for the hot
-marker, for under 5 s after its holder is reset or killed. The use of another tenant's blocks always shows as a wrong answer.
-
-### What it found in the product
-
-Throttled links, skewed wall clocks and long prompts had never met the harness, and nothing required service while all stores were dead.
-The new faults are chosen by flag, so the long run's workload is as it was.
-
-| Finding | Shown by |
-|---|---|
-| A prompt of 120,000 tokens was refused 10 ms after its worker was killed, though there was room | `long-prompts` |
-| One of 262,144 tokens was computed almost twice and then refused | `long-prompts` |
-| Unstreamed requests were refused after 12.2 s, because tokens that trickled in counted as decoding | `throttle-router` |
-| The fix for the first made a cut-off router hold requests for 9.3 s, where it had sent their clients elsewhere after 2 s | The long run through bridges |
-| One node whose events were delayed or lost kept a restarted router unready, and after 10 s it answered anyway. The first fix covered only delays | Three long runs, and then the two `restart-router-beside` steps |
-
-[failover.md](failover.md) has the fixes of the first four.
-
-### Checks that were wrong
-
-No limit, timing, workload or seed changed. The product's author reviewed each replacement, and the same record was judged again.
-
-| The check said | In fact | Replacement |
-|---|---|---|
-| Five unstreamed answers waited up to 10.56 s | A slowed worker decodes slowly too. Their first tokens came within 9.3 s | The real decoding time, which is less than before everywhere else. The first token is inferred, so an answer just after the slow spell can get 1.4 s that it did not need |
-| Only 20 to 87% were answered after a router woke | The plan's next fault of the whole fleet began inside the window | Requests that meet that fault are left out and counted. The record of the cut-off router still fails |
-| Credit was 19 s stale | The worker was getting the hot marker again when it froze, and showed it on thawing | Excused if the router had withdrawn the old credit and the node's next answer has the blocks |
-| Credit was 23 s stale | The same, but the worker was killed 20 ms into it. A quick run showed the same of a store | A kill counts like a reset |
-| A bridge's blocks were not credited | It had changed its salts on restarting. The check missed that, because the first era recurs | The bridge's next answer must show another era |
-| A router's clock was not skewed | The new audit read an engine's `created` | It reads the `Date` header |
-
-Most false alarms about staleness have had one root: a holder is sampled only now and then, and the hot marker comes and goes between samples.
-A log of each holder's own events would end that, but would be the product's word for itself.
-
-### The runs
-
-Stalest credit and longest wait are as the corrected checks judge them. All runs but the first with TLS used the default seed.
-
-| Commit | Run | Requests | Stalest | Longest | Outcome |
-|---|---|---|---|---|---|
-| 301ef1b | Long | 507,590 | 2.48 s | 9.75 s | Failed: the check of slowed decoding |
-| 301ef1b | TLS and skew, mixed, 6 minutes | 169,335 | 2.47 s | 9.39 s | Held |
-| 301ef1b | Full profile, mixed, 5 minutes | 30,022 | 2.49 s | 9.35 s | Held |
-| 301ef1b | Throttles; long prompts | | | | **Both failed:** the first three findings |
-| 1926215 | The same two; both on 20 workers | | | | Held |
-| 1926215 | Throttles through bridges, twice | | | | The audit of skew failed, and then its replacement held |
-| 1926215 | Long, bridged | 419,101 | 2.47 s | 9.70 s | **Failed:** the cut-off router |
-| 24bbe79 | Long | 485,337 | 2.49 s | 9.38 s | Failed: the window after waking |
-| 24bbe79 | Long, TLS and skew | 531,438 | 2.48 s | 9.46 s | Failed: the same |
-| 24bbe79 | Long, bridged | 365,012 | 2.48 s | 9.39 s | **Failed:** readiness, and three checks |
-| a0481f8 | Long | 484,794 | 2.49 s | 9.46 s | **Failed:** readiness |
-| a0481f8 | Long, bridged | 362,398 | 2.49 s | 9.36 s | **Failed:** readiness, and the killed worker's credit |
-| a0481f8, 90e7356 | A router restarted beside delayed and lost events | | | | **Failed:** both, and then the lost form |
-| 90e7356 | Long | 482,912 | 2.50 s | 9.37 s | Held |
-| 90e7356 | Bridged; TLS | | | | Stopped unjudged after 3 minutes, for a newer commit |
-| dd2ae72 | Long, bridged, TLS, throttles, long prompts, restarts | | | | Held: see docs/benchmarks/faults.md |
-
-Bold marks a fault of the product. The narrowest margins were service after a router woke (95.0% and 95.3% on 24bbe79, against 95%),
-refusals with room (0.076% under TLS on dd2ae72, against 0.1%), and the 9.75 s above: a token that a `stop` string holds back can
-add 0.65 s to the deadline.
-Of those 123 refusals, 108 came from one router in the 7 s in which it also carried the clients of one that was cut off.
-Their cause was not looked into.
-
-## A starved stand-in engine
-
-The short run through bridges failed once in a whole test run on two cores: 2 requests of 956 were refused while there was room. I guessed that
-a failover starts its ageing afresh at the next bridge, and changed that. With 16 runs side by side, 14 failed with the change and 10 without it,
-nearly all on the cold start. `top` then showed the cause: the stock engine's workspace had no settings for test builds, so eight unoptimised engines
-took a core and a half and fell below their pace. Built like the product, 16 of 16 held with no refusal, and the longest wait fell from 9.3 s to 6.8.
-The test is unchanged, and the guess was dropped.
+**Still open:** nothing holds new requests back while a router has accepted streams with no worker. Each stream only looks for one on its own timer.
+Waking them all when a link returns, before any new request is placed, is the design to try.
