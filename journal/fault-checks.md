@@ -213,7 +213,7 @@ These are the runs since, in order. Short runs are left out where they only repe
 | With the fair scheduler | Long | 485,094 | **Failed:** the overload, and one stream behind new work |
 | The same | `--congested 1.5` | 123,541 | **Failed** as 674b11b does |
 | With congestion control | The same | 86,843 | Ended by the SIGHUP. Recovery took 11 s after the stores' long dip. The remaining steps took 9 s after starved workers and 6 s after a burst |
-| With admission tuned | TLS and skew, mixed, 14 minutes | | **Failed:** 20 streams behind new work, and two late unstreamed refusals |
+| With admission tuned | TLS and skew, mixed, 14 minutes | 343,918 | **Failed:** 20 streams behind new work, and two late unstreamed refusals |
 | The same | `--congested 1.25 --sdk-retries` | 123,693 | **Failed:** 4 to 12 s after seven shortages |
 | With store writes bounded | `--congested 1.5 --sdk-retries` | 123,909 | **Failed:** 9 s after starved workers, and 8 s after a burst |
 | Just before the freeze | Bridged, mixed, 9 minutes | 99,762 | **Failed:** two streams had a gap of 11.0 s and then finished, after their bridge froze and their router was cut off. The deadline should have ended them, and the cause was not found |
@@ -229,7 +229,7 @@ at a wait for tokens outside the deadline. But the runs shared only the machine,
 `bench/run fairness` against 674b11b, which buffers them without limit. Run that trial alone.
 
 I also ran too much beside the final runs, and their clients fell up to 2 s behind. A run of `bench/run fairness` in those minutes, with its own clients 65 to 754 ms late
-at p99, missed six of its thirteen trials and refused up to 75 of the quiet tenant's 805 requests. So that promise does not hold on a host that is short of CPU.
+at p99, missed six of its thirteen trials and refused up to 75 of the quiet tenant's 805 requests. Another run then ended with no output, and its errors were not kept. On a quiet machine all thirteen were met.
 
 **Still open:** nothing holds new requests back while a router has accepted streams with no worker. Each stream only looks for one on its own timer.
 Waking them all when a link returns, before any new request is placed, is the design to try.
