@@ -441,8 +441,10 @@ impl Request {
     }
 
     fn pause(&mut self, now: Time) {
-        // An attempt that is under way sends nothing while it looks, so it can look often.
-        let pause = if self.attempt.is_some() {
+        // An attempt that is under way sends nothing while it looks, so it can look often. So
+        // must an accepted answer, or new requests would reach a returning worker before it.
+        let is_urgent = self.share.priority == Priority::Accepted && self.refusals == 0;
+        let pause = if self.attempt.is_some() || is_urgent {
             2 * RETRY_PAUSE[0]
         } else {
             (now - self.waiting_since) / 2

@@ -14,9 +14,6 @@ use crate::{BLOCK_TOKENS, Time};
 /// arrived elsewhere at the same moment.
 const FIRST_REPLAN: Duration = Duration::from_millis(10);
 
-/// The store may hold such a tail without routers knowing, but computing it takes at most 35 ms.
-const NEW_TAIL_BLOCKS: usize = 32;
-
 /// A job's dealings with its router about where to get blocks.
 pub struct Planning {
     tried_peers: Vec<Member>,
@@ -71,23 +68,9 @@ impl PrefillJob {
                 None => {}
             }
             self.drop_fetch(out);
-            if self.is_new_tail(now, sources) {
-                break;
-            }
             self.fetch = Some(self.next_fetch(now, sources, out));
         }
         self.compute_at_pin(now, out)
-    }
-
-    /// Whether the job lacks only a short end that no router knows of anywhere. That is most
-    /// requests, and asking the store would cost each a round trip for nothing. A slow store makes
-    /// more of them short.
-    fn is_new_tail(&self, now: Time, sources: &Sources<'_>) -> bool {
-        let (from, known) = (self.position(), self.plan.peer_to.max(self.plan.store_to) as usize);
-        let delay = sources.delays.store.get(now).as_secs_f32();
-        let meanwhile = (delay * sources.paces.compute) as usize / BLOCK_TOKENS;
-        from >= known.max(self.tokens_from).max(1)
-            && self.end() - from <= NEW_TAIL_BLOCKS + meanwhile
     }
 
     fn next_fetch(&mut self, now: Time, sources: &Sources<'_>, out: &mut Outbox) -> Fetch {
