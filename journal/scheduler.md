@@ -90,3 +90,21 @@ second is never refused. The score prices the square of a worker's use, which sp
 - That the worse working set (2 minutes of 6 held, against 5) was the scheduler's. The commit before it did the same.
 - That free decoding was free. The longest answer takes 10 ms of CPU, and was made in one go. Beside a tenant that asked for such answers and never read them, a quiet tenant's p90
   was once 2.7 s on a busy machine. Such answers now take turns of 1,024 tokens.
+
+## What the real runs then showed
+
+Alternated with 674b11b on real processes, a hot prefix at 96 to 99% of the ceiling failed five minutes of six, with 2,200 to 2,600 refusals each. 674b11b held all six.
+I blamed the flood rule, since that workload has one tenant, and raised its threshold for a lone tenant. Refusals doubled, so that was left out.
+
+The simulator reproduces it, and shows 7 to 10% more computed than never seen. The likely loop is that once a backlog outlasts a session's pause, its next turn goes elsewhere and computes the last one
+again. 674b11b falls off the same cliff, but at 100% of the ceiling. On one seed, d4a788d holds and the next commit does not, yet undoing that commit's urgent report did not cure it. Nor did reporting every 20 ms.
+
+Computing a short tail without asking the store (33e9ee6) saved packets, and made it worse. Without that rule, on one seed each:
+
+| | With it | Without | 674b11b |
+|---|--:|--:|--:|
+| Hot prefix at 97%: refused | about 2,300 | 0, but p90 is still 2.1 s | 0, and 0.11 s |
+| Flash crowd at 112%: refused, p90 | 2,769, 2.4 s | 6, 3.0 s | 6, 1.1 s |
+| Noisy tenant at 116%: p90 | 0.64 s | 0.23 s | 0.32 s |
+
+So it was taken out. The hot prefix's cliff is still lower than it was, and the cause is not established.
