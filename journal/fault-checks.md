@@ -233,3 +233,9 @@ at p99, missed six of its thirteen trials and refused up to 75 of the quiet tena
 
 **Still open:** nothing holds new requests back while a router has accepted streams with no worker. Each stream only looks for one on its own timer.
 Waking them all when a link returns, before any new request is placed, is the design to try.
+
+## On two cores
+
+Pinned to two cores, the quick fault test failed in both of two runs. The first was on a busy machine, with the clients 1.3 s late, and also missed limits on waits and service. In the second every promise held, but
+the step in which clients leave did not take hold: all 16 of its 44,000-token prompts were refused at once as over their tenant's share, and it needs half to be taken. The likely cause, not proved, is
+that workers short of CPU report a low pace, and the estimate then stretches a heavy hitter's own compute past the limit on waiting. The test is unchanged, and the fault is open.
