@@ -234,8 +234,8 @@ at p99, missed six of its thirteen trials and refused up to 75 of the quiet tena
 **Still open:** nothing holds new requests back while a router has accepted streams with no worker. Each stream only looks for one on its own timer.
 Waking them all when a link returns, before any new request is placed, is the design to try.
 
-## On two cores
+## Idle workers that looked slow
 
-Pinned to two cores, the quick fault test failed in both of two runs. The first was on a busy machine, with the clients 1.3 s late, and also missed limits on waits and service. In the second every promise held, but
-the step in which clients leave did not take hold: all 16 of its 44,000-token prompts were refused at once as over their tenant's share, and it needs half to be taken. The likely cause, not proved, is
-that workers short of CPU report a low pace, and the estimate then stretches a heavy hitter's own compute past the limit on waiting. The test is unchanged, and the fault is open.
+The quick fault test failed three times running, because the step in which clients leave did not take hold: an idle fleet refused most or all of its 16 prompts of 44,000 tokens. The first two runs were pinned to two cores, so I
+blamed the CPU. (The first, on a busy machine, also missed limits on waits and service, with the clients 1.3 s late.) The third had 32 idle cores. The step follows a pause of all workers for 12 s, which they counted as 12 s lost
+for want of CPU, so for several seconds they reported a fraction of their pace. One pause now counts for at most 0.5 s. The test is unchanged.

@@ -35,7 +35,10 @@ impl Efficiency {
     /// `lost` is time in which there was work, but no CPU for it.
     pub fn add(&mut self, now: Time, worked: Duration, lost: Duration) {
         self.worked.add(now, worked.as_secs_f32());
-        self.lost.add(now, lost.as_secs_f32());
+        // One long pause says little about the pace after it, and must not leave an idle worker
+        // looking too slow to take anything.
+        const LONGEST_PAUSE_S: f32 = 0.5;
+        self.lost.add(now, lost.as_secs_f32().min(LONGEST_PAUSE_S));
     }
 
     /// It drifts back to 1 while the worker idles, so that one which was once slow is tried again.
