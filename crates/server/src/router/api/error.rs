@@ -7,7 +7,7 @@ use hyper::header::{self, HeaderMap, HeaderName, HeaderValue};
 use hyper::{Response, StatusCode};
 use serde_json::{Value, json};
 
-use super::share::Shortfall;
+use super::admission::share::Shortfall;
 use super::{Outcome, Refusal, RefusalKind, Reply};
 
 /// Clients treat a hint of zero as no hint, and the `openai` SDK gives up at one above 120 s.

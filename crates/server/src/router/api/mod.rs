@@ -1,36 +1,23 @@
 //! The API that a router serves to clients.
 //!
-//! [`prepare`] turns a body of any format into one request, and a [`Backend`] gets its answer from
-//! a worker. [`stand_in`] or [`translate`] reads the answer's events, and a [`format`] spells them.
+//! [`admission`] shares the router's memory and CPU between tenants, [`prepare`] turns a body of any
+//! format into one request, and a [`Backend`] gets its answer from a worker. [`answer`] reads that
+//! answer's events, a [`format`] spells them, and [`metering`] accounts for the work.
 //! Nothing is kept between requests, so any router can resume any stream.
 
-mod account;
+mod admission;
+mod answer;
 mod backend;
-mod batch;
 mod body;
 mod error;
 mod format;
 mod generate;
 mod head;
-mod intake;
-mod limits;
-mod log;
-mod observer;
-mod offload;
-mod output;
+mod metering;
 mod prepare;
-mod refusal;
-mod relay;
-mod reply;
-mod resume;
 mod service;
-mod share;
-mod stand_in;
-mod stop;
-mod tally;
 #[cfg(test)]
 mod tests;
-mod translate;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -46,16 +33,16 @@ use tokio::net::TcpListener;
 use tokio::time::Instant;
 use tokio_rustls::TlsAcceptor;
 
+pub use admission::refusal::{Refusal, RefusalKind};
+pub use admission::share::Unread;
 pub use backend::{Answer, Backend, Credit, Piece, Request};
-pub use observer::{Dispatched, Observer, Outcome, Served, Start};
+pub use metering::observer::{Dispatched, Observer, Outcome, Served, Start};
 pub use prepare::suit_engines;
-pub use refusal::{Refusal, RefusalKind};
-pub use share::Unread;
 
-use self::account::Accounts;
-use self::batch::Batching;
+use self::admission::account::Accounts;
+use self::answer::batch::Batching;
 use self::body::Reply;
-use self::log::RequestLog;
+use self::metering::log::RequestLog;
 use self::service::Service;
 use super::quota::Quotas;
 use crate::host::{self, OpenFiles};

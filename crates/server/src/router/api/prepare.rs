@@ -11,12 +11,12 @@ use quillpath_core::{Namespace, Tenant, TenantTag, Time};
 use quillpath_prompt::{Body, Dialect, Kind, Pending, Prompt, Tokens, peak_bytes};
 use tokio::time::Instant;
 
-use super::account::Reservation;
+use super::admission::account::Reservation;
+use super::admission::intake::Upload;
+use super::admission::offload::{Line, MAX_WAIT};
 use super::error::ApiError;
 use super::format::{Envelope, Shape};
 use super::head::Head;
-use super::intake::Upload;
-use super::offload::{Line, MAX_WAIT};
 use super::service::Service;
 use super::{Backend, RefusalKind};
 use crate::clock;

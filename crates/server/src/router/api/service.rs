@@ -11,11 +11,11 @@ use quillpath_core::model::ModelSpec;
 use quillpath_prompt::{Kind, write_ids};
 use serde_json::json;
 
+use super::admission::intake::Upload;
 use super::body::{self, Reply};
 use super::error::{ApiError, Dialect};
 use super::format::Shape;
 use super::head::{Head, header_value};
-use super::intake::Upload;
 use super::{Api, Backend, Observer, RefusalKind};
 use crate::http::{self, Connection};
 

@@ -8,11 +8,11 @@ use hyper::header::{CONTENT_TYPE, HeaderValue};
 use hyper::{Response, StatusCode};
 
 use super::batch::Batching;
-use super::body::{EVENT_STREAM, Reply, event_stream, long_json};
-use super::error::{ApiError, Dialect, hint_retry};
 use super::reply::{broken_off, next_piece};
-use super::tally::Tally;
-use super::{Answer, Outcome, Piece};
+use crate::router::api::body::{EVENT_STREAM, Reply, event_stream, long_json};
+use crate::router::api::error::{ApiError, Dialect, hint_retry};
+use crate::router::api::metering::tally::Tally;
+use crate::router::api::{Answer, Outcome, Piece};
 
 /// The longest unstreamed response that is taken from an engine.
 const MAX_RELAYED_BYTES: usize = 64 << 20;

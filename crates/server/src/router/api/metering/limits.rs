@@ -5,9 +5,9 @@ use std::time::Duration;
 use hyper::header::{HeaderName, HeaderValue};
 use quillpath_core::quota::{Limits, Measure, Verdict};
 
-use super::error::{ApiError, Dialect};
-use super::head::header_value;
-use super::{Refusal, RefusalKind};
+use crate::router::api::error::{ApiError, Dialect};
+use crate::router::api::head::header_value;
+use crate::router::api::{Refusal, RefusalKind};
 
 /// A request that has just been counted counts for this long.
 const MINUTE: Duration = Duration::from_secs(60);

@@ -17,8 +17,8 @@ use tokio::io::{AsyncBufRead, AsyncRead, AsyncReadExt};
 use tokio_util::io::StreamReader;
 
 use super::account::Reservation;
-use super::error::ApiError;
 use crate::http::{Lingering, MAX_BODY_BYTES};
+use crate::router::api::error::ApiError;
 
 /// Other tenants get a turn after this much, which takes up to 0.3 ms to decompress.
 const STEP_BYTES: usize = 256 * 1024;

@@ -55,7 +55,7 @@ impl Share {
 
 /// The memory for those parts of an answer whose size cannot be known before they come.
 #[derive(Clone)]
-pub struct Unread(pub(super) Arc<Share>);
+pub struct Unread(pub(in crate::router::api) Arc<Share>);
 
 struct Charged(Bytes, #[expect(dead_code, reason = "it is held to be dropped")] Room);
 

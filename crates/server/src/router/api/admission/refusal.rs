@@ -72,7 +72,7 @@ impl RefusalKind {
     }
 
     /// The response's status, and the `code` in its body.
-    pub(super) fn status(self) -> (StatusCode, &'static str) {
+    pub(in crate::router::api) fn status(self) -> (StatusCode, &'static str) {
         match self {
             Self::NoWorker | Self::NotReady => (StatusCode::SERVICE_UNAVAILABLE, "no_worker"),
             Self::TenantLimit => (StatusCode::TOO_MANY_REQUESTS, "rate_limit_exceeded"),

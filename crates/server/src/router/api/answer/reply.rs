@@ -8,11 +8,11 @@ use futures_util::{Stream, stream};
 use hyper::Response;
 
 use super::batch::Batching;
-use super::body::{Reply, event_stream, long_json};
-use super::error::ApiError;
-use super::format::{Block, Ending, Format, Sink, Usage};
-use super::tally::Tally;
-use super::{Answer, Outcome, Piece};
+use crate::router::api::body::{Reply, event_stream, long_json};
+use crate::router::api::error::ApiError;
+use crate::router::api::format::{Block, Ending, Format, Sink, Usage};
+use crate::router::api::metering::tally::Tally;
+use crate::router::api::{Answer, Outcome, Piece};
 
 /// Reads the events of an answer from the pieces that a worker sends.
 pub trait Source: Send + 'static {

@@ -8,11 +8,11 @@ use foldhash::HashMap;
 use parking_lot::RwLock;
 use quillpath_core::Tenant;
 
-use super::RefusalKind;
-use super::error::ApiError;
 use super::offload::{Lines, Turns};
 use super::share::{Budget, Room, Share};
 use crate::http::{self, Claim, Connection};
+use crate::router::api::RefusalKind;
+use crate::router::api::error::ApiError;
 
 /// A request's tasks and state, and the buffers of its connection here and in the kernel.
 const REQUEST_BYTES: usize = 2 * http::BUFFER_BYTES + http::UNSENT_BYTES;

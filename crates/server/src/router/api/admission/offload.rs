@@ -13,8 +13,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::yield_now;
 use tokio::time::Instant;
 
-use super::RefusalKind;
-use super::error::ApiError;
+use crate::router::api::RefusalKind;
+use crate::router::api::error::ApiError;
 
 /// For all of a request's waits in the API. It leaves most of the ten seconds to the worker.
 pub const MAX_WAIT: Duration = Duration::from_secs(3);

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use quillpath_core::model::OutputToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::account::Account;
-use super::error::ApiError;
-use super::format::{Block, Ending, Usage};
 use super::output::Output;
 use super::reply::{Source, Writer, broken_off, next_piece};
-use super::tally::Tally;
-use super::{Answer, Piece};
+use crate::router::api::admission::account::Account;
+use crate::router::api::error::ApiError;
+use crate::router::api::format::{Block, Ending, Usage};
+use crate::router::api::metering::tally::Tally;
+use crate::router::api::{Answer, Piece};
 
 /// The most tokens formatted ahead of a client that reads slowly.
 const STEP_TOKENS: usize = 96;

@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use quillpath_core::model::OutputToken;
 
-use super::format::Finish;
 use super::stop::StopScanner;
+use crate::router::api::format::Finish;
 
 pub struct Output {
     scanner: StopScanner,

@@ -8,12 +8,12 @@ use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::Value;
 
-use super::Answer;
-use super::error::ApiError;
-use super::format::{Block, Ending, Finish, Usage};
 use super::relay::{collect, next_relayed};
 use super::reply::{Source, Writer, broken_off};
-use super::tally::Tally;
+use crate::router::api::Answer;
+use crate::router::api::error::ApiError;
+use crate::router::api::format::{Block, Ending, Finish, Usage};
+use crate::router::api::metering::tally::Tally;
 
 #[derive(Deserialize)]
 struct Chunk<'a> {

@@ -3,8 +3,8 @@
 use quillpath_core::{BLOCK_TOKENS, BlockKey};
 use quillpath_prompt::Prompt;
 
-use super::error::ApiError;
-use super::format::Shape;
+use crate::router::api::error::ApiError;
+use crate::router::api::format::Shape;
 
 /// Names a request by all that decides its answer, and by nothing else.
 ///

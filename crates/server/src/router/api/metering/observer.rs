@@ -8,8 +8,8 @@ use quillpath_core::wire::TokenSources;
 use quillpath_core::{Tenant, Time};
 use quillpath_prompt::Prompt;
 
-use super::{Answer, Credit, RefusalKind, Request};
 use crate::clock;
+use crate::router::api::{Answer, Credit, RefusalKind, Request};
 use crate::router::metrics::NodeTag;
 
 /// Hears of requests for answers. It is called on the I/O threads, so it must be quick.
@@ -55,7 +55,7 @@ pub struct Dispatched {
 }
 
 impl Dispatched {
-    pub(super) fn of(request: &Request) -> Self {
+    pub(in crate::router::api) fn of(request: &Request) -> Self {
         let Request { namespace, model, prompt, output, is_streamed, arrived, .. } = request;
         Self {
             tenant: namespace.tenant.clone(),
@@ -78,7 +78,7 @@ pub struct Start {
 }
 
 impl Start {
-    pub(super) fn of(answer: &impl Answer) -> Self {
+    pub(in crate::router::api) fn of(answer: &impl Answer) -> Self {
         Self {
             at: clock::now(),
             worker: NodeTag::of(answer.worker()),
@@ -111,7 +111,7 @@ pub enum Outcome {
 }
 
 impl Outcome {
-    pub(super) fn of(status: StatusCode) -> Self {
+    pub(in crate::router::api) fn of(status: StatusCode) -> Self {
         match status.as_u16() {
             ..400 => Self::Answered,
             429 => Self::Busy,

@@ -10,14 +10,14 @@ use quillpath_core::{Tenant, Time};
 use serde::Serialize;
 use sha2::{Digest, Sha256};
 
-use super::account::Reservation;
-use super::error::{ApiError, Dialect};
-use super::format::Shape;
-use super::head::Head;
 use super::log::RequestLog;
-use super::service::Service;
-use super::{Answer, Dispatched, Observer, Outcome, Reply, Request, Served, Start};
 use crate::clock;
+use crate::router::api::admission::account::Reservation;
+use crate::router::api::error::{ApiError, Dialect};
+use crate::router::api::format::Shape;
+use crate::router::api::head::Head;
+use crate::router::api::service::Service;
+use crate::router::api::{Answer, Dispatched, Observer, Outcome, Reply, Request, Served, Start};
 use crate::router::quota::Permit;
 use crate::tenants::Watch;
 

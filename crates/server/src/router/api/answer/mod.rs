@@ -1,0 +1,10 @@
+//! Turns what a worker sends into what its client gets.
+
+pub mod batch;
+pub mod output;
+pub mod relay;
+pub mod reply;
+pub mod resume;
+pub mod stand_in;
+pub mod stop;
+pub mod translate;
