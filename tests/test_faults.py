@@ -189,11 +189,7 @@ def test_a_later_overload_excuses_only_the_refusals_that_it_met(
     assert len(found) == is_breach, found
 
 
-@pytest.mark.parametrize(
-    ("cut", "cut_at", "is_breach"),
-    [("router-1", 23, False), ("router-0", 23, True), ("router-1", 25, True)],
-)
-def test_a_later_partition_excuses_only_its_own_routers_refusals(tmp_path, cut, cut_at, is_breach):
+def test_a_cut_off_routers_refusals_count_against_service_after_another_woke(tmp_path):
     times = (22 + tenth / 10 for tenth in range(40))
     requests = [
         request_at(at, at, "router-1", end="whole" if at < 23 else "refused") for at in times
@@ -202,8 +198,7 @@ def test_a_later_partition_excuses_only_its_own_routers_refusals(tmp_path, cut, 
     def check(record, verdict):
         check_service.check_waking(record, 22, requests, verdict)
 
-    found = breaches(check, tmp_path, [fault("partition", "cut", cut_at, 40) | {"nodes": [cut]}])
-    assert len(found) == is_breach, found
+    assert breaches(check, tmp_path, [fault("partition", "cut", 23, 40) | {"nodes": ["router-1"]}])
 
 
 @pytest.mark.parametrize(

@@ -162,8 +162,8 @@ async def resize_stores(faults: Faults) -> None:
     fleet, watch, mix = faults.fleet, faults.watch, faults.traffic.mix
     spare, leaving = fleet.spare("store"), faults.rng.choice(fleet.of("store"))
 
-    async def only_in_stores() -> list[Marker]:
-        markers = [Marker(tenant, mix.fresh(16 * CHUNK_TOKENS + 5)) for tenant in mix.tenants]
+    async def only_in_stores(tenants: list[str]) -> list[Marker]:
+        markers = [Marker(tenant, mix.fresh(16 * CHUNK_TOKENS + 5)) for tenant in tenants]
         await asyncio.gather(*(watch.ask(marker.tenant, marker.segment) for marker in markers))
         await asyncio.sleep(1)
         for worker in names(fleet.of("worker")):
@@ -182,17 +182,17 @@ async def resize_stores(faults: Faults) -> None:
             attempt = await watch.ask(marker.tenant, marker.segment, spin=0)
             computed = computed_of(attempt, marker.segment)
             detail = f"{computed} were computed and not {usual}, with credit for {ranges}"
-            faults.audit("service", what, computed <= usual + CHUNK_TOKENS, detail)
+            is_hit = computed < 2 * CHUNK_TOKENS and computed <= usual + CHUNK_TOKENS
+            faults.audit("service", what, is_hit, detail)
             await asyncio.sleep(1.2)
 
     async with faults.quiet():
-        control, *markers = await only_in_stores()
-        # A worker may compute one end of a prompt while it reads the other.
+        control, *markers = await only_in_stores([mix.tenants[0], *mix.tenants])
         usual = computed_of(await watch.ask(control.tenant, control.segment), control.segment)
         faults.audit("service", "a stored prompt is read", usual < control.segment[1] / 3, usual)
         await faults.start([spare])
         await expect_hits(markers, "no hit is lost when a store joins")
-        markers = await only_in_stores()
+        markers = await only_in_stores(mix.tenants)
         await faults.stop(leaving)
         with faults.during(Fault("left", [leaving.name], "dead")):
             await expect_hits(markers, "no hit is lost when a store leaves")

@@ -144,21 +144,11 @@ def check_unready(record: Record, unready: Row, verdict: Verdict) -> None:
 
 
 def check_waking(record: Record, at: float, requests: list[Row], verdict: Verdict) -> None:
-    """A fault of the whole fleet or of a router may come next, and then answers for the requests
-    that it meets."""
-
-    def met_routers_fault(last: Row) -> bool:
-        faults = record.faults_between(at, last["ended"])
-        return any(
-            f.effect and f.start > at - RECOVERY_SECONDS and last.get("router") in f.nodes
-            for f in faults
-        )
-
+    """A fault of the whole fleet may come next, and then answers for the requests that it meets."""
     window = between(requests, at, at + WINDOW_SECONDS)
     starts = (f.start for f in record.faults if not f.room and f.name != "burst")
     until = next((start for start in starts if start > at - RECOVERY_SECONDS), math.inf)
     judged = [request for request in window if request["attempts"][-1]["ended"] < until]
-    judged = [request for request in judged if not met_routers_fault(request["attempts"][-1])]
     verdict.count("requests_after_waking_passed_over", len(window) - len(judged))
     if judged or not window:
         check_back(record, "waking", at, judged, verdict)
