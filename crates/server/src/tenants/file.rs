@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use quillpath_core::ledger::KeyId;
@@ -18,6 +19,11 @@ use crate::args::positive;
 /// Keys are held by their hash, so that the time a lookup takes says nothing about them.
 type KeyHash = [u8; 32];
 
+/// The wait that every tenant is promised, unless it is given a longer one.
+pub const DEFAULT_MAX_WAIT: Duration = Duration::from_secs(10);
+/// OpenAI's and Anthropic's SDKs give up on a request after ten minutes.
+const LONGEST_MAX_WAIT: Duration = Duration::from_secs(600);
+
 #[derive(Default, PartialEq)]
 pub struct Listing {
     pub keys: HashMap<KeyHash, Arc<str>>,
@@ -29,6 +35,7 @@ pub struct Settings {
     pub keys: Vec<KeyId>,
     pub share: Share,
     pub limits: Limits,
+    pub max_wait: Option<Duration>,
 }
 
 impl Listing {
@@ -77,20 +84,20 @@ fn listing(bytes: &[u8]) -> Result<Listing, Fault> {
             return Err(fault(heading, "expected a heading of the form [tenants.NAME]"));
         };
         for (name, settings) in tenants {
-            let (tenant, mut keys) = (Arc::<str>::from(&**name.get_ref()), Vec::new());
-            let (listed, share, limits) = entry(name, settings.get_ref())?;
+            let tenant = Arc::<str>::from(&**name.get_ref());
+            let (listed, mut settings) = entry(name, settings.get_ref())?;
             for key in listed {
                 let secret = key.get_ref().as_str().filter(|secret| is_sendable(secret));
                 let secret = secret.ok_or_else(|| {
                     fault(key, "a key must be a quoted string of ASCII characters, without spaces")
                 })?;
                 let hash @ [a, b, c, d, ..] = hash(secret.as_bytes());
-                keys.push(KeyId(u32::from_le_bytes([a, b, c, d])));
+                settings.keys.push(KeyId(u32::from_le_bytes([a, b, c, d])));
                 if listing.keys.insert(hash, tenant.clone()).is_some() {
                     return Err(fault(key, "this key is listed twice; a key names one tenant"));
                 }
             }
-            listing.tenants.insert(tenant, Settings { keys, share, limits });
+            listing.tenants.insert(tenant, settings);
         }
     }
     // A file that is being rewritten is briefly empty, and must not lock everyone out.
@@ -110,13 +117,13 @@ fn scale_weights(listing: &mut Listing) {
     listing.tenants.values_mut().for_each(|it| it.share.weight /= median);
 }
 
-/// One tenant's keys, which are yet to be checked, its share and its limits.
+/// One tenant's keys, which are yet to be checked, and its other settings.
 fn entry<'a, T>(
     name: &Spanned<T>,
     settings: &'a DeValue<'a>,
-) -> Result<(&'a [Spanned<DeValue<'a>>], Share, Limits), Fault> {
+) -> Result<(&'a [Spanned<DeValue<'a>>], Settings), Fault> {
     let missing = || fault(name, "expected [tenants.NAME] with keys = [\"KEY\"] below it");
-    let (mut keys, mut share, mut limits) = (None, Share::default(), Limits::default());
+    let (mut keys, mut found) = (None, Settings::default());
     for (setting, value) in settings.as_table().ok_or_else(missing)? {
         let wrong = |problem| fault(value, problem);
         match &**setting.get_ref() {
@@ -125,30 +132,38 @@ fn entry<'a, T>(
                 keys = Some(list.ok_or_else(|| wrong("`keys` must be a list, as in [\"KEY\"]"))?);
             }
             "weight" => {
-                share.weight = weight(value.get_ref())
+                found.share.weight = number(value.get_ref())
                     .ok_or_else(|| wrong("`weight` must be a number from 0.0001 to 1000000000"))?;
             }
             "priority" => {
-                share.priority = match value.get_ref().as_str() {
+                found.share.priority = match value.get_ref().as_str() {
                     Some("interactive") => Priority::Interactive,
                     Some("batch") => Priority::Batch,
                     _ => return Err(wrong("`priority` must be \"interactive\" or \"batch\"")),
                 };
             }
+            "max_wait_s" => {
+                let wait = number(value.get_ref())
+                    .map(Duration::from_secs_f32)
+                    .filter(|wait| (DEFAULT_MAX_WAIT..=LONGEST_MAX_WAIT).contains(wait))
+                    .ok_or_else(|| wrong("`max_wait_s` must be a number from 10 to 600"))?;
+                found.max_wait = Some(wait);
+            }
             name if let Some(measure) = Measure::ALL.iter().find(|it| it.setting() == name) => {
                 let limit = limit(value.get_ref())
                     .ok_or_else(|| wrong("a limit must be a whole number from 1 to 4294967295"))?;
-                limits.0[*measure as usize] = Some(limit);
+                found.limits.0[*measure as usize] = Some(limit);
             }
             _ => {
                 let limits = Measure::ALL.map(Measure::setting).join(", ");
-                let problem =
-                    format!("unknown setting; a tenant has keys, weight, priority, {limits}");
+                let problem = format!(
+                    "unknown setting; a tenant has keys, weight, priority, max_wait_s, {limits}"
+                );
                 return Err(fault(setting, &problem));
             }
         }
     }
-    Ok((&keys.ok_or_else(missing)?[..], share, limits))
+    Ok((&keys.ok_or_else(missing)?[..], found))
 }
 
 fn limit(value: &DeValue<'_>) -> Option<u32> {
@@ -156,7 +171,7 @@ fn limit(value: &DeValue<'_>) -> Option<u32> {
     u32::from_str_radix(whole.as_str(), whole.radix()).ok().filter(|&limit| limit > 0)
 }
 
-fn weight(value: &DeValue<'_>) -> Option<f32> {
+fn number(value: &DeValue<'_>) -> Option<f32> {
     let text = match value {
         DeValue::Integer(whole) => {
             i64::from_str_radix(whole.as_str(), whole.radix()).ok()?.to_string()

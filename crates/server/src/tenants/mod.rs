@@ -22,7 +22,7 @@ use tokio::sync::Notify;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use self::file::{Listing, hash};
+use self::file::{DEFAULT_MAX_WAIT, Listing, hash};
 use crate::ledger::{SharedLedger, unix_time};
 use crate::state::StateFile;
 
@@ -122,6 +122,12 @@ impl Tenants {
     pub fn share(&self, tenant: &Tenant) -> Share {
         let Some((_, listing)) = &self.file else { return Share::default() };
         listing.read().tenants.get(tenant.as_str()).map(|it| it.share).unwrap_or_default()
+    }
+
+    /// How long the tenant's requests may wait for a first token.
+    pub fn max_wait(&self, tenant: &Tenant) -> Duration {
+        let listed = || self.file.as_ref()?.1.read().tenants.get(tenant.as_str())?.max_wait;
+        listed().unwrap_or(DEFAULT_MAX_WAIT)
     }
 
     /// `None` if the tenant has no limit at all.

@@ -48,6 +48,10 @@ fn a_mistake_names_its_line_and_never_a_key() {
         ("[tenants.a]\nkeys = []\nweight = nan", "line 3: `weight` must be"),
         ("[tenants.a]\nkeys = []\nweight = \"SECRET\"", "line 3: `weight` must be"),
         ("[tenants.a]\nkeys = []\npriority = \"SECRET\"", "line 3: `priority` must be"),
+        ("[tenants.a]\nkeys = []\nmax_wait_s = 9.5", "line 3: `max_wait_s` must be"),
+        ("[tenants.a]\nkeys = []\nmax_wait_s = 30_000", "line 3: `max_wait_s` must be"),
+        ("[tenants.a]\nkeys = []\nmax_wait_s = inf", "line 3: `max_wait_s` must be"),
+        ("[tenants.a]\nkeys = []\nmax_wait_s = '30s'", "line 3: `max_wait_s` must be"),
         ("[tenants.a]\nweight = 2", "line 1: expected [tenants.NAME]"),
         ("", "no tenants"),
     ] {
@@ -80,6 +84,13 @@ fn a_share_has_defaults_and_follows_the_file() {
         assert_eq!(tenants.share(&other), Share { weight, priority });
     }
     assert_eq!(tenants.identify(Some(b"other")), Some(other));
+}
+
+#[test]
+fn a_tenant_waits_ten_seconds_unless_it_is_given_longer() {
+    let tenants = open(acme_with("key") + "\nmax_wait_s = 45.5").unwrap();
+    let waits = ["acme", "other"].map(|name| tenants.max_wait(&Tenant::new(name)).as_secs_f32());
+    assert_eq!(waits, [45.5, 10.0]);
 }
 
 #[test]
