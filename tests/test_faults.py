@@ -13,6 +13,7 @@ sys.path.append(str(ROOT / "bench/faults"))
 import check_answers
 import check_credit
 import check_recovery
+import check_room
 import check_service
 import check_tenants
 from record import Record, Recorder, Verdict
@@ -33,7 +34,12 @@ def test_every_promise_holds_through_every_kind_of_fault():
     # A run that never resumed a stream, used a tier or saw credit lapse would prove nothing of it.
     proofs = ["resumed_streams", "tokens_peer", "tokens_store", "stale_after_silence_s"]
     proofs += [f"answered_as_{form}" for form in ("chat", "messages", "responses")]
-    for figure in [*proofs, "stopped_answers", "credit_due_on_return"]:
+    for figure in [
+        *proofs,
+        "stopped_answers",
+        "credit_due_on_return",
+        "requests_with_certain_room",
+    ]:
         assert figures[figure] > 0, figure
 
 
@@ -240,13 +246,90 @@ def request_at(at, head, router="router-0", **attempt):
         pytest.param(request_at(25, 26), True, id="went ahead"),
         pytest.param(request_at(21, 26), False, id="came before the stall could be known"),
         pytest.param(request_at(25, 30), False, id="accepted after the error"),
-        pytest.param(request_at(25, 26, "router-1"), False, id="at another router"),
+        pytest.param(request_at(25, 26, "router-1"), True, id="at another router"),
+        pytest.param(request_at(25, 29, "router-1"), False, id="there, as workers came back"),
+        pytest.param(request_at(25, 29), True, id="here, as workers came back"),
         pytest.param(request_at(25, 26, status=429), False, id="refused"),
     ],
 )
 def test_no_new_request_may_pass_a_stream_that_is_then_given_up(tmp_path, new, is_breach):
     lost = request_at(15, 16, last=20, ended=29.3, end="error")
     assert len(breaches(check_answers.check_precedence, tmp_path, [lost, new])) == is_breach
+
+
+@pytest.mark.parametrize(("router", "is_breach"), [("router-0", True), ("router-1", False)])
+def test_a_cut_off_router_answers_only_for_the_requests_that_it_accepted_itself(
+    tmp_path, router, is_breach
+):
+    lost = request_at(15, 16, last=20, ended=29.3, end="error")
+    cut = fault("partition", "cut", 20, 30) | {"nodes": ["router-0"]}
+    found = breaches(
+        check_answers.check_precedence, tmp_path, [lost, cut, request_at(25, 26, router)]
+    )
+    assert len(found) == is_breach, found
+
+
+@pytest.mark.parametrize(
+    ("first_try", "at", "is_breach"),
+    [
+        pytest.param({}, 22, False, id="answered"),
+        pytest.param({"status": 503, "end": "refused"}, 22, True, id="sent elsewhere"),
+        pytest.param({"status": 429, "end": "refused"}, 22, True, id="told to wait"),
+        pytest.param({"end": "error"}, 22, True, id="had to resume"),
+        pytest.param({"status": 429, "end": "refused"}, 19, False, id="sent before"),
+    ],
+)
+def test_nothing_excuses_a_refusal_where_the_harness_made_sure_of_room(
+    tmp_path, first_try, at, is_breach
+):
+    request = request_at(at, at, **first_try)
+    request["attempts"] += request_at(at, at, "router-1")["attempts"]
+    pause = fault("pause", "frozen", 15, 19) | {"nodes": ["router-0"], "room": False}
+    span = {"kind": "room", "name": "a pause", "start": 20, "end": 25}
+    found = breaches(check_room.check, tmp_path, [pause, span, request, request_at(21, 21)])
+    assert len(found) == is_breach, found
+
+
+@pytest.mark.parametrize(
+    ("status", "at", "router", "is_overloaded", "is_breach"),
+    [
+        pytest.param(503, 21, "router-0", False, False, id="sent elsewhere"),
+        pytest.param(429, 21, "router-0", False, True, id="told to wait"),
+        pytest.param(429, 21, "router-0", True, False, id="in an overload, before it could know"),
+        pytest.param(429, 26, "router-0", True, True, id="in an overload, once it had to know"),
+        pytest.param(503, 21, "router-1", False, True, id="by a sound router"),
+    ],
+)
+def test_a_cut_off_router_answers_503_and_no_other_does(
+    tmp_path, status, at, router, is_overloaded, is_breach
+):
+    rows = [fault("partition", "cut", 20, 30) | {"nodes": ["router-0"]}]
+    rows += [fault("overload", "", 15, 30) | {"room": False}] * is_overloaded
+    rows.append(request_at(at, at, router, status=status, end="refused"))
+    found = breaches(check_room.check, tmp_path, rows)
+    assert len(found) == is_breach, found
+
+
+@pytest.mark.parametrize(
+    ("pause", "seconds", "marks", "is_breach"),
+    [
+        pytest.param((20, 20.8), 10.1, {}, True, id="a stall counts as waiting"),
+        pytest.param((29.5, 30.3), 10.4, {}, False, id="unless it comes at the deadline"),
+        pytest.param((20, 27), 16.9, {}, False, id="a long pause is set aside"),
+        pytest.param((1, 2), 19.9, {"max_wait": 20}, False, id="within a longer limit"),
+        pytest.param((1, 2), 20.1, {"max_wait": 20}, True, id="past a longer limit"),
+    ],
+)
+def test_only_a_routers_long_pause_or_a_tenants_limit_allows_a_longer_wait(
+    tmp_path, pause, seconds, marks, is_breach
+):
+    request = request_at(20, 20 + seconds, gap=0) | marks
+
+    def check(record, verdict):
+        check_answers.check_wait(record, request, request["attempts"][0], verdict)
+
+    found = breaches(check, tmp_path, [fault("pause", "frozen", *pause) | {"nodes": ["router-0"]}])
+    assert len(found) == is_breach, found
 
 
 @pytest.mark.parametrize(("has_room", "is_breach"), [(True, True), (False, False)])

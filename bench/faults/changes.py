@@ -82,21 +82,26 @@ async def replace_tenant(faults: Faults) -> None:
     await stream
 
 
+async def purge(faults: Faults) -> None:
+    fleet = faults.fleet
+    argv = [fleet.program, "purge", LEAVER, f"--admin=http://{fleet.of('router')[0].ip}:{ADMIN}"]
+    argv.append(f"--admin-token-file={fleet.folder / 'admin.secret'}")
+    process = await asyncio.create_subprocess_exec(*argv, stdout=asyncio.subprocess.PIPE)
+    said = (await process.communicate())[0]
+    faults.audit("service", "a purge succeeds", process.returncode == 0, said)
+
+
 async def purge_tenant(faults: Faults) -> None:
     """A store is down during the purge, and a worker that holds the blocks is cut off."""
     fleet = faults.fleet
     segment, worker = await in_every_tier(faults)
-    argv = [fleet.program, "purge", LEAVER, f"--admin=http://{fleet.of('router')[0].ip}:{ADMIN}"]
-    argv.append(f"--admin-token-file={fleet.folder / 'admin.secret'}")
     async with contextlib.AsyncExitStack() as stack:
         if stores := fleet.of("store")[:1]:
             await stack.enter_async_context(faults.killed(stores, "kill"))
         cut = asyncio.create_task(faults.cut(worker, fleet.hosts, "both", [], 14))
         # By then its links have closed, so the purge does not wait for it.
         await asyncio.sleep(12)
-        purge = await asyncio.create_subprocess_exec(*argv, stdout=asyncio.subprocess.PIPE)
-        said = (await purge.communicate())[0]
-        faults.audit("service", "a purge succeeds", purge.returncode == 0, said)
+        await purge(faults)
         await cut
     # The worker that was cut off has to dial again before it hears of the purge.
     await asyncio.sleep(6)

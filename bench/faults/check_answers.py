@@ -19,6 +19,10 @@ SETTLING = 10
 BAD_LINKS = {"cut", "slowed"}
 NOTICING = 3
 """How long a router may take to notice that a stream's worker is silent."""
+HEARING = 0.5
+"""How much later than another a router may hear that a worker is back."""
+STALL = 2
+"""The longest pause of a router that counts as waiting, since the limit can still be kept."""
 TOKEN_CHARACTERS = 9
 REFUSALS = {429: "overloaded", 503: "no_worker"}
 BRIDGED_SECONDS_PER_TOKEN = 0.2
@@ -190,18 +194,23 @@ def check_ending(record: Record, request: Row, attempt: Row, verdict: Verdict) -
 
 def check_precedence(record: Record, verdict: Verdict) -> None:
     """An accepted answer goes ahead of all new work. So its router may not give it up after having
-    accepted requests that came while it was known to be stalled."""
+    accepted requests that came while it was known to be stalled. Nor may it if another router
+    accepted them, unless a fault kept it from the same workers."""
     requests = (request for request in record.requests if "is_doomed" not in request)
     attempts = sorted((a for r in requests for a in r["attempts"]), key=lambda a: a["sent"])
     for lost in (attempt for attempt in attempts if attempt["end"] == "error"):
         stalled, ended = lost.get("last", lost["head"]) + NOTICING, lost["ended"]
         start, end = (bisect_left(attempts, at, key=lambda a: a["sent"]) for at in (stalled, ended))
+        router, faults = lost["router"], record.faults_between(stalled - SETTLING, ended)
+        is_apart = not record.knows_faults or any(router in f.nodes + f.routers for f in faults)
+        elsewhere = -math.inf if is_apart else ended - HEARING
         ahead = sum(
-            new["router"] == lost["router"] and new.get("status") == 200 and new["head"] < ended
+            new.get("status") == 200
+            and new["head"] < (ended if new["router"] == router else elsewhere)
             for new in attempts[start:end]
         )
         if ahead:
-            what = f"{lost['router']} accepted {ahead} new requests and ended a stream in an error"
+            what = f"{router} ended a stream in an error behind {ahead} new requests"
             verdict.breach("answers", f"{what} {record.when(ended)}: {lost.get('message')}")
 
 
@@ -233,6 +242,8 @@ def check_wait(record: Record, request: Row, attempt: Row, verdict: Verdict) -> 
         name = "unstreamed_refusal" if attempt["end"] == "refused" else "unstreamed"
         waits = {name: first - sent - decoding(record, request, attempt)}
     frozen = [f for f in faults if attempt["router"] in f.nodes and f.effect == "frozen"]
+    limit = request.get("max_wait", WAIT_LIMIT)
+    frozen = [f for f in frozen if f.end - f.start > STALL or f.end > sent + limit - STALL]
     aside = sum(min(fault.end, ended) - max(fault.start, sent) for fault in frozen)
     speed = record.setup["speed"] * min([1, *(fault.speed for fault in faults)])
     prompt, computing = length(request["segments"]), 0.0
@@ -241,7 +252,7 @@ def check_wait(record: Record, request: Row, attempt: Row, verdict: Verdict) -> 
         computing = record.progress.get(request["segments"][-1][0], prompt / COMPUTE_PACE / speed)
     aside += computing
     for name, wait in waits.items():
-        verdict.worst(f"wait_{name}_s", wait - aside)
-        if wait - aside > WAIT_LIMIT:
+        verdict.worst(f"wait_{name}_s" if limit == WAIT_LIMIT else "wait_longer_s", wait - aside)
+        if wait - aside > limit:
             what = f"at {attempt['router']}, for {prompt} tokens with {aside:.1f} s aside"
             verdict.breach("waits", f"{name} took {wait:.2f} s {what}, sent {record.when(sent)}")

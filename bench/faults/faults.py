@@ -383,6 +383,14 @@ class Faults:
         yield
         self.traffic.rate = rate
 
+    @contextlib.asynccontextmanager
+    async def silent(self) -> AsyncIterator[None]:
+        """Not even markers are sent."""
+        self.watch.may_probe.clear()
+        async with self.quiet():
+            yield
+        self.watch.may_probe.set()
+
     async def expect_idle(self, what: str, seconds: float) -> None:
         """Markers are still planted now and then, so it takes one moment with no job."""
         workers, deadline = names(self.fleet.of("worker")), time.time() + seconds

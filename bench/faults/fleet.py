@@ -45,6 +45,10 @@ async def shell(script: str) -> None:
         raise subprocess.CalledProcessError(process.returncode or 0, script)
 
 
+def tenant_entries(keys: dict[str, str]) -> list[str]:
+    return [f'[tenants.{name}]\nkeys = ["{key}"]\n' for name, key in keys.items()]
+
+
 @dataclass
 class Node:
     role: str
@@ -114,6 +118,7 @@ class Design:
 class Fleet:
     def __init__(self, program: str, folder: Path, design: Design) -> None:
         self.program, self.folder, self.design = program, folder, design
+        self.tenants = folder / "tenants.toml"
         counts = design.counts
         self.store_blocks = STORED_PER_WORKER * counts["worker"] // max(1, counts["store"])
         self.keys = {tenant: f"sk-{os.urandom(12).hex()}" for tenant in [*TENANTS, HOG, LEAVER]}
@@ -200,9 +205,8 @@ class Fleet:
                 await self.add_tap(node)
 
     def write_tenants(self, keys: dict[str, str], settings_of_last: str = "") -> None:
-        entries = (f'[tenants.{name}]\nkeys = ["{key}"]\n' for name, key in keys.items())
-        (self.folder / "tenants.new").write_text("".join(entries) + settings_of_last)
-        (self.folder / "tenants.new").replace(self.folder / "tenants.toml")
+        (self.folder / "tenants.new").write_text("".join(tenant_entries(keys)) + settings_of_last)
+        (self.folder / "tenants.new").replace(self.tenants)
 
     async def certify(self) -> None:
         """Makes one certificate for links and routers, and has the clients trust it."""
@@ -272,7 +276,7 @@ class Fleet:
         if node.has_https:
             flags |= {"tls-cert": cert, "tls-key": key}
         if node.role == "router":
-            flags |= {"http": f"{node.ip}:{HTTP}", "tenants": self.folder / "tenants.toml"}
+            flags |= {"http": f"{node.ip}:{HTTP}", "tenants": self.tenants}
             return flags | {"memo-mib": 32} | ({"join": ",".join(routers)} if node.is_spare else {})
         if node.role == "store":
             flags |= {"data": self.disk(node) / "data", "store-blocks": self.store_blocks}

@@ -1,11 +1,13 @@
-"""Slow and lossy links between nodes. The harness's own traffic always passes freely."""
+"""Slow, late and lossy links between nodes. The harness's own traffic always passes freely."""
 
 import asyncio
 import contextlib
 import os
 import re
-from collections.abc import AsyncIterator
+import sys
+from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass
+from pathlib import Path
 
 from fleet import PIPE, Node, shell
 
@@ -78,3 +80,34 @@ async def losing(percent: int, node: Node | None = None) -> AsyncIterator[list[i
         script = f"nft list table {table}; nft delete table {table}"
         process = await asyncio.create_subprocess_shell(script, stdout=PIPE)
         dropped += map(int, re.findall(rb"packets (\d+)", (await process.communicate())[0]))
+
+
+@contextlib.asynccontextmanager
+async def delaying(nodes: list[Node]) -> AsyncIterator[Callable[[float, float], Awaitable[int]]]:
+    """Routes what these nodes send to each other through `delay.py`. The function sets the least
+    and the most of a round trip, and returns how many packets were delayed since its last call."""
+    argv = [sys.executable, str(Path(__file__).with_name("delay.py")), "delay"]
+    line = await asyncio.create_subprocess_exec(*argv, stdin=PIPE, stdout=PIPE)
+
+    async def set_round_trip(least: float, most: float) -> int:
+        assert line.stdin and line.stdout
+        line.stdin.write(f"{least / 2} {most / 2}\n".encode())
+        return int(await line.stdout.readline())
+
+    async def change(verb: str) -> None:
+        batch = "".join(f"rule {verb} iif {host} table 100\n" for host in {n.host for n in nodes})
+        await shell(f"printf '{batch}' | ip -batch -")
+
+    await set_round_trip(0, 0)
+    await shell("""
+        for device in all delay; do echo 0 >/proc/sys/net/ipv4/conf/$device/rp_filter; done
+        ip link set delay txqueuelen 20000 up; ip route add default dev delay table 100""")
+    await change("add")
+    try:
+        yield set_round_trip
+    finally:
+        await change("del")
+        # The packets that it still holds must not be lost.
+        await asyncio.sleep(0.5)
+        line.kill()
+        await line.wait()

@@ -7,8 +7,10 @@ from functools import partial
 
 import changes
 import congestion
+import keeping
 import pressure
 import returns
+import room
 from faults import TAP_MODES, Faults
 
 Step = Callable[[], Awaitable[None]]
@@ -18,10 +20,11 @@ ROLES = ["worker", "store", "router"]
 def catalogue(faults: Faults) -> dict[str, dict[str, Step]]:
     """This fleet's faults by name, under the role that each is done to.
 
-    Those of `fleet` run alone.
+    Those of `fleet` run alone. So do those of `light`, which set a load of their own.
     """
     design = faults.fleet.design
-    steps: dict[str, dict[str, Step]] = {role: {} for role in ROLES if design.counts[role]}
+    roles = [role for role in ROLES if design.counts[role]]
+    steps: dict[str, dict[str, Step]] = {role: {} for role in roles}
     for role, of_role in steps.items():
         for action in (faults.kill, faults.restart, faults.pause, faults.drain, faults.join):
             of_role[f"{action.__name__}-{role}"] = partial(action, role)
@@ -59,6 +62,18 @@ def catalogue(faults: Faults) -> dict[str, dict[str, Step]]:
         "lossy-fleet": partial(pressure.lose_packets, faults),
         **{f"hog-{kind}": partial(pressure.beside_hog, faults, kind) for kind in pressure.HOGS},
     }
+    steps["light"] = {
+        "step-from-idle": partial(room.step_from_idle, faults),
+        **{f"pause-{r}-briefly": partial(room.pause_briefly, faults, r) for r in roles},
+        "delay": partial(room.delay, faults),
+        "freeze-only-busy-worker": partial(room.freeze_only_busy_worker, faults),
+        "freeze-in-turn": partial(room.freeze_in_turn, faults),
+        "freeze-half": partial(room.freeze_half, faults),
+        "burst-after-blackout": partial(room.burst_after_blackout, faults),
+        "stall-before-deadline": partial(room.stall_before_deadline, faults),
+        "rewrite-tenants-slowly": partial(keeping.rewrite_tenants_slowly, faults),
+        "wait-longer": partial(room.wait_longer, faults),
+    }
     if design.is_bridged:
         for action in (faults.kill, faults.restart, faults.pause):
             steps["worker"][f"{action.__name__}-engine"] = partial(action, "engine")
@@ -89,7 +104,19 @@ def catalogue(faults: Faults) -> dict[str, dict[str, Step]]:
         "bring-contexts-back": partial(returns.bring_back, faults),
         "resize-stores": partial(changes.resize_stores, faults),
     }
+    steps["light"] |= {
+        "wake-briefly": partial(room.wake_briefly, faults),
+        "purge-another": partial(keeping.purge_another, faults),
+        "start-short-of-files": partial(keeping.start_short_of_files, faults),
+        "restart-full-stores": partial(then_warm_up, faults, keeping.restart_full_stores),
+    }
     return steps
+
+
+async def then_warm_up(faults: Faults, step: Callable[[Faults], Awaitable[None]]) -> None:
+    """For a step that leaves none of the traffic's blocks in any tier."""
+    await step(faults)
+    await faults.warm_up()
 
 
 def by_name(faults: Faults) -> dict[str, Step]:
@@ -108,7 +135,8 @@ def by_name(faults: Faults) -> dict[str, Step]:
 
 
 async def one_by_one(faults: Faults, chosen: list[str], rest: float = 0) -> None:
-    steps = by_name(faults)
+    steps, groups = by_name(faults), catalogue(faults)
+    chosen = [name for word in chosen for name in groups.get(word, [word])]
     if unknown := [name for name in chosen if name not in steps]:
         raise SystemExit(f"there is no fault {unknown[0]}. There are: {', '.join(steps)}")
     for name in chosen:
@@ -134,6 +162,14 @@ async def short(faults: Faults) -> None:
     await one_by_one(faults, ["overload"])
     await asyncio.gather(*map(those_that_apply, lanes, [0, 0, 6]))
     await those_that_apply("blackout pause-all-engines disconnect lose-last-event")
+    await those_that_apply(
+        """step-from-idle pause-router-briefly delay freeze-only-busy-worker freeze-half
+        rewrite-tenants-slowly wake-briefly stall-before-deadline"""
+    )
+    if faults.fleet.of("store"):
+        # It comes last and with the traffic off, which spares the warm-up after it.
+        faults.traffic.rate = 0
+        await keeping.restart_full_stores(faults)
 
 
 async def long(faults: Faults, end: float, skips_singles: bool) -> None:

@@ -8,6 +8,7 @@ losses   how many attempts a router has lost to a failed or silent worker, so fa
 unready  a time in which a router had started and did not yet say that it was ready
 fault    something that was done to the fleet, as `Fault` describes
 progress how long the blocks of a large prompt were really being computed
+room     a time in which the harness kept the load so low that nothing may be refused
 jobs     how many jobs the workers took while they were slow
 audit    a check that only the harness can make, such as a search of the logs
 """
@@ -108,7 +109,7 @@ class Record:
 @dataclass
 class Verdict:
     breaches: dict[str, list[str]] = field(default_factory=lambda: defaultdict(list))
-    """By topic: answers, blocks, tenants, staleness, waits, service, secrets or harness."""
+    """By topic: answers, blocks, tenants, staleness, waits, service, storage and a few more."""
     figures: Row = field(default_factory=dict)
 
     def breach(self, topic: str, detail: str) -> None:

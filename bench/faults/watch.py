@@ -56,6 +56,8 @@ class Watch:
     def __init__(self, client: Client, mix: Mix, nodes: dict[str, Endpoint], token: str) -> None:
         self.client, self.mix, self.nodes, self.token = client, mix, nodes, token
         self.recorder: Recorder = client.recorder
+        self.may_probe = asyncio.Event()
+        self.may_probe.set()
 
     def named(self, role: str) -> list[str]:
         return [name for name, node in self.nodes.items() if node.role == role]
@@ -87,12 +89,17 @@ class Watch:
         request = await self.client.send(self.mix.plain(tenant, [segment]) | extra)
         return dict(request["attempts"][-1])
 
+    async def probe(self, tenant: str, segment: Segment, **extra: Any) -> Row:
+        """Asks for a marker, once no fault needs the fleet to be silent."""
+        await self.may_probe.wait()
+        return await self.ask(tenant, segment, **extra)
+
     async def plant(self, tokens: int = MARKER_TOKENS) -> Marker:
         """If the request is refused, the marker has no worker."""
         tenant, segment = self.mix.random.choice(self.mix.tenants), self.mix.fresh(tokens)
         forms, wording = ["ids", "text", *["chat"] * 2 * self.mix.has_chats], self.mix.wording
         manner = {"form": wording.choice(forms), "spin": wording.randrange(720)}
-        attempt = await self.ask(tenant, segment, **manner)
+        attempt = await self.probe(tenant, segment, **manner)
         worker, salt = attempt.get("worker", ""), attempt.get("engine_salt", "")
         return Marker(tenant, segment, worker, manner=manner, engine_salt=salt)
 
@@ -183,14 +190,14 @@ class Watch:
             await asyncio.sleep(1)
             async with self.following(twin, 1):
                 await asyncio.sleep(0.5)
-            await self.ask(twin.tenant, twin.segment, salt=twin.salt, **marker.manner)
+            await self.probe(twin.tenant, twin.segment, salt=twin.salt, **marker.manner)
             if marker.manner["form"] == "chat":
                 settings = self.client.settings
                 segments = [("tools<", len(settings["frames"]["tools"])), marker.segment]
                 extra = {"segments": segments, "fields": {"tools": settings["tools"]}}
-                await self.ask(marker.tenant, marker.segment, **marker.manner, **extra)
+                await self.probe(marker.tenant, marker.segment, **marker.manner, **extra)
             if marker.worker:
-                await self.ask(marker.tenant, marker.segment, repeat=True)
+                await self.probe(marker.tenant, marker.segment, repeat=True)
             await asyncio.sleep(1)
 
     async def count_losses(self, router: str) -> None:
