@@ -52,8 +52,8 @@ spec:
       # Service links would set variables that begin with QUILLPATH_.
       enableServiceLinks: false
       securityContext: {runAsNonRoot: true, fsGroup: 10001, seccompProfile: {type: RuntimeDefault}}
-      # 5 s to leave the Service, then up to 25 s to finish answers.
-      terminationGracePeriodSeconds: 35
+      # 5 s to leave the Service, then up to 300 s (--drain-s) to finish answers.
+      terminationGracePeriodSeconds: 320
       containers:
         - name: router
           image: quillpath:0.1.0

@@ -81,3 +81,42 @@ The reserve of open files has a price: under `ulimit -n 20000` one tenant can ke
 A client can stall one stream and go on reading the socket, so each stream's task has a write timeout of its own. Errors belong to no
 tenant, so only 16 may wait on a connection. And dropping a refused body resets the stream, which made curl report a framing error in place
 of the 413, so the rest is read and discarded as for HTTP/1.1.
+
+## Compressed bodies escaped both bounds
+
+Turns were counted in bytes of output. A deflate stream of empty blocks has none, and miniz builds tables for each, so 64
+connections of such bodies delayed another tenant by 8 s. Empty gzip members and zstd frames are the same trick.
+
+| Option | Outcome |
+|---|---|
+| Refuse a body that is larger than what it expands to | Not built. One long match after each empty block passes it, and a client that flushes often may fail it |
+| A turn for so many bytes of input | Not built. A byte costs from nanoseconds to microseconds, so honest bodies would yield a hundred times too often |
+| Yield inside the stream that feeds an async decoder | Not built. The decoder hides a `Pending` whenever it has one byte of output |
+| Read the whole body, then decode 1 KiB at a time, and give way after 0.2 ms by the clock | Chosen, on zlib-rs. The quiet tenant's slowest request took 24 to 40 ms beside empty blocks, members, frames or one-byte chunks |
+
+Memory was counted correctly, and the process still grew to twice `--request-mib`. A buffer that doubles leaves holes
+of every size, and mimalloc keeps freed memory for 4 s. Below, five tenants send 300 bodies at a time to a router with 341 MiB.
+
+| Growth in MiB, one run each | gzip | zstd, 8 MiB windows | Plain, up to 16 MB |
+|---|--:|--:|--:|
+| Segments of 64 KiB, joined at the end | 385 | 541 | 444 |
+| That, and mimalloc gives memory back after 0.1 s | | 468 | 440 |
+| That, and it gives memory back at once | | 231 | 243 |
+| Segments, and blocks over 512 KiB count twice (chosen) | 371 | 371 | 279 |
+
+We expected a short delay to be enough. Giving memory back at once would make every ordinary request fault its pages in again.
+
+## What `h2` keeps, and what it takes for an attack
+
+It reads everything that has come before it hands over one request, and ends the connection if 20 were cancelled meanwhile.
+A higher number only moves the cliff, and one pass can read 2 MB, or 90,000 cancelled requests. So the socket gives it 16 KiB
+a pass, and the limit is what 16 KiB can hold. Reading also waits while the tasks of cancelled streams have yet to run.
+
+Its tables of streams and frames never shrink: a connection that once carried 250 requests kept about 300 KiB. Fewer streams would hurt
+gateways, and closing every idle HTTP/2 connection early would cost each agent a handshake a turn. So 64 grown connections may stay, and others
+are closed when idle. hyper tells neither how many frames a connection has buffered nor whether a response's end is still waiting for
+window, so `frames.rs` reads the frames' headers as they pass. Without the second, closing would cut a slow reader's answer. A client that
+keeps a grown connection busy keeps its memory too.
+
+Raising the drain from 25 s to 300 s exposed one more wait: `h2` closes only once the client has answered a ping, which an idle
+Python client never does. Such a connection is now closed after half a second.

@@ -26,9 +26,9 @@ use folder::Folder;
 use ports::Ports;
 
 /// Routers finish their answers while the workers still run, and workers their writes while the
-/// stores do.
+/// stores do. A router keeps to its own `--drain-s`, which may be of any length.
 const DRAIN_ORDER: [(Role, Duration); 3] = [
-    (Role::Router, Duration::from_secs(30)),
+    (Role::Router, Duration::MAX),
     (Role::Worker, Duration::from_secs(25)),
     (Role::Store, Duration::from_secs(32)),
 ];

@@ -1,16 +1,19 @@
 //! Serves HTTP/1.1 and HTTP/2, with a bound on everything that a connection can hold.
 
 mod connections;
+mod frames;
 mod linger;
 mod origin;
 mod streams;
 
 use std::convert::Infallible;
+use std::future::{pending, poll_fn};
 use std::io;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::task::{self, Poll};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -24,7 +27,8 @@ use hyper_util::rt::TokioIo;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::time::timeout;
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
 use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
@@ -39,6 +43,7 @@ pub use self::linger::Lingering;
 pub use self::origin::is_from_another_site;
 
 use self::connections::Connections;
+use self::frames::{Paced, Traffic};
 use self::streams::{StreamTasks, Watched};
 
 /// The longest request body, for clients and the admin API alike.
@@ -52,6 +57,12 @@ pub const UNSENT_BYTES: usize = 32 * 1024;
 const STREAMS: u32 = 256;
 /// How long the rest of a refused request is read and discarded.
 const LINGER: Duration = Duration::from_secs(5);
+/// HTTP/2 connections that may stay idle although a burst has left them up to half a megabyte each.
+/// A gateway's few keep their places, and the others are closed when they fall idle.
+const GROWN_CONNECTIONS: usize = 64;
+/// How long an HTTP/2 connection is idle before it is told to close, if it may not stay, and how
+/// long requests that cross that notice are then waited for.
+const CLOSING_TIME: Duration = Duration::from_millis(500);
 /// The kernel lowers this to `net.core.somaxconn`.
 const BACKLOG: u32 = 65_535;
 
@@ -119,6 +130,7 @@ pub async fn serve<H: Handler>(
         handler,
         limits,
         connections: Connections::new(limits.connections),
+        grown: Semaphore::new(GROWN_CONNECTIONS),
         draining: CancellationToken::new(),
         serving: TaskTracker::new(),
     });
@@ -137,6 +149,7 @@ struct Server<H> {
     handler: H,
     limits: Limits,
     connections: Arc<Connections>,
+    grown: Semaphore,
     draining: CancellationToken,
     serving: TaskTracker,
 }
@@ -152,7 +165,7 @@ impl<H: Handler> Server<H> {
                 Ok((socket, _)) => socket,
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a client");
-                    tokio::time::sleep(Duration::from_millis(100)).await;
+                    sleep(Duration::from_millis(100)).await;
                     continue;
                 }
             };
@@ -223,25 +236,57 @@ impl<H: Handler> Server<H> {
                 Watched::response(response, is_http2.then_some(connection))
             }
         });
-        let io = TokioIo::new(&mut socket);
-        let ended = if is_http2 {
-            let protocol = http2::Builder::new(StreamTasks { write_time: self.limits.write_time })
-                .max_concurrent_streams(STREAMS)
-                .max_header_list_size(BUFFER_BYTES as u32)
-                .max_send_buf_size(BUFFER_BYTES)
-                .serve_connection(io, service);
+        let may_linger = if is_http2 {
             // Boxed, or every HTTP/1 connection would carry room for it.
-            self.drive(Box::pin(protocol).as_mut(), |it| it.graceful_shutdown(), connection).await
+            Box::pin(async {
+                let (traffic, tasks) =
+                    (Traffic::default(), StreamTasks::new(self.limits.write_time));
+                let mut protocol = pin!(
+                    http2::Builder::new(tasks.clone())
+                        .max_concurrent_streams(STREAMS)
+                        .max_pending_accept_reset_streams(frames::RESETS_IN_A_TURN)
+                        .max_header_list_size(BUFFER_BYTES as u32)
+                        .max_send_buf_size(BUFFER_BYTES)
+                        .serve_connection(TokioIo::new(Paced::new(&mut socket, &traffic)), service)
+                );
+                let step = |cx: &mut task::Context, is_closing| {
+                    if is_closing {
+                        protocol.as_mut().graceful_shutdown();
+                    }
+                    // The tasks of cancelled streams end when they first run. Reading waits for that.
+                    if tasks.count() <= 2 * STREAMS as usize {
+                        traffic.begin_turn();
+                    }
+                    protocol.as_mut().poll(cx)
+                };
+                let unwanted = async {
+                    traffic.grown.notified().await;
+                    match self.grown.try_acquire() {
+                        Ok(_place) => pending().await,
+                        Err(_) => settled(connection, &traffic).await,
+                    }
+                };
+                self.drive(step, unwanted, settled(connection, &traffic), connection).await
+            })
+            .await
         } else {
-            let protocol = http1::Builder::new()
-                .header_read_timeout(None)
-                .max_buf_size(BUFFER_BYTES)
-                .serve_connection(io, service);
-            self.drive(pin!(protocol), |it| it.graceful_shutdown(), connection).await
+            let mut protocol = pin!(
+                http1::Builder::new()
+                    .header_read_timeout(None)
+                    .max_buf_size(BUFFER_BYTES)
+                    .serve_connection(TokioIo::new(&mut socket), service)
+            );
+            let step = |cx: &mut task::Context, is_closing| {
+                if is_closing {
+                    protocol.as_mut().graceful_shutdown();
+                }
+                protocol.as_mut().poll(cx)
+            };
+            self.drive(step, pending(), pending(), connection).await
         };
         // Closing with input unread resets the connection. A client that writes its whole request
         // before it reads would then see the reset, and not the 401 or 413 that explains it.
-        if ended.is_some_and(|ended| ended.err().is_none_or(|error| error.is_parse())) {
+        if may_linger {
             connection.touch();
             let discard = async {
                 _ = socket.shutdown().await;
@@ -254,29 +299,52 @@ impl<H: Handler> Server<H> {
         }
     }
 
-    /// Gives how the protocol ended, or `None` if the connection is to be closed for being idle.
-    async fn drive<P: Future>(
+    /// Runs a protocol to its end, and says whether its client may still have something to read.
+    ///
+    /// `step` is told once to take no more requests: at a drain, or when the connection is
+    /// `unwanted`. A client may never acknowledge that, so `settled` then ends the wait.
+    async fn drive(
         &self,
-        mut protocol: Pin<&mut P>,
-        wind_down: impl Fn(Pin<&mut P>),
+        mut step: impl FnMut(&mut task::Context, bool) -> Poll<hyper::Result<()>>,
+        unwanted: impl Future<Output = ()>,
+        settled: impl Future<Output = ()>,
         connection: &Connection,
-    ) -> Option<P::Output> {
+    ) -> bool {
         let _serving = self.serving.token();
+        let is_orderly = |ended: hyper::Result<()>| ended.err().is_none_or(|it| it.is_parse());
         // A token of its own, because polling a shared one takes a shared lock.
         let draining = self.draining.child_token();
+        let has_expired = tokio::select! {
+            biased;
+            ended = poll_fn(|cx| step(cx, false)) => return is_orderly(ended),
+            () = draining.cancelled() => false,
+            () = unwanted => false,
+            () = connection.expired(self.limits.head_time) => true,
+        };
+        let mut is_told = false;
+        let closing = poll_fn(|cx| step(cx, !std::mem::replace(&mut is_told, true)));
+        if has_expired {
+            // This tells an HTTP/2 client to send no more.
+            closing.now_or_never();
+            return false;
+        }
+        connection.touch();
         tokio::select! {
             biased;
-            ended = &mut protocol => Some(ended),
-            () = draining.cancelled() => {
-                wind_down(protocol.as_mut());
-                Some(protocol.await)
-            }
-            () = connection.expired(self.limits.head_time) => {
-                // This tells an HTTP/2 client to send no more.
-                wind_down(protocol.as_mut());
-                protocol.now_or_never();
-                None
-            }
+            ended = closing => is_orderly(ended),
+            () = settled => true,
+            () = connection.expired(self.limits.write_time) => false,
         }
+    }
+}
+
+/// Resolves once an HTTP/2 connection has been idle for a moment, with every response written.
+async fn settled(connection: &Connection, traffic: &Traffic) {
+    loop {
+        connection.expired(CLOSING_TIME).await;
+        if !traffic.owes_client() {
+            return;
+        }
+        sleep(CLOSING_TIME).await;
     }
 }

@@ -12,6 +12,7 @@ use std::time::Duration;
 use hyper::Response;
 use hyper::body::{Body, Frame, SizeHint};
 use tokio::time::{Instant, sleep_until};
+use tokio_util::task::TaskTracker;
 
 use super::Connection;
 
@@ -26,7 +27,18 @@ tokio::task_local! {
 /// Runs each stream as a task, which resets the stream if it stalls for `write_time`.
 #[derive(Clone)]
 pub(super) struct StreamTasks {
-    pub write_time: Duration,
+    write_time: Duration,
+    running: TaskTracker,
+}
+
+impl StreamTasks {
+    pub fn new(write_time: Duration) -> Self {
+        Self { write_time, running: TaskTracker::new() }
+    }
+
+    pub fn count(&self) -> usize {
+        self.running.len()
+    }
 }
 
 impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for StreamTasks {
@@ -38,7 +50,7 @@ impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for StreamT
                 sleep_until(since() + write_time).await;
             }
         };
-        tokio::spawn(WAITING.scope(Cell::new(None), async {
+        self.running.spawn(WAITING.scope(Cell::new(None), async {
             tokio::select! {
                 biased;
                 () = stream => {}

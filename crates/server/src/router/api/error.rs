@@ -10,8 +10,8 @@ use serde_json::{Value, json};
 use super::admission::share::Shortfall;
 use super::{Outcome, Refusal, RefusalKind, Reply};
 
-/// Clients treat a hint of zero as no hint, and the `openai` SDK gives up at one above 120 s.
-const RETRY_RANGE: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(61));
+/// Clients treat a hint of zero as no hint, and Claude Code gives up at one above 60 s.
+const RETRY_RANGE: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(60));
 /// Jitter is up to half the wait, and at most this.
 const MAX_JITTER: Duration = Duration::from_secs(5);
 
@@ -138,7 +138,8 @@ impl ApiError {
 /// Clients add no jitter to a hint, so those refused together would otherwise return together.
 pub fn hint_retry(headers: &mut HeaderMap, wait: Duration) {
     let wait = wait.clamp(RETRY_RANGE.0, RETRY_RANGE.1);
-    let wait = wait + (wait / 2).min(MAX_JITTER).mul_f64(fastrand::f64());
+    let jitter = (wait / 2).min(MAX_JITTER).min(RETRY_RANGE.1 - wait);
+    let wait = wait + jitter.mul_f64(fastrand::f64());
     let millis = wait.as_millis() as u64;
     headers.insert(header::RETRY_AFTER, millis.div_ceil(1000).into());
     headers.insert("retry-after-ms", millis.into());
@@ -179,6 +180,21 @@ impl From<quillpath_prompt::BadRequest> for ApiError {
                 error.code.unwrap_or("invalid_request"),
                 error.message,
             )
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_hint_is_never_over_a_minute_nor_early_within_one() {
+        for seconds in (50..70).cycle().take(1000) {
+            let mut headers = HeaderMap::new();
+            hint_retry(&mut headers, Duration::from_secs(seconds));
+            let hint: u64 = headers[header::RETRY_AFTER].to_str().unwrap().parse().unwrap();
+            assert!((seconds.min(60)..=60).contains(&hint), "{hint} for {seconds}");
         }
     }
 }

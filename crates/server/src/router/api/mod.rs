@@ -54,8 +54,6 @@ use crate::tenants::Tenants;
 const HEAD_TIME: Duration = Duration::from_secs(75);
 const BODY_TIME: Duration = Duration::from_secs(60);
 const WRITE_TIME: Duration = Duration::from_secs(30);
-/// Inside the 30 s that Kubernetes allows by default.
-const DRAIN_TIME: Duration = Duration::from_secs(25);
 const LAST_WRITE_TIME: Duration = Duration::from_secs(3);
 /// Long enough to catch up with 2,400 workers. One node that never does must not stop service.
 const WARM_UP_TIME: Duration = Duration::from_secs(10);
@@ -109,6 +107,10 @@ pub struct ApiArgs {
     /// get a 429 [default: 100000, or what memory allows; never over 3/4 of `ulimit -n`]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     pub max_connections: Option<u32>,
+
+    /// How long open answers may take to finish once the router is asked to stop
+    #[arg(long, value_name = "SECONDS", default_value_t = 300)]
+    pub drain_s: u32,
 }
 
 fn model_tokenizer(text: &str) -> Result<(String, PathBuf), &'static str> {
@@ -190,7 +192,7 @@ impl Api {
                 connections: sizes.connections,
                 head_time: HEAD_TIME,
                 write_time: WRITE_TIME,
-                drain_time: DRAIN_TIME,
+                drain_time: Duration::from_secs(args.drain_s.into()),
             },
             tenants,
             quotas,

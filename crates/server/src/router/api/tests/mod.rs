@@ -26,6 +26,7 @@ use tokio::net::TcpStream;
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 
+pub(super) use self::transport::compressed;
 use super::*;
 
 const COMPLETIONS: &str = "/v1/completions";

@@ -1,15 +1,18 @@
-use async_compression::tokio::bufread::{GzipEncoder, ZlibEncoder, ZstdEncoder};
+use std::io;
+
+use flate2::bufread::{GzEncoder, ZlibEncoder};
+use futures_util::future::join_all;
 use hyper::client::conn::http2;
 use hyper_util::rt::TokioExecutor;
 
 use super::*;
 
-async fn compressed(encoding: &str, plain: &[u8]) -> Vec<u8> {
-    let mut out = Vec::new();
+pub fn compressed(encoding: &str, plain: &[u8]) -> Vec<u8> {
+    let (mut out, level) = (Vec::new(), flate2::Compression::fast());
     match encoding {
-        "gzip" => GzipEncoder::new(plain).read_to_end(&mut out).await,
-        "deflate" => ZlibEncoder::new(plain).read_to_end(&mut out).await,
-        _ => ZstdEncoder::new(plain).read_to_end(&mut out).await,
+        "gzip" => io::copy(&mut GzEncoder::new(plain, level), &mut out).map(drop),
+        "deflate" => io::copy(&mut ZlibEncoder::new(plain, level), &mut out).map(drop),
+        _ => zstd::stream::copy_encode(plain, &mut out, 1),
     }
     .unwrap();
     out
@@ -25,9 +28,9 @@ async fn a_compressed_body_is_served_up_to_the_limit_on_its_plain_size() {
     let body = completion(json!({})).to_string();
     let padded = |bytes: usize| " ".repeat(bytes - body.len()) + &body;
     for encoding in ["gzip", "deflate", "zstd"] {
-        let whole = compressed(encoding, padded(16 << 20).as_bytes()).await;
+        let whole = compressed(encoding, padded(16 << 20).as_bytes());
         assert_eq!(post(encoding, whole.clone()).await.json()["choices"][0]["text"], expected(16));
-        let bomb = compressed(encoding, padded((16 << 20) + 1).as_bytes()).await;
+        let bomb = compressed(encoding, padded((16 << 20) + 1).as_bytes());
         post(encoding, bomb).await.assert_error(413, "16 MiB");
         post(encoding, whole[..whole.len() - 5].into()).await.assert_error(400, "Content-Encoding");
         post(encoding, body.clone().into()).await.assert_error(400, "Content-Encoding");
@@ -85,11 +88,138 @@ async fn a_refused_http2_request_may_still_be_sent_to_its_end() {
     let count = sent.clone();
     let pieces = futures_util::stream::iter((0..32).map(move |_| {
         count.fetch_add(1, SeqCst);
-        std::io::Result::Ok(hyper::body::Frame::data(Bytes::from(vec![b' '; 1 << 20])))
+        io::Result::Ok(hyper::body::Frame::data(Bytes::from(vec![b' '; 1 << 20])))
     }));
     let request = hyper::Request::post(format!("http://localhost{COMPLETIONS}"));
     let response =
         sender.send_request(request.body(http_body_util::StreamBody::new(pieces)).unwrap());
     assert_eq!(response.await.unwrap().status(), 413);
     eventually("all is sent", async || sent.load(SeqCst) == 32).await;
+}
+
+#[tokio::test]
+async fn what_a_body_expands_to_counts_against_the_routers_memory() {
+    let router = Router::configured(Script::Whole, &["--request-mib=32"], |_| {});
+    for encoding in ["gzip", "deflate", "zstd"] {
+        let (headers, body) = ([("content-encoding", encoding)], vec![b' '; 15 << 20]);
+        let body = compressed(encoding, &body);
+        let got = exchange(router.connect().await, "POST", COMPLETIONS, &headers, body).await;
+        got.assert_error(413, "memory");
+    }
+}
+
+const DATA: u8 = 0;
+const HEADERS: u8 = 1;
+const RST_STREAM: u8 = 3;
+const GOAWAY: u8 = 7;
+const WINDOW_UPDATE: u8 = 8;
+
+/// An HTTP/2 client that acknowledges nothing, as one does that is not being run.
+struct Raw(TcpStream);
+
+fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
+    let length = (payload.len() as u32).to_be_bytes();
+    [&length[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
+}
+
+fn request(stream: u32, fields: Value) -> Vec<u8> {
+    let head = b"\x83\x86\x04\x0f/v1/completions\x01\x09localhost";
+    let body = completion(fields).to_string();
+    [frame(HEADERS, 4, stream, head), frame(DATA, 1, stream, body.as_bytes())].concat()
+}
+
+impl Raw {
+    async fn open(router: &Router, window: u8) -> Self {
+        let mut client = Self(router.send("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n").await);
+        client.send(frame(4, 0, 0, &[0, 4, 0, 0, window, 0])).await;
+        client
+    }
+
+    async fn send(&mut self, bytes: Vec<u8>) {
+        self.0.write_all(&bytes).await.unwrap();
+    }
+
+    /// The next frame's kind, flags and stream, or `None` once the router has closed the connection.
+    async fn next(&mut self) -> Option<(u8, u8, u32)> {
+        let mut header = [0; 9];
+        let read = tokio::time::timeout(Duration::from_secs(20), self.0.read_exact(&mut header));
+        read.await.expect("the router sends or closes").ok()?;
+        let [a, b, c, kind, flags, stream @ ..] = header;
+        let mut payload = vec![0; u32::from_be_bytes([0, a, b, c]) as usize];
+        self.0.read_exact(&mut payload).await.unwrap();
+        Some((kind, flags, u32::from_be_bytes(stream)))
+    }
+
+    async fn expect_ends(&mut self, mut count: usize) {
+        while count > 0 {
+            let (kind, flags, _) = self.next().await.expect("the connection stays open");
+            assert_ne!(kind, GOAWAY);
+            count -= usize::from((kind, flags) == (DATA, 1));
+        }
+    }
+
+    async fn expect_goaway_and_close(&mut self) {
+        while self.next().await.expect("a GOAWAY comes first").0 != GOAWAY {}
+        while self.next().await.is_some() {}
+    }
+}
+
+#[tokio::test]
+async fn any_number_of_cancelled_http2_requests_leave_the_others_alone() {
+    let router = Router::start(Script::PauseAt(2));
+    let mut client = Raw::open(&router, 255).await;
+    client.send(request(1, json!({}))).await;
+    eventually("it starts", async || router.in_flight() == 1).await;
+    let cancelled = |stream| {
+        [frame(HEADERS, 4, stream, b"\x83\x86\x84"), frame(RST_STREAM, 0, stream, &[0, 0, 0, 8])]
+    };
+    client.send((3..20_000).step_by(2).flat_map(cancelled).flatten().collect()).await;
+    client.send(request(20_001, json!({}))).await;
+    router.fleet.gate.cancel();
+    client.expect_ends(2).await;
+}
+
+#[tokio::test]
+async fn only_a_few_http2_connections_stay_idle_after_a_burst() {
+    let router = Router::start(Script::Whole);
+    let served = async |count: u32, window| {
+        let mut client = Raw::open(&router, window).await;
+        client.send((0..count).flat_map(|at| request(2 * at + 1, json!({}))).collect()).await;
+        client.expect_ends(if window > 0 { count as usize } else { 0 }).await;
+        client
+    };
+    let mut kept = join_all((0..64).map(|_| served(40, 255))).await;
+    kept.push(served(1, 255).await);
+    let mut slow = served(40, 0).await;
+    served(40, 255).await.expect_goaway_and_close().await;
+    for client in &mut kept {
+        client.send(request(1001, json!({}))).await;
+        client.expect_ends(1).await;
+    }
+    slow.send((0..40).flat_map(|at| frame(WINDOW_UPDATE, 0, 2 * at + 1, &[0, 1, 0, 0])).collect())
+        .await;
+    slow.expect_ends(40).await;
+}
+
+#[tokio::test]
+async fn a_draining_router_waits_for_http2_streams_and_not_for_idle_clients() {
+    let router = Router::start(Script::PauseAt(2));
+    let (mut idle, mut sender) = (Raw::open(&router, 255).await, http2(&router, 65_535).await);
+    idle.next().await;
+    let stream = sender.send_request(post(json!({"stream": true}))).await.unwrap();
+    router.stop.cancel();
+    idle.expect_goaway_and_close().await;
+    router.fleet.gate.cancel();
+    assert!(stream.collect().await.unwrap().to_bytes().ends_with(b"data: [DONE]\n\n"));
+    router.serving.await.unwrap();
+}
+
+#[tokio::test]
+async fn a_drain_lasts_as_long_as_a_bridges_unless_it_is_set() {
+    assert_eq!(args(&[]).drain_s, 300);
+    let router = Router::configured(Script::PauseAt(2), &["--drain-s=0"], |_| {});
+    let _stream = router.begin(json!({"stream": true})).await;
+    eventually("it starts", async || router.in_flight() == 1).await;
+    router.stop.cancel();
+    router.serving.await.unwrap();
 }

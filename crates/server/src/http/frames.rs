@@ -1,0 +1,220 @@
+//! Watches and paces the frames of an HTTP/2 connection, which hyper tells nothing about.
+//!
+//! The `h2` crate reads all that has come before it hands over any request, and never shrinks the
+//! tables in which it keeps streams and frames.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use foldhash::HashSet;
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
+use tokio::sync::Notify;
+
+/// What a connection may read before its requests are handed over and other connections served.
+const TURN_BYTES: usize = 16 * 1024;
+/// More requests than a turn can hold that their client cancels at once, so none is one too many.
+pub const RESETS_IN_A_TURN: usize = TURN_BYTES / (HEADER_BYTES + 4) + 1;
+/// With this many frames of requests between two idle moments, the tables stay under 50 KiB.
+const FEW_FRAMES: usize = 64;
+
+// RFC 9113, sections 3.4, 4.1 and 6.
+const PREFACE_BYTES: usize = 24;
+const HEADER_BYTES: usize = 9;
+const DATA: u8 = 0;
+const HEADERS: u8 = 1;
+const RST_STREAM: u8 = 3;
+const END_STREAM: u8 = 1;
+
+/// What has passed on one connection.
+#[derive(Default)]
+pub struct Traffic {
+    state: Mutex<State>,
+    /// Signalled when the connection has come to hold much more memory than a new one.
+    pub grown: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    may_read: usize,
+    newest_stream: u32,
+    /// The streams whose response has been neither written to its end nor reset.
+    unanswered: HashSet<u32>,
+    is_unflushed: bool,
+    frames_since_idle: usize,
+}
+
+impl Traffic {
+    pub fn begin_turn(&self) {
+        let mut state = self.state.lock();
+        state.may_read = TURN_BYTES;
+        if state.unanswered.is_empty() {
+            state.frames_since_idle = 0;
+        }
+    }
+
+    /// Whether closing the connection would lose part of a response.
+    pub fn owes_client(&self) -> bool {
+        let state = self.state.lock();
+        state.is_unflushed || !state.unanswered.is_empty()
+    }
+
+    fn received(&self, state: &mut State, frame: Frame) {
+        if frame.kind == HEADERS && frame.stream > state.newest_stream {
+            state.newest_stream = frame.stream;
+            // Streams that come after a GOAWAY are ignored, and nothing else limits those.
+            if state.unanswered.len() < super::STREAMS as usize + RESETS_IN_A_TURN {
+                state.unanswered.insert(frame.stream);
+            }
+        } else if frame.kind == RST_STREAM {
+            state.unanswered.remove(&frame.stream);
+        }
+        state.frames_since_idle += usize::from(matches!(frame.kind, DATA | HEADERS));
+        if state.frames_since_idle > FEW_FRAMES {
+            self.grown.notify_one();
+        }
+    }
+}
+
+struct Frame {
+    kind: u8,
+    flags: u8,
+    stream: u32,
+}
+
+/// Finds the frames in the bytes of one direction.
+#[derive(Default)]
+struct Scanner {
+    header: [u8; HEADER_BYTES],
+    filled: usize,
+    /// What is left of a payload, or of the preface.
+    to_skip: usize,
+}
+
+impl Scanner {
+    /// Calls `found` for each frame that ends in `bytes`.
+    fn scan(&mut self, mut bytes: &[u8], mut found: impl FnMut(Frame)) {
+        while !bytes.is_empty() {
+            let taken = match self.to_skip {
+                0 => {
+                    let taken = bytes.len().min(HEADER_BYTES - self.filled);
+                    self.header[self.filled..][..taken].copy_from_slice(&bytes[..taken]);
+                    self.filled += taken;
+                    if let (HEADER_BYTES, [a, b, c, ..]) = (self.filled, self.header) {
+                        self.to_skip = u32::from_be_bytes([0, a, b, c]) as usize;
+                    }
+                    taken
+                }
+                to_skip => {
+                    self.to_skip = to_skip.saturating_sub(bytes.len());
+                    to_skip - self.to_skip
+                }
+            };
+            bytes = &bytes[taken..];
+            if self.filled == HEADER_BYTES && self.to_skip == 0 {
+                self.filled = 0;
+                let [_, _, _, kind, flags, stream @ ..] = self.header;
+                found(Frame { kind, flags, stream: u32::from_be_bytes(stream) & (u32::MAX >> 1) });
+            }
+        }
+    }
+}
+
+/// A socket that reads only as much as its [`Traffic`] has been allowed.
+pub struct Paced<'a, S> {
+    socket: S,
+    traffic: &'a Traffic,
+    inbound: Scanner,
+    outbound: Scanner,
+}
+
+impl<'a, S> Paced<'a, S> {
+    pub fn new(socket: S, traffic: &'a Traffic) -> Self {
+        let inbound = Scanner { to_skip: PREFACE_BYTES, ..Scanner::default() };
+        Self { socket, traffic, inbound, outbound: Scanner::default() }
+    }
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for Paced<'_, S> {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let Self { socket, traffic, inbound, .. } = self.get_mut();
+        let state = &mut *traffic.state.lock();
+        if state.may_read == 0 {
+            cx.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        let start = buffer.filled().len();
+        let mut limited = socket.take(state.may_read as u64);
+        ready!(Pin::new(&mut limited).poll_read(cx, buffer))?;
+        state.may_read = limited.limit() as usize;
+        inbound.scan(&buffer.filled()[start..], |frame| traffic.received(state, frame));
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl<S: AsyncWrite + Unpin> AsyncWrite for Paced<'_, S> {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let written = ready!(Pin::new(&mut self.socket).poll_write_vectored(cx, slices))?;
+        let (mut state, mut left) = (self.traffic.state.lock(), written);
+        state.is_unflushed = true;
+        for slice in slices {
+            let slice = &slice[..left.min(slice.len())];
+            left -= slice.len();
+            self.outbound.scan(slice, |Frame { kind, flags, stream }| {
+                if kind == RST_STREAM || matches!(kind, DATA | HEADERS) && flags & END_STREAM != 0 {
+                    state.unanswered.remove(&stream);
+                }
+            });
+        }
+        Poll::Ready(Ok(written))
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.socket.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        ready!(Pin::new(&mut self.socket).poll_flush(cx))?;
+        self.traffic.state.lock().is_unflushed = false;
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_shutdown(cx)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn frames_are_found_however_the_bytes_are_cut() {
+        let bytes =
+            b"pre\0\0\x02\x01\x04\0\0\0\x01ab\0\0\0\0\x01\x80\0\0\x03\0\0\x01\x03\0\0\0\0\x05";
+        for size in 1..=bytes.len() {
+            let (mut scanner, mut found) = (Scanner { to_skip: 3, ..Scanner::default() }, vec![]);
+            for piece in bytes.chunks(size) {
+                scanner.scan(piece, |frame| found.push((frame.kind, frame.flags, frame.stream)));
+            }
+            assert_eq!(found, [(HEADERS, 4, 1), (DATA, END_STREAM, 3)]);
+        }
+    }
+}
