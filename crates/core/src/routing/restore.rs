@@ -5,9 +5,9 @@
 use std::sync::Arc;
 
 use super::{Candidate, Pool, Query};
+use crate::BLOCK_TOKENS;
 use crate::index::Slot;
 use crate::wire::{Member, Paces, Plan};
-use crate::{BLOCK_TOKENS, CHUNK_BLOCKS};
 
 /// A read that is expected to end within so many seconds needs no help from the lane, or relays.
 const LANE_AFTER_S: f32 = 0.3;
@@ -22,7 +22,7 @@ const PRESSING_WEIGHT: f32 = 5.0;
 
 impl Pool {
     /// Adds relays to the plan of a slow read. Returns the block from which to send tokens: the
-    /// prompt's new tail, and as much before it as the lane could compute during the read.
+    /// lane goes on from the blocks that come before the read.
     pub(super) fn hasten(
         &self,
         query: &Query<'_>,
@@ -39,8 +39,7 @@ impl Pool {
         if seconds >= RELAYS_AFTER_S && paces.peer > paces.store {
             plan.relays = self.relays(query, chosen.slot);
         }
-        let share = paces.compute / (paces.compute + paces.store);
-        plan.store_to - (stored as f32 * share) as u32 / CHUNK_BLOCKS as u32 * CHUNK_BLOCKS as u32
+        from
     }
 
     /// The sample is the worker's neighbours in the list, so that it keeps links to few peers.

@@ -136,7 +136,8 @@ impl<K: Kernel> Worker<K> {
             job.store_is_damaged |= source == Source::Store;
             self.out.counts.checks_failed += 1;
         }
-        let transfer = Transfer::Own(job.serial, Piece { blocks, source: Some(source) });
+        let transfer =
+            Transfer::Own(job.serial, Piece { blocks, source: Some(source), is_new: false });
         self.inbound.begin(now, count * BLOCK_TOKENS, source.pace(&self.paces), transfer);
     }
 }

@@ -18,13 +18,17 @@ use crate::{BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, Namespace, Owner, Span, Time};
 /// That router may be frozen or cut off, and theirs are not.
 const TOKENS_GRACE: Duration = Duration::from_millis(250);
 
-/// The position from which the lane could compute for a job.
+/// What the lane could compute for a job. Attention needs all that comes before a block, so there
+/// is no way to name a part in the middle.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LaneNeed {
-    /// Nothing else will bring these blocks.
-    Required(usize),
-    /// The link would bring them in the end, so they get only a lane that would be idle.
-    Spare(usize),
+    /// The blocks after the held prefix, which nothing else will bring.
+    Next,
+    /// The same, but the link would bring them in the end, so they get only a lane that would be idle.
+    Spare,
+    /// The blocks after the last one that is staged, of which the store has none. A model can
+    /// compute these layer by layer as the earlier ones load.
+    Tail,
 }
 
 pub struct PrefillJob {
@@ -51,6 +55,8 @@ pub struct PrefillJob {
     /// The short last block, which is never cached, has had its time on the lane.
     pub rest_paid: bool,
     pub lane: Option<LaneNeed>,
+    /// Another job or a peer waits for its next block.
+    pub is_awaited: bool,
     pub target: Target,
     pub haste: Haste,
     pub plan: Plan,
@@ -111,6 +117,7 @@ impl PrefillJob {
             tokens_from,
             asked_for_tokens: None,
             lane: None,
+            is_awaited: false,
             haste: Haste::None,
             plan: job.plan,
             fetch: None,
@@ -238,13 +245,15 @@ impl PrefillJob {
         self.fetch.as_ref()?.next_arrival()
     }
 
-    /// Counts the blocks from position `start` to the pin, which came from `source` or the lane.
-    pub fn note_blocks(&mut self, start: usize, source: Option<Source>) {
-        let end = self.position();
+    /// Counts the blocks from position `start` to the pin, which `piece` gave.
+    pub fn note_blocks(&mut self, start: usize, piece: &Piece) {
+        let (end, source) = (self.position(), piece.source);
         let tokens = |blocks: Range<usize>| (blocks.len() * BLOCK_TOKENS) as u32;
         if source.is_none() && start < end {
             let first = if self.made.is_empty() { start } else { self.made.start.min(start) };
             self.made = first..self.made.end.max(end);
+        }
+        if piece.is_new && start < end {
             self.unsaved_from = Some(self.unsaved_from.map_or(start, |from| from.min(start)));
         }
         // Its own blocks, lost here and read back, are no hit.

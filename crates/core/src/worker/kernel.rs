@@ -80,8 +80,8 @@ impl Verified {
     }
 
     /// There must be one.
-    pub(super) fn last_record(&self) -> Bytes {
-        self.records.slice(self.records.len() - self.records.len() / self.keys.len()..)
+    pub(super) fn last_record(&self) -> &[u8] {
+        &self.records[self.records.len() - self.records.len() / self.keys.len()..]
     }
 
     /// The keys and records from `position` on, if that is among these blocks.

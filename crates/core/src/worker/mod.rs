@@ -18,6 +18,7 @@ mod outbox;
 mod pace;
 mod prefill;
 mod relay;
+mod restore;
 mod spill;
 mod staging;
 mod steer;

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 
 use super::cache::{Chunk, Doomed, Origin};
 use super::decode::{Answer, Timing};
-use super::fetch::{Fetch, Source, Sources};
+use super::fetch::{Haste, Source, Sources};
 use super::inbound::Transfer;
 use super::job::{LaneNeed, PrefillJob};
 use super::kernel::{After, Kernel, Verified};
@@ -31,7 +31,7 @@ const UNSAVED_BLOCKS: usize = 1024;
 pub struct Slice {
     /// The serial number of its job.
     job: u64,
-    blocks: Verified,
+    piece: Piece,
     pays_rest: bool,
 }
 
@@ -48,8 +48,8 @@ impl<K: Kernel> Worker<K> {
         let mut may_compute = true;
         loop {
             let lane_was_busy = !self.lane.is_free();
-            if let Some(Slice { job, blocks, pays_rest }) = self.lane.finish(now) {
-                self.deliver(now, job, Piece { blocks, source: None }, pays_rest);
+            if let Some(Slice { job, piece, pays_rest }) = self.lane.finish(now) {
+                self.deliver(now, job, piece, pays_rest);
             }
             match self.inbound.finish(now) {
                 Some(Transfer::Own(job, piece)) => self.deliver(now, job, piece, false),
@@ -85,7 +85,7 @@ impl<K: Kernel> Worker<K> {
     /// Settles what each job needs, and returns who waits for which block and when to look again.
     fn steer_jobs(&mut self, now: Time) -> (HashMap<BlockKey, Waiters>, Option<Time>) {
         let mut waiters = HashMap::<BlockKey, Waiters>::default();
-        let mut wake = None;
+        let mut leaders = SmallVec::<[usize; 8]>::new();
         let sources = Sources {
             placement: &self.placement,
             record_bytes: self.kernel.record_bytes(),
@@ -124,17 +124,24 @@ impl<K: Kernel> Worker<K> {
                 Some(Entry::Vacant(entry)) => _ = entry.insert(Waiters { leader, count: 1 }),
                 None => {}
             }
-            wake = wake.into_iter().chain(job.steer(now, &sources, &mut self.out)).min();
+            leaders.push(leader);
         }
         for (_, key) in self.outbound.feeds.iter().filter_map(|feed| feed.wanted()) {
             waiters.entry(key).and_modify(|waiters| waiters.count += 1);
         }
+        let steer = |leader: usize| {
+            let job = &mut self.jobs[leader];
+            let waiting = job.next_key().and_then(|key| waiters.get(&key));
+            job.is_awaited = waiting.is_some_and(|it| it.count > 1);
+            job.steer(now, &sources, &mut self.out)
+        };
+        let wake = leaders.into_iter().filter_map(steer).min();
         (waiters, wake)
     }
 
     fn next_for_lane(&self, now: Time, waiters: &HashMap<BlockKey, Waiters>) -> Option<usize> {
         let jobs = || self.jobs.iter().enumerate();
-        let mut ready = jobs().filter(|(_, job)| matches!(job.lane, Some(LaneNeed::Required(_))));
+        let mut ready = jobs().filter(|(_, job)| job.lane.is_some_and(|it| it != LaneNeed::Spare));
         if self.tactics.discipline == Discipline::FirstCome {
             return ready.next().map(|(index, _)| index);
         }
@@ -146,28 +153,21 @@ impl<K: Kernel> Worker<K> {
         let spare = || {
             jobs()
                 .filter(|(_, job)| job.lane.is_some())
-                .min_by_key(|(_, job)| job.haste == super::fetch::Haste::Late)
+                .min_by_key(|(_, job)| job.haste == Haste::Late)
         };
         self.lane_queue.next(now, ready.map(work)).or_else(|| Some(spare()?.0))
     }
 
     fn begin_compute(&mut self, now: Time, index: usize) {
         let job = &self.jobs[index];
-        let Some(LaneNeed::Required(start) | LaneNeed::Spare(start)) = job.lane else { return };
+        let tail = job.staging.last().filter(|_| job.lane == Some(LaneNeed::Tail));
+        let start = tail.map_or(job.position(), |staged| staged.range().end);
         let ahead = job.keys_from(start);
-        let unfetched = match &job.fetch {
-            Some(Fetch::Store(fetch)) if job.lane == Some(LaneNeed::Spare(start)) => {
-                fetch.lacking_from(start)
-            }
-            Some(Fetch::Store(fetch)) => fetch.unfetched_from(start),
-            _ => usize::MAX,
-        };
+        let next_staged = job.staging.ranges().next().filter(|it| start < it.start);
         let slice = (SLICE.as_secs_f32() * self.paces.compute) as usize / BLOCK_TOKENS + 1;
-        let count = ahead.len().min(slice).min(self.kernel.slice_blocks()).min(unfetched);
-        let staged = job
-            .staging
-            .record_before(start)
-            .and_then(|it| Some((job.key_at(start - 1)?, Some(it))));
+        let most = slice.min(self.kernel.slice_blocks());
+        let count = next_staged.map_or(ahead.len(), |it| it.start - start).min(most);
+        let staged = tail.and_then(|it| Some((job.key_at(start - 1)?, Some(it.last_record()))));
         let (parent, previous) = match staged.map_or_else(|| self.last_block(job), Ok) {
             Ok(last) => last,
             Err(position) => return self.discard_damaged(now, index, position),
@@ -177,7 +177,8 @@ impl<K: Kernel> Worker<K> {
         let blocks = Verified::compute(&self.kernel, start, after, &ahead[..count], tokens);
         let pays_rest = count == ahead.len() && !job.rest_paid;
         let tokens = count * BLOCK_TOKENS + if pays_rest { job.rest().len() } else { 0 };
-        let slice = Slice { job: job.serial, blocks, pays_rest };
+        let piece = Piece { blocks, source: None, is_new: job.lane != Some(LaneNeed::Spare) };
+        let slice = Slice { job: job.serial, piece, pays_rest };
         let unused = self.lane.begin(now, tokens, self.paces.compute, slice);
         let lost = if self.lane_is_eager { unused } else { Duration::ZERO };
         self.efficiency.add(now, time_for(tokens, self.paces.compute), lost);
@@ -203,6 +204,7 @@ impl<K: Kernel> Worker<K> {
         if let Some(job) = self.jobs.iter_mut().find(|job| job.serial == serial) {
             job.rest_paid |= pays_rest;
             job.stage(piece);
+            self.cache.note_demand(job.owner);
             self.append_staged(now);
             self.make_room(now);
         }
@@ -241,7 +243,7 @@ impl<K: Kernel> Worker<K> {
             Some(Source::Store) => self.out.counts.tokens_store += tokens,
             None => {}
         }
-        job.note_blocks(start, piece.source);
+        job.note_blocks(start, piece);
         if job.unsaved_from.is_some_and(|from| job.position() >= from + UNSAVED_BLOCKS) {
             let (chunks, is_repair) = (job.take_unsaved(&self.cache), job.store_is_damaged);
             self.save(now, chunks, is_repair);

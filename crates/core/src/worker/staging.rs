@@ -11,14 +11,14 @@ use super::kernel::Verified;
 pub struct Piece {
     pub blocks: Verified,
     pub source: Option<Source>,
+    /// Only the lane could give them, so the store needs them.
+    pub is_new: bool,
 }
 
 #[derive(Default)]
 pub struct Staging {
     /// By their first position.
     pieces: BTreeMap<usize, Piece>,
-    /// The last record of each unbroken stretch of pieces, by the position after it.
-    ends: BTreeMap<usize, bytes::Bytes>,
     blocks: usize,
 }
 
@@ -34,12 +34,6 @@ impl Staging {
             return;
         }
         self.blocks += range.len() - longest;
-        self.ends.retain(|end, _| !range.contains(end));
-        // No piece is longer than a chunk or a slice, so one that goes on from here is near.
-        let mut near = self.pieces.range(..=range.end).rev().take(16);
-        if !near.any(|(_, other)| other.blocks.range().contains(&range.end)) {
-            self.ends.insert(range.end, piece.blocks.last_record());
-        }
         self.pieces.insert(range.start, piece);
     }
 
@@ -47,7 +41,6 @@ impl Staging {
     pub fn take(&mut self, position: usize) -> Option<Piece> {
         let piece = self.pieces.first_entry().filter(|it| *it.key() <= position)?.remove();
         self.blocks -= piece.blocks.range().len();
-        self.ends.remove(&piece.blocks.range().end);
         Some(piece)
     }
 
@@ -55,13 +48,7 @@ impl Staging {
         self.pieces.values().map(|piece| piece.blocks.range())
     }
 
-    /// The positions from which the lane could go on, last first.
-    pub fn ends(&self) -> impl Iterator<Item = usize> {
-        self.ends.keys().rev().copied()
-    }
-
-    /// The record before one of [`Self::ends`].
-    pub fn record_before(&self, end: usize) -> Option<&[u8]> {
-        self.ends.get(&end).map(|record| &record[..])
+    pub fn last(&self) -> Option<&Verified> {
+        self.pieces.values().next_back().map(|piece| &piece.blocks)
     }
 }

@@ -2,13 +2,12 @@
 
 use std::time::Duration;
 
-use super::fetch::{Fetch, Haste, PeerFetch, Sources, StoreFetch, Target};
+use super::fetch::{Fetch, PeerFetch, Sources, StoreFetch};
 use super::job::{LaneNeed, PrefillJob};
 use super::outbox::Outbox;
-use super::pace::time_for;
+use crate::Time;
 use crate::scheduler::SHORT_TOKENS;
-use crate::wire::{Member, Paces, Plan, RelayTerms, Update};
-use crate::{BLOCK_TOKENS, Time};
+use crate::wire::{Member, Plan, Update};
 
 /// The first pause between requests for a new plan. It doubles, since the danger is a twin that
 /// arrived elsewhere at the same moment.
@@ -32,7 +31,7 @@ impl PrefillJob {
     pub fn replan(&mut self, plan: Plan, out: &mut Outbox) {
         let tried = &self.planning.tried_peers;
         let is_new = plan.peer.as_ref().is_some_and(|peer| !tried.contains(peer));
-        let is_computing = self.lane == Some(LaneNeed::Required(self.position()));
+        let is_computing = self.lane == Some(LaneNeed::Next);
         if is_new && is_computing && plan.peer_to as usize > self.position() {
             self.plan = plan;
             self.drop_fetch(out);
@@ -86,48 +85,11 @@ impl PrefillJob {
         Fetch::Store(fetch.into())
     }
 
-    fn steer_store(&mut self, now: Time, sources: &Sources<'_>, out: &mut Outbox) -> Option<Time> {
-        self.haste = self.judge_haste(now, sources);
-        let (position, is_late) = (self.position(), self.haste == Haste::Late);
-        let terms = RelayTerms { tenant: self.owner.tag, share: self.terms.share, is_late };
-        let Some(Fetch::Store(fetch)) = &mut self.fetch else { return None };
-        let is_helped = self.haste != Haste::None || sources.is_link_shared;
-        let computable = self.tokens_from.max(if is_helped { 0 } else { fetch.stored_to() });
-        fetch.ask_anchors(&self.span, computable, sources, out);
-        let relays_due = fetch.ask(now, &self.span, (self.haste, terms), sources, out);
-
-        let has_tokens = position >= self.tokens_from;
-        let awaited = fetch.awaited_until(now, position, has_tokens, sources.delays);
-        let awaited = awaited.filter(|&until| now < until);
-        if awaited.is_none() && fetch.unfetched_from(position) > 0 {
-            return self.compute_at_pin(now, out).into_iter().chain(relays_due).min();
-        }
-        let need = |end: usize| match fetch.lacks(end) {
-            true => Some(LaneNeed::Required(end)),
-            false => (end >= computable && end < fetch.stored_to()).then_some(LaneNeed::Spare(end)),
-        };
-        let ends =
-            self.staging.ends().filter(|&end| (self.tokens_from..self.span.end()).contains(&end));
-        self.lane = ends.filter(|&end| fetch.lacking_from(end) > 0).find_map(need);
-        awaited.into_iter().chain(relays_due).min()
-    }
-
-    fn judge_haste(&self, now: Time, sources: &Sources<'_>) -> Haste {
-        let Some(Fetch::Store(fetch)) = &self.fetch else { return Haste::None };
-        let paces = sources.delays.slow(now, sources.paces);
-        let paces =
-            Paces { peer: if fetch.has_relays() { paces.peer } else { paces.store }, ..paces };
-        // Nobody could have had the new tail sooner than its compute takes.
-        let new = self.end().saturating_sub(fetch.reach()) * BLOCK_TOKENS + self.rest().len();
-        let target = Target(self.target.0 + time_for(new, paces.compute));
-        target.haste(now, fetch.expected_blocks() * BLOCK_TOKENS, self.tokens_to_compute(), &paces)
-    }
-
-    fn compute_at_pin(&mut self, now: Time, out: &mut Outbox) -> Option<Time> {
+    pub(super) fn compute_at_pin(&mut self, now: Time, out: &mut Outbox) -> Option<Time> {
         if self.position() < self.tokens_from {
             return self.ask_for_tokens(now, out);
         }
-        self.lane = Some(LaneNeed::Required(self.position()));
+        self.lane = Some(LaneNeed::Next);
         if self.tokens_to_compute() < SHORT_TOKENS as usize {
             return None;
         }

@@ -1,6 +1,7 @@
 //! One worker against routers, peers and stores that say anything, in any order.
 
-use std::collections::BTreeMap;
+use std::cell::Cell;
+use std::collections::{BTreeMap, HashSet};
 use std::ops::Range;
 use std::sync::LazyLock;
 use std::time::Duration;
@@ -32,6 +33,40 @@ struct Prompt {
 
 fn kernel() -> StandIn {
     StandIn::new(ModelSpec::light("stand-in"), b"secret")
+}
+
+/// The model, with a note of the first block that it last computed.
+struct Watched(StandIn, Cell<Option<BlockKey>>);
+
+impl Kernel for Watched {
+    fn record_bytes(&self) -> usize {
+        self.0.record_bytes()
+    }
+
+    fn slice_blocks(&self) -> usize {
+        self.0.slice_blocks()
+    }
+
+    fn root(&self, namespace: &Namespace) -> BlockKey {
+        self.0.root(namespace)
+    }
+
+    fn chain(&self, parent: BlockKey, tokens: &[u32]) -> impl Iterator<Item = BlockKey> {
+        self.0.chain(parent, tokens)
+    }
+
+    fn count_genuine(&self, parent: BlockKey, keys: &[BlockKey], records: &[u8]) -> usize {
+        self.0.count_genuine(parent, keys, records)
+    }
+
+    fn compute(&self, after: After<'_>, keys: &[BlockKey], tokens: &[u32]) -> Vec<u8> {
+        self.1.set(keys.first().copied());
+        self.0.compute(after, keys, tokens)
+    }
+
+    fn read(&self, namespace: &Namespace, runs: &[&[u8]], rest: &[u32]) -> Seed {
+        self.0.read(namespace, runs, rest)
+    }
 }
 
 /// Prompts that part in the middle of a chunk and at its end, in two tenants.
@@ -216,7 +251,7 @@ struct Owed {
 
 struct Bench {
     now: Time,
-    worker: Worker<StandIn>,
+    worker: Worker<Watched>,
     paces: Paces,
     index: Index,
     owed: BTreeMap<Ticket, Owed>,
@@ -225,6 +260,8 @@ struct Bench {
     outbound_s: f32,
     /// The tokens that it has passed on, which came over its inbound link first.
     relayed: usize,
+    /// The blocks that the stores have at some time failed to give.
+    unstored: HashSet<BlockKey>,
 }
 
 impl Bench {
@@ -304,7 +341,10 @@ impl Bench {
             Step::CancelFetch(id) => {
                 worker.handle_peer_request(now, Caller(0), ToPeer::Cancel(FetchId(id)));
             }
-            Step::Stores(count) => worker.set_stores((0..count).map(member).collect()),
+            Step::Stores(count) => {
+                worker.set_stores((0..count).map(member).collect());
+                self.unstored.extend(PROMPTS.iter().filter(|_| count == 0).flat_map(|it| &it.keys));
+            }
             Step::Upset(which) => {
                 [Worker::reset, Worker::spill_all, Worker::corrupt][which](worker)
             }
@@ -333,7 +373,11 @@ impl Bench {
             }
             Some(&Output::ToStore(_, ToStore::Read { id, ref chunks })) => {
                 for &ChunkRead { chunk, ref name, skip } in chunks.iter().rev() {
-                    let records = lie.records(keys_named(name), skip.into());
+                    let (keys, skip) = (keys_named(name), skip.into());
+                    let records = lie.records(keys, skip);
+                    if records != Lie::None.records(keys, skip) {
+                        self.unstored.extend(keys);
+                    }
                     worker.handle_store_reply(now, FromStore::Records { id, chunk, records });
                 }
             }
@@ -349,12 +393,33 @@ impl Bench {
         let end = self.now + duration;
         let mut polls_at_once = 0;
         while self.now < end {
+            let checks_failed = self.worker.counts().checks_failed;
             let due = self.worker.poll(self.now).map_or(end, |due| due.clamp(self.now, end));
+            // Damage that was found since may have taken away the prefix that it held.
+            let is_intact = self.worker.counts().checks_failed == checks_failed;
+            if let Some(first) = self.worker.kernel.1.take().filter(|_| is_intact) {
+                self.check_a_model_could_compute(first);
+            }
             polls_at_once = if due == self.now { polls_at_once + 1 } else { 0 };
             assert!(polls_at_once < 100, "a busy loop");
             self.collect();
             self.now = due;
         }
+    }
+
+    /// A model goes on from a prefix that it holds whole, or computes a tail that is not stored.
+    fn check_a_model_could_compute(&self, first: BlockKey) {
+        let could = |job: &PrefillJob| {
+            let offset = job.span.keys.iter().position(|&key| key == first)?;
+            let is_stored = |key| {
+                !self.unstored.contains(key) && PROMPTS.iter().any(|it| it.keys.contains(key))
+            };
+            let holds_prefix = job.span.start() + offset <= job.position();
+            Some(holds_prefix || !job.span.keys[offset..].iter().any(is_stored))
+        };
+        // There are none if the slice ended its job.
+        let jobs: Vec<_> = self.worker.jobs.iter().filter_map(could).collect();
+        assert!(jobs.is_empty() || jobs.contains(&true), "a middle part was computed");
     }
 
     fn collect(&mut self) {
@@ -432,13 +497,14 @@ proptest! {
         let config = Config { blocks, speed, decode_tokens_per_s, tactics: Tactics::QUILLPATH };
         let mut bench = Bench {
             now: Time::ZERO,
-            worker: Worker::new(kernel(), config),
+            worker: Worker::new(Watched(kernel(), Cell::default()), config),
             paces: Paces::stand_in(speed),
             index: Index::new(1 << 22),
             owed: BTreeMap::new(),
             requests: Vec::new(),
             outbound_s: 0.0,
             relayed: 0,
+            unstored: HashSet::new(),
         };
         bench.take(Step::Stores(1));
         steps.into_iter().for_each(|step| bench.take(step));

@@ -41,7 +41,7 @@ pub struct Eviction {
     leaves: BTreeSet<(Rank, RunId)>,
     tenants: HashMap<Owner, Holding>,
     /// Whose blocks were added last, and so need the room.
-    newest: Option<Owner>,
+    pub newest: Option<Owner>,
     reviewed: Time,
     added_since: usize,
     /// The worth of what would be evicted to make room for [`REVIEW_SHARE`], at the last review.

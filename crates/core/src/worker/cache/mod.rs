@@ -149,6 +149,11 @@ impl Cache {
         self.eviction.review(self.clock.now(), &mut self.runs, self.blocks);
     }
 
+    /// Whose blocks are arriving, and so need the room.
+    pub fn note_demand(&mut self, owner: Owner) {
+        self.eviction.newest = Some(owner);
+    }
+
     pub fn set_in_transit(&mut self, blocks: usize) {
         self.in_transit = blocks;
     }

@@ -1,8 +1,8 @@
 //! One job's reads from the store, made directly or through relays.
 //!
-//! Chunks are asked for in order, a window at a time, and may arrive in any order. Two kinds of
-//! block go ahead of the rest, so that the lane can work while the link does: those just before the
-//! prompt's new tail, and the last block of each chunk that the lane may compute again.
+//! Chunks are asked for a window at a time, and may arrive in any order. Those that a router
+//! credits are read from the far end backwards, so that the lane can work towards them from the
+//! held prefix. The store may have later ones too, which are read forwards and go first.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -60,6 +60,21 @@ impl Chunk {
     fn waiting(&self) -> u64 {
         if let State::Arrived { blocks, .. } = self.state { self.lacking & blocks } else { 0 }
     }
+
+    fn relay(&self) -> Option<FetchId> {
+        match self.state {
+            State::Asked { relay, .. } | State::Arrived { relay, .. } => relay,
+            State::Unasked | State::Spent => None,
+        }
+    }
+
+    /// The blocks that the job lacks and that the store may yet give.
+    fn coming(&self) -> u64 {
+        match self.state {
+            State::Unasked | State::Asked { .. } => self.lacking,
+            State::Arrived { .. } | State::Spent => self.waiting(),
+        }
+    }
 }
 
 struct Relay {
@@ -71,23 +86,19 @@ pub struct StoreFetch {
     id: FetchId,
     /// The position of `chunks[0]`'s first block.
     base: usize,
-    end: usize,
     chunks: Vec<Chunk>,
-    /// A router credits the store with the blocks before this position.
-    stored_to: usize,
+    /// A router credits the store with so many of them.
+    credited: usize,
+    /// Even those are read forwards, since something waits for the first of them.
+    is_in_order: bool,
     /// The position after the last block that the store is known to hold.
     reach: usize,
     head_start: Duration,
-    /// The lane has had to compute a block that the store was asked for, and nothing has come since.
+    /// A read is overdue.
     is_silent: bool,
     heard: Time,
     /// Those that have not failed or declined. Only the first few are used.
     relays: Vec<Relay>,
-    /// Names the reads of single blocks for the lane to go on from. Those before the chunks from
-    /// `anchored_from` on have been asked for.
-    anchor_id: FetchId,
-    anchored_from: usize,
-    anchors: Vec<(usize, Bytes)>,
     record_bytes: usize,
 }
 
@@ -117,17 +128,14 @@ impl StoreFetch {
         Self {
             id: out.fetch_id(),
             base,
-            end: wanted.end,
             chunks: (base..wanted.end).step_by(CHUNK_BLOCKS).map(chunk).collect(),
-            stored_to: stored_to.min(wanted.end),
+            credited: stored_to.min(wanted.end).saturating_sub(base) / CHUNK_BLOCKS,
+            is_in_order: false,
             head_start: (recompute / 4).clamp(HEAD_START[0], HEAD_START[1]),
             reach: stored_to.clamp(wanted.start, wanted.end),
             is_silent: false,
             heard: now,
             relays: relays.into_iter().map(|peer| Relay { id: out.fetch_id(), peer }).collect(),
-            anchor_id: out.fetch_id(),
-            anchored_from: stored_to.min(wanted.end) / CHUNK_BLOCKS + 1,
-            anchors: Vec::new(),
             record_bytes: sources.record_bytes,
         }
     }
@@ -142,17 +150,14 @@ impl StoreFetch {
 
     /// The blocks that the link is expected to bring.
     pub fn expected_blocks(&self) -> usize {
-        let expected = |(index, chunk): (usize, &Chunk)| match chunk.state {
-            State::Unasked | State::Asked { .. } if !self.is_silent => {
-                chunk.lacking & bits(self.start_of(index), &(0..self.stored_to))
-            }
-            _ => chunk.waiting(),
+        let expected = |(index, chunk): (usize, &Chunk)| {
+            if index < self.credited && !self.is_silent { chunk.coming() } else { chunk.waiting() }
         };
         self.chunks.iter().enumerate().map(|it| expected(it).count_ones() as usize).sum()
     }
 
-    pub fn stored_to(&self) -> usize {
-        self.stored_to
+    pub fn is_credited(&self, position: usize) -> bool {
+        position < self.start_of(self.credited)
     }
 
     pub fn reach(&self) -> usize {
@@ -163,21 +168,19 @@ impl StoreFetch {
         !self.relays.is_empty()
     }
 
-    /// Asks for the block before each chunk from position `from` on, which the lane may compute.
-    pub fn ask_anchors(
-        &mut self,
-        span: &Span,
-        from: usize,
-        sources: &Sources<'_>,
-        out: &mut Outbox,
-    ) {
-        // The link will be through the first few chunks before the lane has computed one.
-        let first = from.div_ceil(CHUNK_BLOCKS).max(self.base / CHUNK_BLOCKS + 4);
-        if first < self.anchored_from {
-            let chunks = first - 1..std::mem::replace(&mut self.anchored_from, first) - 1;
-            let reads = chunks.map(|chunk| self.read(span, chunk, CHUNK_BLOCKS - 1));
-            out.read(sources.placement, self.anchor_id, reads);
-        }
+    /// From now on, the blocks that follow the held prefix are read first.
+    pub fn read_in_order(&mut self) {
+        self.is_in_order = true;
+    }
+
+    /// The chunks before this one are read backwards.
+    fn turn(&self) -> usize {
+        if self.is_in_order { 0 } else { self.credited }
+    }
+
+    /// The chunks in the order in which they are wanted.
+    fn order(&self) -> impl Iterator<Item = usize> + use<> {
+        (self.turn()..self.chunks.len()).chain((0..self.turn()).rev())
     }
 
     /// Sends the reads that are due, and returns when to call again.
@@ -198,11 +201,18 @@ impl StoreFetch {
             self.relays.truncate(0);
         }
         let is_relaying = matches!(haste, Haste::Relays | Haste::Late) && self.has_relays();
+        let window = |seconds: f32| {
+            let seconds = seconds + sources.delays.store.get(now).as_secs_f32().min(WINDOW_S);
+            ((seconds * sources.paces.store) as usize / BLOCK_TOKENS / CHUNK_BLOCKS).max(4)
+        };
         let seconds = if self.has_relays() { WINDOW_WITH_RELAYS_S } else { WINDOW_S };
-        let seconds = seconds + sources.delays.store.get(now).as_secs_f32().min(WINDOW_S);
-        let chunks = (seconds * sources.paces.store) as usize / BLOCK_TOKENS / CHUNK_BLOCKS;
         // While relays supply the link, direct reads only fill their gaps.
-        self.ask_directly(now, span, if is_relaying { 2 } else { chunks.max(4) }, sources, out);
+        let credited = if is_relaying { 2 } else { window(seconds) };
+        let mut due = self.due(self.credited..self.chunks.len(), window(WINDOW_S));
+        due.extend(self.due(0..self.credited, credited));
+        let reads = due.into_iter().map(|index| self.begin_read(now, span, index, None));
+        let reads: Vec<_> = reads.collect();
+        out.read(sources.placement, self.id, reads);
         if is_relaying {
             (0..self.relays.len().min(RELAYS))
                 .for_each(|it| self.ask_relay(now, span, it, terms, out));
@@ -210,27 +220,16 @@ impl StoreFetch {
         self.oldest_relayed().map(|(at, _)| at + patience)
     }
 
-    fn ask_directly(
-        &mut self,
-        now: Time,
-        span: &Span,
-        window: usize,
-        sources: &Sources<'_>,
-        out: &mut Outbox,
-    ) {
+    /// Of the next `window` of some chunks to be read directly, those to ask for now.
+    fn due(&self, chunks: Range<usize>, window: usize) -> Vec<usize> {
+        let is_next = |index: &usize| {
+            let chunk = &self.chunks[*index];
+            chunks.contains(index) && chunk.coming() != 0 && chunk.relay().is_none()
+        };
+        let next = self.order().filter(is_next).take(window);
+        let (unasked, open): (Vec<_>, Vec<_>) = next.partition(|&index| self.is_unasked(index));
         // Reads go in batches, since each costs a message to its store.
-        let room =
-            Some(window.saturating_sub(self.open_reads(None))).filter(|&it| 2 * it >= window);
-        let first = self.chunks.iter().position(|chunk| chunk.lacking != 0);
-        let pressing = [first, self.index_of(self.stored_to)];
-        let (mut room, mut reads) = (room.unwrap_or(0), Vec::new());
-        for index in 0..self.chunks.len() {
-            if self.is_unasked(index) && (room > 0 || pressing.contains(&Some(index))) {
-                room = room.saturating_sub(1);
-                reads.push(self.begin_read(now, span, index, None));
-            }
-        }
-        out.read(sources.placement, self.id, reads);
+        if 2 * open.len() <= window { unasked } else { Vec::new() }
     }
 
     fn ask_relay(
@@ -242,8 +241,9 @@ impl StoreFetch {
         out: &mut Outbox,
     ) {
         let (id, mut reads) = (self.relays[relay].id, Vec::new());
-        let room = RELAY_WINDOW.saturating_sub(self.open_reads(Some(id)));
-        for index in 0..self.chunks.len() {
+        let open = self.chunks.iter().filter(|it| it.relay() == Some(id) && it.coming() != 0);
+        let room = RELAY_WINDOW.saturating_sub(open.count());
+        for index in self.order() {
             if reads.len() < room && self.is_unasked(index) && !self.chunks[index].is_direct {
                 reads.push(self.begin_read(now, span, index, Some(id)));
             }
@@ -260,16 +260,6 @@ impl StoreFetch {
         matches!(self.chunks[index], Chunk { state: State::Unasked, lacking: 1.., .. })
     }
 
-    /// The chunks that were asked of one relay, or directly, and have not passed the link.
-    fn open_reads(&self, of: Option<FetchId>) -> usize {
-        let is_open = |chunk: &&Chunk| match chunk.state {
-            State::Asked { relay, .. } => relay == of && chunk.lacking != 0,
-            State::Arrived { relay, .. } => relay == of && chunk.waiting() != 0,
-            State::Unasked | State::Spent => false,
-        };
-        self.chunks.iter().filter(is_open).count()
-    }
-
     fn begin_read(
         &mut self,
         at: Time,
@@ -280,14 +270,10 @@ impl StoreFetch {
         let chunk = &mut self.chunks[index];
         let skip = chunk.lacking.trailing_zeros() as usize;
         (chunk.skip, chunk.state) = (skip, State::Asked { at, relay });
-        self.read(span, self.base / CHUNK_BLOCKS + index, skip)
-    }
-
-    fn read(&self, span: &Span, chunk: usize, skip: usize) -> HomedRead {
+        let chunk = self.base / CHUNK_BLOCKS + index;
         let keys = keys_from(span, chunk);
         let keys = &keys[..keys.len().min(CHUNK_BLOCKS)];
-        let is_credited = (chunk + 1) * CHUNK_BLOCKS <= self.stored_to;
-        HomedRead(keys[0].short_hash(), ChunkRead::new(chunk, keys, skip, is_credited))
+        HomedRead(keys[0].short_hash(), ChunkRead::new(chunk, keys, skip, index < self.credited))
     }
 
     fn oldest_relayed(&self) -> Option<(Time, FetchId)> {
@@ -333,20 +319,13 @@ impl StoreFetch {
         let (start, is_relayed) = (chunk as usize * CHUNK_BLOCKS, source == Source::Peer);
         let Some(index) = self.index_of(start) else { return };
         let (blocks, chunk) = (records.len() / self.record_bytes, &mut self.chunks[index]);
-        let last = start + CHUNK_BLOCKS - 1;
-        if id == self.anchor_id && !is_relayed {
-            let is_new = chunk.lacking >> 63 == 1 && self.anchors.iter().all(|it| it.0 != last);
-            self.anchors
-                .extend((is_new && blocks > 0).then(|| (last, records.slice(..self.record_bytes))));
-            return;
-        }
         let State::Asked { at, relay } = chunk.state else { return };
         if (relay.unwrap_or(self.id), relay.is_some()) != (id, is_relayed) {
             return;
         }
         (self.heard, self.is_silent) = (now, false);
         if blocks > 0 {
-            self.reach = self.reach.max((start + chunk.skip + blocks).min(last + 1));
+            self.reach = self.reach.max((start + chunk.skip + blocks).min(start + CHUNK_BLOCKS));
         }
         let is_whole = chunk.skip + blocks >= CHUNK_BLOCKS;
         let blocks = bits(0, &(chunk.skip..chunk.skip + blocks));
@@ -354,75 +333,47 @@ impl StoreFetch {
         match relay {
             Some(_) if !is_whole => (chunk.state, chunk.is_direct) = (State::Unasked, true),
             Some(_) => {}
-            None => {
-                delays.store.sample(now, now - at);
-                if is_whole && start <= self.stored_to {
-                    self.stored_to = (last + 1).clamp(self.stored_to, self.end);
-                }
-            }
+            None => delays.store.sample(now, now - at),
         }
     }
 
-    /// Until when the block at `position` is worth waiting for, if it is still to come. A job that
+    /// When the oldest direct read is overdue, and the lane should race the store. A job that
     /// would have to ask for its tokens first waits for as long as anything arrives.
-    pub fn awaited_until(
-        &mut self,
-        now: Time,
-        position: usize,
-        has_tokens: bool,
-        delays: &Delays,
-    ) -> Option<Time> {
-        let State::Asked { at, relay } = self.chunks[self.index_of(position)?].state else {
-            return None;
+    pub fn awaited_until(&mut self, now: Time, has_tokens: bool, delays: &Delays) -> Option<Time> {
+        let asked = |chunk: &Chunk| match chunk.state {
+            State::Asked { at, relay: None } => Some(at),
+            _ => None,
         };
-        let since = if has_tokens && relay.is_none() { at } else { self.heard.max(at) };
-        let least = if relay.is_some() { HEAD_START[1] } else { self.head_start };
-        let until = since + delays.store.patience(since, least);
+        let oldest = self.chunks.iter().filter_map(asked).min()?;
+        let since = if has_tokens { oldest } else { self.heard.max(oldest) };
+        let until = since + delays.store.patience(since, self.head_start);
         if until <= now {
-            // One head start is all that a fetch gets, or a silent store would cost one a window.
-            (self.head_start, self.is_silent) = (HEAD_START[0], true);
+            // The lane then fills only the gaps that a silent store leaves between the others' chunks.
+            (self.is_silent, self.is_in_order) = (true, true);
         }
         Some(until)
     }
 
-    /// How many blocks from `position` on the lane may compute before it meets some that have arrived.
-    pub fn unfetched_from(&self, position: usize) -> usize {
-        let Some(index) = self.index_of(position) else { return usize::MAX };
-        let chunk = &self.chunks[index];
-        let taken = (chunk.waiting() | !chunk.lacking) >> (position % CHUNK_BLOCKS);
-        if taken == 0 { usize::MAX } else { taken.trailing_zeros() as usize }
+    /// Whether the block at `position` is worth waiting for.
+    pub fn awaits(&self, position: usize) -> bool {
+        let blocks = if self.is_silent { Chunk::waiting } else { Chunk::coming };
+        let blocks = self.index_of(position).map_or(0, |index| blocks(&self.chunks[index]));
+        blocks >> (position % CHUNK_BLOCKS) & 1 == 1
     }
 
-    /// How many blocks from `position` on the job lacks, arrived or not, as far as the chunk's end.
-    pub fn lacking_from(&self, position: usize) -> usize {
-        let lacking = self.index_of(position).map_or(0, |index| self.chunks[index].lacking);
-        (lacking >> (position % CHUNK_BLOCKS)).trailing_ones() as usize
-    }
-
-    /// Whether the store is known or expected to lack the block at `position`.
-    pub fn lacks(&self, position: usize) -> bool {
-        let Some(index) = self.index_of(position) else { return false };
-        match self.chunks[index].state {
-            State::Arrived { .. } | State::Spent => self.unfetched_from(position) > 0,
-            State::Unasked | State::Asked { .. } => self.start_of(index) > self.stored_to,
-        }
+    /// Whether the store has said that it has nothing from `position` to the prompt's end.
+    pub fn lacks_all_from(&self, position: usize) -> bool {
+        let first = self.index_of(position);
+        first.is_some_and(|first| self.chunks[first..].iter().all(|chunk| chunk.coming() == 0))
     }
 
     pub fn next_arrival(&self) -> Option<Arrival> {
-        if let Some((start, records)) = self.anchors.iter().max_by_key(|(start, _)| start) {
-            return Some(Arrival {
-                start: *start,
-                records: records.clone(),
-                source: Source::Store,
-            });
-        }
-        let order = |&(index, chunk): &(usize, &Chunk)| {
-            let is_relayed = matches!(chunk.state, State::Arrived { relay: Some(_), .. });
-            let is_tail = self.start_of(index) == self.stored_to && index >= 4;
-            (!is_tail, !is_relayed)
+        // The last stored block lets the lane begin on the tail. Otherwise relays are faster.
+        let can_wait = |&(index, chunk): &(usize, &Chunk)| {
+            (index + 1 < self.credited || self.is_in_order, chunk.relay().is_none())
         };
-        let arrived = self.chunks.iter().enumerate().filter(|(_, chunk)| chunk.waiting() != 0);
-        let (index, chunk) = arrived.min_by_key(order)?;
+        let chunks = self.order().map(|index| (index, &self.chunks[index]));
+        let (index, chunk) = chunks.filter(|(_, it)| it.waiting() != 0).min_by_key(can_wait)?;
         let State::Arrived { records, relay, .. } = &chunk.state else { return None };
         let first = chunk.waiting().trailing_zeros() as usize;
         let end = first + (chunk.waiting() >> first).trailing_ones() as usize;
@@ -435,7 +386,6 @@ impl StoreFetch {
     }
 
     pub fn got(&mut self, blocks: Range<usize>) {
-        self.anchors.retain(|(position, _)| !blocks.contains(position));
         for (start, chunk) in (self.base..blocks.end).step_by(CHUNK_BLOCKS).zip(&mut self.chunks) {
             chunk.lacking &= !bits(start, &blocks);
         }
@@ -443,9 +393,6 @@ impl StoreFetch {
 
     /// A relay is not trusted for the rest, while a store's other chunks may lie on sound disks.
     pub fn reject(&mut self, at: usize, out: &mut Outbox) {
-        if self.anchors.extract_if(.., |(position, _)| *position == at).count() > 0 {
-            return;
-        }
         let Some(chunk) = self.index_of(at).map(|index| &mut self.chunks[index]) else { return };
         if let State::Arrived { relay: Some(id), .. } =
             std::mem::replace(&mut chunk.state, State::Spent)

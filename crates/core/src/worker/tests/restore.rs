@@ -23,10 +23,31 @@ fn the_new_tail_is_computed_while_the_rest_loads() {
 }
 
 #[test]
-fn an_idle_lane_computes_one_end_of_a_context_that_would_be_late() {
+fn an_idle_lane_computes_the_start_of_a_context_that_would_be_late() {
     let (wait, sources) = stored().ask(1, &prompt(&[(1, CONTEXT)]), 0, through(&[]));
     assert_near(wait, CONTEXT as f32 / 90_000.0);
     assert!((11_000..12_100).contains(&sources.computed), "{sources:?}");
+}
+
+#[test]
+fn the_held_prefix_grows_at_the_lanes_pace_while_the_link_loads_the_far_end() {
+    let mut fleet = stored();
+    let context = prompt(&[(1, CONTEXT)]);
+    fleet.send(1, "acme", &context, 0, through(&[]));
+    fleet.run_for(Duration::from_millis(400));
+    let (worker, counts) = (&fleet.workers[1], fleet.workers[1].counts());
+    // One slice is on the lane.
+    let unheld = counts.tokens_computed as usize - worker.blocks() * BLOCK_TOKENS;
+    assert!(counts.tokens_computed >= 6_000 && unheld <= 128, "{counts:?}");
+}
+
+#[test]
+fn a_job_that_shares_only_the_opening_does_not_wait_for_the_whole_context() {
+    let mut fleet = stored();
+    fleet.send(1, "acme", &prompt(&[(1, CONTEXT)]), 0, through(&[]));
+    fleet.run_for(Duration::from_millis(20));
+    let (wait, _) = fleet.ask(1, &prompt(&[(1, 15_360), (2, 16)]), 0, Plan::default());
+    assert!(wait < 15_360.0 / 75_000.0 + 0.03, "{wait}");
 }
 
 #[test]
