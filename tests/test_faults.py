@@ -82,7 +82,8 @@ def test_a_cluster_that_the_harness_did_not_start_can_be_watched(cluster):
 def breaches(check, folder, rows):
     recorder = Recorder(folder)
     with recorder.file:
-        recorder.write("setup", at=0, own_fleet=True, bridged=False, decode=12, speed=1)
+        setup = {"own_fleet": True, "bridged": False, "decode": 12, "speed": 1, "tenants": ["acme"]}
+        recorder.write("setup", at=0, **setup)
         for row in rows:
             recorder.write(**row)
     verdict = Verdict()
@@ -288,6 +289,18 @@ def test_nothing_excuses_a_refusal_where_the_harness_made_sure_of_room(
     span = {"kind": "room", "name": "a pause", "start": 20, "end": 25}
     found = breaches(check_room.check, tmp_path, [pause, span, request, request_at(21, 21)])
     assert len(found) == is_breach, found
+
+
+@pytest.mark.parametrize(
+    ("tenant", "at", "is_breach"),
+    [("globex", 21, True), ("globex", 22, False), ("acme", 21, False)],
+)
+def test_a_quiet_tenant_may_be_refused_only_once_an_overload_has_lasted(
+    tmp_path, tenant, at, is_breach
+):
+    refused = request_at(at, at, status=429, end="refused") | {"tenant": tenant}
+    rows = [fault("overload", "", 20, 32) | {"room": False}, refused]
+    assert len(breaches(check_room.check, tmp_path, rows)) == is_breach
 
 
 @pytest.mark.parametrize(

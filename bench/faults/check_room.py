@@ -5,7 +5,9 @@ from collections import Counter
 from check_answers import REFUSALS, SETTLING
 from check_credit import STALE_LIMIT
 from check_service import between
-from record import Record, Row, Verdict
+from record import Fault, Record, Row, Verdict
+
+LASTING_OVERLOAD = 2
 
 
 def check(record: Record, verdict: Verdict) -> None:
@@ -13,6 +15,8 @@ def check(record: Record, verdict: Verdict) -> None:
     requests = [r for r in record.requests if not {"is_hog", "is_doomed", "invalid"} & r.keys()]
     for span in record.rows["room"]:
         check_span(record, span, between(requests, span["start"], span["end"]), verdict)
+    for fault in (fault for fault in record.faults if fault.name == "overload"):
+        check_onset(record, fault, between(requests, fault.start, fault.end), verdict)
     if record.knows_faults:
         check_statuses(record, [a for request in requests for a in request["attempts"]], verdict)
 
@@ -32,6 +36,22 @@ def check_span(record: Record, span: Row, requests: list[Row], verdict: Verdict)
         what = f"{span['name']} had room for its {len(requests)} requests, which got {kinds}"
         how = f"after {first['ended'] - first['sent']:.1f} s: {first.get('message')}"
         verdict.breach("service", f"{what}, first {record.when(first['sent'])} {how}")
+
+
+def check_onset(record: Record, overload: Fault, requests: list[Row], verdict: Verdict) -> None:
+    """Until an overload has lasted, only the tenant that causes it may be refused."""
+    early = [
+        attempt
+        for request in requests
+        for attempt in request["attempts"]
+        if request["tenant"] != record.setup["tenants"][0]
+        and attempt.get("status") in REFUSALS
+        and attempt["ended"] < overload.start + LASTING_OVERLOAD
+    ]
+    if early:
+        what = f"{len(early)} requests of quiet tenants were refused as an overload began"
+        where = f"{record.when(early[0]['ended'])}: {early[0].get('message')}"
+        verdict.breach("service", f"{what}, first {where}")
 
 
 def check_statuses(record: Record, attempts: list[Row], verdict: Verdict) -> None:

@@ -17,7 +17,7 @@ from fleet import Fleet, Node
 from links import Link
 from record import Fault
 from traffic import SALT, Traffic
-from watch import Marker, Watch
+from watch import LOSSES, Marker, Watch
 
 # A store may take 20 s more to hand its blocks over, but one of this size must not need them.
 DRAIN_SECONDS = {"router": 25, "worker": 20, "store": 8}
@@ -450,6 +450,9 @@ class Faults:
                 shown += await self.watch.admin(node.seat, "/metrics")
             if node.role == "router" and not node.is_spare:
                 shown += json.dumps(json.loads(await self.watch.admin(node.name, "/status")))
+                # Without this count, a hit on a request's own first try looks like a stranger's.
+                is_counted = any(name in shown for name in LOSSES)
+                self.audit("harness", "a router counts lost attempts", is_counted, LOSSES)
             if node.role == "router" and node.skew_ms and not node.is_spare:
                 await self.expect_skew(node)
             is_clean = not any(secret in shown for secret in private)

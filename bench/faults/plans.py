@@ -20,7 +20,7 @@ ROLES = ["worker", "store", "router"]
 def catalogue(faults: Faults) -> dict[str, dict[str, Step]]:
     """This fleet's faults by name, under the role that each is done to.
 
-    Those of `fleet` run alone. So do those of `light`, which set a load of their own.
+    Those of `fleet` run alone. So do those of `light`, most of which set a lighter load.
     """
     design = faults.fleet.design
     roles = [role for role in ROLES if design.counts[role]]
@@ -72,6 +72,8 @@ def catalogue(faults: Faults) -> dict[str, dict[str, Step]]:
         "burst-after-blackout": partial(room.burst_after_blackout, faults),
         "stall-before-deadline": partial(room.stall_before_deadline, faults),
         "rewrite-tenants-slowly": partial(keeping.rewrite_tenants_slowly, faults),
+        "rotate-after-return": partial(keeping.rotate_after_return, faults),
+        "five-hogs": partial(room.beside_hogs, faults),
         "wait-longer": partial(room.wait_longer, faults),
     }
     if design.is_bridged:

@@ -2,13 +2,15 @@
 
 import asyncio
 import contextlib
+import os
 import time
 from collections import Counter
 from collections.abc import Awaitable, Callable, Iterator
 
 from changes import RELOAD_SECONDS
 from faults import Faults, names
-from fleet import DECODE_TOKENS_PER_S, LEAVER, Node
+from fleet import DECODE_TOKENS_PER_S, HOG, LEAVER, Node
+from hogs import Hog
 from links import delaying
 from pressure import at_part_of_the_load, starved
 from record import Fault, Row
@@ -198,6 +200,22 @@ async def stall_before_deadline(faults: Faults) -> None:
             async with starved(workers, 0.016, 0.6):
                 await asyncio.sleep(9.5)
         await asking
+
+
+async def beside_hogs(faults: Faults) -> None:
+    """Five more tenants keep the fleet busy. Each of the usual four asks for less than a ninth of
+    it, so none is past its share."""
+    fleet, settings = faults.fleet, faults.watch.client.settings
+    keys = {f"{HOG}-{number}": f"sk-{os.urandom(12).hex()}" for number in range(5)}
+    hogs = [Hog(tenant, 12, 8000, connections=2 * len(fleet.of("worker"))) for tenant in keys]
+    fleet.write_tenants(fleet.keys | keys)
+    with at_part_of_the_load(faults, LOW_LOAD / 2):
+        await asyncio.sleep(RELOAD_SECONDS)
+        with faults.during(Fault("five hogs")), with_room(faults, "a quiet tenant beside hogs"):
+            await asyncio.gather(*(hog.run(settings | {"keys": keys}) for hog in hogs))
+    fleet.write_tenants(fleet.keys)
+    # The hogs have displaced half of every worker's blocks.
+    await faults.warm_up(5)
 
 
 async def wait_longer(faults: Faults) -> None:
