@@ -26,8 +26,21 @@ is checked too, or a router that credited nothing would pass.
 **Refusals are checked.** A fleet that refuses everything keeps all five promises, and most bugs that the harness found were
 of this kind. The allowance was 0.1% of the requests that had room, and is now none. The record keeps each refusal's message.
 
+**Room is arranged, and not inferred.** The contract says that there is room if some live worker could keep the limit, and a record cannot show that.
+So the general check excuses a refusal within 10 s of a shortage or of a fault of its router, and overlooks a 503 that another router made good. Those excuses hid
+refusals after every kind of pause. Narrowing them everywhere would need the measure of work owed that was turned down below. Instead the `light` faults keep
+the load so low that room is certain, mark that time in the record, and excuse nothing in it. They judge statuses, and never a refusal's reason.
+
 **Precedence is judged by what else was accepted.** From outside, nobody can say whether a worker could have finished a stream.
 But if its router accepted a request that came 3 s or more into the stall, one could. Before, any shortage excused a stream's error.
+Another router's requests count too, if they were accepted 0.5 s before the error and the stream's router had no fault.
+
+**Delay comes from a TUN device.** A proxy would acknowledge packets itself, and so hide what a long round trip does to TCP. Routing rules send every
+packet between nodes to a small program, which gives it back late. Each pair keeps a delay for 0.25 s, since a draw for each packet, kept in order,
+would come to the largest delay on any busy link.
+
+**Lost blocks are counted in silence.** While anything is written, a full store may evict, so a loss proves nothing. These faults stop the traffic and the markers,
+wait until the stores' `/explain` stands still, and then allow no block to go. The price is that a rolling restart of full stores is not checked under load.
 
 **Own compute is measured.** A large prompt used to be excused its whole length at the compute pace. Where the harness sends one
 into an overload, it now asks the holders how far it got.
@@ -80,9 +93,57 @@ These came after 674b11b, each within minutes of the change that caused it:
 | Streams ended in an error while their router accepted up to 143 new requests | `heal-router-late` | After a partition they slept on a suspect worker, or paused past their deadline |
 | Unstreamed prompts of 40,000 tokens were refused after 13 s | `heal-router-late` | A first token that no client saw set the prompt's compute aside |
 
-The last two came in one or two of a long run's 250 faults. Their step was written afterwards, and showed the late refusal six times in six.
+The last two came in one or two of a long run's 250 faults. Their step was written afterwards, and showed the late refusal six times in six. After the fixes it held twice, in 32,045 requests.
 
-## What the new faults show on 674b11b
+Only long runs found these, shortly before 4998ff3:
+
+| Finding | How often | Cause |
+|---|---|---|
+| Streams ended in an error behind new work | 1 in each of three runs of 433,243 to 485,094 requests, 20 in 343,918 and 7 in 275,170 | Nothing held new requests back while accepted streams had no worker, and each stream looked for one on its own timer. One router had been cut off twice, with 1.3 s between |
+| Two streams through a bridge had a gap of 11.0 s, and then finished | In 99,762 | Not found. Their bridge had frozen and their router was cut off, and the deadline should have ended them |
+| A prompt of 36,505 tokens was refused after 10.9 s | 1 in 354,796 | Its engine froze |
+| Two prompts of 36,000 tokens were refused with room, and two gaps took 10.1 and 10.3 s | In 433,243 | Four workers died beside a store's partition. The gaps may include computing such a prompt again |
+| A removed tenant's resume got a 400 and not a 401 | 1 in 451,560 | Its router had heard of the removal before it read the file |
+
+The fair scheduler alone did not recover on tight links, just as 674b11b did not. Recovery then took this long, against a limit of 3 s, in runs of 87,000 to 124,000 requests:
+
+| Design | Links | Starved workers | A burst | Others |
+|---|---|---|---|---|
+| Congestion control | 1.5× | 9 s | 6 s | 11 s after the stores' long dip |
+| With admission tuned | 1.25×, with SDK retries | | | 4 to 12 s after seven shortages |
+| With store writes bounded | 1.5×, with SDK retries | 9 s | 8 s | |
+| 4998ff3's | 1.5× | 4 s, with slow refusals meanwhile | 3 s | 0 to 1 s |
+
+No long run passed between 674b11b and 4998ff3. Of 12 runs before 674b11b, with 360,000 to 530,000 requests each, four failed on faults of the product, three on wrong checks
+and one on a starved harness. None of the 12 gave a wrong answer or a block across tenants. Their narrowest margins were service after a flood or a router's pause
+(95.0 to 95.3%, against 95%) and a wait of 9.75 s, since a token that a `stop` string holds back can add 0.65 s to the deadline.
+
+## What the faults of room and storage show on 4998ff3
+
+Each was run on 4998ff3 to see that it can fail, with 8 workers unless it says otherwise.
+
+| Step | 4998ff3 |
+|---|---|
+| `freeze-only-busy-worker` | All 240 requests after the freeze were refused |
+| `delay` | 40 of 379 were refused, and 44 of 393 |
+| `freeze-half` | Both prompts were refused after 9.3 s beside idle workers, in one run of two |
+| `burst-after-blackout` | 8 of 16 were refused at once |
+| `pause-router-briefly` | 3 of 343 got a 503, and with 20 workers 18 of 1,590. Two other runs held |
+| `wake-briefly` | Streams ended in an error behind 30 new requests |
+| `stall-before-deadline` | All four refusals took 10.08 s or more |
+| `cut-router-both`, `-in`, `-out` | With 20 workers, 891 of a cut-off router's 2,250 refusals were 429s. With 8, some partitions give none |
+| `wait-longer` | 64 of 96 were refused, since it has no such setting |
+| `rewrite-tenants-slowly` | Four to eight of 8 streams ended, and their caches were lost |
+| `rotate-after-return` | The tenant lost its cache |
+| `restart-full-stores` | 51 to 58% of the blocks were lost, and 42% with 4 stores |
+| `start-short-of-files` | 49% were lost, which is one store's share |
+| `step-from-idle`, `freeze-in-turn`, `pause-worker-briefly`, `pause-store-briefly`, `five-hogs`, `purge-another` | These hold. Refusals after a step were seen with 2,400 workers, five hogs cause delay that is not judged here, and the purge's known loss needs blocks that 674b11b wrote |
+
+Two of these showed nothing at first. `start-short-of-files` stopped its store with SIGTERM, and lost no block, since a store that stops copies its blocks to the others. It now kills it.
+In `burst-after-blackout` I blamed the pause's length, but 12 s did no more than 6. The clients had resumed their streams as the workers woke, which probably taught them their pace again.
+With clients that give up during the pause, it fails.
+
+## What the faults of shortage show on 674b11b
 
 | Step | 674b11b |
 |---|---|
@@ -106,8 +167,17 @@ The likeliest is that each router raised its overload alarm from its own traffic
 
 ## Checks that were wrong, and excuses that were
 
-No limit, timing, workload or seed was changed to make a run pass. Someone else was given each replacement to read, and the same record was judged
-again. Small made-up records in `tests/test_faults.py` lie on both sides of each excuse.
+A check that is wrong must be replaced by one as strict, which someone who did not write it then reads. That was not always done. Some replacements had a second reader,
+who tightened or turned down several, but others had none and no list says which. Two of them **weakened a check so that the product passed**, and stood in 4998ff3:
+
+| Commit | What it allowed | The wrong guess | In fact |
+|---|---|---|---|
+| 7e9a1fb | Requests at a router with a later fault of its own were left out of the service due after another router woke | That 87 to 93% answered, against 95%, blamed the wrong router | A cut-off router had begun to answer 429 in place of 503, so its clients no longer went elsewhere |
+| c31f44c, whose subject speaks of something else | `resize-stores` could compute up to 6,486 tokens and not 2,048, by a control with no join | That a worker may compute one end of a stored prompt while it reads the other | It computed backwards from single fetched blocks, which no real model can do |
+
+ac9299f restored both, and a cut-off router's status now has a check of its own. In both cases the check had passed until the product changed, which should have put the suspicion on the product.
+
+The other changes follow. Small made-up records in `tests/test_faults.py` lie on both sides of most excuses.
 
 | The check said | In fact | Outcome |
 |---|---|---|
@@ -120,13 +190,11 @@ again. Small made-up records in `tests/test_faults.py` lie on both sides of each
 | A slow fleet took 0.11 jobs a request | It divided by requests that were refused at once, and could never fail | Divided by those taken, it is 1.0 |
 | Five unstreamed answers waited up to 10.56 s | A slowed worker decodes slowly too | The real decoding time. An answer just after the slow spell can get 1.4 s that it did not need |
 | Only 20 to 87% were answered after a router woke | The next fault of the whole fleet began inside the window | Requests that meet it are left out and counted |
-| Only 87 to 93% were answered after a router woke | The window met a router's partition, which now begins with 429s where it gave 503s that clients took elsewhere | Requests at a router with a later fault of its own are left out and counted |
 | A bridge's blocks were not credited | It had changed its salts on restarting | Its next answer must show another era |
 | A router's clock was not skewed | The audit read an engine's `created` | It reads the `Date` header |
 | An engine's 400 was garbled | Engines' own errors are now relayed, and have no code | The first change excused routers too, and a reader caught it. Only bridged runs may lack one |
 | A store might take over 8 s to stop | It may now hand its blocks over first | Raising the limit to 28 s was **turned down**. It takes about 1 s |
 | A limit was exceeded after two routers died in turn | Each one's own usage may be forgotten | One router dies |
-| A store's join cost computed tokens | Some could be meant, since workers compute one end while reading the other | A control with no join sets the allowance |
 | A worker had ended by itself, with SIGHUP | The shell that began the run had exited while a node was frozen, and the kernel then hangs up on the whole group. It explains one router's earlier death too | Each node has a session of its own |
 
 The store's test of damaged heads was also changed after it failed. With a catalog of 200 blocks a run's own ancestors can fill it,
@@ -164,6 +232,21 @@ The short run through bridges once refused 2 of 956 requests on two cores. I gue
 and changed that. With 16 runs side by side, 14 failed with the change and 10 without it. `top` then showed the cause: eight unoptimised engines
 took a core and a half and fell below their pace. Built like the product, 16 of 16 held, and the longest wait fell from 9.3 s to 6.8.
 
+### Runs that shared a machine
+
+Three long runs had 204 waits of 10 to 24 s, and the bridged one 154 refusals, all in the same minute. They were large prompts at first, so I guessed
+at a wait for tokens outside the deadline. But the runs shared only the machine, whose kernel had logged "TCP: out of memory": I was running the unread streams of
+`bench/run fairness` against 674b11b, which buffers them without limit. Run that trial alone.
+
+The long runs after 674b11b had a load average of 30 to 120 on 32 cores, and in the last four the clients fell up to 2 s behind. `bench/run fairness` in those minutes, with its own
+clients 65 to 754 ms late at p99, missed six of its thirteen trials and refused up to 75 of the quiet tenant's 805 requests. On a quiet machine all thirteen were met.
+
+### Idle workers that looked slow
+
+The quick fault test failed three times running, because the step in which clients leave did not take hold: an idle fleet refused most or all of its 16 prompts of 44,000 tokens. The first two runs were pinned to two cores, so I
+blamed the CPU. (The first, on a busy machine, also missed limits on waits and service, with the clients 1.3 s late.) The third had 32 idle cores. The step follows a pause of all workers for 12 s, which they counted as 12 s lost
+for want of CPU, so for several seconds they reported a fraction of their pace. 4998ff3 counted one pause as 0.5 s at most, and the unchanged test passed. That was not the whole cure: a second after such a pause, 1 s of compute was still predicted to take 5 to 7 s, which `burst-after-blackout` shows.
+
 ## Failures that others have reported
 
 These are 26 reports from the trackers of other routers and caches. A name with hyphens is a fault of
@@ -199,43 +282,3 @@ These are 26 reports from the trackers of other routers and caches. A name with 
 | 26 | The salt stops at the fast tier | The harness's twin prompts and forged `tenant` fields, `test_after_a_spill_the_store_serves_the_owner_and_no_stranger` |
 
 The large fleet of reports 3, 7 and 12 is 64 workers in CI. With `LARGE_FLEET=1000` and a release build, the three tests passed shortly before 674b11b.
-
-## The runs
-
-Before 674b11b there were 12 runs of 20 minutes, with 360,000 to 530,000 requests each. Four failed on faults of the product, three on wrong checks and one on a starved harness.
-None gave a wrong answer or a block across tenants. The narrowest margins were service after a flood or a router's pause (95.0 to 95.3%, against 95%) and a wait of 9.75 s,
-since a token that a `stop` string holds back can add 0.65 s to the deadline.
-
-These are the runs since, in order. Short runs are left out where they only repeat a finding above. The machine's load average was 30 to 120 on 32 cores.
-
-| Code | Run | Requests | Outcome |
-|---|---|---|---|
-| With the fair scheduler | Long | 485,094 | **Failed:** the overload, and one stream behind new work |
-| The same | `--congested 1.5` | 123,541 | **Failed** as 674b11b does |
-| With congestion control | The same | 86,843 | Ended by the SIGHUP. Recovery took 11 s after the stores' long dip. The remaining steps took 9 s after starved workers and 6 s after a burst |
-| With admission tuned | TLS and skew, mixed, 14 minutes | 343,918 | **Failed:** 20 streams behind new work, and two late unstreamed refusals |
-| The same | `--congested 1.25 --sdk-retries` | 123,693 | **Failed:** 4 to 12 s after seven shortages |
-| With store writes bounded | `--congested 1.5 --sdk-retries` | 123,909 | **Failed:** 9 s after starved workers, and 8 s after a burst |
-| Just before the freeze | Bridged, mixed, 9 minutes | 99,762 | **Failed:** two streams had a gap of 11.0 s and then finished, after their bridge froze and their router was cut off. The deadline should have ended them, and the cause was not found |
-| Frozen | Long | 451,560 | **Failed:** one stream behind new work, at a router that was cut off twice with 1.3 s between. A removed tenant's resume got a 400 and not a 401, at a router that had heard of the removal before it read the file |
-| Frozen | Bridged | 354,796 | **Failed:** a prompt of 36,505 tokens was refused after 10.9 s, when its engine froze |
-| Frozen | TLS and skew, mixed | 433,243 | **Failed:** one stream behind new work. Two prompts of 36,000 tokens were refused with room, after four workers died beside a store's partition. Two gaps took 10.1 and 10.3 s, which may include computing such a prompt again |
-| Frozen | `--congested 1.5` | 123,934 | **Failed:** 4 s after starved workers, and slow refusals meanwhile |
-| Final | Four runs of 9 to 11 minutes, and `--congested 1.25 --sdk-retries` | 1,126,074 | **Failed**, as [the results](../docs/benchmarks/faults.md#results) show |
-| Final | `heal-router-late` twice, on a quieter machine | 32,045 | Held |
-
-The three frozen runs also had 204 waits of 10 to 24 s, and the bridged one 154 refusals, all in the same minute. They were large prompts at first, so I guessed
-at a wait for tokens outside the deadline. But the runs shared only the machine, whose kernel had logged "TCP: out of memory": I was running the unread streams of
-`bench/run fairness` against 674b11b, which buffers them without limit. Run that trial alone.
-
-I also ran too much beside the final runs, and their clients fell up to 2 s behind. A run of `bench/run fairness` in those minutes, with its own clients 65 to 754 ms late
-at p99, missed six of its thirteen trials and refused up to 75 of the quiet tenant's 805 requests. Another run then ended with no output, and its errors were not kept. On a quiet machine all thirteen were met.
-
-**Still open:** nothing holds new requests back while a router has accepted streams with no worker. Each stream only looks for one on its own timer.
-Waking them all when a link returns, before any new request is placed, is the design to try.
-
-## Idle workers that looked slow
-
-The quick fault test failed three times running, because the step in which clients leave did not take hold: an idle fleet refused most or all of its 16 prompts of 44,000 tokens. The first two runs were pinned to two cores, so I
-blamed the CPU. (The first, on a busy machine, also missed limits on waits and service, with the clients 1.3 s late.) The third had 32 idle cores. The step follows a pause of all workers for 12 s, which they counted as 12 s lost
-for want of CPU, so for several seconds they reported a fraction of their pace. One pause now counts for at most 0.5 s. The test is unchanged.
