@@ -58,12 +58,19 @@ impl StateFile {
         write().with_context(|| format!("cannot write {}", self.path.display()))
     }
 
-    /// Not `spawn_blocking`: a node that stops would wait for that on a disk that hangs.
     pub async fn save_in_background(&self, value: impl Serialize + Send + 'static) -> Result<()> {
-        let (file, (done, outcome)) = (self.clone(), tokio::sync::oneshot::channel());
-        std::thread::Builder::new().spawn(move || done.send(file.save(&value)))?;
-        outcome.await?
+        let file = self.clone();
+        on_own_thread(move || file.save(&value)).await?
     }
+}
+
+/// Not `spawn_blocking`: a node that stops would wait for that on a disk that hangs.
+pub async fn on_own_thread<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> io::Result<T> {
+    let (done, outcome) = tokio::sync::oneshot::channel();
+    std::thread::Builder::new().spawn(move || done.send(work()))?;
+    outcome.await.map_err(io::Error::other)
 }
 
 #[cfg(test)]

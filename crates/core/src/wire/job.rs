@@ -82,6 +82,22 @@ pub enum Update {
     EngineError(EngineResponse),
     /// The worker cannot finish the job. It is over.
     Failed,
+    /// Answers every [`Order::Cancel`], with the prompt tokens that were computed for the job if its
+    /// answer had not begun.
+    Cancelled {
+        computed: u32,
+    },
+}
+
+impl Update {
+    /// The prompt tokens that were computed for the job, if this update tells.
+    pub fn computed(&self) -> Option<u32> {
+        match self {
+            Self::Began { sources, .. } | Self::RelayHead { sources, .. } => Some(sources.computed),
+            Self::Cancelled { computed } => Some(*computed),
+            _ => None,
+        }
+    }
 }
 
 /// How often a worker shows that a job is alive.

@@ -31,7 +31,11 @@ impl<K: Kernel> Worker<K> {
                 }
             }
             (Order::Plan(plan), Some(job)) => job.replan(plan, &mut self.out),
-            (Order::Cancel, _) => self.abandon(now, ticket..=ticket),
+            (Order::Cancel, job) => {
+                let computed = job.map_or(0, |job| job.got.computed);
+                self.out.update(ticket, Update::Cancelled { computed });
+                self.abandon(now, ticket..=ticket);
+            }
             (Order::Relay(_), _) => self.fail(now, ticket),
             (Order::Run(_), _) | (Order::Tokens(_) | Order::Plan(_), None) => {}
         }

@@ -456,6 +456,9 @@ impl Bench {
     }
 
     fn check_update(&mut self, ticket: Ticket, update: &Update) {
+        if matches!(update, Update::Cancelled { .. }) {
+            return;
+        }
         let owed = self.owed.get_mut(&ticket).expect("no update follows a job's end");
         let tokens: &[OutputToken] = match update {
             Update::Began { sources, tokens, .. } => {

@@ -113,7 +113,7 @@ impl Handler for Routes {
     type Body = Full<Bytes>;
 
     async fn handle(
-        &self,
+        self: Arc<Self>,
         request: Request<Incoming>,
         connection: Arc<Connection>,
     ) -> Response<Self::Body> {

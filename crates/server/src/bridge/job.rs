@@ -137,10 +137,12 @@ impl RelayJob {
                 Turn::Slice { cached, to } => (cached, to),
                 Turn::Whole { cached } => {
                     bridge.state.lock().turns.remove(&self.ticket);
+                    self.note_computed(sliced + self.relay.prompt_tokens.saturating_sub(cached));
                     return Ok(Forecast { cached, sliced });
                 }
             };
             let prefix = &tokens.as_deref().unwrap_or_default()[..to as usize];
+            self.note_computed(sliced + to.saturating_sub(cached));
             let reply = bridge.engine.prefill(&bridge.model.name, salt, prefix).await;
             bridge.metrics.slices.inc();
             bridge.change(|state| match reply {
@@ -153,6 +155,14 @@ impl RelayJob {
                 // The request itself will get the error that it deserves.
                 Err(_) => state.queue.ready(self.ticket, false, is_streamed),
             });
+        }
+    }
+
+    /// An engine does not say how far it got with a request that is cancelled, so whatever it has
+    /// been sent counts as computed.
+    fn note_computed(&self, tokens: u32) {
+        if let Some(job) = self.bridge.state.lock().jobs.get_mut(&(self.router.id(), self.id)) {
+            job.computed = tokens;
         }
     }
 

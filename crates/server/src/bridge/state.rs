@@ -69,6 +69,8 @@ pub struct State {
 pub struct Handle {
     _wanted: oneshot::Sender<()>,
     tokens: Option<oneshot::Sender<Vec<u32>>>,
+    /// The uncached prompt tokens that the engine has been sent.
+    pub computed: u32,
 }
 
 impl State {
@@ -231,7 +233,10 @@ impl Bridge {
         let (wanted, cancelled) = oneshot::channel();
         state.admitted += 1;
         state.turns.insert(ticket, give_turn);
-        state.jobs.insert((router.id(), id), Handle { _wanted: wanted, tokens: Some(give_tokens) });
+        state.jobs.insert(
+            (router.id(), id),
+            Handle { _wanted: wanted, tokens: Some(give_tokens), computed: 0 },
+        );
         let relied_on = held.last().and_then(|&short_hash| state.mirror.served_at(short_hash));
         let stamp = state.mirror.stamp();
         drop(state);
@@ -269,7 +274,10 @@ impl Holder for Bridge {
                 let job = state.jobs.get_mut(&(router.id(), id)).and_then(|job| job.tokens.take());
                 job.and_then(|job| job.send(tokens).ok());
             }
-            Order::Cancel => drop(self.state.lock().jobs.remove(&(router.id(), id))),
+            Order::Cancel => {
+                let job = self.state.lock().jobs.remove(&(router.id(), id));
+                router.send(id, Update::Cancelled { computed: job.map_or(0, |job| job.computed) });
+            }
             Order::Run(_) => router.send(id, Update::Failed),
             Order::Plan(_) => {}
         }

@@ -35,7 +35,7 @@ use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::rustls::crypto::aws_lc_rs;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use tokio_util::sync::CancellationToken;
+use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 
 pub use self::connections::{Claim, Connection};
@@ -81,15 +81,16 @@ pub struct Limits {
 pub trait Handler: Send + Sync + 'static {
     type Body: Body<Data = Bytes, Error = Infallible> + Send + Unpin;
 
-    /// The future, and then the body, are dropped as soon as the client disconnects.
+    /// The future, and then the body, are dropped as soon as the client disconnects. That may be
+    /// before the future is first polled.
     ///
     /// A request that takes time must [claim](Connection::claim) its connection. Handlers must
     /// leave some connections unclaimed, or no new one could be accepted.
     fn handle(
-        &self,
+        self: Arc<Self>,
         request: Request<Incoming>,
         connection: Arc<Connection>,
-    ) -> impl Future<Output = Response<Self::Body>> + Send;
+    ) -> impl Future<Output = Response<Self::Body>> + Send + 'static;
 }
 
 pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
@@ -118,20 +119,22 @@ pub fn tls_acceptor(certificate: &Path, key: &Path) -> anyhow::Result<TlsAccepto
     Ok(Arc::new(config).into())
 }
 
-/// Serves until `stop`, then lets the requests in flight end.
+/// Serves until `stop`, then lets the requests in flight end. Those that outlast the drain are cut
+/// off when the guard is dropped.
 pub async fn serve<H: Handler>(
     listener: TcpListener,
     tls: Option<TlsAcceptor>,
     limits: Limits,
     handler: H,
     stop: impl Future,
-) {
+) -> DropGuard {
     let server = Arc::new(Server {
-        handler,
+        handler: Arc::new(handler),
         limits,
         connections: Connections::new(limits.connections),
         grown: Semaphore::new(GROWN_CONNECTIONS),
         draining: CancellationToken::new(),
+        cut_off: CancellationToken::new(),
         serving: TaskTracker::new(),
     });
     tokio::select! {
@@ -143,14 +146,16 @@ pub async fn serve<H: Handler>(
     if timeout(limits.drain_time, server.serving.wait()).await.is_err() {
         tracing::warn!(connections = server.serving.len(), "gave up waiting for requests to end");
     }
+    server.cut_off.clone().drop_guard()
 }
 
 struct Server<H> {
-    handler: H,
+    handler: Arc<H>,
     limits: Limits,
     connections: Arc<Connections>,
     grown: Semaphore,
     draining: CancellationToken,
+    cut_off: CancellationToken,
     serving: TaskTracker,
 }
 
@@ -229,12 +234,10 @@ impl<H: Handler> Server<H> {
         connection: &Arc<Connection>,
     ) {
         let service = service_fn(|request: Request<Incoming>| {
-            let (server, connection) = (self.clone(), connection.clone());
-            async move {
-                connection.touch();
-                let response = server.handler.handle(request, connection.clone()).await;
-                Watched::response(response, is_http2.then_some(connection))
-            }
+            connection.touch();
+            let response = self.handler.clone().handle(request, connection.clone());
+            let watched = is_http2.then(|| connection.clone());
+            response.map(|response| Watched::response(response, watched))
         });
         let may_linger = if is_http2 {
             // Boxed, or every HTTP/1 connection would carry room for it.
@@ -329,11 +332,13 @@ impl<H: Handler> Server<H> {
             return false;
         }
         connection.touch();
+        let cut_off = self.cut_off.child_token();
         tokio::select! {
             biased;
             ended = closing => is_orderly(ended),
             () = settled => true,
             () = connection.expired(self.limits.write_time) => false,
+            () = cut_off.cancelled() => false,
         }
     }
 }

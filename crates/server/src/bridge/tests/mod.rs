@@ -347,6 +347,7 @@ async fn a_cancelled_request_is_withdrawn_from_the_engine_and_frees_the_queue() 
     rig.relay(&open(), &json!({"name": "next"}), 20_000, 0);
     rig.order(cold, Order::Cancel);
     respond.closed().await;
+    assert_eq!(rig.update().await, Update::Cancelled { computed: 30_000 });
     assert_eq!(rig.call().await.0["name"], "next");
 }
 

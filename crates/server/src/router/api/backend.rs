@@ -12,7 +12,7 @@ use quillpath_core::wire::{EngineUsage, TokenSources};
 use quillpath_core::{Namespace, Tenant, Time};
 use quillpath_prompt::Prompt;
 
-use super::{Refusal, Unread};
+use super::{Meter, Refusal, Unread};
 
 /// Answers requests that the API has authenticated, checked and tokenised.
 pub trait Backend: Send + Sync + 'static {
@@ -69,6 +69,8 @@ pub struct Request {
     /// The completion or chat for an engine. Empty for a stand-in.
     pub body: Bytes,
     pub unread: Unread,
+    /// Only if a limit or the log needs it.
+    pub meter: Option<Meter>,
 }
 
 /// An answer whose first token is ready. Dropping it cancels the rest.

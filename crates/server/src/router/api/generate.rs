@@ -9,7 +9,6 @@ use hyper::Response;
 use hyper::header::{HeaderName, HeaderValue};
 use quillpath_core::Time;
 use quillpath_core::model::OutputToken;
-use quillpath_core::quota::Measure;
 use quillpath_core::wire::{TokenSources, Update};
 use quillpath_prompt::Prompt;
 use serde_json::json;
@@ -83,8 +82,8 @@ impl<B: Backend> Service<B> {
                 }
                 _ => (0..admitted.max_tokens(), admitted.likely_engine_tokens()),
             };
-            let request = self.request(&mut admitted, head, wanted);
-            standing = self.ask_limits(&request, output_tokens, head, &mut tally).await?;
+            let mut request = self.request(&mut admitted, head, wanted);
+            standing = self.ask_limits(&mut request, output_tokens, head, &mut tally).await?;
             let earlier = self.replay(&mut plan, &request, &admitted.account);
             let ((answer, usage), earlier) =
                 try_join(self.start(request, &mut tally), earlier).await?;
@@ -120,7 +119,7 @@ impl<B: Backend> Service<B> {
         response
     }
 
-    /// Has a worker bring a prompt into fast memory. The client need not wait for the response.
+    /// Has a worker bring a prompt into fast memory.
     pub async fn prefetch(
         &self,
         shape: Shape,
@@ -129,36 +128,31 @@ impl<B: Backend> Service<B> {
         connection: &Arc<Connection>,
     ) -> Response<Reply> {
         let mut tally = Tally::open(self, shape, PREFETCH, head);
-        let request = match self.admit(shape, head, body, connection, &mut tally).await {
+        let mut request = match self.admit(shape, head, body, connection, &mut tally).await {
             Ok(mut admitted) => self.request(&mut admitted, head, 0..0),
             Err(error) => return tally.refuse(error),
         };
-        if let Err(error) = self.ask_limits(&request, 0, head, &mut tally).await {
+        if let Err(error) = self.ask_limits(&mut request, 0, head, &mut tally).await {
             return tally.refuse(error);
         }
-        let counts = |prompt: usize, cached: u32| {
-            body::json(json!({"prompt_tokens": prompt, "cached_tokens": cached}).to_string())
+        let prompt_tokens = request.prompt.token_count();
+        let counts = |cached: u32| {
+            body::json(json!({"prompt_tokens": prompt_tokens, "cached_tokens": cached}).to_string())
         };
-        let (service, prompt_tokens) = (self.clone(), request.prompt.token_count());
-        let fetching = tokio::spawn(async move {
-            // An engine has no slower tier that a bridge could fetch from.
-            if request.model.is_engine() {
-                tally.permit.iter_mut().for_each(|it| it.charge(Measure::ComputedTokens, 0));
+        // An engine has no slower tier that a bridge could fetch from.
+        if request.model.is_engine() {
+            tally.end(Outcome::Answered);
+            return counts(0);
+        }
+        match self.start(request, &mut tally).await {
+            Ok((answer, usage)) => {
                 tally.end(Outcome::Answered);
-                return counts(prompt_tokens, 0);
+                let mut response = counts(usage.cached_tokens);
+                response.headers_mut().extend(source_headers(&answer));
+                response
             }
-            match service.start(request, &mut tally).await {
-                Ok((answer, usage)) => {
-                    tally.end(Outcome::Answered);
-                    let mut response = counts(prompt_tokens, usage.cached_tokens);
-                    response.headers_mut().extend(source_headers(&answer));
-                    response
-                }
-                Err(error) => tally.refuse(error),
-            }
-        });
-        let stopping = |_| ApiError::unavailable("the router is stopping").response(head.dialect);
-        fetching.await.unwrap_or_else(stopping)
+            Err(error) => tally.refuse(error),
+        }
     }
 
     async fn admit(
@@ -197,19 +191,22 @@ impl<B: Backend> Service<B> {
             headers: if asked.model.is_engine() { head.engine_headers() } else { Vec::new() },
             body: std::mem::take(&mut asked.engine_body),
             unread: Unread(account.memory.clone()),
+            meter: None,
         }
     }
 
     /// Charges the request's estimates to its tenant, and gives the headers that say what is left.
     async fn ask_limits(
         &self,
-        request: &Request,
+        request: &mut Request,
         output_tokens: u32,
         head: &Head,
         tally: &mut Tally,
     ) -> Result<Vec<(HeaderName, HeaderValue)>, ApiError> {
         let tenant = &request.namespace.tenant;
-        let Some(limits) = self.api.tenants.limits(tenant) else { return Ok(Vec::new()) };
+        let limits = self.api.tenants.limits(tenant);
+        request.meter = tally.meter(limits.is_some());
+        let Some(limits) = limits else { return Ok(Vec::new()) };
         let estimate = [1, self.backend.uncached_tokens(request), output_tokens].map(i64::from);
         let verdict;
         (verdict, tally.permit) = self.api.quotas.ask(tenant, limits, estimate).await;

@@ -25,7 +25,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use futures_util::future::OptionFuture;
 use parking_lot::Mutex;
 use quillpath_core::ledger::Retired;
 use quillpath_prompt::{Encoder, Tokenizer};
@@ -36,13 +35,14 @@ use tokio_rustls::TlsAcceptor;
 pub use admission::refusal::{Refusal, RefusalKind};
 pub use admission::share::Unread;
 pub use backend::{Answer, Backend, Credit, Piece, Request};
+pub use metering::meter::Meter;
 pub use metering::observer::{Dispatched, Observer, Outcome, Served, Start};
 pub use prepare::suit_engines;
 
 use self::admission::account::Accounts;
 use self::answer::batch::Batching;
 use self::body::Reply;
-use self::metering::log::RequestLog;
+use self::metering::Metering;
 use self::service::Service;
 use super::quota::Quotas;
 use crate::host::{self, OpenFiles};
@@ -54,7 +54,6 @@ use crate::tenants::Tenants;
 const HEAD_TIME: Duration = Duration::from_secs(75);
 const BODY_TIME: Duration = Duration::from_secs(60);
 const WRITE_TIME: Duration = Duration::from_secs(30);
-const LAST_WRITE_TIME: Duration = Duration::from_secs(3);
 /// Long enough to catch up with 2,400 workers. One node that never does must not stop service.
 const WARM_UP_TIME: Duration = Duration::from_secs(10);
 
@@ -154,7 +153,7 @@ pub struct Api {
     warm_by: Instant,
     body_time: Duration,
     accounts: Accounts,
-    log: Option<Arc<RequestLog>>,
+    metering: Arc<Metering>,
     /// Without a tenants file any key is served, so only its address protects the port.
     takes_any_key: bool,
     batching: Batching,
@@ -199,7 +198,7 @@ impl Api {
             warm_by: Instant::now() + WARM_UP_TIME,
             body_time: BODY_TIME,
             accounts: Accounts::new(sizes.request_bytes, sizes.connections, cores),
-            log: args.request_log.as_deref().map(RequestLog::open).transpose()?,
+            metering: Metering::new(args.request_log.as_deref())?,
             takes_any_key: args.tenants.is_none(),
             batching: Batching::new(Duration::from_millis(args.token_batch_ms.into())),
             default_encoder,
@@ -243,13 +242,11 @@ impl Api {
     ) {
         let listener = self.listener.lock().take().expect("an API is served once");
         let service = Service { api: self.clone(), backend, observer };
-        tokio::select! {
-            () = http::serve(listener, self.tls.clone(), self.limits, service, stop) => {}
+        let connections = tokio::select! {
+            left = http::serve(listener, self.tls.clone(), self.limits, service, stop) => left,
             never = self.tenants.follow() => never,
-            Some(never) = OptionFuture::from(self.log.as_ref().map(RequestLog::keep_writing)) => match never {},
-        }
-        if let Some(log) = &self.log {
-            _ = tokio::time::timeout(LAST_WRITE_TIME, log.flush()).await;
-        }
+            never = self.metering.keep_writing() => never,
+        };
+        self.metering.close(|| drop(connections)).await;
     }
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures_util::FutureExt;
 use hyper::body::Incoming;
 use hyper::header::{ALLOW, CONNECTION, HeaderValue};
 use hyper::{Method, Response, StatusCode, Version};
@@ -79,10 +80,10 @@ impl<B: Backend> http::Handler for Service<B> {
 
     // Boxed, because a connection keeps room for this future for as long as it is open.
     fn handle(
-        &self,
+        self: Arc<Self>,
         request: hyper::Request<Incoming>,
         connection: Arc<Connection>,
-    ) -> impl Future<Output = Response<Reply>> {
+    ) -> impl Future<Output = Response<Reply>> + 'static {
         let endpoint = match self.api.takes_any_key && http::is_from_another_site(&request) {
             true => Err(forbidden()),
             false => Endpoint::at(request.uri().path(), request.method()),
@@ -91,7 +92,9 @@ impl<B: Backend> http::Handler for Service<B> {
         let head = Head::read(&parts, &self.api.tenants);
         let is_http1 = parts.version != Version::HTTP_2;
         let mut body = Upload::new(&parts, body);
-        Box::pin(async move {
+        let (is_notice, dialect) = (matches!(endpoint, Ok(Endpoint::Prefetch(_))), head.dialect);
+        let closing = is_notice.then(|| self.api.metering.closing.child_token());
+        let responding = Box::pin(async move {
             let response = self.serve(endpoint, &head, &mut body, &connection).await;
             let mut response = response.unwrap_or_else(|error| error.response(head.dialect));
             // A body that is left unread ends the connection. Say so, or the client might send its
@@ -102,7 +105,13 @@ impl<B: Backend> http::Handler for Service<B> {
             tracing::debug!(status = response.status().as_u16(), trace = ?head.trace, "responding");
             head.sign(response.headers_mut());
             response
-        })
+        });
+        let Some(closing) = closing else { return responding.left_future() };
+        // A notice has a task of its own from the start, because its client need not stay.
+        let stopping = move || ApiError::unavailable("the router is stopping").response(dialect);
+        tokio::spawn(closing.run_until_cancelled_owned(responding))
+            .map(move |response| response.ok().flatten().unwrap_or_else(stopping))
+            .right_future()
     }
 }
 

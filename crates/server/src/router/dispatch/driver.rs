@@ -99,12 +99,7 @@ impl Driver {
                             .map(|blocks| blocks * BLOCK_TOKENS as u32);
                     self.credit = Credit { at_worker, anywhere };
                     let order = self.context.order(route, self.state.output()).await;
-                    self.attempt = shared.workers.begin(
-                        slot,
-                        model,
-                        order,
-                        self.context.request.unread.clone(),
-                    );
+                    self.attempt = shared.workers.begin(slot, model, order, &self.context.request);
                     self.ping(ping);
                     next = self.attempt.is_none().then_some(Input::LinkLost);
                     continue;

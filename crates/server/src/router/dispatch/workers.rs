@@ -13,7 +13,7 @@ use tokio::sync::mpsc;
 
 use super::models::{Model, Models};
 use crate::clock;
-use crate::router::api::Unread;
+use crate::router::api::{Meter, Request, Unread};
 use crate::router::directory::{Watcher, WorkerLink};
 
 /// A job whose client lets this many updates go unread is dropped, and begun again if it reads on.
@@ -28,6 +28,8 @@ pub struct Worker {
     link: WorkerLink,
     /// `None` once the worker has left.
     jobs: Mutex<Option<HashMap<JobId, Inbox>>>,
+    /// Of the jobs whose computed tokens it has yet to report. These outlast a cancellation.
+    meters: Mutex<HashMap<JobId, Meter>>,
 }
 
 /// Where a job's updates wait for its client.
@@ -70,12 +72,13 @@ impl Workers {
         slot: Slot,
         model: &Arc<Model>,
         order: Order,
-        memory: Unread,
+        request: &Request,
     ) -> Option<Attempt> {
         let worker = self.get(slot).filter(|worker| Arc::ptr_eq(&worker.model, model))?;
         let id = JobId(self.jobs_begun.fetch_add(1, Ordering::Relaxed));
         let (sender, updates) = mpsc::channel(UNREAD_UPDATES);
-        worker.jobs.lock().as_mut()?.insert(id, Inbox { sender, memory });
+        worker.jobs.lock().as_mut()?.insert(id, Inbox { sender, memory: request.unread.clone() });
+        worker.meters.lock().extend(request.meter.clone().map(|meter| (id, meter)));
         let attempt = Attempt { worker, id, updates, is_over: false };
         attempt.send(order);
         Some(attempt)
@@ -96,7 +99,8 @@ impl Watcher for Workers {
     ) -> Result<(), String> {
         let name = member.name.clone();
         let model = self.models.enrol(spec, |pool| pool.join(slot, member))?;
-        let worker = Worker { name, model, link, jobs: Mutex::new(Some(HashMap::default())) };
+        let (jobs, meters) = (Mutex::new(Some(HashMap::default())), Mutex::default());
+        let worker = Worker { name, model, link, jobs, meters };
         self.by_slot.write().insert(slot, worker.into());
         Ok(())
     }
@@ -111,6 +115,10 @@ impl Watcher for Workers {
         let Some(worker) = self.get(slot) else { return };
         if let Update::Refused(load) = &update {
             worker.model.pool.report(slot, Load::clone(load));
+        }
+        if let Some(computed) = update.computed() {
+            let meter = worker.meters.lock().remove(&id);
+            meter.inspect(|meter| meter.add(computed));
         }
         if let Some(jobs) = &mut *worker.jobs.lock()
             && jobs.get(&id).is_some_and(|job| job.put(update).is_none())
@@ -159,7 +167,9 @@ impl Drop for Attempt {
         if let Some(jobs) = &mut *self.worker.jobs.lock() {
             jobs.remove(&self.id);
         }
-        if !self.is_over {
+        if self.is_over {
+            self.worker.meters.lock().remove(&self.id);
+        } else {
             self.send(Order::Cancel);
         }
     }

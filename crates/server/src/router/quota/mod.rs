@@ -64,7 +64,8 @@ pub type Decision = (Verdict, Option<Permit>);
 pub struct Permit {
     quotas: Arc<Quotas>,
     tenant: Arc<str>,
-    id: RequestId,
+    /// Until it is closed.
+    id: Option<RequestId>,
     second: Second,
     charged: Amounts,
 }
@@ -117,8 +118,13 @@ impl Quotas {
         if let (Some(open), Some(deputy)) = (open, *deputy) {
             state.call(deputy, Call::Change(tenant.clone(), open));
         }
-        let permit =
-            open.map(|_| Permit { quotas: self.clone(), tenant, id, second, charged: estimate });
+        let permit = open.map(|_| Permit {
+            quotas: self.clone(),
+            tenant,
+            id: Some(id),
+            second,
+            charged: estimate,
+        });
         drop(state);
         if let Err((_, Some(mut unwanted))) = answer.send((verdict, permit)) {
             unwanted.refund();
@@ -209,7 +215,14 @@ impl Permit {
         }
     }
 
-    pub fn refund(&mut self) {
+    /// Ends the request, whose charges may still be corrected.
+    pub fn close(&mut self) {
+        if let Some(id) = self.id.take() {
+            self.quotas.state.lock().change(&self.tenant, Change::Close(id));
+        }
+    }
+
+    fn refund(&mut self) {
         let refund = std::mem::take(&mut self.charged).map(|amount| -amount);
         self.quotas.state.lock().change(&self.tenant, Change::Add(self.second, refund));
     }
@@ -217,6 +230,6 @@ impl Permit {
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        self.quotas.state.lock().change(&self.tenant, Change::Close(self.id));
+        self.close();
     }
 }

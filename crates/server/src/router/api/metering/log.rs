@@ -1,18 +1,28 @@
 //! The request log: one line of JSON for each request, with no prompt and no key.
 
-use std::convert::Infallible;
 use std::fs::{File, OpenOptions};
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
 use parking_lot::Mutex;
 use serde::Serialize;
+use tokio::time::{sleep, timeout};
+use tracing::error;
+
+use crate::state::on_own_thread;
 
 const INTERVAL: Duration = Duration::from_millis(250);
+/// A write that takes longer is reported as hanging.
+const WRITE_TIME: Duration = Duration::from_secs(1);
+/// A failure is reported again this often, for as long as it lasts.
+const REMINDER: Duration = Duration::from_secs(5);
+/// How long a router that stops waits for its last lines to be written.
+const LAST_WRITE_TIME: Duration = Duration::from_secs(3);
 /// Five seconds of a busy router's lines. A slow disk may lose lines, and never delays a request.
 const MAX_UNWRITTEN_BYTES: usize = 64 << 20;
 
@@ -26,6 +36,9 @@ pub struct RequestLog {
 #[derive(Default)]
 struct Unwritten {
     lines: Vec<u8>,
+    /// The size of those that a write has taken.
+    taken: usize,
+    /// The lines dropped since a write last succeeded.
     dropped: u64,
 }
 
@@ -44,39 +57,77 @@ impl RequestLog {
         serde_json::to_writer(&mut line, entry).expect("plain data can be written to memory");
         line.push(b'\n');
         let mut unwritten = self.unwritten.lock();
-        match unwritten.lines.len() < MAX_UNWRITTEN_BYTES {
-            true => unwritten.lines.extend_from_slice(&line),
-            false => unwritten.dropped += 1,
+        if unwritten.taken + unwritten.lines.len() < MAX_UNWRITTEN_BYTES {
+            return unwritten.lines.extend_from_slice(&line);
+        }
+        unwritten.dropped += 1;
+        if unwritten.dropped == 1 {
+            drop(unwritten);
+            self.report("too many lines wait, so new ones are dropped");
         }
     }
 
-    pub async fn keep_writing(self: &Arc<Self>) -> Infallible {
+    pub async fn keep_writing(self: &Arc<Self>) -> ! {
         loop {
-            tokio::time::sleep(INTERVAL).await;
-            if !self.flush().await {
-                tokio::time::sleep(20 * INTERVAL).await;
+            sleep(INTERVAL).await;
+            if self.unwritten.lock().lines.is_empty() {
+                continue;
+            }
+            let (mut flush, mut patience) = (pin!(self.flush()), WRITE_TIME);
+            let written = loop {
+                match timeout(patience, &mut flush).await {
+                    Ok(written) => break written,
+                    Err(_) => self.report("a write hangs"),
+                }
+                patience = REMINDER;
+            };
+            if let Err(error) = written {
+                self.report(&error.to_string());
+                sleep(REMINDER).await;
             }
         }
     }
 
-    /// Lines that cannot be written are kept for the next time.
-    pub async fn flush(self: &Arc<Self>) -> bool {
-        let log = self.clone();
-        tokio::task::spawn_blocking(move || log.write()).await.unwrap_or(false)
+    pub async fn close(self: &Arc<Self>) {
+        let written = timeout(LAST_WRITE_TIME, self.flush()).await;
+        if let Err(error) = written.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+            self.report(&format!("{error}; the router stops, and the lines that wait are lost"));
+        }
     }
 
-    fn write(&self) -> bool {
+    fn report(&self, problem: &str) {
+        let (waiting_bytes, dropped_lines) = {
+            let unwritten = self.unwritten.lock();
+            (unwritten.taken + unwritten.lines.len(), unwritten.dropped)
+        };
+        let path = self.path.display();
+        error!(waiting_bytes, dropped_lines, "cannot write --request-log {path}: {problem}");
+    }
+
+    /// Lines that cannot be written are kept for the next time.
+    async fn flush(self: &Arc<Self>) -> io::Result<()> {
+        let log = self.clone();
+        on_own_thread(move || log.write()).await?
+    }
+
+    fn write(&self) -> io::Result<()> {
         let _writing = self.writing.lock();
-        let Unwritten { mut lines, dropped } = std::mem::take(&mut *self.unwritten.lock());
-        if dropped > 0 {
-            tracing::error!(dropped, "the request log cannot keep up, and has lost lines");
-        }
-        let Err(error) = self.append(&mut lines) else { return true };
-        tracing::error!(%error, "cannot write --request-log {}", self.path.display());
+        let mut lines = {
+            let mut unwritten = self.unwritten.lock();
+            unwritten.taken = unwritten.lines.len();
+            std::mem::take(&mut unwritten.lines)
+        };
+        let written = self.append(&mut lines);
         let mut unwritten = self.unwritten.lock();
-        lines.append(&mut unwritten.lines);
-        unwritten.lines = lines;
-        false
+        unwritten.taken = 0;
+        unwritten.lines.splice(..0, lines);
+        written?;
+        let dropped_lines = std::mem::take(&mut unwritten.dropped);
+        drop(unwritten);
+        if dropped_lines > 0 {
+            error!(dropped_lines, "the request log is written again, but has lost lines");
+        }
+        Ok(())
     }
 
     /// Removes from `lines` what it writes. The file is opened each time, so that it can be rotated
@@ -102,10 +153,10 @@ mod tests {
         let log = RequestLog::open(&folder.path().join("log")).unwrap();
         std::fs::remove_dir_all(&folder).unwrap();
         log.add(&1);
-        assert!(!log.flush().await);
+        assert!(log.flush().await.is_err());
         log.add(&2);
         std::fs::create_dir(&folder).unwrap();
-        assert!(log.flush().await);
+        log.flush().await.unwrap();
         assert_eq!(std::fs::read_to_string(&log.path).unwrap(), "1\n2\n");
     }
 }

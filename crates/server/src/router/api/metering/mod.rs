@@ -1,6 +1,50 @@
 //! Accounts for each request's work, in its tenant's limits, the metrics and the log.
 
 pub mod limits;
-pub mod log;
+mod log;
+pub mod meter;
 pub mod observer;
 pub mod tally;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use self::log::RequestLog;
+
+/// How long a router that stops waits to hear what was computed for the requests that it cut off.
+const SETTLING_TIME: Duration = Duration::from_secs(1);
+
+pub struct Metering {
+    log: Option<Arc<RequestLog>>,
+    unsettled: TaskTracker,
+    /// The router has stopped waiting for its requests.
+    pub closing: CancellationToken,
+}
+
+impl Metering {
+    pub fn new(log: Option<&Path>) -> anyhow::Result<Arc<Self>> {
+        let (unsettled, closing) = Default::default();
+        Ok(Arc::new(Self { log: log.map(RequestLog::open).transpose()?, unsettled, closing }))
+    }
+
+    pub async fn keep_writing(&self) -> ! {
+        let Some(log) = &self.log else { std::future::pending().await };
+        log.keep_writing().await
+    }
+
+    /// Has the requests that are still open `cut_off`, and accounts for them.
+    pub async fn close(&self, cut_off: impl FnOnce()) {
+        self.closing.cancel();
+        cut_off();
+        self.unsettled.close();
+        _ = timeout(SETTLING_TIME, self.unsettled.wait()).await;
+        if let Some(log) = &self.log {
+            log.close().await;
+        }
+    }
+}

@@ -94,7 +94,7 @@ pub struct Served<'a> {
     pub sources: TokenSources,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, serde::Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Outcome {
     Answered,
@@ -104,9 +104,10 @@ pub enum Outcome {
     NoWorker,
     /// The client's fault: any other 4xx.
     Invalid,
-    /// A stream ended with `event: error`, or an engine answered with a 5xx.
+    /// A stream ended with `event: error`, an engine answered with a 5xx, or the router stopped.
     Failed,
     /// The client left first.
+    #[default]
     Cancelled,
 }
 

@@ -10,7 +10,8 @@ use quillpath_core::{Tenant, Time};
 use serde::Serialize;
 use sha2::{Digest, Sha256};
 
-use super::log::RequestLog;
+use super::Metering;
+use super::meter::Meter;
 use crate::clock;
 use crate::router::api::admission::account::Reservation;
 use crate::router::api::error::{ApiError, Dialect};
@@ -27,6 +28,7 @@ const UNCHARGED_TOKENS: i64 = 256;
 /// Reports a request's end when dropped, so that one whose client leaves is counted too.
 pub struct Tally {
     observer: Arc<dyn Observer>,
+    metering: Arc<Metering>,
     dialect: Dialect,
     tenant: Option<Tenant>,
     job: Option<Dispatched>,
@@ -34,41 +36,34 @@ pub struct Tally {
     unserved: Option<Start>,
     pub outcome: Outcome,
     sources: TokenSources,
+    /// The sources are only a prediction, until an engine gives its own counts.
+    is_predicted: bool,
+    meter: Option<Meter>,
+    /// The part of the meter's total that came with the answer, and so is among the sources.
+    announced: u32,
     output_tokens: u32,
     /// When the body's last byte was read.
     arrived: Time,
     /// Only if there is a log.
-    details: Option<Box<Details>>,
+    entry: Option<Box<Entry>>,
     /// These are held here because a tally lasts exactly as long as its request.
     pub room: Option<Reservation>,
     pub watch: Option<Watch>,
     pub permit: Option<Permit>,
 }
 
-/// What only the log needs.
-struct Details {
-    log: Arc<RequestLog>,
-    id: String,
-    endpoint: String,
-    session: Option<String>,
-    model: Option<Arc<ModelSpec>>,
-    worker: Option<String>,
-    cause: Option<&'static str>,
-    router_ms: Option<f64>,
-    first_token_ms: Option<f64>,
-}
-
-#[derive(Serialize)]
-struct Entry<'a> {
+/// A line of the log.
+#[derive(Default, Serialize)]
+struct Entry {
     time: String,
-    id: &'a str,
-    tenant: &'a str,
+    id: String,
+    tenant: String,
     session: Option<String>,
-    endpoint: &'a str,
-    model: Option<&'a str>,
-    worker: Option<&'a str>,
+    endpoint: String,
+    model: Option<String>,
+    worker: Option<String>,
     outcome: Outcome,
-    cause: Option<&'a str>,
+    cause: Option<&'static str>,
     prompt_tokens: TokenSources,
     output_tokens: u32,
     router_ms: Option<f64>,
@@ -83,32 +78,42 @@ fn millis_since(time: Time) -> f64 {
 impl Tally {
     pub fn open<B>(service: &Service<B>, shape: Shape, suffix: &str, head: &Head) -> Self {
         service.observer.received();
-        let details = service.api.log.clone().map(|log| Details {
-            log,
+        let metering = service.api.metering.clone();
+        // Without a valid key there is nobody to bill, and anybody could fill the disk.
+        let entry = head.tenant.as_ref().filter(|_| metering.log.is_some()).map(|tenant| Entry {
             id: head.request_id().to_owned(),
+            tenant: tenant.to_string(),
             endpoint: [shape.path(), suffix].concat(),
             session: head.session.clone(),
-            model: None,
-            worker: None,
-            cause: None,
-            router_ms: None,
-            first_token_ms: None,
+            ..Entry::default()
         });
         Self {
             observer: service.observer.clone(),
+            meter: entry.is_some().then(|| Meter::new(metering.unsettled.token())),
+            metering,
             dialect: head.dialect,
             tenant: head.tenant.clone(),
             job: None,
             unserved: None,
             outcome: Outcome::Cancelled,
             sources: TokenSources::default(),
+            is_predicted: false,
+            announced: 0,
             output_tokens: 0,
             arrived: clock::now(),
-            details: details.map(Box::new),
+            entry: entry.map(Box::new),
             room: None,
             watch: None,
             permit: None,
         }
+    }
+
+    /// The request's meter, if its tenant `has_limits` or there is a log.
+    pub fn meter(&mut self, has_limits: bool) -> Option<Meter> {
+        if has_limits {
+            self.meter.get_or_insert_with(|| Meter::new(self.metering.unsettled.token()));
+        }
+        self.meter.clone()
     }
 
     pub async fn unless_removed<T>(&self, work: impl Future<Output = T>) -> Result<T, ApiError> {
@@ -131,9 +136,10 @@ impl Tally {
     /// The request is ready for a worker.
     pub fn prepared(&mut self, arrived: Time, model: &Arc<ModelSpec>, session: Option<String>) {
         self.arrived = arrived;
-        if let Some(details) = &mut self.details {
-            details.session = details.session.take().or(session);
-            (details.model, details.router_ms) = (Some(model.clone()), Some(millis_since(arrived)));
+        if let Some(entry) = &mut self.entry {
+            entry.session = entry.session.take().or(session);
+            (entry.model, entry.router_ms) =
+                (Some(model.name.clone()), Some(millis_since(arrived)));
         }
     }
 
@@ -143,15 +149,17 @@ impl Tally {
 
     pub fn began(&mut self, answer: &impl Answer) {
         self.count_prompt(answer.sources());
+        self.announced = self.sources.computed;
         if let Some(job) = &self.job {
+            self.is_predicted = job.model.is_engine();
             self.observer.began(job, self.unserved.insert(Start::of(answer)));
-            if !job.model.is_engine() {
+            if !self.is_predicted {
                 self.served();
             }
         }
-        if let Some(details) = &mut self.details {
-            details.worker = Some(answer.worker().to_owned());
-            details.first_token_ms = Some(millis_since(self.arrived));
+        if let Some(entry) = &mut self.entry {
+            entry.worker = Some(answer.worker().to_owned());
+            entry.first_token_ms = Some(millis_since(self.arrived));
         }
     }
 
@@ -186,6 +194,7 @@ impl Tally {
     pub fn correct(&mut self, usage: EngineUsage) {
         let fast = usage.cached.unwrap_or(self.sources.cached()).min(usage.prompt);
         self.count_prompt(TokenSources { fast, computed: usage.prompt - fast, peer: 0, store: 0 });
+        self.is_predicted = false;
         self.room.iter().for_each(|room| room.account.note_answer(usage.completion));
         self.count_output(usage.completion);
     }
@@ -197,57 +206,71 @@ impl Tally {
     pub fn refuse(mut self, error: ApiError) -> Response<Reply> {
         self.outcome = error.outcome();
         error.refusal.inspect(|refusal| self.observer.refused(refusal.kind));
-        if let Some(details) = &mut self.details {
-            details.cause = Some(error.cause());
+        if let Some(entry) = &mut self.entry {
+            entry.cause = Some(error.cause());
         }
         error.response(self.dialect)
+    }
+
+    /// All of the request's line but its prompt tokens.
+    fn finished_entry(&mut self) -> Option<Entry> {
+        let entry = *self.entry.take()?;
+        // Clients put their users' ids in a session's name.
+        let digest = |session: &str| {
+            let hash = Sha256::new().chain_update(&entry.tenant).chain_update([0xff]);
+            hex::encode(&hash.chain_update(session).finalize()[..8])
+        };
+        Some(Entry {
+            time: format!("{:.3}", jiff::Timestamp::now()),
+            session: entry.session.as_deref().map(digest),
+            outcome: self.outcome,
+            output_tokens: self.output_tokens,
+            total_ms: millis_since(self.arrived),
+            ..entry
+        })
     }
 }
 
 impl Drop for Tally {
     fn drop(&mut self) {
+        if self.outcome == Outcome::Cancelled && self.metering.closing.is_cancelled() {
+            self.outcome = Outcome::Failed;
+            self.entry.iter_mut().for_each(|entry| entry.cause = Some("router_stopped"));
+        }
         let was_refused =
             matches!(self.outcome, Outcome::Busy | Outcome::NoWorker | Outcome::Invalid);
         if was_refused {
-            (self.sources, self.output_tokens) = Default::default();
+            self.output_tokens = 0;
         } else {
             self.served();
         }
-        match &mut self.permit {
-            Some(permit) if was_refused => permit.refund(),
-            // Nobody knows how far an unstreamed answer had got, so its estimate stands.
-            Some(_) if self.outcome == Outcome::Cancelled && self.output_tokens == 0 => {}
-            Some(permit) => permit.charge(Measure::OutputTokens, self.output_tokens.into()),
-            None => {}
+        if was_refused && self.is_predicted {
+            self.sources = TokenSources::default();
         }
-        self.observer.ended(
-            self.tenant.as_ref(),
-            self.job.as_ref(),
-            self.outcome,
-            self.output_tokens,
-        );
-        // Without a valid key there is nobody to bill, and anybody could fill the disk.
-        let (Some(details), Some(tenant)) = (&self.details, &self.tenant) else { return };
-        // Clients put their users' ids in a session's name.
-        let digest = |session: &str| {
-            let hash = Sha256::new().chain_update(tenant.as_str()).chain_update([0xff]);
-            hex::encode(&hash.chain_update(session).finalize()[..8])
-        };
-        details.log.add(&Entry {
-            time: format!("{:.3}", jiff::Timestamp::now()),
-            id: &details.id,
-            tenant: tenant.as_str(),
-            session: details.session.as_deref().map(digest),
-            endpoint: &details.endpoint,
-            model: details.model.as_ref().map(|model| &model.name[..]),
-            worker: details.worker.as_deref(),
-            outcome: self.outcome,
-            cause: details.cause,
-            prompt_tokens: self.sources,
-            output_tokens: self.output_tokens,
-            router_ms: details.router_ms,
-            first_token_ms: details.first_token_ms,
-            total_ms: millis_since(self.arrived),
+        let (tenant, job) = (self.tenant.as_ref(), self.job.as_ref());
+        self.observer.ended(tenant, job, self.outcome, self.output_tokens);
+
+        let Some(meter) = self.meter.take() else { return };
+        let mut permit = self.permit.take();
+        if let Some(permit) = &mut permit {
+            permit.close();
+            permit.charge(Measure::Requests, (!was_refused).into());
+            // Nobody knows how far an engine had got with a whole answer, so its estimate stands.
+            let is_unseen = job.is_some_and(|job| job.model.is_engine() && !job.shows_first_token);
+            if !(is_unseen && self.outcome == Outcome::Cancelled && self.output_tokens == 0) {
+                permit.charge(Measure::OutputTokens, self.output_tokens.into());
+            }
+        }
+        let line = self.finished_entry().zip(self.metering.log.clone());
+        let (mut sources, announced) = (self.sources, self.announced);
+        meter.finally(move |computed| {
+            sources.computed += computed.saturating_sub(announced);
+            if let Some(permit) = &mut permit {
+                permit.charge(Measure::ComputedTokens, sources.computed.into());
+            }
+            if let Some((entry, log)) = line {
+                log.add(&Entry { prompt_tokens: sources, ..entry });
+            }
         });
     }
 }
