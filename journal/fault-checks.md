@@ -126,18 +126,18 @@ Each was run on 4998ff3 to see that it can fail, with 8 workers unless it says o
 |---|---|
 | `freeze-only-busy-worker` | All 240 requests after the freeze were refused |
 | `delay` | 40 of 379 were refused, and 44 of 393 |
-| `freeze-half` | Both prompts were refused after 9.3 s beside idle workers, in one run of two |
+| `freeze-half` | Both prompts were refused after 9.3 s beside idle workers, in one run of five |
 | `burst-after-blackout` | 8 of 16 were refused at once |
-| `pause-router-briefly` | 3 of 343 got a 503, and with 20 workers 18 of 1,590. Two other runs held |
+| `pause-router-briefly` | 3 of 343 got a 503, 7 of 325, and with 20 workers 18 of 1,590. Two other runs held |
 | `wake-briefly` | Streams ended in an error behind 30 new requests |
 | `stall-before-deadline` | All four refusals took 10.08 s or more |
 | `cut-router-both`, `-in`, `-out` | With 20 workers, 891 of a cut-off router's 2,250 refusals were 429s. With 8, some partitions give none |
 | `wait-longer` | 64 of 96 were refused, since it has no such setting |
 | `rewrite-tenants-slowly` | Four to eight of 8 streams ended, and their caches were lost |
 | `rotate-after-return` | The tenant lost its cache |
-| `restart-full-stores` | 51 to 58% of the blocks were lost, and 42% with 4 stores |
+| `restart-full-stores` | 51 to 65% of the blocks were lost, and 42% with 4 stores |
 | `start-short-of-files` | 49% were lost, which is one store's share |
-| `step-from-idle`, `freeze-in-turn`, `pause-worker-briefly`, `pause-store-briefly`, `five-hogs`, `purge-another` | These hold. Refusals after a step were seen with 2,400 workers, five hogs cause delay that is not judged here, and the purge's known loss needs blocks that 674b11b wrote |
+| `step-from-idle`, `freeze-in-turn`, `pause-worker-briefly`, `pause-store-briefly`, `five-hogs`, `purge-another` | These hold. Refusals after a step were seen with 2,400 workers, five hogs cause delay that is not judged here (through bridges, 1 of 135 was refused), and the purge's known loss needs blocks that 674b11b wrote |
 
 Two of these showed nothing at first. `start-short-of-files` stopped its store with SIGTERM, and lost no block, since a store that stops copies its blocks to the others. It now kills it.
 In `burst-after-blackout` I blamed the pause's length, but 12 s did no more than 6. The clients had resumed their streams as the workers woke, which probably taught them their pace again.
