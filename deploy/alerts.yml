@@ -62,7 +62,7 @@ groups:
           or increase(quillpath_store_damaged_runs_total[10m]) > 0
         labels: {severity: ticket}
         annotations:
-          summary: The disk of store {{ $labels.instance }} lost blocks.
+          summary: The disk of store {{ $labels.instance }} is full, failing or damaged.
 
   # A block of another tenant fails its check like a damaged one, so QuillpathBlocksFailingChecks
   # is the alarm for this promise too. What remains is who may act as a tenant.

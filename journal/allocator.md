@@ -34,3 +34,4 @@ prompts, put glibc and mimalloc within 2% of each other, because tokenising and 
 
 **Later:** routers gave up huge pages too. The first touch of one stalled a thread for up to 14 ms, and that
 was one cause of their latency tail (latency.md). It cost them about 3% of their CPU, not the 5 to 9% above.
+Stores followed, to keep their memory predictable (store-deletion.md).

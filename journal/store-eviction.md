@@ -22,6 +22,10 @@ So the share now depends on who asks for the room. A flood of new prompts takes 
 
 A tenant's share ends after a day without use, by the clock. Counting turnovers instead would let a flood hurry it.
 
+That still let idle tenants lock out an active one. 1,950 tenants that had sent one request each left it a 1,951st of the store, so its blocks were evicted before their second use, and it could never show reuse: it got no hits at all. The evidence was already there, in the table of evicted runs. A write that brings back an evicted run now counts as a reuse, and may take half of any share, or all from a tenant that has been idle for a turnover. A flood of new prompts never makes such a write, even if it sends each twice. The active tenant pays one extra computation of its contexts. The price is that a loop over more prompts than the store holds can empty idle tenants without gaining anything.
+
+We reasoned about two simpler rules and built neither. Halving every share would let any flood take that half. Judging reuse by such misses alone would make a large tenant pay with a miss for each block that a small one writes.
+
 ## Used once
 
 Blocks that were used once go first only while they fill over half of the store. On Mooncake's hour of chat traffic, with stores of 0.2 / 0.5 / 1 million blocks, the extra compute was:

@@ -22,4 +22,23 @@ So stores do both. A worker asks for a credited chunk by its chunk hash. A store
 - **A store keeps only four bytes of most keys**, but the receiver may have cut the same chunk into other runs, and needs a key at each of its own cuts. Runs are therefore found by their parent and those four bytes, and the other four are compared when both sides know them.
 - **A run stays for a second after it has moved.** Otherwise a read could miss at the new home, and then at the old one.
 - **A store that leaves closes its routers' links a second before it stops answering.** Workers take that long to hear, and their reads would miss meanwhile.
-- **SIGTERM cannot tell a removal from a restart.** Copying is right for a removal, and keeps the hits during a restart. It costs the other stores some of their coldest blocks if they are full, so `--handover-s 0` turns it off. Stores that leave together refuse each other, so stopping a whole cluster takes no longer than before.
+- **Stores that leave together refuse each other**, so stopping a whole cluster takes no longer than before.
+
+## A restart looks like a removal
+
+SIGTERM cannot tell them apart. At first the copies were ordinary writes, and we thought that they would cost the other stores "some of their coldest blocks". In fact each copy was newer than everything there, so a rolling restart of two stores at 90% lost 44% of all blocks. No test had restarted a full store.
+
+| Design | Verdict |
+|---|---|
+| No copying unless an operator asks for a removal | Loses hits during every restart, and breaks the documented way to remove a store |
+| Copies take free room only | A store in service is always full, so nothing would be copied |
+| The colder block gives way, whoever's it is | Right for a removal, but a restart still costs each other store its colder part |
+| Copies are provisional, in free room and a tenth beyond the size | Chosen, and the only one built |
+
+A tenth is what the disk allowance already had to spare. The most recently used runs go first, since they are what the next minutes will ask for. Removing a store from a full cluster now keeps that tenth of each other store's size, where it used to keep the leaver's blocks at the others' cost.
+
+Whether a run is provisional is not on disk. In a rolling restart a store may therefore come back with 110% of its size, and evicting at once would take its own oldest blocks. So a store keeps all that it finds until it has sent away what belongs elsewhere. The same rule saves the blocks when `up` divides one size among more stores.
+
+Moving now has two steps: copy, and then ask the other store to keep the runs. It answers after a sync, and only then is the original deleted. Before, a second's wait stood in for that, and a store that was too small evicted the first runs of a move while the sender deleted them all.
+
+A move evicts nothing either. Our first version let the runs that were kept push out the coldest, as a direct write would have. But what did not fit in one pass then waited for the next change of the list, so a later restart of any store set off evictions. Now it stays where it is, is found there, and reaches its home when a worker next evicts it.

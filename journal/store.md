@@ -28,7 +28,7 @@ So we wrote the log, in about 350 lines beside its writer. SQLite stays in the b
 ## The log
 
 - **The catalog knows each run's place**, so a read is one `pread` and a checksum.
-- **Segments are emptied, the emptiest first, once the allowance is used.** The allowance is 1.5 times the data, and the store evicts before live data passes three quarters of it. That bounds the moving. With runs that die wholly at random, the test writes under twice the records.
+- **Segments are emptied, the emptiest first, once the allowance is used.** The allowance is 1.5 times the data, and the store evicts rather than empty a segment that is over three quarters live. That bounds the moving. With runs that die wholly at random, the test writes under twice the records.
 - **A run's death is noted in its own segment.** Notes in the newest segment would vanish with it and bring old runs back. With no notes, a restart would bring back a third more runs than fit, and evict live ones for them.
 - **Heads lie in a file of their own**, so a restart reads a twentieth of the disk. After damage, the scan tries each later byte for the next entry.
 - **Reads try the page cache on the connection's thread**, with `RWF_NOWAIT`. Only what would wait goes to the pool, which tells the kernel of a whole job's runs before it reads the first. Warm reads went from 0.38 to 0.06 µs a block, and cold ones from 1.34 to 0.55.
@@ -63,13 +63,13 @@ A worker's link carries at most 4,700 blocks a second from the store. So 200 wor
 
 Of 5,800 bytes a request, 3,580 were keys and framing: each chunk's keys went in a read, an offer, a write and another offer at eviction. Now keys are cut to eight bytes, a credited or evicted chunk is named by its last block alone, and a job's new blocks are written unasked. That leaves 1,020. Four-byte keys would mismatch once in 86,000 lookups where 50,000 prompts part.
 
-Packets fell only from 12.0 to 8.5. About half of the rest were the read that each request made for its uncredited tail, which nearly always misses. That read is how partial chunks are found, and how a router with no index loses no hits, so only [a short tail skips it](congestion.md#bytes-and-packets).
+Packets fell only from 12.0 to 8.5. About half of the rest were the read that each request made for its uncredited tail, which nearly always misses. That read is how partial chunks are found, and how a router with no index loses no hits. Short tails skipped it for a while (33e9ee6). Computing them blindly [caused refusals near the fleet's limit](scheduler.md), so c291517 took that rule out, and every tail is asked for.
 
 ## Failure
 
 A read just after a write hits because changes stay in memory until they are written, and reads lay them over what the disk returns.
 
-There is one answer to a failed write or open: delete the files and start empty. To keep that rare, the writer checks free space before each step and evicts first. Running out of open files is no fault of the disk, and only waits.
+[What may delete a block](store-deletion.md) covers errors.
 
 The node refuses only a size that exceeds the whole disk, and `up` checks the free space. The format's version is in the files' names, where one flipped bit cannot keep the node from starting. Records are not verified at the start, which would mean reading the whole disk, so a damaged run stays announced until it is first read.
 

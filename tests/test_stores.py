@@ -1,4 +1,4 @@
-"""Stores join and leave, and no block is computed again."""
+"""Stores join, leave, restart and fail, and no block is computed again."""
 
 import contextlib
 import os
@@ -7,9 +7,11 @@ import resource
 import signal
 import subprocess
 import time
+from pathlib import Path
 
+import pytest
 from clients import KEYS, complete, expected, prompt_of, sources, text_of
-from cluster import eventually, up
+from cluster import eventually, request, up
 
 FLAGS = ["--workers", 1, "--store-blocks", 40_000, "--profile", "light"]
 BLOCKS = 64 * 24
@@ -100,3 +102,116 @@ def test_a_store_that_runs_out_of_open_files_keeps_its_blocks():
         resource.prlimit(store.pid, resource.RLIMIT_NOFILE, limits)
         eventually(lambda: "store_queued_bytes 0\n" in store.call("/metrics").text, "the writes")
         assert held(store, prompt) == BLOCKS and held(store, later) > 0
+
+
+def metric(store, name):
+    return float(re.search(rf"^quillpath_store_{name} (.*)", store.call("/metrics").text, re.M)[1])
+
+
+def is_ready(node):
+    with contextlib.suppress(OSError):
+        return request(node.admin + "/ready").status == 200
+
+
+def stop(node, how=signal.SIGTERM):
+    def has_ended():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            return not Path(f"/proc/{node.pid}/cmdline").read_text() and not is_ready(node)
+        return True
+
+    os.kill(node.pid, how)
+    eventually(has_ended, f"{node.name} to stop")
+
+
+@pytest.fixture
+def start():
+    """Starts a node again, with more flags."""
+    with contextlib.ExitStack() as stack:
+
+        def start(node, *flags, **options):
+            process = stack.enter_context(subprocess.Popen([*node.argv, *flags], **options))
+            stack.callback(process.kill)
+            node.pid = process.pid
+            return process
+
+        yield start
+
+
+def fill_to_the_brim(cluster):
+    """Returns prompts that are more than the stores hold."""
+    prompts = [prompt_of(n, BLOCKS * 16) for n in range(8)]
+    for prompt in prompts:
+        text_of(complete(cluster.routers[0], prompt))
+        time.sleep(0.1)
+    eventually(
+        lambda: all(metric(s, "evicted_blocks_total") for s in cluster.stores), "full stores"
+    )
+    time.sleep(1)
+    return prompts
+
+
+def contents(cluster, prompts):
+    return [[store.holders("acme", prompt) for prompt in prompts] for store in cluster.stores]
+
+
+SMALL = ["--workers", 1, "--profile", "light", "--speed", 100, "--store-blocks", 6_400]
+
+
+def test_a_rolling_restart_of_full_stores_leaves_each_as_it_was(start):
+    with up(*SMALL, "--stores", 2, tenants=KEYS) as cluster:
+        prompts = fill_to_the_brim(cluster)
+        before = contents(cluster, prompts)
+        for store, other in zip(cluster.stores, reversed(cluster.stores), strict=True):
+            stop(store)
+            assert metric(other, "blocks") > 3_200
+            start(store)
+            eventually(lambda store=store: is_ready(store), "the restart")
+            # Until it has heard of the other stores, it has nowhere to send its blocks.
+            time.sleep(0.5)
+        eventually(lambda: contents(cluster, prompts) == before, "the copies to go")
+
+
+def test_a_default_size_that_has_shrunk_keeps_the_blocks_and_a_given_one_does_not(start):
+    with up(*SMALL, tenants=KEYS) as cluster:
+        prompts, store = fill_to_the_brim(cluster), cluster.stores[0]
+        before = contents(cluster, prompts)
+        store.argv = re.sub(r"--store-blocks[= ]\d+", "", " ".join(store.argv)).split()
+        stop(store)
+        start(store, "--default-blocks=1000")
+        time.sleep(5)
+        eventually(lambda: is_ready(store), "the restart")
+        assert contents(cluster, prompts) == before
+        stop(store)
+        start(store, "--store-blocks=1000")
+        eventually(lambda: is_ready(store) and metric(store, "blocks") <= 1_000, "the eviction")
+
+
+def test_a_store_that_starts_with_too_few_open_files_deletes_nothing(start):
+    with up(*SMALL, tenants=KEYS) as cluster:
+        prompts, store = fill_to_the_brim(cluster), cluster.stores[0]
+        before = contents(cluster, prompts)
+        stop(store)
+        for number in range(100, 200):
+            Path(store.data, f"blocks-v2-{number:08}.records").touch()
+        limit = lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (64, 64))  # noqa: E731
+        start(store, preexec_fn=limit)
+        eventually(lambda: is_ready(store) and metric(store, "disk_failures_total"), "the failure")
+        stop(store)
+        start(store)
+        eventually(lambda: is_ready(store), "the restart")
+        assert contents(cluster, prompts) == before
+
+
+def test_a_disk_that_refuses_writes_costs_no_block_and_takes_them_later():
+    prompt, later = prompt_of("refused", BLOCKS * 16), prompt_of("later", 8 * 1024)
+    with up(*FLAGS, "--test-hooks", tenants=KEYS) as cluster:
+        store = cluster.stores[0]
+        fill(cluster, prompt)
+        limits = resource.prlimit(store.pid, resource.RLIMIT_FSIZE)
+        resource.prlimit(store.pid, resource.RLIMIT_FSIZE, (1, limits[1]))
+        text_of(complete(cluster.routers[0], later))
+        eventually(lambda: metric(store, "disk_failures_total"), "a write to fail")
+        assert_all_from_the_stores(cluster, prompt)
+        resource.prlimit(store.pid, resource.RLIMIT_FSIZE, limits)
+        eventually(lambda: writes_only_to(cluster, store), "writes to go on")
+        assert held(store, prompt) == BLOCKS

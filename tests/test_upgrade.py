@@ -6,7 +6,9 @@ To add one to RELEASES, run this with its binary as QUILLPATH_BIN:
 """
 
 import os
+import shutil
 import signal
+import subprocess
 import sys
 import tarfile
 import time
@@ -14,9 +16,9 @@ from pathlib import Path
 
 import pytest
 from clients import KEYS, complete, expected, sources, text_of
-from cluster import eventually, up
+from cluster import binary, eventually, up
 
-RELEASES = ["0.1.0"]
+RELEASES = ["0.1.0", "674b11b", "4998ff3"]
 FLAGS = ["--workers", 1, "--stores", 2, "--store-blocks", 10_000, "--profile", "light"]
 # A slow worker leaves the stores time to win their race against it, even on a busy machine.
 SLOW = ["--speed", 0.1]
@@ -33,10 +35,18 @@ def is_empty(router):
     return router.call("/status").json()["index"]["worker_blocks"] == 0
 
 
+def purge(cluster, tenant):
+    subprocess.run([binary(), "purge", tenant, "--dir", cluster.folder], check=True)
+
+
 @pytest.mark.parametrize("release", RELEASES)
-def test_every_block_that_a_release_stored_is_held_and_passes_its_check(release):
+def test_every_block_that_a_release_stored_is_held_and_passes_its_check(release, tmp_path):
     archive = Path(__file__).parent / f"releases/{release}.tar.gz"
-    with up(*FLAGS, *SLOW, tenants=KEYS, unpack=archive) as cluster:
+    shutil.unpack_archive(archive, tmp_path)
+    saved = tmp_path / "tenants.toml"
+    flags, keys = (["--tenants", saved], None) if saved.exists() else ([], KEYS)
+    with up(*FLAGS, *SLOW, *flags, tenants=keys, unpack=archive) as cluster:
+        purge(cluster, "a-stranger")
         for store in cluster.stores:
             assert "quillpath_store_disk_failures_total 0\n" in store.call("/metrics").text
         for prompt, fields in REQUESTS:
@@ -58,15 +68,19 @@ def test_every_block_that_a_release_stored_is_held_and_passes_its_check(release)
 def record(archive):
     """One store ends cleanly. The other is killed, which leaves its blocks in its log."""
     with up(*FLAGS, tenants=KEYS) as cluster:
+        if (cluster.folder / "routers").exists():
+            # Its blocks are then found only with the generation that the ledger gives it.
+            purge(cluster, "globex")
         for prompt, fields in REQUESTS:
             text_of(complete(cluster.routers[0], prompt, **fields))
         time.sleep(2)
-        for store, ending in zip(cluster.stores, [signal.SIGTERM, signal.SIGKILL], strict=True):
+        for store, ending in zip(cluster.stores, [signal.SIGKILL, signal.SIGTERM], strict=True):
             os.kill(store.pid, ending)
-        time.sleep(2)
+            time.sleep(2)
         with tarfile.open(archive, "w:gz") as tar:
-            for name in ["cluster.secret", "block.secret", "stores"]:
-                tar.add(cluster.folder / name, name)
+            for name in ["cluster.secret", "block.secret", "tenants.toml", "routers", "stores"]:
+                if (cluster.folder / name).exists():
+                    tar.add(cluster.folder / name, name)
 
 
 if __name__ == "__main__":

@@ -82,8 +82,9 @@ pub fn on_every_core(main: impl Future<Output = anyhow::Result<()>>) -> anyhow::
     block_on(&mut Builder::new_multi_thread(), main)
 }
 
-/// A router has no huge pages: in a virtual machine the first touch of one can take 10 ms.
-pub fn as_router(main: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+/// For routers and stores. In a virtual machine the first touch of a huge page can take 10 ms, and
+/// each thread holds several that are mostly unused.
+pub fn without_huge_pages(main: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
     block_on(&mut Builder::new_multi_thread(), main)
 }
 

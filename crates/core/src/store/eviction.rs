@@ -3,6 +3,7 @@
 //! A tenant that holds less than an equal share of the store loses nothing to one whose blocks are
 //! mostly used once. One whose blocks are mostly reused may take up to half of that share, or small
 //! tenants would keep what they have finished with while a large one computes its contexts again.
+//! One that has had to compute evicted blocks again may also take all that idle tenants hold.
 //!
 //! Among the tenants that may lose, runs that were used once go first while they fill over half of
 //! the store, and otherwise the least recently used run goes. So no flood of new prompts takes the
@@ -14,6 +15,7 @@ use std::collections::BinaryHeap;
 use foldhash::HashMap;
 use slab::Slab;
 
+use super::pages::Pages;
 use crate::Owner;
 use crate::wire::Label;
 
@@ -21,6 +23,16 @@ const NONE: u32 = u32::MAX;
 /// A tenant that has used nothing for this long has no share, or tenants that have left would hold
 /// the store for ever.
 const IDLE_HOURS: u8 = 24;
+
+/// What a write has shown of its tenant's need for room.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Claim {
+    New,
+    /// Most of the tenant's blocks have been reused.
+    Reused,
+    /// These very blocks were evicted, and then needed.
+    Missed,
+}
 
 /// One for each of the catalog's slots.
 #[derive(Clone, Copy, Default)]
@@ -47,6 +59,8 @@ struct Account {
     /// The runs that were used once, and those that were used again.
     queues: [Queue; 2],
     idle_hours: u8,
+    /// [`Eviction::added`] at its last use.
+    used_at: u64,
 }
 
 /// The lowest goes first: whether the run is spared for having been reused, and its last use.
@@ -65,14 +79,16 @@ struct Candidates {
 /// Touch a run before its ancestors, which then outlast it.
 #[derive(Default)]
 pub(super) struct Eviction {
-    entries: Vec<Entry>,
+    entries: Pages<Entry>,
     accounts: Slab<Account>,
     by_owner: HashMap<Option<Owner>, u32>,
     blocks: u64,
     reused_blocks: u64,
     clock: u64,
-    /// For tenants whose blocks are mostly used once, and for the others.
-    candidates: [Candidates; 2],
+    /// The blocks that have ever been added.
+    added: u64,
+    /// For each [`Claim`].
+    candidates: [Candidates; 3],
 }
 
 impl Eviction {
@@ -85,13 +101,13 @@ impl Eviction {
     }
 
     pub fn label(&self, slot: u32) -> Label {
-        let entry = &self.entries[slot as usize];
+        let entry = &self.entries[slot];
         Label { owner: self.accounts[entry.account as usize].owner, reused: entry.reused }
     }
 
     /// Grows with each use of any run.
     pub fn last_use(&self, slot: u32) -> u64 {
-        self.entries[slot as usize].used
+        self.entries[slot].used
     }
 
     pub fn owners(&self) -> impl Iterator<Item = Option<Owner>> + '_ {
@@ -105,33 +121,36 @@ impl Eviction {
     pub fn add(&mut self, slot: u32, blocks: u8, label: Label) {
         let account = *self.by_owner.entry(label.owner).or_insert_with(|| {
             let queues = [Queue { newest: NONE, oldest: NONE }; 2];
+            let (owner, blocks) = (label.owner, 0);
             let account =
-                Account { owner: label.owner, blocks: 0, reused_blocks: 0, queues, idle_hours: 0 };
+                Account { owner, blocks, reused_blocks: 0, queues, idle_hours: 0, used_at: 0 };
             self.accounts.insert(account) as u32
         });
-        if self.entries.len() <= slot as usize {
-            self.entries.resize(slot as usize + 1, Entry::default());
+        if slot == self.entries.len() {
+            self.entries.push(Entry::default());
         }
-        self.entries[slot as usize] =
-            Entry { account, blocks, reused: label.reused, ..Entry::default() };
+        self.added += u64::from(blocks);
+        self.entries[slot] = Entry { account, blocks, reused: label.reused, ..Entry::default() };
         self.link(slot);
     }
 
-    /// Counts a use. A run that had no owner takes the label's.
-    pub fn touch(&mut self, slot: u32, label: Label) {
-        let reused = label.reused || self.entries[slot as usize].reused;
+    /// Counts a use. A run that had no owner takes the label's, and then it returns true.
+    pub fn touch(&mut self, slot: u32, label: Label) -> bool {
+        let reused = label.reused || self.entries[slot].reused;
         if label.owner.is_some() && self.label(slot).owner.is_none() {
             self.remove(slot);
-            return self.add(slot, self.entries[slot as usize].blocks, Label { reused, ..label });
+            self.add(slot, self.entries[slot].blocks, Label { reused, ..label });
+            return true;
         }
         self.unlink(slot);
-        self.entries[slot as usize].reused = reused;
+        self.entries[slot].reused = reused;
         self.link(slot);
+        false
     }
 
     pub fn remove(&mut self, slot: u32) {
         self.unlink(slot);
-        let account = self.entries[slot as usize].account as usize;
+        let account = self.entries[slot].account as usize;
         if self.accounts[account].blocks == 0 {
             self.by_owner.remove(&self.accounts.remove(account).owner);
         }
@@ -144,22 +163,22 @@ impl Eviction {
         self.candidates = Default::default();
     }
 
-    /// Whether most of the blocks of a run's tenant have been reused.
-    pub fn is_proven(&self, slot: u32) -> bool {
-        let account = &self.accounts[self.entries[slot as usize].account as usize];
-        2 * account.reused_blocks > account.blocks
+    /// The claim of a run's tenant, for blocks that it has not missed.
+    pub fn claim(&self, slot: u32) -> Claim {
+        let account = &self.accounts[self.entries[slot].account as usize];
+        if 2 * account.reused_blocks > account.blocks { Claim::Reused } else { Claim::New }
     }
 
-    /// The run to evict, to make room for a tenant that [is proven](Self::is_proven) or not.
-    pub fn victim(&mut self, is_proven: bool) -> Option<u32> {
-        let mut list = std::mem::take(&mut self.candidates[usize::from(is_proven)]);
+    /// The run to evict, to make room for a write.
+    pub fn victim(&mut self, claim: Claim) -> Option<u32> {
+        let mut list = std::mem::take(&mut self.candidates[claim as usize]);
         let victim = loop {
             if list.evictions_left == 0 || list.heap.is_empty() {
-                self.list_candidates(&mut list, is_proven);
+                self.list_candidates(&mut list, claim);
             }
             let Reverse((listed, index)) = list.heap.pop()?;
             let account = self.accounts.get(index as usize);
-            let account = account.filter(|account| self.may_lose(account, list.parts));
+            let account = account.filter(|account| self.may_lose(account, list.parts, claim));
             let Some((worth, slot)) = account.map(|it| self.next_of(it)) else { continue };
             list.heap.push(Reverse((worth, index)));
             if worth <= listed {
@@ -167,28 +186,32 @@ impl Eviction {
                 break slot;
             }
         };
-        self.candidates[usize::from(is_proven)] = list;
+        self.candidates[claim as usize] = list;
         Some(victim)
     }
 
     /// Finds one if there is any account, because they cannot all be active and under their mean.
-    fn list_candidates(&self, list: &mut Candidates, is_proven: bool) {
+    fn list_candidates(&self, list: &mut Candidates, claim: Claim) {
         let active = self.accounts.iter().filter(|(_, it)| it.idle_hours < IDLE_HOURS).count();
-        list.parts = active as u64 * if is_proven { 2 } else { 1 };
+        list.parts = active as u64 * if claim == Claim::New { 1 } else { 2 };
         list.evictions_left = self.accounts.len();
         list.heap.clear();
-        let losers = self.accounts.iter().filter(|(_, it)| self.may_lose(it, list.parts));
+        let losers = self.accounts.iter().filter(|(_, it)| self.may_lose(it, list.parts, claim));
         list.heap.extend(losers.map(|(index, it)| Reverse((self.next_of(it).0, index as u32))));
     }
 
-    fn may_lose(&self, account: &Account, parts: u64) -> bool {
-        account.idle_hours >= IDLE_HOURS || account.blocks * parts >= self.blocks
+    fn may_lose(&self, account: &Account, parts: u64, claim: Claim) -> bool {
+        // A flood can hurry this count, which is why it serves only blocks that were missed.
+        let is_idle = self.added - account.used_at > self.blocks;
+        account.idle_hours >= IDLE_HOURS
+            || account.blocks * parts >= self.blocks
+            || claim == Claim::Missed && is_idle
     }
 
     fn next_of(&self, account: &Account) -> (Worth, u32) {
         let spares_reused = 2 * self.reused_blocks < self.blocks && account.idle_hours < IDLE_HOURS;
         let oldest = account.queues.iter().filter_map(|queue| {
-            let entry = self.entries.get(queue.oldest as usize)?;
+            let entry = self.entries.get(queue.oldest)?;
             Some(((spares_reused && entry.reused, entry.used), queue.oldest))
         });
         oldest.min().expect("an account holds something")
@@ -196,10 +219,10 @@ impl Eviction {
 
     fn link(&mut self, slot: u32) {
         self.clock += 1;
-        let entry = &mut self.entries[slot as usize];
+        let entry = &mut self.entries[slot];
         let account = &mut self.accounts[entry.account as usize];
         let blocks = u64::from(entry.blocks);
-        account.idle_hours = 0;
+        (account.idle_hours, account.used_at) = (0, self.added);
         account.blocks += blocks;
         account.reused_blocks += blocks * u64::from(entry.reused);
         self.blocks += blocks;
@@ -207,25 +230,25 @@ impl Eviction {
         let queue = &mut account.queues[usize::from(entry.reused)];
         let older = std::mem::replace(&mut queue.newest, slot);
         (entry.used, entry.newer, entry.older) = (self.clock, NONE, older);
-        match self.entries.get_mut(older as usize) {
+        match self.entries.get_mut(older) {
             Some(entry) => entry.newer = slot,
             None => queue.oldest = slot,
         }
     }
 
     fn unlink(&mut self, slot: u32) {
-        let Entry { account, newer, older, blocks, reused, .. } = self.entries[slot as usize];
+        let Entry { account, newer, older, blocks, reused, .. } = self.entries[slot];
         let (account, blocks) = (&mut self.accounts[account as usize], u64::from(blocks));
         account.blocks -= blocks;
         account.reused_blocks -= blocks * u64::from(reused);
         self.blocks -= blocks;
         self.reused_blocks -= blocks * u64::from(reused);
         let queue = &mut account.queues[usize::from(reused)];
-        match self.entries.get_mut(newer as usize) {
+        match self.entries.get_mut(newer) {
             Some(entry) => entry.older = older,
             None => queue.newest = older,
         }
-        match self.entries.get_mut(older as usize) {
+        match self.entries.get_mut(older) {
             Some(entry) => entry.newer = newer,
             None => queue.oldest = newer,
         }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use super::{Catalog, Rejected};
+use super::{Admit, Catalog, Rejected};
 use crate::wire::{ChunkRead, ChunkWrite, FromStore, ToStore};
 
 pub struct InMemory {
@@ -24,11 +24,18 @@ impl InMemory {
             ToStore::Offer { id, chunks } | ToStore::HandOver { id, chunks } => {
                 vec![FromStore::Held { id, blocks: self.catalog.offer(&chunks) }]
             }
-            ToStore::Write { id, chunk } => match self.write(&chunk) {
+            ToStore::Keep { id, chunks, .. } => {
+                vec![FromStore::Held { id, blocks: self.catalog.keep(&chunks) }]
+            }
+            ToStore::Provisional(chunk) => {
+                _ = self.write(&chunk, Catalog::write_provisional);
+                Vec::new()
+            }
+            ToStore::Write { id, chunk } => match self.write(&chunk, Catalog::write) {
                 Err(Rejected::Detached { held }) => {
                     vec![FromStore::Held { id, blocks: vec![held] }]
                 }
-                Ok(()) | Err(Rejected::Malformed) => Vec::new(),
+                Ok(()) | Err(Rejected::Malformed | Rejected::Full) => Vec::new(),
             },
         }
     }
@@ -41,8 +48,8 @@ impl InMemory {
         records.into()
     }
 
-    fn write(&mut self, write: &ChunkWrite) -> Result<(), Rejected> {
-        let written = self.catalog.write(write)?;
+    fn write(&mut self, write: &ChunkWrite, admit: Admit) -> Result<(), Rejected> {
+        let written = admit(&mut self.catalog, write)?;
         self.catalog.take_removed();
         let mut records = write.records.clone();
         for old in written.replaced {

@@ -10,12 +10,15 @@ mod eviction;
 mod ghosts;
 mod head;
 mod in_memory;
+mod pages;
 mod placement;
 mod runs;
 #[cfg(test)]
 mod tests;
 
-pub use catalog::{Catalog, Extract, Listed, Rejected, Removed, Written};
+pub use catalog::{
+    Admit, Catalog, Extract, Listed, MEMORY_PER_BLOCK, Rejected, Removed, Restore, Written,
+};
 pub use head::{Fingerprint, Head, Origin, Place, Size};
 pub use in_memory::InMemory;
 pub use placement::Placement;

@@ -6,51 +6,86 @@ use std::ops::{Index, IndexMut};
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
-use slab::Slab;
+use smallvec::SmallVec;
 
 use super::head::{Fingerprint, Head, Origin, Place, Size, agree};
+use super::pages::Pages;
 use crate::wire::ShortKey;
 use crate::{CHUNK_BLOCKS, ShortHash};
 
 /// One table of millions of runs would hold up every read while it grew.
 const TABLES: usize = 256;
 const NONE: u32 = u32::MAX;
+const NOWHERE: Place = Place { segment: NONE, offset: NONE };
 
 /// Names a run on disk. A run's id is above its parent's, and is not used again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RunId(pub u64);
 
 /// Points to a run, and safely outlives it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct RunRef {
     pub id: RunId,
     pub(super) slot: u32,
 }
 
+/// Its size decides what a store of short prompts takes in memory.
 pub(super) struct Run {
     pub id: RunId,
-    /// The short hash of the chunk's first key.
-    pub chunk: ShortHash,
     pub first: ShortKey,
     pub last: ShortHash,
-    pub fingerprints: Box<[Fingerprint]>,
+    pub fingerprints: SmallVec<[Fingerprint; 4]>,
     pub record_bytes: u32,
-    pub start: u8,
-    /// Absent until the records are on disk.
-    pub place: Option<Place>,
-    parent: u32,
+    place: Place,
+    link: Link,
     child: u32,
-    next_sibling: u32,
-    previous_sibling: u32,
+}
+
+const _: () = assert!(size_of::<Option<Run>>() == 80);
+
+enum Link {
+    /// The short hash of the chunk's first key.
+    Root(ShortHash),
+    Branch {
+        start: u8,
+        parent: u32,
+        next: u32,
+        previous: u32,
+    },
+    /// A branch whose parent's slot is not yet known.
+    Loose {
+        start: u8,
+        parent: RunId,
+    },
 }
 
 impl Run {
+    /// The position of the first block within its chunk.
+    pub fn start(&self) -> u8 {
+        match self.link {
+            Link::Root(_) => 0,
+            Link::Branch { start, .. } | Link::Loose { start, .. } => start,
+        }
+    }
+
     pub fn end(&self) -> usize {
-        usize::from(self.start) + self.fingerprints.len()
+        usize::from(self.start()) + self.fingerprints.len()
     }
 
     pub fn parent(&self) -> Option<u32> {
-        some(self.parent)
+        if let Link::Branch { parent, .. } = self.link { Some(parent) } else { None }
+    }
+
+    /// Absent until the records are on disk.
+    pub fn place(&self) -> Option<Place> {
+        (self.place != NOWHERE).then_some(self.place)
+    }
+
+    /// Returns the place before.
+    pub fn move_to(&mut self, place: Place) -> Option<Place> {
+        let before = self.place();
+        self.place = place;
+        before
     }
 
     /// The hash of the chunk that this run completes.
@@ -63,12 +98,13 @@ impl Run {
     }
 
     fn first_hash(&self) -> u64 {
-        first_hash(self.parent, self.first)
+        first_hash(self.parent(), self.first)
     }
 }
 
 pub(super) struct Runs {
-    slab: Slab<Run>,
+    slots: Pages<Option<Run>>,
+    vacant: Vec<u32>,
     by_first: Tables,
     by_last: Tables,
 }
@@ -95,8 +131,8 @@ impl Tables {
     }
 }
 
-fn first_hash(parent: u32, first: ShortKey) -> u64 {
-    FixedState::default().hash_one((parent, Fingerprint::of(first)))
+fn first_hash(parent: Option<u32>, first: ShortKey) -> u64 {
+    FixedState::default().hash_one((parent.unwrap_or(NONE), Fingerprint::of(first)))
 }
 
 fn last_hash(last: ShortHash) -> u64 {
@@ -107,41 +143,41 @@ impl Index<u32> for Runs {
     type Output = Run;
 
     fn index(&self, slot: u32) -> &Run {
-        &self.slab[slot as usize]
+        held(&self.slots, slot)
     }
 }
 
 impl IndexMut<u32> for Runs {
     fn index_mut(&mut self, slot: u32) -> &mut Run {
-        &mut self.slab[slot as usize]
+        self.slots[slot].as_mut().expect("the slot is in use")
     }
 }
 
-fn some(slot: u32) -> Option<u32> {
-    (slot != NONE).then_some(slot)
+fn held(slots: &Pages<Option<Run>>, slot: u32) -> &Run {
+    slots[slot].as_ref().expect("the slot is in use")
 }
 
 impl Runs {
     pub fn new() -> Self {
         let tables = || Tables(vec![HashTable::new(); TABLES]);
-        Self { slab: Slab::new(), by_first: tables(), by_last: tables() }
+        Self { slots: Pages::default(), vacant: Vec::new(), by_first: tables(), by_last: tables() }
     }
 
     pub fn len(&self) -> usize {
-        self.slab.len()
+        self.slots.len() as usize - self.vacant.len()
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (u32, &Run)> {
-        self.slab.iter().map(|(slot, run)| (slot as u32, run))
+    pub fn iter(&self) -> impl Iterator<Item = &Run> {
+        self.slots.iter().flatten()
     }
 
     /// Above every slot in use.
     pub fn slots(&self) -> u32 {
-        self.slab.capacity() as u32
+        self.slots.len()
     }
 
-    pub fn has(&self, slot: u32) -> bool {
-        self.slab.contains(slot as usize)
+    pub fn at(&self, slot: u32) -> Option<&Run> {
+        self.slots.get(slot)?.as_ref()
     }
 
     pub fn reference(&self, slot: u32) -> RunRef {
@@ -149,15 +185,14 @@ impl Runs {
     }
 
     pub fn get(&self, run: RunRef) -> Option<&Run> {
-        self.slab.get(run.slot as usize).filter(|held| held.id == run.id)
+        self.at(run.slot).filter(|held| held.id == run.id)
     }
 
     /// The run that hangs from `parent` and begins with `first` at position `start`.
     pub fn starting_with(&self, parent: Option<u32>, start: usize, first: ShortKey) -> Option<u32> {
-        let parent = parent.unwrap_or(NONE);
         self.by_first.find(first_hash(parent, first), |slot| {
             let run = &self[slot];
-            run.parent == parent && usize::from(run.start) == start && agree(run.first, first)
+            run.parent() == parent && usize::from(run.start()) == start && agree(run.first, first)
         })
     }
 
@@ -170,60 +205,91 @@ impl Runs {
         std::iter::successors(Some(slot), |&slot| self[slot].parent())
     }
 
-    pub fn any_child(&self, slot: u32) -> Option<u32> {
-        some(self[slot].child)
+    pub fn origin(&self, slot: u32) -> Origin {
+        match self[slot].link {
+            Link::Root(first) => Origin::Chunk(first),
+            Link::Branch { start, parent, .. } => Origin::Branch { parent: self[parent].id, start },
+            Link::Loose { start, parent } => Origin::Branch { parent, start },
+        }
     }
 
-    /// Adds a run, whose first and last keys must be new. A branch must have a parent.
-    pub fn insert(&mut self, head: Head, parent: Option<u32>, place: Option<Place>) -> u32 {
-        let next_sibling = parent.map_or(NONE, |parent| self[parent].child);
-        let chunk = match head.origin {
-            Origin::Chunk(first) => first,
-            Origin::Branch { .. } => self[parent.expect("a branch has a parent")].chunk,
-        };
-        let slot = self.slab.insert(Run {
+    /// The short hash of the first key of a linked run's chunk.
+    pub fn chunk(&self, slot: u32) -> ShortHash {
+        let root = |slot| if let Link::Root(first) = self[slot].link { Some(first) } else { None };
+        self.lineage(slot).find_map(root).expect("a linked run has a root")
+    }
+
+    pub fn any_child(&self, slot: u32) -> Option<u32> {
+        Some(self[slot].child).filter(|&child| child != NONE)
+    }
+
+    /// Gives a run a slot. Nothing finds it until it is [linked](Self::link).
+    pub fn add_unlinked(&mut self, head: Head, place: Option<Place>) -> u32 {
+        let slot = self.vacant.pop().unwrap_or_else(|| {
+            self.slots.push(None);
+            self.slots.len() - 1
+        });
+        self.slots[slot] = Some(Run {
             id: head.id,
-            chunk,
             first: head.first,
             last: head.last,
+            fingerprints: SmallVec::from_slice(&head.fingerprints),
             record_bytes: head.record_bytes,
-            start: head.start(),
-            fingerprints: head.fingerprints.into(),
-            place,
-            parent: parent.unwrap_or(NONE),
+            place: place.unwrap_or(NOWHERE),
+            link: match head.origin {
+                Origin::Chunk(first) => Link::Root(first),
+                Origin::Branch { parent, start } => Link::Loose { start, parent },
+            },
             child: NONE,
-            next_sibling,
-            previous_sibling: NONE,
-        }) as u32;
-        let Self { slab, by_first, by_last } = self;
-        by_first.insert(slot, |&slot| slab[slot as usize].first_hash());
-        by_last.insert(slot, |&slot| last_hash(slab[slot as usize].last));
-        if let Some(sibling) = self.at(next_sibling) {
-            sibling.previous_sibling = slot;
-        }
-        if let Some(parent) = parent {
-            self[parent].child = slot;
-        }
+        });
         slot
     }
 
-    pub fn remove_leaf(&mut self, slot: u32) -> Run {
-        let run = self.slab.remove(slot as usize);
-        debug_assert_eq!(run.child, NONE);
-        if let Some(sibling) = self.at(run.next_sibling) {
-            sibling.previous_sibling = run.previous_sibling;
+    /// Sizes the tables for all the runs, none of which may be linked yet.
+    pub fn reserve_links(&mut self) {
+        let tables =
+            || Tables((0..TABLES).map(|_| HashTable::with_capacity(self.len() / TABLES)).collect());
+        (self.by_first, self.by_last) = (tables(), tables());
+    }
+
+    /// The run's first and last keys must be new. A branch must have a parent.
+    pub fn link(&mut self, slot: u32, parent: Option<u32>) {
+        if let Some(parent) = parent {
+            let (start, next) =
+                (self[slot].start(), std::mem::replace(&mut self[parent].child, slot));
+            self[slot].link = Link::Branch { start, parent, next, previous: NONE };
+            if let Some(Link::Branch { previous, .. }) = self.link_at(next) {
+                *previous = slot;
+            }
         }
-        if let Some(sibling) = self.at(run.previous_sibling) {
-            sibling.next_sibling = run.next_sibling;
-        } else if let Some(parent) = self.at(run.parent) {
-            parent.child = run.next_sibling;
+        let Self { slots, by_first, by_last, .. } = self;
+        by_first.insert(slot, |&slot| held(slots, slot).first_hash());
+        by_last.insert(slot, |&slot| last_hash(held(slots, slot).last));
+    }
+
+    pub fn remove_unlinked(&mut self, slot: u32) -> Run {
+        self.vacant.push(slot);
+        self.slots[slot].take().expect("the slot is in use")
+    }
+
+    pub fn remove_leaf(&mut self, slot: u32) -> Run {
+        let run = self.remove_unlinked(slot);
+        debug_assert_eq!(run.child, NONE);
+        if let Link::Branch { parent, next: after, previous: before, .. } = run.link {
+            if let Some(Link::Branch { previous, .. }) = self.link_at(after) {
+                *previous = before;
+            }
+            match self.link_at(before) {
+                Some(Link::Branch { next, .. }) => *next = after,
+                _ => self[parent].child = after,
+            }
         }
         self.by_first.remove(run.first_hash(), slot);
         self.by_last.remove(last_hash(run.last), slot);
         run
     }
 
-    fn at(&mut self, slot: u32) -> Option<&mut Run> {
-        self.slab.get_mut(slot as usize)
+    fn link_at(&mut self, slot: u32) -> Option<&mut Link> {
+        Some(&mut self.slots.get_mut(slot)?.as_mut()?.link)
     }
 }

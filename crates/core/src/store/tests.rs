@@ -25,9 +25,10 @@ fn read(keys: &[BlockKey], skip: usize) -> ChunkRead {
     ChunkRead { chunk: 0, name: ChunkName::Keys(ShortKey::of(keys)), skip: skip as u8 }
 }
 
-fn on_disk(head: Head) -> (Head, Place) {
-    let place = Place { segment: 0, offset: head.id.0 as u32 };
-    (head, place)
+fn restored(size: u64, heads: impl IntoIterator<Item = Head>) -> Catalog {
+    let mut restore = Restore::new(size);
+    (0..).zip(heads).for_each(|(offset, head)| restore.add(head, Place { segment: 0, offset }));
+    restore.finish()
 }
 
 fn held(catalog: &Catalog, keys: &[BlockKey]) -> usize {
@@ -159,9 +160,8 @@ proptest! {
             prop_assert_eq!(catalog.blocks(), naive.blocks());
             prop_assert_eq!(&announced, &naive.chunk_hashes());
         }
-        let mut restarted = Catalog::new(capacity);
         // A crash while runs are being moved leaves two copies of them.
-        restarted.restore(disk.values().chain(disk.values()).cloned().map(on_disk).collect());
+        let restarted = restored(capacity, disk.values().rev().chain(disk.values()).cloned());
         let mut snapshot = BTreeSet::new();
         fold(&mut snapshot, restarted.snapshot());
         prop_assert_eq!(snapshot, announced);
@@ -176,7 +176,7 @@ proptest! {
         // The larger never fills, so there every chunk must be whole.
         capacity in prop::sample::select(&[200, 10_000_u64][..]),
     ) {
-        let (mut before, mut after) = (Catalog::new(1_000), Catalog::new(capacity));
+        let mut before = Catalog::new(1_000);
         let chains = (0..12).map(|n| chain(&[n / 8, n / 4, n / 2, n], CHUNK_BLOCKS));
         let mut found = Vec::new();
         for (keys, (at, byte, how)) in chains.clone().zip(damage) {
@@ -189,9 +189,10 @@ proptest! {
                 2 => bytes.resize(bytes.len() + at, byte),
                 _ => {}
             }
-            found.extend(postcard::from_bytes(&bytes).ok().map(on_disk));
+            found.extend(postcard::from_bytes::<Head>(&bytes).ok());
         }
-        after.restore(found);
+        let mut after = restored(capacity, found);
+        while after.shrink() {}
         for keys in chains {
             after.write(&write(&keys, 0, 0)).unwrap();
             // The new run may give way only to its own ancestors, when they fill the catalog.
@@ -277,6 +278,65 @@ fn no_flood_takes_another_tenants_share_until_that_has_left() {
 }
 
 #[test]
+fn idle_tenants_give_way_to_one_that_misses_its_blocks() {
+    for (tenants, contexts) in [(290, 20), (290, 240), (2, 270)] {
+        let mut catalog = Catalog::new(3_000);
+        (0..290).for_each(|n| fill(&mut catalog, &format!("t{}", n % tenants), false, n..n + 1));
+        (0..3).for_each(|_| fill(&mut catalog, "active", false, 1_000..1_000 + contexts));
+        let held = count_held(&catalog, 1_000..1_000 + contexts) as u32;
+        assert!(held >= contexts * 9 / 10, "{held} of {contexts} beside {tenants}");
+    }
+}
+
+#[test]
+fn a_tenant_in_use_keeps_its_share_against_one_that_misses() {
+    let mut catalog = Catalog::new(3_000);
+    for n in 0..4_000 {
+        if n % 200 == 0 {
+            fill(&mut catalog, "small", false, n / 200..n / 200 + 1);
+        }
+        fill(&mut catalog, "loop", false, 1_000 + n % 400..1_001 + n % 400);
+    }
+    assert_eq!(count_held(&catalog, 0..20), 20);
+}
+
+#[test]
+fn short_prompts_are_evicted_before_they_outgrow_the_memory() {
+    let mut catalog = Catalog::new(40_000);
+    (0..40_000).for_each(|n| _ = catalog.write(&write(&chain(&[n], 1), 0, 0)).unwrap());
+    assert!((10_000..20_000).contains(&catalog.runs()));
+}
+
+/// Another store sends chunks of ten blocks.
+fn lend(catalog: &mut Catalog, chunks: std::ops::Range<u32>) {
+    chunks.for_each(|n| _ = catalog.write_provisional(&write(&chain(&[n], 10), 0, 0)));
+}
+
+#[test]
+fn provisional_runs_displace_nothing_and_go_first() {
+    let mut catalog = Catalog::new(1_000);
+    fill(&mut catalog, "acme", false, 0..90);
+    lend(&mut catalog, 100..200);
+    assert_eq!([0..90, 100..120, 120..200].map(|it| count_held(&catalog, it)), [90, 20, 0]);
+    fill(&mut catalog, "acme", false, 90..100);
+    assert_eq!([0..100, 100..110, 110..120].map(|it| count_held(&catalog, it)), [100, 10, 0]);
+    catalog.evict(u64::MAX);
+    assert_eq!((count_held(&catalog, 0..100), catalog.blocks()), (100, 1_000));
+}
+
+#[test]
+fn a_move_takes_only_free_room_and_a_removal_the_place_of_the_coldest() {
+    let mut catalog = Catalog::new(1_000);
+    fill(&mut catalog, "acme", false, 0..99);
+    lend(&mut catalog, 100..111);
+    let offer = |n| ChunkOffer { name: read(&chain(&[n], 10), 0).name, label: REUSED };
+    assert_eq!(catalog.keep(&[0, 109, 110, 111].map(offer)), [10, 0, 10, 0]);
+    assert_eq!((catalog.provisional_blocks(), count_held(&catalog, 0..99)), (90, 99));
+    while catalog.adopt() {}
+    assert_eq!([1..10, 0..111].map(|it| count_held(&catalog, it)), [0, 100]);
+}
+
+#[test]
 fn what_was_used_once_goes_first_but_keeps_half_of_the_store() {
     let mut catalog = Catalog::new(3_000);
     fill(&mut catalog, "acme", true, 0..50);
@@ -327,11 +387,11 @@ proptest! {
         }
         let [from, to] = &mut stores;
         let mut runs: Vec<_> = from.catalog.list(0..from.catalog.slots()).collect();
-        runs.sort_by_key(|listed| std::cmp::Reverse(listed.worth));
+        runs.sort_by_key(|listed| std::cmp::Reverse(listed.last_use));
         for Listed { run, .. } in runs {
             let records = from.records[run.slot as usize].clone().into();
             let write = ChunkWrite { records, ..from.catalog.write_of(run).unwrap() };
-            prop_assert_eq!(to.serve(ToStore::Write { id: FetchId(0), chunk: write }), []);
+            to.serve(ToStore::Provisional(write));
         }
         for keys in &chunks {
             let extracts = to.catalog.read(&read(keys, 0));

@@ -3,9 +3,10 @@
 //! Blocks travel as *records*: a block's bytes and then its digest. Records lie end to end, and
 //! prove nothing until a worker has checked each against the key that it asked for.
 
-use bytemuck::{Pod, Zeroable};
+use std::sync::Arc;
 use std::time::Duration;
 
+use bytemuck::{Pod, Zeroable};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -174,6 +175,11 @@ pub enum ToStore {
     /// An offer from another store. The reply waits until there is room for the writes, and has no
     /// counts at all if this store cannot take them.
     HandOver { id: FetchId, chunks: Vec<ChunkOffer> },
+    /// A write from another store, which keeps its own copy. It evicts nothing, and has no reply.
+    Provisional(ChunkWrite),
+    /// Like `HandOver`, from a store that will delete what the store named `home` counts. The reply
+    /// waits until those blocks are on disk and no longer provisional.
+    Keep { id: FetchId, home: Arc<str>, chunks: Vec<ChunkOffer> },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

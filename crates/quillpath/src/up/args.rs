@@ -56,7 +56,7 @@ pub struct Args {
     pub blocks_per_worker: u32,
 
     /// Capacity of these stores together, in blocks [default: 32 times the workers' fast memory, or
-    /// as many as fit in half the free disk and a quarter of the memory if that is less]
+    /// as many as fit in half the free disk and half the memory if that is less]
     #[arg(long, value_name = "B", value_parser = value_parser!(u64).range(1..1 << 48))]
     pub store_blocks: Option<u64>,
 

@@ -121,7 +121,8 @@ fn role_flags(
         }
         Role::Store => {
             let disk = quillpath_server::store::available_disk(&folder.stores())?;
-            argv.flag("store-blocks", capacity::blocks_per_store(args, disk)?);
+            let flag = if args.store_blocks.is_some() { "store-blocks" } else { "default-blocks" };
+            argv.flag(flag, capacity::blocks_per_store(args, disk)?);
             &args.store_arg
         }
     };

@@ -68,8 +68,9 @@ impl Folder {
         self.path.join(DATABASE)
     }
 
-    pub fn free_bytes(&self) -> u64 {
-        rustix::fs::fstatvfs(&self.handle).map_or(0, |disk| disk.f_bavail * disk.f_frsize)
+    pub fn free_bytes(&self) -> io::Result<u64> {
+        let disk = rustix::fs::fstatvfs(&self.handle)?;
+        Ok(disk.f_bavail * disk.f_frsize)
     }
 
     /// Makes the creation and deletion of files durable.
@@ -77,8 +78,12 @@ impl Folder {
         self.handle.sync_all()
     }
 
+    /// In case somebody has deleted it under the running store.
+    pub fn create(&self) -> io::Result<()> {
+        fs::create_dir_all(&self.path)
+    }
+
     pub fn delete_segments(&self) -> io::Result<()> {
-        fs::create_dir_all(&self.path)?;
         self.delete(SEGMENT)
     }
 

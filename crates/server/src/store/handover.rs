@@ -1,14 +1,17 @@
 //! Passing runs to the store that they belong on, after one has joined and before this one leaves.
+//!
+//! A copy evicts nothing where it arrives. The original is deleted only when the other store has
+//! confirmed that it has the run on its disk.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use quillpath_core::store::{Listed, Placement, RunId, RunRef};
+use quillpath_core::store::{Catalog, Listed, Placement, RunId, RunRef};
 use quillpath_core::wire::{ChunkName, ChunkOffer, ChunkWrite, Member};
 use tokio::task::{spawn_blocking, yield_now};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::peers::Peers;
 use super::reader::Piece;
@@ -18,6 +21,8 @@ use super::shard::Shard;
 const SETTLE: Duration = Duration::from_secs(3);
 /// Runs that could not be moved are tried again after this long.
 const RETRY: Duration = Duration::from_secs(30);
+/// A store that has not returned after this long counts as removed.
+const ABSENCE: Duration = Duration::from_secs(600);
 /// A run stays for this long after it was passed on, for reads that are looking for it here.
 const OVERLAP: Duration = Duration::from_secs(1);
 /// Bounds the time for which a step holds the lock, and the bytes on a link.
@@ -29,45 +34,72 @@ const LINGER: Duration = Duration::from_secs(1);
 
 /// After each change to the list of stores, moves away what belongs elsewhere. It never ends.
 pub async fn rebalance(shard: &Arc<Shard>, peers: &Peers) {
-    let (mut stores, mut wait) = (peers.stores.clone(), SETTLE);
+    let mut stores = peers.stores.clone();
     loop {
-        if let Ok(changed) = timeout(wait, stores.changed()).await {
-            if changed.is_err() {
-                return std::future::pending().await;
-            }
-            wait = SETTLE;
-            continue;
-        }
-        wait = tokio::select! {
-            _ = stores.changed() => SETTLE,
-            is_done = move_strays(shard, peers) => if is_done { Duration::MAX } else { RETRY },
+        let settle = async {
+            settle(shard, peers).await;
+            std::future::pending().await
         };
+        tokio::select! {
+            Ok(()) = stores.changed() => {}
+            () = settle => {}
+        }
     }
 }
 
-/// Returns whether every store took its runs.
+/// What is due while the list of stores stays as it is.
+async fn settle(shard: &Arc<Shard>, peers: &Peers) {
+    let deadline = Instant::now() + ABSENCE;
+    sleep(SETTLE).await;
+    while !(peers.is_listed() && move_strays(shard, peers).await) && Instant::now() < deadline {
+        sleep(RETRY).await;
+    }
+    // Only now, because what a restart found beyond the size may have been other stores' blocks.
+    if !shard.settings.is_exact {
+        shard.update(|state| state.catalog.keep_excess());
+    }
+    in_steps(shard, Catalog::shrink).await;
+    sleep_until(deadline).await;
+    in_steps(shard, Catalog::adopt).await;
+}
+
+async fn in_steps(shard: &Shard, step: fn(&mut Catalog) -> bool) {
+    while shard.update(|state| step(&mut state.catalog)) {
+        yield_now().await;
+    }
+}
+
+/// Returns whether every store answered. What a store has no room for stays here.
 async fn move_strays(shard: &Arc<Shard>, peers: &Peers) -> bool {
     let this = Member { name: peers.name.clone(), address: "".into() };
     let placement = Placement::new([peers.others(), vec![this.clone()]].concat());
-    let mut strays = list(shard, |run| placement.home(run.chunk) != Some(&this)).await;
-    if strays.is_empty() {
-        return true;
-    }
-    // Oldest first, so that they keep their order on the other store.
-    strays.sort_unstable_by_key(|listed| listed.run.id);
-    let (moved, refused) = send(shard, peers, &placement, &strays).await;
-    sleep(OVERLAP).await;
-    // Children go first. A run whose child has not moved stays with it.
-    for runs in moved.rchunks(RUNS_PER_STEP) {
-        shard.update(|state| runs.iter().rev().for_each(|&run| state.catalog.discard_leaf(run)));
-        yield_now().await;
-    }
-    tracing::info!(runs = moved.len(), "moved runs to the stores that they belong on");
-    refused.is_empty()
+    let strays = list(shard, |run| placement.home(run.chunk) != Some(&this)).await;
+    let moves = placement.group(&strays, |it| it.chunk).into_iter().map(async |(store, runs)| {
+        copy(shard, peers, &store, &runs).await?;
+        sleep(OVERLAP).await;
+        // The least used go first, which keeps their order there and puts children before parents.
+        for runs in runs.rchunks(RUNS_PER_STEP) {
+            give_up(shard, peers, &store, runs).await?;
+        }
+        tracing::info!(runs = runs.len(), "moved runs to {}, as far as it has room", store.name);
+        Some(())
+    });
+    join_all(moves).await.iter().all(Option::is_some)
 }
 
-/// Copies everything to the stores that stay, the most used first, for `limit` at most. This store
-/// keeps its own copy, because it may only be restarting. `withdraw` takes it off the routers' lists.
+/// Deletes the runs that `store` keeps. A run whose child stays here stays with it.
+async fn give_up(shard: &Shard, peers: &Peers, store: &Member, runs: &[&Listed]) -> Option<()> {
+    let named = |it: &&Listed| Some((it.run, shard.state.lock().catalog.write_of(it.run)?));
+    let writes: Vec<_> = runs.iter().filter_map(named).collect();
+    let offers: Vec<_> = writes.iter().map(|(_, write)| offer(write)).collect();
+    let kept = writes.iter().zip(peers.keep(store, &offers).await?).rev();
+    let kept = kept.filter(|((_, write), held)| usize::from(*held) >= write.keys.len());
+    shard.update(|state| kept.for_each(|((run, _), _)| state.catalog.discard_leaf(*run)));
+    Some(())
+}
+
+/// Copies what the stores that stay have room for, for `limit` at most. This store keeps its own
+/// copy, because it may only be restarting. `withdraw` takes it off the routers' lists.
 pub async fn leave(shard: &Arc<Shard>, peers: &Peers, limit: Duration, withdraw: impl FnOnce()) {
     let (mut stores, mut from) = (peers.others(), RunId(0));
     // The second round takes what was written during the first.
@@ -77,7 +109,7 @@ pub async fn leave(shard: &Arc<Shard>, peers: &Peers, limit: Duration, withdraw:
         }
     };
     if timeout(limit, rounds).await.is_err() {
-        tracing::warn!("--handover-s ran out, so the least used blocks were not copied");
+        tracing::warn!("--handover-s ran out, so the least recently used blocks were not copied");
     }
     if !stores.is_empty() && shard.metrics.blocks.get() > 0 {
         withdraw();
@@ -86,17 +118,18 @@ pub async fn leave(shard: &Arc<Shard>, peers: &Peers, limit: Duration, withdraw:
     }
 }
 
-/// Copies the runs with ids from `from` on, and moves that past them if all arrived.
+/// Copies the runs with ids from `from` on, and moves that past them.
 async fn copy_all(shard: &Arc<Shard>, peers: &Peers, stores: &mut Vec<Member>, from: &mut RunId) {
     while !stores.is_empty() {
         let next = shard.state.lock().catalog.next_id();
-        let mut runs = list(shard, |listed| listed.run.id >= *from).await;
-        runs.sort_unstable_by_key(|listed| Reverse(listed.worth));
-        let (copied, refused) = send(shard, peers, &Placement::new(stores.clone()), &runs).await;
-        if copied.len() == runs.len() {
-            *from = next;
-        }
+        let runs = list(shard, |listed| listed.run.id >= *from).await;
+        let groups = Placement::new(stores.clone()).group(&runs, |listed| listed.chunk);
+        let copies = groups.into_iter().map(async |(store, runs)| {
+            copy(shard, peers, &store, &runs).await.is_none().then_some(store)
+        });
+        let refused: Vec<_> = join_all(copies).await.into_iter().flatten().collect();
         if refused.is_empty() {
+            *from = next;
             return;
         }
         // A store that is leaving too has no share, so its runs belong on the others.
@@ -104,6 +137,7 @@ async fn copy_all(shard: &Arc<Shard>, peers: &Peers, stores: &mut Vec<Member>, f
     }
 }
 
+/// The most recently used come first, and so parents before their children.
 async fn list(shard: &Shard, is_wanted: impl Fn(&Listed) -> bool) -> Vec<Listed> {
     let (mut all, slots) = (Vec::new(), shard.state.lock().catalog.slots());
     for first in (0..slots).step_by(SLOTS_PER_STEP as usize) {
@@ -111,70 +145,54 @@ async fn list(shard: &Shard, is_wanted: impl Fn(&Listed) -> bool) -> Vec<Listed>
         all.extend(some.into_iter().filter(&is_wanted));
         yield_now().await;
     }
+    all.sort_unstable_by_key(|listed| Reverse(listed.last_use));
     all
 }
 
-/// `runs` must have parents before their children. Returns those that no longer need this store,
-/// with that order kept, and the stores that would not take theirs.
-async fn send(
-    shard: &Arc<Shard>,
-    peers: &Peers,
-    placement: &Placement,
-    runs: &[Listed],
-) -> (Vec<RunRef>, Vec<Member>) {
-    let groups = placement.group(runs, |listed| listed.chunk).into_iter();
-    let sends = groups.map(async |(store, runs)| {
-        let (mut runs, mut passed) = (runs.iter().map(|listed| listed.run), Vec::new());
-        while runs.len() > 0 {
-            match send_step(shard, peers, &store, &mut runs).await {
-                Some(some) => passed.extend(some),
-                None => return (passed, Some(store)),
-            }
-        }
-        (passed, None)
-    });
-    let (passed, refused): (Vec<_>, Vec<_>) = join_all(sends).await.into_iter().unzip();
-    (passed.concat(), refused.into_iter().flatten().collect())
+fn offer(write: &ChunkWrite) -> ChunkOffer {
+    ChunkOffer { name: ChunkName::Keys(write.keys.clone()), label: write.label }
 }
 
-async fn send_step(
-    shard: &Arc<Shard>,
-    peers: &Peers,
-    store: &Member,
-    runs: &mut impl Iterator<Item = RunRef>,
-) -> Option<Vec<RunRef>> {
-    let (mut batch, mut passed, mut bytes) = (Vec::new(), Vec::new(), 0);
-    for run in runs.take(RUNS_PER_STEP) {
-        let state = shard.state.lock();
-        let Some((write, whole)) = state.catalog.write_of(run).zip(state.catalog.whole(run)) else {
-            passed.push(run);
+/// Copies runs until `store` is full. Returns `None` if it refuses or does not answer.
+async fn copy(shard: &Arc<Shard>, peers: &Peers, store: &Member, runs: &[&Listed]) -> Option<()> {
+    let mut runs = runs.iter().map(|listed| listed.run);
+    while runs.len() > 0 {
+        let batch = batch(shard, &mut runs);
+        let offers: Vec<_> = batch.iter().map(|(write, _)| offer(write)).collect();
+        let held = peers.offer(store, &offers).await?;
+        let (reader, wanted) = (shard.clone(), batch.into_iter().zip(held.clone()).collect());
+        let writes = spawn_blocking(move || fill(&reader, wanted)).await.ok()?;
+        if writes.is_empty() {
             continue;
-        };
-        bytes += whole.run_bytes;
-        batch.push((write, Piece::new(&state, whole)));
-        if bytes >= BYTES_PER_STEP {
-            break;
         }
-    }
-    let offer = |(write, _): &(ChunkWrite, Piece)| ChunkOffer {
-        name: ChunkName::Keys(write.keys.clone()),
-        label: write.label,
-    };
-    let offers: Vec<_> = batch.iter().map(offer).collect();
-    let ends: Vec<_> = batch.iter().map(|(it, piece)| (piece.extract.run, it.keys.len())).collect();
-    let mut held = peers.offer(store, &offers).await?;
-    let (reader, wanted) = (shard.clone(), batch.into_iter().zip(held.clone()).collect());
-    let writes = spawn_blocking(move || fill(&reader, wanted)).await.ok()?;
-    if !writes.is_empty() {
         for write in writes {
             shard.metrics.handed_over_blocks.inc_by(write.blocks() as u64);
             peers.write(store, write);
         }
-        held = peers.offer(store, &offers).await?;
+        if peers.offer(store, &offers).await? == held {
+            tracing::warn!(
+                "{} is full, so the least recently used blocks were not copied",
+                store.name
+            );
+            break;
+        }
     }
-    let arrived = ends.into_iter().zip(held).filter(|&((_, end), held)| usize::from(held) >= end);
-    passed.extend(arrived.map(|((run, _), _)| run));
-    Some(passed)
+    Some(())
+}
+
+fn batch(shard: &Shard, runs: &mut impl Iterator<Item = RunRef>) -> Vec<(ChunkWrite, Piece)> {
+    let (mut batch, mut bytes) = (Vec::new(), 0);
+    for run in runs.take(RUNS_PER_STEP) {
+        let state = shard.state.lock();
+        if let Some((write, whole)) = state.catalog.write_of(run).zip(state.catalog.whole(run)) {
+            bytes += whole.run_bytes;
+            batch.push((write, Piece::new(&state, whole)));
+        }
+        if bytes >= BYTES_PER_STEP {
+            break;
+        }
+    }
+    batch
 }
 
 /// Gives each write the records that the other store lacks, and leaves out those that need none.
@@ -183,7 +201,7 @@ fn fill(shard: &Shard, mut wanted: Vec<((ChunkWrite, Piece), u8)>) -> Vec<ChunkW
     wanted.iter().for_each(|((_, piece), _)| piece.prefetch());
     let fill = |((write, mut piece), held): ((ChunkWrite, Piece), u8)| {
         piece.extract.blocks.start = held.saturating_sub(write.skip).into();
-        let records = shard.read_or_lose(&piece)?;
+        let records = shard.read_or_lose(&piece).ok()??;
         Some(ChunkWrite { skip: write.skip.max(held), records, ..write })
     };
     wanted.into_iter().filter_map(fill).collect()

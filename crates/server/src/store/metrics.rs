@@ -8,6 +8,8 @@ use prometheus_client::registry::{Metric, Registry};
 
 pub struct Metrics {
     pub blocks: Gauge,
+    pub capacity: Gauge,
+    pub provisional_blocks: Gauge,
     pub runs: Gauge,
     pub disk_bytes: Gauge,
     pub queued_bytes: Gauge,
@@ -38,18 +40,26 @@ pub struct Metrics {
 }
 
 impl Metrics {
-    pub fn new(capacity: u64, registry: &mut Registry) -> Self {
+    pub fn new(registry: &mut Registry) -> Self {
         let registry = registry.sub_registry_with_prefix("store");
         let by_reason: Family<[(&str, &str); 1], Counter> =
             plain(registry, "dropped_writes", "Chunks given but not stored");
         let dropped = |reason| by_reason.get_or_create(&[("reason", reason)]).clone();
         let [dropped_busy, dropped_no_disk, dropped_detached, dropped_malformed, dropped_retired] =
             ["busy", "no_disk", "detached", "malformed", "retired"].map(dropped);
-        let limit: Gauge = plain(registry, "capacity_blocks", "The most blocks that may be held");
-        limit.set(capacity as i64);
         let seconds = || Histogram::new(exponential_buckets(25e-6, 4.0, 10));
         Self {
             blocks: plain(registry, "blocks", "Blocks held"),
+            capacity: plain(
+                registry,
+                "capacity_blocks",
+                "The most blocks of its own that may be held",
+            ),
+            provisional_blocks: plain(
+                registry,
+                "provisional_blocks",
+                "Blocks held for a store that may return",
+            ),
             runs: plain(registry, "runs", "Runs of blocks held"),
             disk_bytes: plain(registry, "disk_bytes", "Size of the store's files"),
             queued_bytes: plain(registry, "queued_bytes", "Writes that wait for the disk"),
@@ -59,7 +69,7 @@ impl Metrics {
             dropped_reads: plain(
                 registry,
                 "dropped_reads",
-                "Held chunks not sent, as the disk was behind",
+                "Held chunks not sent, as the disk was behind or failed",
             ),
             written_blocks: plain(registry, "written_blocks", "New blocks taken"),
             replaced_blocks: plain(
@@ -72,7 +82,7 @@ impl Metrics {
             disk_failures: plain(
                 registry,
                 "disk_failures",
-                "Times that the disk failed and was emptied",
+                "Times that the disk failed or was full",
             ),
             reused_blocks: plain(
                 registry,

@@ -1,7 +1,7 @@
 //! Turns the SQLite database of release 0.1.0 into segments.
 //!
-//! The database is deleted only once every segment is durable. While it exists, any segments are
-//! from an attempt that did not finish, and the work begins again.
+//! The database is deleted only once every segment is durable. While it exists, segments that name
+//! no tenant are from an attempt that did not finish, and the work begins again.
 
 use std::sync::Arc;
 
@@ -33,16 +33,28 @@ struct OldHead {
 
 /// After an error the database is as it was.
 pub fn run(folder: &Arc<Folder>, room: Room) -> Result<()> {
-    if let Ok(database) = folder.database().metadata() {
+    if folder.database().try_exists()? {
+        let (database, mut is_in_use) = (folder.database().metadata()?, false);
+        let log = Log::open(folder.clone(), room.segment(), |head, _| {
+            is_in_use |= head.label.owner.is_some()
+        })?;
+        if is_in_use || !log.is_whole() {
+            tracing::warn!(
+                "{} is ignored, as there are newer blocks beside it",
+                folder.database().display()
+            );
+            return Ok(());
+        }
+        drop(log);
         folder.delete_segments()?;
         ensure!(
-            folder.free_bytes() >= database.len(),
+            folder.free_bytes()? >= database.len(),
             "converting {} needs {} MB of free disk. It is a cache, so you may delete it instead",
             folder.database().display(),
             database.len().div_ceil(1_000_000),
         );
         tracing::info!("converting {} to the current format", folder.database().display());
-        let (mut log, _) = Log::open(folder.clone(), room.segment())?;
+        let mut log = Log::open(folder.clone(), room.segment(), |_, _| ())?;
         let mut batch = Vec::new();
         match copy(folder, &mut log, &mut batch, room) {
             Err(error) if is_damage(&error) => {
@@ -56,14 +68,11 @@ pub fn run(folder: &Arc<Folder>, room: Room) -> Result<()> {
     Ok(folder.delete_database()?)
 }
 
-/// Whether trying again could not help.
+/// Whether the file's contents are at fault. `Unknown` is SQLite's error for a missing table.
 fn is_damage(error: &anyhow::Error) -> bool {
-    use ErrorCode::{CannotOpen, DatabaseBusy, DiskFull, OutOfMemory, ReadOnly, SystemIoFailure};
+    use ErrorCode::{DatabaseCorrupt, NotADatabase, Unknown};
     error.downcast_ref::<rusqlite::Error>().is_some_and(|error| {
-        !matches!(
-            error.sqlite_error_code(),
-            Some(CannotOpen | DatabaseBusy | DiskFull | OutOfMemory | ReadOnly | SystemIoFailure)
-        )
+        matches!(error.sqlite_error_code(), None | Some(DatabaseCorrupt | NotADatabase | Unknown))
     })
 }
 
@@ -158,7 +167,9 @@ mod tests {
         let converted = || {
             run(&folder, room).unwrap();
             assert!(!folder.database().exists());
-            Log::open(folder.clone(), room.segment()).unwrap().1.len() as u64
+            let mut runs = 0;
+            Log::open(folder.clone(), room.segment(), |_, _| runs += 1).unwrap();
+            runs
         };
         let mut database = old_database(&folder);
         assert_eq!(converted(), RUNS);

@@ -3,6 +3,7 @@
 //! The catalog in memory decides everything, and the disk only keeps each run's records. A store
 //! holds no block secret, so records are opaque here and workers check them.
 
+mod cleaning;
 mod folder;
 mod handover;
 mod log;
@@ -30,7 +31,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use self::peers::Peers;
 pub use self::room::{available_disk, default_blocks, disk_bytes};
 use self::service::Service;
-use self::shard::Shard;
+use self::shard::{Settings, Shard};
 use crate::admin::{self, Holding, Tier};
 use crate::args::{HolderArgs, ModelArgs};
 use crate::link::Network;
@@ -51,11 +52,20 @@ pub struct Args {
     #[arg(long, value_name = "DIR")]
     pub data: PathBuf,
 
-    /// The most blocks that this node holds [default: as many as fit in half the free disk and a
-    /// quarter of the memory]
+    /// The most blocks that this node holds [default: as many as fit in half the free disk and half
+    /// the memory, or what the folder holds if that is more]
     #[arg(long, value_name = "B")]
     #[arg(value_parser = clap::value_parser!(u64).range(1..1 << 32))]
     pub store_blocks: Option<u64>,
+
+    /// The size without --store-blocks, in place of what fits. A folder that holds more keeps it
+    #[arg(long, value_name = "B")]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..1 << 32))]
+    pub default_blocks: Option<u64>,
+
+    /// Let a purge of any tenant erase all converted blocks that name no tenant
+    #[arg(long)]
+    pub purge_unowned: bool,
 
     /// On SIGTERM, the most seconds to spend copying blocks to the stores that stay
     #[arg(long, value_name = "S", default_value_t = 20)]
@@ -72,11 +82,13 @@ pub async fn run(args: Args) -> Result<()> {
     let mut registry = admin::registry();
     let (spec, reporter) = (network.keyed(args.model.spec()), uplink.clone());
     let changed = move || reporter.changed();
-    let blocks = match args.store_blocks {
+    let blocks = match args.store_blocks.or(args.default_blocks) {
         Some(blocks) => blocks,
         None => default_blocks(available_disk(&args.data)?, host::memory_bytes() as u64, &spec)?,
     };
-    let shard = Shard::open(&args.data, blocks, &spec, &mut registry, changed)?;
+    let (is_exact, purges_unowned) = (args.store_blocks.is_some(), args.purge_unowned);
+    let settings = Settings { blocks, is_exact, purges_unowned };
+    let shard = Shard::open(&args.data, settings, &spec, &mut registry, changed)?;
     uplink.ledger().keep_tenants_in(&args.data)?;
     let listener = network.listen().await?;
     let peers = Peers::new(&network, &args.holder.name(), uplink.stores());

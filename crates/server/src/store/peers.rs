@@ -72,6 +72,10 @@ impl Peers {
         }
     }
 
+    pub fn is_listed(&self) -> bool {
+        self.stores.borrow().iter().any(|store| store.name == self.name)
+    }
+
     pub fn others(&self) -> Vec<Member> {
         self.stores.borrow().iter().filter(|store| store.name != self.name).cloned().collect()
     }
@@ -114,18 +118,30 @@ impl Peers {
     /// How many blocks of each chunk `store` holds, once it has room for the rest. `None` if it
     /// cannot take them.
     pub async fn offer(&self, store: &Member, chunks: &[ChunkOffer]) -> Option<Vec<u8>> {
-        let request = |id| ToStore::HandOver { id, chunks: chunks.to_vec() };
+        self.count(store, chunks.len(), |id| ToStore::HandOver { id, chunks: chunks.to_vec() })
+            .await
+    }
+
+    /// How many blocks of each chunk `store` has on its disk, and keeps as its own.
+    pub async fn keep(&self, store: &Member, chunks: &[ChunkOffer]) -> Option<Vec<u8>> {
+        let request = |id| ToStore::Keep { id, home: store.name.clone(), chunks: chunks.to_vec() };
+        self.count(store, chunks.len(), request).await
+    }
+
+    async fn count(
+        &self,
+        store: &Member,
+        chunks: usize,
+        request: impl Fn(FetchId) -> ToStore,
+    ) -> Option<Vec<u8>> {
         let mut replies = self.ask(std::slice::from_ref(store), request);
         match timeout(OFFER_LIMIT, replies.receiver.recv()).await {
-            Ok(Some(FromStore::Held { blocks, .. })) if blocks.len() == chunks.len() => {
-                Some(blocks)
-            }
+            Ok(Some(FromStore::Held { blocks, .. })) if blocks.len() == chunks => Some(blocks),
             _ => None,
         }
     }
 
     pub fn write(&self, store: &Member, write: ChunkWrite) {
-        let id = FetchId(self.requests.fetch_add(1, Ordering::Relaxed));
-        self.links.send(clock::now(), store.clone(), ToStore::Write { id, chunk: write });
+        self.links.send(clock::now(), store.clone(), ToStore::Provisional(write));
     }
 }

@@ -31,6 +31,8 @@ pub struct Pending {
     changes: BTreeMap<RunId, (RunRef, Changes)>,
     /// Places that no run needs any more. Never longer than the disk has runs.
     pub freed: Vec<(Place, Size)>,
+    /// Runs whose heads on disk lack their owner.
+    pub labelled: Vec<RunRef>,
     bytes: usize,
 }
 
@@ -40,7 +42,7 @@ impl Pending {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.changes.is_empty() && self.freed.is_empty()
+        self.changes.is_empty() && self.freed.is_empty() && self.labelled.is_empty()
     }
 
     /// A run's changes, oldest first.

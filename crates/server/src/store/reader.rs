@@ -1,6 +1,7 @@
 //! Answering reads. Misses, recent writes and what the page cache holds are answered at once, with
 //! no other thread to wake. The rest goes to a pool of threads.
 
+use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -20,6 +21,10 @@ pub const MAX_QUEUED_JOBS: usize = 4_096;
 const CHUNKS_PER_JOB: usize = 32;
 /// By now the worker has computed the blocks instead, so the disk's time is better spent elsewhere.
 const MAX_WAIT: Duration = Duration::from_secs(2);
+
+/// A run whose reads fail for this long is on a damaged disk. Until then the error may pass.
+const UNREADABLE_FOR: Duration = Duration::from_secs(30);
+const MAX_UNREADABLE_RUNS: usize = 65_536;
 
 pub type Reply = Arc<dyn Fn(FromStore) + Send + Sync>;
 
@@ -123,7 +128,7 @@ impl Shard {
             // Replies that are queued together leave in one write.
             let answers: Vec<_> = (job.chunks.iter())
                 .map(|chunk| {
-                    let records = chunk.pieces.iter().map_while(|piece| self.read_or_lose(piece));
+                    let records = chunk.pieces.iter().map_while(|it| self.read_or_lose(it).ok()?);
                     self.answer(job.id, chunk, records.collect())
                 })
                 .collect();
@@ -132,13 +137,25 @@ impl Shard {
         }
     }
 
-    /// Waits for the disk, and stops claiming a run that cannot be read back.
-    pub(super) fn read_or_lose(&self, piece: &Piece) -> Option<Bytes> {
-        let records = piece.records(Records::read);
-        if records.is_none() && self.update(|state| state.catalog.discard(piece.extract.run)) {
+    /// Waits for the disk. A run that is damaged is given up, and yields `None`.
+    pub(super) fn read_or_lose(&self, piece: &Piece) -> io::Result<Option<Bytes>> {
+        let (run, mut failure) = (piece.extract.run, None);
+        let records =
+            piece.records(|file, it| file.read(it).map_err(|error| failure = Some(error)).ok()?);
+        if let Some(error) = failure {
+            let (unreadable, now) = (&mut self.state.lock().unreadable, Instant::now());
+            if unreadable.len() == MAX_UNREADABLE_RUNS {
+                unreadable.clear();
+            }
+            if now - *unreadable.entry(run.id).or_insert(now) < UNREADABLE_FOR {
+                self.metrics.dropped_reads.inc();
+                return Err(error);
+            }
+        }
+        if records.is_none() && self.update(|state| state.catalog.discard(run)) {
             self.metrics.damaged_runs.inc();
         }
-        records
+        Ok(records)
     }
 
     /// `found` are the records of the chunk's leading pieces.

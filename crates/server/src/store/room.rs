@@ -6,10 +6,8 @@ use std::{fs, io};
 
 use anyhow::{Context, Result, ensure};
 use quillpath_core::model::ModelSpec;
+use quillpath_core::store::MEMORY_PER_BLOCK;
 use quillpath_core::worker::DIGEST_BYTES;
-
-/// What a store takes for a block at its start, when it holds every head as well as the catalog.
-const MEMORY_PER_BLOCK: u64 = 18;
 
 /// The disk that a store of this many blocks may use.
 pub fn disk_bytes(blocks: u64, model: &ModelSpec) -> u64 {
@@ -35,14 +33,13 @@ fn bytes_under(path: &Path) -> u64 {
     fs::read_dir(path).into_iter().flatten().flatten().map(|entry| bytes_under(&entry.path())).sum()
 }
 
-/// The most blocks that fit in half of `disk` and a quarter of `memory`. The rest of the memory is
-/// for the page cache and for other programs.
+/// The most blocks that fit in half of `disk`, and in half of `memory` even if all prompts are short.
 pub fn default_blocks(disk: u64, memory: u64, model: &ModelSpec) -> Result<u64> {
     let fits = |blocks| disk_bytes(blocks, model) <= disk / 2;
     let bits = (0..u32::BITS).rev().map(|bit| 1 << bit);
     let fit = bits.fold(0, |fit, bit| if fits(fit | bit) { fit | bit } else { fit });
     ensure!(fit > 0, "a store cannot fit: it has only {} MB of free disk", disk / 1_000_000);
-    Ok(fit.min(memory / 4 / MEMORY_PER_BLOCK))
+    Ok(fit.min(memory / 2 / MEMORY_PER_BLOCK))
 }
 
 /// How a store divides its disk.
@@ -71,6 +68,11 @@ impl Room {
     /// For one batch past the limit, and for the runs that are moved before their segment goes.
     pub fn spare(self) -> u64 {
         2 * self.segment() + (2 << 20)
+    }
+
+    /// The free disk below which a store writes nothing, since it could not empty a segment.
+    pub fn least_free(self) -> u64 {
+        self.segment() + 2 * self.batch() as u64
     }
 
     pub fn total(self) -> u64 {

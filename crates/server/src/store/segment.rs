@@ -11,7 +11,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use quillpath_core::Owner;
 use quillpath_core::store::{Extract, Head, Place, RunId};
 use rustix::fs::{Advice, fadvise};
@@ -27,7 +27,7 @@ const MAX_ENTRY_BYTES: usize = 400;
 /// On disk, an entry is its length in two bytes, itself in postcard, and a checksum.
 #[derive(Serialize, Deserialize)]
 enum Entry {
-    /// A run's records begin at this offset.
+    /// A run's records begin at this offset. A later head for the same offset replaces it.
     Stored(u32, Head),
     /// The run at this offset is no longer held. Losing this only brings the run back.
     Freed(u32),
@@ -65,6 +65,49 @@ impl Entry {
     }
 }
 
+/// A file of heads. Its runs are decoded as they are wanted, which spares a restart their memory.
+struct Heads {
+    bytes: Vec<u8>,
+    freed: HashSet<u32>,
+    /// The heads that replace earlier ones, by their offsets.
+    replacing: HashMap<u32, Head>,
+    /// Where the records of the last whole run end.
+    end: u64,
+}
+
+impl Heads {
+    fn read(path: &PathBuf, records_bytes: u64) -> io::Result<Self> {
+        let (bytes, (freed, replacing)) = (fs::read(path)?, Default::default());
+        let mut heads = Self { bytes, freed, replacing, end: 0 };
+        for (entry, _) in Entry::all(&heads.bytes) {
+            match entry {
+                Entry::Stored(at, head) if u64::from(at) < heads.end => {
+                    heads.replacing.insert(at, head);
+                }
+                Entry::Stored(at, head) if extent(at, &head).end <= records_bytes => {
+                    heads.end = extent(at, &head).end;
+                }
+                Entry::Stored(..) => {}
+                Entry::Freed(offset) => _ = heads.freed.insert(offset),
+            }
+        }
+        Ok(heads)
+    }
+
+    /// Each run's offset and latest head, in order, whether it is held or not.
+    fn runs(&self) -> impl Iterator<Item = (u32, Head)> + '_ {
+        let mut next = 0;
+        Entry::all(&self.bytes).filter_map(move |(entry, _)| {
+            let Entry::Stored(offset, head) = entry else { return None };
+            let Range { start, end } = extent(offset, &head);
+            (start >= next && end <= self.end).then(|| {
+                next = end;
+                (offset, self.replacing.get(&offset).cloned().unwrap_or(head))
+            })
+        })
+    }
+}
+
 /// Covers the id too, so that another run's records count as damaged.
 pub fn checksum(id: RunId, records: &[u8]) -> [u8; CHECKSUM_BYTES] {
     let mut hasher = crc32fast::Hasher::new();
@@ -78,11 +121,14 @@ pub fn checksum(id: RunId, records: &[u8]) -> [u8; CHECKSUM_BYTES] {
 pub struct Records(Arc<File>);
 
 impl Records {
-    /// All of a run's records, if they are there and whole.
-    pub fn read(&self, run: &Extract) -> Option<Bytes> {
+    /// All of a run's records, or `None` if they are cut short or damaged.
+    pub fn read(&self, run: &Extract) -> io::Result<Option<Bytes>> {
+        let Some(place) = run.place else { return Ok(None) };
         let mut sealed = vec![0; run.run_bytes + CHECKSUM_BYTES];
-        self.0.read_exact_at(&mut sealed, run.place?.offset.into()).ok()?;
-        unseal(run.run.id, sealed)
+        match self.0.read_exact_at(&mut sealed, place.offset.into()) {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(None),
+            outcome => outcome.map(|()| unseal(run.run.id, sealed)),
+        }
     }
 
     /// Like [`read`](Self::read), but gives up rather than wait for the disk.
@@ -119,11 +165,17 @@ pub struct Segment {
     pub owners: HashSet<Option<Owner>>,
     /// The offsets of runs whose end is not yet on disk.
     freed: Vec<u32>,
+    /// Entries that give runs an owner, and are not yet on disk.
+    labels: Vec<u8>,
 }
 
 impl Segment {
-    /// Opens or creates a segment. Returns the runs that it holds too.
-    pub fn open(folder: &Folder, number: u32) -> io::Result<(Self, Vec<(Head, Place)>)> {
+    /// Opens or creates a segment, and gives `found` the runs that it holds.
+    pub fn open(
+        folder: &Folder,
+        number: u32,
+        mut found: impl FnMut(Head, Place),
+    ) -> io::Result<Self> {
         let paths = folder.segment_files(number);
         let (records, heads) = (open(&paths[0])?, open(&paths[1])?);
         // A run's neighbours are other requests' blocks, so reading ahead would waste the disk.
@@ -136,24 +188,21 @@ impl Segment {
             heads_bytes: heads.metadata()?.len(),
             owners: HashSet::default(),
             freed: Vec::new(),
+            labels: Vec::new(),
         };
-        let (mut runs, mut freed) = (Vec::new(), HashSet::default());
-        for (entry, _) in Entry::all(&fs::read(&segment.paths[1])?) {
-            match entry {
-                Entry::Stored(offset, head) => runs.push((head, segment.place(offset))),
-                Entry::Freed(offset) => _ = freed.insert(offset),
+        let heads = Heads::read(&segment.paths[1], segment.records_bytes)?;
+        // A power cut can leave records with no head, and a purge could not tell whose they are.
+        if heads.end < segment.records_bytes {
+            segment.records.0.set_len(heads.end)?;
+            segment.records_bytes = heads.end;
+        }
+        for (offset, head) in heads.runs() {
+            segment.owners.insert(head.label.owner);
+            if !heads.freed.contains(&offset) {
+                found(head, segment.place(offset));
             }
         }
-        segment.owners.extend(runs.iter().map(|(head, _)| head.label.owner));
-        let extents = runs.iter().map(|(head, place)| extent(place.offset, head).end);
-        let end = extents.filter(|&end| end <= segment.records_bytes).max().unwrap_or(0);
-        // A power cut can leave records with no head, and a purge could not tell whose they are.
-        if end < segment.records_bytes {
-            segment.records.0.set_len(end)?;
-            segment.records_bytes = end;
-        }
-        runs.retain(|(head, at)| extent(at.offset, head).end <= end && !freed.contains(&at.offset));
-        Ok((segment, runs))
+        Ok(segment)
     }
 
     fn place(&self, offset: u32) -> Place {
@@ -166,11 +215,8 @@ impl Segment {
 
     /// The runs that were written here, held or not.
     pub fn runs(&self) -> io::Result<Vec<(Head, Place)>> {
-        let run = |(entry, _)| match entry {
-            Entry::Stored(offset, head) => Some((head, self.place(offset))),
-            Entry::Freed(_) => None,
-        };
-        Ok(Entry::all(&fs::read(&self.paths[1])?).filter_map(run).collect())
+        let heads = Heads::read(&self.paths[1], self.records_bytes)?;
+        Ok(heads.runs().map(|(offset, head)| (head, self.place(offset))).collect())
     }
 
     pub fn append(&mut self, runs: Vec<(Head, Bytes)>) -> io::Result<Vec<Place>> {
@@ -185,15 +231,20 @@ impl Segment {
             Entry::Stored(offset, head).encode(&mut entries);
             places.push(self.place(offset));
         }
-        self.records.0.write_all_at(&sealed, self.records_bytes)?;
+        let written = self.records.0.write_all_at(&sealed, self.records_bytes);
+        // A purge could not tell whose the records of a failed write are.
+        (written.and_then(|()| self.append_entries(&entries)))
+            .inspect_err(|_| _ = self.records.0.set_len(self.records_bytes))?;
         self.records_bytes += sealed.len() as u64;
-        self.append_entries(&entries)?;
         Ok(places)
     }
 
     fn append_entries(&mut self, entries: &[u8]) -> io::Result<()> {
-        self.heads()?.write_all_at(entries, self.heads_bytes)?;
-        self.heads_bytes += entries.len() as u64;
+        if !entries.is_empty() {
+            let (heads, end) = (self.heads()?, self.heads_bytes);
+            heads.write_all_at(entries, end).inspect_err(|_| _ = heads.set_len(end))?;
+            self.heads_bytes += entries.len() as u64;
+        }
         Ok(())
     }
 
@@ -206,31 +257,44 @@ impl Segment {
         self.freed.push(offset);
     }
 
-    /// Notes on disk which runs are no longer held. A full disk may refuse that, harmlessly.
-    pub fn write_freed(&mut self) {
+    /// Replaces a run's head with one that names its owner.
+    pub fn label(&mut self, offset: u32, head: Head) {
+        self.owners.insert(head.label.owner);
+        Entry::Stored(offset, head).encode(&mut self.labels);
+    }
+
+    fn write_labels(&mut self) -> io::Result<()> {
+        let labels = std::mem::take(&mut self.labels);
+        self.append_entries(&labels).inspect_err(|_| self.labels = labels)
+    }
+
+    /// Notes on disk which runs have a new owner, and which are no longer held. What the disk
+    /// refuses waits for the next call.
+    pub fn write_notes(&mut self) {
         let mut entries = Vec::new();
-        self.freed.drain(..).for_each(|offset| Entry::Freed(offset).encode(&mut entries));
-        if !entries.is_empty() {
-            _ = self.append_entries(&entries);
+        self.freed.iter().for_each(|&offset| Entry::Freed(offset).encode(&mut entries));
+        if self.write_labels().and_then(|()| self.append_entries(&entries)).is_ok() {
+            self.freed = Vec::new();
         }
     }
 
     pub fn sync(&self) -> io::Result<()> {
         self.records.0.sync_data()?;
-        self.heads()?.sync_data()
+        unless_deleted(self.heads().and_then(|heads| heads.sync_data()))
     }
 
     /// Overwrites with zeros all but the runs of the owners that stay.
     pub fn scrub(&mut self, is_gone: impl Fn(Option<Owner>) -> bool) -> io::Result<()> {
-        let (mut records, mut entries) = (Vec::new(), Vec::new());
-        for (entry, at) in Entry::all(&fs::read(&self.paths[1])?) {
-            match entry {
-                Entry::Stored(_, head) if is_gone(head.label.owner) => continue,
-                Entry::Stored(offset, head) => records.push(extent(offset, &head)),
-                Entry::Freed(_) => {}
-            }
-            entries.push(at.start as u64..at.end as u64);
-        }
+        self.write_labels()?;
+        let heads = Heads::read(&self.paths[1], self.records_bytes)?;
+        let kept: Vec<_> = heads.runs().filter(|(_, head)| !is_gone(head.label.owner)).collect();
+        let is_kept = |(entry, _): &(Entry, _)| match entry {
+            Entry::Stored(offset, _) => kept.binary_search_by_key(offset, |it| it.0).is_ok(),
+            Entry::Freed(_) => true,
+        };
+        let entries = Entry::all(&heads.bytes).filter(is_kept);
+        let entries = entries.map(|(_, at)| at.start as u64..at.end as u64);
+        let records = kept.iter().map(|(offset, head)| extent(*offset, head));
         // Heads go last. After a crash they show that the work must be done again.
         zero_all_but(&self.records.0, self.records_bytes, records)?;
         zero_all_but(&self.heads()?, self.heads_bytes, entries)?;
@@ -238,9 +302,15 @@ impl Segment {
         Ok(())
     }
 
-    pub fn delete(self) -> io::Result<()> {
-        self.paths.iter().try_for_each(fs::remove_file)
+    pub fn delete(&self) -> io::Result<()> {
+        self.paths.iter().try_for_each(|path| unless_deleted(fs::remove_file(path)))
     }
+}
+
+/// A file that somebody has deleted needs no more care, and must not hold up the others for good.
+fn unless_deleted(outcome: io::Result<()>) -> io::Result<()> {
+    outcome
+        .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
 
 fn open(path: &PathBuf) -> io::Result<File> {
@@ -253,10 +323,14 @@ fn extent(offset: u32, head: &Head) -> Range<u64> {
 }
 
 /// `kept` must be in order.
-fn zero_all_but(file: &File, length: u64, kept: Vec<Range<u64>>) -> io::Result<()> {
+fn zero_all_but(
+    file: &File,
+    length: u64,
+    kept: impl Iterator<Item = Range<u64>>,
+) -> io::Result<()> {
     static ZEROS: [u8; 1 << 16] = [0; _];
     let mut from = 0;
-    for range in kept.into_iter().chain(std::iter::once(length..length)) {
+    for range in kept.chain(std::iter::once(length..length)) {
         let to = range.start.min(length);
         for at in (from..to).step_by(ZEROS.len()) {
             file.write_all_at(&ZEROS[..ZEROS.len().min((to - at) as usize)], at)?;

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use quillpath_core::wire::{ChunkRead, FetchId, FromStore, ToStore};
+use quillpath_core::store::Catalog;
+use quillpath_core::wire::{ChunkOffer, ChunkRead, FetchId, FromStore, ToStore};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -12,7 +13,7 @@ use tokio::time::sleep;
 use super::handover;
 use super::peers::Peers;
 use super::reader::{Reply, nothing};
-use super::shard::{MAX_QUEUED_BYTES, Shard};
+use super::shard::{MAX_QUEUED_BYTES, Shard, State};
 use crate::link::{Listener, Receiver, Sender};
 
 /// A worker with this much of its answers unread is not listened to until it catches up.
@@ -88,18 +89,48 @@ impl Service {
             }
             ToStore::HandOver { id, chunks } => {
                 // Workers' writes keep most of the queue.
-                while shard.state.lock().pending.bytes() > MAX_QUEUED_BYTES / 4 {
-                    sleep(Duration::from_millis(5)).await;
-                }
-                let takes = !self.is_leaving.load(Ordering::Relaxed) && shard.state.lock().has_disk;
+                let takes =
+                    self.is_open_once(|it| it.pending.bytes() <= MAX_QUEUED_BYTES / 4).await;
                 let blocks = if takes { shard.offer(&chunks) } else { Vec::new() };
                 reply(FromStore::Held { id, blocks });
             }
+            ToStore::Keep { id, home, chunks } => {
+                reply(FromStore::Held { id, blocks: self.keep(&home, &chunks).await });
+            }
+            ToStore::Provisional(chunk) => _ = shard.write(chunk, Catalog::write_provisional),
             ToStore::Write { id, chunk } => {
-                if let Some(held) = shard.write(chunk) {
+                if let Some(held) = shard.write(chunk, Catalog::write) {
                     reply(FromStore::Held { id, blocks: vec![held] });
                 }
             }
+        }
+    }
+
+    /// Waits for `is_due`. Returns false as soon as this store cannot take another's blocks.
+    async fn is_open_once(&self, is_due: impl Fn(&State) -> bool) -> bool {
+        while !self.is_leaving.load(Ordering::Relaxed) && self.shard.state.lock().takes_writes {
+            if is_due(&self.shard.state.lock()) {
+                return true;
+            }
+            sleep(Duration::from_millis(2)).await;
+        }
+        false
+    }
+
+    async fn keep(&self, home: &str, chunks: &[ChunkOffer]) -> Vec<u8> {
+        // A store that came back under another name may find its old self at its own address.
+        if *home != *self.peers.name || !self.is_open_once(|_| true).await {
+            return Vec::new();
+        }
+        let (held, written) = self.shard.update(|state| {
+            state.to_sync.end = state.catalog.next_id();
+            (state.catalog.keep(chunks), state.to_sync.end)
+        });
+        self.shard.wake_writer.notify_one();
+        if self.is_open_once(|state| state.to_sync.start >= written).await {
+            held
+        } else {
+            Vec::new()
         }
     }
 

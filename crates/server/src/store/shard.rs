@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
+use std::time::Instant;
 
 use anyhow::Result;
 use foldhash::HashMap;
@@ -14,7 +15,7 @@ use parking_lot::{Condvar, Mutex};
 use prometheus_client::registry::Registry;
 use quillpath_core::ledger::Retired;
 use quillpath_core::model::ModelSpec;
-use quillpath_core::store::{Catalog, Rejected};
+use quillpath_core::store::{Admit, Catalog, Rejected, RunId};
 use quillpath_core::wire::{ChunkOffer, ChunkWrite, Event};
 use quillpath_core::{BlockKey, Owner};
 
@@ -32,7 +33,17 @@ pub(super) const MAX_QUEUED_BYTES: usize = 128 << 20;
 /// Keeps a whole chunk's records well within a frame.
 const MAX_RECORD_BYTES: usize = 64 << 10;
 
+#[derive(Clone, Copy)]
+pub struct Settings {
+    pub blocks: u64,
+    /// An operator chose the size. Otherwise it never makes the store drop what its folder holds.
+    pub is_exact: bool,
+    /// Any purge also wipes the blocks that name no tenant.
+    pub purges_unowned: bool,
+}
+
 pub struct Shard {
+    pub(super) settings: Settings,
     pub(super) state: Mutex<State>,
     pub(super) wake_writer: Condvar,
     pub(super) folder: Arc<Folder>,
@@ -51,18 +62,24 @@ pub(super) struct State {
     pub gone: Gone,
     /// The catalog or the disk may still have blocks of owners that are gone.
     pub is_purging: bool,
-    pub has_disk: bool,
+    pub takes_writes: bool,
+    /// When the reads of these runs first failed.
+    pub unreadable: HashMap<RunId, Instant>,
+    /// The runs below the first id are durable, and those below the second are waited for.
+    pub to_sync: Range<RunId>,
     pub stopping: bool,
 }
 
 /// Whose blocks the store must not keep.
 #[derive(Clone, Default, PartialEq)]
-pub(super) struct Gone(Arc<Retired>);
+pub(super) struct Gone {
+    retired: Arc<Retired>,
+    unowned: bool,
+}
 
 impl Gone {
-    /// Blocks of an unknown owner might be those of any tenant that was purged.
     pub fn covers(&self, owner: Option<Owner>) -> bool {
-        owner.map_or(self.0.has_purge(), |owner| self.0.covers(owner))
+        owner.map_or(self.unowned, |owner| self.retired.covers(owner))
     }
 }
 
@@ -70,39 +87,42 @@ impl Shard {
     /// Takes back what the folder holds, and starts the threads. `changed` hears of new events.
     pub fn open(
         data: &Path,
-        blocks: u64,
+        settings: Settings,
         model: &ModelSpec,
         registry: &mut Registry,
         changed: impl Fn() + Send + Sync + 'static,
     ) -> Result<Arc<Self>> {
-        let shard = Self::new(data, blocks, model, registry, Box::new(changed))?;
-        shard.start(shard.open_disk())?;
+        let shard = Self::new(data, settings, model, registry, Box::new(changed))?;
+        shard.start(shard.open_disk().ok())?;
         Ok(shard)
     }
 
     pub(super) fn new(
         data: &Path,
-        blocks: u64,
+        settings: Settings,
         model: &ModelSpec,
         registry: &mut Registry,
         changed: Box<dyn Fn() + Send + Sync>,
     ) -> Result<Arc<Self>> {
-        let room = Room::new(blocks, model);
+        let room = Room::new(settings.blocks, model);
         Ok(Arc::new(Self {
+            settings,
             folder: Arc::new(Folder::open(data, room)?),
             state: Mutex::new(State {
-                catalog: Catalog::new(blocks),
+                catalog: Catalog::new(settings.blocks),
                 pending: Pending::default(),
                 files: HashMap::default(),
                 gone: Gone::default(),
                 is_purging: false,
-                has_disk: false,
+                takes_writes: false,
+                unreadable: HashMap::default(),
+                to_sync: RunId(0)..RunId(0),
                 stopping: false,
             }),
             wake_writer: Condvar::new(),
             room,
             reads: flume::bounded(reader::MAX_QUEUED_JOBS),
-            metrics: Metrics::new(blocks, registry),
+            metrics: Metrics::new(registry),
             changed,
             threads: Mutex::default(),
         }))
@@ -144,18 +164,19 @@ impl Shard {
 
     /// How many leading blocks of each chunk are held.
     pub(super) fn offer(&self, chunks: &[ChunkOffer]) -> Vec<u8> {
-        self.state.lock().catalog.offer(chunks)
+        self.update(|state| state.catalog.offer(chunks))
     }
 
     /// Returns how many blocks are held, if that is fewer than the write skips.
-    pub(super) fn write(&self, write: ChunkWrite) -> Option<u8> {
+    pub(super) fn write(&self, write: ChunkWrite, admit: Admit) -> Option<u8> {
         let metrics = &self.metrics;
         let (dropped, held) = self.update(|state| match state {
-            _ if !state.has_disk => Some((&metrics.dropped_no_disk, None)),
+            _ if !state.takes_writes => Some((&metrics.dropped_no_disk, None)),
             _ if state.pending.bytes() > MAX_QUEUED_BYTES => Some((&metrics.dropped_busy, None)),
             _ if state.gone.covers(write.label.owner) => Some((&metrics.dropped_retired, None)),
-            _ => Some(match self.admit(state, write).err()? {
+            _ => Some(match self.admit(state, write, admit).err()? {
                 Rejected::Detached { held } => (&metrics.dropped_detached, Some(held)),
+                Rejected::Full => return None,
                 Rejected::Malformed => (&metrics.dropped_malformed, None),
             }),
         })?;
@@ -163,11 +184,11 @@ impl Shard {
         held
     }
 
-    fn admit(&self, state: &mut State, write: ChunkWrite) -> Result<(), Rejected> {
+    fn admit(&self, state: &mut State, write: ChunkWrite, admit: Admit) -> Result<(), Rejected> {
         if !(1..=write.blocks() * MAX_RECORD_BYTES).contains(&write.records.len()) {
             return Err(Rejected::Malformed);
         }
-        let written = state.catalog.write(&write)?;
+        let written = admit(&mut state.catalog, &write)?;
         let (mut new_blocks, mut records) = (write.blocks(), write.records);
         for old in written.replaced {
             new_blocks -= old.blocks.len();
@@ -191,13 +212,17 @@ impl Shard {
             state.pending.remove(run);
             metrics.removed_runs.inc();
         }
-        metrics.evicted_blocks.inc_by(state.catalog.evicted_blocks() - evicted);
+        let labelled = state.catalog.take_labelled();
+        state.pending.labelled.extend(labelled);
+        metrics.evicted_blocks.inc_by(state.catalog.evicted_blocks().saturating_sub(evicted));
+        metrics.capacity.set(state.catalog.capacity() as i64);
+        metrics.provisional_blocks.set(state.catalog.provisional_blocks() as i64);
         metrics.blocks.set(state.catalog.blocks() as i64);
         metrics.reused_blocks.set(state.catalog.reused_blocks() as i64);
         metrics.runs.set(state.catalog.runs() as i64);
         metrics.queued_bytes.set(state.pending.bytes() as i64);
         metrics.purging.set(state.is_purging.into());
-        let has_batch = state.pending.bytes() >= self.room.batch();
+        let has_batch = state.takes_writes && state.pending.bytes() >= self.room.batch();
         let has_events = state.catalog.has_events();
         drop(state);
         if has_batch {
@@ -230,7 +255,8 @@ impl Holder for Shard {
     }
 
     fn retire(&self, retired: &Retired) {
-        let gone = Gone(Arc::new(retired.clone()));
+        let unowned = self.settings.purges_unowned && retired.has_purge();
+        let gone = Gone { retired: Arc::new(retired.clone()), unowned };
         self.update(|state| {
             state.is_purging |= std::mem::replace(&mut state.gone, gone.clone()) != gone
         });

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use proptest::prelude::*;
 use quillpath_core::ledger::Ledger;
 use quillpath_core::model::ModelSpec;
+use quillpath_core::store::Catalog;
 use quillpath_core::wire::{
     ChunkName, ChunkOffer, ChunkRead, ChunkWrite, Event, FetchId, FromStore, Label, ShortKey,
 };
@@ -14,7 +15,7 @@ use quillpath_core::{BlockKey, Tenant};
 use tempfile::tempdir;
 
 use super::reader::{MAX_QUEUED_JOBS, Reply};
-use super::shard::State;
+use super::shard::{Settings, State};
 use super::{Shard, disk_bytes};
 use crate::uplink::Holder;
 
@@ -29,17 +30,38 @@ impl Drop for Store {
     }
 }
 
+fn sized(blocks: u64) -> Settings {
+    Settings { blocks, is_exact: true, purges_unowned: false }
+}
+
+fn wait_until(mut is_done: impl FnMut() -> bool) {
+    let started = Instant::now();
+    while !is_done() {
+        assert!(started.elapsed() < PATIENCE);
+        std::thread::sleep(Duration::from_millis(1));
+    }
+}
+
 impl Store {
-    fn try_open(data: &Path, blocks: u64) -> anyhow::Result<Self> {
-        Shard::open(data, blocks, &ModelSpec::light("m"), &mut <_>::default(), || ()).map(Self)
+    fn try_open(data: &Path, settings: Settings) -> anyhow::Result<Self> {
+        Shard::open(data, settings, &ModelSpec::light("m"), &mut <_>::default(), || ()).map(Self)
     }
 
     fn open(data: &Path, blocks: u64) -> Self {
-        Self::try_open(data, blocks).unwrap()
+        Self::try_open(data, sized(blocks)).unwrap()
+    }
+
+    fn purge(&self, tenant: &str) {
+        let mut ledger = Ledger::default();
+        ledger.purge(tenant, Duration::ZERO);
+        self.0.retire(&ledger.retired());
     }
 
     fn write_as(&self, keys: &[BlockKey], skip: usize, records: Vec<u8>) {
-        self.0.write(ChunkWrite::new(Label::default(), keys, skip as u8, records.into()));
+        self.0.write(
+            ChunkWrite::new(Label::default(), keys, skip as u8, records.into()),
+            Catalog::write,
+        );
     }
 
     fn write(&self, keys: &[BlockKey]) {
@@ -47,7 +69,7 @@ impl Store {
     }
 
     fn write_for(&self, tenant: &str, keys: &[BlockKey]) {
-        self.0.write(ChunkWrite::new(label(tenant), keys, 0, records(keys).into()));
+        self.0.write(ChunkWrite::new(label(tenant), keys, 0, records(keys).into()), Catalog::write);
     }
 
     fn read(&self, keys: &[BlockKey], skip: usize) -> Bytes {
@@ -64,13 +86,11 @@ impl Store {
     }
 
     fn settle(&self) {
-        let started = Instant::now();
         let is_busy = |state: &State| !state.pending.is_empty() || state.is_purging;
-        while is_busy(&self.0.state.lock()) {
-            assert!(started.elapsed() < PATIENCE);
+        wait_until(|| {
             self.0.wake_writer.notify_one();
-            std::thread::sleep(Duration::from_millis(1));
-        }
+            !is_busy(&self.0.state.lock())
+        });
     }
 }
 
@@ -162,9 +182,10 @@ fn a_stuck_disk_delays_nothing_but_its_own_hits_and_the_queues_stay_bounded() {
     Store::open(dir.path(), 100_000).write(&old);
     // Its disk's threads do not run yet.
     let model = ModelSpec::light("m");
-    let shard = Shard::new(dir.path(), 100_000, &model, &mut <_>::default(), Box::new(|| ()));
+    let shard =
+        Shard::new(dir.path(), sized(100_000), &model, &mut <_>::default(), Box::new(|| ()));
     let store = Store(shard.unwrap());
-    let (stuck, (reply, answers)) = (store.0.open_disk(), replies());
+    let (stuck, (reply, answers)) = (store.0.open_disk().ok(), replies());
     for _ in 0..=MAX_QUEUED_JOBS {
         store.0.queue(FetchId(1), vec![store.0.find(&read(&old, 0))], &reply);
     }
@@ -172,7 +193,7 @@ fn a_stuck_disk_delays_nothing_but_its_own_hits_and_the_queues_stay_bounded() {
     assert!(store.read(&new, 0).is_empty());
     let large = Bytes::from(vec![1; 64 << 16]);
     for _ in 0..40 {
-        store.0.write(ChunkWrite::new(Label::default(), &new, 0, large.clone()));
+        store.0.write(ChunkWrite::new(Label::default(), &new, 0, large.clone()), Catalog::write);
     }
     assert!(store.0.metrics.dropped_busy.get() > 0);
     assert_eq!(store.read(&new, 0), large);
@@ -203,23 +224,74 @@ fn the_disk_stays_bounded_through_turnovers_even_with_records_of_a_larger_profil
 }
 
 #[test]
-fn a_failed_write_withdraws_everything_and_the_store_carries_on() {
+fn a_failed_write_loses_nothing_and_the_store_carries_on() {
     let dir = tempdir().unwrap();
+    let chunks = [0, 1].map(|family| chunk(family, 0, 64));
+    Store::open(dir.path(), 100_000).write(&chunks[0]);
     let store = Store::open(dir.path(), 100_000);
-    std::os::unix::fs::symlink("no/such/folder", &store.0.folder.segment_files(0)[0]).unwrap();
-    store.write(&chunk(0, 0, 64));
-    let started = Instant::now();
-    while store.0.take_events() != [Event::Cleared] || store.held(&chunk(0, 0, 64)) > 0 {
-        assert!(started.elapsed() < PATIENCE);
-        std::thread::yield_now();
-    }
-    let keys = chunk(99, 0, 64);
-    while store.held(&keys) == 0 {
-        assert!(started.elapsed() < PATIENCE);
-        store.write(&keys);
-    }
+    std::os::unix::fs::symlink("no/such/folder", &store.0.folder.segment_files(1)[0]).unwrap();
+    store.write(&chunks[1]);
     store.settle();
-    assert_eq!(store.read(&keys, 0), records(&keys));
+    assert_eq!(store.0.metrics.disk_failures.get(), 1);
+    drop(store);
+    let store = Store::open(dir.path(), 100_000);
+    assert!(chunks.iter().all(|keys| store.read(keys, 0) == records(keys)));
+}
+
+#[test]
+fn a_segment_that_cannot_be_opened_costs_no_other_and_is_taken_back() {
+    for (segment, file, held) in [(0, 0, [0, 0, 64]), (2, 1, [64, 64, 0])] {
+        let dir = tempdir().unwrap();
+        // Each has a segment of its own, and the second hangs from the first.
+        let chunks = [chunk(0, 0, 64), chunk(0, 1, 64), chunk(1, 0, 64)];
+        for (keys, skip) in chunks.iter().zip([0, 20, 0]) {
+            Store::open(dir.path(), 1_000).write_as(keys, skip, records(&keys[skip..]));
+        }
+        let path = Store::open(dir.path(), 1_000).0.folder.segment_files(segment)[file].clone();
+        let (aside, later) = (dir.path().join("aside"), chunk(2, 0, 64));
+        fs::rename(&path, &aside).and_then(|()| fs::create_dir(&path)).unwrap();
+        Store::open(dir.path(), 1_000).write(&later);
+
+        let store = Store::open(dir.path(), 1_000);
+        assert_eq!(chunks.each_ref().map(|keys| store.held(keys)), held);
+        // A link replaces the folder in one step, where a missing file would be made anew.
+        let link = dir.path().join("link");
+        std::os::unix::fs::symlink(&aside, &link).unwrap();
+        let (cwd, exchange) = (rustix::fs::CWD, rustix::fs::RenameFlags::EXCHANGE);
+        rustix::fs::renameat_with(cwd, &link, cwd, &path, exchange).unwrap();
+        let all = || chunks.iter().chain([&later]);
+        wait_until(|| all().all(|keys| store.held(keys) == 64));
+        assert!(all().all(|keys| store.read(keys, 0) == records(keys)));
+    }
+}
+
+#[test]
+fn runs_outlast_the_loss_of_their_heads_under_a_running_store() {
+    let dir = tempdir().unwrap();
+    let (store, mut kept) = (Store::open(dir.path(), 6_400), Vec::new());
+    let [first, heads] = store.0.folder.segment_files(0);
+    wait_until(|| {
+        // One run in twenty stays in use, so no segment empties by itself.
+        let family = 20 * kept.len() as u32;
+        (family..family + 20).for_each(|family| store.write(&chunk(family, 0, 64)));
+        kept.push(chunk(family, 0, 64));
+        store.settle();
+        assert!(kept.iter().all(|keys| store.read(keys, 0) == records(keys)));
+        _ = fs::remove_file(&heads);
+        wait_until(|| store.0.state.lock().takes_writes);
+        !first.exists()
+    });
+    drop(store);
+    assert_eq!(Store::open(dir.path(), 6_400).read(&kept[0], 0), records(&kept[0]));
+}
+
+#[test]
+fn an_old_database_beside_newer_blocks_deletes_none() {
+    let dir = tempdir().unwrap();
+    let keys = chunk(0, 0, 64);
+    Store::open(dir.path(), 1_000).write_for("acme", &keys);
+    fs::write(dir.path().join("blocks-v1.sqlite"), "").unwrap();
+    assert_eq!(Store::open(dir.path(), 1_000).read(&keys, 0), records(&keys));
 }
 
 #[test]
@@ -249,6 +321,8 @@ fn a_smaller_size_after_a_restart_keeps_the_newest_blocks() {
     (0..10).for_each(|family| store.write(&chunk(family, 0, 64)));
     drop(store);
     let store = Store::open(dir.path(), 128);
+    assert_eq!(store.0.metrics.blocks.get(), 640);
+    while store.0.update(|state| state.catalog.shrink()) {}
     let held = (0..10).filter(|family| store.held(&chunk(*family, 0, 64)) > 0);
     assert_eq!(held.collect::<Vec<_>>(), [8, 9]);
 }
@@ -256,7 +330,7 @@ fn a_smaller_size_after_a_restart_keeps_the_newest_blocks() {
 #[test]
 fn unusable_folders_and_sizes_are_refused_by_name() {
     let dir = tempdir().unwrap();
-    let refusal = |blocks| Store::try_open(dir.path(), blocks).err().unwrap().to_string();
+    let refusal = |blocks| Store::try_open(dir.path(), sized(blocks)).err().unwrap().to_string();
     assert!(refusal(u64::MAX).contains("--store-blocks cannot fit"));
     fs::write(dir.path().join("blocks-v3.log"), "").unwrap();
     assert!(refusal(100).contains("holds blocks-v3.log"));
@@ -331,32 +405,43 @@ fn runs_that_stay_in_use_are_moved_whole_and_cheaply_and_outlast_a_restart() {
 }
 
 #[test]
-fn a_purge_wipes_a_tenant_and_unknown_owners_from_disk_even_after_a_restart() {
-    let dir = tempdir().unwrap();
-    let chunks = [0, 1, 2, 3].map(|family| chunk(family, 0, 64));
-    let [evicted, purged, unknown, other] = &chunks;
-    let store = Store::open(dir.path(), 192);
-    store.write_for("acme", evicted);
-    store.settle();
-    store.write_for("acme", purged);
-    store.write(unknown);
-    store.write_for("globex", other);
-    drop(store);
-    let on_disk = || {
-        let bytes: Vec<u8> = files(dir.path()).iter().flat_map(fs::read).flatten().collect();
-        let has = |part: &[u8]| memchr::memmem::find(&bytes, part).is_some();
-        chunks.each_ref().map(|keys| has(&keys[30].0) || has(&keys[0].0[8..]))
-    };
-    assert_eq!(on_disk(), [true; 4]);
+fn a_purge_wipes_its_tenant_from_disk_and_no_other_even_after_a_restart() {
+    for (purges_unowned, restarts) in [(false, false), (false, true), (true, false), (true, true)] {
+        let dir = tempdir().unwrap();
+        let settings = Settings { purges_unowned, ..sized(5 * 64) };
+        let open = || Store::try_open(dir.path(), settings).unwrap();
+        let chunks = [0, 1, 2, 3, 4, 5].map(|family| chunk(family, 0, 64));
+        let [evicted, purged, named_purged, unowned, named_other, other] = &chunks;
+        let mut store = open();
+        store.write_for("acme", evicted);
+        store.write_for("acme", purged);
+        store.settle();
+        store.0.update(|state| state.catalog.evict(1));
+        [named_purged, unowned, named_other].into_iter().for_each(|keys| store.write(keys));
+        store.write_for("globex", other);
+        store.settle();
+        for (tenant, keys) in [("acme", named_purged), ("globex", named_other)] {
+            store.0.offer(&[ChunkOffer { name: read(keys, 0).name, label: label(tenant) }]);
+        }
+        if restarts {
+            drop(store);
+            store = open();
+        }
+        let on_disk = || {
+            let bytes: Vec<u8> = files(dir.path()).iter().flat_map(fs::read).flatten().collect();
+            let has = |part: &[u8]| memchr::memmem::find(&bytes, part).is_some();
+            chunks.each_ref().map(|keys| has(&keys[30].0) || has(&keys[0].0[8..]))
+        };
+        assert_eq!(on_disk(), [true; 6]);
 
-    let (store, mut ledger) = (Store::open(dir.path(), 192), Ledger::default());
-    assert_eq!(store.held(evicted), 0);
-    ledger.purge("acme", Duration::ZERO);
-    store.0.retire(&ledger.retired());
-    store.write_for("acme", evicted);
-    store.settle();
-    assert_eq!(chunks.each_ref().map(|keys| store.held(keys)), [0, 0, 0, 64]);
-    assert_eq!(on_disk(), [false, false, false, true]);
-    drop(store);
-    assert_eq!(Store::open(dir.path(), 192).read(other, 0), records(other));
+        store.purge("acme");
+        store.write_for("acme", evicted);
+        store.settle();
+        let kept = [false, false, false, !purges_unowned, true, true];
+        assert_eq!(chunks.each_ref().map(|keys| store.held(keys) == 64), kept);
+        assert_eq!(on_disk(), kept);
+        drop(store);
+        let store = open();
+        assert_eq!(chunks.each_ref().map(|keys| store.read(keys, 0) == records(keys)), kept);
+    }
 }

@@ -1,12 +1,14 @@
-//! The one thread that changes the disk. It appends new runs, keeps within the store's room, wipes
-//! the blocks of tenants that are gone, and starts afresh when the disk fails.
+//! The one thread that changes the disk. It appends new runs, keeps within the store's room, and
+//! wipes the blocks of tenants that are gone.
+//!
+//! No error deletes anything. The store serves what it holds, takes no writes, and tries again.
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
-use quillpath_core::store::{Head, Place, RunRef};
-use rustix::io::Errno;
+use anyhow::Result;
+use quillpath_core::store::{Head, Restore, RunRef};
 
+use super::cleaning::Cleaner;
 use super::log::Log;
 use super::migrate;
 use super::pending::Pending;
@@ -15,100 +17,129 @@ use super::shard::{Shard, State};
 
 /// How long writes gather before they go to the disk, and so about what a crash loses.
 const LINGER: Duration = Duration::from_millis(50);
-/// How often freed runs are noted on disk, and a disk that failed is tried again.
+/// How often freed runs are noted on disk, and what has failed is tried again.
 const SECOND: Duration = Duration::from_secs(1);
 const HOUR: Duration = Duration::from_secs(3_600);
-/// Blocks to evict at a time when the disk runs out before the count of blocks does.
-const SHED_BLOCKS: u64 = 2_048;
 /// Bounds the time for which a step holds the lock.
-const RUNS_PER_STEP: usize = 1_024;
-/// Each start begins a segment, so small ones are merged when there are this many too many.
-const EXTRA_SEGMENTS: u64 = 256;
+pub(super) const RUNS_PER_STEP: usize = 1_024;
 
 pub(super) struct Disk {
     log: Log,
-    /// The segment that is being emptied, and its runs that have not been looked at, last first.
-    cleaning: Option<(u32, Vec<(Head, Place)>)>,
-    freed_written: Instant,
+    cleaner: Cleaner,
+    notes_written: Instant,
+    /// A segment that could not be opened now can, so the log is read again once the queue is empty.
+    is_outdated: bool,
 }
 
-/// That is no fault of the disk, so it must not cost the blocks.
-fn is_out_of_files(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref().and_then(Errno::from_io_error), Some(Errno::MFILE | Errno::NFILE))
+impl Disk {
+    fn flush(&mut self) -> std::io::Result<()> {
+        self.log.sync()?;
+        self.log.write_notes(None);
+        Ok(())
+    }
+}
+
+/// Logs and counts an error once, however often it repeats.
+#[derive(Default)]
+struct Trouble(Option<String>);
+
+impl Trouble {
+    /// Returns whether more work is due at once.
+    fn note(&mut self, shard: &Shard, work: &str, outcome: Result<bool>) -> bool {
+        let error = outcome.as_ref().err().map(|error| format!("{error:#}"));
+        match &error {
+            // The step that failed may be still to come.
+            None if matches!(outcome, Ok(true)) => return true,
+            _ if error == self.0 => {}
+            Some(error) => {
+                tracing::error!("{work} wait, and no block is deleted: {error}");
+                shard.metrics.disk_failures.inc();
+            }
+            None => tracing::info!("{work} go on"),
+        }
+        self.0 = error;
+        outcome.unwrap_or(false)
+    }
 }
 
 impl Shard {
     pub(super) fn serve_writes(&self, mut disk: Option<Disk>) {
         let (mut has_more, mut hour_began) = (true, Instant::now());
+        let (mut writes, mut purges) = (Trouble::default(), Trouble::default());
         loop {
             let mut state = self.state.lock();
-            if !has_more && !state.stopping && state.pending.bytes() < self.room.batch() {
-                self.wake_writer.wait_for(&mut state, if disk.is_some() { LINGER } else { SECOND });
+            let is_due = state.stopping || state.pending.bytes() >= self.room.batch();
+            if !has_more && (writes.0.is_some() || !is_due) {
+                self.wake_writer
+                    .wait_for(&mut state, if writes.0.is_some() { SECOND } else { LINGER });
             }
             if hour_began.elapsed() >= HOUR {
                 hour_began = Instant::now();
                 state.catalog.hour_passed();
+                state.unreadable.clear();
             }
-            if state.stopping && state.pending.is_empty() {
+            let is_stopping = state.stopping;
+            if is_stopping && state.pending.is_empty() {
                 break;
             }
             drop(state);
-            has_more = false;
-            match disk.as_mut().map(|disk| self.step(disk)) {
-                Some(Ok(is_behind)) => has_more = is_behind,
-                Some(Err(error)) if is_out_of_files(&error) => {
-                    tracing::warn!("writes wait: {error:#}");
-                    disk.iter_mut().for_each(|disk| disk.cleaning = None);
-                    std::thread::sleep(SECOND);
-                }
-                Some(Err(error)) => {
-                    drop(disk);
-                    disk = self.start_afresh(&error);
-                }
-                None => {
-                    disk = self.open_empty_disk().ok();
-                    disk.iter().for_each(|_| tracing::info!("the disk can be used again"));
-                }
+            let outcome = match &mut disk {
+                Some(disk) => self.step(disk),
+                None => self.open_disk().map(|opened| disk = Some(opened)).map(|()| true),
+            };
+            has_more = writes.note(self, "writes", outcome);
+            let Some(disk) = &mut disk else { continue };
+            self.state.lock().takes_writes = writes.0.is_none() && !disk.is_outdated;
+            has_more |= purges.note(self, "purges", self.purge(&mut disk.log));
+            if is_stopping && writes.0.is_some() {
+                break;
             }
         }
-        if let Some(mut disk) = disk {
-            disk.log.write_freed(None);
-            _ = disk
-                .log
-                .sync()
-                .inspect_err(|error| tracing::warn!("the last sync failed: {error}"));
+        if let Some(Err(error)) = disk.as_mut().map(Disk::flush) {
+            tracing::warn!("the last sync failed: {error}");
         }
     }
 
     /// Does the most pressing piece of work. Returns whether more is due at once.
     fn step(&self, disk: &mut Disk) -> Result<bool> {
-        let freed = std::mem::take(&mut self.state.lock().pending.freed);
-        freed.into_iter().for_each(|(place, size)| disk.log.free(place, size));
-        if disk.freed_written.elapsed() >= SECOND {
-            disk.freed_written = Instant::now();
-            disk.log.write_freed(disk.cleaning.as_ref().map(|(number, _)| *number));
+        if disk.is_outdated && self.state.lock().pending.is_empty() {
+            disk.flush()?;
+            *disk = self.open_disk()?;
         }
-        let (bytes, limit) = (disk.log.bytes(), self.limit(disk.log.bytes()));
-        self.metrics.disk_bytes.set(bytes as i64);
-        let is_scattered = disk.log.len() as u64 > limit / self.room.segment() + EXTRA_SEGMENTS;
-        ensure!(limit > 0 || bytes > 0, "the disk is full");
-        let has_empty = disk.log.emptiest().is_some_and(|(_, live)| live == 0);
-        // Fuller than this, moving runs would cost more than twice what writing them did.
-        if disk.log.live_bytes() > limit / 4 * 3 && self.state.lock().catalog.blocks() > 0 {
-            self.update(|state| state.catalog.evict(SHED_BLOCKS));
-        } else if disk.cleaning.is_some() || has_empty || is_scattered || bytes > limit {
-            self.clean(disk)?;
-        } else {
-            self.write_pending(&mut disk.log)?;
-            return self.purge(&mut disk.log);
+        self.take_notes(&mut disk.log);
+        if disk.notes_written.elapsed() >= SECOND {
+            disk.notes_written = Instant::now();
+            disk.log.write_notes(disk.cleaner.segment());
+            disk.is_outdated |= disk.log.has_recovered();
         }
-        Ok(true)
+        self.metrics.disk_bytes.set(disk.log.bytes() as i64);
+        if disk.cleaner.step(self, &mut disk.log)? {
+            return Ok(true);
+        }
+        self.write_pending(&mut disk.log)?;
+        let state = self.state.lock();
+        let (to_sync, unwritten) = (state.to_sync.clone(), state.pending.runs().next());
+        drop(state);
+        if !to_sync.is_empty() && unwritten.is_none_or(|run| run.id >= to_sync.end) {
+            disk.log.sync()?;
+            self.state.lock().to_sync.start = to_sync.end;
+        }
+        Ok(false)
     }
 
-    /// What the segments may take. It shrinks as others fill the disk, so that the store evicts
-    /// before a write fails.
-    fn limit(&self, used: u64) -> u64 {
-        (used + self.folder.free_bytes()).saturating_sub(self.room.spare()).min(self.room.log)
+    /// Tells the log of the runs that have gone, and of those that have been given an owner.
+    fn take_notes(&self, log: &mut Log) {
+        let mut state = self.state.lock();
+        for run in std::mem::take(&mut state.pending.labelled) {
+            let place = state.catalog.whole(run).and_then(|whole| whole.place);
+            if let Some((head, place)) = state.catalog.head(run).zip(place) {
+                state.is_purging |= state.gone.covers(head.label.owner);
+                log.label(place, head);
+            }
+        }
+        let freed = std::mem::take(&mut state.pending.freed);
+        drop(state);
+        freed.into_iter().for_each(|(place, size)| log.free(place, size));
     }
 
     fn write_pending(&self, log: &mut Log) -> Result<()> {
@@ -124,7 +155,11 @@ impl Shard {
     }
 
     /// Takes no more of `runs` than one batch holds.
-    fn batch(&self, state: &State, mut runs: impl Iterator<Item = RunRef>) -> Vec<(Head, Piece)> {
+    pub(super) fn batch(
+        &self,
+        state: &State,
+        mut runs: impl Iterator<Item = RunRef>,
+    ) -> Vec<(Head, Piece)> {
         let (mut batch, mut bytes) = (Vec::new(), 0);
         while bytes < self.room.batch()
             && batch.len() < RUNS_PER_STEP
@@ -140,13 +175,23 @@ impl Shard {
 
     /// Gives runs a new place, with their changes. Unless it must move, a run that they leave as it
     /// was stays: two workers that computed the same blocks both write them.
-    fn append(&self, log: &mut Log, batch: Vec<(Head, Piece)>, must_move: bool) -> Result<()> {
+    pub(super) fn append(
+        &self,
+        log: &mut Log,
+        batch: Vec<(Head, Piece)>,
+        must_move: bool,
+    ) -> Result<()> {
         let (mut runs, mut written, mut done) = (Vec::new(), Vec::new(), Vec::new());
         batch.iter().for_each(|(_, piece)| piece.prefetch());
         for (head, piece) in batch {
-            let Some(records) = self.read_or_lose(&piece) else { continue };
             done.push((head.id, piece.changes.len()));
-            let before = piece.file.filter(|_| !must_move).and_then(|it| it.read(&piece.extract));
+            let records = match self.read_or_lose(&piece) {
+                Ok(Some(records)) => records,
+                Err(error) if must_move => return Err(error.into()),
+                Ok(None) | Err(_) => continue,
+            };
+            let before =
+                piece.file.filter(|_| !must_move).and_then(|it| it.read(&piece.extract).ok()?);
             if before.as_ref() != Some(&records) {
                 written.push((piece.extract.run, head.size()));
                 runs.push((head, records));
@@ -169,52 +214,20 @@ impl Shard {
         Ok(())
     }
 
-    /// Moves a batch of runs out of the emptiest segment, and deletes that when none is left.
-    fn clean(&self, Disk { log, cleaning, .. }: &mut Disk) -> Result<()> {
-        let Some((number, runs)) = cleaning else {
-            match log.emptiest() {
-                Some((number, 0)) => self.delete(log, number)?,
-                Some((number, _)) => {
-                    *cleaning = Some((number, log.runs_of(number)?.into_iter().rev().collect()));
-                }
-                None => log.finish_newest(),
-            }
-            return Ok(());
-        };
-        if runs.is_empty() {
-            log.sync()?;
-            self.delete(log, *number)?;
-            *cleaning = None;
-            return Ok(());
-        }
-        let state = self.state.lock();
-        let next = std::iter::from_fn(|| runs.pop()).take(RUNS_PER_STEP);
-        let batch =
-            self.batch(&state, next.filter_map(|(head, at)| state.catalog.run_at(&head, at)));
-        drop(state);
-        if self.folder.free_bytes() >= 2 * self.room.batch() as u64 {
-            return self.append(log, batch, true);
-        }
-        let runs = batch.iter().map(|(_, piece)| piece.extract.run);
-        self.update(|state| runs.for_each(|run| _ = state.catalog.discard(run)));
-        Ok(())
-    }
-
-    fn delete(&self, log: &mut Log, number: u32) -> Result<()> {
-        let file = self.state.lock().files.remove(&number);
-        // Closing a deleted file frees its blocks, which is too slow to do under the lock.
-        drop(file);
-        Ok(log.delete(number)?)
-    }
-
     /// Takes a step towards wiping the tenants that are gone. Returns whether more are needed.
     fn purge(&self, log: &mut Log) -> Result<bool> {
         let state = self.state.lock();
         let Some(gone) = state.is_purging.then(|| state.gone.clone()) else { return Ok(false) };
         drop(state);
         let is_gone = |owner| gone.covers(owner);
-        if self.update(|state| state.catalog.purge(is_gone, RUNS_PER_STEP)) || log.scrub(is_gone)? {
+        if self.update(|state| state.catalog.purge(is_gone, RUNS_PER_STEP)) {
             return Ok(true);
+        }
+        // The heads must name every owner that the catalog knows, or a held run could be wiped.
+        self.take_notes(log);
+        let has_scrubbed = log.scrub(is_gone)?;
+        if has_scrubbed || !log.is_whole() {
+            return Ok(has_scrubbed);
         }
         // Segments that were deleted must not come back either.
         self.folder.sync()?;
@@ -222,55 +235,29 @@ impl Shard {
         Ok(false)
     }
 
-    /// Takes back what the folder holds. Without a disk, the store runs and holds nothing.
-    pub(super) fn open_disk(&self) -> Option<Disk> {
-        if let Err(error) = migrate::run(&self.folder, self.room) {
-            tracing::error!("the store holds nothing until its folder is converted: {error:#}");
-            self.metrics.disk_failures.inc();
-            return None;
-        }
-        self.open_log().map_or_else(|error| self.start_afresh(&error), Some)
-    }
-
-    fn open_log(&self) -> Result<Disk> {
-        let (log, runs) = Log::open(self.folder.clone(), self.room.segment())?;
-        let (limit, wanted) = (self.limit(log.bytes()), self.room.log);
-        ensure!(limit >= wanted.min(1 << 20), "the disk is full");
-        if limit < wanted {
-            let percent = limit * 100 / wanted;
-            tracing::warn!("the free disk is enough for only {percent}% of --store-blocks");
-        }
-        self.update(|state| {
-            state.catalog.restore(runs);
-            (state.files, state.has_disk) = (log.files().collect(), true);
-        });
-        Ok(Disk { log, cleaning: None, freed_written: Instant::now() })
-    }
-
-    /// Only a database that is yet to be converted survives this.
-    fn open_empty_disk(&self) -> Result<Disk> {
-        self.folder.delete_segments()?;
-        if self.state.lock().gone.covers(None) {
-            self.folder.delete_database()?;
-        }
+    /// Takes back what the folder holds.
+    pub(super) fn open_disk(&self) -> Result<Disk> {
         migrate::run(&self.folder, self.room)?;
-        self.open_log()
-    }
-
-    /// Gives up all data. Every block can be computed again, and a disk that has refused a write
-    /// cannot be trusted to have kept the ones before.
-    fn start_afresh(&self, cause: &anyhow::Error) -> Option<Disk> {
-        tracing::error!("the store's disk failed, so it starts again empty: {cause:#}");
-        self.metrics.disk_failures.inc();
-        let files = self.update(|state| {
-            state.catalog.clear();
-            (state.pending, state.has_disk) = (Pending::default(), false);
-            std::mem::take(&mut state.files)
+        let mut restore = Restore::new(self.settings.blocks);
+        let found = |head, place| restore.add(head, place);
+        let log = Log::open(self.folder.clone(), self.room.segment(), found)?;
+        let cleaner = Cleaner::new(self, &log)?;
+        if !log.is_whole() {
+            restore.reserve_ids_below(log.unused_id());
+            self.metrics.disk_failures.inc();
+        }
+        let mut catalog = restore.finish();
+        if !log.is_whole() {
+            // They stay on disk, since their parents may be in a segment that was not read.
+            catalog.take_removed();
+        }
+        let _replaced = self.update(|state| {
+            catalog.succeed(&state.catalog);
+            (state.pending, state.takes_writes) = (Pending::default(), true);
+            state.is_purging |= state.gone != <_>::default();
+            let files = std::mem::replace(&mut state.files, log.files().collect());
+            (std::mem::replace(&mut state.catalog, catalog), files)
         });
-        drop(files);
-        let complain = |error: &anyhow::Error| {
-            tracing::error!("writes are dropped until the disk can be used: {error:#}");
-        };
-        self.open_empty_disk().inspect_err(complain).ok()
+        Ok(Disk { log, cleaner, notes_written: Instant::now(), is_outdated: false })
     }
 }

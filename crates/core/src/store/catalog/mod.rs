@@ -1,15 +1,21 @@
 //! Matching, admission and removal for one store.
 
+mod capacity;
+mod restore;
+
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::Bytes;
-use foldhash::HashMap;
 use smallvec::SmallVec;
 
-use super::eviction::Eviction;
+pub use self::capacity::MEMORY_PER_BLOCK;
+use self::capacity::{BLOCKS_PER_RUN, SPARE_RUNS};
+pub use self::restore::Restore;
+use super::eviction::{Claim, Eviction};
 use super::ghosts::Ghosts;
 use super::head::{Fingerprint, Head, Origin, Place, Size};
-use super::runs::{RunId, RunRef, Runs};
+use super::runs::{Run, RunId, RunRef, Runs};
 use crate::wire::{ChunkName, ChunkOffer, ChunkRead, ChunkWrite, Event, Label, ShortKey};
 use crate::{BlockKey, CHUNK_BLOCKS, Owner, ShortHash};
 
@@ -50,7 +56,12 @@ pub enum Rejected {
     Malformed,
     #[error("only {held} of the blocks before those written are held")]
     Detached { held: u8 },
+    #[error("there is no room for provisional blocks")]
+    Full,
 }
+
+/// [`Catalog::write`] or [`Catalog::write_provisional`].
+pub type Admit = fn(&mut Catalog, &ChunkWrite) -> Result<Written, Rejected>;
 
 /// A run that has gone, and the disk that it leaves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,8 +77,8 @@ pub struct Listed {
     pub run: RunRef,
     /// The short hash of the chunk's first key.
     pub chunk: ShortHash,
-    /// Higher for runs that are evicted later, and so for a parent than for its children.
-    pub worth: (bool, u64),
+    /// Higher for a later use, and so for a parent than for its children.
+    pub last_use: u64,
 }
 
 /// The runs that hold a chunk's leading blocks, in order, each with its count of those blocks.
@@ -81,32 +92,43 @@ fn blocks_in(path: &Path) -> usize {
 ///
 /// [`read`](Self::read), [`offer`](Self::offer) and [`write`](Self::write) count as uses. Read a
 /// message's chunks last first, so that a prompt's later chunks are evicted before its earlier
-/// ones. After any change, drain [`take_removed`](Self::take_removed) and
-/// [`take_events`](Self::take_events).
+/// ones. After any change, drain [`take_removed`](Self::take_removed),
+/// [`take_labelled`](Self::take_labelled) and [`take_events`](Self::take_events).
 pub struct Catalog {
     runs: Runs,
     eviction: Eviction,
     ghosts: Ghosts,
+    size: u64,
+    /// The size, or more for a while if a restart found more.
     capacity: u64,
+    max_runs: usize,
+    provisional: BTreeSet<RunRef>,
+    provisional_blocks: u64,
     next_id: u64,
     evicted_blocks: u64,
     missed_evicted_blocks: u64,
     events: Vec<Event>,
     removed: Vec<Removed>,
+    labelled: Vec<RunRef>,
 }
 
 impl Catalog {
-    pub fn new(capacity: u64) -> Self {
+    pub fn new(size: u64) -> Self {
         Self {
             runs: Runs::new(),
             eviction: Eviction::default(),
-            ghosts: Ghosts::new(capacity),
-            capacity,
+            ghosts: Ghosts::new(size),
+            size,
+            capacity: size,
+            max_runs: (size / BLOCKS_PER_RUN) as usize + SPARE_RUNS,
+            provisional: BTreeSet::new(),
+            provisional_blocks: 0,
             next_id: 0,
             evicted_blocks: 0,
             missed_evicted_blocks: 0,
             events: Vec::new(),
             removed: Vec::new(),
+            labelled: Vec::new(),
         }
     }
 
@@ -149,7 +171,7 @@ impl Catalog {
     fn path_to(&self, last: u32) -> Path {
         let mut end = self.runs[last].end();
         let step = |slot| {
-            let start = usize::from(self.runs[slot].start);
+            let start = usize::from(self.runs[slot].start());
             (slot, std::mem::replace(&mut end, start) - start)
         };
         let mut path: Path = self.runs.lineage(last).map(step).collect();
@@ -167,19 +189,23 @@ impl Catalog {
     }
 
     fn touch(&mut self, path: &Path, label: Label) {
-        path.iter().rev().for_each(|&(slot, _)| self.eviction.touch(slot, label));
+        for &(slot, _) in path.iter().rev() {
+            if self.eviction.touch(slot, label) {
+                self.labelled.push(self.runs.reference(slot));
+            }
+        }
     }
 
     fn extract(&self, slot: u32, blocks: Range<usize>) -> Extract {
         let run = &self.runs[slot];
         let (record_bytes, run_bytes) = (run.record_bytes as usize, run.size().bytes());
-        let (run, place) = (self.runs.reference(slot), run.place);
+        let (run, place) = (self.runs.reference(slot), run.place());
         Extract { run, place, blocks, record_bytes, run_bytes }
     }
 
     fn extracts(&self, path: &Path, skip: u8) -> Vec<Extract> {
         let extract = |&(slot, blocks): &(u32, usize)| {
-            self.extract(slot, skip.saturating_sub(self.runs[slot].start).into()..blocks)
+            self.extract(slot, skip.saturating_sub(self.runs[slot].start()).into()..blocks)
         };
         path.iter().map(extract).filter(|extract| !extract.blocks.is_empty()).collect()
     }
@@ -209,7 +235,20 @@ impl Catalog {
     }
 
     pub fn write(&mut self, write: &ChunkWrite) -> Result<Written, Rejected> {
-        let ChunkWrite { label, last, ref keys, skip, .. } = *write;
+        self.admit(write, false)
+    }
+
+    /// A write from another store. It evicts nothing.
+    pub fn write_provisional(&mut self, write: &ChunkWrite) -> Result<Written, Rejected> {
+        if self.overflows(write.blocks(), 1) {
+            Err(Rejected::Full)
+        } else {
+            self.admit(write, true)
+        }
+    }
+
+    fn admit(&mut self, write: &ChunkWrite, is_provisional: bool) -> Result<Written, Rejected> {
+        let ChunkWrite { mut label, last, ref keys, skip, .. } = *write;
         let (given, bytes) = (write.blocks(), write.records.len());
         if given == 0 || keys.len() > CHUNK_BLOCKS || !bytes.is_multiple_of(given) {
             return Err(Rejected::Malformed);
@@ -224,12 +263,14 @@ impl Catalog {
         let misplaced = || self.runs.ending_with(last).filter(|_| held < keys.len());
         if let Some(wrong) = wrong_size.or_else(misplaced) {
             self.remove(wrong);
-            return self.write(write);
+            return self.admit(write, is_provisional);
         }
         if held < skip.into() {
             return Err(Rejected::Detached { held: held as u8 });
         }
         let replaced = self.extracts(&path, skip);
+        let was_missed = !is_provisional && self.ghosts.count(&keys[held..]) > 0;
+        label.reused |= was_missed;
         let added = keys.get(held).map(|&first| {
             let parent = path.last().map(|&(slot, _)| slot);
             let origin = parent.map_or(Origin::Chunk(write.first), |parent| Origin::Branch {
@@ -246,58 +287,34 @@ impl Catalog {
                 record_bytes,
                 fingerprints,
             };
-            self.next_id += 1;
-            self.insert(head, parent, None)
+            let slot = self.add_unlinked(head, None);
+            self.link(slot, parent);
+            self.runs.reference(slot)
         });
         self.touch(&path, label);
-        let is_proven = added.is_some_and(|run| self.eviction.is_proven(run.slot));
-        self.evict_for(is_proven, self.blocks().saturating_sub(self.capacity));
+        if let Some(run) = added {
+            if is_provisional {
+                self.provisional.insert(run);
+                self.provisional_blocks += (keys.len() - held) as u64;
+            } else {
+                self.adopt_path(&path);
+                let claim = if was_missed { Claim::Missed } else { self.eviction.claim(run.slot) };
+                self.make_room(claim);
+            }
+        }
         Ok(Written { replaced, added: added.filter(|&run| self.runs.get(run).is_some()) })
     }
 
-    /// Takes back the runs from before a restart, before any write. Of two copies of a run, the one
-    /// in the later place counts. The other is reported as removed, as is any run that makes no
-    /// sense or has lost its parent.
-    pub fn restore(&mut self, mut found: Vec<(Head, Place)>) {
-        found.sort_unstable_by_key(|(head, place)| (head.id, std::cmp::Reverse(*place)));
-        let mut slots: HashMap<RunId, u32> = HashMap::default();
-        for (head, place) in found {
-            if head.is_sound() {
-                self.next_id = self.next_id.max(head.id.0 + 1);
-            }
-            let start = usize::from(head.start());
-            let parent = match head.origin {
-                Origin::Chunk(_) => Some(None),
-                Origin::Branch { parent, .. } => (slots.get(&parent).copied())
-                    .filter(|&it| {
-                        (self.runs[it].start.into()..self.runs[it].end())
-                            .contains(&start.wrapping_sub(1))
-                    })
-                    .map(Some),
-            };
-            let is_new = |parent: &Option<u32>| {
-                !slots.contains_key(&head.id)
-                    && self.runs.starting_with(*parent, start, head.first).is_none()
-                    && self.runs.ending_with(head.last).is_none()
-            };
-            let Some(parent) = parent.filter(|parent| head.is_sound() && is_new(parent)) else {
-                self.removed.push(Removed { id: head.id, place: Some(place), size: head.size() });
-                continue;
-            };
-            let label = head.label;
-            let run = self.insert(head, parent, Some(place));
-            slots.insert(run.id, run.slot);
-            if let Some(parent) = parent {
-                self.touch(&self.path_to(parent), label);
-            }
-        }
-        self.evict(self.blocks().saturating_sub(self.capacity));
+    fn add_unlinked(&mut self, head: Head, place: Option<Place>) -> u32 {
+        let (blocks, label) = (head.size().blocks, head.label);
+        self.next_id = self.next_id.max(head.id.0 + 1);
+        let slot = self.runs.add_unlinked(head, place);
+        self.eviction.add(slot, blocks, label);
+        slot
     }
 
-    fn insert(&mut self, head: Head, parent: Option<u32>, place: Option<Place>) -> RunRef {
-        let (blocks, label) = (head.fingerprints.len() as u8, head.label);
-        let slot = self.runs.insert(head, parent, place);
-        self.eviction.add(slot, blocks, label);
+    fn link(&mut self, slot: u32, parent: Option<u32>) {
+        self.runs.link(slot, parent);
         if let Some(chunk_hash) = self.runs[slot].chunk_hash() {
             match self.events.last_mut() {
                 Some(Event::ChunksStored(chunk_hashes)) if chunk_hashes.len() < MARKS_PER_EVENT => {
@@ -306,22 +323,6 @@ impl Catalog {
                 _ => self.events.push(Event::ChunksStored(vec![chunk_hash])),
             }
         }
-        self.runs.reference(slot)
-    }
-
-    /// Evicts at least this many blocks, or all.
-    pub fn evict(&mut self, blocks: u64) {
-        self.evict_for(false, blocks);
-    }
-
-    fn evict_for(&mut self, is_proven: bool, blocks: u64) {
-        let (before, keep) = (self.blocks(), self.blocks().saturating_sub(blocks));
-        while self.blocks() > keep {
-            let slot = self.eviction.victim(is_proven).expect("blocks lie in runs");
-            self.ghosts.add(self.runs[slot].first, self.runs[slot].fingerprints.len());
-            self.remove(slot);
-        }
-        self.evicted_blocks += before - self.blocks();
     }
 
     /// Call it once an hour, so that tenants that have left lose their shares.
@@ -359,8 +360,7 @@ impl Catalog {
             self.remove(child);
         }
         let run = self.runs.remove_leaf(slot);
-        self.eviction.remove(slot);
-        self.removed.push(Removed { id: run.id, place: run.place, size: run.size() });
+        self.forget(slot, &run);
         if let Some(chunk_hash) = run.chunk_hash() {
             match self.events.last_mut() {
                 Some(Event::ChunksEvicted(chunk_hashes))
@@ -373,11 +373,23 @@ impl Catalog {
         }
     }
 
-    /// Forgets everything, for a disk that starts afresh. Nothing is reported as removed.
-    pub fn clear(&mut self) {
-        let (runs, eviction) = (Runs::new(), Eviction::default());
-        (self.runs, self.eviction, self.events) = (runs, eviction, vec![Event::Cleared]);
-        self.removed.clear();
+    fn forget(&mut self, slot: u32, run: &Run) {
+        self.eviction.remove(slot);
+        if self.provisional.remove(&RunRef { id: run.id, slot }) {
+            self.provisional_blocks -= run.fingerprints.len() as u64;
+        }
+        self.removed.push(Removed { id: run.id, place: run.place(), size: run.size() });
+    }
+
+    /// Takes the place of a catalog that routers may have heard of.
+    pub fn succeed(&mut self, old: &Self) {
+        self.events.insert(0, Event::Cleared);
+        self.next_id = self.next_id.max(old.next_id);
+    }
+
+    /// The runs that had no owner, and have been given one since the last call.
+    pub fn take_labelled(&mut self) -> Vec<RunRef> {
+        std::mem::take(&mut self.labelled)
     }
 
     /// The runs that have gone since the last call, children before their parents.
@@ -395,8 +407,7 @@ impl Catalog {
 
     /// Events that rebuild the contents from nothing.
     pub fn snapshot(&self) -> Vec<Event> {
-        let chunk_hashes: Vec<ShortHash> =
-            self.runs.iter().filter_map(|(_, run)| run.chunk_hash()).collect();
+        let chunk_hashes: Vec<ShortHash> = self.runs.iter().filter_map(Run::chunk_hash).collect();
         chunk_hashes
             .chunks(MARKS_PER_EVENT)
             .map(|chunk_hashes| Event::ChunksStored(chunk_hashes.to_vec()))
@@ -423,13 +434,9 @@ impl Catalog {
 impl Catalog {
     pub fn head(&self, run: RunRef) -> Option<Head> {
         let held = self.runs.get(run)?;
-        let origin = held.parent().map_or(Origin::Chunk(held.chunk), |parent| Origin::Branch {
-            parent: self.runs[parent].id,
-            start: held.start,
-        });
         Some(Head {
             id: run.id,
-            origin,
+            origin: self.runs.origin(run.slot),
             first: held.first,
             last: held.last,
             label: self.eviction.label(run.slot),
@@ -446,25 +453,30 @@ impl Catalog {
     /// The run that a head on disk describes, if its records still lie at `place`.
     pub fn run_at(&self, head: &Head, place: Place) -> Option<RunRef> {
         let slot = self.runs.ending_with(head.last)?;
-        (self.runs[slot].place == Some(place)).then(|| self.runs.reference(slot))
+        (self.runs[slot].place() == Some(place)).then(|| self.runs.reference(slot))
+    }
+
+    /// Looks at every run.
+    pub fn runs_in(&self, segment: u32) -> Vec<(Head, Place)> {
+        let run = |slot| {
+            let place = self.runs.at(slot)?.place().filter(|place| place.segment == segment)?;
+            Some((self.head(self.runs.reference(slot))?, place))
+        };
+        (0..self.slots()).filter_map(run).collect()
     }
 
     /// Notes where a run's records now lie. Returns the place that they leave unused, which is the
     /// new one if the run has gone meanwhile.
     pub fn set_place(&mut self, run: RunRef, place: Place) -> Option<Place> {
-        if self.runs.get(run).is_some() {
-            self.runs[run.slot].place.replace(place)
-        } else {
-            Some(place)
-        }
+        if self.runs.get(run).is_some() { self.runs[run.slot].move_to(place) } else { Some(place) }
     }
 
     /// The runs in a range of [`slots`](Self::slots), so that a long listing can be made in steps.
     pub fn list(&self, slots: Range<u32>) -> impl Iterator<Item = Listed> + '_ {
-        slots.filter(|&slot| self.runs.has(slot)).map(|slot| Listed {
+        slots.filter(|&slot| self.runs.at(slot).is_some()).map(|slot| Listed {
             run: self.runs.reference(slot),
-            chunk: self.runs[slot].chunk,
-            worth: (self.eviction.label(slot).reused, self.eviction.last_use(slot)),
+            chunk: self.runs.chunk(slot),
+            last_use: self.eviction.last_use(slot),
         })
     }
 
@@ -492,10 +504,10 @@ impl Catalog {
         let (label, records) = (self.eviction.label(run.slot), Bytes::new());
         Some(ChunkWrite {
             label,
-            first: held.chunk,
+            first: self.runs.chunk(run.slot),
             last: held.last,
             keys,
-            skip: held.start,
+            skip: held.start(),
             records,
         })
     }

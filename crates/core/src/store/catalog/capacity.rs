@@ -1,0 +1,126 @@
+//! How much a catalog holds, and making room.
+//!
+//! A run that another store sends is *provisional*: the sender has it too, and may only be
+//! restarting. Such runs displace nothing. They take free room and a tenth of the size beyond it,
+//! and they are the first to go, until the sender gives up its copy or stays away.
+
+use super::{Catalog, Path, blocks_in};
+use crate::store::eviction::Claim;
+use crate::wire::ChunkOffer;
+
+/// Memory goes mostly to runs, so they are bounded too: one for so many blocks of the size.
+pub(super) const BLOCKS_PER_RUN: u64 = 4;
+/// About a megabyte of runs, which even the smallest store may have.
+pub(super) const SPARE_RUNS: usize = 8_192;
+/// The most memory that a block of the size takes, as it does when runs are of `BLOCKS_PER_RUN`.
+pub const MEMORY_PER_BLOCK: u64 = 36;
+/// Bounds the time that one call takes.
+const BLOCKS_PER_STEP: u64 = 16_384;
+
+impl Catalog {
+    pub fn capacity(&self) -> u64 {
+        self.capacity
+    }
+
+    pub fn provisional_blocks(&self) -> u64 {
+        self.provisional_blocks
+    }
+
+    fn own_blocks(&self) -> u64 {
+        self.blocks() - self.provisional_blocks
+    }
+
+    /// Whether so many more blocks and runs would be too many even for provisional ones.
+    pub(super) fn overflows(&self, blocks: usize, runs: usize) -> bool {
+        self.blocks() + blocks as u64 > self.capacity.max(self.size + self.size / 10)
+            || self.runs() + runs > self.max_runs
+    }
+
+    pub(super) fn make_room(&mut self, claim: Claim) {
+        while self.own_blocks() > self.capacity {
+            self.evict_run(claim);
+        }
+        while self.overflows(0, 0) {
+            if !self.drop_provisional_run() {
+                self.evict_run(claim);
+            }
+        }
+    }
+
+    /// Gives up about this many blocks, and only provisional ones if there are any.
+    pub fn evict(&mut self, blocks: u64) {
+        let (keep, is_own) = (self.blocks().saturating_sub(blocks), self.provisional.is_empty());
+        while self.blocks() > keep && self.drop_provisional_run() {}
+        while self.blocks() > keep && is_own {
+            self.evict_run(Claim::New);
+        }
+    }
+
+    fn evict_run(&mut self, claim: Claim) {
+        let (before, slot) = (self.blocks(), self.eviction.victim(claim).expect("a run is held"));
+        self.ghosts.add(self.runs[slot].first, self.runs[slot].fingerprints.len());
+        self.remove(slot);
+        self.evicted_blocks += before - self.blocks();
+    }
+
+    /// The latest goes, because a store sends its most recently used runs first.
+    fn drop_provisional_run(&mut self) -> bool {
+        self.provisional.last().copied().map(|run| self.remove(run.slot)).is_some()
+    }
+
+    /// An offer from a store that will delete its copies of the blocks that are counted. It evicts
+    /// nothing either: provisional runs that do not fit within the size go back to being the sender's.
+    pub fn keep(&mut self, chunks: &[ChunkOffer]) -> Vec<u8> {
+        let mut kept = self.offer(chunks);
+        for (kept, chunk) in kept.iter_mut().zip(chunks).rev() {
+            let path = self.path(&chunk.name);
+            let is_provisional = |slot| self.provisional.contains(&self.runs.reference(slot));
+            let new = path.iter().filter(|&&(slot, _)| is_provisional(slot));
+            let blocks: usize = new.map(|&(slot, _)| self.runs[slot].fingerprints.len()).sum();
+            if self.own_blocks() + blocks as u64 <= self.capacity {
+                *kept = blocks_in(&path) as u8;
+                self.adopt_path(&path);
+            } else {
+                *kept = 0;
+                let &(slot, blocks) = path.last().expect("it has provisional runs");
+                if blocks == self.runs[slot].fingerprints.len() {
+                    self.discard_leaf(self.runs.reference(slot));
+                }
+            }
+        }
+        kept
+    }
+
+    pub(super) fn adopt_path(&mut self, path: &Path) {
+        path.iter().for_each(|&(slot, _)| self.adopt_run(slot));
+    }
+
+    fn adopt_run(&mut self, slot: u32) {
+        if self.provisional.remove(&self.runs.reference(slot)) {
+            self.provisional_blocks -= self.runs[slot].fingerprints.len() as u64;
+        }
+    }
+
+    /// Makes some provisional runs this store's own. Returns whether any are left.
+    pub fn adopt(&mut self) -> bool {
+        let keep = self.provisional_blocks.saturating_sub(BLOCKS_PER_STEP);
+        while let Some(run) = self.provisional.first().filter(|_| self.provisional_blocks > keep) {
+            self.adopt_run(run.slot);
+        }
+        self.make_room(Claim::New);
+        !self.provisional.is_empty()
+    }
+
+    /// Evicts some of what a restart found beyond the size. Returns whether more is left.
+    pub fn shrink(&mut self) -> bool {
+        let held = self.capacity.min(self.own_blocks());
+        self.capacity = self.size.max(held.saturating_sub(BLOCKS_PER_STEP));
+        self.make_room(Claim::New);
+        self.capacity > self.size
+    }
+
+    /// Raises the size to what a restart found and is still held, so that nothing is beyond it.
+    pub fn keep_excess(&mut self) {
+        self.size = self.size.max(self.capacity.min(self.own_blocks()));
+    }
+}

@@ -1,0 +1,76 @@
+//! Taking back the runs from before a restart.
+
+use std::cmp::Reverse;
+
+use super::{Catalog, Removed};
+use crate::store::{Head, Origin, Place, RunId};
+
+/// A catalog that is being read from disk. Heads arrive in any order and go straight to their
+/// slots, so a restart needs hardly more memory than the running store did.
+pub struct Restore(Catalog);
+
+impl Restore {
+    pub fn new(size: u64) -> Self {
+        Self(Catalog::new(size))
+    }
+
+    pub fn add(&mut self, head: Head, place: Place) {
+        if head.is_sound() {
+            self.0.add_unlinked(head, Some(place));
+        } else {
+            self.0.removed.push(Removed { id: head.id, place: Some(place), size: head.size() });
+        }
+    }
+
+    /// Keeps new runs from taking the ids of runs that could not be read.
+    pub fn reserve_ids_below(&mut self, id: RunId) {
+        self.0.next_id = self.0.next_id.max(id.0);
+    }
+
+    /// Of two copies of a run, the one in the later place counts. The other is reported as removed,
+    /// as is any run that makes no sense or has lost its parent. All others are kept, even beyond
+    /// the size, until [`Catalog::shrink`].
+    pub fn finish(self) -> Catalog {
+        let mut catalog = self.0;
+        let mut slots: Vec<u32> = (0..catalog.runs.slots()).collect();
+        slots.sort_unstable_by_key(|&it| (catalog.runs[it].id, Reverse(catalog.runs[it].place())));
+        catalog.runs.reserve_links();
+        let mut linked = 0;
+        for next in 0..slots.len() {
+            let slot = slots[next];
+            let Some(parent) = catalog.parent_among(&slots[..linked], slot) else {
+                let run = catalog.runs.remove_unlinked(slot);
+                catalog.forget(slot, &run);
+                continue;
+            };
+            catalog.link(slot, parent);
+            catalog.touch(&catalog.path_to(slot), catalog.eviction.label(slot));
+            slots[linked] = slot;
+            linked += 1;
+        }
+        catalog.capacity = catalog.capacity.max(catalog.blocks());
+        catalog.max_runs = catalog.max_runs.max(catalog.runs());
+        catalog
+    }
+}
+
+impl Catalog {
+    /// Where an unlinked run belongs, if anywhere. `linked` are in the order of their ids.
+    fn parent_among(&self, linked: &[u32], slot: u32) -> Option<Option<u32>> {
+        let (runs, run) = (&self.runs, &self.runs[slot]);
+        let start = usize::from(run.start());
+        let parent = match runs.origin(slot) {
+            Origin::Chunk(_) => None,
+            Origin::Branch { parent, .. } => {
+                let parent =
+                    linked[linked.binary_search_by_key(&parent, |&it| runs[it].id).ok()?];
+                let blocks = runs[parent].start().into()..runs[parent].end();
+                Some(blocks.contains(&start.wrapping_sub(1)).then_some(parent)?)
+            }
+        };
+        let is_new = linked.last().is_none_or(|&it| runs[it].id != run.id)
+            && runs.starting_with(parent, start, run.first).is_none()
+            && runs.ending_with(run.last).is_none();
+        is_new.then_some(parent)
+    }
+}
