@@ -37,6 +37,55 @@ answer that looks whole. We first decoded from the start and sent only the new p
 for 10 s. Now a second job decodes the old part meanwhile. The ids are made from the request's digest, since the SDK
 refuses a stream whose response changes its id.
 
+## Nothing is dropped in silence
+
+We first copied vLLM's conversion and checked that our tokens equalled its own. That proved only that we lost the same things: documents in results, `is_error`,
+rules about tools, a prefill. It was also wrong for SGLang, whose chat endpoint hands `developer` to the template unchanged. That comparison is gone.
+
+| For a field that no code reads | Why not |
+|---|---|
+| Ignore it, and list the dangerous ones | That was the fault. The Messages beta has over 5,000 paths, and each release adds some |
+| Pass it to the engine | Both engines ignore unknown fields, so it vanishes one step later. It could also collide with a chat's own, such as `n` |
+| Refuse it by name (chosen) | A new agent's new field fails until we learn it. But it fails with its name, and not with a worse answer |
+
+At first we refused them on stand-ins too. But no field can change a stand-in's answer, and the docs promised to ignore them.
+So an unknown top-level field is refused only for engines.
+
+Each reader lists the fields that it knows. A list could name a field that nobody reads, so `tests/test_sdk_fields.py` walks the SDKs' types and sends pairs of
+requests that differ in one thing. The engine must see a difference, or the 400 must name the thing, or the test's table must give a reason why it is harmless.
+
+Claude Code 2.1.358 and Codex 0.177.4, run against a scripted engine, settled what the types could not:
+
+- A plain 400 for a PDF ends a Claude Code session for good, since every later turn holds it. A note in its place would keep the session but change the request.
+  With the words "could not process PDF" in the 400, the agent removes the document itself and goes on. "Could not process image" does the same for a text-only model.
+- Its `auto` mode sends `safeguards`, which no SDK defines. We guessed that it would fall back on a check of its own if we ignored the field, and then that it would if we refused it.
+  It does neither, and denies the command both ways. So the field is ignored, which saves a round trip.
+- Codex offers `web_search` on every turn, so that tool cannot be refused. Claude Code sends it alone when it wants a search, where leaving it out would invite invented results.
+  Hence the rule: it is left out only if the request does not rest on it.
+- vLLM refuses `thinking_token_budget` without a reasoning parser, and Claude Code's budget is `max_tokens` less one. A budget that cannot bind is not sent. SGLang's chat has no such field,
+  and its own Messages endpoint ignores the budget too. We did not refuse it there, as `enabled` thinking cannot be asked for without one.
+
+## Fitting to the template
+
+We rendered what the engine got for both agents' recorded sessions (parallel results with images, a search for tools, later instructions) with `transformers`, unchanged as SGLang
+passes it, and looked for a marker in each text. Of the 79 templates in `trl` 1.21 that take tools, 31 showed everything at 4998ff3 and 74 do now. The rest are Llama 3.1 and 3.2
+(one call a message), Mistral 7B and Nemo (they print the system prompt only before a last message from the user), and gpt-oss, which engines do not render by its template.
+
+A table of models would be out of date in a month, and a template's source misleads: gpt-oss names `developer` but prints only the first such message. So the router renders small
+chats when it loads a template. Two first probes were too kind. Mistral Medium takes a system message after the user but not after a tool, which is where Claude Code puts them. GLM-5.3 raises no
+error for `medium`, but takes it as `max`; an effort counts as known only if it renders unlike a nonsense word, or the source names it.
+
+Tools that a search found used to stay out of the list of tools, to keep the prefix. They now join it, since engines parse and constrain calls by that list. On a template that cannot defer tools,
+each search therefore costs one miss. `allowed_tools` costs the same, as neither engine's chat has it.
+
+## Endings
+
+Any unknown finish reason used to count as a normal end, and the bridge knew only `abort`, spelt without a space. Both now share a list of the good reasons. An engine with a new word for success
+will fail loudly, which is the cheaper mistake.
+
+A call's `index` does not identify it: some of SGLang's parsers give every call 0. An id does not either, since engines repeat it, leave it out or derive it from the index. A new call begins at a name that comes
+with another id or after whole arguments. We did not split on arguments alone, as a parser that sends them twice would then have a tool run twice.
+
 ## Sessions do not route
 
 We expected to route by `prompt_cache_key` or the session headers. With an exact index there was nothing left to gain: later turns of both agents

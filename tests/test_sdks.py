@@ -1,17 +1,13 @@
 """The official Anthropic and OpenAI SDKs, on stand-ins and through a bridge."""
 
-import contextlib
 import json
-import socket
-import subprocess
-import threading
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import anthropic
 import openai
 import pytest
 from clients import KEYS, bearer, expected, tokenize
-from cluster import binary, eventually, request, up
+from cluster import eventually, request
+from scripted import Front, behind_bridge
 
 SYSTEM = "You are a careful assistant. " * 60
 QUESTION = {"role": "user", "content": "What is the weather in Tromsø?"}
@@ -88,13 +84,8 @@ def test_anthropics_sdk_counts_tokens_lists_models_and_reads_errors(router):
     assert [model.id for model in lenient.models.list()] == ["stand-in"]
 
 
-class CallsTools(BaseHTTPRequestHandler):
-    """Stands before an engine, and makes its model call a tool and then repeat the result."""
-
-    protocol_version = "HTTP/1.1"
-
-    def do_GET(self):
-        self.pass_on(None)
+class CallsTools(Front):
+    """Makes the model call a tool and then repeat the result."""
 
     def do_POST(self):
         body = json.loads(self.rfile.read(int(self.headers["content-length"])))
@@ -121,50 +112,10 @@ class CallsTools(BaseHTTPRequestHandler):
         events = "".join(f"data: {data}\n\n" for data in [*map(json.dumps, chunks), "[DONE]"])
         self.reply(events, "text/event-stream")
 
-    def pass_on(self, body):
-        got = request(self.server.engine + self.path, body)
-        self.reply(got.text, got.headers["content-type"], got.status)
-
-    def reply(self, text, content_type="application/json", status=200):
-        self.send_response(status)
-        self.send_header("content-type", content_type)
-        self.send_header("content-length", len(text.encode()))
-        self.end_headers()
-        self.wfile.write(text.encode())
-
-    def log_message(self, *_):
-        pass
-
 
 @pytest.fixture(scope="module")
 def bridged(tmp_path_factory):
-    """A router whose model `coder` is an engine that calls tools."""
-    folder = tmp_path_factory.mktemp("engine")
-    (folder / "secret").write_text("a secret that only this engine knows")
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        address = f"127.0.0.1:{listener.getsockname()[1]}"
-    with contextlib.ExitStack() as stack:
-
-        def spawn(*argv):
-            stack.callback(stack.enter_context(subprocess.Popen(argv)).kill)
-
-        cluster = stack.enter_context(up("--workers", 1, "--profile", "light", tenants=KEYS))
-        events, replay = (f"ipc://{folder}/{kind}" for kind in ("events", "replay"))
-        flags = [f"--http={address}", f"--events={events}", f"--replay={replay}", "--model=coder"]
-        flags += ["--profile=light", f"--block-secret-file={folder}/secret"]
-        spawn(f"{binary()}-stock", "engine", *flags)
-        front = stack.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), CallsTools))
-        front.engine = f"http://{address}"
-        threading.Thread(target=front.serve_forever, daemon=True).start()
-        stack.callback(front.shutdown)
-        argv = cluster.workers[0].argv
-        joining = ["--routers", "--cluster-secret-file"]
-        flags = [f"{flag}={argv[argv.index(flag) + 1]}" for flag in joining]
-        flags += [f"--engine-events={events}", f"--engine-replay={replay}", "--name=engine"]
-        spawn(binary(), "bridge", f"--engine=http://127.0.0.1:{front.server_port}", *flags)
-        router, body = cluster.routers[0], {"model": "coder", "prompt": "a"}
-        url = f"{router.url}/v1/completions"
-        eventually(lambda: request(url, body, bearer()).status == 200, "the bridge")
+    with behind_bridge(CallsTools, tmp_path_factory.mktemp("engine")) as router:
         yield router
 
 

@@ -37,11 +37,12 @@ fn check_memo(encoder: &Encoder, body: &Body, model: &ModelSpec, tenant: &str) {
 fn check_engine_json(encoder: &Encoder, kind: Kind, body: &Body, model: &ModelSpec) {
     let json = encoder.engine_json(body, model);
     let is_translated = matches!(kind, Kind::Messages | Kind::Responses);
+    let is_served = TOKENIZER.encode_for(body, model).is_ok();
     // A list of ids is checked only as it is read.
-    if is_translated || TOKENIZER.encode_for(body, model).is_ok() {
+    if is_translated || is_served {
         serde_json::from_slice::<IgnoredAny>(&json).unwrap();
     }
-    if is_translated {
+    if is_translated && is_served {
         let mut chat = Body::parse(Kind::Chat, json).unwrap();
         chat.dialect = body.dialect;
         let tokens = |body| TOKENIZER.encode_for(body, model).unwrap().ids;

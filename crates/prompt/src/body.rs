@@ -79,6 +79,8 @@ pub(crate) struct Content {
     pub is_approximate: bool,
     /// Why a stand-in cannot serve it.
     pub objection: Option<BadRequest>,
+    /// Why an engine cannot: a field would be lost in conversion. A stand-in would ignore it anyway.
+    pub loss: Option<BadRequest>,
     /// The other fields of its chat completion, if it came in a format that engines are not sent.
     pub settings: Option<Record>,
     pub spellings: Option<Spellings>,
@@ -163,11 +165,16 @@ impl Reader<'_> {
     fn body(mut self, bytes: Bytes, ids: Option<UnreadIds>, effort: Effort) -> Read<Body> {
         let (kind, fields) = (self.kind, self.fields);
         let (mut aliases, mut echo, mut prompts) = (Vec::new(), String::new(), 1);
-        let translated =
-            |Translation { chat, settings }| (Input::Chat(chat.into()), Some(settings));
+        let mut loss = None;
+        let mut translated = |Translation { chat, settings, unknown }| {
+            loss = unknown.map(BadRequest::from);
+            (Input::Chat(chat.into()), Some(settings))
+        };
         let (input, settings) = match (kind, ids) {
             (_, Some(ids)) => (Input::UnreadIds(ids), None),
-            (Kind::Messages | Kind::CountTokens, _) => translated(anthropic::translate(fields)?),
+            (Kind::Messages | Kind::CountTokens, _) => {
+                translated(anthropic::translate(fields, kind)?)
+            }
             (Kind::Responses, _) => {
                 let translation;
                 (translation, aliases) = responses::translate(fields, self.parser)?;
@@ -212,6 +219,7 @@ impl Reader<'_> {
                 input,
                 is_approximate,
                 objection: self.objection.map(BadRequest::from),
+                loss,
                 settings,
                 spellings: self.parser.spellings.take(),
                 body_bytes: bytes.len(),

@@ -24,8 +24,8 @@ pub(crate) struct Chat {
     pub continue_final_message: bool,
     /// `chat_template_kwargs`.
     pub variables: Record,
-    /// Whether system messages after the first have to be moved if the template cannot take them.
-    pub has_reminders: bool,
+    /// Whether it came in another format, and so may be rearranged to suit the template.
+    pub is_converted: bool,
 }
 
 #[derive(Clone, Default)]
@@ -86,28 +86,6 @@ impl Chat {
         })
     }
 
-    /// The same chat with each later system message as text from the user. Moving them to the top
-    /// would suit the same templates, but every new one would then change the whole prompt.
-    pub fn with_reminders_from_user(&self) -> Self {
-        let mut messages: Vec<Message> = Vec::with_capacity(self.messages.len());
-        let mut last_was_reminder = false;
-        for message in &self.messages {
-            let is_reminder = message.is("system") && !messages.is_empty();
-            let is_joined = is_reminder || last_was_reminder && message.is("user");
-            // Some templates want the user and the assistant to take turns.
-            match messages.last_mut().filter(|last| is_joined && last.is("user")) {
-                Some(last) => {
-                    last.content.parts.extend(message.content.parts.iter().cloned());
-                    last.content.is_list = true;
-                }
-                None if is_reminder => messages.push(Message::new("user", message.content.clone())),
-                None => messages.push(message.clone()),
-            }
-            last_was_reminder = is_reminder;
-        }
-        Self { messages, has_reminders: false, ..self.clone() }
-    }
-
     /// Stands in for a template's text. As with that, a session's later turns only add to it.
     pub fn outline(&self) -> Vec<u8> {
         let mut text = Vec::new();
@@ -142,6 +120,10 @@ impl Message {
         *self.role == *role
     }
 
+    pub fn has_references(&self) -> bool {
+        self.content.parts.iter().any(|part| matches!(part, Part::ToolReference(_)))
+    }
+
     /// The text of each part, without Claude Code's changing line.
     pub fn texts(&self) -> impl Iterator<Item = Text> {
         let (texts, is_system) = (self.content.parts.iter().map(Part::text), self.is("system"));
@@ -171,8 +153,8 @@ impl FromIterator<Part> for Content {
 }
 
 impl Part {
-    pub fn image(url: Text) -> Self {
-        let image = Record::default().with("url", url);
+    pub fn image(url: Text, detail: Option<&str>) -> Self {
+        let image = Record::default().with("url", url).with_some("detail", detail);
         Self::Opaque(json::typed("image_url").with("image_url", image).into())
     }
 

@@ -44,10 +44,6 @@ fn with_settings(mut variables: Record, chat: &Chat, switches: &[&str]) -> Recor
     variables
 }
 
-fn has_references(message: &Message) -> bool {
-    message.content.parts.iter().any(|part| matches!(part, Part::ToolReference(_)))
-}
-
 /// `order` gives the fields of the function. Of those that it lacks, the flags are left out.
 fn tool_value<'a>(tool: &'a Tool, order: impl Iterator<Item = &'a str>) -> Record {
     let given = Record::of(&tool.function).expect("a tool's function is an object");
@@ -105,7 +101,7 @@ mod vllm {
     }
 
     fn message(message: &Message, wants_parts: bool) -> Record {
-        let content = match wants_parts && (!message.is("tool") || has_references(message)) {
+        let content = match wants_parts && (!message.is("tool") || message.has_references()) {
             true if message.is("system") => {
                 list(message.texts().map(|text| Part::Text(text).to_record()))
             }
@@ -190,7 +186,7 @@ mod sglang {
         let parts = &message.content.parts;
         let is_thought = |part: &&Part| matches!(part, Part::Thinking(_));
         let shown = || parts.iter().filter(|part| !is_thought(part));
-        let is_structured = !message.is("tool") || has_references(message);
+        let is_structured = !message.is("tool") || message.has_references();
         let content = match wants_parts && message.content.is_list && is_structured {
             true => list(shown().map(Part::to_record)),
             false => {

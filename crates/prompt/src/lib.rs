@@ -12,6 +12,7 @@ mod dialect;
 mod digits;
 mod encoder;
 mod error;
+mod fit;
 mod formats;
 mod ids;
 mod json;

@@ -13,6 +13,7 @@ use quillpath_core::model::ModelSpec;
 use crate::body::{Content, Input};
 use crate::chat::Chat;
 use crate::cost::{self, Effort, MAX_KEYED_BYTES, WORD_WINDOW_BYTES};
+use crate::fit::Abilities;
 use crate::formats::openai;
 use crate::ids::UnreadIds;
 use crate::template::{Bounds, Template};
@@ -58,7 +59,7 @@ impl Tokenizer {
         effort: Effort,
     ) -> Result<Option<(Rendering, bool)>, BadRequest> {
         let is_strict = reader == Reader::StandIn;
-        if let Some(objection) = content.objection.as_ref().filter(|_| is_strict) {
+        if let Some(objection) = if is_strict { &content.objection } else { &content.loss } {
             return Err(objection.clone());
         }
         let mut is_rendered = !content.is_approximate;
@@ -123,10 +124,9 @@ impl Tokenizer {
     fn arranged<'a>(&self, chat: &'a Chat, reader: Reader) -> Cow<'a, Chat> {
         // With no folder given, the router knows nothing of an engine's template.
         let is_known = reader == Reader::StandIn || self.origin != Origin::Embedded;
-        let takes_reminders = || is_known && self.template(chat).is_ok_and(|it| it.takes_reminders);
-        match chat.has_reminders && !takes_reminders() {
-            true => Cow::Owned(chat.with_reminders_from_user()),
-            false => Cow::Borrowed(chat),
+        match self.template(chat).ok().filter(|_| is_known) {
+            Some(template) => template.abilities.fit(chat),
+            None => Abilities::default().fit(chat),
         }
     }
 

@@ -7,11 +7,12 @@ use minijinja::syntax::SyntaxConfig;
 use minijinja::{Environment, Error, ErrorKind, Value};
 use regex_lite::Regex;
 
-use crate::chat::{Chat, Message};
+use crate::chat::Chat;
 use crate::cost::Effort;
+use crate::fit::Abilities;
 use crate::json::{Record, list, read};
 use crate::needs::Needs;
-use crate::text::{Text, utf8};
+use crate::text::utf8;
 use crate::{BadRequest, Dialect, python};
 
 const NAME: &str = "chat";
@@ -21,8 +22,7 @@ pub(crate) struct Template {
     light: Environment<'static>,
     full: Environment<'static>,
     needs: Needs,
-    /// Whether it prints a system message that follows other messages, and in its place.
-    pub takes_reminders: bool,
+    pub abilities: Abilities,
 }
 
 #[derive(Clone, Copy)]
@@ -62,24 +62,20 @@ impl Template {
         // Jinja reads every kind of line break in a template as a line feed.
         let source = source.replace("\r\n", "\n");
         let needs = Needs::of(&source);
-        environment.add_template_owned(NAME, source).context("the chat template is not valid")?;
+        environment
+            .add_template_owned(NAME, source.clone())
+            .context("the chat template is not valid")?;
         let [light, full] = [Effort::Light, Effort::Full].map(|effort| {
             let mut environment = environment.clone();
             environment.set_fuel(Some(effort.fuel()));
             environment
         });
-        let mut template = Self { light, full, needs, takes_reminders: false };
-        template.takes_reminders = template.keeps_later_system_message();
-        Ok(template)
-    }
-
-    fn keeps_later_system_message(&self) -> bool {
-        let turns = [("system", "<1>"), ("user", "<2>"), ("system", "<3>"), ("user", "<4>")];
-        let chat = Chat::new(turns.map(|(role, text)| Message::new(role, Text::from(text))).into());
+        let mut template = Self { light, full, needs, abilities: Abilities::default() };
         let bounds = Bounds { effort: Effort::Full, expected_bytes: 0, max_bytes: usize::MAX };
-        let text = self.render(&chat, Dialect::Vllm, bounds).ok().flatten().unwrap_or_default();
-        let places = turns.map(|(_, marker)| utf8(&text).find(marker));
-        places[0].is_some() && places.is_sorted()
+        template.abilities = Abilities::probe(&source, |chat| {
+            String::from_utf8(template.render(chat, Dialect::Vllm, bounds).ok()??).ok()
+        });
+        Ok(template)
     }
 
     /// The text is UTF-8. It is none if light effort was not enough.

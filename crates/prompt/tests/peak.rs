@@ -15,7 +15,7 @@ static ALLOCATOR: PeakAlloc = PeakAlloc;
 
 /// A body, and what is repeated in place of its `@`. Each copy has its number in place of `#`.
 #[rustfmt::skip]
-const SHAPES: [(Kind, &str, &str); 12] = [
+const SHAPES: [(Kind, &str, &str); 13] = [
     (Kind::Chat, r#"{"messages":[{"role":"user","content":"@"}]}"#, r"1\t"),
     (Kind::Chat, r#"{"messages":[{"role":"user","content":"@"}]}"#, "q"),
     (Kind::Chat, r#"{"messages":[{"role":"user","content":[@""]}]}"#, r#""a","#),
@@ -26,7 +26,8 @@ const SHAPES: [(Kind, &str, &str); 12] = [
     (Kind::Chat, r#"{"messages":[@0]}"#, "0,"),
     (Kind::Completion, r#"{"prompt":[@1]}"#, "1,"),
     (Kind::CountTokens, r#"{"messages":[{"role":"user","content":[@{"type":"text","text":"a"}]}]}"#, r#"{"type":"tool_result","tool_use_id":"1"},"#),
-    (Kind::Responses, r#"{"input":"a","tools":[@{"type":"x"}]}"#, r##"{"type":"custom","name":"#"},"##),
+    (Kind::CountTokens, r#"{"messages":[{"role":"user","content":[{"type":"tool_result","tool_use_id":"1","content":[@{"type":"text","text":"a"}]}]}]}"#, r#"{"type":"tool_reference","tool_name":"f"},{"type":"search_result","content":"a"},"#),
+    (Kind::Responses, r#"{"input":"a","tools":[@{"type":"web_search"}]}"#, r##"{"type":"custom","name":"#"},"##),
     (Kind::Responses, r#"{"input":[@{"role":"user","content":"a"}]}"#, r#"{"type":"tool_search_call","call_id":""},"#),
 ];
 

@@ -58,7 +58,7 @@ pub(crate) fn chat(body: &Record, parser: &mut Parser, fault: &mut Option<Fault>
         add_generation_prompt: body.read("add_generation_prompt", flag)?.unwrap_or(true),
         continue_final_message: body.read("continue_final_message", flag)?.unwrap_or(false),
         variables: body.read("chat_template_kwargs", object)?.cloned().unwrap_or_default(),
-        has_reminders: false,
+        is_converted: false,
     };
     match chat.messages.is_empty() {
         true => Err(Fault::new("must not be empty").at("messages")),

@@ -10,12 +10,12 @@ use crate::requests::{configured, embedded, encode};
 
 const EVERYTHING: &str = "{{ tools | tojson }}{{ messages | tojson }}{{ enable_thinking }}";
 
-fn parse(kind: Kind, body: &Value) -> Body {
+pub fn parse(kind: Kind, body: &Value) -> Body {
     Body::parse(kind, body.to_string().into()).unwrap()
 }
 
 /// The chat that an engine is sent, which must render as the request itself does.
-fn sent_with(tokenizer: Tokenizer, kind: Kind, body: &Value) -> Value {
+pub fn sent_with(tokenizer: Tokenizer, kind: Kind, body: &Value) -> Value {
     let (encoder, model) = (Encoder::new(Arc::new(tokenizer), 1 << 20), ModelSpec::engine("m"));
     let mut given = parse(kind, body);
     let mut chat = Body::parse(Kind::Chat, encoder.engine_json(&given, &model)).unwrap();
@@ -27,7 +27,7 @@ fn sent_with(tokenizer: Tokenizer, kind: Kind, body: &Value) -> Value {
     serde_json::from_slice(&chat.bytes).unwrap()
 }
 
-fn sent(kind: Kind, body: &Value) -> Value {
+pub fn sent(kind: Kind, body: &Value) -> Value {
     sent_with(configured(json!({"chat_template": EVERYTHING})), kind, body)
 }
 
@@ -42,7 +42,7 @@ fn a_messages_request_becomes_a_chat() {
         "model": "m", "max_tokens": 9, "stream": true, "stop_sequences": ["END"], "top_k": 5,
         "metadata": {"user_id": "u"}, "priority": -1,
         "system": [{"type": "text", "text": "Be "}, {"type": "text", "text": "brief.", "cache_control": {}}],
-        "tools": [{"name": "ls", "input_schema": {}}, {"type": "web_search_20250305", "name": "web_search"}],
+        "tools": [{"name": "ls", "input_schema": {}}],
         "tool_choice": {"type": "any", "disable_parallel_tool_use": true},
         "thinking": {"type": "disabled"},
         "messages": [
@@ -67,9 +67,11 @@ fn a_messages_request_becomes_a_chat() {
             {"role": "user", "content": "List."},
             {"role": "assistant", "content": "", "reasoning_content": "Hm.",
              "tool_calls": [call("1", "ls", r#"{"path":"é","share":1e-07}"#)]},
-            {"role": "tool", "content": "a.rs", "tool_call_id": "1"},
-            {"role": "user", "content": [{"type": "image_url", "image_url": {"url": "data:image/png;base64,AA"}}]},
-            {"role": "user", "content": "Go on."},
+            {"role": "tool", "content": "a.rs\n[Image 1 of the next message]", "tool_call_id": "1"},
+            {"role": "user", "content": [
+                {"type": "image_url", "image_url": {"url": "data:image/png;base64,AA"}},
+                {"type": "text", "text": "Go on."},
+            ]},
         ],
     });
     assert_eq!(sent(Kind::Messages, &body), expected);
@@ -149,8 +151,7 @@ fn a_responses_request_becomes_a_chat() {
     });
     let chat = sent(Kind::Responses, &body);
     let messages = json!([
-        {"role": "system", "content": "Be brief."},
-        {"role": "developer", "content": [{"type": "text", "text": "No network."}]},
+        {"role": "system", "content": "Be brief.\n\nNo network."},
         {"role": "assistant", "content": "On it.", "reasoning_content": "Hm.",
          "tool_calls": [call("1", "fs__ls", "{}"), call("2", "patch", r#"{"input":"+a"}"#)]},
         {"role": "tool", "content": "a.rs", "tool_call_id": "1"},
@@ -201,7 +202,11 @@ fn bad_requests_in_either_format_name_their_cause() {
             blocks(json!({"type": "text"})),
             "`messages[0].content[0].text`: is required",
         ),
-        (Kind::Messages, blocks(json!({"type": "document"})), "`document` is not supported"),
+        (
+            Kind::Messages,
+            blocks(json!({"type": "document", "source": {"type": "url"}})),
+            "`document`",
+        ),
         (Kind::Messages, blocks(json!({"type": "tool_use"})), "cannot be in a `user` message"),
         (Kind::Messages, blocks(picture), "takes only text"),
         (Kind::Messages, json!({"tools": [{"name": "f"}]}), "`tools[0].input_schema`: is required"),

@@ -1,4 +1,5 @@
 mod bounds;
+mod converted;
 mod engines;
 mod formats;
 mod memo;

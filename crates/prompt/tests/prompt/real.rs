@@ -19,7 +19,6 @@ fn models() -> impl Iterator<Item = (PathBuf, Tokenizer)> {
 #[derive(Deserialize)]
 struct Case {
     engine: String,
-    kind: String,
     request: Value,
     /// None if the template refuses the request.
     tokens: Option<Vec<u32>>,
@@ -27,12 +26,7 @@ struct Case {
 
 impl Case {
     fn body(&self) -> Body {
-        let kind = match &*self.kind {
-            "messages" => Kind::CountTokens,
-            "responses" => Kind::Responses,
-            _ => Kind::Tokenize,
-        };
-        let mut body = Body::parse(kind, self.request.to_string().into()).unwrap();
+        let mut body = Body::parse(Kind::Tokenize, self.request.to_string().into()).unwrap();
         body.dialect = if self.engine == "sglang" { Dialect::Sglang } else { Dialect::Vllm };
         body
     }

@@ -17,21 +17,14 @@ from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
 
-from requests_to_try import CHATS, MESSAGES, RESPONSES, Json
+from requests_to_try import CHATS, Json
 
-Render = Callable[[str, Json], list[int]]
+Render = Callable[[Json], list[int]]
 
 
 def vllm(folder: Path) -> Render:
     from vllm.config import DeviceConfig, ModelConfig, VllmConfig
-    from vllm.entrypoints.anthropic.protocol import AnthropicMessagesRequest
-    from vllm.entrypoints.anthropic.serving import AnthropicServingMessages
     from vllm.entrypoints.openai.chat_completion.protocol import ChatCompletionRequest
-    from vllm.entrypoints.openai.responses.protocol import ResponsesRequest
-    from vllm.entrypoints.openai.responses.utils import (
-        construct_input_messages,
-        construct_tool_dicts,
-    )
     from vllm.platforms import current_platform
     from vllm.renderers.online_renderer import OnlineRenderer
     from vllm.renderers.registry import renderer_from_config
@@ -47,28 +40,11 @@ def vllm(folder: Path) -> Render:
         tool_parser="pythonic",
     )
 
-    async def render(kind: str, body: Json) -> Any:
-        if kind == "responses":
-            asked = ResponsesRequest(**body)
-            messages = construct_input_messages(
-                request_instructions=asked.instructions, request_input=asked.input
-            )
-            # A chat has another name for these parts.
-            messages = json.dumps(messages, default=list).replace('"input_text"', '"text"')
-            chat = ChatCompletionRequest(
-                messages=json.loads(messages),
-                tools=construct_tool_dicts(asked.template_tools(), "auto"),
-                reasoning_effort=asked.reasoning and asked.reasoning.effort,
-            )
-        elif kind == "messages":
-            given = AnthropicMessagesRequest(model="m", max_tokens=1, **body)
-            chat = AnthropicServingMessages.to_chat_completion_request(given)
-        else:
-            chat = ChatCompletionRequest(**body)
-        return (await renderer.render_chat(chat))[1][0]
+    async def render(body: Json) -> Any:
+        return (await renderer.render_chat(ChatCompletionRequest(**body)))[1][0]
 
     loop = asyncio.new_event_loop()
-    return lambda kind, body: loop.run_until_complete(render(kind, body))["prompt_token_ids"]
+    return lambda body: loop.run_until_complete(render(body))["prompt_token_ids"]
 
 
 def sglang(folder: Path) -> Render:
@@ -95,7 +71,7 @@ def sglang(folder: Path) -> Render:
     templates.load_chat_template(manager, None, str(folder))
     serving = OpenAIServingChat(manager, templates)
 
-    def render(_kind: str, body: Json) -> Any:
+    def render(body: Json) -> Any:
         return serving._process_messages(ChatCompletionRequest(**body), False).prompt_ids
 
     return render
@@ -111,20 +87,17 @@ def record(engine: str, model: Path, template: Path, folder: Path) -> int:
     (folder / "tokenizer_config.json").write_text(json.dumps(config))
     shutil.copy(template, folder / "chat_template.jinja")
     render = {"vllm": vllm, "sglang": sglang}[engine](folder)
-    # A router sends engines nothing but chats, and converts the other formats as vLLM does.
-    others = {"messages": MESSAGES, "responses": RESPONSES} if engine == "vllm" else {}
     cases = []
-    for kind, requests in {"chat": CHATS, **others}.items():
-        for request in requests:
-            # SGLang tokenises the text to continue by itself, which can change the last tokens.
-            if engine == "sglang" and request.get("continue_final_message"):
-                continue
-            try:
-                tokens = render(kind, copy.deepcopy(request))
-            except Exception as refusal:
-                print(f"{folder.name}, {kind}: {refusal!r:.200}", file=sys.stderr)
-                continue
-            cases.append({"engine": engine, "kind": kind, "request": request, "tokens": tokens})
+    for request in CHATS:
+        # SGLang tokenises the text to continue by itself, which can change the last tokens.
+        if engine == "sglang" and request.get("continue_final_message"):
+            continue
+        try:
+            tokens = render(copy.deepcopy(request))
+        except Exception as refusal:
+            print(f"{folder.name}: {refusal!r:.200}", file=sys.stderr)
+            continue
+        cases.append({"engine": engine, "request": request, "tokens": tokens})
     (folder / "expected.json").write_text(json.dumps(cases))
     return len(cases)
 

@@ -104,7 +104,7 @@ def prepare(model: str, template: str | None, root: Path) -> None:
     tokenizer = PreTrainedTokenizerFast.from_pretrained(folder)
     cases: list[tuple[Json, Any]] = [({"prompt": it}, tokenizer.encode(it)) for it in TEXTS]
     cases += [(request, chat_tokens(tokenizer, request)) for request in CHATS]
-    named = [{"engine": "vllm", "kind": "chat", "request": it, "tokens": ids} for it, ids in cases]
+    named = [{"engine": "vllm", "request": it, "tokens": ids} for it, ids in cases]
     (folder / "expected.json").write_text(json.dumps(named))
 
 

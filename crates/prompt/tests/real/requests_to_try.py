@@ -6,8 +6,8 @@ from typing import Any
 Json = dict[str, Any]
 
 
-def text(words: str, kind: str = "text") -> Json:
-    return {"type": kind, "text": words}
+def text(words: str) -> Json:
+    return {"type": "text", "text": words}
 
 
 def message(role: str, content: Any, **fields: Any) -> Json:
@@ -71,48 +71,5 @@ CHATS: list[Json] = [
         "messages": [USER, message("assistant", "Let me")],
         "add_generation_prompt": False,
         "continue_final_message": True,
-    },
-]
-
-USE = {"type": "tool_use", "id": CALL_ID, "name": "read", "input": INPUT}
-THOUGHT = {"type": "thinking", "thinking": "Hm.", "signature": ""}
-MESSAGES: list[Json] = [
-    {"system": [text(BILLING), text("Be "), text("brief.")], "messages": [message("user", PARTS)]},
-    {
-        "tools": [{**DESCRIBED, "input_schema": SCHEMA}, {"name": "bare", "input_schema": {}}],
-        "output_config": {"effort": "low"},
-        "messages": [
-            USER,
-            message("assistant", [THOUGHT, text("On it."), USE]),
-            message("user", [{"type": "tool_result", "tool_use_id": CALL_ID, "content": PARTS}]),
-        ],
-    },
-]
-
-GRAMMAR = {"type": "grammar", "syntax": "lark", "definition": "start: /.+/"}
-FUNCTION = {"type": "function", **DESCRIBED, "parameters": SCHEMA, "strict": False}
-FOUND = {**FUNCTION, "name": "found"}
-RESPONSES: list[Json] = [
-    {"instructions": "Be brief.", "input": ODD_TEXT, "reasoning": {"effort": "low"}},
-    {
-        "instructions": "Be brief.",
-        "tools": [
-            FUNCTION,
-            {"type": "custom", "name": "patch", "description": "Edits", "format": GRAMMAR},
-            {"type": "namespace", "name": "fs", "description": "Files", "tools": [FUNCTION]},
-            {"type": "tool_search", "execution": "client"},
-        ],
-        "input": [
-            message("developer", [text("No network.", "input_text")]),
-            message("user", [text("one", "input_text"), text("two", "input_text")]),
-            {"type": "reasoning", "summary": [], "content": [text("Hm.", "reasoning_text")]},
-            message("assistant", [text("On it.", "output_text")], type="message"),
-            {"type": "function_call", "call_id": CALL_ID, "name": "read", "arguments": "{}"},
-            {"type": "function_call_output", "call_id": CALL_ID, "output": "fn main() {}"},
-            {"type": "custom_tool_call", "call_id": "call00002", "name": "patch", "input": "+a"},
-            {"type": "custom_tool_call_output", "call_id": "call00002", "output": "Done"},
-            {"type": "tool_search_call", "call_id": "call00003", "arguments": {"query": "q"}},
-            {"type": "tool_search_output", "call_id": "call00003", "tools": [FOUND]},
-        ],
     },
 ]

@@ -13,7 +13,7 @@ use quillpath_core::wire::{EngineResponse, EngineUsage, TokenSources, Update};
 use serde_json::json;
 use tokio::time::timeout;
 
-use super::body::{Usage, is_aborted, streamed_error};
+use super::body::{Usage, finish_reasons, is_aborted, streamed_error};
 use super::engine::{MAX_REPLY_BYTES, TooLong, read_whole};
 use super::job::RelayJob;
 use crate::clock::now;
@@ -62,7 +62,7 @@ impl RelayJob {
     ) -> anyhow::Result<Update> {
         let mut head = Some(content_type(&response));
         let mut events = Events { body: response.into_body(), buffer: BytesMut::new() };
-        let mut last_usage = None;
+        let (mut last_usage, mut has_finished) = (None, None);
         loop {
             let mut event = events.next().await?;
             let Some(data) = event.strip_prefix(b"data:").map(<[u8]>::trim_ascii) else {
@@ -72,7 +72,9 @@ impl RelayJob {
                 }
                 continue;
             };
-            ensure!(!is_aborted(data), "the engine aborted the answer");
+            has_finished = has_finished.max(finish_reasons(data).map(|it| !it.is_empty()).max());
+            let ends_early = data == b"[DONE]" && has_finished == Some(false);
+            ensure!(!is_aborted(data) && !ends_early, "the engine aborted the answer");
             if let Some(status) = streamed_error(data) {
                 if head.is_some() {
                     return Ok(self.judge_error(status, JSON.into(), event.slice_ref(data)));

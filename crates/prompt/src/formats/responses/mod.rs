@@ -1,61 +1,128 @@
-//! OpenAI's Responses API without stored state, converted to a chat as vLLM converts it.
+//! OpenAI's Responses API without stored state, converted to a chat.
 
+mod items;
 mod tools;
 
 use minijinja::Value;
 
-use self::tools::{CUSTOM_INPUT, SEARCH_FUNCTION, Tools, function_name};
+use self::items::Reader;
 pub use self::tools::{ToolAlias, ToolKind};
-use super::{Translation, arguments, json_schema_format, named_tool_choice, unsupported};
-use crate::chat::{Call, Chat, Content, Message, Part};
+use super::{Translation, json_schema_format, object_with, off, one_of, only, refuse};
 use crate::error::Fault;
-use crate::json::read::{self, Read, each, flag, object, string, text};
+use crate::json::read::{Read, each, flag, object, string, text};
 use crate::json::{self, Parser, Record, list, typed};
-use crate::text::{Text, utf8};
+use crate::text::utf8;
 
 const NO_STATE: &str =
     "needs stored state, which this server does not keep: send the whole conversation in `input`";
+const STATEFUL: &[&str] = &["previous_response_id", "conversation", "prompt", "background"];
+
+const READ: &[&str] = &[
+    "input",
+    "instructions",
+    "tools",
+    "tool_choice",
+    "parallel_tool_calls",
+    "max_output_tokens",
+    "stop",
+    "reasoning",
+    "text",
+    "include",
+    "top_logprobs",
+    "prompt_cache_options",
+];
+
+const HARMLESS: &[&str] = &[
+    // These concern OpenAI's storage, caching and accounts. The last is Codex's.
+    "access_programs",
+    "betas",
+    "prompt_cache_retention",
+    "safety_identifier",
+    "storage_routing",
+    "store",
+    "client_metadata",
+    // It counts only calls of OpenAI's own tools.
+    "max_tool_calls",
+    // It matters only for a prompt that is too long, and that is refused.
+    "truncation",
+];
 
 pub(crate) fn translate(body: &Record, parser: &mut Parser) -> Read<(Translation, Vec<ToolAlias>)> {
-    let is_set = |name: &&str| body.get(name).is_some_and(Value::is_true);
-    if let Some(name) =
-        ["previous_response_id", "conversation", "prompt", "background"].into_iter().find(is_set)
-    {
+    check_settings(body)?;
+    let mut reader = Reader::new(parser);
+    body.read("tools", |tools| reader.tools.add_all(tools))?;
+    let context = body.read("reasoning", |it| reasoning(it, &mut reader))?.flatten();
+    let verbosity = body.read("text", |it| text_options(it, &mut reader))?.flatten();
+    reader.conversation.instruct(body.read("instructions", text)?.unwrap_or_default());
+    body.need("input", |input| reader.input(input))?;
+
+    let Reader { mut conversation, mut tools, effort, format, is_unfinished, .. } = reader;
+    conversation.instructions.extend(verbosity.map(Into::into));
+    if context == Some("current_turn") {
+        let earlier = conversation.messages.iter_mut().rev().skip_while(|it| !it.is("user"));
+        earlier.for_each(|message| message.reasoning = None);
+    }
+    let chat = conversation.finish("\n\n", is_unfinished);
+    let mut translation = Translation::new(chat, body, &[READ, HARMLESS, STATEFUL])?;
+    translation.chat.reasoning_effort = effort;
+    translation.settings = (translation.settings.with_fields(body, &["stop"]))
+        .with_some("max_tokens", body.get("max_output_tokens").cloned())
+        .with_some("response_format", format);
+    let choice = body.read("tool_choice", |choice| tools.choose(choice))?;
+    tools.offered.offer(&mut translation, choice, body.read("parallel_tool_calls", flag)?)?;
+    Ok((translation, tools.aliases))
+}
+
+fn check_settings(body: &Record) -> Read<()> {
+    if let Some(name) = STATEFUL.iter().find(|name| body.get(name).is_some_and(Value::is_true)) {
         return Err(Fault::new(NO_STATE).at(name));
     }
-    let mut reader =
-        Reader { messages: Vec::new(), tools: Tools::default(), is_unfinished: false, parser };
-    body.read("tools", |tools| reader.tools.add_all(tools))?;
-    let instructions = body.read("instructions", text)?.filter(|text| !text.is_empty());
-    reader.messages.extend(instructions.map(|text| Message::new("system", text)));
-    body.need("input", |input| {
-        match (Text::of(input), read::items(input)) {
-            (Some(text), _) => reader.messages.push(Message::new("user", text)),
-            (None, Ok(_)) => each(input, |item| reader.item(object(item)?))?,
-            _ => return Err(read::expected("a string or a list of items", input)),
+    refuse(
+        body,
+        &["background_options", "context_management", "image", "moderation", "multi_agent"],
+    )?;
+    body.read("top_logprobs", off)?;
+    body.read_inner(["prompt_cache_options", "prewarm"], off)?;
+    // The other things that can be included belong to items that no answer here has.
+    let included = |name| match string(name)? {
+        name @ "message.output_text.logprobs" => {
+            Err(Fault::new(format_args!("`{name}` is not supported")))
         }
-        if reader.messages.is_empty() { Err(Fault::new("must not be empty")) } else { Ok(()) }
-    })?;
-    let Reader { messages, tools, is_unfinished, .. } = reader;
-    let (tools, aliases) = tools.finish();
-    let Translation { mut chat, mut settings } =
-        Translation::new(Chat { tools, ..Chat::new(messages) }, body)?;
+        _ => Ok(()),
+    };
+    body.read("include", |all| each::<_, ()>(all, included)).map(drop)
+}
 
-    (chat.continue_final_message, chat.add_generation_prompt) = (is_unfinished, !is_unfinished);
-    chat.reasoning_effort = body.read_inner(["reasoning", "effort"], text)?;
-    let choice = body.read("tool_choice", tool_choice)?;
-    if chat.tools.is_some() {
-        chat.tool_choice = choice;
-        settings =
-            settings.with_some("parallel_tool_calls", body.read("parallel_tool_calls", flag)?);
+/// Gives the `context`, which says whose reasoning the model sees again.
+fn reasoning<'a>(options: &'a Value, reader: &mut Reader) -> Read<Option<&'a str>> {
+    // Reasoning is returned whole, so there is no need of a summary.
+    let options =
+        object_with(options, &["effort", "context", "mode", "summary", "generate_summary"])?;
+    options.read("mode", one_of(&["standard"]))?;
+    reader.effort = options.read("effort", text)?;
+    options.read("context", one_of(&["auto", "all_turns", "current_turn"]))
+}
+
+/// Gives an instruction for the `verbosity`, which engines lack and Codex sends.
+fn text_options(options: &Value, reader: &mut Reader) -> Read<Option<&'static str>> {
+    let options = object_with(options, &["format", "verbosity"])?;
+    reader.format = options.read("format", format)?;
+    Ok(match options.read("verbosity", one_of(&["low", "medium", "high"]))? {
+        Some("low") => Some("Keep your answers concise."),
+        Some("high") => Some("Give detailed answers."),
+        _ => None,
+    })
+}
+
+fn format(format: &Value) -> Read<Record> {
+    match object(format)?.need("type", one_of(&["text", "json_object", "json_schema"]))? {
+        "json_schema" => {
+            let fields = ["name", "description", "schema", "strict"];
+            let format = only(object(format)?, &[&["type"], &fields])?;
+            Ok(json_schema_format(Record::default().with_fields(format, &fields)))
+        }
+        kind => object_with(format, &["type"]).map(|_| typed(kind)),
     }
-    settings = (settings.with_fields(body, &["stop"]))
-        .with_some("max_tokens", body.get("max_output_tokens").cloned())
-        .with_some(
-            "response_format",
-            body.read_inner(["text", "format"], |it| format(object(it)?))?,
-        );
-    Ok((Translation { chat, settings }, aliases))
 }
 
 /// The members of the request that its response repeats, as JSON with no braces around them.
@@ -74,141 +141,4 @@ pub(crate) fn echo(body: &Record) -> String {
     ];
     let json = json::compact(&defaults.with_fields(body, &repeated).into());
     utf8(&json[1..json.len() - 1]).to_owned()
-}
-
-fn tool_choice(value: &Value) -> Read<Value> {
-    let Some(choice) = Record::of(value) else { return text(value).map(Value::from) };
-    match choice.need("type", string)? {
-        "function" | "custom" => Ok(named_tool_choice(function_name(choice)?)),
-        "allowed_tools" => choice.need("mode", text).map(Value::from),
-        kind => Err(unsupported("a tool choice", kind)),
-    }
-}
-
-fn format(format: &Record) -> Read<Record> {
-    Ok(match format.need("type", string)? {
-        "json_schema" => {
-            let fields = ["name", "description", "schema", "strict"];
-            json_schema_format(Record::default().with_fields(format, &fields))
-        }
-        kind => typed(kind),
-    })
-}
-
-struct Reader<'a> {
-    messages: Vec<Message>,
-    tools: Tools,
-    /// Whether the latest item is an answer that the model is to go on with.
-    is_unfinished: bool,
-    parser: &'a mut Parser,
-}
-
-impl Reader<'_> {
-    fn item(&mut self, item: &Record) -> Read<()> {
-        self.is_unfinished = false;
-        let is_reference = item.get("role").is_none() && item.get("id").is_some();
-        match item.read("type", string)?.unwrap_or(if is_reference {
-            "item_reference"
-        } else {
-            "message"
-        }) {
-            "message" => self.message(item)?,
-            "reasoning" => {
-                let texts =
-                    |name| item.read(name, |all| each(all, |it| object(it)?.need("text", text)));
-                let all: Option<Vec<_>> = texts("content")?.filter(|all: &Vec<_>| !all.is_empty());
-                // Encrypted reasoning comes from OpenAI's own models, and no other can read it.
-                if let Some(texts) = all.or(texts("summary")?).filter(|all| !all.is_empty()) {
-                    self.answer(|it| it.reasoning.is_none()).reasoning = Some(texts[0].clone());
-                }
-            }
-            "function_call" => {
-                let arguments = arguments(item.get("arguments"), self.parser);
-                self.call(item, function_name(item)?, arguments)?;
-            }
-            "custom_tool_call" => {
-                let input = item.read("input", text)?.unwrap_or_default();
-                self.call(
-                    item,
-                    function_name(item)?,
-                    Record::default().with(CUSTOM_INPUT, input).into(),
-                )?;
-            }
-            "tool_search_call" => {
-                let arguments = arguments(item.get("arguments"), self.parser);
-                self.call(item, SEARCH_FUNCTION.into(), arguments)?;
-            }
-            "function_call_output" | "custom_tool_call_output" => {
-                let output = item.need("output", content)?;
-                self.messages.push(Message::tool_result(item.need("call_id", text)?, output));
-            }
-            "tool_search_output" => {
-                let found = item.need("tools", |tools| self.tools.describe_found(tools))?;
-                self.messages.push(Message::tool_result(item.need("call_id", text)?, found));
-            }
-            "additional_tools" => item.need("tools", |tools| self.tools.add_all(tools))?,
-            "agent_message" => {
-                self.messages.push(Message::new("user", item.need("content", content)?))
-            }
-            "item_reference" => {
-                return Err(Fault::new(format_args!("an item reference {NO_STATE}")));
-            }
-            kind => return Err(unsupported("an input item", kind)),
-        }
-        Ok(())
-    }
-
-    fn message(&mut self, item: &Record) -> Read<()> {
-        let (role, content) = (item.need("role", string)?, item.need("content", content)?);
-        match role {
-            "assistant" => {
-                let texts: Vec<_> = content.parts.iter().map(Part::text).collect();
-                self.answer(|it| it.content.parts.is_empty()).content =
-                    Text::join(&texts, "").into();
-                self.is_unfinished =
-                    matches!(item.read("status", string)?, Some("in_progress" | "incomplete"));
-            }
-            "user" | "system" | "developer" => self.messages.push(Message::new(role, content)),
-            _ => {
-                return Err(
-                    Fault::new("must be `user`, `assistant`, `system` or `developer`").at("role")
-                );
-            }
-        }
-        Ok(())
-    }
-
-    fn call(&mut self, item: &Record, name: Text, arguments: Value) -> Read<()> {
-        let call = Call { id: item.need("call_id", text)?, name, arguments };
-        self.answer(|_| true).calls.push(call);
-        Ok(())
-    }
-
-    /// One answer's reasoning, text and calls are separate items, and make one message.
-    fn answer(&mut self, has_room: impl Fn(&Message) -> bool) -> &mut Message {
-        if !self.messages.last().is_some_and(|last| last.is("assistant") && has_room(last)) {
-            self.messages.push(Message::new("assistant", Content::default()));
-        }
-        self.messages.last_mut().expect("one was just added")
-    }
-}
-
-fn content(value: &Value) -> Read<Content> {
-    if let Some(text) = Text::of(value) {
-        return Ok(text.into());
-    }
-    read::items(value).map_err(|_| read::expected("a string or a list of parts", value))?;
-    each(value, |part| {
-        let part = object(part)?;
-        match part.need("type", string)? {
-            "input_text" | "output_text" | "text" => part.need("text", text).map(Part::Text),
-            // Codex puts plain text in the second, for models that are not OpenAI's.
-            kind @ ("refusal" | "encrypted_content") => part.need(kind, text).map(Part::Text),
-            "input_image" | "input_file" if part.get("file_id").is_some() => {
-                Err(Fault::new(NO_STATE).at("file_id"))
-            }
-            "input_image" => part.need("image_url", text).map(Part::image),
-            kind => Err(unsupported("a content part", kind)),
-        }
-    })
 }

@@ -1,16 +1,18 @@
 //! The Responses API's kinds of tools, each shown to the model as a plain function.
 //!
-//! The names and wording are vLLM's, so that a model gets the same prompt with or without a router.
+//! The functions' names are vLLM's, so that a model calls a tool alike with or without a router.
 
+use std::collections::HashSet;
 use std::sync::LazyLock;
 
 use minijinja::Value;
 
-use crate::chat::Tool;
 use crate::error::Fault;
+use crate::formats::toolbox::{Choice, Toolbox, described, not_offered};
+use crate::formats::{object_with, off, one_of, only, unsupported};
 use crate::json::read::{Read, any_object, each, object, string, text};
-use crate::json::{self, Layout, Record, list, typed};
-use crate::text::{Text, utf8};
+use crate::json::{Record, list, typed};
+use crate::text::Text;
 
 /// The one argument of a custom tool's function.
 pub(super) const CUSTOM_INPUT: &str = "input";
@@ -53,74 +55,71 @@ fn qualified(namespace: Option<&str>, name: Text) -> Text {
 
 #[derive(Default)]
 pub(super) struct Tools {
-    /// By name. A later definition replaces an earlier one.
-    functions: Record,
-    aliases: Vec<ToolAlias>,
+    pub offered: Toolbox,
+    pub aliases: Vec<ToolAlias>,
+    /// The functions of the list that is being read.
+    added: Vec<Text>,
 }
 
 impl Tools {
-    pub fn finish(self) -> (Option<Vec<Tool>>, Vec<ToolAlias>) {
-        let tool = |(_, function): &(Text, Value)| Tool {
-            function: function.clone(),
-            defer_loading: None,
-        };
-        let tools: Vec<_> = self.functions.fields().iter().map(tool).collect();
-        ((!tools.is_empty()).then_some(tools), self.aliases)
-    }
-
-    pub fn add_all(&mut self, tools: &Value) -> Read<()> {
-        each(tools, |tool| {
+    /// Gives the names of their functions.
+    pub fn add_all(&mut self, tools: &Value) -> Read<Vec<Text>> {
+        each::<_, ()>(tools, |tool| {
             let tool = object(tool)?;
             if tool.need("type", string)? != "namespace" {
-                return self.add(tool, None);
+                return self.add(tool, None, None);
             }
+            only(tool, &[&["type", "name", "description", "tools"]])?;
             let namespace = tool.need("name", namespace)?;
-            tool.need("tools", |all| each(all, |it| self.add(object(it)?, Some(namespace))))
-        })
+            // It is said once, with the first of them.
+            let mut about = (tool.read("description", string)?.filter(|it| !it.is_empty()))
+                .map(|it| format!("About all `{namespace}__` tools: {it}").into());
+            tool.need("tools", |all| {
+                each(all, |it| self.add(object(it)?, Some(namespace), about.take()))
+            })
+        })?;
+        Ok(std::mem::take(&mut self.added))
     }
 
-    /// The tools that a search found, one to a line. They stay out of the list at the start of the
-    /// prompt, so that a search does not change it.
-    pub fn describe_found(&mut self, tools: &Value) -> Read<Text> {
-        let mut found = Self::default();
-        found.add_all(tools)?;
-        self.aliases.append(&mut found.aliases);
-        let line = |(_, function): &(Text, Value)| {
-            let function = Record::of(function).expect("a function is an object");
-            let shown = (Record::default().with_fields(function, &["name", "parameters"]))
-                .with("type", "function")
-                .with_fields(function, &["description"]);
-            utf8(&json::write(&shown.into(), Layout::python()).expect("it came from JSON")).into()
+    fn add(&mut self, tool: &Record, namespace: Option<&str>, about: Option<Text>) -> Read<()> {
+        let with = |known: &[&str]| {
+            only(
+                tool,
+                &[&["type", "description", "defer_loading", "allowed_callers", "async"], known],
+            )?;
+            tool.read("async", off)
         };
-        Ok(Text::join(&found.functions.fields().iter().map(line).collect::<Vec<Text>>(), "\n"))
-    }
-
-    fn add(&mut self, tool: &Record, namespace: Option<&str>) -> Read<()> {
-        let described = tool.read("description", text)?;
+        let mut description = tool.read("description", text)?;
         let parameters = tool.read("parameters", any_object)?;
-        let (kind, name, description, parameters) = match tool.need("type", string)? {
-            "function" => (ToolKind::Function, tool.need("name", text)?, described, parameters),
+        let (kind, name, more, parameters) = match tool.need("type", string)? {
+            "function" => {
+                with(&["name", "parameters", "strict", "output_schema"])?;
+                let output = described("The schema of its output", tool.get("output_schema"));
+                (ToolKind::Function, tool.need("name", text)?, output, parameters)
+            }
             "custom" => {
-                let grammar = tool.read("format", |format| grammar(object(format)?))?.flatten();
-                let texts: Vec<_> = described.into_iter().chain(grammar).collect();
-                let description = (!texts.is_empty()).then(|| Text::join(&texts, "\n\n"));
-                (
-                    ToolKind::Custom,
-                    tool.need("name", text)?,
-                    description,
-                    Some(CUSTOM_SCHEMA.clone()),
-                )
+                with(&["name", "format"])?;
+                let grammar = tool.read("format", grammar)?.flatten();
+                (ToolKind::Custom, tool.need("name", text)?, grammar, Some(CUSTOM_SCHEMA.clone()))
             }
             "tool_search" if tool.read("execution", string)? == Some("client") => {
-                let description =
-                    "Search for tools that are not loaded yet and load the matching ones.";
+                with(&["execution", "parameters"])?;
+                description.get_or_insert_with(|| {
+                    "Search for tools that are not loaded yet and load the matching ones.".into()
+                });
                 let schema = one_string("query", "What to search the available tools for.");
-                let (description, schema) =
-                    (described.or(Some(description.into())), parameters.or(Some(schema.into())));
-                (ToolKind::Search, SEARCH_FUNCTION.into(), description, schema)
+                (ToolKind::Search, SEARCH_FUNCTION.into(), None, parameters.or(Some(schema.into())))
             }
-            // The others, such as web search, run on OpenAI's servers.
-            _ => return Ok(()),
+            "tool_search" => {
+                self.offered.loads_all = true;
+                return Ok(());
+            }
+            kind if is_web_search(kind) => {
+                self.offered.web_search = Some(kind.into());
+                return Ok(());
+            }
+            // OpenAI runs some of the others. The rest have no schema, as its models know them.
+            kind => return Err(unsupported("a tool", kind)),
         };
         let function = qualified(namespace, name.clone());
         if kind != ToolKind::Function || namespace.is_some() {
@@ -132,13 +131,52 @@ impl Tools {
                 kind,
             });
         }
-        let definition = (Record::default().with("name", &function))
-            .with_some("description", description)
-            .with_some("parameters", parameters)
-            .with_fields(tool, &["strict", "defer_loading"]);
-        self.functions.set(function, definition.into());
-        Ok(())
+        self.added.push(function.clone());
+        self.offered.define(function, [about, description, more], parameters, tool)
     }
+
+    pub fn choose(&mut self, value: &Value) -> Read<Choice> {
+        let Some(choice) = Record::of(value) else { return mode(value) };
+        if choice.need("type", string)? != "allowed_tools" {
+            return self.chosen(choice).map(Choice::Named);
+        }
+        only(choice, &[&["type", "mode", "tools"]])?;
+        let mut allows_search = false;
+        let allowed: HashSet<_> = choice.need("tools", |all| {
+            each(all, |tool| match object(tool)? {
+                tool if is_web_search(tool.need("type", string)?) => {
+                    allows_search = true;
+                    Ok(None)
+                }
+                tool => self.chosen(tool).map(|name| Some(name.to_string())),
+            })
+        })?;
+        self.offered.keep_only(|name| allowed.contains(&Some(name.to_owned())));
+        self.offered.web_search.take_if(|_| !allows_search);
+        choice.need("mode", mode)
+    }
+
+    /// The function of a tool that a choice names.
+    fn chosen(&self, tool: &Record) -> Read<Text> {
+        let name = match tool.need("type", string)? {
+            "function" | "custom" => function_name(only(tool, &[&["type", "name", "namespace"]])?)?,
+            "tool_search" => SEARCH_FUNCTION.into(),
+            kind => return Err(unsupported("a tool choice", kind)),
+        };
+        if self.offered.has(&name) { Ok(name) } else { Err(not_offered(&name)) }
+    }
+}
+
+fn is_web_search(kind: &str) -> bool {
+    kind.starts_with("web_search")
+}
+
+fn mode(value: &Value) -> Read<Choice> {
+    Ok(match one_of(&["auto", "none", "required"])(value)? {
+        "auto" => Choice::Auto,
+        "none" => Choice::None,
+        _ => Choice::Required,
+    })
 }
 
 /// It is copied into the name of each of its tools, so it has to be short.
@@ -148,8 +186,9 @@ fn namespace(name: &Value) -> Read<&str> {
     Some(string(name)?).filter(|name| name.len() <= MAX_BYTES).ok_or_else(too_long)
 }
 
-fn grammar(format: &Record) -> Read<Option<Text>> {
-    if format.need("type", string)? != "grammar" {
+fn grammar(format: &Value) -> Read<Option<Text>> {
+    let format = object_with(format, &["type", "syntax", "definition"])?;
+    if format.need("type", one_of(&["text", "grammar"]))? == "text" {
         return Ok(None);
     }
     let (syntax, rules) = (format.need("syntax", string)?, format.need("definition", string)?);

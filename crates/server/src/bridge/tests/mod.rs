@@ -182,14 +182,19 @@ async fn a_stream_that_has_begun_outlives_a_pause_of_its_engine() {
 #[tokio::test]
 async fn an_answer_that_the_engine_aborts_does_not_look_whole() {
     let mut rig = Rig::start(QUIET).await;
-    let aborted = r#"{"choices":[{"text":"a","finish_reason":"abort"}]}"#;
-    let events = format!("data: 1\n\ndata: {aborted}\n\ndata: [DONE]\n\n");
-    for (stream, body, status, relayed) in
-        [(true, events, Some(200), "data: 1\n\n"), (false, aborted.to_owned(), None, "")]
-    {
-        rig.relay(&open(), &json!({"stream": stream}), 10, 0);
-        rig.call().await.1.send(body.into_response()).unwrap();
-        assert_eq!(rig.response().await, (status, relayed.to_owned(), Update::Failed));
+    for reason in [r#""abort""#, r#" "server_interrupted""#, r#""error""#, "null"] {
+        let aborted = format!(r#"{{"choices":[{{"text":"a","finish_reason":{reason}}}]}}"#);
+        rig.relay(&open(), &json!({"stream": true}), 10, 0);
+        let events = format!("data: 1\n\ndata: {aborted}\n\ndata: [DONE]\n\n");
+        rig.call().await.1.send(events.into_response()).unwrap();
+        let (status, relayed, end) = rig.response().await;
+        assert_eq!((status, relayed.contains("[DONE]"), end), (Some(200), false, Update::Failed));
+        if reason != "null" {
+            assert_eq!(relayed, "data: 1\n\n");
+            rig.relay(&open(), &json!({}), 10, 0);
+            rig.call().await.1.send(aborted.into_response()).unwrap();
+            assert_eq!(rig.response().await, (None, String::new(), Update::Failed));
+        }
     }
 }
 

@@ -35,6 +35,7 @@ use tokio_rustls::TlsAcceptor;
 pub use admission::refusal::{Refusal, RefusalKind};
 pub use admission::share::Unread;
 pub use backend::{Answer, Backend, Credit, Piece, Request};
+pub use format::Finish;
 pub use metering::meter::Meter;
 pub use metering::observer::{Dispatched, Observer, Outcome, Served, Start};
 pub use prepare::suit_engines;

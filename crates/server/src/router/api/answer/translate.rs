@@ -8,6 +8,7 @@ use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::Value;
 
+use super::blocks::{Blocks, CallDelta};
 use super::relay::{collect, next_relayed};
 use super::reply::{Source, Writer, broken_off};
 use crate::router::api::Answer;
@@ -44,20 +45,6 @@ struct Delta<'a> {
 }
 
 #[derive(Deserialize)]
-struct CallDelta {
-    index: Option<usize>,
-    id: Option<String>,
-    #[serde(default)]
-    function: Function,
-}
-
-#[derive(Default, Deserialize)]
-struct Function {
-    name: Option<String>,
-    arguments: Option<String>,
-}
-
-#[derive(Deserialize)]
 struct Counts {
     prompt_tokens: u32,
     completion_tokens: Option<u32>,
@@ -69,24 +56,6 @@ struct Counts {
 struct Details {
     cached_tokens: Option<u32>,
     reasoning_tokens: Option<u32>,
-}
-
-#[derive(Default)]
-struct Call {
-    index: usize,
-    id: Option<String>,
-    name: String,
-    /// Those that are yet to be written.
-    arguments: String,
-}
-
-/// Chunks may mix the pieces of several calls, and text, but a block must be written in one run.
-/// So the first call is passed on as it comes, and whatever follows it waits for the end.
-#[derive(Default)]
-struct Blocks {
-    open: Option<Block>,
-    calls: Vec<Call>,
-    late_text: String,
 }
 
 pub struct Translated<A> {
@@ -120,11 +89,10 @@ impl<A> Translated<A> {
             for (position, call) in delta.tool_calls.into_iter().flatten().enumerate() {
                 self.blocks.call(call, position, writer);
             }
-            self.finish = self.finish.take().or(finish_reason.map(|reason| match &*reason {
-                "length" => Finish::Length,
-                "content_filter" => Finish::Filtered,
-                _ => Finish::Stop(stop_reason.as_str().map(str::to_owned)),
-            }));
+            if let Some(reason) = finish_reason.filter(|reason| !reason.is_empty()) {
+                let stop = stop_reason.as_str().map(str::to_owned);
+                self.finish.get_or_insert(Finish::of(&reason, stop).ok_or_else(broken_off)?);
+            }
         }
         if let Some(counts) = chunk.usage {
             let cached = counts.prompt_tokens_details.and_then(|it| it.cached_tokens);
@@ -172,61 +140,13 @@ impl<A: Answer> Source for Translated<A> {
             return Ok(None);
         }
         tally.count_output(self.usage.output_tokens);
-        let finish = self.finish.take().ok_or_else(broken_off)?;
+        let finish = match self.finish.take().ok_or_else(broken_off)? {
+            // Some of vLLM's parsers report a call as made even if the answer ran out in it.
+            Finish::Stop(_) if self.blocks.has_cut_call() => Finish::Length,
+            finish => finish,
+        };
         self.blocks.end(writer);
         Ok(Some(Ending { finish, usage: self.usage }))
-    }
-}
-
-impl Blocks {
-    fn text(&mut self, block: Block, text: &str, writer: &mut Writer) {
-        if !self.calls.is_empty() {
-            self.late_text.push_str(if block == Block::Text { text } else { "" });
-        } else if !text.is_empty() {
-            if self.open.as_ref() != Some(&block) {
-                writer.block(self.open.insert(block).clone());
-            }
-            writer.delta(text);
-        }
-    }
-
-    fn call(&mut self, delta: CallDelta, position: usize, writer: &mut Writer) {
-        let index = delta.index.filter(|_| writer.is_streamed()).unwrap_or(position);
-        let call = match self.calls.iter().position(|call| call.index == index) {
-            Some(known) => &mut self.calls[known],
-            None => self.calls.push_mut(Call { index, ..Call::default() }),
-        };
-        call.id = call.id.take().or(delta.id);
-        call.name.extend(delta.function.name);
-        call.arguments.extend(delta.function.arguments);
-        // Only its arguments show that a call's name is complete.
-        let first = &mut self.calls[0];
-        if !first.arguments.is_empty() {
-            if !matches!(self.open, Some(Block::Call { .. })) {
-                writer.block(self.open.insert(first.block()).clone());
-            }
-            writer.delta(&std::mem::take(&mut first.arguments));
-        }
-    }
-
-    fn end(&mut self, writer: &mut Writer) {
-        let written = usize::from(matches!(self.open, Some(Block::Call { .. })));
-        for call in self.calls.drain(..).skip(written) {
-            writer.block(call.block());
-            writer.delta(if call.arguments.is_empty() { "{}" } else { &call.arguments });
-        }
-        let late_text = std::mem::take(&mut self.late_text);
-        // Parsers pass on the line breaks between calls.
-        if !late_text.trim().is_empty() {
-            self.text(Block::Text, &late_text, writer);
-        }
-    }
-}
-
-impl Call {
-    fn block(&self) -> Block {
-        let id = self.id.clone().unwrap_or_else(|| format!("call_{:016x}", fastrand::u64(..)));
-        Block::Call { id, name: self.name.clone() }
     }
 }
 
@@ -243,5 +163,10 @@ pub fn engine_error(status: StatusCode, body: &[u8]) -> ApiError {
         true => "invalid_request",
         false => "engine_error",
     };
-    ApiError::new(status, code, format!("{message:.2000}"))
+    // On these words Claude Code takes images out of its history. It would otherwise send them again
+    // on every turn.
+    let lacks_images = ["not a multimodal model", "only supports text input", "At most 0 image"];
+    let is_image = lacks_images.iter().any(|it| message.contains(it));
+    let opening = if is_image { "Could not process image: " } else { "" };
+    ApiError::new(status, code, format!("{opening}{message:.2000}"))
 }

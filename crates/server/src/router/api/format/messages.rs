@@ -36,8 +36,11 @@ impl Messages {
                 self.has_calls = true;
                 out.put(r#"{"type":"tool_use","id":"#).json(id).put(r#","name":"#).json(name);
                 // Clients need an object, even if the model broke off or wrote something else.
-                let input = serde_json::from_str::<&RawValue>(text).map_or("", RawValue::get);
-                out.put(r#","input":"#).put(if input.starts_with('{') { input } else { "{}" })
+                match serde_json::from_str::<&RawValue>(text).map_or("", RawValue::get) {
+                    input if input.starts_with('{') => out.put(r#","input":"#).put(input),
+                    _ if text.trim().is_empty() => out.put(r#","input":{}"#),
+                    _ => out.put(r#","input":{"INVALID_JSON":"#).json(text).put("}"),
+                }
             }
         };
         out.put("}");

@@ -11,6 +11,7 @@ mod sink;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use quillpath_prompt::{Kind, StreamOptions, ToolAlias};
+use serde::de::IgnoredAny;
 
 pub use self::sink::Sink;
 
@@ -96,6 +97,28 @@ pub enum Finish {
     /// With the stop string, if it was one that ended the answer.
     Stop(Option<String>),
     Filtered,
+}
+
+impl Finish {
+    /// Reads an engine's finish reason. Engines have many words for an answer that they broke off,
+    /// such as `abort`, `error` and `server_interrupted`, so any unknown one counts as that.
+    pub fn of(reason: &str, stop: Option<String>) -> Option<Self> {
+        match reason {
+            // The last two are Text Generation Inference's.
+            "stop" | "tool_calls" | "function_call" | "eos_token" | "stop_sequence" => {
+                Some(Self::Stop(stop))
+            }
+            "length" => Some(Self::Length),
+            "content_filter" => Some(Self::Filtered),
+            _ => None,
+        }
+    }
+}
+
+/// Whether a call's arguments end in the middle of their JSON.
+pub fn is_cut(arguments: &str) -> bool {
+    !arguments.trim().is_empty()
+        && serde_json::from_str::<IgnoredAny>(arguments).is_err_and(|error| error.is_eof())
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -3,7 +3,7 @@
 use quillpath_prompt::{ToolAlias, ToolKind};
 use serde_json::Value;
 
-use super::{Block, Ending, Envelope, Finish, Format, Sink, Usage, unix_seconds};
+use super::{Block, Ending, Envelope, Finish, Format, Sink, Usage, is_cut, unix_seconds};
 use crate::router::api::error::ApiError;
 
 pub struct Responses {
@@ -38,6 +38,8 @@ impl Responses {
 
     fn write_item(&self, out: &mut Sink, index: usize, status: &str) {
         let (block, text) = &self.items[index];
+        let is_cut_call = matches!(block, Block::Call { .. }) && is_cut(text);
+        let status = if is_cut_call { "incomplete" } else { status };
         self.write_item_id(out.put(r#"{"id":"#), index);
         out.put(r#","status":"#).json(status);
         match block {

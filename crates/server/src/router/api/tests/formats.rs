@@ -187,6 +187,9 @@ async fn an_engines_error_or_early_end_is_never_an_answer() {
     let router = Router::start(Script::Relay(400, "application/json", vec![Ok(error)]));
     let body = hello(MESSAGES, json!({"model": "engine", "stream": true}));
     router.post(MESSAGES, &[], &body).await.assert_error(400, "prompt is too long: This model");
+    let error = r#"{"error":{"message":"m is not a multimodal model"}}"#;
+    *router.fleet.script.lock() = Script::Relay(400, "application/json", vec![Ok(error)]);
+    router.post(MESSAGES, &[], &body).await.assert_error(400, "Could not process image: m is");
     let cut = "data: {\"choices\":[{\"delta\":{\"content\":\"A\"}}]}\n\n";
     let failed = "event: error\ndata: {\"error\":{\"message\":\"out of memory\"}}\n\n";
     for (last, cause) in [("", "broke off"), (failed, "out of memory")] {
@@ -194,6 +197,89 @@ async fn an_engines_error_or_early_end_is_never_an_answer() {
         let stream = data(&router.post(MESSAGES, &[], &body).await);
         assert!(joined(&stream[stream.len() - 1..], "/error/message").contains(cause));
     }
+}
+
+/// An engine's stream of these deltas, and then of this finish reason.
+fn stream_of(deltas: &[Value], reason: &str) -> Script {
+    let choices = deltas.iter().map(|delta| json!({"delta": delta}));
+    let event = |choice| Ok(&*format!("data: {}\n\n", json!({"choices": [choice]})).leak());
+    Script::Relay(
+        200,
+        EVENTS,
+        choices.chain([json!({"finish_reason": reason})]).map(event).collect(),
+    )
+}
+
+fn piece(id: Option<&str>, name: Option<&str>, arguments: &str) -> Value {
+    json!({"tool_calls": [{"index": 0, "id": id, "function": {"name": name, "arguments": arguments}}]})
+}
+
+#[tokio::test]
+async fn no_answer_that_was_broken_off_is_called_complete() {
+    let router = Router::start(Script::Whole);
+    let (text, cut) = (json!({"content": "A"}), piece(Some("c"), Some("ls"), r#"{"path": "/ho"#));
+    for (delta, reason, is_whole) in [
+        (&text, "stop", true),
+        (&text, "abort", false),
+        (&text, "server_interrupted", false),
+        (&text, "error", false),
+        (&text, "repetition", false),
+        (&text, "a word of the future", false),
+        (&text, "", false),
+        (&cut, "tool_calls", false),
+        (&cut, "stop", false),
+    ] {
+        let whole = json!({"choices": [{"message": delta, "finish_reason": reason}]});
+        for (path, stream) in
+            [(MESSAGES, true), (MESSAGES, false), (RESPONSES, true), (RESPONSES, false)]
+        {
+            *router.fleet.script.lock() = match stream {
+                true => stream_of(std::slice::from_ref(delta), reason),
+                false => Script::Relay(200, "application/json", vec![Ok(whole.to_string().leak())]),
+            };
+            let body = hello(path, json!({"model": "engine", "stream": stream}));
+            let got = router.post(path, &[], body).await.body;
+            let signs = ["end_turn", r#""stop_reason":"tool_use""#, r#""completed""#];
+            assert_eq!(signs.iter().any(|sign| got.contains(sign)), is_whole, "{reason}: {got}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn calls_that_share_an_index_stay_separate() {
+    let router = Router::start(Script::Whole);
+    let (a, b, f, g) = (Some("a"), Some("b"), Some("f"), Some("g"));
+    let (one, two) = (r#"{"n":1}"#, r#"{"n":2}"#);
+    let both = [("f", one), ("f", two)];
+    for (pieces, calls) in [
+        (&[(a, f, ""), (None, None, one), (b, f, ""), (None, None, two)][..], &both[..]),
+        (&[(a, f, one), (a, f, ""), (None, None, two)], &both),
+        (&[(None, f, one), (None, f, two)], &both),
+        (&[(a, f, "{"), (b, f, "{"), (a, None, &one[1..]), (b, None, &two[1..])], &both),
+        (&[(a, f, ""), (b, g, "")], &[("f", "{}"), ("g", "{}")]),
+        // These are one call, whose name or id the engine repeats or cuts.
+        (&[(a, f, "{"), (a, f, &one[1..]), (a, f, "")], &both[..1]),
+        (&[(a, f, "{"), (b, None, &one[1..])], &both[..1]),
+        (&[(a, f, ""), (None, g, one)], &[("fg", one)]),
+    ] {
+        let deltas = Vec::from_iter(pieces.iter().map(|&(id, name, text)| piece(id, name, text)));
+        *router.fleet.script.lock() = stream_of(&deltas, "tool_calls");
+        let body = hello(RESPONSES, json!({"model": "engine", "stream": true}));
+        let last = data(&router.post(RESPONSES, &[], body).await).pop().unwrap();
+        let output = last["response"]["output"].as_array().unwrap();
+        let got = output.iter().map(|it| json!([it["name"], it["arguments"]]));
+        assert_eq!(Value::from_iter(got), json!(calls), "{pieces:?}");
+        assert!(output.len() == 1 || output[0]["call_id"] != output[1]["call_id"]);
+    }
+}
+
+#[tokio::test]
+async fn what_follows_a_call_is_kept() {
+    let deltas = [piece(None, Some("f"), "{}"), json!({"reasoning": "Hm.", "content": "So."})];
+    let router = Router::start(stream_of(&deltas, "tool_calls"));
+    let body = hello(MESSAGES, json!({"model": "engine", "stream": true}));
+    let stream = data(&router.post(MESSAGES, &[], body).await);
+    assert_eq!(joined(&stream, "/delta/thinking") + &joined(&stream, "/delta/text"), "Hm.So.");
 }
 
 #[tokio::test]

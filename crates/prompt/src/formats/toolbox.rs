@@ -1,0 +1,129 @@
+//! The functions that a request offers the model, and its rules about calling them.
+
+use minijinja::Value;
+
+use super::{NOT_CARRIED, Translation};
+use crate::chat::Tool;
+use crate::error::Fault;
+use crate::json::read::{Read, each, string};
+use crate::json::{self, Record, typed};
+use crate::text::{Text, utf8};
+
+pub(super) enum Choice {
+    Auto,
+    None,
+    Required,
+    Named(Text),
+}
+
+/// A template sees one list of tools, so it gets those that are offered at the conversation's end.
+#[derive(Default)]
+pub(super) struct Toolbox {
+    /// By name. A later definition replaces an earlier one.
+    functions: Record,
+    withdrawn: Record,
+    /// The type of the request's tool for searching the web, which only a provider can run.
+    pub web_search: Option<Text>,
+    /// Whether the provider was to search among the deferred tools. All are then shown at once.
+    pub loads_all: bool,
+}
+
+impl Toolbox {
+    /// `given` is the tool as it was sent. The texts in `description` become paragraphs.
+    pub fn define(
+        &mut self,
+        name: Text,
+        description: impl IntoIterator<Item = Option<Text>>,
+        parameters: Option<Value>,
+        given: &Record,
+    ) -> Read<()> {
+        given.read("allowed_callers", |callers| {
+            match each::<_, Vec<_>>(callers, string)?.contains(&"direct") {
+                true => Ok(()),
+                false => Err(Fault::new("must include `direct`, as only the model calls tools")),
+            }
+        })?;
+        let texts: Vec<_> = description.into_iter().flatten().collect();
+        let function = (Record::default().with("name", &name))
+            .with_some("description", (!texts.is_empty()).then(|| Text::join(&texts, "\n\n")))
+            .with_some("parameters", parameters)
+            .with_fields(given, &["strict", "defer_loading"]);
+        self.withdrawn.set(name.clone(), false.into());
+        self.functions.set(name, function.into());
+        Ok(())
+    }
+
+    pub fn has(&self, name: &str) -> bool {
+        self.functions.get(name).is_some()
+    }
+
+    /// Withdraws a tool, or offers it from now on even if it was deferred.
+    pub fn set_offered(&mut self, name: Text, is_offered: bool) -> Read<()> {
+        let function = self.functions.get(&name).ok_or_else(|| not_offered(&name).at("name"))?;
+        self.functions.set(name.clone(), loaded(function));
+        self.withdrawn.set(name, (!is_offered).into());
+        Ok(())
+    }
+
+    /// Neither engine can limit calls to some of the tools that it shows, so the rest are withdrawn.
+    pub fn keep_only(&mut self, is_allowed: impl Fn(&str) -> bool) {
+        for (name, _) in self.functions.fields().iter().filter(|(name, _)| !is_allowed(name)) {
+            self.withdrawn.set(name.clone(), true.into());
+        }
+    }
+
+    pub fn offer(
+        self,
+        Translation { chat, settings, .. }: &mut Translation,
+        choice: Option<Choice>,
+        is_parallel: Option<bool>,
+    ) -> Read<()> {
+        let is_offered = |name: &str| self.withdrawn.get(name).is_some_and(|it| !it.is_true());
+        let functions = self.functions.fields().iter().filter(|(name, _)| is_offered(name));
+        let tools = Vec::from_iter(functions.map(|(_, function)| Tool {
+            function: if self.loads_all { loaded(function) } else { function.clone() },
+            defer_loading: None,
+        }));
+        // Codex offers a web search on every turn, so one is left out unless the request rests on it.
+        let needs_search = match choice {
+            None | Some(Choice::Auto) => tools.is_empty(),
+            Some(Choice::Required) => true,
+            Some(Choice::None | Choice::Named(_)) => false,
+        };
+        if let Some(kind) = self.web_search.as_deref().filter(|_| needs_search) {
+            return Err(
+                Fault::new(format_args!("a tool of type `{kind}` {NOT_CARRIED}")).at("tools")
+            );
+        }
+        let choice = choice.map(|choice| match choice {
+            Choice::Auto => Ok(Value::from("auto")),
+            Choice::None => Ok("none".into()),
+            Choice::Required if tools.is_empty() => Err(Fault::new("needs a tool to call")),
+            Choice::Required => Ok("required".into()),
+            Choice::Named(name) if !is_offered(&name) => Err(not_offered(&name)),
+            Choice::Named(name) => {
+                Ok(typed("function").with("function", Record::default().with("name", name)).into())
+            }
+        });
+        let choice = choice.transpose().map_err(|fault| fault.at("tool_choice"))?;
+        if !tools.is_empty() {
+            (chat.tools, chat.tool_choice) = (Some(tools), choice);
+            *settings = std::mem::take(settings).with_some("parallel_tool_calls", is_parallel);
+        }
+        Ok(())
+    }
+}
+
+pub(super) fn not_offered(name: &str) -> Fault {
+    Fault::new(format_args!("`{name}` is not among the tools that the model is offered"))
+}
+
+/// A paragraph for a tool's description, from a field that a chat's tools lack.
+pub(super) fn described(label: &str, value: Option<&Value>) -> Option<Text> {
+    value.map(|value| format!("{label}: {}", utf8(&json::compact(value))).into())
+}
+
+fn loaded(function: &Value) -> Value {
+    let function = Record::of(function).expect("a function is an object");
+    Record::default().with_fields(function, &["name", "description", "parameters", "strict"]).into()
+}

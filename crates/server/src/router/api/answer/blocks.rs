@@ -1,0 +1,145 @@
+//! Sorts the pieces of an engine's answer into blocks.
+//!
+//! Chunks may mix the pieces of several calls, and text, but a block must be written in one run.
+//! So the first call is passed on as it comes, and whatever follows it waits for the end.
+
+use std::collections::HashSet;
+
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+
+use super::reply::Writer;
+use crate::router::api::format::{Block, is_cut};
+
+#[derive(Deserialize)]
+pub struct CallDelta {
+    index: Option<usize>,
+    id: Option<String>,
+    function: Option<Function>,
+}
+
+#[derive(Default, Deserialize)]
+struct Function {
+    name: Option<String>,
+    arguments: Option<String>,
+}
+
+#[derive(Default)]
+struct Call {
+    index: usize,
+    /// Empty if the engine gave none.
+    id: String,
+    name: String,
+    arguments: String,
+    /// Whether it began with the name and id of the call before it. Unless arguments follow, the
+    /// engine was only repeating those.
+    is_echo: bool,
+}
+
+#[derive(Default)]
+pub struct Blocks {
+    open: Option<Block>,
+    calls: Vec<Call>,
+    /// How much of the first call's arguments has been written.
+    written: usize,
+    late_reasoning: String,
+    late_text: String,
+    /// The ids of the calls that have been written.
+    ids: HashSet<String>,
+}
+
+impl Blocks {
+    pub fn text(&mut self, block: Block, text: &str, writer: &mut Writer) {
+        match block {
+            _ if text.is_empty() => {}
+            _ if self.calls.is_empty() => {
+                if self.open.as_ref() != Some(&block) {
+                    writer.block(self.open.insert(block).clone());
+                }
+                writer.delta(text);
+            }
+            Block::Reasoning => self.late_reasoning.push_str(text),
+            _ => self.late_text.push_str(text),
+        }
+    }
+
+    /// `position` is the delta's place in its chunk.
+    pub fn call(&mut self, delta: CallDelta, position: usize, writer: &mut Writer) {
+        let index = delta.index.filter(|_| writer.is_streamed()).unwrap_or(position);
+        let Function { name, arguments } = delta.function.unwrap_or_default();
+        let call = self.call_for(index, delta.id.unwrap_or_default(), name.unwrap_or_default());
+        call.arguments.extend(arguments);
+        // Only its arguments show that a call's name is complete.
+        let first = &self.calls[0];
+        if first.arguments.len() > self.written {
+            if self.written == 0 {
+                writer.block(first.block(&mut self.ids));
+            }
+            writer.delta(&first.arguments[self.written..]);
+            self.written = first.arguments.len();
+        }
+    }
+
+    /// Some parsers give several calls one index. A name then begins another call if it comes with
+    /// another id, or after whole arguments.
+    fn call_for(&mut self, index: usize, id: String, name: String) -> &mut Call {
+        let by_id =
+            self.calls.iter().rposition(|it| it.index == index && !id.is_empty() && it.id == id);
+        let Some(place) = by_id.or_else(|| self.calls.iter().rposition(|it| it.index == index))
+        else {
+            return self.calls.push_mut(Call { index, id, name, ..Call::default() });
+        };
+        let known = &self.calls[place];
+        let has_other_id = !id.is_empty() && !known.id.is_empty() && id != known.id;
+        if !name.is_empty() && !known.name.is_empty() && (has_other_id || known.is_whole()) {
+            let is_echo = !has_other_id && name == known.name;
+            return self.calls.push_mut(Call { index, id, name, is_echo, ..Call::default() });
+        }
+        let known = &mut self.calls[place];
+        if known.id.is_empty() {
+            known.id = id;
+        }
+        if known.name != name {
+            known.name.push_str(&name);
+        }
+        known
+    }
+
+    pub fn has_cut_call(&self) -> bool {
+        self.calls.iter().any(|call| is_cut(&call.arguments))
+    }
+
+    pub fn end(&mut self, writer: &mut Writer) {
+        for call in self.calls.drain(..).skip(usize::from(self.written > 0)) {
+            if !(call.is_echo && call.arguments.is_empty()) {
+                writer.block(call.block(&mut self.ids));
+                writer.delta(if call.arguments.is_empty() { "{}" } else { &call.arguments });
+            }
+        }
+        for (block, text) in
+            [(Block::Reasoning, &self.late_reasoning), (Block::Text, &self.late_text)]
+        {
+            // Parsers pass on the line breaks between calls.
+            if !text.trim().is_empty() {
+                writer.block(block);
+                writer.delta(text);
+            }
+        }
+    }
+}
+
+impl Call {
+    fn is_whole(&self) -> bool {
+        self.arguments.trim_end().ends_with('}')
+            && serde_json::from_str::<IgnoredAny>(&self.arguments).is_ok()
+    }
+
+    /// Clients match results to calls by id, so each call gets one of its own.
+    fn block(&self, taken: &mut HashSet<String>) -> Block {
+        let id = match !self.id.is_empty() && taken.insert(self.id.clone()) {
+            true => self.id.clone(),
+            false => format!("call_{:016x}", fastrand::u64(..)),
+        };
+        Block::Call { id, name: self.name.clone() }
+    }
+}
