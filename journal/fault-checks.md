@@ -126,7 +126,7 @@ Each was run on 4998ff3 to see that it can fail, with 8 workers unless it says o
 |---|---|
 | `freeze-only-busy-worker` | All 240 requests after the freeze were refused |
 | `delay` | 40 of 379 were refused, and 44 of 393 |
-| `freeze-half` | Both prompts were refused after 9.3 s beside idle workers, in one run of five |
+| `freeze-half` | Prompts were refused after 9.3 s beside idle workers in three rounds of nine, so the step has four |
 | `burst-after-blackout` | 8 of 16 were refused at once |
 | `pause-router-briefly` | 3 of 343 got a 503, 7 of 325, and with 20 workers 18 of 1,590. Two other runs held |
 | `wake-briefly` | Streams ended in an error behind 30 new requests |

@@ -165,7 +165,7 @@ async def short(faults: Faults) -> None:
     await asyncio.gather(*map(those_that_apply, lanes, [0, 0, 6]))
     await those_that_apply("blackout pause-all-engines disconnect lose-last-event")
     await those_that_apply(
-        """step-from-idle pause-router-briefly delay freeze-only-busy-worker freeze-half
+        """step-from-idle pause-router-briefly delay freeze-only-busy-worker freeze-in-turn
         rewrite-tenants-slowly wake-briefly stall-before-deadline"""
     )
     if faults.fleet.of("store"):

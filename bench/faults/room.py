@@ -132,20 +132,27 @@ async def freeze_in_turn(faults: Faults) -> None:
 
 async def freeze_half(faults: Faults) -> None:
     """With no store, half the workers freeze just before some of them finish a prompt of 3 s. There
-    is time to compute it once more, and none to try another frozen worker first."""
+    is time to compute it once more, and none to try another frozen worker first. A router that
+    would do so may be lucky in one round."""
     workers, stores = faults.fleet.of("worker"), faults.fleet.of("store")
-    markers = cold_prompts(faults, max(1, len(workers) // 4), 45_000)
+
+    async def freeze() -> None:
+        markers = cold_prompts(faults, max(1, len(workers) // 4), 45_000)
+        start, asking = time.time(), ask_all(faults, markers)
+        await asyncio.sleep(1.5)
+        busy = {name for marker in markers for name in await working_on(faults, marker)}
+        victims = sorted(workers, key=lambda node: node.name not in busy)[: len(workers) // 2]
+        await asyncio.sleep(start + 2.8 - time.time())
+        async with faults.paused(victims, "pause"):
+            await asking
+
     async with faults.silent(), contextlib.AsyncExitStack() as stack:
         if stores:
             await stack.enter_async_context(faults.killed(stores, "kill an idle fleet's stores"))
-        with with_room(faults, "half the workers frozen"):
-            start, asking = time.time(), ask_all(faults, markers)
-            await asyncio.sleep(1.5)
-            busy = {name for marker in markers for name in await working_on(faults, marker)}
-            victims = sorted(workers, key=lambda node: node.name not in busy)[: len(workers) // 2]
-            await asyncio.sleep(start + 2.8 - time.time())
-            async with faults.paused(victims, "pause"):
-                await asking
+        for number in range(4):
+            await asyncio.sleep(3 if number else 0)
+            with with_room(faults, "half the workers frozen"):
+                await freeze()
 
 
 async def burst_after_blackout(faults: Faults) -> None:
