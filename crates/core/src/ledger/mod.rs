@@ -4,38 +4,30 @@
 //! merges in what it hears. Merging only moves forward, and in any order gives the same result, so
 //! no consensus is needed, and a node that was down learns what it missed from any other.
 
+mod roster;
+mod tenure;
 mod vetting;
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
+pub use self::roster::{Movement, READINGS_TO_REMOVE, Roster};
+use self::tenure::Tenure;
+pub use self::tenure::{KeyId, Keys};
 pub use self::vetting::{Applicant, Verdict, Vetting};
 use crate::model::{Definition, ModelSpec};
 use crate::{Generation, Owner, Tenant, TenantTag};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ledger {
-    /// Only the names that have been removed or purged.
-    tenants: BTreeMap<Arc<str>, Retirement>,
+    /// Only the names that have vanished from a tenants file, or have been purged.
+    tenants: BTreeMap<Arc<str>, Tenure>,
     models: BTreeMap<Arc<str>, Meaning>,
-}
-
-/// A few bits of a bearer key's hash: enough to recognise the key, and too few to find it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct KeyId(pub u32);
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct Retirement {
-    /// Earlier generations are over. It is even, which leaves the next for `removed_keys`.
-    generation: Generation,
-    /// The keys that the name had when it was removed.
-    removed_keys: BTreeSet<KeyId>,
-    purged: bool,
 }
 
 /// The greater one wins.
@@ -55,14 +47,6 @@ enum Origin {
 
 trait Entry: Clone + PartialEq {
     fn merge(&mut self, other: &Self);
-}
-
-impl Entry for Retirement {
-    fn merge(&mut self, other: &Self) {
-        self.generation = self.generation.max(other.generation);
-        self.removed_keys.extend(&other.removed_keys);
-        self.purged |= other.purged;
-    }
 }
 
 impl Entry for Meaning {
@@ -121,22 +105,15 @@ impl Ledger {
     }
 
     /// The tenant that now has `name` and these `keys`.
-    ///
-    /// A key from before a removal may be the old holder's, at a router whose tenants file is out
-    /// of date. So it gets a generation of its own, which the name's next holder does not share.
-    pub fn tenant(&self, name: Arc<str>, keys: &[KeyId]) -> Tenant {
-        let generation = self.tenants.get(&name).map_or(Generation::FIRST, |entry| {
-            let is_former = keys.iter().any(|key| entry.removed_keys.contains(key));
-            Generation(entry.generation.0 + u64::from(is_former))
-        });
-        Tenant::of(name, generation)
+    pub fn tenant(&self, name: Arc<str>, keys: &Keys) -> Tenant {
+        let generation = self.tenants.get(&name).map(|tenure| tenure.generation_of(keys));
+        Tenant::of(name, generation.unwrap_or(Generation::FIRST))
     }
 
     /// The tenants that `name` may now stand for, on a node that does not know its keys.
     pub fn tenants(&self, name: &str) -> Vec<Tenant> {
-        let former = self.tenants.get(name).and_then(|entry| entry.removed_keys.first());
-        let former = former.map(|key| self.tenant(name.into(), &[*key]));
-        [self.tenant(name.into(), &[])].into_iter().chain(former).collect()
+        let Some(tenure) = self.tenants.get(name) else { return vec![Tenant::new(name)] };
+        tenure.generations().map(|generation| Tenant::of(name.into(), generation)).collect()
     }
 
     pub fn is_retired(&self, tenant: &Tenant) -> bool {
@@ -144,28 +121,25 @@ impl Ledger {
     }
 
     pub fn has_retirements(&self) -> bool {
-        !self.tenants.is_empty()
+        self.retirements().next().is_some()
     }
 
     pub fn retired(&self) -> Retired {
-        let floors = self.tenants.iter().map(|(name, it)| (TenantTag::of(name), it.generation));
+        let floors = self.retirements().map(|(name, it)| (TenantTag::of(name), it.generation));
         Retired { floors: floors.collect(), has_purge: self.tenants.values().any(|it| it.purged) }
     }
 
-    /// Ends the tenant that had `name` and `keys`.
-    pub fn remove(&mut self, name: &str, keys: &[KeyId], unix_time: Duration) {
-        self.retire(name, unix_time).removed_keys.extend(keys);
+    fn retirements(&self) -> impl Iterator<Item = (&Arc<str>, &Tenure)> {
+        self.tenants.iter().filter(|(_, tenure)| tenure.generation != Generation::FIRST)
     }
 
     /// Ends the cache of the tenant that has `name`.
     pub fn purge(&mut self, name: &str, unix_time: Duration) {
-        self.retire(name, unix_time).purged = true;
+        self.tenure(name).purge(unix_time);
     }
 
-    fn retire(&mut self, name: &str, unix_time: Duration) -> &mut Retirement {
-        let entry = self.tenants.entry(name.into()).or_default();
-        entry.generation = Generation(2 * after(entry.generation.0 / 2, unix_time));
-        entry
+    fn tenure(&mut self, name: &str) -> &mut Tenure {
+        self.tenants.entry(name.into()).or_default()
     }
 
     pub fn definition(&self, model: &str) -> Option<Definition> {
@@ -215,6 +189,8 @@ impl Retired {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use proptest::prelude::*;
 
     use super::*;
@@ -222,13 +198,18 @@ mod tests {
 
     const NOW: Duration = Duration::from_secs(1_800_000_000);
 
+    fn remove(ledger: &mut Ledger, name: &str, key: u32, time: Duration) {
+        ledger.tenure(name).doubt(&[KeyId(key)].into(), time);
+        ledger.tenure(name).remove();
+    }
+
     #[test]
     fn a_removed_name_gets_new_keys_and_the_same_answers() {
         let (mut ledger, model) = (Ledger::default(), ModelSpec::light("m"));
-        let old = ledger.tenant("acme".into(), &[KeyId(1)]);
+        let old = ledger.tenant("acme".into(), &[KeyId(1)].into());
         assert_eq!(old, Tenant::new("acme"));
-        ledger.remove("acme", &[KeyId(1)], NOW);
-        let [stale, new] = [1, 2].map(|key| ledger.tenant("acme".into(), &[KeyId(key)]));
+        remove(&mut ledger, "acme", 1, NOW);
+        let [stale, new] = [1, 2].map(|key| ledger.tenant("acme".into(), &[KeyId(key)].into()));
 
         let retired = ledger.retired();
         assert_eq!([&old, &stale, &new].map(|it| retired.covers(it.owner())), [true, false, false]);
@@ -241,7 +222,7 @@ mod tests {
     #[test]
     fn a_purge_counts_even_if_the_clock_went_back() {
         let mut ledger = Ledger::default();
-        ledger.remove("acme", &[KeyId(1)], NOW);
+        remove(&mut ledger, "acme", 1, NOW);
         let before = ledger.tenants("acme");
         ledger.purge("acme", Duration::ZERO);
         assert!(before.len() == 2 && before.iter().all(|tenant| ledger.is_retired(tenant)));
@@ -264,15 +245,17 @@ mod tests {
     }
 
     fn ledgers() -> impl Strategy<Value = Ledger> {
-        prop::collection::vec((0..4, "[ab]", any::<bool>(), 0..3u32), 0..6).prop_map(|steps| {
+        prop::collection::vec((0..6, "[ab]", any::<bool>(), 0..3u32), 0..6).prop_map(|steps| {
             let mut ledger = Ledger::default();
             for (step, name, is_light, number) in steps {
                 let spec = if is_light { ModelSpec::light(&name) } else { ModelSpec::full(&name) };
                 let time = Duration::from_millis(number.into());
                 match step {
-                    0 => ledger.remove(&name, &[KeyId(number)], time),
+                    0 => remove(&mut ledger, &name, number, time),
                     1 => ledger.purge(&name, time),
                     2 => ledger.propose(&spec, time),
+                    3 => ledger.tenure(&name).doubt(&[KeyId(number)].into(), time),
+                    4 => ledger.tenure(&name).reappear(&[KeyId(number)].into()),
                     _ => ledger.define(&spec, time),
                 }
             }

@@ -6,14 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
-use quillpath_core::ledger::KeyId;
+use quillpath_core::ledger::{KeyId, Keys};
 use quillpath_core::quota::{Limits, Measure};
 use quillpath_core::scheduler::{Priority, Share};
 use sha2::{Digest, Sha256};
 use toml::Spanned;
 use toml::de::{DeTable, DeValue};
 
-use super::Listed;
 use crate::args::positive;
 
 /// Keys are held by their hash, so that the time a lookup takes says nothing about them.
@@ -32,16 +31,10 @@ pub struct Listing {
 
 #[derive(Default, PartialEq)]
 pub struct Settings {
-    pub keys: Vec<KeyId>,
+    pub keys: Keys,
     pub share: Share,
     pub limits: Limits,
     pub max_wait: Option<Duration>,
-}
-
-impl Listing {
-    pub fn listed(&self) -> Listed {
-        self.tenants.iter().map(|(name, settings)| (name.clone(), settings.keys.clone())).collect()
-    }
 }
 
 pub fn hash(key: &[u8]) -> KeyHash {
@@ -92,7 +85,7 @@ fn listing(bytes: &[u8]) -> Result<Listing, Fault> {
                     fault(key, "a key must be a quoted string of ASCII characters, without spaces")
                 })?;
                 let hash @ [a, b, c, d, ..] = hash(secret.as_bytes());
-                settings.keys.push(KeyId(u32::from_le_bytes([a, b, c, d])));
+                settings.keys.insert(KeyId(u32::from_le_bytes([a, b, c, d])));
                 if listing.keys.insert(hash, tenant.clone()).is_some() {
                     return Err(fault(key, "this key is listed twice; a key names one tenant"));
                 }

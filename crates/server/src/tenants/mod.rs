@@ -4,7 +4,6 @@ mod file;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -15,32 +14,30 @@ use anyhow::Result;
 use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
 use quillpath_core::Tenant;
-use quillpath_core::ledger::KeyId;
+use quillpath_core::ledger::{Keys, Ledger, Movement, Roster};
 use quillpath_core::quota::Limits;
 use quillpath_core::scheduler::Share;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
+use tracing::{error, info};
 
 use self::file::{DEFAULT_MAX_WAIT, Listing, hash};
 use crate::ledger::{SharedLedger, unix_time};
 use crate::state::StateFile;
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
-/// A file that is being rewritten may parse and yet lack tenants, and removing one cannot be undone.
-/// So new contents count only once they have stood this long.
+/// A key that the file lacks is refused at once. So that a quick rewrite refuses nobody, new contents
+/// count only once they have stood this long.
 const SETTLING: Duration = Duration::from_millis(200);
-const LISTED_FILE: &str = "tenants.json";
-
-/// Each tenant's keys, as much of them as the ledger needs.
-type Listed = BTreeMap<Arc<str>, Vec<KeyId>>;
+const ROSTER_FILE: &str = "tenants.json";
 
 pub struct Tenants {
     file: Option<(PathBuf, RwLock<Listing>)>,
     ledger: SharedLedger,
-    /// Who was listed when the router last ran, so that it notices removals while it was down.
-    last_listed: Option<StateFile>,
-    reloaded: Notify,
+    roster: Mutex<Roster>,
+    roster_file: Option<StateFile>,
+    roster_changed: Notify,
     next_watch: AtomicU64,
     watches: Arc<Watches>,
 }
@@ -75,12 +72,13 @@ impl Tenants {
             let listing = file::parse(path, std::fs::read(path).map_err(|e| e.to_string()))?;
             anyhow::Ok((path.to_owned(), RwLock::new(listing)))
         };
-        let (ledger, reloaded, next_watch, watches) = Default::default();
+        let (ledger, roster, roster_changed, next_watch, watches) = Default::default();
         Ok(Self {
             file: path.map(read).transpose()?,
             ledger,
-            last_listed: None,
-            reloaded,
+            roster,
+            roster_file: None,
+            roster_changed,
             next_watch,
             watches,
         })
@@ -89,9 +87,11 @@ impl Tenants {
     /// Makes removals known to the cluster, those made while this router was down among them.
     pub fn in_cluster(mut self, ledger: SharedLedger, data: Option<&Path>) -> Result<Self> {
         self.ledger = ledger;
-        self.last_listed = data.map(|folder| StateFile::new(folder, LISTED_FILE));
-        if let (Some(last), Some((_, listing))) = (&self.last_listed, &self.file) {
-            self.remove_missing(&last.load()?, &listing.read());
+        self.roster_file = data.map(|folder| StateFile::new(folder, ROSTER_FILE));
+        if let Some((_, listing)) = &self.file {
+            let saved = self.roster_file.as_ref().map(StateFile::load).transpose()?;
+            *self.roster.get_mut() = saved.unwrap_or_default();
+            self.review(&listing.read());
         }
         Ok(self)
     }
@@ -100,7 +100,6 @@ impl Tenants {
     pub fn identify(&self, key: Option<&[u8]>) -> Option<Tenant> {
         let name = match (&self.file, key.map(hash)) {
             (Some((_, listing)), hash) => {
-                // Under one lock, so that a removed key never meets its name's next generation.
                 let listing = listing.read();
                 let name = listing.keys.get(&hash?)?;
                 return Some(self.ledger.get().tenant(name.clone(), &listing.tenants[name].keys));
@@ -108,14 +107,16 @@ impl Tenants {
             (None, Some(hash)) => hex::encode(&hash[..8]).into(),
             (None, None) => "default".into(),
         };
-        Some(self.ledger.get().tenant(name, &[]))
+        Some(self.ledger.get().tenant(name, &Keys::new()))
     }
 
     /// The tenant that has `name` now.
     pub fn named(&self, name: &str) -> Tenant {
         let listing = self.file.as_ref().map(|(_, listing)| listing.read());
         let settings = listing.as_ref().and_then(|listing| listing.tenants.get(name));
-        self.ledger.get().tenant(name.into(), settings.map_or(&[], |settings| &settings.keys))
+        self.ledger
+            .get()
+            .tenant(name.into(), settings.map_or(&Keys::new(), |settings| &settings.keys))
     }
 
     /// A tenant's weight and priority, as the file has them now.
@@ -184,59 +185,67 @@ impl Tenants {
         let Some((path, listing)) = &self.file else { std::future::pending().await };
         let read = async || tokio::fs::read(path).await.map_err(|e| e.to_string());
         let follow_file = async || -> ! {
-            let mut last_read = None;
+            let (mut last_read, mut is_good) = (None, true);
             loop {
                 sleep(RELOAD_INTERVAL).await;
                 let bytes = read().await;
                 if last_read.as_ref() == Some(&bytes) {
+                    is_good.then(|| self.review(&listing.read()));
                     continue;
                 }
                 sleep(SETTLING).await;
                 if read().await == bytes {
                     last_read = Some(bytes.clone());
-                    match file::parse(path, bytes) {
-                        Ok(new) => self.replace(listing, new),
-                        Err(error) => {
-                            tracing::error!("the earlier tenants stay in force: {error:#}")
-                        }
-                    }
+                    is_good = (file::parse(path, bytes).map(|new| self.replace(listing, new)))
+                        .inspect_err(|error| error!("the earlier tenants stay in force: {error:#}"))
+                        .is_ok();
                 }
             }
         };
         tokio::select! {
             never = follow_file() => never,
-            never = self.remember(listing) => never,
+            never = self.remember() => never,
         }
     }
 
     fn replace(&self, listing: &RwLock<Listing>, new: Listing) {
-        let mut listing = listing.write();
-        if new != *listing {
-            tracing::info!(keys = new.keys.len(), "reloaded the tenants file");
-            self.remove_missing(&listing.listed(), &new);
-            *listing = new;
-            self.reloaded.notify_one();
+        // First, so that a new key never meets the generation of its name's last holder.
+        self.review(&new);
+        if new != *listing.read() {
+            info!(keys = new.keys.len(), "reloaded the tenants file");
+            *listing.write() = new;
         }
     }
 
-    fn remove_missing(&self, before: &Listed, now: &Listing) {
-        for (name, keys) in before.iter().filter(|(name, _)| !now.tenants.contains_key(*name)) {
-            tracing::info!(tenant = ?name, "a tenant was removed, which ends its requests and its cache");
-            self.ledger.change(|ledger| ledger.remove(name, keys, unix_time()));
+    /// Draws the conclusions from one good reading of the file.
+    fn review(&self, listing: &Listing) {
+        let file = listing.tenants.iter().map(|(name, settings)| (name, &settings.keys)).collect();
+        let mut ledger = Ledger::clone(&self.ledger.get());
+        let mut roster = self.roster.lock();
+        let movements = roster.read(&file, &mut ledger, unix_time());
+        self.ledger.merge(&ledger);
+        for (tenant, movement) in movements {
+            self.roster_changed.notify_one();
+            match movement {
+                Movement::Vanished => info!(?tenant, "a tenant is missing, and will be removed"),
+                Movement::Returned => info!(?tenant, "a missing tenant is back, with its cache"),
+                Movement::Removed => info!(?tenant, "a tenant was removed, with its cache"),
+                Movement::Added | Movement::Rotated => {}
+            }
         }
     }
 
     /// Apart from reloading, so that a disk that hangs cannot keep a key from being revoked.
-    async fn remember(&self, listing: &RwLock<Listing>) -> ! {
-        let Some(file) = &self.last_listed else { std::future::pending().await };
+    async fn remember(&self) -> ! {
+        let Some(file) = &self.roster_file else { std::future::pending().await };
         loop {
-            let listed = listing.read().listed();
+            self.roster_changed.notified().await;
+            let roster = self.roster.lock().clone();
             // First, or a crash between the two would forget a removal.
             self.ledger.saved().await;
-            if let Err(error) = file.save_in_background(listed).await {
-                tracing::error!("{error:#}");
+            if let Err(error) = file.save_in_background(roster).await {
+                error!("{error:#}");
             }
-            self.reloaded.notified().await;
         }
     }
 }

@@ -1,3 +1,4 @@
+use quillpath_core::ledger::READINGS_TO_REMOVE;
 use quillpath_core::scheduler::Priority;
 
 use super::*;
@@ -116,8 +117,12 @@ async fn removal_ends_requests_and_rotation_does_not() {
     assert!(!watch.is_cancelled());
     assert_eq!(tenants.identify(Some(b"second")).as_ref(), Some(&acme));
 
-    reload(&tenants, OTHER);
-    look();
+    for _ in 0..READINGS_TO_REMOVE {
+        assert!(!watch.is_cancelled());
+        reload(&tenants, OTHER);
+        look();
+        assert_eq!(tenants.identify(Some(b"second")), None);
+    }
     assert!(watch.is_cancelled() && tenants.watch(&acme).is_cancelled());
     assert!(!bystander.is_cancelled());
     reload(&tenants, &acme_with("third"));
