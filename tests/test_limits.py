@@ -7,6 +7,7 @@ import os
 import resource
 import signal
 import socket
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -132,3 +133,33 @@ def test_a_frozen_router_holds_up_no_tenant_and_loosens_no_limit(limited):
         os.kill(frozen.pid, signal.SIGSTOP)
         stack.callback(os.kill, frozen.pid, signal.SIGCONT)
         assert open_stream(stack, awake, "frozen") == 429
+
+
+@pytest.mark.parametrize(("routers", "ending"), [(1, signal.SIGTERM), (3, signal.SIGKILL)])
+def test_usage_outlasts_a_restart_of_every_router_in_turn(routers, ending, tmp_path):
+    tenants = [f"once-{n}" for n in range(20)]
+    entries = (f'[tenants.{it}]\nkeys = ["{it}"]\nrequests_per_minute = 1\n' for it in tenants)
+    (tmp_path / "tenants.toml").write_text("".join(entries))
+    flags = ["--routers", routers, "--workers", 1, "--tenants", tmp_path / "tenants.toml"]
+
+    def statuses(router):
+        return {complete(router, "a", headers=key(tenant)).status for tenant in tenants}
+
+    def health(router):
+        with contextlib.suppress(OSError):
+            return request(f"{router.url}/health").status
+
+    with (
+        up(*flags, "--stores", 0, "--profile", "light") as cluster,
+        contextlib.ExitStack() as stack,
+    ):
+        assert statuses(cluster.routers[0]) == {200}
+        for router in cluster.routers:
+            os.kill(router.pid, ending)
+            eventually(lambda it=router: not Path(f"/proc/{it.pid}").exists(), "its end")
+            # A lone router has only its disk, and the others must do without theirs.
+            folder = router.argv[router.argv.index("--data") + 1]
+            argv = [*router.argv, "--data", tmp_path / router.name if routers > 1 else folder]
+            stack.callback(stack.enter_context(subprocess.Popen(argv)).kill)
+            eventually(lambda it=router: health(it) == 200, "its return")
+            assert statuses(router) == {429}

@@ -2,7 +2,8 @@
 //!
 //! Each tenant has one *arbiter* among the routers, which every router asks before it starts one of
 //! that tenant's requests. A router keeps its own part of the usage, with a copy at the arbiter
-//! and at the next in rank, and sends it anew when those change. Nothing is stored or agreed on.
+//! and at the next in rank, and sends it anew when those change. A router that has stopped cannot,
+//! so routers pass [`Replica`]s of what they hold to each other and to their disks. Nothing is agreed on.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -74,6 +75,24 @@ pub struct Usage {
     seconds: VecDeque<(Second, Amounts)>,
     total: Amounts,
     open: BTreeSet<RequestId>,
+    /// Its router is not known to keep it up to date, so a fuller replica may replace it.
+    #[serde(skip)]
+    is_second_hand: bool,
+}
+
+/// What an arbiter knows of the usage through one router.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Replica {
+    pub router: Incarnation,
+    /// That router's, when the replica was made.
+    clock: Time,
+    tenants: BTreeMap<Arc<str>, Usage>,
+}
+
+impl Replica {
+    pub fn aged(self, age: Duration) -> Self {
+        Self { clock: self.clock + age, ..self }
+    }
 }
 
 /// A change to a [`Usage`].
@@ -114,6 +133,11 @@ impl Usage {
         }
         !(self.seconds.is_empty() && self.open.is_empty())
     }
+
+    fn lose_touch(&mut self) {
+        self.open.clear();
+        self.is_second_hand = true;
+    }
 }
 
 /// From a router to an arbiter.
@@ -132,6 +156,10 @@ pub enum Call {
     Change(Arc<str>, Change),
     /// All of the sender's usage, in place of whatever the arbiter has.
     Replace(Arc<str>, Usage),
+    /// Sent when a link opens, and when the replica's router leaves.
+    Replica(Replica),
+    /// Follows the replicas that open a link.
+    Informed,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -184,6 +212,11 @@ impl Arbiter {
                 self.routers.entry(from).or_default().tenants.insert(tenant, usage);
                 return None;
             }
+            Call::Replica(replica) => {
+                self.take_in(now, replica);
+                return None;
+            }
+            Call::Informed => return None,
             Call::Change(tenant, change) => (tenant, change, None),
             Call::Ask { tenant, limits, id, second, estimate } => {
                 let verdict = self.judge(now, &tenant, limits, estimate);
@@ -200,7 +233,32 @@ impl Arbiter {
     /// A router has died, or has turned to other arbiters. What it used still counts.
     pub fn left(&mut self, router: Incarnation) {
         let tenants = self.routers.get_mut(&router).map(|router| router.tenants.values_mut());
-        tenants.into_iter().flatten().for_each(|usage| usage.open.clear());
+        tenants.into_iter().flatten().for_each(Usage::lose_touch);
+    }
+
+    pub fn replicas(&self, now: Time) -> Vec<Replica> {
+        self.routers.keys().filter_map(|&router| self.replica(now, router)).collect()
+    }
+
+    /// `None` if nothing that was used through `router` is known.
+    pub fn replica(&self, now: Time, router: Incarnation) -> Option<Replica> {
+        let known = self.routers.get(&router).filter(|known| !known.tenants.is_empty())?;
+        Some(Replica { router, clock: known.clock(now), tenants: known.tenants.clone() })
+    }
+
+    /// Usage is kept by the router that served it, so it counts once by whatever ways it comes.
+    pub fn take_in(&mut self, now: Time, Replica { router, clock, tenants }: Replica) {
+        let unknown = || Router { clocks: (now, clock), ..Router::default() };
+        let router = self.routers.entry(router).or_insert_with(unknown);
+        let clock = router.clock(now);
+        for (tenant, mut theirs) in tenants {
+            theirs.lose_touch();
+            theirs.expire(clock);
+            let ours = router.tenants.entry(tenant).or_default();
+            if !ours.expire(clock) || ours.is_second_hand && ours.total < theirs.total {
+                *ours = theirs;
+            }
+        }
     }
 
     /// Frees what no longer counts.
@@ -306,6 +364,25 @@ mod tests {
         };
         assert_eq!((wait(30_000, 200), wait(30_000, 5000)), (Some(31), Some(51)));
         assert_eq!((wait(81_000, 5000), wait(82_000, 1)), (None, Some(60)));
+    }
+
+    #[test]
+    fn replicas_count_once_and_until_their_own_minute_ends() {
+        let (mut first, limits) = (Arbiter::default(), Limits([Some(3), None, None, Some(2)]));
+        ask(&mut first, 0, 1, limits, [1, 0, 0]);
+        let stale = first.replicas(at(10_000));
+        ask(&mut first, 10_000, 1, limits, [1, 0, 0]);
+        let fresh = first.replicas(at(10_000));
+        let mut next = Arbiter::default();
+        for replica in [&stale, &fresh, &fresh, &stale].into_iter().flatten() {
+            next.take_in(at(500), replica.clone().aged(Duration::from_secs(20)));
+            first.take_in(at(10_000), replica.clone());
+        }
+        assert_eq!(ask(&mut next, 500, 2, limits, [1, 0, 0]).refusal, None);
+        let refusal = ask(&mut next, 500, 2, limits, [1, 0, 0]).refusal;
+        assert_eq!(refusal, Some((Measure::Requests, Duration::from_secs(31))));
+        let refusal = ask(&mut first, 10_001, 2, limits, [1, 0, 0]).refusal;
+        assert_eq!(refusal.unwrap().0, Measure::OpenRequests);
     }
 
     #[test]

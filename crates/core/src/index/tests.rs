@@ -144,7 +144,7 @@ fn random_histories_with_holes_match_a_naive_index_and_leave_nothing_behind() {
                 .collect::<HashSet<_>>()
                 .len() as u64
         };
-        assert_eq!(index.worker_blocks(), workers.iter().map(reachable).sum());
+        assert_eq!(index.worker_blocks(), workers.iter().map(reachable).sum::<u64>());
         (0..workers.len()).for_each(|slot| index.forget(Slot(slot as u32)));
         assert_eq!((index.worker_blocks(), index.memory_bytes()), (0, 0), "seed {seed}");
     }

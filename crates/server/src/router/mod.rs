@@ -32,7 +32,7 @@ pub struct Args {
     #[command(flatten)]
     pub node: NodeArgs,
 
-    /// Folder in which to remember models' definitions and removed tenants across restarts
+    /// Folder in which to remember models' definitions, removed tenants and usage across restarts
     /// [default: one under ~/.local/state/quillpath]
     #[arg(long, value_name = "DIR")]
     pub data: Option<PathBuf>,
@@ -67,8 +67,13 @@ pub async fn run(args: Args) -> Result<()> {
     let dispatcher = Arc::new(Dispatcher::new(directory.clone(), &mut registry));
     directory.start(network.clone(), dispatcher.workers()).await?;
     let (limited, members) = (api.clone(), directory.clone());
-    let peers = move || if limited.tenants().has_limits() { members.routers() } else { Vec::new() };
-    tokio::spawn(directory.quotas.clone().link(network.clone(), peers));
+    let peers = move || match limited.tenants().has_limits() {
+        true => (members.routers(), members.is_ready()),
+        false => (Vec::new(), true),
+    };
+    let quotas = directory.quotas.clone();
+    let usage_file = data.as_deref().map(|folder| quotas.restore(folder)).transpose()?;
+    tokio::spawn(quotas.clone().link(network.clone(), peers));
 
     let metrics = Metrics::new(clock::now());
     let monitor = Monitor::new(
@@ -87,7 +92,7 @@ pub async fn run(args: Args) -> Result<()> {
     };
     admin::serve(&args.node, parts, registry).await?;
     tracing::info!("serving clients on {}", api.address());
-    monitor.run_while(api.serve(dispatcher, metrics, stop)).await;
+    monitor.run_while(quotas.saving(usage_file, api.serve(dispatcher, metrics, stop))).await;
     Ok(())
 }
 

@@ -17,14 +17,27 @@ use crate::link::{Network, Receiver, Sender};
 const TICK: Duration = Duration::from_millis(250);
 /// A link that is silent for this long is closed, and its router's open requests are given back.
 const SILENCE: Duration = Duration::from_secs(2);
+/// How long a router that has started waits to hear from the others, some of which may be dead.
+const INFORMING_TIME: Duration = Duration::from_secs(3);
 
 impl Quotas {
-    /// Keeps a link to each address that `routers` gives.
-    pub async fn link(self: Arc<Self>, network: Network, routers: impl Fn() -> Vec<Arc<str>>) -> ! {
+    /// Keeps a link to each address that `routers` gives. It says too whether they are all known.
+    pub async fn link(
+        self: Arc<Self>,
+        network: Network,
+        routers: impl Fn() -> (Vec<Arc<str>>, bool),
+    ) -> ! {
         let mut dialling: HashMap<Arc<str>, AbortOnDropHandle<_>> = HashMap::default();
+        let started = Instant::now();
         loop {
             dialling.retain(|_, task| !task.is_finished());
-            for address in routers().into_iter().filter(|it| *it != network.advertised()) {
+            let (mut others, are_known) = routers();
+            others.retain(|it| *it != network.advertised());
+            let has_heard_all = are_known && self.state.lock().informants.len() >= others.len();
+            if has_heard_all || started.elapsed() >= INFORMING_TIME {
+                self.informed.cancel();
+            }
+            for address in others {
                 dialling.entry(address.clone()).or_insert_with(|| {
                     AbortOnDropHandle::new(tokio::spawn(
                         self.clone().dial(network.clone(), address),
@@ -55,7 +68,13 @@ impl Quotas {
             match message {
                 Some(FromRouter::Quota(Reply::Verdict(id, verdict))) => self.heard(id, verdict),
                 Some(FromRouter::Quota(Reply::Hello(router))) if !sender.is_closed() => {
-                    self.state.lock().peers.insert(link, (router, sender.clone()));
+                    let mut state = self.state.lock();
+                    if state.peers.insert(link, (router, sender.clone())).is_none() {
+                        for replica in state.arbiter.replicas(clock::now()) {
+                            state.call(link, Call::Replica(replica));
+                        }
+                        state.call(link, Call::Informed);
+                    }
                 }
                 _ => break,
             }
@@ -85,7 +104,14 @@ impl Quotas {
         let mut state = self.state.lock();
         if state.callers.get(&from) == Some(&link) {
             state.callers.remove(&from);
+            state.informants.remove(&from);
             state.arbiter.left(from);
+            // It can no longer tell whichever routers become its tenants' arbiters.
+            if let Some(replica) = state.arbiter.replica(clock::now(), from) {
+                for peer in Vec::from_iter(state.peers.keys().copied()) {
+                    state.call(peer, Call::Replica(replica.clone()));
+                }
+            }
         }
     }
 
@@ -93,6 +119,9 @@ impl Quotas {
     fn arbitrate(&self, from: Incarnation, link: LinkId, call: Call) -> Option<Option<Reply>> {
         let mut state = self.state.lock();
         state.callers.get(&from).filter(|latest| **latest == link)?;
+        if call == Call::Informed {
+            state.informants.insert(from);
+        }
         let (is_hello, asked) = match call {
             Call::Ask { id, .. } => (false, Some(id)),
             _ => (matches!(call, Call::Hello(..)), None),

@@ -1,11 +1,12 @@
 //! Asks each tenant's [arbiter](quillpath_core::quota) whether its requests may start.
 
 mod links;
+mod saved;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use quillpath_core::Tenant;
 use quillpath_core::quota::{
@@ -14,6 +15,7 @@ use quillpath_core::quota::{
 use quillpath_core::wire::{Incarnation, ToRouter};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 
 use crate::clock;
 use crate::link::Sender;
@@ -23,6 +25,8 @@ const ANSWER_TIME: Duration = Duration::from_millis(500);
 
 pub struct Quotas {
     state: Mutex<State>,
+    /// The other routers have said what was used before this one started, or have had time to.
+    informed: CancellationToken,
 }
 
 /// Names one link, so that a router which is reached again is sent all usage again.
@@ -42,6 +46,8 @@ struct State {
     arbiter: Arbiter,
     /// The latest link from each router that asks this one.
     callers: HashMap<Incarnation, LinkId>,
+    /// The callers that have sent their replicas.
+    informants: HashSet<Incarnation>,
     /// The other routers that answer.
     peers: HashMap<LinkId, (Incarnation, Sender<ToRouter>)>,
     /// This router's part of each tenant's usage, and the routers that have a copy.
@@ -72,10 +78,11 @@ pub struct Permit {
 
 impl Quotas {
     pub fn new() -> Arc<Self> {
-        let (arbiter, callers, peers, own, waiting) = Default::default();
+        let (arbiter, callers, informants, peers, own, waiting) = Default::default();
         let me = Incarnation(fastrand::u64(..));
-        let state = State { me, last_id: LOCAL.0, arbiter, callers, peers, own, waiting };
-        let quotas = Arc::new(Self { state: state.into() });
+        let state =
+            State { me, last_id: LOCAL.0, arbiter, callers, informants, peers, own, waiting };
+        let quotas = Arc::new(Self { state: state.into(), informed: CancellationToken::new() });
         quotas.keep_house();
         quotas
     }
@@ -87,6 +94,7 @@ impl Quotas {
         estimate: Amounts,
     ) -> Decision {
         let tenant: Arc<str> = tenant.as_str().into();
+        self.informed.cancelled().await;
         // A round fails only if the set of routers changes, and this one always answers itself.
         loop {
             let (answer, answered) = oneshot::channel();
