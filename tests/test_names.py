@@ -213,18 +213,15 @@ def test_a_name_given_out_again_inherits_nothing_and_a_rotated_key_keeps_its_cac
         assert sources(served(awake, "sk-newcomer"))["computed"] == 0
 
 
-def test_a_tenant_that_is_missing_for_a_moment_keeps_its_stream_and_its_cache(tmp_path):
-    with restartable(tmp_path, "--decode-tokens-per-s", 100) as (cluster, start):
+def test_a_tenant_that_is_missing_while_a_router_restarts_keeps_its_cache(tmp_path):
+    with restartable(tmp_path) as (cluster, start):
         steady, restarted = cluster.routers
-        with ThreadPoolExecutor() as pool:
-            stream = pool.submit(ask, steady, KEYS["acme"], max_tokens=500, stream=True)
-            eventually(lambda: tokens_served(steady), "the stream to begin")
-            list_tenants(cluster, globex=KEYS["globex"])
-            kill(restarted)
-            start(restarted)
-            eventually(lambda: ask(steady, KEYS["acme"]).status == 401, "the key to be refused")
-            list_tenants(cluster, **KEYS)
-            assert stream.result().text.endswith("data: [DONE]\n\n")
+        served(steady, KEYS["acme"])
+        kill(restarted)
+        list_tenants(cluster, globex=KEYS["globex"])
+        start(restarted)
+        eventually(lambda: ask(steady, KEYS["acme"]).status == 401, "the key to be refused")
+        list_tenants(cluster, **KEYS)
         for router in cluster.routers:
             assert sources(served(router, KEYS["acme"]))["computed"] == 0
 

@@ -16,7 +16,9 @@ use std::time::Duration;
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
-pub use self::roster::{Movement, READINGS_TO_REMOVE, Roster};
+pub use self::roster::{
+    Movement, READING_INTERVAL, READINGS_TO_END_REQUESTS, READINGS_TO_REMOVE, Roster,
+};
 use self::tenure::Tenure;
 pub use self::tenure::{KeyId, Keys};
 pub use self::vetting::{Applicant, Verdict, Vetting};

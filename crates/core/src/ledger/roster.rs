@@ -1,8 +1,8 @@
 //! What one router has seen in its tenants file, and when it takes a tenant for removed.
 //!
 //! A file that is being rewritten may parse and yet lack tenants, and a removal cannot be undone.
-//! So a tenant that vanishes is only in doubt. It is removed once its name has other keys, or has
-//! been missing from [`READINGS_TO_REMOVE`] good readings of the file.
+//! So a tenant that vanishes is only in doubt. Its requests end after a short absence, which costs
+//! it a retry. It is removed after a longer one, or once its name has other keys.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,8 +12,11 @@ use serde::{Deserialize, Serialize};
 
 use super::{Keys, Ledger};
 
-/// Readings rather than time, because a bad file or a paused router is no evidence.
-pub const READINGS_TO_REMOVE: u32 = 7;
+/// How often a router reads its file. An absence is counted in good readings rather than in time,
+/// because a bad file or a paused router is no evidence.
+pub const READING_INTERVAL: Duration = Duration::from_millis(250);
+pub const READINGS_TO_END_REQUESTS: u32 = 9;
+pub const READINGS_TO_REMOVE: u32 = 29;
 
 /// A router keeps it on disk, to notice what changed while it was down.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -44,11 +47,18 @@ pub enum Movement {
     Added,
     Rotated,
     Vanished,
+    /// Its requests must end.
+    Overdue,
     Returned,
     Removed,
 }
 
 impl Roster {
+    /// If not, a reading of an unchanged file has no effect.
+    pub fn has_missing(&self) -> bool {
+        self.names.values().any(|sighting| matches!(sighting, Sighting::Missing { .. }))
+    }
+
     /// Takes in one good reading of the file, and tells the ledger what follows from it.
     pub fn read(
         &mut self,
@@ -92,11 +102,15 @@ impl Roster {
                         *readings = 0;
                     }
                     *readings += u32::from(listed.is_none());
-                    if *readings < READINGS_TO_REMOVE && listed.is_none_or(Keys::is_empty) {
-                        return true;
+                    match (listed, *readings) {
+                        (Some(new), _) if new.is_empty() => return true,
+                        (Some(_), _) | (None, READINGS_TO_REMOVE..) => {
+                            ledger.tenure(name).remove();
+                            Movement::Removed
+                        }
+                        (None, READINGS_TO_END_REQUESTS) => Movement::Overdue,
+                        (None, _) => return true,
                     }
-                    ledger.tenure(name).remove();
-                    Movement::Removed
                 }
             };
             movements.push((name.clone(), movement));
@@ -194,7 +208,8 @@ mod tests {
     #[test]
     fn other_edits_and_rewrites_do_not_put_off_a_removal() {
         let mut cluster = Cluster::listing("a1 b2 c3");
-        for file in ["a1 b2", "a1", "a1 b2", "a1", "a1 b2 d4", "a1 b2 d4 e5", "a1 b2"] {
+        let files = ["a1 b2", "a1", "a1 b2 d4", "a1 b2 e5"].into_iter().cycle();
+        for file in files.take(READINGS_TO_REMOVE as usize) {
             assert!(cluster.is_untouched("c3"));
             cluster.read(0, file, 1);
         }

@@ -4,6 +4,7 @@ mod file;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -14,11 +15,11 @@ use anyhow::Result;
 use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
 use quillpath_core::Tenant;
-use quillpath_core::ledger::{Keys, Ledger, Movement, Roster};
+use quillpath_core::ledger::{Keys, Ledger, Movement, READING_INTERVAL, Roster};
 use quillpath_core::quota::Limits;
 use quillpath_core::scheduler::Share;
 use tokio::sync::Notify;
-use tokio::time::sleep;
+use tokio::time::{MissedTickBehavior, interval};
 use tokio_util::sync::CancellationToken;
 use tracing::{error, info};
 
@@ -26,10 +27,6 @@ use self::file::{DEFAULT_MAX_WAIT, Listing, hash};
 use crate::ledger::{SharedLedger, unix_time};
 use crate::state::StateFile;
 
-const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
-/// A key that the file lacks is refused at once. So that a quick rewrite refuses nobody, new contents
-/// count only once they have stood this long.
-const SETTLING: Duration = Duration::from_millis(200);
 const ROSTER_FILE: &str = "tenants.json";
 
 pub struct Tenants {
@@ -170,13 +167,17 @@ impl Tenants {
         let mut changes = self.ledger.subscribe();
         loop {
             let ledger = changes.borrow_and_update().clone();
-            let ended: Vec<_> = (self.watches.lock().values())
-                .filter(|(tenant, _)| ledger.is_retired(tenant))
-                .map(|(_, token)| token.clone())
-                .collect();
-            ended.iter().for_each(CancellationToken::cancel);
+            self.cancel_watches(|tenant| ledger.is_retired(tenant));
             changes.changed().await.expect("this holds the ledger");
         }
+    }
+
+    fn cancel_watches(&self, is_ended: impl Fn(&Tenant) -> bool) {
+        let ended: Vec<_> = (self.watches.lock().values())
+            .filter(|(tenant, _)| is_ended(tenant))
+            .map(|(_, token)| token.clone())
+            .collect();
+        ended.iter().for_each(CancellationToken::cancel);
     }
 
     /// It compares contents, because neither timestamps nor file notifications survive every way
@@ -185,20 +186,27 @@ impl Tenants {
         let Some((path, listing)) = &self.file else { std::future::pending().await };
         let read = async || tokio::fs::read(path).await.map_err(|e| e.to_string());
         let follow_file = async || -> ! {
-            let (mut last_read, mut is_good) = (None, true);
+            let mut ticks = interval(READING_INTERVAL);
+            ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+            // Whether the contents are good, once they have been parsed.
+            let (mut last_read, mut is_good) = (None, None);
             loop {
-                sleep(RELOAD_INTERVAL).await;
+                ticks.tick().await;
                 let bytes = read().await;
-                if last_read.as_ref() == Some(&bytes) {
-                    is_good.then(|| self.review(&listing.read()));
-                    continue;
-                }
-                sleep(SETTLING).await;
-                if read().await == bytes {
-                    last_read = Some(bytes.clone());
-                    is_good = (file::parse(path, bytes).map(|new| self.replace(listing, new)))
-                        .inspect_err(|error| error!("the earlier tenants stay in force: {error:#}"))
-                        .is_ok();
+                match is_good {
+                    // They must be read twice, so that a quick rewrite refuses nobody's key.
+                    _ if last_read.as_ref() != Some(&bytes) => {
+                        (last_read, is_good) = (Some(bytes), None);
+                    }
+                    None => {
+                        let replaced = file::parse(path, bytes).map(|it| self.replace(listing, it));
+                        if let Err(error) = &replaced {
+                            error!("the earlier tenants stay in force: {error:#}");
+                        }
+                        is_good = Some(replaced.is_ok());
+                    }
+                    Some(true) if self.roster.lock().has_missing() => self.review(&listing.read()),
+                    Some(_) => {}
                 }
             }
         };
@@ -224,14 +232,19 @@ impl Tenants {
         let mut roster = self.roster.lock();
         let movements = roster.read(&file, &mut ledger, unix_time());
         self.ledger.merge(&ledger);
+        let mut overdue = BTreeSet::new();
         for (tenant, movement) in movements {
             self.roster_changed.notify_one();
             match movement {
                 Movement::Vanished => info!(?tenant, "a tenant is missing, and will be removed"),
+                Movement::Overdue => _ = overdue.insert(tenant),
                 Movement::Returned => info!(?tenant, "a missing tenant is back, with its cache"),
                 Movement::Removed => info!(?tenant, "a tenant was removed, with its cache"),
                 Movement::Added | Movement::Rotated => {}
             }
+        }
+        if !overdue.is_empty() {
+            self.cancel_watches(|tenant| overdue.contains(tenant.as_str()));
         }
     }
 

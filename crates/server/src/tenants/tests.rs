@@ -1,4 +1,4 @@
-use quillpath_core::ledger::READINGS_TO_REMOVE;
+use quillpath_core::ledger::{READINGS_TO_END_REQUESTS, READINGS_TO_REMOVE};
 use quillpath_core::scheduler::Priority;
 
 use super::*;
@@ -117,8 +117,9 @@ async fn removal_ends_requests_and_rotation_does_not() {
     assert!(!watch.is_cancelled());
     assert_eq!(tenants.identify(Some(b"second")).as_ref(), Some(&acme));
 
-    for _ in 0..READINGS_TO_REMOVE {
-        assert!(!watch.is_cancelled());
+    for readings in 0..READINGS_TO_REMOVE {
+        assert_eq!(watch.is_cancelled(), readings >= READINGS_TO_END_REQUESTS);
+        assert!(!tenants.ledger.get().is_retired(&acme));
         reload(&tenants, OTHER);
         look();
         assert_eq!(tenants.identify(Some(b"second")), None);
@@ -128,6 +129,29 @@ async fn removal_ends_requests_and_rotation_does_not() {
     reload(&tenants, &acme_with("third"));
     let newcomer = tenants.identify(Some(b"third")).unwrap();
     assert!(newcomer != acme && !tenants.watch(&newcomer).is_cancelled());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_rewrite_with_half_written_lines_ends_no_request() {
+    let (file, text) = (tempfile::NamedTempFile::new().unwrap(), acme_with("key"));
+    let text = format!("[tenants.first]\nkeys = ['first']\n{text}");
+    std::fs::write(&file, &text).unwrap();
+    let tenants = Tenants::open(Some(file.path())).unwrap();
+    let tenants = tenants.in_cluster(SharedLedger::default(), None).unwrap();
+    let watch = tenants.watch(&Tenant::new("acme"));
+    let rewrite = async {
+        let mut was_refused = false;
+        for length in 0..=text.len() {
+            std::fs::write(&file, &text[..length]).unwrap();
+            tokio::time::sleep(3 * READING_INTERVAL).await;
+            was_refused |= tenants.identify(Some(b"key")).is_none();
+        }
+        assert!(was_refused && !watch.is_cancelled());
+    };
+    tokio::select! {
+        never = tenants.follow() => never,
+        () = rewrite => assert_eq!(tenants.identify(Some(b"key")), Some(Tenant::new("acme"))),
+    }
 }
 
 #[test]
