@@ -8,6 +8,7 @@
 //! number is applied, the index shows the node as it was no earlier than the reading, and may be
 //! trusted until [`LEASE`] after it. No message's delay and no other clock enters that argument.
 
+mod cadence;
 mod intake;
 mod leases;
 mod prober;
@@ -23,6 +24,7 @@ mod tests;
 
 use std::time::Duration;
 
+pub use cadence::{Cadence, FleetSize};
 pub use intake::Intake;
 pub use leases::{Leases, MAX_SLOTS};
 pub use prober::{Prober, Turn};
@@ -35,14 +37,3 @@ pub use subscriber::Progress;
 pub const LEASE: Duration = Duration::from_millis(2500);
 /// Three probes fit in a lease, so one late echo costs no credit.
 pub const PROBE_INTERVAL: Duration = Duration::from_millis(750);
-
-/// The mean time between a busy node's routine reports in a fleet of this size.
-///
-/// A report costs a router and the network far more than the events in it, so a router takes about
-/// 10,000 a second at most. What routing must know sooner, such as a long job, is reported at once.
-/// The longest interval leaves a late echo room in its lease, and a new block time to be credited
-/// within a second.
-pub fn report_interval(nodes: usize) -> Duration {
-    // In steps, since every node is told of each change.
-    Duration::from_millis(25) * (nodes / 240).clamp(4, 10) as u32
-}

@@ -1,9 +1,8 @@
 //! Decides what a node sends to each of its routers: events, load, echoes and repairs.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use super::{Publisher, report_interval};
+use super::{Cadence, Publisher};
 use crate::Time;
 use crate::wire::{Event, Incarnation, Load, Repair, Report, ToRouter};
 
@@ -11,10 +10,6 @@ use crate::wire::{Event, Incarnation, Load, Repair, Report, ToRouter};
 const MAX_BEHIND_BYTES: usize = 8 << 20;
 /// A snapshot's next part waits for the link to drain to this, so that loads can pass it.
 pub const SNAPSHOT_WINDOW_BYTES: usize = 256 << 10;
-
-/// A node that has been quiet may send so many reports in quick succession, this far apart. A
-/// client's next turn then finds its blocks credited, however soon it comes.
-const BURST: (u32, Duration) = (32, Duration::from_millis(5));
 
 /// The stream link to one router.
 pub trait Link {
@@ -64,28 +59,21 @@ impl<L: Link> Feed<L> {
 
 /// One node's streams to all of its routers, which `R` names.
 ///
-/// When the node has changed or was probed, call [`report`](Self::report) at
-/// [`next_report`](Self::next_report), or at once if the news is urgent.
+/// When the node has changed or was probed, call [`report`](Self::report) as its [`Cadence`] says.
 pub struct Reporter<R, L: Link> {
     pub publisher: Publisher,
-    /// The mean time between routine reports.
-    pub interval: Duration,
+    pub cadence: Cadence,
     feeds: BTreeMap<R, Feed<L>>,
     last_load: Option<Load>,
-    next_report: Time,
-    /// When the latest report would have left, had all kept the interval.
-    paced: Time,
 }
 
 impl<R: Ord + Copy, L: Link> Reporter<R, L> {
     pub fn new(incarnation: Incarnation) -> Self {
         Self {
             publisher: Publisher::new(incarnation),
-            interval: report_interval(0),
+            cadence: Cadence::default(),
             feeds: BTreeMap::new(),
             last_load: None,
-            next_report: Time::ZERO,
-            paced: Time::ZERO,
         }
     }
 
@@ -106,19 +94,13 @@ impl<R: Ord + Copy, L: Link> Reporter<R, L> {
         self.feeds.entry(router).and_modify(|feed| feed.probe = Some(sent));
     }
 
-    pub fn next_report(&self) -> Time {
-        self.next_report
-    }
-
     /// Sends every event since the last call, the load, and then the echoes that are owed.
     ///
     /// A load drifts with time alone. Unless the node `has_changed`, it goes only with echoes.
     pub fn report(&mut self, now: Time, events: Vec<Event>, load: Option<Load>, has_changed: bool) {
         let is_new_load = has_changed && load != self.last_load;
         if is_new_load || !events.is_empty() {
-            // Urgent reports run up no debt, or they would hold echoes back.
-            self.paced = (self.paced + self.interval).clamp(now - self.interval * BURST.0, now);
-            self.next_report = (self.paced + self.interval).max(now + BURST.1);
+            self.cadence.reported(now);
         }
         self.publish(events);
         let load_frame = load.clone().map(|load| L::frame(ToRouter::Load(load)));

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::{LEASE, report_interval};
+use super::{FleetSize, LEASE};
 use crate::Time;
 use crate::wire::{Fleet, Incarnation, Member};
 
@@ -87,9 +87,8 @@ impl Roster {
         self.sources.values().any(|source| source.fleet.routers.contains(address))
     }
 
-    /// The longest interval asked for, since a router that has just started sees a small fleet.
-    pub fn report_interval(&self) -> Duration {
-        let asked = self.sources.values().map(|source| source.fleet.report_interval);
-        asked.max().unwrap_or_default().clamp(report_interval(0), report_interval(usize::MAX))
+    /// The largest that was told, since a router that has just started sees a small fleet.
+    pub fn fleet_size(&self) -> FleetSize {
+        self.sources.values().map(|source| source.fleet.size).max().unwrap_or_default()
     }
 }

@@ -4,7 +4,6 @@
 //! all else, which the router reads in batches. If either closes, both do.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -12,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::{JobId, Load, Order, Update, packed};
 use crate::ledger::Ledger;
 use crate::model::ModelSpec;
+use crate::stream::FleetSize;
 use crate::{ShortHash, Time, quota};
 
 /// A node's name, and the `host:port` at which other nodes reach it.
@@ -124,8 +124,8 @@ pub enum Repair {
 /// What one router knows of the cluster. Each replaces the one before.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Fleet {
-    /// The least time between a node's reports.
-    pub report_interval: Duration,
+    /// It sets how often a node reports.
+    pub size: FleetSize,
     /// The addresses of the routers that other nodes have lately reached.
     pub routers: Vec<Arc<str>>,
     /// The stores that answer this router.

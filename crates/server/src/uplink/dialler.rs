@@ -313,8 +313,8 @@ impl Dialler {
             }
         }
         self.update_roster(|roster| roster.told(router, fleet, clock::now()));
-        let interval = self.roster.lock().report_interval();
-        self.reporter.set_interval(interval);
+        let size = self.roster.lock().fleet_size();
+        self.reporter.set_fleet_size(size);
     }
 
     fn update_roster(&self, update: impl FnOnce(&mut Roster)) {

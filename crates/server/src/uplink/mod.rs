@@ -155,7 +155,7 @@ impl Uplink {
         }
     }
 
-    /// Like [`changed`](Self::changed), but does not wait out the interval.
+    /// Like [`changed`](Self::changed), but as a rule does not wait out the interval.
     pub fn changed_urgently(&self) {
         self.0.report_urgent.notify_one();
         self.changed();

@@ -2,12 +2,11 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use futures_util::FutureExt;
 use parking_lot::Mutex;
 use quillpath_core::Time;
-use quillpath_core::stream::{self, SNAPSHOT_WINDOW_BYTES};
+use quillpath_core::stream::{self, FleetSize, SNAPSHOT_WINDOW_BYTES};
 use quillpath_core::wire::{Repair, ToRouter};
 use tokio::time::timeout;
 
@@ -48,16 +47,25 @@ impl Reporter {
         let shared = &self.shared;
         loop {
             shared.report_due.notified().await;
-            let mut urgent = std::pin::pin!(shared.report_urgent.notified());
-            let pause = self.state.lock().next_report() - clock::now();
-            if urgent.as_mut().now_or_never().is_none() && !pause.is_zero() {
-                let _ = timeout(pause, urgent).await;
+            let pause = self.state.lock().cadence.next_report() - clock::now();
+            let mut hurried = std::pin::pin!(self.hurried());
+            if hurried.as_mut().now_or_never().is_none() && !pause.is_zero() {
+                let _ = timeout(pause, hurried).await;
             }
             let state = &mut *self.state.lock();
             let has_changed = shared.changed.swap(false, Ordering::AcqRel);
             let (events, load) = (self.holder.take_events(), self.holder.load());
             state.publisher.drop_batches(shared.batches_to_drop.swap(0, Ordering::AcqRel));
             state.report(clock::now(), events, load, has_changed);
+        }
+    }
+
+    async fn hurried(&self) {
+        loop {
+            self.shared.report_urgent.notified().await;
+            if self.state.lock().cadence.hurry(clock::now()) {
+                return;
+            }
         }
     }
 
@@ -69,8 +77,8 @@ impl Reporter {
         self.state.lock().remove(router);
     }
 
-    pub fn set_interval(&self, interval: Duration) {
-        self.state.lock().interval = interval;
+    pub fn set_fleet_size(&self, size: FleetSize) {
+        self.state.lock().cadence.size = size;
     }
 
     pub fn probed(&self, router: RouterId, sent: Time) {

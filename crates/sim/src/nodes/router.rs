@@ -7,7 +7,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use quillpath_core::index::{Index, Slot};
 use quillpath_core::routing::Pool;
-use quillpath_core::stream::{Intake, Leases, PROBE_INTERVAL, Prober, Turn, report_interval};
+use quillpath_core::stream::{FleetSize, Intake, Leases, PROBE_INTERVAL, Prober, Turn};
 use quillpath_core::wire::{Fleet, Incarnation, Member, ReportBody, ToRouter};
 
 use super::requests::Requests;
@@ -60,7 +60,7 @@ impl Router {
             view,
             incarnation: Incarnation(seed),
             sessions: (0..stores.end).map(|_| None).collect(),
-            fleet: Fleet { report_interval: report_interval(stores.end), ..Fleet::default() },
+            fleet: Fleet { size: FleetSize::of(stores.end), ..Fleet::default() },
             stores,
             rng,
         }

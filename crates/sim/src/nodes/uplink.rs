@@ -128,7 +128,7 @@ impl Uplink {
             }
             (Message::Fleet(fleet), Some(link)) => {
                 self.roster.told(link.router, fleet, now);
-                self.reporter.interval = self.roster.report_interval();
+                self.reporter.cadence.size = self.roster.fleet_size();
             }
             (Message::Probe(sent), Some(link)) => {
                 self.reporter.probed(from, sent);
@@ -161,14 +161,14 @@ impl Uplink {
         self.has_changed |= news != News::None;
         match news {
             News::None => {}
-            News::Routine => self.report_soon(post),
-            News::Urgent => self.report(body, post),
+            News::Urgent if self.reporter.cadence.hurry(post.now) => self.report(body, post),
+            News::Routine | News::Urgent => self.report_soon(post),
         }
     }
 
     fn report_soon(&mut self, post: &mut Post<'_>) {
         if !std::mem::replace(&mut self.report_is_due, true) {
-            post.remind(self.reporter.next_report(), Message::ReportDue);
+            post.remind(self.reporter.cadence.next_report(), Message::ReportDue);
         }
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use quillpath_core::Time;
 use quillpath_core::index::Slot;
 use quillpath_core::ledger::{Applicant, Ledger, Vetting};
-use quillpath_core::stream::{Leases, MAX_SLOTS, report_interval};
+use quillpath_core::stream::{FleetSize, Leases, MAX_SLOTS};
 use quillpath_core::wire::{Fleet, FromRouter, Incarnation, Member, Role, SecretId};
 use tokio_util::sync::CancellationToken;
 
@@ -234,7 +234,7 @@ impl Members {
     pub fn tell(&mut self, now: Time) {
         self.routers.retain(|_, vouched| now - *vouched < ROUTER_LISTING);
         let fleet = Fleet {
-            report_interval: report_interval(self.nodes.len()),
+            size: FleetSize::of(self.nodes.len()),
             routers: self.routers(),
             stores: self.stores.iter().cloned().collect(),
         };

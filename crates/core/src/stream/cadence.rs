@@ -1,0 +1,108 @@
+//! When a node reports. Every report goes to every router, so the larger the fleet, the fewer each
+//! node may send, whatever happens to it.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Time;
+
+const NODES_PER_STEP: usize = 240;
+/// The least time between two routine reports.
+const GAP: Duration = Duration::from_millis(5);
+const URGENT_BURST: u32 = 4;
+
+/// The number of nodes, in steps, since every node is told of each change.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FleetSize(u8);
+
+impl FleetSize {
+    pub fn of(nodes: usize) -> Self {
+        Self((nodes / NODES_PER_STEP).try_into().unwrap_or(u8::MAX))
+    }
+
+    /// The mean time between a busy node's routine reports, of which a router then takes about
+    /// 10,000 a second. The longest leaves a late echo room in its lease, and a new block time to be
+    /// credited within a second.
+    fn interval(self) -> Duration {
+        Duration::from_millis(25) * self.0.clamp(4, 10).into()
+    }
+
+    /// The reports that a quiet node may send in quick succession, so that a client's next turn
+    /// finds its blocks credited. When traffic begins, all nodes do so at once.
+    fn burst(self) -> u32 {
+        (32 / (1 + u32::from(self.0))).max(2)
+    }
+
+    /// The same for urgent reports. When requests miss the cache, all of them are urgent.
+    fn urgent_interval(self) -> Duration {
+        Duration::from_millis(40) * self.0.into()
+    }
+}
+
+/// Two token buckets, each kept as the time at which its latest report would have left had all
+/// kept the interval.
+#[derive(Default)]
+pub struct Cadence {
+    pub size: FleetSize,
+    routine: Time,
+    urgent: Time,
+    next_report: Time,
+}
+
+impl Cadence {
+    pub fn next_report(&self) -> Time {
+        self.next_report
+    }
+
+    /// Whether urgent news may be reported now. If not, it leaves with the next routine report.
+    pub fn hurry(&mut self, now: Time) -> bool {
+        let interval = self.size.urgent_interval();
+        let due = (self.urgent + interval).max(now - interval * (URGENT_BURST - 1));
+        if due <= now {
+            self.urgent = due;
+        }
+        due <= now
+    }
+
+    pub(super) fn reported(&mut self, now: Time) {
+        let interval = self.size.interval();
+        // Urgent reports run up no debt here, or they would hold echoes back.
+        self.routine = (self.routine + interval).clamp(now - interval * self.size.burst(), now);
+        self.next_report = (self.routine + interval).max(now + GAP);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// What a router takes in each second, once every quiet node has news every 2 ms.
+    fn reports(nodes: usize, is_urgent: bool) -> [usize; 3] {
+        let mut cadence = Cadence { size: FleetSize::of(nodes), ..Cadence::default() };
+        let mut counts = [0; 3];
+        for millis in (0..3000).step_by(2) {
+            let now = Time::ZERO + Duration::from_millis(100_000 + millis);
+            if cadence.next_report() <= now || is_urgent && cadence.hurry(now) {
+                cadence.reported(now);
+                counts[millis as usize / 1000] += nodes;
+            }
+        }
+        counts
+    }
+
+    #[test]
+    fn neither_a_step_from_idle_nor_urgent_news_floods_a_large_fleets_routers() {
+        for nodes in [480, 1000, 2400] {
+            for counts in [false, true].map(|is_urgent| reports(nodes, is_urgent)) {
+                assert!(counts[0] < 25_000 && counts[2] < 15_000, "{nodes}: {counts:?}");
+                assert!(counts[2] >= 4 * nodes, "{nodes}: {counts:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_small_fleet_reports_all_urgent_news_at_once() {
+        assert_eq!(reports(100, true), [100 * 500; 3]);
+    }
+}
