@@ -3,6 +3,8 @@
 //! It keeps the tree's first rule: a worker is listed for no block beyond a hole. When an eviction
 //! cuts below a child, the child and its descendants are [stranded](Stranded) first.
 
+use std::hint::black_box;
+
 use smallvec::SmallVec;
 
 use super::ApplyError::{self, Duplicate, Misplaced, UnknownExtent};
@@ -10,9 +12,9 @@ use super::fingerprint::Fingerprint;
 use super::holders::WorkerId;
 use super::memory::{Meter, heap_bytes};
 use super::stranded::{Strand, Stranded};
-use super::tree::{Segment, Tree};
+use super::tree::{Segment, Tree, WARMED_EVENTS};
 use crate::ShortHash;
-use crate::wire::ExtentId;
+use crate::wire::{Event, ExtentId};
 
 /// Ids index a table, so a wild one must not size it.
 const MAX_EXTENTS: usize = 1 << 22;
@@ -68,6 +70,28 @@ pub(super) struct Editor<'a, 'm> {
 impl Extents {
     fn listed(&self, id: ExtentId) -> Option<&Extent> {
         self.by_id.get(id.0 as usize).filter(|extent| !extent.segments.is_empty())
+    }
+
+    /// Reads what applying `events` will touch. An event costs a dozen cache misses, each of which
+    /// waits for the last. Here, those of different events overlap.
+    pub fn warm(&self, events: &[Event], tree: &Tree) {
+        let ids = events.iter().filter_map(|event| match *event {
+            Event::Stored { extent, parent, start, ref short_hashes } => {
+                black_box(self.listed(extent).is_some());
+                Some((self.listed(parent?)?, start, short_hashes.first().copied()))
+            }
+            Event::Evicted { extent, from } => {
+                Some((self.listed(extent)?, from.saturating_add(1), None))
+            }
+            _ => None,
+        });
+        let extents: SmallVec<[_; WARMED_EVENTS]> = ids.collect();
+        let places = extents.iter().filter_map(|&(extent, position, next)| {
+            black_box(extent.children.last().copied());
+            black_box(self.by_id[extent.parent as usize].children.last().copied());
+            Some((extent.up_to(position)?, next))
+        });
+        tree.warm(&places.collect::<SmallVec<[_; WARMED_EVENTS]>>());
     }
 
     /// Adds all descendants to `family`, each after its parent.

@@ -1,8 +1,10 @@
 //! Which node holds which blocks: a radix tree for workers, and a set of chunk hashes for stores.
 //!
 //! Any number of threads may look up and apply at once. Each holds one small lock of the shared
-//! tables at a time, for one run or one chunk hash, so a snapshot or a dead worker delays no reader for
-//! longer than an ordinary event does. Start reading at `tree.rs`.
+//! tables at a time, for one run or one chunk hash, but for writers that read ahead. So a snapshot or a
+//! dead worker delays no reader for longer than an ordinary event does.
+//!
+//! Start reading at `tree.rs`.
 
 mod chunk_hashes;
 mod extents;
@@ -29,7 +31,7 @@ use chunk_hashes::ChunkHashes;
 use extents::{Editor, Extents};
 pub use lookup::Lookup;
 use memory::{Memory, Meter, Tier};
-use tree::Tree;
+use tree::{Tree, WARMED_EVENTS};
 
 /// A full index has about this much in each shard, of which the table is a small part.
 const BYTES_PER_SHARD: usize = 256 << 10;
@@ -123,8 +125,10 @@ impl Index {
         let memory = &self.totals.memory;
         let mut meter = memory.meter(Tier::Fast);
         let was_partial = holder.is_partial;
-        let result =
-            events.iter().try_for_each(|event| self.apply_one(id, holder, event, &mut meter));
+        let result = events.chunks(WARMED_EVENTS).try_for_each(|events| {
+            holder.extents.warm(events, &self.tree);
+            events.iter().try_for_each(|event| self.apply_one(id, holder, event, &mut meter))
+        });
         drop(meter);
         self.totals.blocks.fetch_add(holder.extents.blocks.wrapping_sub(before[0]), Relaxed);
         if holder.chunks != before[1] {

@@ -9,8 +9,10 @@
 //! 2. A block is in one run only.
 
 use std::cell::Cell;
+use std::hint::black_box;
 
 use parking_lot::{Mutex, MutexGuard};
+use smallvec::SmallVec;
 
 use super::fingerprint::Name;
 use super::holders::WorkerId;
@@ -20,6 +22,8 @@ use super::shards::{self, Shards};
 use crate::ShortHash;
 
 const PLACEMENT_LOCKS: usize = 256;
+/// Events that are read ahead together. A busy worker's report has about as many.
+pub(super) const WARMED_EVENTS: usize = 32;
 
 /// A worker's holding in one run.
 #[derive(Clone, Copy)]
@@ -55,6 +59,36 @@ impl Tree {
     pub fn read<R>(&self, name: Name, read: impl FnOnce(&Run) -> R) -> Option<R> {
         let hash = name.hash();
         self.runs.of(hash).read().find(hash, |run| run.name == name).map(read)
+    }
+
+    /// Reads the ends of holdings into the processor's cache, and the places of the runs that would
+    /// branch off there with the given block.
+    pub fn warm(&self, places: &[(Segment, Option<ShortHash>)]) {
+        let mut branches = SmallVec::<[Name; WARMED_EVENTS]>::new();
+        let names: SmallVec<[_; WARMED_EVENTS]> = places.iter().map(|place| place.0.run).collect();
+        self.read_together(&names, |at, run| {
+            let (segment, next) = places[at];
+            black_box(run.holders.longest());
+            let around = &run.fingerprints()[segment.offset(segment.end) - 1..];
+            let own_next = around.get(1).map(|it| it.short_hash()).filter(|_| next.is_some());
+            branches
+                .extend(next.into_iter().chain(own_next).map(|it| Name::new(Some(around[0]), it)));
+        });
+        self.read_together(&branches, |_, _| ());
+    }
+
+    /// Works in passes, since taking a lock waits for every read before it. It skips runs whose lock
+    /// is busy, so holding several cannot deadlock.
+    fn read_together(&self, names: &[Name], mut read: impl FnMut(usize, &Run)) {
+        let shards = || names.iter().map(|name| self.runs.of(name.hash()));
+        shards().for_each(|shard| _ = black_box(shard.is_locked()));
+        let tables: SmallVec<[_; WARMED_EVENTS]> = shards().map(|shard| shard.try_read()).collect();
+        let runs: SmallVec<[_; WARMED_EVENTS]> = (tables.iter().zip(names))
+            .map(|(table, &name)| table.as_ref()?.find(name.hash(), |run| run.name == name))
+            .collect();
+        for (at, run) in runs.into_iter().enumerate() {
+            run.inspect(|run| read(at, run));
+        }
     }
 
     /// Changes a run, and removes it if that leaves it empty.
