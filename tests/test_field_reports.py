@@ -47,9 +47,7 @@ def churn(cluster, numbers):
     send_all(cluster, ([number, *filler] for number in numbers), 4)
 
 
-def test_resident_memory_levels_off_while_unique_prompts_turn_the_caches_over(monkeypatch):
-    # With huge pages a store grows by 2 MB whenever another of its threads first allocates.
-    monkeypatch.setenv("MIMALLOC_ALLOW_THP", "0")
+def test_resident_memory_levels_off_while_unique_prompts_turn_the_caches_over():
     flags = ["--routers", 1, "--workers", 2, "--speed", 100, "--router-arg=--memo-mib=1"]
     flags += ["--blocks-per-worker", 2000, "--store-blocks", 16_000]
     filler = prompt_of(0, 8000)

@@ -38,8 +38,8 @@ impl Cleaner {
     }
 
     /// Takes a step towards room for the next write. Returns false if there is room, or no write.
-    pub fn step(&mut self, shard: &Shard, log: &mut Log) -> Result<bool> {
-        let (room, bytes, free) = (shard.room, log.bytes(), shard.folder.free_bytes()?);
+    pub fn step(&mut self, shard: &Shard, log: &mut Log, free: u64) -> Result<bool> {
+        let (room, bytes) = (shard.room, log.bytes());
         if self.moving.is_some() {
             return self.move_runs(shard, log).map(|()| true);
         }

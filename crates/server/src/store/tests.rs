@@ -14,7 +14,8 @@ use quillpath_core::wire::{
 use quillpath_core::{BlockKey, Tenant};
 use tempfile::tempdir;
 
-use super::reader::{MAX_QUEUED_JOBS, Reply};
+use super::reader::{MAX_QUEUED_JOBS, Reply, UNREADABLE_FOR};
+use super::segment::Segment;
 use super::shard::{Settings, State};
 use super::{Shard, disk_bytes};
 use crate::uplink::Holder;
@@ -49,6 +50,12 @@ impl Store {
 
     fn open(data: &Path, blocks: u64) -> Self {
         Self::try_open(data, sized(blocks)).unwrap()
+    }
+
+    /// The disk's threads do not run.
+    fn unstarted(data: &Path, blocks: u64) -> Self {
+        let (model, changed) = (ModelSpec::light("m"), Box::new(|| ()));
+        Self(Shard::new(data, sized(blocks), &model, &mut <_>::default(), changed).unwrap())
     }
 
     fn purge(&self, tenant: &str) {
@@ -180,11 +187,7 @@ fn a_stuck_disk_delays_nothing_but_its_own_hits_and_the_queues_stay_bounded() {
     let dir = tempdir().unwrap();
     let (old, new) = (chunk(1, 1, 64), chunk(2, 1, 64));
     Store::open(dir.path(), 100_000).write(&old);
-    // Its disk's threads do not run yet.
-    let model = ModelSpec::light("m");
-    let shard =
-        Shard::new(dir.path(), sized(100_000), &model, &mut <_>::default(), Box::new(|| ()));
-    let store = Store(shard.unwrap());
+    let store = Store::unstarted(dir.path(), 100_000);
     let (stuck, (reply, answers)) = (store.0.open_disk().ok(), replies());
     for _ in 0..=MAX_QUEUED_JOBS {
         store.0.queue(FetchId(1), vec![store.0.find(&read(&old, 0))], &reply);
@@ -236,6 +239,45 @@ fn a_failed_write_loses_nothing_and_the_store_carries_on() {
     drop(store);
     let store = Store::open(dir.path(), 100_000);
     assert!(chunks.iter().all(|keys| store.read(keys, 0) == records(keys)));
+}
+
+#[test]
+fn a_disk_that_others_fill_evicts_only_as_much_as_is_written() {
+    let dir = tempdir().unwrap();
+    let store = Store::unstarted(dir.path(), 1_000_000);
+    let (mut disk, room) = (store.0.open_disk().unwrap(), store.0.room);
+    let mut write = |families: std::ops::Range<u32>, free| {
+        for family in families {
+            store.write(&chunk(family, 0, 64));
+            while store.0.step(&mut disk, free)? {}
+        }
+        anyhow::Ok(store.0.metrics.blocks.get() / 64)
+    };
+    assert_eq!(write(0..2_000, u64::MAX).unwrap(), 2_000);
+    assert_eq!(write(2_000..2_001, 0).unwrap_err().to_string(), "the disk is full");
+    assert!((0..=2_000).all(|family| store.held(&chunk(family, 0, 64)) == 64));
+    assert!((1_800..2_100).contains(&write(2_001..3_000, room.least_free()).unwrap()));
+    assert!(write(3_000..4_000, u64::MAX).unwrap() >= 2_800);
+}
+
+#[test]
+fn a_read_that_fails_loses_its_run_only_if_the_error_lasts() {
+    let dir = tempdir().unwrap();
+    let (store, keys) = (Store::open(dir.path(), 1_000), chunk(0, 0, 64));
+    store.write(&keys);
+    store.settle();
+    // Every read at an offset in a pipe fails.
+    let (pipe, mode) = (&store.0.folder.segment_files(9)[0], rustix::fs::Mode::RWXU);
+    rustix::fs::mkfifoat(rustix::fs::CWD, pipe, mode).unwrap();
+    let mut other = Segment::open(&store.0.folder, 9, |_, _| ()).unwrap().records;
+    let mut swap = || std::mem::swap(store.0.state.lock().files.get_mut(&0).unwrap(), &mut other);
+    swap();
+    assert!(store.read(&keys, 0).is_empty() && store.read(&keys, 0).is_empty());
+    swap();
+    assert_eq!(store.read(&keys, 0), records(&keys));
+    swap();
+    store.0.state.lock().unreadable.values_mut().for_each(|since| *since -= UNREADABLE_FOR);
+    assert!(store.read(&keys, 0).is_empty() && store.held(&keys) == 0);
 }
 
 #[test]

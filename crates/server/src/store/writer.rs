@@ -84,7 +84,8 @@ impl Shard {
             }
             drop(state);
             let outcome = match &mut disk {
-                Some(disk) => self.step(disk),
+                Some(disk) => (self.folder.free_bytes().map_err(Into::into))
+                    .and_then(|free| self.step(disk, free)),
                 None => self.open_disk().map(|opened| disk = Some(opened)).map(|()| true),
             };
             has_more = writes.note(self, "writes", outcome);
@@ -100,8 +101,9 @@ impl Shard {
         }
     }
 
-    /// Does the most pressing piece of work. Returns whether more is due at once.
-    fn step(&self, disk: &mut Disk) -> Result<bool> {
+    /// Does the most pressing piece of work, with `free` bytes of free disk. Returns whether more is
+    /// due at once.
+    pub(super) fn step(&self, disk: &mut Disk, free: u64) -> Result<bool> {
         if disk.is_outdated && self.state.lock().pending.is_empty() {
             disk.flush()?;
             *disk = self.open_disk()?;
@@ -113,7 +115,7 @@ impl Shard {
             disk.is_outdated |= disk.log.has_recovered();
         }
         self.metrics.disk_bytes.set(disk.log.bytes() as i64);
-        if disk.cleaner.step(self, &mut disk.log)? {
+        if disk.cleaner.step(self, &mut disk.log, free)? {
             return Ok(true);
         }
         self.write_pending(&mut disk.log)?;
