@@ -37,7 +37,7 @@ SIGTERM cannot tell them apart. At first the copies were ordinary writes, and we
 
 A tenth is what the disk allowance already had to spare. The most recently used runs go first, since they are what the next minutes will ask for. Removing a store from a full cluster now keeps that tenth of each other store's size, where it used to keep the leaver's blocks at the others' cost.
 
-Whether a run is provisional is not on disk. In a rolling restart a store may therefore come back with 110% of its size, and evicting at once would take its own oldest blocks. So a store keeps all that it finds until it has sent away what belongs elsewhere. The same rule saves the blocks when `up` divides one size among more stores.
+Whether a run is provisional is not on disk. In a rolling restart a store may therefore come back with 110% of its size, and evicting at once would take its own oldest blocks. So a store keeps all that it finds until it has sent away what belongs elsewhere. The same rule saves the blocks when `up` divides one size among more stores. It also exposed that a crash brought back a second's evictions, 40% of a small store in the benchmark's churn, so evictions are now noted on disk after each segment's worth too.
 
 Moving now has two steps: copy, and then ask the other store to keep the runs. It answers after a sync, and only then is the original deleted. Before, a second's wait stood in for that, and a store that was too small evicted the first runs of a move while the sender deleted them all.
 

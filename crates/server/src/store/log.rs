@@ -42,6 +42,8 @@ pub struct Log {
     unread: Vec<u32>,
     unsynced: BTreeSet<u32>,
     unsynced_bytes: u64,
+    /// The cost of the runs that were freed since the last notes.
+    unnoted: u64,
 }
 
 impl Log {
@@ -74,7 +76,16 @@ impl Log {
         }
         // An old segment may end in heads whose records were lost, so none is appended to.
         let (newest, unsynced) = (numbers.last().map_or(0, |last| last + 1), BTreeSet::new());
-        Ok(Self { folder, segment_bytes, segments, newest, unread, unsynced, unsynced_bytes: 0 })
+        Ok(Self {
+            folder,
+            segment_bytes,
+            segments,
+            newest,
+            unread,
+            unsynced,
+            unsynced_bytes: 0,
+            unnoted: 0,
+        })
     }
 
     /// Whether every segment was read.
@@ -135,6 +146,7 @@ impl Log {
     pub fn free(&mut self, place: Place, size: Size) {
         if let Some(held) = self.segments.get_mut(&place.segment) {
             held.live -= cost(size);
+            self.unnoted += cost(size);
             held.segment.free(place.offset);
         }
     }
@@ -145,9 +157,15 @@ impl Log {
         }
     }
 
+    /// Whether a crash would bring back enough freed runs to take the store well beyond its size.
+    pub fn needs_notes(&self) -> bool {
+        self.unnoted >= self.segment_bytes
+    }
+
     /// Notes changes on disk, apart from those of a segment whose runs are being moved: their
     /// new copies may not be durable yet.
     pub fn write_notes(&mut self, moving: Option<u32>) {
+        self.unnoted = 0;
         let others = self.segments.iter_mut().filter(|(number, _)| Some(**number) != moving);
         others.for_each(|(_, held)| held.segment.write_notes());
     }

@@ -261,6 +261,21 @@ fn a_disk_that_others_fill_evicts_only_as_much_as_is_written() {
 }
 
 #[test]
+fn a_crash_brings_back_few_of_the_evicted_blocks() {
+    let dir = tempdir().unwrap();
+    let store = Store::unstarted(dir.path(), 64_000);
+    let mut disk = store.0.open_disk().unwrap();
+    for family in 0..1_400 {
+        // The oldest runs stay in use, so their segments are not simply deleted.
+        (0..family).step_by(40).for_each(|old| _ = store.0.find(&read(&chunk(old, 0, 1), 0)));
+        store.write(&chunk(family, 0, 64));
+        while store.0.step(&mut disk, u64::MAX).unwrap() {}
+    }
+    drop((store, disk));
+    assert!((64_000..68_000).contains(&Store::open(dir.path(), 64_000).0.metrics.blocks.get()));
+}
+
+#[test]
 fn a_read_that_fails_loses_its_run_only_if_the_error_lasts() {
     let dir = tempdir().unwrap();
     let (store, keys) = (Store::open(dir.path(), 1_000), chunk(0, 0, 64));

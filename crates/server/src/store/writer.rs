@@ -26,7 +26,7 @@ pub(super) const RUNS_PER_STEP: usize = 1_024;
 pub(super) struct Disk {
     log: Log,
     cleaner: Cleaner,
-    notes_written: Instant,
+    checked: Instant,
     /// A segment that could not be opened now can, so the log is read again once the queue is empty.
     is_outdated: bool,
 }
@@ -109,9 +109,12 @@ impl Shard {
             *disk = self.open_disk()?;
         }
         self.take_notes(&mut disk.log);
-        if disk.notes_written.elapsed() >= SECOND {
-            disk.notes_written = Instant::now();
+        let is_due = disk.checked.elapsed() >= SECOND;
+        if is_due || disk.log.needs_notes() {
             disk.log.write_notes(disk.cleaner.segment());
+        }
+        if is_due {
+            disk.checked = Instant::now();
             disk.is_outdated |= disk.log.has_recovered();
         }
         self.metrics.disk_bytes.set(disk.log.bytes() as i64);
@@ -260,6 +263,6 @@ impl Shard {
             let files = std::mem::replace(&mut state.files, log.files().collect());
             (std::mem::replace(&mut state.catalog, catalog), files)
         });
-        Ok(Disk { log, cleaner, notes_written: Instant::now(), is_outdated: false })
+        Ok(Disk { log, cleaner, checked: Instant::now(), is_outdated: false })
     }
 }
