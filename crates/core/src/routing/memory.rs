@@ -40,7 +40,8 @@ impl MemoryShortage {
         let shortage =
             ((self.missing_share - SHORT_FROM) / (SHORT_TO - SHORT_FROM)).clamp(0.0, 1.0);
         // With relays and its own lane, the worker would have the blocks after this long.
-        let soonest = load.pressing + (peer + store) as f32 / (paces.peer + paces.compute);
+        let soonest =
+            candidate.estimate.link.wait + (peer + store) as f32 / (paces.peer + paces.compute);
         let is_late =
             peer + store > 0 && soonest > Paces::TARGET_S + candidate.estimate.compute.seconds;
         let reads_s = paces.copy_s(0, (peer + store + computed) as usize);

@@ -42,8 +42,6 @@ pub struct Load {
     /// The work that waits for the compute lane, and for the inbound link.
     pub compute: Backlog,
     pub inbound: Backlog,
-    /// Seconds of the inbound link that copies and relays need soon, or their turns will be late.
-    pub pressing: f32,
     /// Seconds of copying that wait for the outbound link.
     pub outbound: f32,
     /// The blocks that jobs have pinned or are about to.
@@ -74,18 +72,9 @@ impl Load {
     /// Whether predictions can be made from these numbers.
     pub fn is_plausible(&self) -> bool {
         let Paces { compute, peer, store } = self.paces;
-        [
-            compute,
-            peer,
-            store,
-            self.latency,
-            self.fetch_delay,
-            self.outbound,
-            self.eviction_cost,
-            self.pressing,
-        ]
-        .iter()
-        .all(|n| n.is_finite() && *n >= 0.0)
+        [compute, peer, store, self.latency, self.fetch_delay, self.outbound, self.eviction_cost]
+            .iter()
+            .all(|n| n.is_finite() && *n >= 0.0)
             && self.compute.is_plausible()
             && self.inbound.is_plausible()
     }

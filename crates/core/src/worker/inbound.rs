@@ -1,23 +1,17 @@
 //! The inbound link: which job or relay has it, and the replies that bring it work.
 
 use super::feed::PIECE_BLOCKS;
-use super::fetch::{Arrival, Fetch, Haste, Source};
+use super::fetch::{Arrival, Fetch, Source};
 use super::job::PrefillJob;
 use super::kernel::Verified;
-use super::relay::Passing;
+use super::outbox::Output;
+use super::relay::{Asker, Passing};
+use super::restore::{Haste, MARGIN_S};
 use super::staging::Piece;
 use super::{Kernel, Worker};
 use crate::scheduler::Work;
-use crate::wire::{FetchId, FromPeer, FromStore, Member};
+use crate::wire::{FromPeer, FromStore, HomedRead, Member, Paces, RelayTerms};
 use crate::{BLOCK_TOKENS, Time};
-
-/// The link serves the shortest copy first. One that can still be in time counts as no longer than
-/// this, a relay as just that long, and one that is late anyway as that much longer than it is.
-const IN_TIME_S: f32 = 0.5;
-const RELAY_S: f32 = 0.55;
-const LATE_S: f32 = 0.6;
-/// Relays wait for a copy that is shorter than this, and are declined for a longer one.
-const BRIEF_S: f32 = 0.04;
 
 /// What the inbound link is carrying.
 pub enum Transfer {
@@ -26,10 +20,13 @@ pub enum Transfer {
     Relayed(Passing),
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum Next {
     Job(usize),
-    Relay(FetchId),
+    /// The fetch that is being relayed.
+    Relay,
+    /// One that asks to be.
+    Newcomer,
 }
 
 impl<K: Kernel> Worker<K> {
@@ -65,7 +62,7 @@ impl<K: Kernel> Worker<K> {
             FromStore::Records { id, chunk, records } => (id, chunk, records),
             FromStore::Held { id, blocks } => return self.spill.held(id, &blocks),
         };
-        self.outbound.relays.store_sent(id, chunk, &records);
+        self.outbound.relay.store_sent(id, chunk, &records);
         for job in &mut self.jobs {
             if let Some(Fetch::Store(fetch)) = &mut job.fetch {
                 fetch.sent(now, (id, Source::Store), chunk, &records, &mut self.delays);
@@ -73,52 +70,63 @@ impl<K: Kernel> Worker<K> {
         }
     }
 
-    /// Gives the link to the next job or relay. Returns whether any needs it.
+    /// Relays for a peer only if that would have the link now. Declining later wastes a read.
+    pub(super) fn handle_relay_request(
+        &mut self,
+        now: Time,
+        (asker @ (caller, id), terms): (Asker, RelayTerms),
+        reads: Vec<HomedRead>,
+    ) {
+        let rival = self.outbound.relay.current(now).filter(|&(other, _)| other != asker);
+        let relays = rival.map(|(_, terms)| (Next::Relay, terms)).into_iter();
+        let next = self.next_for_link(now, relays.chain([(Next::Newcomer, terms)]));
+        let (relay, placement) = (&mut self.outbound.relay, &self.placement);
+        let is_taken = next == Some(Next::Newcomer)
+            && !placement.is_empty()
+            && relay.read(now, (asker, terms), reads, placement, &mut self.out);
+        if !is_taken {
+            relay.close(caller, Some(id));
+            self.out.send(Output::FromPeer(caller, FromPeer::End(id)));
+        }
+    }
+
+    /// Gives the link to the next job or to the relay. Returns whether any needs it.
     pub(super) fn begin_copy(&mut self, now: Time) -> bool {
-        let Some(next) = self.next_for_link(now) else { return false };
-        let relays = &mut self.outbound.relays;
-        match next {
-            Next::Job(index) => {
-                if self.jobs[index].link_work(now, &self.paces).seconds > BRIEF_S {
-                    relays.decline_all_but(None, &mut self.out);
-                }
-                self.begin_own_copy(now, index);
+        let relay = self.outbound.relay.ready().map(|terms| (Next::Relay, terms));
+        let Some(next) = self.next_for_link(now, relay.into_iter()) else { return false };
+        if let Next::Job(index) = next {
+            if relay.is_some() {
+                self.outbound.relay.decline(&mut self.out);
             }
-            Next::Relay(id) => {
-                relays.decline_all_but(Some(id), &mut self.out);
-                let chunk = relays.take(id, self.kernel.record_bytes()).expect("it is ready");
-                let tokens = chunk.blocks * BLOCK_TOKENS;
-                self.out.counts.blocks_relayed += chunk.blocks as u64;
-                self.inbound.begin(now, tokens, self.paces.store, Transfer::Relayed(chunk));
-            }
+            self.begin_own_copy(now, index);
+        } else if let Some(chunk) = self.outbound.relay.take(self.kernel.record_bytes()) {
+            let tokens = chunk.blocks * BLOCK_TOKENS;
+            self.out.counts.blocks_relayed += chunk.blocks as u64;
+            self.inbound.begin(now, tokens, self.paces.store, Transfer::Relayed(chunk));
         }
         true
     }
 
-    pub(super) fn pressing_s(&self, now: Time) -> f32 {
-        let jobs = self.jobs.iter().filter(|job| job.haste != Haste::Late);
-        let own = jobs.map(|job| job.link_work(now, &self.paces).seconds.min(IN_TIME_S));
-        own.sum::<f32>() + if self.outbound.relays.is_pressing() { IN_TIME_S / 2.0 } else { 0.0 }
-    }
-
-    fn next_for_link(&self, now: Time) -> Option<Next> {
+    /// The link serves the shortest copy first. One that can still be in time counts as no longer
+    /// than the target, a relay as just that long, and one that is late anyway as longer.
+    fn next_for_link(
+        &self,
+        now: Time,
+        mut relays: impl Iterator<Item = (Next, RelayTerms)> + Clone,
+    ) -> Option<Next> {
         let own = |(index, job): (usize, &PrefillJob)| {
             let work = job.link_work(now, &self.paces);
             let seconds = match job.haste {
-                Haste::Late => work.seconds + LATE_S,
-                _ => work.seconds.min(IN_TIME_S),
+                Haste::Late => work.seconds.max(Paces::TARGET_S) + MARGIN_S,
+                _ => work.seconds.min(Paces::TARGET_S),
             };
             (Next::Job(index), Work { seconds, ..work })
         };
         let jobs = self.jobs.iter().enumerate().filter(|(_, job)| job.next_arrival().is_some());
-        let relays =
-            |is_late| self.outbound.relays.ready().filter(move |it| it.terms.is_late == is_late);
-        let in_time = relays(false).map(|relay| {
-            let work =
-                Work::new(relay.terms.tenant, relay.terms.share, RELAY_S, self.paces.compute);
-            (Next::Relay(relay.read_id), work)
+        let in_time = relays.clone().filter(|(_, terms)| !terms.is_late).map(|(next, terms)| {
+            (next, Work::new(terms.tenant, terms.share, Paces::TARGET_S, self.paces.compute))
         });
-        let idle = || relays(true).next().map(|relay| Next::Relay(relay.read_id));
+        let idle = || relays.next().map(|(next, _)| next);
         self.inbound_queue.next(now, jobs.map(own).chain(in_time)).or_else(idle)
     }
 

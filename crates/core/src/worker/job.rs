@@ -4,19 +4,22 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::cache::{Cache, Chunk, Pin};
-use super::fetch::{Arrival, Fetch, Haste, Source, Target};
+use super::fetch::{Arrival, Fetch, Source};
 use super::kernel::Kernel;
 use super::outbox::{Outbox, Ticket};
 use super::pace::time_for;
+use super::restore::Haste;
 use super::staging::{Piece, Staging};
 use super::steer::Planning;
 use crate::scheduler::{Admitted, Priority};
-use crate::wire::{self, InFlightPrefix, Plan, Terms, TokenSources, Update};
+use crate::wire::{self, InFlightPrefix, Paces, Plan, Terms, TokenSources, Update};
 use crate::{BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, Namespace, Owner, Span, Time};
 
 /// A job whose router takes longer than this to send its tokens is no longer waited for by others.
 /// That router may be frozen or cut off, and theirs are not.
 const TOKENS_GRACE: Duration = Duration::from_millis(250);
+/// The seconds that a notice of a turn is taken to give.
+const NOTICE_S: f32 = 2.0;
 
 /// What the lane could compute for a job. Attention needs all that comes before a block, so there
 /// is no way to name a part in the middle.
@@ -55,9 +58,10 @@ pub struct PrefillJob {
     /// The short last block, which is never cached, has had its time on the lane.
     pub rest_paid: bool,
     pub lane: Option<LaneNeed>,
-    /// Another job or a peer waits for its next block.
-    pub is_awaited: bool,
-    pub target: Target,
+    /// Another job or a peer waits for just the blocks before this position.
+    pub awaited_to: usize,
+    /// When its blocks should all be there.
+    pub target: Time,
     pub haste: Haste,
     pub plan: Plan,
     pub fetch: Option<Fetch>,
@@ -98,13 +102,14 @@ impl PrefillJob {
         // Any other chunk then matches nothing, and the job asks for the whole prompt.
         let last = span.keys.last().copied().unwrap_or(root);
         span.keys.extend(kernel.chain(last, &tokens));
+        let target_s = if job.output.is_empty() { NOTICE_S } else { Paces::TARGET_S };
         Self {
             ticket,
             serial,
             owner: job.namespace.tenant.owner(),
             namespace: job.namespace,
             root,
-            target: Target(now + if job.output.is_empty() { Target::NOTICE } else { Target::WAIT }),
+            target: now + Duration::from_secs_f32(target_s),
             output: job.output,
             batch: job.batch,
             terms: job.terms,
@@ -117,7 +122,7 @@ impl PrefillJob {
             tokens_from,
             asked_for_tokens: None,
             lane: None,
-            is_awaited: false,
+            awaited_to: usize::MAX,
             haste: Haste::None,
             plan: job.plan,
             fetch: None,
@@ -214,9 +219,10 @@ impl PrefillJob {
         self.asked_for_tokens.is_some_and(|asked| asked + TOKENS_GRACE <= now)
     }
 
-    /// The time since the job arrived, less its own compute at `pace`.
+    /// The time since the job arrived, less the compute at `pace` of blocks that were not stored.
     pub fn waited(&self, now: Time, pace: f32) -> Duration {
-        now - (self.arrived + time_for(self.got.computed as usize, pace))
+        let unstored = self.position().saturating_sub(self.plan.store_to as usize) * BLOCK_TOKENS;
+        now - (self.arrived + time_for(unstored.min(self.got.computed as usize), pace))
     }
 
     pub fn is_complete(&self) -> bool {

@@ -57,7 +57,6 @@ impl<K: Kernel> Worker<K> {
             paces,
             compute: self.lane_queue.backlog(now, jobs().map(|job| job.lane_work(now, &paces))),
             inbound: self.inbound_queue.backlog(now, jobs().map(|job| job.link_work(now, &paces))),
-            pressing: self.pressing_s(now),
             outbound: self.outbound.promised_s(&self.paces),
             memory: Occupancy::new(pinned, self.cache.capacity(), all()),
             eviction_cost: self.cache.marginal_worth(now),

@@ -79,7 +79,6 @@ pub struct Worker<K> {
     outbound: Outbound,
     spill: Spill,
     placement: Placement,
-    was_relaying: bool,
     is_emptying: bool,
     is_draining: bool,
     progress_at: Time,
@@ -110,7 +109,6 @@ impl<K: Kernel> Worker<K> {
             outbound: Outbound::default(),
             spill: Spill::default(),
             placement: Placement::default(),
-            was_relaying: false,
             is_emptying: false,
             is_draining: false,
             progress_at: Time::ZERO,
@@ -131,8 +129,7 @@ impl<K: Kernel> Worker<K> {
             }
             ToPeer::More { id, to } => self.outbound.allow(peer, id, to),
             ToPeer::Relay { id, reads, terms } => {
-                let relays = &mut self.outbound.relays;
-                relays.ask(now, (peer, id), (reads, terms), &self.placement, &mut self.out);
+                self.handle_relay_request(now, ((peer, id), terms), reads);
             }
             ToPeer::Cancel(id) => self.outbound.close(peer, Some(id), &mut self.cache),
         }
@@ -198,8 +195,6 @@ impl<K: Kernel> Worker<K> {
         let answers = self.decoder.len();
         let decode = self.decoder.poll(now, &mut self.cache, &mut self.out);
         self.load_changed |= self.decoder.len() != answers;
-        let is_relaying = self.outbound.relays.is_pressing();
-        self.load_changed |= std::mem::replace(&mut self.was_relaying, is_relaying) != is_relaying;
         self.make_room(now);
         self.spill.poll(now, &self.placement, &mut self.out);
         let held = (&mut self.cache, &mut self.spill);
@@ -214,7 +209,7 @@ impl<K: Kernel> Worker<K> {
 
     fn make_room(&mut self, now: Time) {
         let staged: usize = self.jobs.iter().map(|job| job.staging.blocks()).sum();
-        self.cache.set_in_transit(staged + self.outbound.relays.blocks());
+        self.cache.set_in_transit(staged + self.outbound.relay.blocks());
         while self.cache.is_over_capacity() || (self.is_emptying && self.spill.is_half_empty()) {
             let before = self.cache.blocks();
             let Some(chunk) = self.cache.evict() else {

@@ -6,7 +6,7 @@ use super::feed::Feed;
 use super::job::PrefillJob;
 use super::outbox::{Caller, Outbox, Output};
 use super::pace::Paced;
-use super::relay::Relays;
+use super::relay::{Passing, Relay};
 use super::spill::Spill;
 use crate::wire::{FetchId, FromPeer, Paces};
 use crate::{BLOCK_TOKENS, Time};
@@ -19,7 +19,7 @@ const MAX_FEEDS: usize = 256;
 pub struct Outbound {
     link: Paced<Output>,
     pub feeds: Vec<Feed>,
-    pub relays: Relays,
+    pub relay: Relay,
 }
 
 impl Outbound {
@@ -52,7 +52,7 @@ impl Outbound {
 
     /// Ends one of a caller's fetches, or all of them.
     pub fn close(&mut self, caller: Caller, id: Option<FetchId>, cache: &mut Cache) {
-        self.relays.close(caller, id);
+        self.relay.close(caller, id);
         let is_meant = |feed: &mut Feed| feed.caller == caller && id.is_none_or(|id| feed.id == id);
         for feed in self.feeds.extract_if(.., is_meant) {
             cache.release(feed.pin);
@@ -68,7 +68,6 @@ impl Outbound {
         paces: &Paces,
         out: &mut Outbox,
     ) -> Option<Time> {
-        self.relays.expire(now);
         self.feeds.iter_mut().for_each(|feed| feed.advance(cache));
         loop {
             out.messages.extend(self.link.finish(now));
@@ -78,8 +77,8 @@ impl Outbound {
             // Only with the link free, so that a fetch's end follows its last records.
             self.end_exhausted(now, cache, jobs, out);
             let ready = self.feeds.iter_mut().filter(|feed| feed.can_send());
-            if let Some(chunk) = self.relays.next_to_send() {
-                self.link.begin(now, chunk.blocks * BLOCK_TOKENS, paces.peer, chunk.into_message());
+            if let Some(Passing { message, blocks }) = self.relay.passing.pop_front() {
+                self.link.begin(now, blocks * BLOCK_TOKENS, paces.peer, message);
             } else if let Some(feed) = ready.min_by_key(|feed| feed.ready_blocks()) {
                 let (piece, blocks) = feed.take_piece(now, cache);
                 let piece = Output::FromPeer(feed.caller, piece);

@@ -9,11 +9,12 @@ use smallvec::SmallVec;
 
 use super::cache::{Chunk, Doomed, Origin};
 use super::decode::{Answer, Timing};
-use super::fetch::{Haste, Source, Sources};
+use super::fetch::{Source, Sources};
 use super::inbound::Transfer;
 use super::job::{LaneNeed, PrefillJob};
 use super::kernel::{After, Kernel, Verified};
 use super::pace::time_for;
+use super::restore::Haste;
 use super::staging::Piece;
 use super::{Discipline, Worker};
 use crate::model::Seed;
@@ -40,6 +41,8 @@ struct Waiters {
     /// The job that gets it for all: the one of lowest rank.
     leader: usize,
     count: u32,
+    /// The first position at which one of the others can use the blocks before it.
+    parts_at: usize,
 }
 
 impl<K: Kernel> Worker<K> {
@@ -53,7 +56,7 @@ impl<K: Kernel> Worker<K> {
             }
             match self.inbound.finish(now) {
                 Some(Transfer::Own(job, piece)) => self.deliver(now, job, piece, false),
-                Some(Transfer::Relayed(chunk)) => self.outbound.relays.pass(chunk),
+                Some(Transfer::Relayed(chunk)) => self.outbound.relay.passing.push_back(chunk),
                 None => {}
             }
             self.append_staged(now);
@@ -110,29 +113,32 @@ impl<K: Kernel> Worker<K> {
                     entry.get_mut().leader = leader;
                 }
                 Some(Entry::Occupied(entry)) => {
-                    let Waiters { leader, count } = entry.into_mut();
+                    let Waiters { leader, count, parts_at } = entry.into_mut();
                     *count += 1;
                     // A job of lower rank may have come later, and taken over.
                     if job.shared_to <= job.position() {
                         job.shared_to = job.common_blocks(&earlier[*leader]);
                     }
+                    *parts_at = job.shared_to.min(*parts_at);
                     job.lane = None;
                     // A turn may have caught up with its notice.
                     earlier[*leader].target = earlier[*leader].target.min(job.target);
                     continue;
                 }
-                Some(Entry::Vacant(entry)) => _ = entry.insert(Waiters { leader, count: 1 }),
+                Some(Entry::Vacant(entry)) => {
+                    _ = entry.insert(Waiters { leader, count: 1, parts_at: usize::MAX })
+                }
                 None => {}
             }
             leaders.push(leader);
         }
-        for (_, key) in self.outbound.feeds.iter().filter_map(|feed| feed.wanted()) {
-            waiters.entry(key).and_modify(|waiters| waiters.count += 1);
+        for (position, key) in self.outbound.feeds.iter().filter_map(|feed| feed.wanted()) {
+            waiters.entry(key).and_modify(|it| (it.count, it.parts_at) = (it.count + 1, position));
         }
         let steer = |leader: usize| {
             let job = &mut self.jobs[leader];
             let waiting = job.next_key().and_then(|key| waiters.get(&key));
-            job.is_awaited = waiting.is_some_and(|it| it.count > 1);
+            job.awaited_to = waiting.map_or(usize::MAX, |it| it.parts_at);
             job.steer(now, &sources, &mut self.out)
         };
         let wake = leaders.into_iter().filter_map(steer).min();

@@ -15,141 +15,117 @@ use crate::store::Placement;
 use crate::wire::{FetchId, FromPeer, HomedRead, RelayTerms};
 use crate::{CHUNK_BLOCKS, Time};
 
-/// The most fetches that are relayed at once, and the most chunks in hand for one.
-const MAX_RELAYS: usize = 4;
+/// The most chunks in hand.
 const MAX_CHUNKS: usize = 8;
 /// A peer has long gone elsewhere for chunks that it asked for this long ago.
 const EXPIRY: Duration = Duration::from_millis(500);
 
-/// One peer's fetch.
-pub struct Relay {
-    caller: Caller,
-    id: FetchId,
+/// Names one peer's fetch.
+pub type Asker = (Caller, FetchId);
+
+struct Reading {
+    asker: Asker,
     /// Names this worker's own reads.
-    pub read_id: FetchId,
-    pub terms: RelayTerms,
+    read_id: FetchId,
+    terms: RelayTerms,
     expires: Time,
     /// The chunks that the store has not sent, and those that wait for the inbound link.
     asked: Vec<u32>,
     arrived: VecDeque<(u32, Bytes)>,
 }
 
+impl Reading {
+    fn chunks(&self) -> usize {
+        self.asked.len() + self.arrived.len()
+    }
+}
+
 /// A chunk between the two links.
 pub struct Passing {
-    caller: Caller,
-    id: FetchId,
-    chunk: u32,
-    records: Bytes,
+    pub message: Output,
     pub blocks: usize,
 }
 
-impl Passing {
-    pub fn into_message(self) -> Output {
-        let Self { caller, id, chunk, records, .. } = self;
-        Output::FromPeer(caller, FromPeer::Relayed { id, chunk, records })
-    }
-}
-
+/// It works for one fetch at a time, which fills its inbound link.
 #[derive(Default)]
-pub struct Relays {
-    open: Vec<Relay>,
+pub struct Relay {
+    reading: Option<Reading>,
     /// Chunks that wait for the outbound link.
-    passing: VecDeque<Passing>,
+    pub passing: VecDeque<Passing>,
 }
 
-impl Relays {
-    /// Reads more chunks for a peer, unless that would crowd this worker.
-    pub fn ask(
+impl Relay {
+    /// The fetch that it is working for.
+    pub fn current(&self, now: Time) -> Option<(Asker, RelayTerms)> {
+        let reading = self.reading.as_ref().filter(|it| it.chunks() > 0 && now < it.expires)?;
+        Some((reading.asker, reading.terms))
+    }
+
+    /// Reads chunks for a fetch, in place of any other. Returns false if that would crowd it.
+    pub fn read(
         &mut self,
         now: Time,
-        (caller, id): (Caller, FetchId),
-        (reads, terms): (Vec<HomedRead>, RelayTerms),
+        (asker, terms): (Asker, RelayTerms),
+        reads: Vec<HomedRead>,
         placement: &Placement,
         out: &mut Outbox,
-    ) {
-        let found = self.open.iter().position(|it| (it.caller, it.id) == (caller, id));
-        let in_hand = found.map_or(0, |at| self.open[at].asked.len() + self.open[at].arrived.len());
-        let is_full = found.is_none() && self.open.len() >= MAX_RELAYS;
-        if is_full
-            || in_hand + reads.len() + self.passing.len() > MAX_CHUNKS
-            || placement.is_empty()
-        {
-            self.close(caller, Some(id));
-            return out.send(Output::FromPeer(caller, FromPeer::End(id)));
+    ) -> bool {
+        if self.reading.as_ref().is_some_and(|it| it.asker != asker) {
+            self.decline(out);
         }
-        let at = found.unwrap_or_else(|| {
+        let reading = self.reading.get_or_insert_with(|| {
             let (read_id, asked, arrived) = (out.fetch_id(), Vec::new(), VecDeque::new());
-            self.open.push(Relay { caller, id, read_id, terms, expires: now, asked, arrived });
-            self.open.len() - 1
+            Reading { asker, read_id, terms, expires: now, asked, arrived }
         });
-        let relay = &mut self.open[at];
-        (relay.terms, relay.expires) = (terms, now + EXPIRY);
-        relay.asked.extend(reads.iter().map(|HomedRead(_, read)| read.chunk));
-        out.read(placement, relay.read_id, reads);
+        if reading.chunks() + reads.len() + self.passing.len() > MAX_CHUNKS {
+            return false;
+        }
+        (reading.terms, reading.expires) = (terms, now + EXPIRY);
+        reading.asked.extend(reads.iter().map(|HomedRead(_, read)| read.chunk));
+        out.read(placement, reading.read_id, reads);
+        true
     }
 
     pub fn store_sent(&mut self, id: FetchId, chunk: u32, records: &Bytes) {
-        let Some(relay) = self.open.iter_mut().find(|relay| relay.read_id == id) else { return };
-        if let Some(at) = relay.asked.iter().position(|&asked| asked == chunk) {
-            relay.asked.swap_remove(at);
-            relay.arrived.push_back((chunk, records.clone()));
+        let Some(reading) = self.reading.as_mut().filter(|it| it.read_id == id) else { return };
+        if let Some(at) = reading.asked.iter().position(|&asked| asked == chunk) {
+            reading.asked.swap_remove(at);
+            reading.arrived.push_back((chunk, records.clone()));
         }
     }
 
-    /// Ends one of a caller's fetches, or all of them.
+    /// Ends one of a caller's fetches, or any of them.
     pub fn close(&mut self, caller: Caller, id: Option<FetchId>) {
-        let is_meant = |of: Caller, other: FetchId| of == caller && id.is_none_or(|id| id == other);
-        self.open.retain(|relay| !is_meant(relay.caller, relay.id));
-        self.passing.retain(|chunk| !is_meant(chunk.caller, chunk.id));
+        self.reading.take_if(|it| it.asker == (caller, id.unwrap_or(it.asker.1)));
     }
 
-    /// The fetches that have a chunk for the inbound link, oldest first.
-    pub fn ready(&self) -> impl Iterator<Item = &Relay> {
-        self.open.iter().filter(|relay| !relay.arrived.is_empty())
+    /// The terms of the chunk that waits for the inbound link, if one does.
+    pub fn ready(&self) -> Option<RelayTerms> {
+        self.reading.as_ref().filter(|it| !it.arrived.is_empty()).map(|it| it.terms)
     }
 
-    /// The next chunk of one that is [ready](Self::ready).
-    pub fn take(&mut self, read_id: FetchId, record_bytes: usize) -> Option<Passing> {
-        let relay = self.open.iter_mut().find(|relay| relay.read_id == read_id)?;
-        let (chunk, records) = relay.arrived.pop_front()?;
+    /// The chunk that is [ready](Self::ready).
+    pub fn take(&mut self, record_bytes: usize) -> Option<Passing> {
+        let Reading { asker: (caller, id), arrived, .. } = self.reading.as_mut()?;
+        let (chunk, records) = arrived.pop_front()?;
         let blocks = (records.len() / record_bytes).min(CHUNK_BLOCKS);
         let records = records.slice(..blocks * record_bytes);
-        Some(Passing { caller: relay.caller, id: relay.id, chunk, records, blocks })
+        let message = Output::FromPeer(*caller, FromPeer::Relayed { id: *id, chunk, records });
+        Some(Passing { message, blocks })
     }
 
-    /// The inbound link has better things to do. The peers whose chunks wait for it are told at
-    /// once, so that they can ask elsewhere.
-    pub fn decline_all_but(&mut self, kept: Option<FetchId>, out: &mut Outbox) {
-        let loses = |relay: &mut Relay| !relay.arrived.is_empty() && Some(relay.read_id) != kept;
-        for Relay { caller, id, .. } in self.open.extract_if(.., loses) {
-            self.passing.retain(|chunk| (chunk.caller, chunk.id) != (caller, id));
+    /// The inbound link has better things to do. A peer whose chunks wait for it is told at once,
+    /// so that it can ask elsewhere.
+    pub fn decline(&mut self, out: &mut Outbox) {
+        if let Some((caller, id)) =
+            self.reading.take().filter(|it| it.chunks() > 0).map(|it| it.asker)
+        {
             out.send(Output::FromPeer(caller, FromPeer::End(id)));
         }
-    }
-
-    /// A chunk has passed the inbound link.
-    pub fn pass(&mut self, chunk: Passing) {
-        if self.open.iter().any(|relay| (relay.caller, relay.id) == (chunk.caller, chunk.id)) {
-            self.passing.push_back(chunk);
-        }
-    }
-
-    pub fn next_to_send(&mut self) -> Option<Passing> {
-        self.passing.pop_front()
-    }
-
-    /// Whether it works for a turn that can be in time.
-    pub fn is_pressing(&self) -> bool {
-        self.open.iter().any(|it| !it.terms.is_late && it.asked.len() + it.arrived.len() > 0)
     }
 
     /// The blocks in fast memory.
     pub fn blocks(&self) -> usize {
         self.passing.iter().map(|chunk| chunk.blocks).sum()
-    }
-
-    /// Forgets the fetches that have ended.
-    pub fn expire(&mut self, now: Time) {
-        self.open.retain(|relay| now < relay.expires);
     }
 }

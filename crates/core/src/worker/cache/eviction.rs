@@ -12,7 +12,7 @@ use super::returns::Returns;
 use super::usage::Usage;
 use super::{Run, RunId};
 use crate::wire::Paces;
-use crate::{BLOCK_TOKENS, Owner, Time};
+use crate::{BLOCK_TOKENS, CHUNK_BLOCKS, Owner, Time};
 
 /// Runs age, so they are ranked afresh this often, and whenever this share of the memory is new.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
@@ -25,11 +25,8 @@ const DOMINANT_SHARE: f32 = 0.25;
 const SHARE_LASTS: Duration = Duration::from_secs(3600);
 /// The end of a prompt that can be back within this many seconds is evicted first.
 const TRIM_S: f32 = 0.45;
-/// A relayed block takes this much more of the fleet's inbound links than one read directly.
-const RELAY_COST: f32 = 1.15;
 /// A late turn counts for as much as reading so many times what can be back in time.
 const LATE_COST: f32 = 1.5;
-const MOST_LATE_COST: f32 = 12.0;
 
 /// Orders leaves: by worth, whose bits sort as it does, and then by last use.
 pub type Rank = (u32, Time);
@@ -37,7 +34,8 @@ pub type Rank = (u32, Time);
 pub struct Eviction {
     capacity: usize,
     pub returns: Returns,
-    cost: MissCost,
+    /// The blocks that relays and the lane can bring back in time.
+    in_time: f32,
     leaves: BTreeSet<(Rank, RunId)>,
     tenants: HashMap<Owner, Holding>,
     /// Whose blocks were added last, and so need the room.
@@ -54,44 +52,12 @@ struct Holding {
     leaves: BTreeSet<(Rank, RunId)>,
 }
 
-/// What a miss costs, by how much of its prompt is missing with it.
-///
-/// The end of a prompt is cheap to lose, since it can be back within the target. The part before
-/// that is dearer, since bringing it back in time takes relays. Without the rest, a turn is late.
-#[derive(Clone, Copy)]
-struct MissCost {
-    /// The blocks that can be back in time straight from the store, and through relays.
-    direct: f32,
-    relayed: f32,
-}
-
-impl MissCost {
-    fn new(paces: &Paces) -> Self {
-        let blocks = |pace: f32| TRIM_S * (pace + paces.compute) / BLOCK_TOKENS as f32;
-        Self { direct: blocks(paces.store), relayed: blocks(paces.peer) }
-    }
-
-    /// In units of a block's read from the store.
-    fn of(self, position: u32, usage: &Usage) -> f32 {
-        let missing = usage.prompt_blocks.saturating_sub(position) as f32;
-        if missing <= self.direct || usage.has_notice {
-            1.0
-        } else if missing <= self.relayed {
-            RELAY_COST
-        } else {
-            // The whole head must stay to avoid one late turn, so a short head is worth more.
-            let head = usage.prompt_blocks as f32 - self.relayed;
-            RELAY_COST + (LATE_COST * self.relayed / head).min(MOST_LATE_COST)
-        }
-    }
-}
-
 impl Eviction {
     pub fn new(capacity: usize, paces: &Paces) -> Self {
         Self {
             capacity,
             returns: Returns::new(capacity),
-            cost: MissCost::new(paces),
+            in_time: TRIM_S * (paces.peer + paces.compute) / BLOCK_TOKENS as f32,
             leaves: BTreeSet::new(),
             tenants: HashMap::default(),
             newest: None,
@@ -180,7 +146,16 @@ impl Eviction {
     }
 
     fn worth(&self, now: Time, run: &Run) -> f32 {
-        self.returns.density(now, &run.usage) * self.cost.of(run.start, &run.usage)
+        self.returns.density(now, &run.usage) * self.miss_cost(run.start, &run.usage)
+    }
+
+    /// In units of a block's read from the store. The end of a prompt is cheap to lose, since it can
+    /// be back in time. The whole head must stay to avoid one late turn, so a short one is worth more.
+    fn miss_cost(&self, position: u32, usage: &Usage) -> f32 {
+        let head = usage.prompt_blocks as f32 - self.in_time;
+        let is_late = (position as f32) < head && !usage.has_notice;
+        let late_cost = LATE_COST * self.in_time / head.max(CHUNK_BLOCKS as f32);
+        1.0 + if is_late { late_cost } else { 0.0 }
     }
 
     fn holding(&mut self, owner: Owner) -> &mut Holding {

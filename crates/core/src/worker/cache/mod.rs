@@ -293,9 +293,9 @@ impl Cache {
         while let Some(run) =
             next.map(|id| &mut self.runs[id as usize]).filter(|run| run.end() > from)
         {
-            if run.usage.uses > 0 && run.usage.history != History::COPIED {
+            if run.usage.uses > 0 && run.usage.history != History::Copied {
                 self.eviction.returns.left(self.clock.now(), &run.usage, run.keys.len());
-                (run.usage.history, run.usage.last) = (History::COPIED, self.clock.now());
+                (run.usage.history, run.usage.last) = (History::Copied, self.clock.now());
             }
             next = run.parent;
         }

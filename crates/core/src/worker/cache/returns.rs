@@ -19,10 +19,8 @@ const FIRST_AGE_S: f32 = 0.25;
 const AGES: usize = 28;
 /// What has been learnt fades with this time constant.
 const MEMORY: Duration = Duration::from_secs(900);
-/// A factor is believed once it rests on as many hits as these shares of the memory have blocks: a
-/// few long contexts for all blocks together, and more for a class.
+/// A factor is believed once it rests on as many hits as this share of the memory has blocks.
 const PRIOR_WEIGHT: f32 = 0.5;
-const CLASS_PRIOR_WEIGHT: f32 = 1.0;
 /// A prior gives way at once where hits fall short of it by twice this many standard deviations.
 /// Ages at which nothing returns are then soon known, and older blocks are tried instead.
 const SURPRISE: f32 = 0.6;
@@ -36,7 +34,7 @@ const PRIOR_HAZARD: f32 = 0.2;
 const PRIOR_AGE_S: f32 = 10.0;
 const PRIOR_DECLINE: f32 = 1.8;
 
-const CLASSES: usize = History::COUNT * AnswerLength::COUNT;
+const CLASSES: usize = History::PRIORS.len() * AnswerLength::COUNT;
 type ByAge = [f32; AGES];
 type Table = [ByAge; CLASSES];
 const EMPTY: Table = [[0.0; AGES]; CLASSES];
@@ -53,7 +51,7 @@ impl Place {
     fn of(now: Time, usage: &Usage) -> Self {
         let steps = 2.0 * (1.0 + usage.age(now).as_secs_f32() / FIRST_AGE_S).log2();
         let steps = steps.min(AGES as f32 - 1.0);
-        let class = usage.history.index() * AnswerLength::COUNT + usage.answer.index();
+        let class = usage.history as usize * AnswerLength::COUNT + usage.answer.index();
         Self { class, step: steps as usize, part: steps.fract() }
     }
 }
@@ -64,7 +62,7 @@ fn age_at_s(step: usize) -> f32 {
 
 /// Before anything is learnt, gaps are taken to be heavy-tailed, which makes eviction LRU.
 fn prior_hazard(class: usize, step: usize) -> f32 {
-    let factor = History::prior(class / AnswerLength::COUNT);
+    let factor = History::PRIORS[class / AnswerLength::COUNT];
     factor * PRIOR_HAZARD * (1.0 + age_at_s(step) / PRIOR_AGE_S).powf(-PRIOR_DECLINE)
 }
 
@@ -148,24 +146,19 @@ impl Returns {
         }
         let mut hazard = EMPTY;
         hazard.copy_from_slice(&*self.prior);
-        self.scale(&mut hazard, &exposure, 0..CLASSES, (PRIOR_WEIGHT, CARRY));
+        self.scale(&mut hazard, &exposure, 0..CLASSES, CARRY);
         for first in (0..CLASSES).step_by(AnswerLength::COUNT) {
-            self.scale(
-                &mut hazard,
-                &exposure,
-                first..first + AnswerLength::COUNT,
-                (CLASS_PRIOR_WEIGHT, 0.0),
-            );
+            self.scale(&mut hazard, &exposure, first..first + AnswerLength::COUNT, 0.0);
         }
         for answer in 0..AnswerLength::COUNT {
             let classes = (answer..CLASSES).step_by(AnswerLength::COUNT);
-            self.scale(&mut hazard, &exposure, classes, (CLASS_PRIOR_WEIGHT, 0.0));
+            self.scale(&mut hazard, &exposure, classes, 0.0);
         }
         for (class, density) in self.density.iter_mut().enumerate() {
             *density = densities(&hazard[class], &widths);
             // A burst of new prompts looks like a pause before every return. It is no reason to
             // keep the oldest of them.
-            if class / AnswerLength::COUNT == History::USED_ONCE.index() {
+            if class / AnswerLength::COUNT == History::UsedOnce as usize {
                 (1..AGES).rev().for_each(|it| density[it - 1] = density[it - 1].max(density[it]));
             }
         }
@@ -178,7 +171,7 @@ impl Returns {
         hazard: &mut Table,
         exposure: &Table,
         classes: impl Iterator<Item = usize> + Clone,
-        (weight, carry): (f32, f32),
+        carry: f32,
     ) {
         let (mut hits, mut expected) = ([0.0; AGES], [0.0; AGES]);
         for class in classes.clone() {
@@ -191,7 +184,7 @@ impl Returns {
             let beside = by_age[step.saturating_sub(1)] + by_age[(step + 1).min(AGES - 1)];
             by_age[step] + SMOOTHING * beside
         };
-        let (prior, mut factor) = (weight * self.capacity, 1.0_f32);
+        let (prior, mut factor) = (PRIOR_WEIGHT * self.capacity, 1.0_f32);
         let factors: ByAge = from_fn(|step| {
             let (hits, expected) = (evidence(&hits, step), evidence(&expected, step));
             let believed = (hits + prior) / (expected + prior / factor.max(1.0).powf(carry));

@@ -4,14 +4,6 @@ use std::time::Duration;
 
 use crate::Time;
 
-/// Runs whose uses are further apart than this are learnt about separately.
-const SLOW_GAP_S: f32 = 15.0;
-/// Prior rates of return, where that of a run which was used twice is 1.
-const PRIOR_USED_ONCE: f32 = 0.6;
-const PRIOR_FETCHED: f32 = 0.7;
-const PRIOR_COPIED: f32 = 0.1;
-const PRIOR_MORE_USES: f32 = 1.35;
-
 /// Where a run's blocks came from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Origin {
@@ -22,35 +14,31 @@ pub enum Origin {
 
 /// What has happened to a run so far. Runs with the same history are expected to fare alike.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct History(u8);
+pub enum History {
+    /// Computed for one request, and used by no other.
+    UsedOnce,
+    /// Fetched for one request, and used by no other here.
+    Fetched,
+    /// A peer copied it after its last use. Its session has moved, unless it is a shared prefix.
+    Copied,
+    UsedTwice,
+    UsedSeveralTimes,
+    UsedOften,
+}
 
 impl History {
-    pub const COUNT: usize = 9;
-    /// Computed for one request, and used by no other.
-    pub const USED_ONCE: Self = Self(0);
-    /// Fetched for one request, and used by no other here.
-    pub const FETCHED: Self = Self(1);
-    /// A peer copied it after its last use. Its session has moved, unless it is a shared prefix.
-    pub const COPIED: Self = Self(2);
+    /// How often runs of each history are taken to return before anything is learnt, relative to
+    /// each other.
+    pub const PRIORS: [f32; 6] = [0.6, 0.7, 0.1, 1.0, 1.35, 1.8];
 
-    /// Used so many times here, usually so many seconds apart.
-    fn reused(uses: u8, gap_s: f32) -> Self {
-        let times = u8::from(uses >= 3) + u8::from(uses >= 5);
-        Self(3 + 2 * times + u8::from(gap_s >= SLOW_GAP_S))
-    }
-
-    /// How often such runs are taken to return before anything is learnt, relative to each other.
-    pub fn prior(index: usize) -> f32 {
-        let reused = |times: i32| PRIOR_MORE_USES.powi(times);
-        let by_uses = [reused(0), reused(1), reused(2)];
-        match index {
-            0..3 => [PRIOR_USED_ONCE, PRIOR_FETCHED, PRIOR_COPIED][index],
-            _ => by_uses[(index - 3) / 2],
+    fn of(origin: Origin, uses: u8) -> Self {
+        match (uses, origin) {
+            (0..2, Origin::Computed) => Self::UsedOnce,
+            (0..2, Origin::Fetched) => Self::Fetched,
+            (2, _) => Self::UsedTwice,
+            (3..5, _) => Self::UsedSeveralTimes,
+            (5.., _) => Self::UsedOften,
         }
-    }
-
-    pub fn index(self) -> usize {
-        self.0.into()
     }
 }
 
@@ -87,27 +75,19 @@ pub struct Usage {
     pub answer: AnswerLength,
     /// The blocks in the prompt that last used it.
     pub prompt_blocks: u32,
-    /// A running geometric mean of the seconds between uses.
-    gap_s: f32,
 }
 
 impl Usage {
     pub fn new(now: Time, origin: Origin) -> Self {
-        let history = match origin {
-            Origin::Computed => History::USED_ONCE,
-            Origin::Fetched => History::FETCHED,
-        };
-        let answer = AnswerLength::of(1);
         Self {
             last: now,
             uses: 0,
             is_observed: false,
             has_notice: false,
             origin,
-            history,
-            answer,
+            history: History::of(origin, 0),
+            answer: AnswerLength::of(1),
             prompt_blocks: 0,
-            gap_s: 0.0,
         }
     }
 
@@ -121,15 +101,10 @@ impl Usage {
     }
 
     pub fn after_use(self, now: Time, answer: AnswerLength, prompt_blocks: u32) -> Self {
-        let mut next = Self { last: now, answer, prompt_blocks, ..self };
-        next.has_notice = [answer, self.answer].contains(&AnswerLength::NOTICE);
+        let has_notice = [answer, self.answer].contains(&AnswerLength::NOTICE);
         // A turn and its notice are one use.
-        next.uses = self.uses.saturating_add(u8::from(self.answer != AnswerLength::NOTICE));
-        if self.uses > 0 && self.answer != AnswerLength::NOTICE {
-            let gap_s = self.age(now).as_secs_f32().max(0.1);
-            next.gap_s = if self.gap_s > 0.0 { (self.gap_s * gap_s).sqrt() } else { gap_s };
-            next.history = History::reused(next.uses, next.gap_s);
-        }
-        next
+        let uses = self.uses.saturating_add(u8::from(self.answer != AnswerLength::NOTICE));
+        let history = History::of(self.origin, uses);
+        Self { last: now, uses, has_notice, history, answer, prompt_blocks, ..self }
     }
 }

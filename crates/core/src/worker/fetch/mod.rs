@@ -3,18 +3,21 @@
 mod delay;
 mod peer;
 mod store;
-mod target;
+
+use std::time::Duration;
 
 use bytes::Bytes;
 
 pub use self::delay::Delays;
 pub use self::peer::{KEEPALIVE, PEER_STALL, PeerFetch};
 pub use self::store::StoreFetch;
-pub use self::target::{Haste, Target};
 use super::outbox::Outbox;
 use crate::store::Placement;
 use crate::wire::Paces;
 use crate::{BlockKey, Span};
+
+/// On a sound network, a peer or a store that is silent for this long is waited for no more.
+const SILENCE: Duration = Duration::from_millis(400);
 
 /// The kind of link that blocks came over, which decides their pace.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -6,15 +6,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::{Arrival, Delays, Source, Sources, keys_from};
+use super::{Arrival, Delays, SILENCE, Source, Sources, keys_from};
 use crate::wire::{FetchId, Member, Rank, ToPeer};
 use crate::worker::outbox::{Outbox, Output};
 use crate::{BLOCK_TOKENS, CHUNK_BLOCKS, Span, Time};
 
 /// A peer that works on a fetch says so at least this often.
 pub const KEEPALIVE: Duration = Duration::from_millis(100);
-/// On a sound network, a peer that is silent for this long is given up, and the store is asked.
-const PEER_SILENCE: Duration = Duration::from_millis(400);
 /// A fetch that makes no progress for this long is given up, at either end.
 pub const PEER_STALL: Duration = Duration::from_secs(4);
 /// A peer may send so many seconds of the link ahead of what the link has taken. It bounds what
@@ -102,7 +100,7 @@ impl PeerFetch {
 
     /// Until when more records are worth waiting for, if the peer has not ended.
     pub fn awaited_until(&self, delays: &Delays) -> Option<Time> {
-        let silent_at = self.heard + delays.peer.patience(self.heard, PEER_SILENCE);
+        let silent_at = self.heard + delays.peer.patience(self.heard, SILENCE);
         self.next.map(|_| silent_at.min(self.stalled_at))
     }
 

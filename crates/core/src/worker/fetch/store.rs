@@ -9,19 +9,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::{Arrival, Delays, Haste, Source, Sources, keys_from};
+use super::{Arrival, Delays, SILENCE, Source, Sources, keys_from};
 use crate::wire::{ChunkRead, FetchId, HomedRead, Member, RelayTerms, ToPeer};
 use crate::worker::outbox::{Outbox, Output};
 use crate::worker::pace::time_for;
 use crate::{BLOCK_TOKENS, CHUNK_BLOCKS, Span, Time};
 
-/// The store's head start in a race against recomputing is a quarter of the recompute, within
-/// these bounds. On a sound network, a silent store costs no more than that.
-const HEAD_START: [Duration; 2] = [Duration::from_millis(25), Duration::from_millis(400)];
-/// Direct reads run so many seconds of the link ahead of it. A job that has relays keeps less,
-/// since what it has asked for directly can no longer be hastened.
+/// The store's head start in a race against recomputing is a quarter of the recompute, but at least
+/// this and at most [`SILENCE`]. On a sound network, a silent store costs no more than that.
+const LEAST_HEAD_START: Duration = Duration::from_millis(25);
+/// Direct reads run so many seconds of the link ahead of it.
 const WINDOW_S: f32 = 0.2;
-const WINDOW_WITH_RELAYS_S: f32 = 0.06;
 /// Two relays fill a link. A third covers their pauses.
 const RELAYS: usize = 3;
 /// The chunks that one relay works on: one being read, one on each of its links.
@@ -131,7 +129,7 @@ impl StoreFetch {
             chunks: (base..wanted.end).step_by(CHUNK_BLOCKS).map(chunk).collect(),
             credited: stored_to.min(wanted.end).saturating_sub(base) / CHUNK_BLOCKS,
             is_in_order: false,
-            head_start: (recompute / 4).clamp(HEAD_START[0], HEAD_START[1]),
+            head_start: (recompute / 4).clamp(LEAST_HEAD_START, SILENCE),
             reach: stored_to.clamp(wanted.start, wanted.end),
             is_silent: false,
             heard: now,
@@ -183,12 +181,13 @@ impl StoreFetch {
         (self.turn()..self.chunks.len()).chain((0..self.turn()).rev())
     }
 
-    /// Sends the reads that are due, and returns when to call again.
+    /// Sends the reads that are due, through relays if it has `terms` for them. Returns when to
+    /// call again.
     pub fn ask(
         &mut self,
         now: Time,
         span: &Span,
-        (haste, terms): (Haste, RelayTerms),
+        terms: Option<RelayTerms>,
         sources: &Sources<'_>,
         out: &mut Outbox,
     ) -> Option<Time> {
@@ -200,20 +199,17 @@ impl StoreFetch {
         if sources.delays.is_congested(now) {
             self.relays.truncate(0);
         }
-        let is_relaying = matches!(haste, Haste::Relays | Haste::Late) && self.has_relays();
-        let window = |seconds: f32| {
-            let seconds = seconds + sources.delays.store.get(now).as_secs_f32().min(WINDOW_S);
-            ((seconds * sources.paces.store) as usize / BLOCK_TOKENS / CHUNK_BLOCKS).max(4)
-        };
-        let seconds = if self.has_relays() { WINDOW_WITH_RELAYS_S } else { WINDOW_S };
+        let terms = terms.filter(|_| self.has_relays());
+        let seconds = WINDOW_S + sources.delays.store.get(now).as_secs_f32().min(WINDOW_S);
+        let window =
+            ((seconds * sources.paces.store) as usize / BLOCK_TOKENS / CHUNK_BLOCKS).max(4);
+        let mut due = self.due(self.credited..self.chunks.len(), window);
         // While relays supply the link, direct reads only fill their gaps.
-        let credited = if is_relaying { 2 } else { window(seconds) };
-        let mut due = self.due(self.credited..self.chunks.len(), window(WINDOW_S));
-        due.extend(self.due(0..self.credited, credited));
+        due.extend(self.due(0..self.credited, if terms.is_some() { 1 } else { window }));
         let reads = due.into_iter().map(|index| self.begin_read(now, span, index, None));
         let reads: Vec<_> = reads.collect();
         out.read(sources.placement, self.id, reads);
-        if is_relaying {
+        if let Some(terms) = terms {
             (0..self.relays.len().min(RELAYS))
                 .for_each(|it| self.ask_relay(now, span, it, terms, out));
         }

@@ -43,6 +43,7 @@ struct Fleet {
     orphan: Option<usize>,
     store: InMemory,
     mood: StoreMood,
+    chunks_read: usize,
     /// That of the requests that are sent next.
     share: Share,
     /// The worker that damages what it relays.
@@ -82,6 +83,7 @@ impl Fleet {
             orphan: None,
             store: InMemory::new(1 << 20),
             mood: StoreMood::Honest,
+            chunks_read: 0,
             share: Share::default(),
             liar: None,
             requests: Vec::new(),
@@ -180,6 +182,9 @@ impl Fleet {
     }
 
     fn serve(&mut self, request: ToStore) -> Vec<FromStore> {
+        if let ToStore::Read { chunks, .. } = &request {
+            self.chunks_read += chunks.len();
+        }
         let mut replies = self.store.serve(request);
         for reply in replies.iter_mut().filter(|_| self.mood == StoreMood::Swapping) {
             if let FromStore::Records { records, .. } = reply {

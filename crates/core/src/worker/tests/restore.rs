@@ -64,7 +64,9 @@ fn relays_bring_a_context_back_in_time_and_pay_for_every_block() {
 #[test]
 fn one_relay_gives_no_more_than_its_own_link_takes() {
     let (wait, sources) = stored().ask(1, &prompt(&[(1, CONTEXT)]), 0, through(&[2]));
-    assert!(sources.peer > 0 && sources.peer as f32 <= 75_000.0 * wait, "{wait} {sources:?}");
+    // An idle link has earned 10 ms.
+    let most = 75_000.0 * (wait + 0.01);
+    assert!(sources.peer > 0 && sources.peer as f32 <= most, "{wait} {sources:?}");
 }
 
 #[test]
@@ -90,6 +92,30 @@ fn a_relay_gives_way_to_its_own_jobs() {
     fleet.run_for(Duration::from_millis(50));
     let (wait, _) = fleet.ask(2, &prompt(&[(1, 20_480)]), 0, through(&[]));
     assert!(wait < 20_480.0 / 75_000.0 + 0.02, "{wait}");
+}
+
+#[test]
+fn busy_peers_decline_without_reading_the_store_and_the_next_ones_relay() {
+    let mut fleet = Fleet::warm(8, &prompt(&[(1, CONTEXT)]));
+    for busy in 2..5 {
+        fleet.send(busy, "acme", &prompt(&[(1, 30_720)]), 0, through(&[]));
+    }
+    fleet.run_for(Duration::from_millis(1));
+    let before = fleet.chunks_read;
+    let (wait, _) = fleet.ask(1, &prompt(&[(1, CONTEXT)]), 0, through(&[2, 3, 4, 5, 6, 7]));
+    assert!(wait < 0.5, "{wait}");
+    assert!(fleet.workers[2..5].iter().all(|worker| worker.counts().blocks_relayed == 0));
+    // Each busy peer had asked for 14 of its own 30 chunks.
+    assert!(fleet.chunks_read - before <= 70 + 3 * 16, "{}", fleet.chunks_read - before);
+}
+
+#[test]
+fn a_job_that_waits_for_the_whole_context_does_not_hold_up_the_tail() {
+    let mut fleet = Fleet::warm(2, &prompt(&[(1, 30_720)]));
+    let plan = Plan { store_to: 1920, ..Plan::default() };
+    let turn = prompt(&[(1, 30_720), (2, 6_000)]);
+    fleet.send(1, "acme", &turn, 0, plan.clone());
+    assert_near(fleet.ask(1, &turn, 0, plan).0, 0.41);
 }
 
 #[test]
