@@ -196,7 +196,8 @@ def test_a_later_overload_excuses_only_the_refusals_that_it_met(
     assert len(found) == is_breach, found
 
 
-def test_a_cut_off_routers_refusals_count_against_service_after_another_woke(tmp_path):
+@pytest.mark.parametrize(("cut", "cut_at"), [("router-1", 23), ("router-0", 23), ("router-1", 25)])
+def test_no_later_partition_excuses_refusals_after_a_router_woke(tmp_path, cut, cut_at):
     times = (22 + tenth / 10 for tenth in range(40))
     requests = [
         request_at(at, at, "router-1", end="whole" if at < 23 else "refused") for at in times
@@ -205,7 +206,7 @@ def test_a_cut_off_routers_refusals_count_against_service_after_another_woke(tmp
     def check(record, verdict):
         check_service.check_waking(record, 22, requests, verdict)
 
-    assert breaches(check, tmp_path, [fault("partition", "cut", 23, 40) | {"nodes": ["router-1"]}])
+    assert breaches(check, tmp_path, [fault("partition", "cut", cut_at, 40) | {"nodes": [cut]}])
 
 
 @pytest.mark.parametrize(

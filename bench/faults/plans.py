@@ -12,6 +12,7 @@ import pressure
 import returns
 import room
 from faults import TAP_MODES, Faults
+from record import Fault
 
 Step = Callable[[], Awaitable[None]]
 ROLES = ["worker", "store", "router"]
@@ -169,9 +170,13 @@ async def short(faults: Faults) -> None:
         rewrite-tenants-slowly wake-briefly stall-before-deadline"""
     )
     if faults.fleet.of("store"):
-        # It comes last and with the traffic off, which spares the warm-up after it.
-        faults.traffic.rate = 0
+        # A restart empties the stores' metrics, which are searched for secrets.
+        await faults.audit_nodes()
         await keeping.restart_full_stores(faults)
+        # No warm-up is needed after the last step. But the run must end under load, or the check
+        # that no job is left would have none to find.
+        with faults.during(Fault("cold caches", room=False)):
+            await asyncio.sleep(1)
 
 
 async def long(faults: Faults, end: float, skips_singles: bool) -> None:
