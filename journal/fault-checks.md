@@ -167,7 +167,7 @@ The likeliest is that each router raised its overload alarm from its own traffic
 
 ## Checks that were wrong, and excuses that were
 
-A check that is wrong must be replaced by one as strict, which someone who did not write it then reads. That was not always done. Some replacements had a second reader,
+A check that is wrong must be replaced by one as strict, which someone who did not write it then reads. Up to 4998ff3 that was not always done. Some replacements had a second reader,
 who tightened or turned down several, but others had none and no list says which. Two of them **weakened a check so that the product passed**, and stood in 4998ff3:
 
 | Commit | What it allowed | The wrong guess | In fact |
@@ -177,7 +177,12 @@ who tightened or turned down several, but others had none and no list says which
 
 ac9299f restored both, and a cut-off router's status now has a check of its own. In both cases the check had passed until the product changed, which should have put the suspicion on the product.
 
-The other changes follow. Small made-up records in `tests/test_faults.py` lie on both sides of most excuses.
+Every change to the harness and its tests from 4998ff3 to b4536cc has had a second reader, a model that wrote none of them. It found those two restorations, the wider check of precedence,
+the counting of a router's short pause, the checks of room and the longer run at least as strict as before. Two other changes were looser, and f47d342 undid them.
+The short run ended with its traffic off and its stores just restarted, so the last checks had no job to find and searched fresh metrics for secrets. And the test of `check_waking` had lost two cases.
+That commit is the reader's own, and nobody else has read it. `five-hogs` and `wait-longer` ask for more than the contract, which would allow a refusal once their load had lasted for 2 s.
+
+The other changes up to 4998ff3 follow. Small made-up records in `tests/test_faults.py` lie on both sides of most excuses.
 
 | The check said | In fact | Outcome |
 |---|---|---|
