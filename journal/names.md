@@ -38,13 +38,44 @@ that it reports itself to the next router that has forgotten.
 - **A router's file can lag.** Under Kubernetes one router may still list the old key after another has
   seen both the removal and the newcomer. It would then fill the newcomer's cache with the old holder's
   prompts. Refusing removed keys for good would stop an operator from undoing a mistake, so those keys get
-  a generation of their own. The cost is one cold start when a restored tenant later rotates its key.
-- **A half-written file can parse.** That was harmless while removal could be undone. Now new contents
-  must stand for 0.2 s.
+  a generation of their own. We first accepted one cold start when a restored tenant later rotated its key, though
+  the manual promised none. Now the new keys join the old ones if the two lists overlap, or if some router saw the name
+  come back. Without that evidence, a change of keys looks just like a lagging router's step from the old holder to the newcomer.
 - **Sweeps run twice.** A job that is running when its tenant is purged adds blocks until its router
   cancels it. A second sweep after 12 s needed no check on the request path.
 - **Answers do not depend on the generation**, only block keys do. The first generation adds nothing to
   the hash, so stores from 0.1.0 keep their keys.
+
+## When a missing tenant counts as removed
+
+A half-written file can parse. Our first guard was that new contents must stand for 0.2 s, on the guess that rewrites are quick.
+A script that paused 0.5 s for each tenant's key ended streams and deleted caches with it. The mistake was to give three
+effects one delay, when their costs differ so much.
+
+| Effect | If it is wrong | If it is late | Measured after a rename |
+|---|---|---|--:|
+| The key is refused | A request fails | A revoked key works | 0.47 s |
+| Open requests end | The client resumes or retries | Answers that were already accepted go on | 2.4 s |
+| The cache is deleted | Everything is computed again | Unreachable blocks take up room | 7.4 s |
+
+Those times are from one run of a development build on a busy machine.
+
+| Option | Outcome |
+|---|---|
+| A longer settling time | It delays revoking a key, and a file that is edited often never settles. Not built |
+| Each router waits by itself before it tells the ledger | Meanwhile another router can go straight from the old key to the newcomer's, and take it for a rotation. Not built |
+| Delete only when every router agrees | One dead or lagging router would hold up every removal. Not built |
+| The ledger records the doubt at once; requests and cache go together after 6 s | Built (1dfe024). The fault check wants a removed tenant's stream ended within 3 s, and rightly |
+| **The same, with requests ending after 2 s** | Kept |
+
+- **The doubt names its successor.** While a name is in doubt, any other keys under it get the generation that a removal would bring. So nothing
+  has to be deleted to keep a newcomer out, and routers that see one removal agree on one generation, where each used to raise it again.
+- **Only progress restarts the wait.** Restarting it at every change would let a script that adds a tenant each second put off a removal for ever.
+  It restarts when a tenant returns that vanished no later than this one. There are only so many of those, so a rewrite may take any time, and a removal still ends.
+- **The wait counts good readings.** An empty or invalid file, a paused router and a router that is down add nothing.
+- **The router that sees the absence repeats it.** Otherwise a quick rewrite at a router with an older file would undo a real removal. For the same reason
+  the missing names are in `tenants.json`: a restart with an unchanged file must not look like a return.
+- **A key of a missing tenant gets a 401 at once.** A 503 would make SDKs retry through a slow rewrite, but a revoked key would then be invited to retry.
 
 ## A wrong guess: that a router without a disk would do
 
@@ -86,4 +117,8 @@ cluster secret cannot do that, since block keys follow from it, so there the mar
 - A router that has lost its folder, has no `--join` (or reaches only itself by it), and hears only a new, odd
   worker for a second cannot be told from a new cluster. It takes that worker's word until it meets another node.
 - A name that is removed and listed again before any router has read the file is a rotation.
+- A router that sees a removal only after it is over must remove the name again, to delete what the old keys cached through it. Caches drop
+  all generations below a floor, so a newcomer starts cold once more.
+- If a tenant returns to the file of a router that has not heard of its removal, and that router then goes straight to a newcomer's key, it is a rotation.
+- Every name that has ever been missing keeps an entry in the ledger, of a few dozen bytes.
 - A real engine cannot drop one tenant. Its old blocks become unreachable, and age out.

@@ -98,6 +98,27 @@ def test_a_notice_is_acted_on_though_its_client_leaves_at_once(tmp_path):
         assert sum(line["prompt_tokens"]["computed"] for line in lines) > 8000
 
 
+def test_so_is_a_notice_that_comes_with_the_end_of_an_http2_connection(tmp_path):
+    def frame(kind, flags, stream, payload):
+        return len(payload).to_bytes(3) + bytes([kind, flags, 0, 0, 0, stream]) + payload
+
+    fields = {":method": "POST", ":scheme": "http", ":path": "/v1/completions/prefetch"}
+    fields |= {":authority": "localhost", "x-api-key": KEYS["acme"]}
+    head = "".join(f"\0{len(name):c}{name}{len(text):c}{text}" for name, text in fields.items())
+    opening = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + frame(4, 0, 0, b"")
+    notice = frame(1, 4, 1, head.encode()) + frame(0, 1, 1, b'{"prompt": "a"}')
+    with metered(tmp_path) as (cluster, log):
+        url = urlsplit(cluster.routers[0].url)
+        with socket.create_connection((url.hostname, url.port)) as connection:
+            connection.sendall(opening)
+            connection.recv(1)
+            # Paused, so that it reads the notice and the end together.
+            os.kill(cluster.routers[0].pid, signal.SIGSTOP)
+            connection.sendall(notice)
+        os.kill(cluster.routers[0].pid, signal.SIGCONT)
+        assert [line["outcome"] for line in eventually(log, "its line")] == ["answered"]
+
+
 def test_a_log_that_hangs_is_reported_at_once_and_again_when_its_lines_are_lost(tmp_path):
     os.mkfifo(tmp_path / "requests.log")
     with contextlib.ExitStack() as stack:

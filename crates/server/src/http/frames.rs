@@ -150,7 +150,13 @@ impl<S: AsyncRead + Unpin> AsyncRead for Paced<'_, S> {
         }
         let start = buffer.filled().len();
         let mut limited = socket.take(state.may_read as u64);
-        ready!(Pin::new(&mut limited).poll_read(cx, buffer))?;
+        let read = ready!(Pin::new(&mut limited).poll_read(cx, buffer));
+        // The connection's end waits for a turn of its own, so that a last notice is handed over.
+        if buffer.filled().len() == start && state.may_read < TURN_BYTES {
+            cx.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        read?;
         state.may_read = limited.limit() as usize;
         inbound.scan(&buffer.filled()[start..], |frame| traffic.received(state, frame));
         Poll::Ready(Ok(()))
