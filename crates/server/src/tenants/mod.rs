@@ -70,7 +70,7 @@ impl Tenants {
             anyhow::Ok((path.to_owned(), RwLock::new(listing)))
         };
         let (ledger, roster, roster_changed, next_watch, watches) = Default::default();
-        Ok(Self {
+        let tenants = Self {
             file: path.map(read).transpose()?,
             ledger,
             roster,
@@ -78,7 +78,9 @@ impl Tenants {
             roster_changed,
             next_watch,
             watches,
-        })
+        };
+        tenants.file.iter().for_each(|(_, listing)| tenants.review(&listing.read()));
+        Ok(tenants)
     }
 
     /// Makes removals known to the cluster, those made while this router was down among them.

@@ -137,7 +137,6 @@ async fn a_slow_rewrite_with_half_written_lines_ends_no_request() {
     let text = format!("[tenants.first]\nkeys = ['first']\n{text}");
     std::fs::write(&file, &text).unwrap();
     let tenants = Tenants::open(Some(file.path())).unwrap();
-    let tenants = tenants.in_cluster(SharedLedger::default(), None).unwrap();
     let watch = tenants.watch(&Tenant::new("acme"));
     let rewrite = async {
         let mut was_refused = false;
