@@ -74,9 +74,13 @@ passes it, and looked for a marker in each text. Of the 79 templates in `trl` 1.
 A table of models would be out of date in a month, and a template's source misleads: gpt-oss names `developer` but prints only the first such message. So the router renders small
 chats when it loads a template. Two first probes were too kind. Mistral Medium takes a system message after the user but not after a tool, which is where Claude Code puts them. GLM-5.3 raises no
 error for `medium`, but takes it as `max`; an effort counts as known only if it renders unlike a nonsense word, or the source names it.
+A third was too eager: gpt-oss drops the text beside a call from earlier turns on purpose, and setting that text apart would have ended its turn early.
 
 Tools that a search found used to stay out of the list of tools, to keep the prefix. They now join it, since engines parse and constrain calls by that list. On a template that cannot defer tools,
 each search therefore costs one miss. `allowed_tools` costs the same, as neither engine's chat has it.
+
+The checks are about 1% of a router's profile. On a session of 200 calls (190 kB), a converted request took 1.0 to 1.3 times the CPU of the same build's chat, against 0.9 to 1.15 before.
+The machine was very busy, and the two builds had different link-time settings, so only those ratios compare.
 
 ## Endings
 

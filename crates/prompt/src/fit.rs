@@ -179,8 +179,9 @@ fn set_text_apart(chat: &mut Chat) {
 
 fn needs_text_apart(render: impl Fn(&Chat) -> Option<String>) -> bool {
     let prints_text = |chat: &Chat| render(chat).is_some_and(|text| text.contains("<1>"));
+    // Some templates drop such text only from earlier turns, as their models expect.
+    let is_printed = prints_text(&sample(&["user", "assistant", "tool"]));
     let mut chat = sample(&["user", "assistant", "tool", "assistant", "user"]);
-    let is_printed = prints_text(&chat);
     set_text_apart(&mut chat);
     !is_printed && prints_text(&chat)
 }

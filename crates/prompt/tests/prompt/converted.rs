@@ -245,6 +245,8 @@ fn text_beside_a_call_gets_its_own_message_if_the_template_would_drop_it() {
     assert_eq!(contents(MESSAGES), json!(["a", "b", "c"]));
     let dropping = MESSAGES.replace("m.content", "'call' if m.tool_calls else m.content");
     assert_eq!(contents(&dropping), json!(["a", "b", "", "c"]));
+    let forgetting = dropping.replace("m.tool_calls", "m.tool_calls and loop.revindex > 2");
+    assert_eq!(contents(&forgetting), json!(["a", "b", "c"]));
 }
 
 #[test]
