@@ -25,7 +25,7 @@ signal, and stand-ins do not have it.
 ## The design
 
 A run's worth is its learnt hit density times the cost of a miss on it. The cost is 1 for the end of a
-prompt, which can be back in time, and up to 13 for a short head whose loss would make the turn late.
+prompt, which can be back in time, and more for a head whose loss would make the turn late. The shorter the head, the more each block of it is worth.
 
 | Step, in the simulator | Sessions | Late |
 |---|--:|--:|
@@ -45,6 +45,22 @@ read from 24,700 to 16,900 a request in about five minutes. That needs the prior
 fall far short of it. With shrinkage alone it had learnt nothing after four minutes.
 
 The prior's shape and the miss costs are constants that were chosen on these conversations. No table was.
+
+## What could be taken out
+
+Each part was removed in turn, in the simulator. Agents ran on four to nine seeds at 180 to 184 sessions, where about 9% of turns are late.
+`returning` ran for eight minutes on two seeds, and then read about 19,200 tokens a request.
+
+| Part | Without it | |
+|---|---|---|
+| Classes by the gaps between earlier uses | No change | Removed |
+| A higher miss cost for blocks that need relays, and a cap of 13 on that of a head | No change | Removed |
+| A stronger prior for classes than for all blocks | No change | Removed |
+| Classes by the answer's length | 0.2 points more late turns on agents | Kept |
+| Smoothing over neighbouring ages | No change on agents, and 6% more read on `returning` | Kept |
+| Carrying a factor over to older ages | The same, and 4% more | Kept |
+
+The last two seemed idle after five minutes of `returning`, and I had deleted them before a longer run showed their use.
 
 ## What went wrong
 

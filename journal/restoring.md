@@ -13,36 +13,98 @@ the lane computes 7,500 more. Each never-seen token buys time for ten more, if i
 A read is a table of chunks, each asked of the store or of a relay and accepted in any order. Blocks that
 arrive ahead of the cache's prefix are staged, and count against fast memory.
 
-- **The lane needs one rule:** go on from any staged block whose successor is missing. The read first
-  fetches the last block of the stored range, which starts the new tail. If it needs help it also fetches the
-  last block of each chunk in the final sixth, so the lane works backwards and meets the link wherever
+- **The lane goes on from the held prefix, and the link loads from the far end,** as in Cake. They meet wherever
   that happens to be. A split point fixed in advance would go wrong whenever another job took the lane.
-- **Help is decided afresh at every step,** from the time left: read directly, add the lane, add relays,
+- **The new tail is computed meanwhile,** once the last stored block is here and the store has said that it has
+  nothing later. A real model gets that overlap by loading layer by layer.
+- **A read goes forwards instead** if another job or a peer waits for only its opening, or if a store is silent.
+- **Help is decided afresh at every step,** from the time left: read directly, add the lane and relays,
   or give up and take only idle links. A relayed token costs the fleet's inbound links 1.5 times a direct
-  one. Always relaying would fill them, and would make a short read on an idle fleet report recomputed tokens.
-- **Relays are pulled,** three chunks at a time, and decline as soon as they have better work. A fixed range for
+  one. Always relaying would fill them, and always computing would make a short read on an idle fleet report recomputed tokens.
+- **Relays are pulled,** three chunks at a time. A worker relays for one read, and declines as soon as it has better work. A fixed range for
   each relay was the alternative. It was not built, because a relay's own turn can arrive at any moment.
   Reading everything directly as well and using whichever came first was simplest, but doubles the bytes.
 - **Every fetch has a window,** and timeouts follow the measured delay. Before, a merely slow source made a
   job ask the next for everything while the first copy was still in flight, which fed congestion collapse.
 
-Relayed tokens are reported as `peer`, which is the pace that they paid on the receiver's link.
-
-Computing the tail before the prefix is whole uses the stand-in's chain, in which a block needs only the one
-before. A real model would get the same overlap layer by layer.
-
-## What it gave
-
-In the simulator, on one seed at 200 sessions a worker with LRU-like eviction, late turns fell from 22.6% to
-13.0%, and p99 from 2.2 s to 1.7 s. The lane and the relays were not measured apart on that traffic. Alone
+Relayed tokens are reported as `peer`, which is the pace that they paid on the receiver's link. Alone
 on an idle worker, 71,680 tokens take 0.96 s directly, 0.80 s with the lane and under 0.5 s with relays.
 
-The cost is 35% more computed tokens, on lanes that were idle, and relayed blocks crossing the network twice.
-On `working-set` near its limit the lanes compute three times the never-seen tokens.
+## The first design cheated
 
-## Tried at 185 sessions, with no gain
+At 4998ff3 the link read forwards, and the lane worked backwards through the last sixth, each chunk from the one
+fetched block before it. The stand-in's hash chain allows that. Attention does not, so the figures promised something that no
+real fleet could have. Now the type that names the lane's work has no case for a middle part. The torture test
+also watches every slice, and fails unless the job held the whole prefix or the store had failed to give every later block. With the
+worker's own check taken out, it failed in three runs of three.
 
-Runs differ by about 0.25 points by chance. The reference had 10.8% late.
+I expected the honest rule to cost sessions, and it cost none. The lane gives the same tokens at either end, and can now begin
+before the link has brought anything. The price is at the router, which sends the tokens of the whole stored range and not of a sixth.
+At 30 µs to tokenise a thousand that is 2 ms for a mean context, and the order is about twice as large.
+
+One case did get worse. With notice at 250 sessions, late turns went from 5.1% to 6.1%, because a turn that caught up with its notice
+turned the read forwards and lost the tail's overlap. Now only a job that parts earlier does that, and 5.3% are late.
+
+## What each part gives
+
+These are the shares of late turns in the simulator, as means over four seeds for agents and three for the others.
+Means differ by about 0.1 points by chance on agents, and by a point on `working-set`.
+
+| | Agents, 180 sessions | `working-set`, 165/s | `returning`, 73/s |
+|---|--:|--:|--:|
+| 4998ff3 | 8.9% | 7.2% | 6.0% |
+| Onwards from the prefix | 8.8% | 5.4% | 5.5% |
+| That without the lane's help | 9.8% | 50% | 66% |
+| Without relays | 19.1% | 5.3% | 5.5% |
+| Without either | 20.3% | 46% | 40% |
+| Without the tail's overlap | 16.1% | | |
+| Without help for a read that is in time but shares the link | 8.9% | 7.0% | 6.2% |
+
+Both stay, since they pay on different traffic. Agents miss seldom and by much, so they need the relays' speed. A working set fills the
+links, where relays add nothing and the lanes add a fifth. The lane's cost is 30% more computed tokens on agents, and
+four times the never-seen tokens on `working-set` near its limit, all on lanes that were idle.
+
+## Reads ran out of relays
+
+A list of the turns that could have been in time and were not showed that about half had been declined by all eight of their relays. Naming 16 had
+once shown no gain, so I had not suspected it. But a relay declined only after it had read three chunks, and naming more would
+have tripled the stores' traffic under load. A relay now asks its link's queue first and serves one read at a time, which is also less code.
+
+| Step, on agents at 180 sessions | Late |
+|---|--:|
+| With the rules of the next section removed | 9.0% |
+| The same eight relays, tried four times over | 8.8% |
+| All of 23 neighbours, who decline at once | 8.8% |
+| One direct read beside the relays, not two | 8.6% |
+| In place of that, a long copy leaves its peer out and takes everything through relays | 8.7%, not kept for so little |
+
+One direct read also won with 2 ms of latency each way, by 8.9% to 9.1%. Relays in any order were as often late, but p99 rose from 1.4 to 1.6 s, so
+they are still sorted by their backlog.
+
+## Rules that were removed
+
+Each changed agents' late turns by 0.2 points at most. All of them are at 4998ff3.
+
+| Rule | Note |
+|---|---|
+| The router offered the lane only past 0.3 s, and relays past 0.45 s | The worker decides anyway. Steady traffic's bytes did not change |
+| Relays were chosen by their pressing copies, and left out past 3 s of backlog | A field of the load report went with it |
+| A relay waited behind a copy of under 40 ms | |
+| The lane was tried alone before relays, and counted at 80% | |
+| A job with relays kept a smaller direct window | |
+| A read that would be 1.9 s late became urgent again | See below |
+
+Without the last, `working-set`'s p99 went from 2.4 to 2.8 s, near its limit of 3. The scheduler's ageing should have done that
+job, but it took the lane's help for the job's own compute and so began late. With that mended, and a smaller handicap for late reads, p99 is 2.6 s.
+
+Two things could not go. Treating late reads like the others makes 10.2% late. Pricing copies without the measured delay took
+the mean recovery from a 10 s dip in the workers' links from 5.4 to 7.6 s over eight seeds. That is weak evidence, since
+4998ff3 takes 6.0 s and the final code 6.8, but the risk is a collapse. After a dip at the stores they take 9.1 and 7.4 s.
+
+## Tried earlier at 185 sessions, with no gain
+
+Runs differ by about 0.25 points by chance. The reference had 10.8% late. These were single runs, which is why they missed
+the two gains above.
 
 | Change | Late |
 |---|--:|
