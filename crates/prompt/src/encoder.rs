@@ -17,10 +17,8 @@ use crate::rendering::{Reader, Rendering};
 use crate::source::Source;
 use crate::{BadRequest, Body, Dialect, Prompt, Tokenizer};
 
-/// Tokenising more bytes than this takes over about 0.2 ms.
-const LIGHT_BYTES: usize = 24 * 1024;
-/// A step ends once it has tokenised this many bytes.
-const STEP_BYTES: usize = 8 * 1024;
+/// Keying more tokens than this takes over about 0.2 ms.
+const LIGHT_TOKENS: usize = 24 * 1024;
 
 /// Makes [`Prompt`]s with one tokeniser. Clones share a memo.
 #[derive(Clone)]
@@ -136,8 +134,8 @@ impl Pending {
     pub fn is_heavy(&self) -> bool {
         match &self.work {
             Work::Render(_) => true,
-            Work::Chain(_, tokens) => tokens.len() > LIGHT_BYTES,
-            Work::Read(reading) => reading.new_bytes() > LIGHT_BYTES,
+            Work::Chain(_, tokens) => tokens.len() > LIGHT_TOKENS,
+            Work::Read(reading) => reading.new_bytes() > reading.source.light_bytes(),
         }
     }
 
@@ -218,12 +216,14 @@ impl Reading {
 
     fn step(&mut self) -> Result<bool, BadRequest> {
         let (mut done, mut at) = (0, self.at().offset);
+        let light_bytes = self.source.light_bytes();
+        let step_bytes = light_bytes / 3;
         while let Some(page) = self.pages.front_mut() {
             // Other requests run between steps, and one of them may have done this page.
             page.known = page.known.take().or_else(|| self.memo.get(&page.name));
             let is_new = page.known.is_none();
-            if is_new && (done >= STEP_BYTES || page.range.end - at > LIGHT_BYTES) {
-                return Ok(done >= STEP_BYTES);
+            if is_new && (done >= step_bytes || page.range.end - at > light_bytes) {
+                return Ok(done >= step_bytes);
             }
             self.take_page()?;
             let before = std::mem::replace(&mut at, self.at().offset);

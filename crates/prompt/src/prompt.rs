@@ -76,6 +76,14 @@ impl Prompt {
         tokens
     }
 
+    /// Whether [`Prompt::tokens_from`] would hold up the other requests of an I/O thread.
+    pub fn is_heavy_from(&self, block: usize) -> bool {
+        let blocks = self.tail().0.saturating_sub(block);
+        // Reading ids is a third of the work of keying them.
+        let most = |head: &Head| if matches!(head.source, Source::Ids(_)) { 4096 } else { 256 };
+        self.head.as_ref().is_some_and(|head| blocks > most(head))
+    }
+
     pub fn all_tokens(&self) -> Vec<u32> {
         self.tokens_from(0)
     }

@@ -29,6 +29,14 @@ impl Source {
         }
     }
 
+    /// Turning more bytes than this into keys takes over about 0.2 ms.
+    pub fn light_bytes(&self) -> usize {
+        match self {
+            Self::Text { .. } => 24 * 1024,
+            Self::Ids(_) => 128 * 1024,
+        }
+    }
+
     /// Tells apart sources whose equal bytes would come to different tokens. It is none for a
     /// source that cannot be cut.
     pub fn reading(&self) -> Option<u8> {

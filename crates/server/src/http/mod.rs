@@ -4,6 +4,7 @@ mod connections;
 mod frames;
 mod linger;
 mod origin;
+mod repoll;
 mod streams;
 
 use std::convert::Infallible;
@@ -44,6 +45,7 @@ pub use self::origin::is_from_another_site;
 
 use self::connections::Connections;
 use self::frames::{Paced, Traffic};
+use self::repoll::Repoll;
 use self::streams::{StreamTasks, Watched};
 
 /// The longest request body, for clients and the admin API alike.
@@ -279,11 +281,12 @@ impl<H: Handler> Server<H> {
                     .max_buf_size(BUFFER_BYTES)
                     .serve_connection(TokioIo::new(&mut socket), service)
             );
+            let repoll = Repoll::new();
             let step = |cx: &mut task::Context, is_closing| {
                 if is_closing {
                     protocol.as_mut().graceful_shutdown();
                 }
-                protocol.as_mut().poll(cx)
+                repoll.poll(protocol.as_mut(), cx)
             };
             self.drive(step, pending(), pending(), connection).await
         };

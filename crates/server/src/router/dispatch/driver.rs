@@ -16,9 +16,6 @@ use super::workers::Attempt;
 use crate::clock;
 use crate::router::api::{Answer, Credit, Piece, Refusal, RefusalKind, Request};
 
-/// Tokenising again more blocks than this takes too long for a thread that serves sockets.
-const INLINE_BLOCKS: usize = 256;
-
 pub struct Driver {
     state: routing::Request,
     context: Context,
@@ -204,7 +201,7 @@ impl Context {
 
     async fn tokens_from(&self, block: usize) -> Vec<u32> {
         let prompt = &self.request.prompt;
-        if prompt.tail().0 <= block + INLINE_BLOCKS {
+        if !prompt.is_heavy_from(block) {
             return prompt.tokens_from(block);
         }
         let prompt = prompt.clone();
