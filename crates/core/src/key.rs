@@ -5,9 +5,11 @@ use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};
+use sha2::block_api::compress256;
 use sha2::{Digest, Sha256};
 
 use crate::model::ModelSpec;
+use crate::sha;
 use crate::wire::packed;
 
 /// Tokens in a block. A prompt's last, shorter block is never cached.
@@ -136,7 +138,12 @@ impl BlockKey {
 
     /// The key of the block that follows this one and holds `tokens`.
     pub fn child(self, tokens: &[u32; BLOCK_TOKENS]) -> Self {
-        Self::truncate(Sha256::new_with_prefix(self.0).chain_update(bytemuck::bytes_of(tokens)))
+        // The SHA-256 of both, without the copying that a hasher of any length does.
+        let [first @ .., last] = bytemuck::cast::<_, [[u8; 16]; 4]>(*tokens);
+        let opening = bytemuck::cast([self.0, first[0], first[1], first[2]]);
+        let mut state = sha::INITIAL;
+        compress256(&mut state, &[opening, sha::last_block(&last, 80)]);
+        Self(sha::half(&state))
     }
 
     /// The keys of the whole blocks of `tokens`, which follow this block.
@@ -181,5 +188,17 @@ impl Span {
     /// The position after the last key.
     pub fn end(&self) -> usize {
         self.start() + self.keys.len()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_is_half_the_sha_256_of_its_parent_and_tokens() {
+        let (parent, tokens) = (BlockKey(*b"0123456789abcdef"), std::array::from_fn(|at| !0 << at));
+        let hash = Sha256::new_with_prefix(parent.0).chain_update(bytemuck::bytes_of(&tokens));
+        assert_eq!(parent.child(&tokens), BlockKey::truncate(hash));
     }
 }

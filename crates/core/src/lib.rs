@@ -11,6 +11,7 @@ pub mod model;
 pub mod quota;
 pub mod routing;
 pub mod scheduler;
+mod sha;
 pub mod store;
 pub mod stream;
 mod time;

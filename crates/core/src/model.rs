@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use sha2::block_api::compress256;
 use sha2::{Digest, Sha256};
 
+use crate::sha::INITIAL;
 use crate::{BLOCK_TOKENS, Namespace};
 
 /// The stand-in's name, unless its operator gives it another.
@@ -119,10 +120,6 @@ impl ModelSpec {
 /// PBKDF2-HMAC-SHA-256. Libraries set a hash up for each round, which takes a fifth longer, and
 /// that decides whether a core can keep the compute pace.
 fn pbkdf2(password: &[u8; 32], salt: &[u8], rounds: u32) -> [u8; 32] {
-    const INITIAL: [u32; 8] = [
-        0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab,
-        0x5be0cd19,
-    ];
     let pads = [0x36, 0x5c].map(|pad| from_fn(|i| pad ^ password.get(i).unwrap_or(&0)));
     let inner = Sha256::new_with_prefix(pads[0]).chain_update(salt).chain_update([0, 0, 0, 1]);
     let first = Sha256::new_with_prefix(pads[1]).chain_update(inner.finalize());

@@ -1,8 +1,8 @@
 //! The work that a worker does on bytes: computing, sealing, checking and reading blocks.
 
 use bytes::Bytes;
-use sha2::{Digest, Sha256};
 
+use super::seal::Sealer;
 use crate::model::{Link, ModelSpec, Reader, Seed};
 use crate::wire::SecretId;
 use crate::{BLOCK_TOKENS, BlockKey, Namespace};
@@ -94,36 +94,22 @@ impl Verified {
 
 pub struct StandIn {
     model: ModelSpec,
-    /// SHA-256 after one block of secret. Every message that follows has the same length and the
-    /// result is halved, so the hash cannot be extended, and HMAC's outer hash would add nothing.
-    keyed: Sha256,
-    /// The same for a secret whose digests are still accepted, and no longer made.
-    former: Option<Sha256>,
-}
-
-fn keyed(block_secret: &[u8]) -> Sha256 {
-    let secret = Sha256::new_with_prefix(b"quillpath-block-digest-1").chain_update(block_secret);
-    Sha256::new_with_prefix(secret.finalize()).chain_update([0; 32])
-}
-
-/// The digest covers the parent too, so a chain can be followed from its last key to its root.
-fn digest(keyed: &Sha256, parent: BlockKey, key: BlockKey, block: &[u8]) -> [u8; DIGEST_BYTES] {
-    let hash = keyed.clone().chain_update(parent.0).chain_update(key.0);
-    bytemuck::pod_read_unaligned(&hash.chain_update(block).finalize()[..DIGEST_BYTES])
+    sealer: Sealer,
+    /// For a secret whose digests are still accepted, and no longer made.
+    former: Option<Sealer>,
 }
 
 impl StandIn {
     pub fn new(model: ModelSpec, block_secret: &[u8]) -> Self {
-        Self { model, keyed: keyed(block_secret), former: None }
+        Self { model, sealer: Sealer::new(block_secret), former: None }
     }
 
     pub fn also_accepting(self, block_secret: &[u8]) -> Self {
-        Self { former: Some(keyed(block_secret)), ..self }
+        Self { former: Some(Sealer::new(block_secret)), ..self }
     }
 
-    /// No record is this short, so it is no record's digest.
     pub fn secret_id(&self) -> SecretId {
-        SecretId(bytemuck::pod_read_unaligned(&self.keyed.clone().finalize()[..4]))
+        self.sealer.id
     }
 
     fn block<'a>(&self, record: &'a [u8]) -> &'a [u8] {
@@ -152,14 +138,17 @@ impl Kernel for StandIn {
         parent.chain(tokens)
     }
 
-    fn count_genuine(&self, mut parent: BlockKey, keys: &[BlockKey], records: &[u8]) -> usize {
+    fn count_genuine(&self, parent: BlockKey, keys: &[BlockKey], records: &[u8]) -> usize {
+        let size = self.record_bytes();
+        let sure = self.sealer.count_in_bulk(parent, keys, records, size);
+        let mut parent = keys[..sure].last().copied().unwrap_or(parent);
         let is_genuine = |&(&key, record): &(&BlockKey, &[u8])| {
             let (block, found) = record.split_at(self.model.block_bytes as usize);
             let parent = std::mem::replace(&mut parent, key);
-            let is_by = |keyed| digest(keyed, parent, key, block) == found;
-            is_by(&self.keyed) || self.former.as_ref().is_some_and(is_by)
+            let is_by = |sealer: &Sealer| sealer.digest(parent, key, block) == found;
+            is_by(&self.sealer) || self.former.as_ref().is_some_and(is_by)
         };
-        keys.iter().zip(records.chunks_exact(self.record_bytes())).take_while(is_genuine).count()
+        sure + keys.iter().zip(records.chunks_exact(size)).skip(sure).take_while(is_genuine).count()
     }
 
     fn compute(&self, after: After<'_>, keys: &[BlockKey], tokens: &[u32]) -> Vec<u8> {
@@ -169,7 +158,7 @@ impl Kernel for StandIn {
         for (&key, tokens) in keys.iter().zip(tokens.chunks_exact(BLOCK_TOKENS)) {
             let start = records.len();
             link = self.model.block(link, tokens, &mut records);
-            let digest = digest(&self.keyed, parent, key, &records[start..]);
+            let digest = self.sealer.digest(parent, key, &records[start..]);
             records.extend_from_slice(&digest);
             parent = key;
         }
@@ -210,5 +199,32 @@ mod tests {
         assert_eq!(accepted, [[1, 0, 1], [0, 1, 1], [0, 1, 1]]);
         let [former, clean, both] = kernels.map(|kernel| kernel.secret_id());
         assert!(former != clean && clean == both);
+    }
+
+    #[test]
+    fn checking_stops_at_any_damaged_byte_or_wrong_key_in_a_long_run() {
+        for block_bytes in [32, 64, 96, 256] {
+            let kernel = StandIn::new(ModelSpec::new("m", 1, block_bytes), b"secret");
+            let (namespace, tokens) = (&Namespace::new("acme", ""), Vec::from_iter(0..16 * 42));
+            let parent = kernel.root(namespace);
+            let mut keys: Vec<_> = parent.chain(&tokens).collect();
+            let mut records =
+                kernel.compute(After { namespace, parent, previous: None }, &keys, &tokens);
+            let size = kernel.record_bytes();
+            for count in 0..=keys.len() {
+                assert_eq!(kernel.count_genuine(parent, &keys[..count], &records), count);
+                assert_eq!(kernel.count_genuine(parent, &keys, &records[..count * size]), count);
+            }
+            assert_eq!(kernel.count_genuine(keys[0], &keys, &records), 0);
+            for at in 0..records.len() {
+                records[at] ^= 1;
+                assert_eq!(kernel.count_genuine(parent, &keys, &records), at / size);
+                records[at] ^= 1;
+            }
+            for at in (0..keys.len()).rev() {
+                keys[at].0[at % 16] ^= 1;
+                assert_eq!(kernel.count_genuine(parent, &keys, &records), at);
+            }
+        }
     }
 }

@@ -19,6 +19,7 @@ mod pace;
 mod prefill;
 mod relay;
 mod restore;
+mod seal;
 mod spill;
 mod staging;
 mod steer;
