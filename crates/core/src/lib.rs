@@ -22,6 +22,7 @@ pub use key::{
     BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, Generation, Namespace, Owner, ShortHash, Span, Tenant,
     TenantTag,
 };
+pub use sha::has_wide_vectors;
 pub use time::Time;
 
 /// The longest prompt that is served, in tokens.

@@ -25,6 +25,14 @@ const ROUND_CONSTANTS: [u32; 64] = [
     0x748f82ee, 0x78a5636f, 0x84c87814, 0x8cc70208, 0x90befffa, 0xa4506ceb, 0xbef9a3f7, 0xc67178f2,
 ];
 
+/// Whether the processor's vectors have 64 bytes. Narrower ones lose to its scalar instructions.
+pub fn has_wide_vectors() -> bool {
+    #[cfg(target_arch = "x86_64")]
+    return fearless_simd::Level::new().as_avx512().is_some();
+    #[cfg(not(target_arch = "x86_64"))]
+    false
+}
+
 /// The last block of a message of `length` bytes, which ends in `rest`.
 #[inline(always)]
 pub fn last_block<const N: usize>(rest: &[u8; N], length: usize) -> Block {

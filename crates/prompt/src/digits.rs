@@ -3,7 +3,8 @@
 //! Ids vary in length at random, so a loop over digits mispredicts its end for most of them.
 
 use fearless_simd::prelude::*;
-use fearless_simd::{Level, dispatch, u8x64};
+use fearless_simd::{Level, dispatch, mask8x64, u8x64, u16x32, u32x16};
+use quillpath_core::has_wide_vectors;
 
 const WINDOW: usize = 64;
 const EACH_BYTE: u64 = u64::from_le_bytes([1; 8]);
@@ -12,7 +13,52 @@ const ZEROS: u64 = b'0' as u64 * EACH_BYTE;
 /// Reads ids that are spelt plainly and followed by a comma. It stops at any other, or near the end,
 /// and returns what is left.
 pub(crate) fn read_plain_ids<'a>(json: &'a [u8], ids: &mut Vec<u32>) -> &'a [u8] {
-    &json[dispatch!(Level::new(), simd => read_with(simd, json, ids))..]
+    dispatch!(Level::new(), simd => {
+        let json = if has_wide_vectors() { &json[read_eights(simd, json, ids)..] } else { json };
+        &json[read_with(simd, json, ids)..]
+    })
+}
+
+/// Reads eight ids at a time, each in a word of one vector, for as long as a window has eight.
+#[inline(always)]
+fn read_eights<S: Simd>(simd: S, json: &[u8], ids: &mut Vec<u32>) -> usize {
+    let places = u8x64::from_fn(simd, |at| at as u8);
+    let words = places >> 3;
+    // How far before its comma each byte of a word lies.
+    let distances = u8x64::splat(simd, 8) - (places & 7);
+    let mut start = 0;
+    while let Some(window) = json[start..].first_chunk::<WINDOW>() {
+        let window = u8x64::from_slice(simd, window);
+        let (values, is_comma) = (window - b'0', window.simd_eq(b','));
+        let (commas, digits) = (is_comma.to_bitmask(), values.simd_lt(10).to_bitmask());
+        let mut later = commas;
+        for _ in 0..7 {
+            later &= later.wrapping_sub(1);
+        }
+        let (used, firsts) = (later ^ later.wrapping_sub(1), digits & !(digits << 1));
+        let spaces = window.simd_eq(b' ').to_bitmask() & (commas << 1 | 1);
+        let two = digits & digits >> 1;
+        let four = two & two >> 2;
+        let flaws = !(digits | commas | spaces)
+            | commas & !(digits << 1)
+            | firsts & two & values.simd_eq(0).to_bitmask()
+            | four & four >> 4 & digits >> 8;
+        if later == 0 || flaws & used != 0 {
+            break;
+        }
+        let ends = places.compress(is_comma).swizzle_dyn(words);
+        let begins = places.compress(mask8x64::from_bitmask(simd, firsts)).swizzle_dyn(words);
+        let is_digit = distances.simd_le(ends - begins);
+        let padded =
+            is_digit.select(values.swizzle_dyn((ends - distances) & 63), u8x64::splat(simd, 0));
+        let pairs = u16x32::from_bytes(padded);
+        let fours = u32x16::from_bytes(((pairs & 0xff) * 10 + (pairs >> 8)).to_bytes());
+        let fours = (fours & 0xffff) * 100 + (fours >> 16);
+        let (high, low) = fours.deinterleave(fours);
+        ids.extend_from_slice(&(high * 10_000 + low).as_slice()[..8]);
+        start += later.trailing_zeros() as usize + 1;
+    }
+    start
 }
 
 /// The commas are found first, so that reading an id need not wait for the one before it.
@@ -80,7 +126,27 @@ fn split(number: u32) -> u64 {
 
 #[cfg(test)]
 mod tests {
+    use proptest::prelude::*;
+
     use super::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(5000))]
+
+        #[test]
+        fn what_is_read_in_eights_is_what_serde_json_reads(
+            valid in r"( ?(0|[1-9][0-9]{0,3}|[1-9][0-9]{0,5}|[1-9][0-9]{0,7}),){40}",
+            flaw in r"(|0|,| |-|\.5|/|:|é|\n|99999)",
+            flaw_at: prop::sample::Index,
+        ) {
+            let (mut json, mut ids) = (valid, Vec::new());
+            json.insert_str(flaw_at.index(json.len() + 1), &flaw);
+            let read = dispatch!(Level::new(), simd => read_eights(simd, json.as_bytes(), &mut ids));
+            ids.push(7);
+            let expected = serde_json::from_str::<Vec<u32>>(&format!("[{}7]", &json[..read]));
+            prop_assert_eq!(Some(ids), expected.ok());
+        }
+    }
 
     #[test]
     fn every_short_id_is_written_as_serde_json_does_and_read_back() {

@@ -1,6 +1,6 @@
 //! The keyed digest that ends each block's record.
 
-use fearless_simd::Simd;
+use fearless_simd::{Level, Simd, dispatch};
 use sha2::block_api::compress256;
 use sha2::{Digest, Sha256};
 
@@ -49,14 +49,9 @@ impl Sealer {
         size: usize,
     ) -> usize {
         let keys = &keys[..keys.len().min(records.len() / size)];
-        let level = fearless_simd::Level::new();
-        #[cfg(target_arch = "x86_64")]
-        let is_wide = level.as_avx512().is_some();
-        #[cfg(not(target_arch = "x86_64"))]
-        let is_wide = false;
-        match is_wide && size % 64 == DIGEST_BYTES {
+        match sha::has_wide_vectors() && size % 64 == DIGEST_BYTES {
             true => {
-                fearless_simd::dispatch!(level, simd => self.count_with(simd, parent, keys, records, size))
+                dispatch!(Level::new(), simd => self.count_with(simd, parent, keys, records, size))
             }
             false => 0,
         }
