@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use quillpath_core::index::Slot;
 use quillpath_core::model::ModelSpec;
-use quillpath_core::routing::{Pool, Query, Search};
+use quillpath_core::routing::{DEADLINE, Pool, Query, Search};
 use quillpath_core::wire::{JobId, Load, Member, Rank, Update};
 use quillpath_core::{BLOCK_TOKENS, BlockKey, ShortHash, Tenant};
 use quillpath_server::clock;
@@ -70,7 +70,9 @@ impl Router {
         let tokens = keys.len() * BLOCK_TOKENS;
         let query = Query { now, tenant: &self.tenant, keys, tokens, lookup, leases };
         let pool = &self.pool;
-        let route = pool.route(&query, &Search::new(Rank(0)), |_| true).ok();
+        let ticket = pool.door.enter(now, self.tenant.tag(), 1.0);
+        let search = Search { left: DEADLINE, is_choosy: true, ..Search::default() };
+        let route = pool.route(&query, search, &ticket, |_| true).ok();
         let ended = Instant::now();
         // The job is taken back, or it would pile up in the runs in which workers report nothing.
         route.iter().for_each(|route| pool.report(route.slot, feeder::idle_load()));

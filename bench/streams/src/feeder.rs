@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use quillpath_core::TenantTag;
-use quillpath_core::scheduler::{Demand, Share};
+use quillpath_core::scheduler::{Demand, Standing};
 use quillpath_core::wire::{
     Event, ExtentId, InFlightPrefix, Load, Member, Paces, Rank, Role, TokenSources,
 };
@@ -123,7 +123,7 @@ impl State {
                 let tokens = TokenSources { computed: rng.u32(..900), ..TokenSources::default() };
                 load.add(&Demand {
                     tenant: TenantTag(rng.u64(..)),
-                    share: Share::default(),
+                    standing: Standing::default(),
                     tokens,
                 });
                 blocks

@@ -7,7 +7,6 @@ mod mirror;
 mod offer;
 mod pulse;
 mod queue;
-mod score;
 #[cfg(test)]
 mod tests;
 
@@ -18,4 +17,3 @@ pub use self::mirror::{BadBatch, Batch, Mirror, PROOF_LIFE, Stamp, Verdict, tria
 pub use self::offer::{EngineKind, Offer};
 pub use self::pulse::Pulse;
 pub use self::queue::{Entry, Gauges, Queue, Ticket, Turn};
-pub use self::score::{COMPUTE_WEIGHT, price_s, score};

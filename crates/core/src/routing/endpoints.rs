@@ -4,8 +4,8 @@ use std::sync::OnceLock;
 
 use parking_lot::RwLock;
 
-use super::congestion::LinkDelay;
 use crate::Time;
+use crate::admission::LinkDelay;
 use crate::index::Slot;
 use crate::scheduler::Demand;
 use crate::stream::MAX_SLOTS;
@@ -31,24 +31,14 @@ pub(super) struct Endpoint {
     pub load: Load,
     pub unacknowledged: Vec<Unacknowledged>,
     pub delay: LinkDelay,
+    /// A job fell silent on it, and none has spoken since.
     pub suspect_until: Time,
-    pub silences: u32,
-    /// It has taken a job since its last silence, so peers may copy from it even while it is avoided.
-    pub took_job: bool,
 }
 
 impl Endpoint {
     pub fn new(member: Member) -> Self {
         let (load, unacknowledged, delay) = Default::default();
-        Self {
-            member,
-            load,
-            unacknowledged,
-            delay,
-            suspect_until: Time::ZERO,
-            silences: 0,
-            took_job: false,
-        }
+        Self { member, load, unacknowledged, delay, suspect_until: Time::ZERO }
     }
 
     /// Adds the long jobs that crossed a report on their way. On a slow link, forgetting them
@@ -70,7 +60,7 @@ impl Endpoint {
     }
 
     pub fn is_good_source(&self, now: Time) -> bool {
-        self.load.paces.peer > 0.0 && (self.suspect_until <= now || self.took_job)
+        self.load.paces.peer > 0.0 && self.suspect_until <= now
     }
 }
 

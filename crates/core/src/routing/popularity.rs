@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 
+use super::score::COMPUTE_WEIGHT;
 use super::survey::Survey;
 use super::{Candidate, Query};
-use crate::engine::{COMPUTE_WEIGHT, price_s};
 use crate::{BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, ShortHash, Time};
 
 const CHUNK_TOKENS: u32 = (CHUNK_BLOCKS * BLOCK_TOKENS) as u32;
@@ -29,24 +29,32 @@ fn decayed(now: Time, (then, rate): (Time, f32)) -> f32 {
 }
 
 impl Popularity {
-    /// Counts a request for engines, and corrects its candidates' scores.
-    pub fn reprice(&mut self, query: &Query<'_>, survey: &Survey, candidates: &mut [Candidate]) {
+    /// Corrects the scores of a request for engines, and counts it if it `is_new`.
+    pub fn reprice(
+        &mut self,
+        query: &Query<'_>,
+        survey: &Survey,
+        candidates: &mut [Candidate],
+        is_new: bool,
+    ) {
         let mut sources: Vec<_> = survey.sources().collect();
         sources.sort_unstable_by_key(|&(slot, to)| (slot, u32::MAX - to));
         sources.dedup_by_key(|&mut (slot, _)| slot);
         let depths: Vec<_> = sources.into_iter().map(|(_, to)| to).collect();
-        let discounts = self.count(query.now, &query.keys[..survey.peer_to as usize], &depths);
+        let discounts =
+            self.count(query.now, &query.keys[..survey.peer_to as usize], &depths, is_new);
         for it in candidates.iter_mut().filter(|it| it.tokens.peer == 0) {
             let lacking = discounts.iter().skip(it.tokens.fast.div_ceil(CHUNK_TOKENS) as usize);
-            it.score -= COMPUTE_WEIGHT * lacking.sum::<f32>() * price_s(CHUNK_TOKENS, it.pace);
+            it.score -=
+                COMPUTE_WEIGHT * lacking.sum::<f32>() * CHUNK_TOKENS as f32 / it.priced_pace;
             // An engine answers only once it has all of the prefix that it is computing.
-            it.score += price_s(it.tokens.fast - it.held * BLOCK_TOKENS as u32, it.pace);
+            it.score += (it.tokens.fast - it.held * BLOCK_TOKENS as u32) as f32 / it.priced_pace;
         }
     }
 
     /// Returns the share of each chunk's price that later requests would bear. `depths` are those
     /// of the prefix's holders and producers.
-    fn count(&mut self, now: Time, prefix: &[BlockKey], depths: &[u32]) -> Vec<f32> {
+    fn count(&mut self, now: Time, prefix: &[BlockKey], depths: &[u32], is_new: bool) -> Vec<f32> {
         if now - self.swept > SWEEP_INTERVAL {
             self.rates.retain(|_, &mut rate| decayed(now, rate) > 0.5);
             self.swept = now;
@@ -54,7 +62,7 @@ impl Popularity {
         let discount = |(chunk, chunk_hash): (usize, ShortHash)| {
             let entry = self.rates.entry(chunk_hash).or_default();
             let rate = decayed(now, *entry);
-            *entry = (now, rate + 1.0);
+            *entry = (now, rate + f32::from(u8::from(is_new)));
             let holders = depths.iter().filter(|&&to| to as usize > chunk * CHUNK_BLOCKS).count();
             // One session alone may send a request a second, and gains nothing from a copy.
             let each = (rate - 1.0).max(0.0) / (holders + 1) as f32;
@@ -77,9 +85,10 @@ mod tests {
         let (mut popularity, mut now) = (Popularity::default(), Time::ZERO);
         for request in 1..100 {
             now += Duration::from_millis(100);
-            popularity.count(now, &keys(request), &[]);
+            popularity.count(now, &keys(request), &[], true);
         }
-        let mut discounts = |now, holders| popularity.count(now, &keys(200), &vec![192; holders]);
+        let mut discounts =
+            |now, holders| popularity.count(now, &keys(200), &vec![192; holders], true);
         assert!(matches!(discounts(now, 1)[..], [0.9..1.0, 0.9..1.0, 0.0]));
         assert!(matches!(discounts(now, 8)[..], [0.3..0.6, 0.3..0.6, 0.0]));
         assert_eq!(discounts(now + Duration::from_secs(3), 1), [0.0; 3]);

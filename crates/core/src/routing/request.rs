@@ -1,43 +1,46 @@
 //! One request's life in a router: placing it, following its worker, failing over and giving up.
 //!
 //! Call [`Request::step`] with [`Input::Timer`] to begin, with everything that the current attempt's
-//! worker sends, and at [`Request::wake_at`]. Carry out each [`Step`] before the next call. The
+//! worker sends, at [`Request::wake_at`], and once it [is called](Request::is_called). Carry out each [`Step`] before the next call. The
 //! request is over after [`Action::Refuse`], or once [`Request::is_finished`].
 
 use std::ops::Range;
+use std::task::Waker;
 use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::{Candidate, Pool, Query, Route, Search, Shortage};
+use super::{Candidate, Obstacle, Pool, Query, Route, Search};
+use crate::admission::{Overload, Share, Ticket};
 use crate::engine::Needs;
 use crate::index::Slot;
 use crate::model::OutputToken;
-use crate::scheduler::{Priority, Share};
+use crate::scheduler::{Priority, SHORT_TOKENS, Standing};
 use crate::wire::{
     EngineResponse, EngineUsage, PROGRESS_INTERVAL, Plan, Rank, TokenSources, Update,
 };
 use crate::{BLOCK_TOKENS, Time};
 
-/// The longest wait for a token, its own compute aside. The promise is ten seconds, and the rest is
-/// slack for a busy router and the way back to the client.
-pub const DEADLINE: Duration = Duration::from_millis(9_300);
+/// The longest wait for a token, its own compute aside.
+pub const PROMISED_WAIT: Duration = Duration::from_secs(10);
+/// The rest is slack for a busy router and the way back to the client.
+pub const DEADLINE: Duration = PROMISED_WAIT.saturating_sub(Duration::from_millis(700));
 /// A job that shows no sign of life for this long moves to a healthy worker, and after twice as
 /// long to any.
 const SILENCE: Duration = PROGRESS_INTERVAL.saturating_mul(4);
 /// A job leaves a worker that has fallen behind only for one that is this much faster, so a fleet
 /// that is slow all over does not multiply its own work.
 const FASTER: f32 = 1.25;
-/// The workers that are tried in a row. A new request is then refused, so that one which harms
-/// workers cannot reach many, and an accepted one pauses.
-const MAX_ATTEMPTS: usize = 6;
-/// The refusals after which a request stops holding out for the wait that it was led to expect.
+/// A request that so many workers have failed at may be what breaks them, and reaches no other.
+const MAX_FAULTS: usize = 2;
+/// So many hand-backs are tried again at once, and only for the wait that was predicted.
 const CHOOSY_REFUSALS: u32 = 2;
 /// How long a new request waits for a worker to appear. It covers a router that wakes from a
 /// pause to find every lease expired.
 const WORKER_GRACE: Duration = Duration::from_secs(1);
-/// The pause before looking for a worker again is half of the wait so far, within these bounds.
-const RETRY_PAUSE: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(1)];
+/// The pause before looking for a worker again. An accepted answer takes the shortest, or new
+/// requests would reach a returning worker before it.
+const PAUSE_S: [f32; 2] = [0.05, 0.25];
 
 /// What the router knows at the moment of a step.
 pub trait Surroundings {
@@ -77,8 +80,35 @@ pub enum Action {
     /// Send the client these, after the [head](Request::head) if they are the first.
     Tokens(Vec<OutputToken>),
     Relayed(Bytes),
-    /// Without a shortage, workers took the request and did not answer in time.
-    Refuse(Option<Shortage>),
+    Refuse(Refusal),
+}
+
+/// Why a request ends without its answer.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Refusal {
+    /// It was still held at the door when its deadline came.
+    Held(Obstacle),
+    /// It had to wait during an overload that its tenant has a large part in.
+    Shed(Obstacle),
+    /// Workers took it, and did not answer in time.
+    Late,
+    /// An engine's stream broke off, and no other engine would repeat it.
+    Broken,
+    /// Workers keep failing at it.
+    Harmful,
+}
+
+/// What a request asks of the fleet, besides its prompt.
+pub struct Demands {
+    pub rank: Rank,
+    pub share: Share,
+    /// How much longer than the usual deadline its tenant may wait. It is then never shed either.
+    pub extra_wait: Duration,
+    /// The answer's tokens that are wanted.
+    pub output: Range<u32>,
+    pub is_streamed: bool,
+    /// What an engine must offer to answer it.
+    pub needs: Option<Needs>,
 }
 
 /// How an attempt ended early.
@@ -125,8 +155,10 @@ pub struct Head {
 struct Attempt {
     slot: Slot,
     heard: Time,
-    /// Its worker is suspect and has not yet spoken, so a sound one is looked for meanwhile.
-    is_doubtful: bool,
+    /// The block from which the worker wants the prompt, while that waits for the window.
+    owed_from: Option<usize>,
+    /// It is shed after this long, if an overload comes to light meanwhile.
+    fair_time: Duration,
     /// The worker's count of the time that was the job's own.
     own: Duration,
     /// The time to decode each token, once the first has come.
@@ -134,11 +166,10 @@ struct Attempt {
 }
 
 pub struct Request {
-    rank: Rank,
-    share: Share,
-    /// The answer's tokens that are still owed, so a later attempt goes on where the last ended.
-    output: Range<u32>,
-    is_streamed: bool,
+    /// Its `output` is what is still owed, so a later attempt goes on where the last ended.
+    demands: Demands,
+    /// Taken at the first step.
+    ticket: Option<Ticket>,
     head: Option<Head>,
     attempt: Option<Attempt>,
     /// The request's arrival or the client's latest token, moved on by the request's own work. The
@@ -146,53 +177,43 @@ pub struct Request {
     waiting_since: Time,
     /// When the router last woke from a stall.
     woke: Time,
-    /// No worker is looked for before this.
+    /// What held it when it last looked for a worker, and when it is to look again.
+    obstacle: Option<Obstacle>,
     retry_at: Time,
-    /// Since the last token: how often the job was handed back, the workers that had no room even
-    /// on its widest terms, and those that failed it.
+    /// Since the last token: how often the job was handed back, the workers to avoid, and those of
+    /// them that failed at it.
     refusals: u32,
-    full: Vec<Slot>,
     failed: Vec<Slot>,
-    /// The engine that answered with an error.
-    erred: Option<Slot>,
-    needs: Option<Needs>,
+    faults: Vec<Slot>,
+    /// The worker that has just handed it back on the widest terms, and is passed over once.
+    full: Option<Slot>,
     usage: Option<EngineUsage>,
 }
 
 impl Request {
-    pub fn new(
-        arrived: Time,
-        rank: Rank,
-        share: Share,
-        output: Range<u32>,
-        is_streamed: bool,
-    ) -> Self {
+    pub fn new(arrived: Time, demands: Demands) -> Self {
+        let (ticket, head, attempt, woke, obstacle) = Default::default();
+        let (retry_at, refusals, failed, faults, full, usage) = Default::default();
+        let waiting_since = arrived;
         Self {
-            rank,
-            share,
-            output,
-            is_streamed,
-            head: None,
-            attempt: None,
-            waiting_since: arrived,
-            woke: Time::ZERO,
-            retry_at: Time::ZERO,
-            refusals: 0,
-            full: Vec::new(),
-            failed: Vec::new(),
-            erred: None,
-            needs: None,
-            usage: None,
+            demands,
+            ticket,
+            head,
+            attempt,
+            waiting_since,
+            woke,
+            obstacle,
+            retry_at,
+            refusals,
+            failed,
+            faults,
+            full,
+            usage,
         }
     }
 
-    /// Keeps it to the engines that can answer it.
-    pub fn with_needs(self, needs: Needs) -> Self {
-        Self { needs: Some(needs), ..self }
-    }
-
     pub fn output(&self) -> Range<u32> {
-        self.output.clone()
+        self.demands.output.clone()
     }
 
     pub fn head(&self) -> Option<&Head> {
@@ -205,23 +226,30 @@ impl Request {
     }
 
     pub fn is_finished(&self) -> bool {
-        self.output.is_empty() && self.head.is_some()
+        self.demands.output.is_empty() && self.head.is_some()
     }
 
     /// The client has taken tokens, and wants more. Until then it may see none, if the answer is
     /// unstreamed or they may begin a stop string, so all its waits share one deadline.
     pub fn delivered(&mut self, now: Time) {
-        (self.waiting_since, self.share.priority) = (now, Priority::Accepted);
+        (self.waiting_since, self.demands.share.priority) = (now, Priority::Accepted);
     }
 
     pub fn wake_at(&self) -> Time {
         let next = match &self.attempt {
             Some(_) if self.is_bound_to_engine() => self.deadline(),
-            Some(it) if it.is_doubtful => self.retry_at.max(it.heard + SILENCE / 2),
-            Some(attempt) => self.retry_at.max(attempt.heard + SILENCE),
-            None => self.retry_at,
+            Some(it) if it.owed_from.is_none() => self.retry_at.max(it.heard + SILENCE),
+            _ => self.retry_at,
         };
         next.min(self.deadline())
+    }
+
+    /// Whether its turn in the line for the network has come. If not, `waker` is woken when it does.
+    pub fn is_called(&mut self, waker: &Waker) -> bool {
+        let in_line = self.ticket.as_ref().filter(|_| self.obstacle == Some(Obstacle::Network));
+        let is_called = in_line.is_some_and(|ticket| ticket.is_called(waker));
+        self.retry_at = if is_called { Time::ZERO } else { self.retry_at };
+        is_called
     }
 
     pub fn step(&mut self, input: Input, router: &mut impl Surroundings) -> Step {
@@ -230,8 +258,13 @@ impl Request {
         let outcome = match input {
             Input::Timer if now < self.wake_at() => Ok(Action::Wait),
             Input::Timer if now >= self.deadline() => Err(AttemptError::Late),
-            Input::Timer if self.attempt.is_some() => return self.leave_silent(router),
-            Input::Timer => Ok(self.place(router)),
+            Input::Timer => match self.attempt {
+                Some(Attempt { slot, owed_from: Some(from), .. }) => {
+                    Ok(self.resend(slot, from, router))
+                }
+                Some(_) => return self.leave_silent(router),
+                None => Ok(self.place(router)),
+            },
             Input::Update(Update::Lagging(left)) => return self.leave_slow(left, router),
             Input::Update(Update::EngineError(response)) => return self.erred(response, router),
             Input::Update(update) => self.take(update, router),
@@ -245,12 +278,18 @@ impl Request {
     }
 
     fn deadline(&self) -> Time {
-        self.waiting_since + DEADLINE
+        self.waiting_since + DEADLINE + self.demands.extra_wait
+    }
+
+    /// Whether it is to be shed if it has to wait.
+    fn is_blamed(&self, now: Time) -> bool {
+        let may_be = self.head.is_none() && self.demands.extra_wait.is_zero();
+        may_be && self.ticket.as_ref().is_some_and(|ticket| ticket.is_blamed(now))
     }
 
     /// An engine would not repeat its answer exactly, so nobody else can finish its stream.
     fn is_bound_to_engine(&self) -> bool {
-        self.is_streamed && self.head.as_ref().is_some_and(|head| head.relay.is_some())
+        self.demands.is_streamed && self.head.as_ref().is_some_and(|head| head.relay.is_some())
     }
 
     /// A stall of the router is no silence of a worker, and does not break an answer that has begun.
@@ -276,20 +315,30 @@ impl Request {
     ) -> Result<Action, AttemptError> {
         let now = router.now();
         let Some(attempt) = &mut self.attempt else { return Ok(Action::Wait) };
-        (attempt.heard, attempt.is_doubtful) = (now, false);
-        let (slot, has_tokens) = (attempt.slot, attempt.token_time.is_some());
+        attempt.heard = now;
+        let (slot, has_tokens, fair_time) =
+            (attempt.slot, attempt.token_time.is_some(), attempt.fair_time);
         if let Update::Progress(own) | Update::Began { own, .. } = update {
             let more = own.saturating_sub(attempt.own);
             attempt.own += more;
             self.allow(now, more);
         }
+        if let Update::Began { .. } | Update::RelayHead { .. } = update {
+            self.ticket.iter().for_each(|ticket| ticket.served(now));
+        }
+        let is_slow = now - self.waiting_since > fair_time;
         let is_relayed = self.head.as_ref().is_some_and(|head| head.relay.is_some());
         Ok(match update {
+            // What went to workers before the overload was known would take long to drain too.
+            Update::Progress(_) if is_slow && self.is_blamed(now) => {
+                Action::Refuse(Refusal::Shed(Obstacle::Workers { excess_s: 0.0 }))
+            }
             Update::Progress(_) => Action::Wait,
             Update::NeedTokens => self.resend(slot, 0, router),
             Update::NeedTokensFrom(block) => self.resend(slot, block as usize, router),
             Update::NeedPlan { held } => {
-                let plan = router.query(|pool, query| pool.replan(query, (slot, held), self.rank));
+                let plan =
+                    router.query(|pool, query| pool.replan(query, (slot, held), self.demands.rank));
                 plan.map_or(Action::Wait, Action::SendPlan)
             }
             Update::Began { sources, tokens, token_time, .. } if !is_relayed => {
@@ -301,7 +350,7 @@ impl Request {
             Update::RelayHead { status, content_type, sources } if self.head.is_none() => {
                 self.head = Some(Head { sources, relay: Some((status, content_type)) });
                 // Until a whole response is here, another engine can still be asked.
-                if self.is_streamed { Action::Begin } else { Action::Wait }
+                if self.demands.is_streamed { Action::Begin } else { Action::Wait }
             }
             Update::RelayBody(bytes) if self.is_bound_to_engine() => Action::Relayed(bytes),
             Update::RelayUsage(usage) if is_relayed => {
@@ -309,7 +358,7 @@ impl Request {
                 Action::Wait
             }
             Update::RelayEnd(bytes) if is_relayed => {
-                self.output = 0..0;
+                self.demands.output = 0..0;
                 Action::Relayed(bytes)
             }
             Update::Refused(_) => return Err(AttemptError::Refused),
@@ -318,28 +367,33 @@ impl Request {
     }
 
     /// A prompt is many times the size of an order, and on a congested network it is asked for
-    /// just because copies are slow. So it has to be admitted like a new request.
-    fn resend(&self, slot: Slot, from: usize, router: &mut impl Surroundings) -> Action {
-        router.query(|pool, query| {
+    /// just because copies are slow. So it has to pass the window like a new request.
+    fn resend(&mut self, slot: Slot, from: usize, router: &mut impl Surroundings) -> Action {
+        let (now, priority) = (router.now(), self.demands.share.priority);
+        let Some((ticket, attempt)) = self.ticket.as_ref().zip(self.attempt.as_mut()) else {
+            return Action::Wait;
+        };
+        let sent = router.query(|pool, query| {
             let from = from.min(query.keys.len());
             let tokens = (query.tokens - from * BLOCK_TOKENS) as u32;
-            match pool.resend(query, slot, tokens) {
-                Ok(ping) => Action::SendPrompt(from, ping),
-                Err(_) if self.head.is_some() => Action::SendPrompt(from, None),
-                Err(shortage) => Action::Refuse(Some(shortage)),
-            }
-        })
+            let (standing, network) = ticket.look(now, priority, tokens >= SHORT_TOKENS);
+            let send =
+                || Action::SendPrompt(from, pool.send(now, slot, ticket, &network, (tokens, 0.0)));
+            ticket.pass(now, standing, tokens).then(send).ok_or(tokens)
+        });
+        (attempt.heard, attempt.owed_from, self.obstacle) =
+            (now, sent.is_err().then_some(from), None);
+        sent.unwrap_or_else(|tokens| self.hold(Obstacle::Network, tokens, router))
     }
 
     fn take_tokens(&mut self, now: Time, tokens: Vec<OutputToken>) -> Result<Action, AttemptError> {
-        if !(self.output.len().min(1)..=self.output.len()).contains(&tokens.len()) {
+        if !(self.demands.output.len().min(1)..=self.demands.output.len()).contains(&tokens.len()) {
             return Err(AttemptError::Failed);
         }
         let token_time = self.attempt.as_ref().and_then(|it| it.token_time).unwrap_or_default();
         self.allow(now, token_time.saturating_mul(tokens.len() as u32));
-        self.output.start += tokens.len() as u32;
+        self.demands.output.start += tokens.len() as u32;
         self.refusals = 0;
-        self.full.clear();
         self.failed.clear();
         Ok(Action::Tokens(tokens))
     }
@@ -347,109 +401,117 @@ impl Request {
     /// The fault may be the engine's or the request's, so one other engine is asked. After that the
     /// client gets the error as it is.
     fn erred(&mut self, response: EngineResponse, router: &mut impl Surroundings) -> Step {
-        let slot = self.attempt.as_ref().map(|attempt| attempt.slot);
-        if std::mem::replace(&mut self.erred, slot).is_none()
-            && let Ok(route) = self.route(router, |_| true)
+        self.faults.extend(self.attempt.as_ref().map(|attempt| attempt.slot));
+        let faults = self.faults.clone();
+        if faults.len() < MAX_FAULTS
+            && let Ok(route) = self.route(router, |it| !faults.contains(&it.slot))
         {
             return Step { ended: Some(AttemptError::Failed), action: Action::Start(route) };
         }
         let EngineResponse { status, content_type, body } = response;
         let relay = Some((status, content_type));
-        (self.head, self.output) = (Some(Head { sources: TokenSources::default(), relay }), 0..0);
+        self.head = Some(Head { sources: TokenSources::default(), relay });
+        self.demands.output = 0..0;
         Step { ended: None, action: Action::Relayed(body) }
     }
 
     /// Ends the attempt, and makes another if there is hope.
     fn retry(&mut self, error: AttemptError, router: &mut impl Surroundings) -> Step {
         let Some(Attempt { slot, .. }) = self.attempt.take() else {
-            return Step { ended: None, action: Action::Refuse(None) };
+            let refusal = self.obstacle.map_or(Refusal::Late, Refusal::Held);
+            return Step { ended: None, action: refuse(refusal, router) };
         };
+        self.refusals += u32::from(error == AttemptError::Refused);
         match error {
             AttemptError::Refused => {
-                self.full.extend((self.refusals >= CHOOSY_REFUSALS).then_some(slot));
-                self.refusals += 1;
+                self.full = Some(slot).filter(|_| self.refusals > CHOOSY_REFUSALS)
             }
             // A client could otherwise go ahead of every tenant by not reading.
-            AttemptError::Unread => self.share.priority = Priority::Batch,
+            AttemptError::Unread => self.demands.share.priority = Priority::Batch,
             _ => self.failed.push(slot),
         }
-        let is_hopeless = self.is_bound_to_engine()
-            || router.now() >= self.deadline()
-            || self.head.is_none() && self.failed.len() >= MAX_ATTEMPTS;
-        if is_hopeless {
-            return Step { ended: Some(error), action: Action::Refuse(None) };
-        }
-        self.head.take_if(|head| head.relay.is_some());
-        Step { ended: Some(error), action: self.place(router) }
+        let is_engine = router.query(|pool, _| pool.catalog().is_some());
+        self.faults.extend((is_engine && error == AttemptError::Failed).then_some(slot));
+        let action = if router.now() >= self.deadline() {
+            refuse(Refusal::Late, router)
+        } else if self.is_bound_to_engine() {
+            Action::Refuse(Refusal::Broken)
+        } else if self.faults.len() >= MAX_FAULTS {
+            Action::Refuse(Refusal::Harmful)
+        } else {
+            self.head.take_if(|head| head.relay.is_some());
+            // Each try is an order on the network, so only the first few follow one another at once.
+            match self.full.is_some() || self.failed.len() > CHOOSY_REFUSALS as usize {
+                true => self.hold(Obstacle::Workers { excess_s: 0.0 }, 0, router),
+                false => self.place(router),
+            }
+        };
+        Step { ended: Some(error), action }
     }
 
     fn route(
         &mut self,
         router: &mut impl Surroundings,
         is_wanted: impl Fn(&Candidate) -> bool,
-    ) -> Result<Route, Shortage> {
-        let now = router.now();
+    ) -> Result<Route, (Obstacle, u32)> {
+        let (now, Demands { rank, share, needs, .. }) = (router.now(), &self.demands);
         let search = Search {
-            rank: self.rank,
-            share: self.share,
+            rank: *rank,
+            standing: Standing { priority: share.priority, ..Standing::default() },
+            waited: now - self.waiting_since,
             left: self.deadline() - now,
             is_choosy: self.refusals < CHOOSY_REFUSALS,
+            is_first: self.ticket.is_none(),
             failed: &self.failed,
-            needs: self.needs.as_ref(),
+            needs: needs.as_ref(),
         };
-        let is_wanted = |it: &Candidate| {
-            !self.full.contains(&it.slot) && Some(it.slot) != self.erred && is_wanted(it)
-        };
-        let route = router.query(|pool, query| pool.route(query, &search, is_wanted))?;
+        let route = router.query(|pool, query| {
+            let enter = || pool.door.enter(now, query.tenant.tag(), share.weight);
+            pool.route(query, search, self.ticket.get_or_insert_with(enter), is_wanted)
+        })?;
+        let fair_time = if self.is_blamed(now) { Duration::MAX } else { route.fair_time };
         let (slot, own) = (route.slot, Duration::ZERO);
-        self.attempt = Some(Attempt {
-            slot,
-            heard: now,
-            is_doubtful: route.is_last_resort,
-            own,
-            token_time: None,
-        });
+        self.attempt =
+            Some(Attempt { slot, heard: now, owed_from: None, fair_time, own, token_time: None });
+        self.obstacle = None;
         Ok(route)
     }
 
-    /// Finds a worker for a request that has none, or else pauses or refuses.
     fn place(&mut self, router: &mut impl Surroundings) -> Action {
-        let is_tired = self.full.len() >= MAX_ATTEMPTS || self.failed.len() >= MAX_ATTEMPTS;
-        let routed = if is_tired { Err(Shortage::BUSY) } else { self.route(router, |_| true) };
-        let shortage = match routed {
-            Ok(route) => return Action::Start(route),
-            Err(shortage) => shortage,
-        };
-        let until = match shortage {
-            _ if self.head.is_some() => self.deadline(),
-            // The lost worker's other requests are being placed too, so a busy moment says little.
-            Shortage::Busy { .. } | Shortage::Congested if !self.failed.is_empty() => {
-                self.deadline()
-            }
-            Shortage::Busy { .. } | Shortage::Congested => Time::ZERO,
-            // This router may be cut off, and the client is better off at another.
-            Shortage::NoWorker => self.waiting_since.max(self.woke) + WORKER_GRACE,
-        };
-        self.full.clear();
-        self.failed.truncate(MAX_ATTEMPTS - 1);
-        self.pause(router.now());
-        if self.retry_at < until.min(self.deadline()) {
-            Action::Wait
-        } else {
-            Action::Refuse(Some(shortage))
+        let full = self.full.take();
+        match self.route(router, |it| Some(it.slot) != full) {
+            Ok(route) => Action::Start(route),
+            Err((obstacle, tokens)) => self.hold(obstacle, tokens, router),
         }
     }
 
-    fn pause(&mut self, now: Time) {
-        // An attempt that is under way sends nothing while it looks, so it can look often. So
-        // must an accepted answer, or new requests would reach a returning worker before it.
-        let is_urgent = self.share.priority == Priority::Accepted && self.refusals == 0;
-        let pause = if self.attempt.is_some() || is_urgent {
-            2 * RETRY_PAUSE[0]
-        } else {
-            (now - self.waiting_since) / 2
+    /// Keeps a request that lacks so many tokens at the door, unless it is to be refused.
+    fn hold(&mut self, obstacle: Obstacle, tokens: u32, router: &mut impl Surroundings) -> Action {
+        let now = router.now();
+        let ticket = self.ticket.as_ref().expect("it has looked for a worker");
+        if obstacle != Obstacle::Network {
+            ticket.step_aside(now);
+        }
+        let is_new = self.head.is_none();
+        let pause_s = match obstacle {
+            // This router may be cut off, and the client is better off at another.
+            Obstacle::NoWorker
+                if is_new && now >= self.waiting_since.max(self.woke) + WORKER_GRACE =>
+            {
+                return Action::Refuse(Refusal::Held(obstacle));
+            }
+            Obstacle::NoWorker => 0.0,
+            _ if ticket.hold(now, tokens) >= Overload::PATIENCE && self.is_blamed(now) => {
+                return refuse(Refusal::Shed(obstacle), router);
+            }
+            // The queue shortens as fast as the wait that the request will accept grows.
+            Obstacle::Workers { excess_s } if excess_s > 0.0 => excess_s / 2.0,
+            Obstacle::Workers { .. } if !is_new => 0.0,
+            _ => f32::MAX,
         };
-        self.retry_at = now + pause.clamp(RETRY_PAUSE[0], RETRY_PAUSE[1]);
+        self.obstacle = Some(obstacle);
+        self.retry_at = now + Duration::from_secs_f32(pause_s.clamp(PAUSE_S[0], PAUSE_S[1]));
+        Action::Wait
     }
 
     /// Moves the job if another worker is `better`. If none is, the attempt goes on: it may only be
@@ -467,12 +529,13 @@ impl Request {
                 self.head.take_if(|head| head.relay.is_some());
                 Step { ended: Some(error), action: Action::Start(route) }
             }
-            Err(shortage) => {
+            Err((obstacle, _)) => {
                 self.failed.pop();
-                if shortage == Shortage::NoWorker && self.head.is_none() {
+                if obstacle == Obstacle::NoWorker && self.head.is_none() {
                     return self.retry(error, router);
                 }
-                self.pause(router.now());
+                self.ticket.iter().for_each(|ticket| ticket.step_aside(router.now()));
+                self.retry_at = router.now() + Duration::from_secs_f32(2.0 * PAUSE_S[0]);
                 Step { ended: None, action: Action::Wait }
             }
         }
@@ -482,9 +545,7 @@ impl Request {
         let now = router.now();
         let Attempt { slot, heard, .. } =
             *self.attempt.as_ref().expect("only an attempt falls silent");
-        if now - heard >= SILENCE {
-            router.query(|pool, _| pool.suspect(now, slot));
-        }
+        router.query(|pool, _| pool.suspect(now, slot));
         self.leave(AttemptError::Silent, router, |it| !it.is_suspect || now - heard >= 2 * SILENCE)
     }
 
@@ -505,4 +566,11 @@ impl Request {
                 && it.estimate.first_token() < left.as_secs_f32()
         })
     }
+}
+
+/// A router that cannot reach its workers says so, whatever else that has led to. Its client can
+/// then go to another at once.
+fn refuse(refusal: Refusal, router: &mut impl Surroundings) -> Action {
+    let is_in_reach = router.query(|pool, query| pool.is_in_reach(query));
+    Action::Refuse(if is_in_reach { refusal } else { Refusal::Held(Obstacle::NoWorker) })
 }

@@ -6,10 +6,9 @@ use std::time::Duration;
 
 use crate::Time;
 
-/// A longer gap between two looks at the clock is a stall.
-const GAP: Duration = Duration::from_secs(1);
-/// Requests that waited in socket buffers through a stall are all read within this long after it.
-const CATCH_UP: Duration = Duration::from_secs(3);
+/// A longer gap between two looks at the clock is a stall. A shorter one fits in the slack that
+/// the deadline leaves.
+const GAP: Duration = Duration::from_millis(400);
 /// No request is aged by more than this, so a fresh one still has time for an answer.
 const MOST_AGEING: Duration = Duration::from_secs(5);
 
@@ -21,7 +20,7 @@ pub struct Stalls {
 }
 
 impl Stalls {
-    pub const TICK: Duration = Duration::from_millis(200);
+    pub const TICK: Duration = Duration::from_millis(100);
 
     pub fn new(now: Time) -> Self {
         Self { seen: now.as_nanos().into(), began: 0.into(), ended: 0.into() }
@@ -44,11 +43,9 @@ impl Stalls {
     /// When a request that was `read` at that time may really have arrived.
     pub fn arrival(&self, now: Time, read: Time) -> Time {
         let Range { start: began, end: woke } = self.woke(now);
-        if read < woke || read - woke > CATCH_UP {
-            return read;
-        }
-        let stall = woke - began;
-        woke.min(read - stall.min(MOST_AGEING))
+        let stall = (woke - began).min(MOST_AGEING);
+        // Requests that waited in socket buffers are read in less time than they took to come.
+        if read < woke || read - woke > stall { read } else { read - stall }
     }
 }
 

@@ -26,6 +26,11 @@ impl Survey {
         survey
     }
 
+    /// The tokens that no node holds or is computing.
+    pub fn uncached_tokens(&self, query: &Query<'_>) -> u32 {
+        query.tokens as u32 - self.store_to.max(self.peer_to) * BLOCK_TOKENS as u32
+    }
+
     pub fn sources(&self) -> impl Iterator<Item = (Slot, u32)> {
         let producers = self.producers.iter().map(|producer| (producer.slot, producer.to));
         self.holders.iter().copied().chain(producers)

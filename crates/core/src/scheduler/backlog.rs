@@ -1,69 +1,107 @@
-//! A [`FairQueue`](super::FairQueue) in brief, and the wait that it predicts.
+//! A [queue](super::queue) in brief, and the wait that it predicts.
 
 use serde::{Deserialize, Serialize};
 
+use super::queue::{flows, patience};
 use super::{Priority, Work};
-use crate::TenantTag;
-
-/// A tenant whose penalty is this large is a heavy hitter. It is about the length of a cold prompt,
-/// so such a tenant goes behind nearly all other work.
-pub(super) const HEAVY_S: f32 = 2.5;
-/// The queue of short work that a flood may keep for a job of no length, so that little is
-/// left to drain when it ends. It is halved for a job as long as the second, which is a
-/// usual cache hit, and so on: dear jobs are refused first.
-const FLOOD_QUEUE_S: [f32; 2] = [0.6, 0.03];
+use crate::{TenantTag, knob};
 
 /// One tenant's short jobs or its long ones.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Flow {
-    pub tenant: TenantTag,
+    tenant: TenantTag,
     pub priority: Priority,
-    pub is_long: bool,
-    pub seconds: f32,
-    /// What the tenant's debt adds to its jobs' ranks.
-    pub penalty: f32,
-    /// These are the short jobs of a tenant that asks for more than the fleet can do.
-    pub is_flood: bool,
-    /// The ranks of its first job and its last. The lowest is served first.
-    pub ranks: [f32; 2],
+    is_long: bool,
+    seconds: f32,
+    /// As its newest job has it.
+    usage: f32,
+    pub is_backlogged: bool,
+    /// How much longer its jobs give way to shorter ones.
+    pub slack: f32,
+    /// Those by which its first job and its last are ordered.
+    pub lengths: [f32; 2],
 }
 
 impl Flow {
-    /// The seconds of its work that rank before `rank`, if they are spread evenly.
-    fn before(&self, rank: f32) -> f32 {
-        let [first, last] = self.ranks;
-        if rank >= last {
-            self.seconds
-        } else {
-            self.seconds * ((rank - first) / (last - first)).max(0.0)
+    pub fn of(work: &Work) -> Self {
+        let Work { tenant, standing, seconds, is_long, waiters, waited } = *work;
+        let (each, waited) = (seconds / waiters as f32, waited.as_secs_f32());
+        // Long jobs grow shorter as they wait, or the longest would never begin. They never become
+        // short, since a cache hit behind one would wait for many times its own length.
+        let overdue =
+            (waited - if is_long { knob!("AGE", 1.5) } else { knob!("AGES", 2.0) }).max(0.0);
+        let length = each.min((each - overdue).max(knob!("FLOOR", -100.0) + each / 100.0));
+        Self {
+            tenant,
+            priority: standing.priority,
+            is_long,
+            seconds,
+            usage: standing.usage_after(waited),
+            is_backlogged: standing.is_backlogged,
+            slack: patience(each) - waited,
+            lengths: [length; 2],
         }
+    }
+
+    pub fn is_like(&self, other: &Self) -> bool {
+        (self.tenant, self.priority, self.is_long) == (other.tenant, other.priority, other.is_long)
+    }
+
+    pub fn add(&mut self, newer: &Self) {
+        (self.seconds, self.is_backlogged) = (self.seconds + newer.seconds, newer.is_backlogged);
+        (self.usage, self.slack) = (newer.usage, self.slack.min(newer.slack));
+        self.lengths =
+            [self.lengths[0].min(newer.lengths[0]), self.lengths[1].max(newer.lengths[1])];
+    }
+
+    /// Whether it goes ahead of another that is shorter, or has aged, once it is overdue.
+    pub fn may_pass(&self, other: &Self) -> bool {
+        let is_hit = !self.is_long && (!other.is_long || 2.0 * self.usage < other.usage);
+        self.priority == other.priority
+            && self.priority != Priority::Accepted
+            && self.tenant != other.tenant
+            && self.weight() < other.weight()
+            && (other.is_backlogged || is_hit)
+    }
+
+    /// Of the flows that are overdue, the lightest goes first.
+    pub fn weight(&self) -> f32 {
+        self.usage + self.lengths[0].max(0.0) * knob!("WL", 1.0)
+    }
+
+    /// The seconds of its work that are shorter than `length`, if they are spread evenly.
+    fn shorter_than(&self, length: f32) -> f32 {
+        let [first, last] = self.lengths;
+        self.seconds
+            * if length >= last { 1.0 } else { ((length - first) / (last - first)).max(0.0) }
     }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Backlog {
-    pub(super) flows: Vec<Flow>,
+    flows: Vec<Flow>,
     /// The share of the resource that the short jobs of the last few seconds asked for.
     pub short_share: f32,
-    /// The same for all jobs but those of heavy hitters.
-    pub(super) light_share: f32,
 }
 
 /// What new work would meet in a queue.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Outlook {
     pub wait: f32,
-    /// The short and the long work that it competes with. Heavier hitters do not count.
+    /// The short and the long work that it competes with.
     pub rivals: [f32; 2],
     /// The part of its long rivals that it would go ahead of.
     pub overtaken: f32,
-    /// Its tenant is a heavy hitter here.
-    pub is_heavy: bool,
-    /// Its tenant is flooding, and has all the work queued that it may.
-    pub is_full: bool,
 }
 
 impl Backlog {
+    /// `jobs` are in the order of their arrival, and include those that are not ready yet.
+    pub fn new(jobs: impl Iterator<Item = Work>, short_share: f32) -> Self {
+        let flows = flows(jobs.filter(|it| it.seconds > 0.0).map(|it| ((), it)));
+        let flows = flows.into_iter().map(|(flow, ())| flow).collect();
+        Self { flows, short_share: short_share.min(1.0) }
+    }
+
     /// All the work that is queued.
     pub fn seconds(&self) -> f32 {
         self.flows.iter().fold(0.0, |sum, flow| sum + flow.seconds)
@@ -80,75 +118,50 @@ impl Backlog {
 
     pub fn is_plausible(&self) -> bool {
         let is_sound = |it: &Flow| {
-            it.seconds >= 0.0 && (it.seconds + it.penalty + it.ranks[0] + it.ranks[1]).is_finite()
+            it.seconds >= 0.0 && (it.seconds + it.weight() + it.slack + it.lengths[1]).is_finite()
         };
-        [self.short_share, self.light_share].iter().all(|share| (0.0..=1.0).contains(share))
-            && self.flows.iter().all(is_sound)
+        (0.0..=1.0).contains(&self.short_share) && self.flows.iter().all(is_sound)
     }
 
     /// Counts work that the worker has not reported yet.
     pub fn add(&mut self, work: &Work) {
-        let Work { tenant, seconds, is_long, share, .. } = *work;
-        let (priority, penalty) = (share.priority, self.penalty(work));
-        let rank = penalty + seconds / share.weight;
-        let is_same =
-            |it: &&mut Flow| (it.tenant, it.priority, it.is_long) == (tenant, priority, is_long);
-        if let Some(flow) = self.flows.iter_mut().find(is_same) {
-            flow.seconds += seconds;
-            flow.ranks = [flow.ranks[0].min(rank), flow.ranks[1].max(rank)];
-        } else if seconds > 0.0 {
-            self.flows.push(Flow {
-                tenant,
-                priority,
-                is_long,
-                seconds,
-                penalty,
-                is_flood: false,
-                ranks: [rank; 2],
-            });
+        let new = Flow::of(work);
+        match self.flows.iter_mut().find(|flow| flow.is_like(&new)) {
+            Some(flow) => flow.add(&new),
+            None => self.flows.extend((work.seconds > 0.0).then_some(new)),
         }
-    }
-
-    fn flow(&self, tenant: TenantTag, is_long: bool) -> Option<&Flow> {
-        self.flows.iter().find(|it| (it.tenant, it.is_long) == (tenant, is_long))
-    }
-
-    fn penalty(&self, work: &Work) -> f32 {
-        self.flow(work.tenant, work.is_long).map_or(0.0, |flow| flow.penalty)
     }
 
     pub fn outlook(&self, work: &Work) -> Outlook {
-        let (penalty, priority) = (self.penalty(work), work.share.priority);
-        let rank = penalty + work.seconds / work.share.weight;
-        let (mut ahead, mut rivals, mut overtaken) = (0.0, [0.0; 2], 0.0);
-        for flow in self.flows.iter().filter(|flow| flow.priority <= priority) {
-            let before = match (flow.is_long, work.is_long) {
-                _ if flow.priority < priority => flow.seconds,
+        let new = Flow::of(work);
+        // What it must wait for, and what it passes once it is overdue.
+        let (mut ahead, mut heavier, mut outlook) = (0.0, 0.0, Outlook::default());
+        for flow in self.flows.iter().filter(|flow| flow.priority <= new.priority) {
+            let shorter = flow.shorter_than(new.seconds);
+            let (is_passed, passes) =
+                (new.may_pass(flow), flow.may_pass(&new) && flow.slack < new.seconds);
+            let before = match is_passed {
+                _ if flow.priority < new.priority || passes => flow.seconds,
+                true => 0.0,
                 // Long jobs age while this one waits, so a little length does not let it pass them.
-                (true, true) => flow.before(rank + HEAVY_S),
-                (false, true) if flow.tenant == work.tenant => flow.seconds,
-                (true, false) if flow.tenant == work.tenant => flow.before(0.0),
-                _ => flow.before(rank),
+                false if flow.is_long && new.is_long => {
+                    flow.shorter_than(new.seconds + knob!("MARGIN", 2.5))
+                }
+                false => shorter,
             };
             ahead += before;
-            if flow.priority < priority || flow.penalty < penalty + HEAVY_S {
-                rivals[usize::from(flow.is_long)] += flow.seconds;
-                overtaken += if flow.is_long && work.is_long { flow.seconds - before } else { 0.0 };
+            heavier += (shorter - before).max(0.0);
+            outlook.rivals[usize::from(flow.is_long)] += flow.seconds;
+            if flow.is_long && new.is_long {
+                outlook.overtaken += flow.seconds - before.max(shorter);
             }
         }
-        // Work that is yet to come may go first too. Routers move short jobs away from long ones,
-        // so only about half of them stay.
-        let is_heavy = penalty >= HEAVY_S;
-        let short = if work.is_long { self.short_share } else { 0.0 };
-        let overtaking = match priority {
-            Priority::Accepted => 0.0,
-            Priority::Interactive if !is_heavy => short.min(self.light_share),
-            Priority::Interactive | Priority::Batch => short.max(self.light_share),
-        };
-        let wait = (ahead + work.seconds) / (1.0 - overtaking / 2.0) - work.seconds;
-        let allowed = FLOOD_QUEUE_S[0] / (1.0 + work.seconds / FLOOD_QUEUE_S[1]);
-        let own = self.flow(work.tenant, false).filter(|_| priority != Priority::Accepted);
-        let is_full = own.is_some_and(|own| own.is_flood && own.seconds > allowed);
-        Outlook { wait, rivals, overtaken, is_heavy, is_full }
+        // Short work that is yet to come goes first too. Routers move it away from long jobs, so
+        // only about half of it stays.
+        let is_passed = (new.is_long || new.is_backlogged && knob!("INF", 0.0) > 0.0)
+            && new.priority != Priority::Accepted;
+        let passing = if is_passed { self.short_share / 2.0 } else { 0.0 };
+        let wait = (ahead + heavier.min(new.slack) + new.seconds) / (1.0 - passing) - new.seconds;
+        Outlook { wait, ..outlook }
     }
 }

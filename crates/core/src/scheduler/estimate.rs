@@ -1,7 +1,7 @@
 //! What a job would meet on one worker. Routers choose by it, and the worker has the last word.
 
 use super::backlog::Outlook;
-use super::{Share, Work};
+use super::{Standing, Work};
 use crate::wire::{Load, TokenSources};
 use crate::{BLOCK_TOKENS, TenantTag};
 
@@ -9,14 +9,14 @@ use crate::{BLOCK_TOKENS, TenantTag};
 #[derive(Clone, Copy, Debug)]
 pub struct Demand {
     pub tenant: TenantTag,
-    pub share: Share,
+    pub standing: Standing,
     pub tokens: TokenSources,
 }
 
 impl Demand {
     /// The blocks that it would add to the worker's memory.
-    fn blocks(&self) -> u32 {
-        (self.tokens.peer + self.tokens.store + self.tokens.computed) / BLOCK_TOKENS as u32
+    fn blocks(&self) -> u64 {
+        u64::from(self.tokens.peer + self.tokens.store + self.tokens.computed) / BLOCK_TOKENS as u64
     }
 }
 
@@ -31,43 +31,41 @@ pub struct Estimate {
     pub latency: f32,
     /// There is memory, a seat and a place in the queue for it.
     pub has_room: bool,
-    /// Its tenant is using more than its share of something here.
-    pub is_over_share: bool,
 }
 
 impl Estimate {
-    /// The time to the first token, less the job's own compute.
+    /// The time that the job would spend in the worker's queues.
     pub fn wait(&self) -> f32 {
-        self.latency + self.link.wait + self.copy.seconds + self.lane.wait
+        self.latency + self.link.wait + self.lane.wait
+    }
+
+    /// The time in which it would be served, which its tenant is charged for.
+    pub fn service(&self) -> f32 {
+        self.copy.seconds + self.compute.seconds
     }
 
     pub fn first_token(&self) -> f32 {
-        self.wait() + self.compute.seconds
+        self.wait() + self.service()
+    }
+
+    /// Whether a worker takes the job. It is the same rule for a router that predicts it.
+    pub fn is_within(&self, max_wait_s: f32) -> bool {
+        self.has_room && self.wait() <= max_wait_s
     }
 }
 
 impl Load {
     pub fn estimate(&self, demand: &Demand) -> Estimate {
-        let Demand { tenant, share, tokens } = *demand;
-        let work = |seconds| Work::new(tenant, share, seconds, self.paces.compute);
+        let Demand { tenant, standing, tokens } = *demand;
+        let work = |seconds| Work::new(tenant, standing, seconds, self.paces.compute);
         let copy = work(self.paces.copy_s(tokens.peer as usize, tokens.store as usize));
         let compute = work(tokens.computed as f32 / self.paces.compute);
         let link =
             if copy.seconds > 0.0 { self.inbound.outlook(&copy) } else { Outlook::default() };
         let lane = self.compute.outlook(&compute);
         let held = [(&self.memory, demand.blocks()), (&self.seats, 1), (&self.queue, 1)];
-        Estimate {
-            copy,
-            compute,
-            link,
-            lane,
-            latency: self.latency,
-            has_room: !lane.is_full
-                && held.iter().all(|(it, amount)| it.has_room(tenant, share.priority, *amount)),
-            is_over_share: link.is_heavy
-                || lane.is_heavy
-                || held.iter().any(|it| it.0.bars(tenant)),
-        }
+        let has_room = held.iter().all(|(it, amount)| it.has_room(standing, *amount));
+        Estimate { copy, compute, link, lane, latency: self.latency, has_room }
     }
 
     /// Counts a job that the worker has not reported yet.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::{Priority, Work};
 use crate::Time;
 
 /// Long enough to span many short jobs, and short enough to follow a change in routing.
@@ -9,7 +10,7 @@ const MEMORY_S: f32 = 2.0;
 
 /// Seconds of something for each second that passes, with older ones forgotten exponentially.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Meter {
+pub struct Meter {
     at: Time,
     share: f32,
 }
@@ -17,6 +18,12 @@ pub(super) struct Meter {
 impl Meter {
     pub fn add(&mut self, now: Time, seconds: f32) {
         *self = Self { at: now, share: self.share(now) + seconds / MEMORY_S };
+    }
+
+    /// Counts a job as it arrives, so that the share falls as soon as a burst ends.
+    pub fn add_short(&mut self, now: Time, work: &Work) {
+        let goes_first = !work.is_long && work.standing.priority != Priority::Batch;
+        self.add(now, if goes_first { work.seconds } else { 0.0 });
     }
 
     pub fn share(&self, now: Time) -> f32 {

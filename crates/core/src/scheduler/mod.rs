@@ -1,12 +1,15 @@
 //! Who goes next on a worker, how long new work would wait, and whether there is room for it.
 //!
 //! A worker runs out of two kinds of thing. Its compute and its inbound link serve one job at a
-//! time, so each has a [`FairQueue`]. Its memory, its decoding seats and its queue's slots are held
-//! until a job ends, so each has an [`Occupancy`]. Stand-in workers and bridges report all of them in
-//! one [`Load`](crate::wire::Load), from which they and the routers make the same [`Estimate`].
+//! time, in the [order](next) of a fair queue. Its memory, its decoding seats and its queue's slots
+//! are held until a job ends, so each has an [`Occupancy`]. Stand-in workers and bridges report all
+//! of them in one [`Load`](crate::wire::Load), from which they and the routers make the same
+//! [`Estimate`].
+//!
+//! Workers keep no accounts of tenants. As in core-stateless fair queueing, the router labels each
+//! job with its tenant's [`Standing`], since only a router sees what a tenant asks of all workers.
 
 mod backlog;
-mod debt;
 mod estimate;
 mod meter;
 mod occupancy;
@@ -19,11 +22,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 pub use self::backlog::Backlog;
-pub use self::debt::Admitted;
 pub use self::estimate::{Demand, Estimate};
-pub use self::meter::Efficiency;
+pub use self::meter::{Efficiency, Meter};
 pub use self::occupancy::Occupancy;
-pub use self::queue::FairQueue;
+pub use self::queue::next;
 use crate::TenantTag;
 
 /// Work that takes less time than computing so many tokens is short. Cache hits fall well below it
@@ -37,20 +39,34 @@ pub enum Priority {
     Accepted,
     #[default]
     Interactive,
+    /// A long job of a tenant that is overloading the fleet.
+    Excess,
     Batch,
 }
 
-/// A tenant's claim on the fleet.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Share {
-    /// Busy tenants of one priority get compute and links in proportion to this.
-    pub weight: f32,
+/// Where a job stands against other tenants' jobs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Standing {
     pub priority: Priority,
+    /// The seconds of service that its tenant has lately had, for its weight.
+    pub usage: f32,
+    /// Its tenant's jobs of this length have lately spent most of their time in queues.
+    pub is_backlogged: bool,
+    /// Its tenant keeps more requests open than most, so it may not take the last of anything.
+    pub is_heavy: bool,
 }
 
-impl Default for Share {
-    fn default() -> Self {
-        Self { weight: 1.0, priority: Priority::default() }
+impl Standing {
+    /// Usage is forgotten with this time constant.
+    pub const MEMORY_S: f32 = 2.0;
+    /// A tenant that always has a request waiting counts as having had so much more. Beside fifty
+    /// busy tenants, each gets less than a quiet one asks for, and only this tells them apart.
+    pub const ALWAYS_WAITING_S: f32 = 16.0;
+
+    /// What its usage has come to while a job waited.
+    fn usage_after(&self, waited_s: f32) -> f32 {
+        let served = (self.usage - Self::ALWAYS_WAITING_S).max(0.0);
+        self.usage - served * (1.0 - (-waited_s / Self::MEMORY_S).exp())
     }
 }
 
@@ -58,7 +74,7 @@ impl Default for Share {
 #[derive(Clone, Copy, Debug)]
 pub struct Work {
     pub tenant: TenantTag,
-    pub share: Share,
+    pub standing: Standing,
     pub seconds: f32,
     pub is_long: bool,
     /// The jobs that wait for this work, its own included.
@@ -69,8 +85,8 @@ pub struct Work {
 
 impl Work {
     /// Work that has just arrived on a worker which computes so many tokens a second.
-    pub fn new(tenant: TenantTag, share: Share, seconds: f32, compute_pace: f32) -> Self {
+    pub fn new(tenant: TenantTag, standing: Standing, seconds: f32, compute_pace: f32) -> Self {
         let is_long = seconds * compute_pace >= SHORT_TOKENS as f32 - 0.5;
-        Self { tenant, share, seconds, is_long, waiters: 1, waited: Duration::ZERO }
+        Self { tenant, standing, seconds, is_long, waiters: 1, waited: Duration::ZERO }
     }
 }

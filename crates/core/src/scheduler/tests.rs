@@ -1,152 +1,173 @@
+//! One worker's queue, fed by closed loops through a router's door.
+
 use super::*;
 use crate::Time;
+use crate::admission::{Door, Ticket};
 
 const PACE: f32 = 15_000.0;
 const SLICE_S: f32 = 0.008;
 
-fn work(tenant: u64, share: Share, seconds: f32) -> Work {
-    Work::new(TenantTag(tenant), share, seconds, PACE)
+fn work(tenant: u64, standing: Standing, seconds: f32) -> Work {
+    Work::new(TenantTag(tenant), standing, seconds, PACE)
 }
 
-/// One resource, and tenants that each keep some jobs of one length in its queue.
+struct Job {
+    length: f32,
+    weight: f32,
+    left: Work,
+    ticket: Ticket,
+}
+
+/// Tenant 0 is the quiet one. Each job of any other is replaced by its like when it ends.
 #[derive(Default)]
 struct Server {
     now: Time,
-    queue: FairQueue,
-    /// Each job as it arrived, and what is left of it.
-    jobs: Vec<(Work, Work, Admitted)>,
-    served: [f32; 4],
+    door: Door,
+    jobs: Vec<Job>,
+    served: [f32; 3],
 }
 
 impl Server {
-    fn add(&mut self, work: Work, count: usize) {
-        for _ in 0..count {
-            let is_heavy = self.backlog().outlook(&work).is_heavy;
-            self.jobs.push((work, work, self.queue.admit(self.now, &work, is_heavy)));
-        }
+    fn add(&mut self, tenant: u64, weight: f32, length: f32) -> Work {
+        let ticket = self.door.enter(self.now, TenantTag(tenant), weight);
+        let is_long = work(tenant, Standing::default(), length).is_long;
+        let (standing, _) = ticket.look(self.now, Priority::Interactive, is_long);
+        ticket.sent(self.now, 0, length, None);
+        let left = work(tenant, standing, length);
+        self.jobs.push(Job { length, weight, left, ticket });
+        left
     }
 
-    /// Serves one slice. A job that ends is returned, and replaced by its like.
+    /// Serves one slice, and returns the job that it ended.
     fn serve(&mut self) -> Option<Work> {
-        let ready = self.jobs.iter().map(|job| job.1).enumerate();
-        let index = self.queue.next(self.now, ready).unwrap();
-        let seconds = self.jobs[index].1.seconds.min(SLICE_S);
+        let index = next(self.jobs.iter().map(|job| job.left).enumerate()).unwrap();
+        let seconds = self.jobs[index].left.seconds.min(SLICE_S);
         let time = Duration::from_secs_f32(seconds);
         self.now += time;
-        self.jobs.iter_mut().for_each(|job| job.1.waited += time);
-        let (whole, left, _) = &mut self.jobs[index];
-        (left.seconds, left.waited) = (left.seconds - seconds, left.waited - time);
-        self.served[whole.tenant.0 as usize] += seconds;
+        self.jobs.iter_mut().for_each(|job| job.left.waited += time);
+        let left = &mut self.jobs[index].left;
+        *left = Work {
+            waited: left.waited - time,
+            ..work(left.tenant.0, left.standing, left.seconds - seconds)
+        };
+        self.served[left.tenant.0.min(2) as usize] += seconds;
         (left.seconds <= 0.0).then(|| {
-            let (whole, left, admitted) = self.jobs.remove(index);
-            self.queue.charge(self.now, admitted, whole.seconds);
-            self.add(whole, 1);
+            let Job { length, weight, left, ticket } = self.jobs.remove(index);
+            ticket.served(self.now);
+            drop(ticket);
+            if left.tenant.0 > 0 {
+                self.add(left.tenant.0, weight, length);
+            }
             left
         })
     }
 
-    fn run_for(&mut self, seconds: u64) {
-        let end = self.now + Duration::from_secs(seconds);
+    fn run_for(&mut self, seconds: f32) {
+        let end = self.now + Duration::from_secs_f32(seconds);
         while self.now < end {
             self.serve();
         }
     }
 
-    fn backlog(&self) -> Backlog {
-        self.queue.backlog(self.now, self.jobs.iter().map(|job| job.1))
+    /// What a router would predict for the quiet tenant's job, and what the job then waits.
+    fn wait_of(&mut self, length: f32) -> (f32, f32) {
+        let backlog = Backlog::new(self.jobs.iter().map(|job| job.left), 0.0);
+        let predicted = backlog.outlook(&self.add(0, 1.0, length)).wait;
+        let done = std::iter::repeat_with(|| self.serve()).flatten().find(|it| it.tenant.0 == 0);
+        (predicted, done.unwrap().waited.as_secs_f32())
     }
 }
 
 #[test]
-fn a_quiet_tenant_goes_ahead_of_a_flood_of_any_length_and_routers_can_tell() {
-    for (length, count) in [(0.003, 16), (0.1, 1), (0.1, 20), (0.5, 4), (2.0, 3)] {
-        for quiet in [0.015, 2.0] {
+fn a_quiet_tenants_hits_pass_any_number_of_busy_tenants_and_routers_can_tell() {
+    for (tenants, each) in [(1, 2), (1, 16), (5, 2), (50, 1)] {
+        for length in [0.003, 0.02, 0.1, 0.5] {
             let mut server = Server::default();
-            server.add(work(0, Share::default(), length), count);
-            server.run_for(16);
-            let quiet = work(1, Share::default(), quiet);
-            assert!(server.backlog().outlook(&quiet).wait < 0.5, "{length} {quiet:?}");
-            server.add(quiet, 1);
-            let done =
-                std::iter::repeat_with(|| server.serve()).flatten().find(|it| it.tenant.0 == 1);
-            assert!(done.unwrap().waited < Duration::from_millis(20), "{length} {quiet:?}");
+            (0..tenants * each).for_each(|job| _ = server.add(1 + job % tenants, 1.0, length));
+            server.run_for(40.0);
+            for _ in 0..20 {
+                let (predicted, waited) = server.wait_of(0.025);
+                assert!(predicted < 0.1 && waited < 0.1, "{tenants} {each} {length} {waited}");
+                server.run_for(0.5);
+            }
         }
     }
 }
 
 #[test]
-fn busy_tenants_are_served_in_proportion_to_their_weights_whatever_their_lengths() {
-    for lengths in [[0.003, 0.1], [0.1, 0.003], [0.5, 2.0]] {
+fn a_quiet_tenants_long_context_passes_busy_tenants_shorter_prompts() {
+    for (tenants, each, length) in [(1, 64, 0.003), (1, 12, 0.5), (5, 2, 0.5), (50, 1, 0.1)] {
         let mut server = Server::default();
-        server.add(work(0, Share::default(), lengths[0]), 2);
-        server.add(work(1, Share { weight: 3.0, ..Share::default() }, lengths[1]), 2);
-        server.run_for(200);
-        let ratio = server.served[1] / server.served[0];
+        (0..tenants * each).for_each(|job| _ = server.add(1 + job % tenants, 1.0, length));
+        server.run_for(20.0);
+        let (_, waited) = server.wait_of(97_000.0 / PACE);
+        assert!(waited < 2.1, "{tenants} {length} {waited}");
+    }
+}
+
+#[test]
+fn busy_tenants_are_served_in_proportion_to_their_weights_whatever_their_lengths() {
+    for lengths in [[0.003, 0.1], [0.1, 0.003], [0.02, 0.02], [0.3, 0.6]] {
+        let mut server = Server::default();
+        for (tenant, weight, length) in [(1, 1.0, lengths[0]), (2, 3.0, lengths[1])] {
+            let connections = if length < 0.1 { 64 } else { 8 };
+            (0..connections).for_each(|_| _ = server.add(tenant, weight, length));
+        }
+        server.run_for(200.0);
+        let ratio = server.served[2] / server.served[1];
         assert!((2.6..3.4).contains(&ratio), "{lengths:?} {ratio}");
     }
 }
 
 #[test]
 fn accepted_answers_go_first_and_batch_work_last() {
-    let of = |priority, seconds| work(0, Share { priority, ..Share::default() }, seconds);
+    let of = |priority, seconds| work(0, Standing { priority, ..Standing::default() }, seconds);
     let jobs =
         [of(Priority::Batch, 0.01), of(Priority::Interactive, 1.0), of(Priority::Accepted, 5.0)];
-    let queue = FairQueue::default();
     for count in 1..=3 {
-        assert_eq!(
-            queue.next(Time::ZERO, jobs[..count].iter().copied().enumerate()),
-            Some(count - 1)
-        );
+        assert_eq!(next(jobs[..count].iter().copied().enumerate()), Some(count - 1));
     }
-    let backlog = queue.backlog(Time::ZERO, jobs.into_iter());
+    let backlog = Backlog::new(jobs.into_iter(), 0.0);
     assert_eq!(backlog.outlook(&of(Priority::Accepted, 0.01)).wait, 0.0);
     assert!((backlog.outlook(&of(Priority::Interactive, 0.01)).wait - 5.0).abs() < 0.01);
 }
 
 #[test]
-fn a_tenants_long_work_does_not_hold_up_its_short_jobs() {
-    let mut queue = FairQueue::default();
-    let admitted = queue.admit(Time::ZERO, &work(0, Share::default(), 8.0), false);
-    queue.charge(Time::ZERO, admitted, 8.0);
-    let jobs = [work(1, Share::default(), 1.0), work(0, Share::default(), 0.02)];
-    assert_eq!(queue.next(Time::ZERO, jobs.into_iter().enumerate()), Some(1));
-}
-
-#[test]
-fn a_flood_is_told_by_its_queue_whatever_its_weight() {
-    for weight in [0.01, 1.0, 100.0] {
-        for (count, is_flood) in [(3, false), (30, true)] {
-            let (mut server, job) =
-                (Server::default(), work(0, Share { weight, ..Share::default() }, 0.13));
-            server.add(job, count);
-            assert_eq!(server.backlog().outlook(&job).is_full, is_flood, "{weight} {count}");
-        }
-    }
+fn a_tenants_long_work_does_not_count_against_its_short_jobs() {
+    let mut server = Server::default();
+    server.add(1, 1.0, 8.0);
+    assert_eq!(server.add(1, 1.0, 0.02).standing.usage, 0.0);
+    assert!(server.add(1, 1.0, 1.0).standing.usage >= 8.0);
 }
 
 #[test]
 fn a_flood_is_forgiven() {
     let mut server = Server::default();
-    server.add(work(0, Share::default(), 0.1), 4);
-    server.run_for(100);
-    server.jobs.drain(..).for_each(|job| server.queue.charge(server.now, job.2, 0.0));
-    let jobs = [work(1, Share::default(), 0.1), work(0, Share::default(), 0.05)];
-    let next = |after| {
-        server.queue.next(server.now + Duration::from_secs(after), jobs.into_iter().enumerate())
-    };
-    assert_eq!((next(0), next(9)), (Some(0), Some(1)));
+    (0..32).for_each(|_| _ = server.add(1, 1.0, 0.1));
+    server.run_for(100.0);
+    server.jobs.clear();
+    assert!(server.add(1, 1.0, 0.0).standing.usage > 16.0);
+    server.jobs.clear();
+    server.now += Duration::from_secs(15);
+    assert!(server.add(1, 1.0, 0.0).standing.usage < 1.0);
 }
 
 #[test]
-fn one_tenant_can_pin_nine_tenths_and_never_the_rest() {
-    let (hog, other, limit) = (TenantTag(0), TenantTag(1), 200_000);
-    for blocks in [10, 500, 6_250] {
-        let after =
-            |jobs| Occupancy::new(jobs * blocks, limit, [(hog, blocks)].repeat(jobs).into_iter());
-        let is_full = |it: &Occupancy| !it.has_room(hog, Priority::Interactive, blocks as u32);
-        let full = (0..).map(after).find(is_full).unwrap();
-        assert!(full.share() >= 0.9);
-        assert!(full.has_room(other, Priority::Interactive, 8_192));
-        assert!(full.has_room(hog, Priority::Accepted, blocks as u32));
+fn any_number_of_tenants_can_pin_nine_tenths_and_leave_room_for_a_long_context() {
+    for (tenants, blocks) in [(1, 10), (1, 2_500), (5, 1_000), (50, 1_000)] {
+        let (door, mut now, mut memory) = (Door::default(), Time::ZERO, Occupancy::new(0, 200_000));
+        let mut ask = |tenant, blocks, priority| {
+            now += Duration::from_millis(20);
+            let ticket = door.enter(now, TenantTag(tenant), 1.0);
+            let has_room = memory.has_room(ticket.look(now, priority, true).0, blocks);
+            memory.used += if has_room { blocks } else { 0 };
+            has_room.then_some(ticket)
+        };
+        let busy =
+            (0..30_000).filter_map(|job| ask(1 + job % tenants, blocks, Priority::Interactive));
+        let busy: Vec<_> = busy.collect();
+        assert!(busy.len() as u64 * blocks >= 180_000);
+        assert!(ask(0, 97_000 / 16, Priority::Interactive).is_some(), "{tenants} {blocks}");
+        assert!(ask(1, blocks, Priority::Accepted).is_some());
     }
 }

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Rank, packed};
-use crate::scheduler::Share;
+use crate::scheduler::Standing;
 use crate::{BlockKey, Owner, ShortHash, Span, TenantTag};
 
 /// Names one request among those that a worker sends to peers and stores.
@@ -65,7 +65,7 @@ pub enum FromPeer {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RelayTerms {
     pub tenant: TenantTag,
-    pub share: Share,
+    pub standing: Standing,
     /// The job is late anyway, so it gets only a link that would be idle.
     pub is_late: bool,
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Load, Member, packed};
 use crate::model::OutputToken;
-use crate::scheduler::Share;
+use crate::scheduler::Standing;
 use crate::{BLOCK_TOKENS, Namespace, ShortHash, Span};
 
 /// Names one attempt at a request, among those of one router.
@@ -80,7 +80,7 @@ pub enum Update {
     RelayEnd(Bytes),
     /// The engine answered with an error that is not the client's. The job is over.
     EngineError(EngineResponse),
-    /// The worker cannot finish the job. It is over.
+    /// The worker cannot finish the job, or its engine failed with it. It is over.
     Failed,
     /// Answers every [`Order::Cancel`], with the prompt tokens that were computed for the job if its
     /// answer had not begun.
@@ -151,9 +151,9 @@ pub struct Plan {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Terms {
     pub rank: Rank,
-    /// The worker refuses at once if it expects the job to wait longer, its own compute aside.
+    /// The worker refuses at once if it expects the job to wait longer in its queues.
     pub max_wait: Duration,
-    pub share: Share,
+    pub standing: Standing,
 }
 
 /// A client's request, whole, for a real engine.

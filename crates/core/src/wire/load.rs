@@ -55,6 +55,8 @@ pub struct Load {
     pub queue: Occupancy,
     /// The seconds to a first token that no queue above accounts for, such as an engine's steps.
     pub latency: f32,
+    /// The seconds that one more answer would take from the others in its batch.
+    pub crowding: f32,
     /// The seconds that peers have lately taken to reply.
     pub fetch_delay: f32,
     pub in_flight: Vec<InFlightPrefix>,
@@ -69,12 +71,28 @@ pub struct Load {
 }
 
 impl Load {
+    /// The pace at which its compute is priced. Engines' measured rates differ by chance, and would
+    /// otherwise decide where every cold prompt goes.
+    pub fn priced_pace(&self) -> f32 {
+        const FASTEST_ENGINE: f32 = 10_000.0;
+        self.paces.compute.min(if self.offer.is_some() { FASTEST_ENGINE } else { f32::INFINITY })
+    }
+
     /// Whether predictions can be made from these numbers.
     pub fn is_plausible(&self) -> bool {
         let Paces { compute, peer, store } = self.paces;
-        [compute, peer, store, self.latency, self.fetch_delay, self.outbound, self.eviction_cost]
-            .iter()
-            .all(|n| n.is_finite() && *n >= 0.0)
+        [
+            compute,
+            peer,
+            store,
+            self.latency,
+            self.crowding,
+            self.fetch_delay,
+            self.outbound,
+            self.eviction_cost,
+        ]
+        .iter()
+        .all(|n| n.is_finite() && *n >= 0.0)
             && self.compute.is_plausible()
             && self.inbound.is_plausible()
     }

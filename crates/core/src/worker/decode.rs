@@ -7,10 +7,10 @@ use std::time::Duration;
 use super::cache::{Cache, Pin};
 use super::outbox::{Outbox, Ticket};
 use super::pace::time_for;
+use crate::Time;
 use crate::model::{OutputToken, Seed};
 use crate::scheduler::Efficiency;
 use crate::wire::{PROGRESS_INTERVAL, Update};
-use crate::{TenantTag, Time};
 
 /// Tokens leave on ticks of this length, never early, so that many answers share one write.
 const TICK: Duration = Duration::from_millis(5);
@@ -22,7 +22,6 @@ pub const LAGGING_AFTER: Duration = Duration::from_secs(1);
 const UNPACED_TURN: usize = 1024;
 
 pub struct Answer {
-    pub tenant: TenantTag,
     pub seed: Seed,
     pub unsent: Range<u32>,
     pub pin: Pin,
@@ -162,11 +161,6 @@ impl Decoder {
         }
     }
 
-    /// Each answer's tenant, and the blocks that it pins.
-    pub fn holdings(&self) -> impl Iterator<Item = (TenantTag, usize)> {
-        self.answers.values().map(|(_, answer)| (answer.tenant, answer.pin.position()))
-    }
-
     pub fn pins(&mut self) -> impl Iterator<Item = &mut Pin> {
         self.answers.values_mut().map(|(_, answer)| &mut answer.pin)
     }
@@ -211,8 +205,8 @@ mod tests {
         let mut cache = Cache::new(1, 80, &Paces::stand_in(1.0));
         for (id, tokens) in [(0, 131_072), (1, 2_000)] {
             let timing = Timing::new(Time::ZERO, None, Duration::ZERO);
-            let (tenant, seed, pin) = (TenantTag(id), Seed([0; 32]), Pin::before(0));
-            let answer = Answer { tenant, seed, unsent: 0..tokens, pin, timing };
+            let (seed, pin) = (Seed([0; 32]), Pin::before(0));
+            let answer = Answer { seed, unsent: 0..tokens, pin, timing };
             decoder.carry_on(Time::ZERO, (Caller(0), JobId(id)), answer, &mut cache);
         }
         for micros in 1..=4 {

@@ -124,10 +124,10 @@ impl<K: Kernel> Worker<K> {
         };
         let jobs = self.jobs.iter().enumerate().filter(|(_, job)| job.next_arrival().is_some());
         let in_time = relays.clone().filter(|(_, terms)| !terms.is_late).map(|(next, terms)| {
-            (next, Work::new(terms.tenant, terms.share, Paces::TARGET_S, self.paces.compute))
+            (next, Work::new(terms.tenant, terms.standing, Paces::TARGET_S, self.paces.compute))
         });
         let idle = || relays.next().map(|(next, _)| next);
-        self.inbound_queue.next(now, jobs.map(own).chain(in_time)).or_else(idle)
+        crate::scheduler::next(jobs.map(own).chain(in_time)).or_else(idle)
     }
 
     fn begin_own_copy(&mut self, now: Time, index: usize) {

@@ -11,7 +11,7 @@ use super::pace::time_for;
 use super::restore::Haste;
 use super::staging::{Piece, Staging};
 use super::steer::Planning;
-use crate::scheduler::{Admitted, Priority};
+use crate::scheduler::Priority;
 use crate::wire::{self, InFlightPrefix, Paces, Plan, Terms, TokenSources, Update};
 use crate::{BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, Namespace, Owner, Span, Time};
 
@@ -75,8 +75,6 @@ pub struct PrefillJob {
     pub own_tokens: usize,
     /// The time that it has lost to the worker's want of CPU.
     pub lag: Duration,
-    /// Its places in the queues of the lane and of the inbound link.
-    pub admitted: Option<[Admitted; 2]>,
     /// The first position that this job computed and has not yet sent to the store.
     pub unsaved_from: Option<usize>,
     /// From the first position that this job computed to the last.
@@ -113,7 +111,7 @@ impl PrefillJob {
             output: job.output,
             batch: job.batch,
             terms: job.terms,
-            priority: job.terms.share.priority,
+            priority: job.terms.standing.priority,
             arrived: now,
             pin: Pin::before(span.start()),
             span,
@@ -132,7 +130,6 @@ impl PrefillJob {
             got: TokenSources::default(),
             own_tokens: 0,
             lag: Duration::ZERO,
-            admitted: None,
             unsaved_from: None,
             made: 0..0,
             store_is_damaged: false,

@@ -2,16 +2,13 @@
 
 use super::job::PrefillJob;
 use super::{Kernel, Worker};
-use crate::scheduler::{Demand, Occupancy, Share, Work};
+use crate::scheduler::{Backlog, Demand, Occupancy, Standing, Work};
 use crate::wire::{Load, Paces, TokenSources};
 use crate::{BLOCK_TOKENS, Time};
 
 /// The most jobs that may wait for their first token, and the most answers in progress.
 const MAX_JOBS: usize = 1024;
 const MAX_ANSWERS: usize = 65_536;
-/// A job is charged for at least so many tokens, about a usual cache hit. Shortest-first favours
-/// tinier ones, so a flood of them has to run into debt sooner.
-const LEAST_CHARGE: usize = 192;
 
 impl PrefillJob {
     /// What it still needs, by the source that is expected to give it.
@@ -20,12 +17,12 @@ impl PrefillJob {
         let [peer, store] = [peer, store].map(|blocks| (blocks * BLOCK_TOKENS) as u32);
         let tokens =
             TokenSources { fast: 0, peer, store, computed: self.tokens_to_compute() as u32 };
-        Demand { tenant: self.owner.tag, share: self.terms.share, tokens }
+        Demand { tenant: self.owner.tag, standing: self.terms.standing, tokens }
     }
 
     fn work(&self, now: Time, seconds: f32, paces: &Paces) -> Work {
-        let share = Share { priority: self.priority, ..self.terms.share };
-        let work = Work::new(self.owner.tag, share, seconds, paces.compute);
+        let standing = Standing { priority: self.priority, ..self.terms.standing };
+        let work = Work::new(self.owner.tag, standing, seconds, paces.compute);
         Work { waited: self.waited(now, paces.compute), ..work }
     }
 
@@ -49,24 +46,22 @@ impl<K: Kernel> Worker<K> {
     pub fn load(&self, now: Time) -> Load {
         let paces = self.measured_paces(now);
         let jobs = || self.jobs.iter();
-        let waiting = || jobs().map(|job| (job.owner.tag, job.end()));
-        let all = || waiting().chain(self.decoder.holdings());
         let coming = jobs().map(|job| job.end().saturating_sub(job.position().max(job.shared_to)));
         let pinned = self.cache.pinned() + coming.sum::<usize>();
         Load {
             paces,
-            compute: self.lane_queue.backlog(now, jobs().map(|job| job.lane_work(now, &paces))),
-            inbound: self.inbound_queue.backlog(now, jobs().map(|job| job.link_work(now, &paces))),
-            outbound: self.outbound.promised_s(&self.paces),
-            memory: Occupancy::new(pinned, self.cache.capacity(), all()),
-            eviction_cost: self.cache.marginal_worth(now),
-            seats: Occupancy::new(self.jobs(), MAX_ANSWERS, all().map(|(tenant, _)| (tenant, 1))),
-            queue: Occupancy::new(
-                self.jobs.len(),
-                MAX_JOBS,
-                waiting().map(|(tenant, _)| (tenant, 1)),
+            compute: Backlog::new(
+                jobs().map(|job| job.lane_work(now, &paces)),
+                self.short_work.share(now),
             ),
+            inbound: Backlog::new(jobs().map(|job| job.link_work(now, &paces)), 0.0),
+            outbound: self.outbound.promised_s(&self.paces),
+            memory: Occupancy::new(pinned, self.cache.capacity()),
+            eviction_cost: self.cache.marginal_worth(now),
+            seats: Occupancy::new(self.jobs(), MAX_ANSWERS),
+            queue: Occupancy::new(self.jobs.len(), MAX_JOBS),
             latency: 0.0,
+            crowding: 0.0,
             fetch_delay: self.delays.peer.get(now).as_secs_f32(),
             in_flight: jobs().filter_map(PrefillJob::in_flight).collect(),
             draining: self.is_draining,
@@ -74,14 +69,5 @@ impl<K: Kernel> Worker<K> {
             offer: None,
             engine_use: None,
         }
-    }
-
-    /// Charges the tenant of a job that has ended for what the job used.
-    pub(super) fn charge(&mut self, now: Time, job: &mut PrefillJob) {
-        let Some([lane, link]) = job.admitted.take() else { return };
-        let TokenSources { peer, store, computed, .. } = job.got;
-        let computed = computed as usize + if job.rest_paid { job.rest().len() } else { 0 };
-        self.lane_queue.charge(now, lane, computed.max(LEAST_CHARGE) as f32 / self.paces.compute);
-        self.inbound_queue.charge(now, link, self.paces.copy_s(peer as usize, store as usize));
     }
 }

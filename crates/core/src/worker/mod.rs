@@ -45,7 +45,7 @@ use self::pace::Paced;
 use self::prefill::Slice;
 use self::spill::Spill;
 use crate::ledger::Retired;
-use crate::scheduler::{Efficiency, FairQueue};
+use crate::scheduler::{Efficiency, Meter};
 use crate::store::Placement;
 use crate::wire::{Event, Member, Paces, ToPeer};
 use crate::{BlockKey, Time};
@@ -72,11 +72,11 @@ pub struct Worker<K> {
     lane: Paced<Slice>,
     /// The lane has had work ever since its last slice ended, so any gap is for want of CPU.
     lane_is_eager: bool,
-    lane_queue: FairQueue,
+    /// The compute that short jobs have lately asked for.
+    short_work: Meter,
     efficiency: Efficiency,
     inbound: Paced<Transfer>,
     delays: Delays,
-    inbound_queue: FairQueue,
     outbound: Outbound,
     spill: Spill,
     placement: Placement,
@@ -102,9 +102,8 @@ impl<K: Kernel> Worker<K> {
             decoder: Decoder::default(),
             lane: Paced::default(),
             lane_is_eager: false,
-            lane_queue: FairQueue::default(),
+            short_work: Meter::default(),
             efficiency: Efficiency::default(),
-            inbound_queue: FairQueue::default(),
             inbound: Paced::default(),
             delays: Delays::default(),
             outbound: Outbound::default(),

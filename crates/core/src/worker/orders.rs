@@ -54,23 +54,17 @@ impl<K: Kernel> Worker<K> {
             job.advance(&mut self.cache);
         }
         if load.memory.used > 0 {
-            load.memory.used += (self.cache.pinned() - pinned) as u32;
+            load.memory.used += (self.cache.pinned() - pinned) as u64;
         }
         let others = self.jobs.iter().filter(|other| !other.is_stuck(now));
         job.shared_to = others.map(|other| job.common_blocks(other)).max().unwrap_or(0);
         let estimate = load.estimate(&job.demand());
-        if self.is_draining
-            || !estimate.has_room
-            || estimate.wait() > job.terms.max_wait.as_secs_f32()
-        {
+        if self.is_draining || !estimate.is_within(job.terms.max_wait.as_secs_f32()) {
             self.cache.release(job.pin);
             self.out.counts.jobs_refused += 1;
             return self.out.update(ticket, Update::Refused(Box::new(self.load(now))));
         }
-        job.admitted = Some([
-            self.lane_queue.admit(now, &estimate.compute, estimate.lane.is_heavy),
-            self.inbound_queue.admit(now, &estimate.copy, estimate.link.is_heavy),
-        ]);
+        self.short_work.add_short(now, &estimate.compute);
         self.out.counts.jobs_taken += 1;
         self.load_changed = true;
         self.is_urgent |= job.in_flight().is_some();
@@ -112,7 +106,7 @@ impl<K: Kernel> Worker<K> {
     pub(super) fn own_time(&self, job: &PrefillJob) -> Duration {
         let small = SMALL_PROMPT * (self.paces.compute / Paces::stand_in(1.0).compute).min(1.0);
         let is_large = (job.end() * BLOCK_TOKENS + job.rest().len()) as f32 > small;
-        let counts = is_large || job.terms.share.priority == Priority::Accepted;
+        let counts = is_large || job.terms.standing.priority == Priority::Accepted;
         time_for(if counts { job.own_tokens } else { 0 }, self.paces.compute)
     }
 

@@ -18,7 +18,7 @@ use super::restore::Haste;
 use super::staging::Piece;
 use super::{Discipline, Worker};
 use crate::model::Seed;
-use crate::scheduler::Work;
+use crate::scheduler::{self, Work};
 use crate::wire::{TokenSources, Update};
 use crate::{BLOCK_TOKENS, BlockKey, Time};
 
@@ -161,7 +161,7 @@ impl<K: Kernel> Worker<K> {
                 .filter(|(_, job)| job.lane.is_some())
                 .min_by_key(|(_, job)| job.haste == Haste::Late)
         };
-        self.lane_queue.next(now, ready.map(work)).or_else(|| Some(spare()?.0))
+        scheduler::next(ready.map(work)).or_else(|| Some(spare()?.0))
     }
 
     fn begin_compute(&mut self, now: Time, index: usize) {
@@ -294,8 +294,7 @@ impl<K: Kernel> Worker<K> {
             TokenSources { fast, computed: computed + job.rest().len() as u32, ..job.got };
         let own = self.own_time(&job);
         let timing = Timing::new(now, self.decode_pace, job.batch);
-        let mut answer =
-            Answer { tenant: job.owner.tag, seed, unsent: job.output, pin: job.pin, timing };
+        let mut answer = Answer { seed, unsent: job.output, pin: job.pin, timing };
         let tokens = answer.take_due(now);
         let token_time = answer.timing.gap();
         self.out.update(job.ticket, Update::Began { sources, tokens, token_time, own });
@@ -306,11 +305,10 @@ impl<K: Kernel> Worker<K> {
     /// this worker.
     pub(super) fn wind_up(&mut self, now: Time, job: &mut PrefillJob) {
         job.drop_fetch(&mut self.out);
-        self.charge(now, job);
         self.cache.tick(now);
         self.cache.note_use(&job.pin, job.output.end);
         // Until routers hear that a long job is over, they steer its next turn away from here.
-        self.is_urgent |= job.got.computed + job.got.cached() >= crate::scheduler::SHORT_TOKENS;
+        self.is_urgent |= job.got.computed + job.got.cached() >= scheduler::SHORT_TOKENS;
         self.load_changed = true;
         self.save(now, job.take_unsaved(&self.cache), job.store_is_damaged);
     }

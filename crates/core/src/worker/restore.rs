@@ -33,7 +33,7 @@ impl PrefillJob {
     ) -> Option<Time> {
         self.haste = self.judge_haste(now, sources);
         let (position, is_late) = (self.position(), self.haste == Haste::Late);
-        let terms = RelayTerms { tenant: self.owner.tag, share: self.terms.share, is_late };
+        let terms = RelayTerms { tenant: self.owner.tag, standing: self.terms.standing, is_late };
         let terms = (self.haste != Haste::None).then_some(terms);
         let Some(Fetch::Store(fetch)) = &mut self.fetch else { return None };
         if fetch.is_credited(self.awaited_to) {

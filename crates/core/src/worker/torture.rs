@@ -14,7 +14,7 @@ use super::*;
 use crate::index::{Index, Slot};
 use crate::model::{ModelSpec, OutputToken, Seed};
 use crate::routing::DEADLINE;
-use crate::scheduler::{Priority, Share};
+use crate::scheduler::{Priority, Standing};
 use crate::wire::{
     self, ChunkName, ChunkRead, FetchId, FromPeer, FromStore, HomedRead, JobId, Order, Outline,
     Plan, Rank, RelayTerms, ShortKey, Terms, ToStore, Update,
@@ -179,7 +179,7 @@ fn step() -> impl Strategy<Value = Step> {
         (0..4_u64, 0..2_000_u64, 0..3_usize).prop_map(move |(rank, wait, priority)| Terms {
             rank: Rank(rank),
             max_wait: Duration::from_millis(wait),
-            share: Share { weight: 1.0, priority: priorities[priority] },
+            standing: Standing { priority: priorities[priority], ..Standing::default() },
         });
     prop_oneof![
         8 => (job(), pick(), pick(), pick(), plan(), terms, lie()).prop_map(
@@ -329,8 +329,8 @@ impl Bench {
                 };
                 let reads =
                     prompt.keys.chunks(CHUNK_BLOCKS).enumerate().take(chunks).map(read).collect();
-                let (tenant, share) = (prompt.namespace.tenant.tag(), Share::default());
-                let terms = RelayTerms { tenant, share, is_late: id == 0 };
+                let (tenant, standing) = (prompt.namespace.tenant.tag(), Standing::default());
+                let terms = RelayTerms { tenant, standing, is_late: id == 0 };
                 worker.handle_peer_request(
                     now,
                     Caller(0),

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use hyper::Method;
+use hyper_util::client;
 use quillpath_core::engine::{EngineKind, Stamp, Ticket, Turn};
 use quillpath_core::wire::{JobId, PROGRESS_INTERVAL, Relay, Update};
 use tokio::sync::{mpsc, oneshot};
@@ -64,7 +65,15 @@ impl RelayJob {
         };
         let last = outcome.unwrap_or_else(|error| {
             tracing::debug!("a request failed: {error:#}");
-            Update::Failed
+            // Routers hold a failure against the request, so one that never reached the engine is
+            // handed back instead.
+            let is_unsent = self.bridge.state.lock().turns.contains_key(&self.ticket)
+                || error.downcast_ref::<client::legacy::Error>().is_some_and(|it| it.is_connect());
+            if is_unsent {
+                Update::Refused(self.bridge.current_load().into())
+            } else {
+                Update::Failed
+            }
         });
         self.bridge.metrics.ended(&last);
         self.router.send(self.id, last);

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
+use quillpath_core::admission::Share;
 use quillpath_core::ledger::{KeyId, Keys};
 use quillpath_core::quota::{Limits, Measure};
-use quillpath_core::scheduler::{Priority, Share};
+use quillpath_core::scheduler::Priority;
 use sha2::{Digest, Sha256};
 use toml::Spanned;
 use toml::de::{DeTable, DeValue};

@@ -251,7 +251,7 @@ fn a_watcher_that_is_stuck_on_a_load_costs_no_lease_and_then_gets_the_newest() {
     let worker = Node::ready("worker", &[&router]);
     let stuck = router.log.load.lock();
     for prompt in 0..8 {
-        worker.memory.load.lock().queue.used = prompt;
+        worker.memory.load.lock().queue.used = prompt.into();
         worker.change(stored(prompt));
         soon(|| router.credits(prompt));
         sleep(Duration::from_millis(500));

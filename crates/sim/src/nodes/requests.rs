@@ -1,14 +1,16 @@
 //! Drives each request's [state machine](Request) on the virtual network.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
+use std::task::{Wake, Waker};
 
 use fastrand::Rng;
 use foldhash::HashMap;
 use quillpath_core::Time;
 use quillpath_core::index::{Lookup, Slot};
-use quillpath_core::routing::{Action, Input, Pool, Query, Request, Stalls, Step, Surroundings};
-use quillpath_core::scheduler::Share;
+use quillpath_core::routing::{
+    Action, Demands, Input, Pool, Query, Request, Stalls, Step, Surroundings,
+};
 use quillpath_core::wire::{Job, JobId, Order, Rank, Update};
 
 use super::View;
@@ -63,6 +65,15 @@ impl Surroundings for Context<'_> {
     }
 }
 
+/// Names a request whose turn at the door has come.
+struct Call(AskId, mpsc::Sender<AskId>);
+
+impl Wake for Call {
+    fn wake(self: Arc<Self>) {
+        _ = self.1.send(self.0);
+    }
+}
+
 pub struct Requests {
     pub pools: Vec<Pool>,
     /// The first so many pools place requests and hear of load.
@@ -75,6 +86,7 @@ pub struct Requests {
     stalls: Stalls,
     requests: HashMap<AskId, OpenRequest>,
     jobs: HashMap<JobId, AskId>,
+    calls: (mpsc::Sender<AskId>, mpsc::Receiver<AskId>),
     rng: Rng,
 }
 
@@ -99,6 +111,7 @@ impl Requests {
             stalls: Stalls::new(Time::ZERO),
             requests,
             jobs,
+            calls: mpsc::channel(),
             rng,
         }
     }
@@ -120,7 +133,9 @@ impl Requests {
             Message::Ask(ask, prompt, output) => {
                 let arrived = self.stalls.arrival(post.now, post.now);
                 let rank = Rank(post.now.as_nanos().saturating_add_signed(self.skew));
-                let request = Request::new(arrived, rank, Share::default(), output, true);
+                let (share, extra_wait, needs) = Default::default();
+                let demands = Demands { rank, share, extra_wait, output, is_streamed: true, needs };
+                let request = Request::new(arrived, demands);
                 let (client, pool) = (from, self.rng.usize(..self.pools_in_use));
                 let (attempt, attempts, wake) = Default::default();
                 self.requests.insert(
@@ -144,6 +159,11 @@ impl Requests {
             }
             _ => {}
         }
+        while let Ok(ask) = self.calls.1.try_recv() {
+            if self.requests.get_mut(&ask).is_some_and(|it| it.request.is_called(Waker::noop())) {
+                self.step(ask, Input::Timer, post);
+            }
+        }
     }
 
     /// Fails over every request on a worker whose links have closed.
@@ -159,6 +179,9 @@ impl Requests {
     fn step(&mut self, ask: AskId, input: Input, post: &mut Post<'_>) {
         let open = self.requests.get_mut(&ask).expect("every caller has seen the request");
         let (pool, client) = (&self.pools[open.pool], open.client);
+        if let (Input::Update(_), Some((_, slot))) = (&input, open.attempt) {
+            pool.heard(slot);
+        }
         match (&input, open.attempt) {
             (Input::Update(Update::Refused(load)), Some((_, slot))) => {
                 pool.report(slot, *load.clone())
@@ -209,6 +232,7 @@ impl Requests {
             }
             Action::Wait | Action::Begin | Action::Relayed(_) => {}
         }
+        open.request.is_called(&Arc::new(Call(ask, self.calls.0.clone())).into());
         let due = open.request.wake_at().max(post.now);
         if is_refused || open.request.is_finished() {
             self.land(ask);

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use crate::scheduler::Admitted;
 use crate::wire::Terms;
 use crate::{BLOCK_TOKENS, CHUNK_BLOCKS, ShortHash, TenantTag, Time};
 
@@ -39,11 +38,8 @@ impl Entry {
 pub struct QueuedJob {
     pub entry: Entry,
     pub arrived: Time,
-    pub admitted: Admitted,
     /// The tokens that it had to compute when it came, and the seconds predicted for them.
     pub size: (u32, f32),
-    /// The tokens of all its turns, which its tenant is charged for.
-    pub served: u32,
     /// The time in which the engine was computing its prompt, for it or for another job.
     pub own: Duration,
     /// It takes no turn until this is known.
@@ -98,7 +94,6 @@ impl QueuedJob {
 
 /// A request whose first token has come, or should have.
 pub struct Answer {
-    pub tenant: TenantTag,
     pub began: Time,
     /// As in [`QueuedJob`], until it began.
     pub own: Duration,

@@ -4,7 +4,7 @@ use foldhash::HashSet;
 
 use super::Queue;
 use super::job::{CHUNK_TOKENS, Entry, QueuedJob};
-use crate::scheduler::{Occupancy, SHORT_TOKENS};
+use crate::scheduler::{Backlog, Occupancy, SHORT_TOKENS};
 use crate::wire::{InFlightPrefix, Load, Paces};
 use crate::{BLOCK_TOKENS, ShortHash, Time};
 
@@ -13,7 +13,7 @@ const MAX_JOBS: usize = 1024;
 /// As much again may wait for them.
 const OVERBOOKING: usize = 2;
 /// Answers' lengths are unknown, so the wait for a seat is a guess. It steers requests, and is kept
-/// below the wait at which they would be refused.
+/// short enough for routers to send them in time.
 const MOST_SEAT_WAIT_S: f32 = 4.0;
 
 /// Answers that fill an engine are taken to last at least this long, whatever earlier ones did.
@@ -21,6 +21,12 @@ const SHORTEST_ANSWER_S: f32 = 4.0;
 /// Beyond this, an engine's latency follows the prompts in its last few steps, and would only
 /// drive sessions to and fro.
 const MOST_LATENCY_S: f32 = 0.1;
+
+/// Every answer slows the others in its batch. The first few cost the most, so that answers spread
+/// while that is cheap: the prefill that a move costs holds up the whole batch too.
+fn crowding_s(batch: f32) -> f32 {
+    0.2 * (batch / 8.0).ln_1p() + 0.005 * batch
+}
 
 /// The tokens that a job has to compute, of those that are not `coming` by way of other jobs.
 pub fn owed(entry: &Entry, fetch_to: u32, coming: &HashSet<ShortHash>) -> u32 {
@@ -66,18 +72,13 @@ impl Queue {
             && self.turns().any(|turn| turn.tokens >= 4 * SHORT_TOKENS);
         let blocked = if is_blocking { (self.busy_until - now).as_secs_f32() } else { 0.0 };
 
-        let queued = || self.jobs.values().map(|job| (job.entry.tenant, 1));
-        let open = || queued().chain(self.answers.values().map(|answer| (answer.tenant, 1)));
         // The engine may have clients that do not come through the bridge.
-        let seated = open().count().max((gauges.running + gauges.waiting) as usize);
+        let seated =
+            (self.jobs.len() + self.answers.len()).max((gauges.running + gauges.waiting) as usize);
         let capacity = gauges.memory_tokens.unwrap_or(0) as usize / BLOCK_TOKENS;
         let pinned = (gauges.memory_share * capacity as f32) as usize;
         let held_back = self.owing().filter(|(job, _)| job.turn.is_none());
         let wanted = held_back.map(|(_, owed)| owed as usize / BLOCK_TOKENS).sum::<usize>();
-        let blocks = self
-            .answers
-            .values()
-            .map(|answer| (answer.tenant, answer.tokens as usize / BLOCK_TOKENS));
         let seats = self.seats.limit().map_or(0, |limit| {
             let turnover = self.answer_time.get().map_or(0.0, |time| MOST_SEAT_WAIT_S / time);
             OVERBOOKING * (limit as f32 * turnover.clamp(1.0, 100.0)).max(8.0) as usize
@@ -88,16 +89,17 @@ impl Queue {
                 peer: self.shared.tokens_per_s().unwrap_or(0.0),
                 store: 0.0,
             },
-            compute: self.order.backlog(now, work),
-            memory: Occupancy::new(pinned + wanted.min(pinned), OVERBOOKING * capacity, blocks),
-            seats: Occupancy::new(seated, seats, open()),
-            queue: Occupancy::new(self.jobs.len(), MAX_JOBS, queued()),
+            compute: Backlog::new(work, self.short_work.share(now)),
+            memory: Occupancy::new(pinned + wanted.min(pinned), OVERBOOKING * capacity),
+            seats: Occupancy::new(seated, seats),
+            queue: Occupancy::new(self.jobs.len(), MAX_JOBS),
             engine_use: Some([
                 if capacity > 0 { (pinned + wanted) as f32 / capacity as f32 } else { 0.0 },
                 self.seats.limit().map_or(0.0, |limit| seated as f32 / limit.max(1) as f32),
             ]),
             latency: self.speed.latency().min(MOST_LATENCY_S)
                 + blocked.max(self.seat_wait(now, self.jobs.len())),
+            crowding: crowding_s(seated as f32),
             ..Load::default()
         }
     }

@@ -2,7 +2,7 @@
 //!
 //! Engines take requests first come first served, so whatever they are given can no longer be
 //! passed. The bridge gives them enough never to run dry, in *turns*, and leaves the order of the
-//! rest to the [`FairQueue`] that workers use too. A turn is a whole request, or a
+//! rest to the [order](scheduler::next) that workers use too. A turn is a whole request, or a
 //! [slice](slicing) of a cold prompt.
 
 mod job;
@@ -25,7 +25,7 @@ pub use self::seats::Gauges;
 use self::seats::Seats;
 use self::slicing::{ALIGNMENT, Slicing};
 use self::speed::{Median, SharedTier, Speed};
-use crate::scheduler::{Demand, FairQueue, SHORT_TOKENS, Work};
+use crate::scheduler::{self, Demand, Meter, SHORT_TOKENS, Work};
 use crate::wire::TokenSources;
 use crate::{ShortHash, Time};
 
@@ -60,7 +60,8 @@ pub struct Queue {
     jobs: BTreeMap<Ticket, QueuedJob>,
     answers: HashMap<Ticket, Answer>,
     tickets: u64,
-    order: FairQueue,
+    /// The compute that short jobs have lately asked for.
+    short_work: Meter,
     speed: Speed,
     slicing: Slicing,
     seats: Seats,
@@ -90,32 +91,19 @@ impl Queue {
         let Entry { tenant, terms, .. } = entry;
         let computed = load::owed(&entry, fetch_to, &coming);
         let tokens = TokenSources { computed, ..TokenSources::default() };
-        let estimate = self.backlog(now).estimate(&Demand { tenant, share: terms.share, tokens });
+        let estimate =
+            self.backlog(now).estimate(&Demand { tenant, standing: terms.standing, tokens });
         let bytes: usize = self.jobs.values().map(|job| job.entry.body_bytes).sum();
-        if !estimate.has_room
-            || estimate.wait() > terms.max_wait.as_secs_f32()
-            || bytes >= MAX_WAITING_BYTES
-        {
+        if !estimate.is_within(terms.max_wait.as_secs_f32()) || bytes >= MAX_WAITING_BYTES {
             return None;
         }
         self.accrue(now);
-        let admitted = self.order.admit(now, &estimate.compute, estimate.lane.is_heavy);
+        self.short_work.add_short(now, &estimate.compute);
         self.slicing.arrived(now, computed);
         let remaining = entry.prompt_tokens.saturating_sub(entry.cached.max(fetch_to));
         let size = (remaining, self.speed.seconds(remaining));
-        let (own, form, had_slice, turn, served) = Default::default();
-        let job = QueuedJob {
-            entry,
-            arrived: now,
-            admitted,
-            size,
-            served,
-            own,
-            form,
-            had_slice,
-            fetch_to,
-            turn,
-        };
+        let (own, form, had_slice, turn) = Default::default();
+        let job = QueuedJob { entry, arrived: now, size, own, form, had_slice, fetch_to, turn };
         self.tickets += 1;
         self.jobs.insert(Ticket(self.tickets), job);
         Some(Ticket(self.tickets))
@@ -170,7 +158,6 @@ impl Queue {
         };
         let tokens = to.saturating_sub(job.start());
         self.busy_until = self.busy_until.max(now) + seconds(self.speed.seconds(tokens));
-        job.served += tokens;
         job.turn = Some(Running {
             sent: now,
             due: self.busy_until + seconds(self.speed.latency()),
@@ -215,14 +202,9 @@ impl Queue {
             }
         }
         let waiting = self.jobs.iter().filter(|(_, job)| job.turn.is_none() && job.form.is_some());
-        // Answers keep their seats for long, so the next one goes to the tenant that has fewest.
-        let mut seated = HashMap::<_, f32>::default();
-        for answer in self.answers.values().filter(|_| self.seats.is_full) {
-            *seated.entry(answer.tenant).or_default() += 1.0;
-        }
-        let claim = |QueuedJob { entry: Entry { tenant, terms, .. }, .. }: &QueuedJob| {
-            let seats = seated.get(tenant).map_or(0.0, |seats| seats / terms.share.weight);
-            (terms.share.priority, seats as u32)
+        // Answers keep their seats for long, so the next one goes to a tenant that has few open.
+        let claim = |job: &QueuedJob| {
+            (job.entry.terms.standing.priority, job.entry.terms.standing.is_heavy)
         };
         let strongest = waiting.clone().map(|(_, job)| claim(job)).min()?;
         let waiting = waiting.filter(|(_, job)| !self.seats.is_full || claim(job) == strongest);
@@ -231,7 +213,7 @@ impl Queue {
             let work = Work { waiters, ..self.work(now, job, job.remaining()) };
             (first == ticket).then_some(((ticket, work), work))
         });
-        let (first, work) = self.order.next(now, ready.clone())?;
+        let (first, work) = scheduler::next(ready.clone())?;
         // The clock may run ahead of the engine, so the turns that it has yet to end count too.
         let behind =
             tokens(true).chain(tokens(false)).sum::<u32>() - tokens(true).max().unwrap_or(0);
@@ -244,12 +226,12 @@ impl Queue {
         }
         // Short jobs may pass it while it waits for another long one, but not to keep it waiting.
         tokens(true).next()?;
-        self.order.next(now, ready.filter(|(_, work)| !work.is_long)).map(|(ticket, _)| ticket)
+        scheduler::next(ready.filter(|(_, work)| !work.is_long)).map(|(ticket, _)| ticket)
     }
 
     fn work(&self, now: Time, job: &QueuedJob, tokens: u32) -> Work {
         let Entry { tenant, terms, .. } = job.entry;
-        let work = Work::new(tenant, terms.share, self.speed.seconds(tokens), self.speed.rate());
+        let work = Work::new(tenant, terms.standing, self.speed.seconds(tokens), self.speed.rate());
         Work { waited: (now - job.arrived).saturating_sub(job.own), ..work }
     }
 
@@ -296,10 +278,8 @@ impl Queue {
     fn begin_answer(&mut self, now: Time, ticket: Ticket, was_seen: bool) {
         let Some((_, timing)) = self.end_turn(now, ticket, was_seen) else { return };
         let Some(job) = self.jobs.remove(&ticket) else { return };
-        self.order.charge(now, job.admitted, self.speed.seconds(job.served));
-        let (tenant, own) = (job.entry.tenant, learning::allowance(&job));
-        let tokens = job.entry.prompt_tokens;
-        self.answers.insert(ticket, Answer { tenant, began: now, own, tokens, timing });
+        let (own, tokens) = (learning::allowance(&job), job.entry.prompt_tokens);
+        self.answers.insert(ticket, Answer { began: now, own, tokens, timing });
     }
 
     pub fn leave(&mut self, now: Time, ticket: Ticket) {
@@ -307,11 +287,9 @@ impl Queue {
         if let Some(answer) = self.answers.remove(&ticket) {
             self.answer_time.add(now, (now - answer.began).as_secs_f32(), 1.0);
         }
-        let Some(job) = self.jobs.remove(&ticket) else { return };
-        // A prompt that the engine rejected or never reached has cost it little.
-        let spent = self.speed.seconds(job.served).min(job.own.as_secs_f32());
-        self.order.charge(now, job.admitted, spent);
-        self.busy_until = self.busy_until.min(now + self.given());
+        if self.jobs.remove(&ticket).is_some() {
+            self.busy_until = self.busy_until.min(now + self.given());
+        }
     }
 
     /// How long the engine should need for all that it has been given.

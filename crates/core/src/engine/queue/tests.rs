@@ -181,9 +181,14 @@ fn a_cold_prompt_is_sliced_only_where_the_engine_would_make_hits_wait_for_it() {
 fn a_full_engine_shows_its_seats_and_the_next_goes_to_the_tenant_that_has_none() {
     for has_gauges in [false, true] {
         let mut rig = Rig { seats: 8, has_gauges, ..Rig::new() };
-        (0..10).for_each(|n| _ = rig.send(entry("flood", 100), 100 + 20 * n));
+        let flood = || {
+            let mut entry = entry("flood", 100);
+            entry.terms.standing.is_heavy = true;
+            entry
+        };
+        (0..10).for_each(|n| _ = rig.send(flood(), 100 + 20 * n));
         rig.run(2000);
-        let last = (0..4).map(|_| rig.send(entry("flood", 100), 100)).last().unwrap();
+        let last = (0..4).map(|_| rig.send(flood(), 100)).last().unwrap();
         rig.send(entry("other", 101), 5);
         let load = rig.queue.load(at(rig.now));
         assert!(load.latency > 2.0 && load.seats.used == 15, "{load:?}");

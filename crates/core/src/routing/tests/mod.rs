@@ -35,8 +35,9 @@ fn requests_are_placed_and_no_prefix_is_left_in_flight_while_workers_report_come
             let keys = &prompts[rng.usize(..prompts.len())];
             let lookup = &index.lookup(keys);
             let query = Query { now: Time::ZERO, tenant, keys, tokens: 4096, lookup, leases };
-            let search = Search::new(Rank(rng.u64(..)));
-            let route = pool.route(&query, &search, |_| true).expect("worker 0 stays");
+            let search = Search { rank: Rank(rng.u64(..)), left: DEADLINE, ..Search::default() };
+            let ticket = pool.door.enter(Time::ZERO, tenant.tag(), 1.0);
+            let route = pool.route(&query, search, &ticket, |_| true).expect("worker 0 stays");
             assert!(route.plan.peer.is_none_or(|peer| peer != member(route.slot)));
             pool.report(Slot(rng.u32(..WORKERS)), idle());
         }

@@ -1,5 +1,7 @@
 //! One request against a pool whose workers are played by hand.
 
+use std::ops::Range;
+
 use super::*;
 use crate::model::Seed;
 use crate::scheduler::{Occupancy, Priority};
@@ -12,7 +14,8 @@ struct Router {
     pool: Pool,
     index: Index,
     leases: Leases,
-    workers: u32,
+    /// Those that answer probes.
+    workers: Range<u32>,
 }
 
 impl Surroundings for Router {
@@ -26,7 +29,7 @@ impl Surroundings for Router {
 
     fn query<T>(&mut self, ask: impl FnOnce(&Pool, &Query<'_>) -> T) -> T {
         let Self { now, pool, index, leases, workers } = self;
-        (0..*workers).for_each(|slot| leases.answered(Slot(slot), *now));
+        workers.clone().for_each(|slot| leases.answered(Slot(slot), *now));
         let (tenant, lookup) = (&Tenant::new("tenant"), &index.lookup(&[]));
         ask(pool, &Query { now: *now, tenant, keys: &[], tokens: 15, lookup, leases })
     }
@@ -37,12 +40,20 @@ struct Rig {
     request: Request,
 }
 
+fn request(arrived: Time, extra_wait: Duration) -> Request {
+    let (rank, share, needs) = Default::default();
+    Request::new(
+        arrived,
+        Demands { rank, share, extra_wait, output: 0..1000, is_streamed: false, needs },
+    )
+}
+
 fn at_pace(share: f32) -> Load {
     Load { paces: Paces::stand_in(share), ..Load::default() }
 }
 
 fn full() -> Load {
-    Load { memory: Occupancy::new(11, 10, std::iter::empty()), ..at_pace(1.0) }
+    Load { memory: Occupancy::new(11, 10), ..at_pace(1.0) }
 }
 
 fn began(token_time: Duration) -> Update {
@@ -57,12 +68,18 @@ impl Rig {
             pool.join(slot, member(slot));
             pool.report(slot, at_pace(1.0));
         }
-        let request = Request::new(Time::ZERO, Rank(0), Share::default(), 0..1000, false);
-        Self { router: Router { now: Time::ZERO, pool, index, leases, workers }, request }
+        let request = request(Time::ZERO, Duration::ZERO);
+        Self {
+            router: Router { now: Time::ZERO, pool, index, leases, workers: 0..workers },
+            request,
+        }
     }
 
     fn report_all(&self, load: &Load) {
-        (0..self.router.workers).for_each(|slot| self.router.pool.report(Slot(slot), load.clone()));
+        self.router
+            .workers
+            .clone()
+            .for_each(|slot| self.router.pool.report(Slot(slot), load.clone()));
     }
 
     fn step(&mut self, input: Input) -> Action {
@@ -117,17 +134,56 @@ fn tokens_that_trickle_in_slower_than_they_are_made_use_up_the_deadline() {
 }
 
 #[test]
-fn a_new_request_is_refused_at_once_and_one_that_lost_its_worker_waits_for_room() {
+fn a_request_waits_for_room_until_its_tenants_deadline() {
+    for extra_wait in [Duration::ZERO, 50 * SECOND] {
+        let mut rig = Rig { request: request(Time::ZERO, extra_wait), ..Rig::new(2) };
+        rig.report_all(&full());
+        assert!(matches!(rig.wake(), Action::Refuse(Refusal::Held(Obstacle::Workers { .. }))));
+        assert_eq!(rig.router.now, Time::ZERO + DEADLINE + extra_wait);
+    }
     let mut rig = Rig::new(2);
     rig.report_all(&full());
-    assert!(matches!(rig.step(Input::Timer), Action::Refuse(Some(Shortage::Busy { .. }))));
+    assert!(matches!(rig.step(Input::Timer), Action::Wait));
+    rig.report_all(&at_pace(1.0));
+    assert!(matches!(rig.wake(), Action::Start(_)));
+}
 
-    let mut rig = Rig::new(2);
-    rig.start(Input::Timer);
+#[test]
+fn requests_are_shed_only_once_their_queue_has_grown_for_two_seconds() {
+    let (mut rig, mut held) = (Rig::new(2), Vec::new());
     rig.report_all(&full());
-    assert!(matches!(rig.step(Input::LinkLost), Action::Wait));
-    assert!(matches!(rig.wake(), Action::Refuse(_)));
-    assert!((8 * SECOND..DEADLINE).contains(&(rig.router.now - Time::ZERO)));
+    let is_shed = |step: Step| matches!(step.action, Action::Refuse(Refusal::Shed(_)));
+    let mut patient = request(Time::ZERO, SECOND);
+    while !held.iter_mut().any(|it: &mut Request| is_shed(it.step(Input::Timer, &mut rig.router))) {
+        held.push(request(rig.router.now, Duration::ZERO));
+        rig.router.now += SECOND / 20;
+    }
+    assert!((2 * SECOND..2 * SECOND + SECOND / 4).contains(&(rig.router.now - Time::ZERO)));
+    for _ in 0..3 {
+        assert!(!is_shed(patient.step(Input::Timer, &mut rig.router)));
+        rig.router.now += SECOND / 4;
+    }
+}
+
+#[test]
+fn a_router_that_is_cut_off_says_so_whatever_held_the_request() {
+    let mut rig = Rig::new(2);
+    rig.report_all(&full());
+    assert!(matches!(rig.step(Input::Timer), Action::Wait));
+    rig.router.workers = 0..0;
+    assert!(matches!(rig.wake(), Action::Refuse(Refusal::Held(Obstacle::NoWorker))));
+    assert!(rig.router.now < Time::ZERO + 3 * SECOND);
+}
+
+#[test]
+fn a_silent_job_does_not_move_to_a_worker_that_froze_with_its_own() {
+    for seed in 0..20 {
+        let mut rig = Rig::new(8);
+        (0..seed).for_each(|_| _ = rig.router.query(|pool, query| pool.explain(query)));
+        let alive = (rig.start(Input::Timer).slot.0 + 1) % 8;
+        rig.router.workers = alive..alive + 1;
+        assert!(matches!(rig.wake(), Action::Start(route) if route.slot == Slot(alive)));
+    }
 }
 
 #[test]
@@ -148,7 +204,7 @@ fn an_answer_goes_on_ahead_of_new_work_unless_its_client_dropped_it() {
         rig.step(Input::Update(began(Duration::ZERO)));
         rig.request.delivered(Time::ZERO);
         assert_eq!(
-            (rig.start(input).terms.share.priority, rig.request.output()),
+            (rig.start(input).terms.standing.priority, rig.request.output()),
             (priority, 1..1000)
         );
     }
@@ -159,7 +215,7 @@ fn an_answer_that_its_client_has_not_seen_is_not_yet_accepted() {
     let mut rig = Rig::new(2);
     rig.start(Input::Timer);
     rig.step(Input::Update(began(Duration::ZERO)));
-    assert_eq!(rig.start(Input::LinkLost).terms.share.priority, Priority::Interactive);
+    assert_eq!(rig.start(Input::LinkLost).terms.standing.priority, Priority::Interactive);
 }
 
 #[test]
@@ -170,7 +226,7 @@ fn a_silent_job_moves_if_there_is_another_worker_and_is_waited_for_if_not() {
 
     let mut rig = Rig::new(1);
     rig.start(Input::Timer);
-    assert!(matches!(rig.wake(), Action::Refuse(None)));
+    assert!(matches!(rig.wake(), Action::Refuse(Refusal::Late)));
     assert_eq!(rig.router.now, Time::ZERO + DEADLINE);
 }
 
@@ -202,16 +258,14 @@ fn an_answer_that_every_worker_hands_back_sends_few_orders() {
 }
 
 #[test]
-fn a_job_that_was_moved_to_a_suspect_worker_goes_to_a_sound_one_as_soon_as_there_is_one() {
-    let mut rig = Rig::new(2);
-    let first = rig.start(Input::Timer).slot;
-    rig.step(Input::Update(began(Duration::ZERO)));
-    rig.router.pool.suspect(Time::ZERO + 3 * SECOND, Slot(1 - first.0));
-    assert!(matches!(rig.wake(), Action::Start(route) if route.is_last_resort));
-    let moved = rig.router.now;
-    rig.router.workers += 1;
-    rig.router.pool.join(Slot(2), member(Slot(2)));
-    rig.report_all(&at_pace(1.0));
-    assert!(matches!(rig.wake(), Action::Start(route) if route.slot == Slot(2)));
-    assert_eq!(rig.router.now - moved, SECOND);
+fn a_stranded_answer_may_use_a_suspect_worker_once_that_has_spoken_or_nothing_else_is_left() {
+    for (has_spoken, moved) in [(true, 2 * SECOND), (false, 4 * SECOND)] {
+        let mut rig = Rig::new(2);
+        let other = Slot(1 - rig.start(Input::Timer).slot.0);
+        rig.step(Input::Update(began(Duration::ZERO)));
+        rig.router.pool.suspect(Time::ZERO, other);
+        has_spoken.then(|| rig.router.pool.heard(other));
+        assert!(matches!(rig.wake(), Action::Start(route) if route.slot == other));
+        assert!((moved..moved + SECOND / 5).contains(&(rig.router.now - Time::ZERO)));
+    }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use super::*;
 use crate::model::{ModelSpec, OutputToken};
-use crate::scheduler::{Priority, Share};
+use crate::scheduler::{Priority, Standing};
 use crate::store::InMemory;
 use crate::wire::{
     self, FromPeer, FromStore, JobId, Order, Outline, Plan, Rank, Terms, ToStore, TokenSources,
@@ -45,7 +45,7 @@ struct Fleet {
     mood: StoreMood,
     chunks_read: usize,
     /// That of the requests that are sent next.
-    share: Share,
+    standing: Standing,
     /// The worker that damages what it relays.
     liar: Option<usize>,
     requests: Vec<Request>,
@@ -84,7 +84,7 @@ impl Fleet {
             store: InMemory::new(1 << 20),
             mood: StoreMood::Honest,
             chunks_read: 0,
-            share: Share::default(),
+            standing: Standing::default(),
             liar: None,
             requests: Vec::new(),
         }
@@ -104,7 +104,7 @@ impl Fleet {
             output: 0..4,
             batch: Duration::ZERO,
             plan,
-            terms: Terms { rank: Rank(id as u64), max_wait: long / 2, share: self.share },
+            terms: Terms { rank: Rank(id as u64), max_wait: long / 2, standing: self.standing },
         };
         self.workers[to].handle_order(self.now, (ROUTER, JobId(id as u64)), Order::Run(job.into()));
         let (prompt, sent) = (prompt.to_vec(), self.now);
@@ -507,21 +507,23 @@ fn a_job_that_would_wait_too_long_is_refused_at_once() {
 #[test]
 fn a_flood_holds_up_nobody() {
     let mut fleet = Fleet::new(1, 200_000);
+    fleet.standing.priority = Priority::Excess;
     for id in 1..=3 {
         fleet.send(0, "noisy", &prompt(&[(id, 30_000)]), 0, Plan::default());
     }
     fleet.run_for(Duration::from_secs(1));
+    fleet.standing.priority = Priority::Interactive;
     assert_near(fleet.ask(0, &prompt(&[(4, 60_000)]), 0, Plan::default()).0, 4.0);
 }
 
 #[test]
 fn an_accepted_answer_does_not_wait_behind_new_work_for_a_prefix_that_a_batch_job_began() {
     let (mut fleet, shared) = (Fleet::new(1, 200_000), prompt(&[(1, 30_000)]));
-    fleet.share.priority = Priority::Batch;
+    fleet.standing.priority = Priority::Batch;
     fleet.send(0, "acme", &shared, 0, Plan::default());
-    fleet.share.priority = Priority::Interactive;
+    fleet.standing.priority = Priority::Interactive;
     fleet.send(0, "globex", &prompt(&[(2, 15_000)]), 0, Plan::default());
-    fleet.share.priority = Priority::Accepted;
+    fleet.standing.priority = Priority::Accepted;
     assert_near(fleet.ask(0, &shared, 0, Plan::default()).0, 2.0);
 }
 

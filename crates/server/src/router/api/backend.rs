@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use quillpath_core::admission::Share;
 use quillpath_core::engine::{Catalog, Needs};
 use quillpath_core::model::{ModelSpec, OutputToken};
-use quillpath_core::scheduler::Share;
 use quillpath_core::wire::{EngineUsage, TokenSources};
 use quillpath_core::{Namespace, Tenant, Time};
 use quillpath_prompt::Prompt;
@@ -31,9 +31,9 @@ pub trait Backend: Send + Sync + 'static {
         true
     }
 
-    /// False if any request of this tenant would be refused, so that none is worth reading.
-    fn has_way(&self, _tenant: &Tenant) -> bool {
-        true
+    /// Whether any request of this tenant would be shed, so that none is worth tokenising.
+    fn turns_away(&self, _tenant: &Tenant) -> bool {
+        false
     }
 
     /// How much of the prompt is likely to be computed.
@@ -52,6 +52,8 @@ pub struct Request {
     pub namespace: Namespace,
     pub needs: Needs,
     pub share: Share,
+    /// The limit on its wait for a token.
+    pub max_wait: Duration,
     pub prompt: Arc<Prompt>,
     /// The answer's tokens that are wanted. None, for notice of a turn.
     pub output: Range<u32>,

@@ -127,6 +127,10 @@ impl ApiError {
         if matches!(Outcome::of(self.status), Outcome::Busy | Outcome::NoWorker) {
             hint_retry(headers, self.refusal.map_or(Duration::from_secs(1), |it| it.retry_after));
         }
+        // Both SDKs would send it again, to the next two engines.
+        if self.refusal.is_some_and(|it| it.kind == RefusalKind::EnginesFailed) {
+            headers.insert("x-should-retry", HeaderValue::from_static("false"));
+        }
         headers.extend(self.headers);
         if self.status == StatusCode::UNAUTHORIZED {
             headers.insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));

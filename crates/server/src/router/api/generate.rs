@@ -180,6 +180,7 @@ impl<B: Backend> Service<B> {
             model: asked.model.clone(),
             namespace: asked.namespace.clone(),
             share: self.api.tenants.share(&asked.namespace.tenant),
+            max_wait: self.api.tenants.max_wait(&asked.namespace.tenant),
             needs: std::mem::take(&mut asked.needs),
             prompt: prompt.clone(),
             output,

@@ -7,13 +7,14 @@ use bytes::Bytes;
 use hyper::StatusCode;
 use quillpath_core::engine::{Barred, Catalog, EngineKind, Needs};
 use quillpath_core::model::ModelSpec;
+use quillpath_core::routing::{DEADLINE, PROMISED_WAIT};
 use quillpath_core::{Namespace, Tenant, TenantTag, Time};
 use quillpath_prompt::{Body, Dialect, Kind, Pending, Prompt, Tokens, peak_bytes};
 use tokio::time::Instant;
 
 use super::admission::account::Reservation;
 use super::admission::intake::Upload;
-use super::admission::offload::{Line, MAX_WAIT};
+use super::admission::offload::Line;
 use super::error::ApiError;
 use super::format::{Envelope, Shape};
 use super::head::Head;
@@ -26,6 +27,8 @@ const TINY_BYTES: usize = 2048;
 /// Tokenising more bytes than this would hold up the other requests of an I/O thread.
 const LIGHT_TOKENIZE_BYTES: usize = 16 * 1024;
 
+/// How long a request waits for a router that is starting. Its client may know of another.
+const READY_WAIT: Duration = Duration::from_secs(3);
 /// A prompt that is not a chat is told from other sessions' by so many blocks.
 const OPENING_BLOCKS: usize = 512;
 
@@ -85,9 +88,11 @@ impl<B: Backend> Service<B> {
         Received { bytes, since, .. }: Received,
         room: &mut Reservation,
     ) -> Result<(Asked, Prompt), ApiError> {
-        if !self.backend.has_way(&tenant) {
+        let extra_wait = self.api.tenants.max_wait(&tenant).saturating_sub(PROMISED_WAIT);
+        if extra_wait.is_zero() && self.backend.turns_away(&tenant) {
             return Err(RefusalKind::Congestion.into());
         }
+        let deadline = since + DEADLINE + extra_wait;
         let (account, id) = (room.account.clone(), head.answer_id);
         let (mut asked, mut pending) = match Body::parse_if_light(shape.kind(), &bytes)? {
             Some(body) => self.begin(tenant, id, body)?,
@@ -96,18 +101,18 @@ impl<B: Backend> Service<B> {
                 let (service, bytes) = (self.clone(), bytes.clone());
                 // What is parsed is dropped on the same thread, where freeing it is cheapest.
                 let work = move || service.begin(tenant, id, Body::parse(shape.kind(), bytes)?);
-                account.turns.on_thread(Line::Parse, since, work).await?
+                account.turns.on_thread(Line::Parse, deadline, work).await?
             }
         };
         let held = bytes.len() + asked.held_bytes();
         if pending.is_heavy() {
             room.hold(held + pending.held_bytes())?;
-            account.turns.in_steps(since, || pending.step()).await?;
+            account.turns.in_steps(deadline, || pending.step()).await?;
         }
         let prompt = match pending.is_heavy() {
             true => {
                 room.hold(held + peak_bytes(&bytes))?;
-                account.turns.on_thread(Line::Tokenise, since, || Ok(pending.finish()?)).await?
+                account.turns.on_thread(Line::Tokenise, deadline, || Ok(pending.finish()?)).await?
             }
             false => pending.finish()?,
         };
@@ -187,7 +192,7 @@ impl<B: Backend> Service<B> {
             Ok(service.api.encoder(&model.name).tokenizer().encode_for(&body, &model)?)
         };
         match is_heavy {
-            true => room.account.turns.on_thread(Line::Tokenise, since, work).await,
+            true => room.account.turns.on_thread(Line::Tokenise, since + DEADLINE, work).await,
             false => work(),
         }
     }
@@ -239,7 +244,7 @@ fn dialect(catalog: &Catalog) -> Dialect {
 /// Holds a request at a router that has just started, until `is_over`.
 async fn hold(since: Instant, is_over: impl Fn() -> bool) -> Result<(), ApiError> {
     while !is_over() {
-        if since.elapsed() >= MAX_WAIT {
+        if since.elapsed() >= READY_WAIT {
             return Err(RefusalKind::NotReady.into());
         }
         // At random, so that the requests do not all go on at once.

@@ -1,11 +1,14 @@
 //! Drives one request's [state machine](routing::Request) on real links and timers.
 
+use std::future::poll_fn;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::task::Poll;
+use std::time::{Duration, SystemTime};
 
 use quillpath_core::routing::{
-    self, Action, Head, Input, Pool, Query, Route, Shortage, Step, Surroundings,
+    self, Action, Demands, Head, Input, Obstacle, PROMISED_WAIT, Pool, Query, Route, Step,
+    Surroundings,
 };
 use quillpath_core::wire::{EngineUsage, Job, Order, Rank, Relay, TokenSources};
 use quillpath_core::{BLOCK_TOKENS, Time};
@@ -60,10 +63,15 @@ impl Driver {
     ) -> Result<Self, Refusal> {
         let rank = Rank(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64);
         let arrived = shared.stalls.arrival(clock::now(), request.arrived);
-        let output = request.output.clone();
-        let state =
-            routing::Request::new(arrived, rank, request.share, output, request.is_streamed)
-                .with_needs(request.needs.clone());
+        let demands = Demands {
+            rank,
+            share: request.share,
+            extra_wait: request.max_wait.saturating_sub(PROMISED_WAIT),
+            output: request.output.clone(),
+            is_streamed: request.is_streamed,
+            needs: Some(request.needs.clone()),
+        };
+        let state = routing::Request::new(arrived, demands);
         let (attempt, worker, credit, first, was_delivered) = Default::default();
         let context = Context { shared, model, request };
         let mut driver = Self { state, context, attempt, worker, credit, first, was_delivered };
@@ -111,7 +119,7 @@ impl Driver {
                     self.send(Order::Plan(plan));
                     continue;
                 }
-                Action::Refuse(shortage) => return Err(refusal(shortage)),
+                Action::Refuse(cause) => return Err(refusal(cause)),
                 Action::Begin => None,
                 Action::Tokens(tokens) => Some(Piece::Tokens(tokens)),
                 Action::Relayed(bytes) => Some(Piece::Relayed(bytes)),
@@ -127,19 +135,25 @@ impl Driver {
 
     async fn input(&mut self) -> Input {
         let pause = self.state.wake_at() - clock::now();
-        let Some(attempt) = &mut self.attempt else {
-            // A timer would cost a new request a tick.
-            if !pause.is_zero() {
-                tokio::time::sleep(pause).await;
-            }
+        // A timer would cost a new request a tick.
+        if pause.is_zero() && self.attempt.is_none() {
             return Input::Timer;
-        };
-        match tokio::time::timeout(pause, attempt.updates.recv()).await {
-            Ok(Some(update)) => Input::Update(update),
-            Ok(None) if attempt.worker.is_linked() => Input::Overrun,
-            Ok(None) => Input::LinkLost,
-            Err(_) => Input::Timer,
         }
+        let input = poll_fn(|task| {
+            if let Some(attempt) = &mut self.attempt
+                && let Poll::Ready(update) = attempt.updates.poll_recv(task)
+            {
+                let lost =
+                    || if attempt.worker.is_linked() { Input::Overrun } else { Input::LinkLost };
+                return Poll::Ready(update.map_or_else(lost, Input::Update));
+            }
+            if self.state.is_called(task.waker()) {
+                Poll::Ready(Input::Timer)
+            } else {
+                Poll::Pending
+            }
+        });
+        tokio::time::timeout(pause, input).await.unwrap_or(Input::Timer)
     }
 
     fn send(&self, order: Order) {
@@ -157,15 +171,20 @@ impl Driver {
     }
 }
 
-fn refusal(shortage: Option<Shortage>) -> Refusal {
-    match shortage {
-        None => RefusalKind::Setbacks.into(),
-        Some(Shortage::Congested) => RefusalKind::Congestion.into(),
-        Some(Shortage::NoWorker) => RefusalKind::NoWorker.into(),
-        Some(Shortage::Busy { retry_after, is_over_share }) => {
-            let kind = if is_over_share { RefusalKind::OverShare } else { RefusalKind::Queues };
-            Refusal { kind, retry_after }
-        }
+fn refusal(cause: routing::Refusal) -> Refusal {
+    use routing::Refusal::{Broken, Harmful, Held, Late, Shed};
+    let busy = |kind, excess_s: f32| Refusal {
+        kind,
+        retry_after: Duration::from_secs_f32(excess_s.clamp(1.0, 5.0)),
+    };
+    match cause {
+        Held(Obstacle::Workers { excess_s }) => busy(RefusalKind::Queues, excess_s),
+        Shed(Obstacle::Workers { excess_s }) => busy(RefusalKind::OverShare, excess_s),
+        Held(Obstacle::Network) | Shed(Obstacle::Network) => RefusalKind::Congestion.into(),
+        Held(Obstacle::NoWorker) | Shed(Obstacle::NoWorker) => RefusalKind::NoWorker.into(),
+        Late => RefusalKind::Setbacks.into(),
+        Broken => RefusalKind::EngineLost.into(),
+        Harmful => RefusalKind::EnginesFailed.into(),
     }
 }
 

@@ -107,10 +107,10 @@ impl Backend for Dispatcher {
         self.0.workers.models.has_workers()
     }
 
-    fn has_way(&self, tenant: &Tenant) -> bool {
+    fn turns_away(&self, tenant: &Tenant) -> bool {
         let (models, now) = (self.0.workers.models.all(), clock::now());
         let mut pools = models.iter().map(|it| &it.pool).filter(|it| !it.is_empty()).peekable();
-        pools.peek().is_none() || pools.any(|pool| pool.has_way(now, tenant))
+        pools.peek().is_some() && pools.all(|pool| pool.door.turns_away(now, tenant.tag()))
     }
 
     fn uncached_tokens(&self, request: &Request) -> u32 {
@@ -162,7 +162,7 @@ impl Inspect for Dispatcher {
             tokens: candidate.tokens,
             wait: Duration::try_from_secs_f32(candidate.estimate.first_token()).unwrap_or_default(),
             score: candidate.score,
-            admits: candidate.admits(DEADLINE),
+            admits: candidate.estimate.is_within(DEADLINE.as_secs_f32()),
         });
         Reasons { in_flight, candidates: candidates.collect() }
     }

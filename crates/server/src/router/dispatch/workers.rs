@@ -113,6 +113,7 @@ impl Watcher for Workers {
 
     fn update(&self, slot: Slot, id: JobId, update: Update) {
         let Some(worker) = self.get(slot) else { return };
+        worker.model.pool.heard(slot);
         if let Update::Refused(load) = &update {
             worker.model.pool.report(slot, Load::clone(load));
         }

@@ -3,7 +3,7 @@ use std::time::Duration;
 use quillpath_core::model::ModelSpec;
 use quillpath_core::wire::{Member, Paces};
 
-use quillpath_core::scheduler::{Share, Work};
+use quillpath_core::scheduler::{Standing, Work};
 
 use super::*;
 use crate::router::directory::{self, Departure};
@@ -91,7 +91,7 @@ fn a_tenant_that_fills_the_queues_outranks_one_that_gets_more_done() {
         tenant
     });
     let mut load = Load::default();
-    load.compute.add(&Work::new(TenantTag::of("flood"), Share::default(), 5.0, 15_000.0));
+    load.compute.add(&Work::new(TenantTag::of("flood"), Standing::default(), 5.0, 15_000.0));
     add_queued_work(&mut tenants, [&load].into_iter());
     assert_eq!(notable(tenants.into(), 1)[0].name, "flood");
 }

@@ -64,7 +64,7 @@ impl Accounts {
             open.reserve(in_use);
         }
         let new = || Account {
-            turns: self.lines.turns(),
+            turns: self.lines.turns(tenant.tag()),
             memory: self.memory.share(),
             connections: self.connections.share(),
             answer_tokens: FIRST_ANSWER_TOKENS.into(),

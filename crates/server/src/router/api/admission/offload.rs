@@ -5,22 +5,19 @@
 //! pieces at a time go on to compete with other tenants'.
 
 use std::sync::Arc;
-use std::time::Duration;
 
+use futures_util::FutureExt;
 use parking_lot::Mutex;
+use quillpath_core::TenantTag;
+use quillpath_core::admission::Overload;
 use quillpath_prompt::BadRequest;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::yield_now;
 use tokio::time::Instant;
 
+use crate::clock;
 use crate::router::api::RefusalKind;
 use crate::router::api::error::ApiError;
-
-/// For all of a request's waits in the API. It leaves most of the ten seconds to the worker.
-pub const MAX_WAIT: Duration = Duration::from_secs(3);
-/// Steps are short, so a line for them that takes this long is not a burst but a shortage of CPU.
-/// Letting it grow would cost memory and connections, and so leave less CPU still.
-const STANDING_WAIT: Duration = Duration::from_millis(500);
 
 /// Long computations. Each kind has a line of its own, so that new text never delays a hit.
 #[derive(Clone, Copy)]
@@ -33,39 +30,18 @@ pub enum Line {
     Tokenise,
 }
 
-struct Queue {
-    turns: Arc<Semaphore>,
-    /// How long the latest turn was waited for.
-    waited: Mutex<Duration>,
-}
-
-impl Queue {
-    fn new(turns: usize) -> Self {
-        Self { turns: Semaphore::new(turns).into(), waited: Mutex::default() }
-    }
-
-    async fn take(&self, line: Line) -> Option<OwnedSemaphorePermit> {
-        let is_full = matches!(line, Line::Steps) && self.turns.available_permits() == 0;
-        if is_full && *self.waited.lock() > STANDING_WAIT {
-            return None;
-        }
-        let began = Instant::now();
-        let turn = self.turns.clone().acquire_owned().await.ok();
-        *self.waited.lock() = began.elapsed();
-        turn
-    }
-}
-
 /// The turns of all tenants together: twice what one may have, so that one never takes the last.
 pub struct Lines {
     cores: usize,
-    all: [Queue; 3],
+    all: [Arc<Semaphore>; 3],
+    overload: Mutex<Overload>,
 }
 
 /// One tenant's turns.
 pub struct Turns {
     lines: Arc<Lines>,
-    own: [Queue; 3],
+    tenant: TenantTag,
+    own: [Arc<Semaphore>; 3],
     pub reading: Throttle,
     pub writing: Throttle,
 }
@@ -89,14 +65,15 @@ fn one_tenants_turns(cores: usize) -> [usize; 3] {
 
 impl Lines {
     pub fn new(cores: usize) -> Arc<Self> {
-        let all = one_tenants_turns(cores).map(|turns| Queue::new(2 * turns));
-        Arc::new(Self { cores, all })
+        let all = one_tenants_turns(cores).map(|turns| Semaphore::new(2 * turns).into());
+        Arc::new(Self { cores, all, overload: Mutex::default() })
     }
 
-    pub fn turns(self: &Arc<Self>) -> Turns {
+    pub fn turns(self: &Arc<Self>, tenant: TenantTag) -> Turns {
         Turns {
             lines: self.clone(),
-            own: one_tenants_turns(self.cores).map(Queue::new),
+            tenant,
+            own: one_tenants_turns(self.cores).map(|turns| Semaphore::new(turns).into()),
             reading: Throttle(Semaphore::new(2 * self.cores)),
             writing: Throttle(Semaphore::new(2 * self.cores)),
         }
@@ -107,23 +84,40 @@ impl Turns {
     async fn take(
         &self,
         line: Line,
-        since: Instant,
+        deadline: Instant,
     ) -> Result<[OwnedSemaphorePermit; 2], ApiError> {
-        let turn = tokio::time::timeout_at(since + MAX_WAIT, async {
-            let own = self.own[line as usize].take(line).await?;
-            Some([own, self.lines.all[line as usize].take(line).await?])
+        let mut turn = std::pin::pin!(async {
+            let own = self.own[line as usize].clone().acquire_owned().await;
+            let any = self.lines.all[line as usize].clone().acquire_owned().await;
+            [own, any].map(|turn| turn.expect("no line is ever closed"))
         });
-        turn.await.ok().flatten().ok_or_else(|| RefusalKind::Tokenising.into())
+        let overload = &self.lines.overload;
+        if let Some(turn) = turn.as_mut().now_or_never() {
+            overload.lock().passed(clock::now(), 1, false);
+            return Ok(turn);
+        }
+        // It waits on the same terms as at the router's door.
+        overload.lock().held(clock::now(), self.tenant, 1);
+        loop {
+            if let Ok(turn) = tokio::time::timeout(Overload::PATIENCE, &mut turn).await {
+                overload.lock().passed(clock::now(), 1, true);
+                return Ok(turn);
+            }
+            let is_late = Instant::now() + Overload::PATIENCE >= deadline;
+            if is_late || overload.lock().blames(clock::now(), self.tenant) {
+                return Err(RefusalKind::Tokenising.into());
+            }
+        }
     }
 
-    /// Runs `work` on another thread. `since` is when the request began to wait, in any line.
+    /// Runs `work` on another thread.
     pub async fn on_thread<T: Send + 'static>(
         &self,
         line: Line,
-        since: Instant,
+        deadline: Instant,
         work: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
     ) -> Result<T, ApiError> {
-        let turn = self.take(line, since).await?;
+        let turn = self.take(line, deadline).await?;
         let done = tokio::task::spawn_blocking(move || {
             let _turn = turn;
             work()
@@ -137,10 +131,10 @@ impl Turns {
     /// it run for milliseconds at a time.
     pub async fn in_steps(
         &self,
-        since: Instant,
+        deadline: Instant,
         mut step: impl FnMut() -> Result<bool, BadRequest>,
     ) -> Result<(), ApiError> {
-        let _turn = self.take(Line::Steps, since).await?;
+        let _turn = self.take(Line::Steps, deadline).await?;
         while step()? {
             yield_now().await;
         }
@@ -150,34 +144,31 @@ impl Turns {
 
 #[cfg(test)]
 mod tests {
-    use futures_util::FutureExt;
+    use quillpath_core::routing::DEADLINE;
 
     use super::*;
 
     #[tokio::test]
     async fn a_tenant_whose_work_never_ends_takes_no_turn_from_another() {
         let lines = Lines::new(2);
-        let (noisy, quiet) = (lines.turns(), lines.turns());
+        let (noisy, quiet) = (lines.turns(TenantTag(1)), lines.turns(TenantTag(2)));
         for line in [Line::Parse, Line::Steps, Line::Tokenise] {
-            let take = |turns: &Turns| turns.take(line, Instant::now()).now_or_never();
+            let take = |turns: &Turns| turns.take(line, Instant::now() + DEADLINE).now_or_never();
             let taken: Vec<_> = std::iter::from_fn(|| take(&noisy)).collect();
             assert!(!taken.is_empty() && take(&quiet).is_some());
         }
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_line_that_stands_refuses_at_once_until_it_has_a_free_turn() {
-        let queue = Queue::new(1);
-        let first = queue.take(Line::Steps).await;
-        let holder = async {
-            tokio::time::sleep(2 * STANDING_WAIT).await;
-            drop(first);
+    async fn a_burst_waits_for_its_turns_until_its_deadline() {
+        let (turns, deadline) = (Lines::new(1).turns(TenantTag(1)), Instant::now() + DEADLINE);
+        let work = |_| async {
+            let _turn = turns.take(Line::Tokenise, deadline).await?;
+            tokio::time::sleep(DEADLINE / 10).await;
+            Ok::<_, ApiError>(())
         };
-        let (second, ()) = tokio::join!(queue.take(Line::Steps), holder);
-        assert!(second.is_some());
-        assert!(matches!(queue.take(Line::Steps).now_or_never(), Some(None)));
-        drop(second);
-        assert!(queue.take(Line::Steps).await.is_some());
+        let outcomes = futures_util::future::join_all((0..12).map(work)).await;
+        assert_eq!(outcomes.iter().filter(|it| it.is_ok()).count(), 10);
     }
 
     #[tokio::test]
@@ -185,7 +176,7 @@ mod tests {
         let (lines, order) = (Lines::new(1), Arc::new(Mutex::new(Vec::new())));
         let mut tasks = tokio::task::JoinSet::new();
         for (name, count) in [("noisy", 40), ("quiet", 1)] {
-            for turns in std::iter::repeat_n(Arc::new(lines.turns()), count) {
+            for turns in std::iter::repeat_n(Arc::new(lines.turns(TenantTag::of(name))), count) {
                 let order = order.clone();
                 tasks.spawn(async move {
                     turns.reading.give_way().await;

@@ -1,4 +1,4 @@
-//! The reasons for which a request is turned away with a hint to try again.
+//! The reasons for which a request is turned away, or its answer broken off.
 
 use std::time::Duration;
 
@@ -24,11 +24,13 @@ pub enum RefusalKind {
     Tokenising,
     NoWorker,
     NotReady,
+    EngineLost,
+    EnginesFailed,
 }
 
 impl RefusalKind {
     /// In the order of their declaration.
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 12] = [
         Self::Queues,
         Self::OverShare,
         Self::Setbacks,
@@ -39,6 +41,8 @@ impl RefusalKind {
         Self::Tokenising,
         Self::NoWorker,
         Self::NotReady,
+        Self::EngineLost,
+        Self::EnginesFailed,
     ];
 
     pub fn name(self) -> &'static str {
@@ -68,6 +72,11 @@ impl RefusalKind {
                 "not_ready",
                 "the router is not ready: it has no workers yet, or is catching up with them",
             ),
+            Self::EngineLost => ("engine_lost", "the engine that was answering has failed"),
+            Self::EnginesFailed => (
+                "engines_failed",
+                "two engines failed while they had this request, so it is not sent to another",
+            ),
         }
     }
 
@@ -75,6 +84,7 @@ impl RefusalKind {
     pub(in crate::router::api) fn status(self) -> (StatusCode, &'static str) {
         match self {
             Self::NoWorker | Self::NotReady => (StatusCode::SERVICE_UNAVAILABLE, "no_worker"),
+            Self::EngineLost | Self::EnginesFailed => (StatusCode::BAD_GATEWAY, self.name()),
             Self::TenantLimit => (StatusCode::TOO_MANY_REQUESTS, "rate_limit_exceeded"),
             _ => (StatusCode::TOO_MANY_REQUESTS, "overloaded"),
         }

@@ -112,7 +112,8 @@ async fn without_a_tenants_file_no_web_page_is_served() {
 
 #[tokio::test]
 async fn the_file_decides_a_requests_share_whatever_its_body_says() {
-    use quillpath_core::scheduler::{Priority, Share};
+    use quillpath_core::admission::Share;
+    use quillpath_core::scheduler::Priority;
 
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(

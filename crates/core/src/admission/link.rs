@@ -3,12 +3,14 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::{FIXED_TOKENS, MEMORY, STANDING_S};
+use super::FIXED_TOKENS;
+use super::window::{MEMORY, Network};
 use crate::Time;
 use crate::scheduler::SHORT_TOKENS;
 
-/// A link in use is pinged at least this often.
-const LINK_INTERVAL: Duration = Duration::from_secs(3);
+/// No more unanswered pings of one link speak for the network, or a frozen worker would look like
+/// congestion.
+const SAMPLES_A_LINK: usize = 3;
 
 /// The queueing on one job link.
 #[derive(Default)]
@@ -18,6 +20,12 @@ pub struct LinkDelay {
     /// When each unanswered ping left, and the work of the order before it.
     pings: VecDeque<(Time, u32)>,
     last: (Time, Duration),
+}
+
+#[derive(Clone, Copy)]
+pub struct Ping {
+    /// It may speak for the network.
+    pub(super) is_sample: bool,
 }
 
 pub struct Pong {
@@ -35,15 +43,15 @@ impl LinkDelay {
         unanswered.max(seen.saturating_sub(now - seen_at)).as_secs_f32()
     }
 
-    /// Returns whether a ping is to follow an order for so many `tokens`.
-    pub fn ping(&mut self, now: Time, tokens: u32, is_wanted: bool) -> bool {
-        let (seen_at, seen) = self.last;
+    /// The ping that is to follow an order for so many `tokens`, if any.
+    pub fn ping(&mut self, now: Time, tokens: u32, network: &Network) -> Option<Ping> {
         while self.pings.pop_front_if(|(sent, ..)| now - *sent >= MEMORY).is_some() {}
-        let is_due = now - seen_at >= LINK_INTERVAL || seen.as_secs_f32() > STANDING_S;
+        let is_sample = self.pings.len() < SAMPLES_A_LINK;
+        let is_due = network.wants_sample || now - self.last.0 >= MEMORY;
         // A long job is remembered until its ping is answered.
-        let is_sent = is_wanted || tokens >= SHORT_TOKENS / 2 || is_due && self.pings.is_empty();
+        let is_sent = network.is_limited || tokens >= SHORT_TOKENS / 2 || is_due && is_sample;
         self.pings.extend(is_sent.then_some((now, FIXED_TOKENS + tokens)));
-        is_sent
+        is_sent.then_some(Ping { is_sample })
     }
 
     pub fn pong(&mut self, now: Time, sent: Time) -> Pong {

@@ -1,0 +1,297 @@
+//! A router's door: the one place where a request waits for the fleet, and is refused for its sake.
+//!
+//! A request goes through at once unless the best worker's queue is long or the [`window`] on the
+//! network is full. Those are guesses, so they only hold it here, where it costs nothing and can
+//! still go anywhere. It is refused at its deadline, or when the door's queue has been growing for
+//! two seconds and its tenant has a large part in that.
+
+mod link;
+mod overload;
+mod shares;
+#[cfg(test)]
+mod tests;
+mod window;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use slab::Slab;
+
+pub use self::link::{LinkDelay, Pong};
+pub use self::overload::Overload;
+use self::shares::Shares;
+pub use self::window::Network;
+use self::window::Window;
+use crate::scheduler::{Priority, Standing};
+use crate::{TenantTag, Time};
+
+/// A request's fixed messages load the network as much as so many tokens.
+const FIXED_TOKENS: u32 = 512;
+
+/// A line this long cannot run dry before new requests are ready to join it.
+const AMPLE_LINE: usize = 64;
+
+/// A tenant's claim on the fleet.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Share {
+    /// Busy tenants of one priority are served in proportion to this.
+    pub weight: f32,
+    pub priority: Priority,
+}
+
+impl Default for Share {
+    fn default() -> Self {
+        Self { weight: 1.0, priority: Priority::default() }
+    }
+}
+
+/// The order of the line for the window: priority, the tenant's usage, arrival and the entry.
+type Place = (Priority, u32, Time, usize);
+
+/// A request that has come to the door, until its answer ends.
+struct Entry {
+    tenant: TenantTag,
+    weight: f32,
+    arrived: Time,
+    /// Whether it is a long job, for as long as it has no first token.
+    waits_as: Option<bool>,
+    is_charged: bool,
+    held_since: Option<Time>,
+    /// The tokens that its order stands for.
+    work: u32,
+    place: Option<Place>,
+    /// The window has room for it.
+    is_called: bool,
+    waker: Option<Waker>,
+}
+
+#[derive(Default)]
+struct State {
+    /// The latest time that any caller gave, for a request that is dropped.
+    now: Time,
+    entries: Slab<Entry>,
+    shares: Shares,
+    overload: Overload,
+    window: Window,
+    line: BTreeMap<Place, u32>,
+    /// The work of the requests that are called and have not come yet.
+    called: u32,
+}
+
+#[derive(Clone, Default)]
+pub struct Door(Arc<Mutex<State>>);
+
+/// One request's dealings with the door. It counts against its tenant until this is dropped.
+pub struct Ticket {
+    door: Door,
+    key: usize,
+}
+
+impl Door {
+    fn at<T>(&self, now: Time, act: impl FnOnce(&mut State) -> T) -> T {
+        let state = &mut *self.0.lock();
+        state.now = state.now.max(now);
+        act(state)
+    }
+
+    pub fn enter(&self, now: Time, tenant: TenantTag, weight: f32) -> Ticket {
+        self.at(now, |state| {
+            state.shares.open(now, tenant, weight);
+            let (waits_as, is_charged, held_since, work, place, is_called, waker) =
+                Default::default();
+            let arrived = now;
+            let entry = Entry {
+                tenant,
+                weight,
+                arrived,
+                waits_as,
+                is_charged,
+                held_since,
+                work,
+                place,
+                is_called,
+                waker,
+            };
+            Ticket { door: self.clone(), key: state.entries.insert(entry) }
+        })
+    }
+
+    pub fn pong(&self, now: Time, pong: Pong) {
+        self.at(now, |state| {
+            state.window.observe(now, pong);
+            state.call();
+        });
+    }
+
+    /// Notes how long a worker's peers take to reply. A mean can do without the reports that would
+    /// have to wait for a decision.
+    pub fn observe_fetches(&self, delay_s: f32) {
+        self.0.try_lock().iter_mut().for_each(|state| state.window.observe_fetches(delay_s));
+    }
+
+    /// Sheds a request before its prompt is read, if enough are in line to keep the window full.
+    /// That spares the router's own processors, which may be what messages are queueing for.
+    pub fn turns_away(&self, now: Time, tenant: TenantTag) -> bool {
+        self.at(now, |State { line, overload, .. }| {
+            let is_shed = line.len() >= crate::knob!("LINE", AMPLE_LINE as f32) as usize
+                && overload.blames(now, tenant);
+            if is_shed {
+                overload.held(now, tenant, FIXED_TOKENS);
+            }
+            is_shed
+        })
+    }
+
+    /// The requests that are being held.
+    pub fn held(&self) -> usize {
+        self.0.lock().entries.iter().filter(|(_, it)| it.held_since.is_some()).count()
+    }
+}
+
+impl State {
+    /// Wakes the first in line, for as many as the window has room.
+    fn call(&mut self) {
+        let room = self.window.room(self.now, !self.line.is_empty());
+        while room > self.called as f32
+            && let Some(((.., key), work)) = self.line.pop_first()
+        {
+            let entry = &mut self.entries[key];
+            (entry.place, entry.is_called, entry.work) = (None, true, work);
+            self.called += work;
+            entry.waker.take().into_iter().for_each(Waker::wake);
+        }
+    }
+
+    /// Takes a request out of the line, and returns whether it had been called.
+    fn leave_line(&mut self, key: usize) -> bool {
+        let entry = &mut self.entries[key];
+        entry.place.take().inspect(|place| _ = self.line.remove(place));
+        self.called -= if entry.is_called { entry.work } else { 0 };
+        std::mem::take(&mut entry.is_called)
+    }
+
+    fn end_wait(&mut self, key: usize) {
+        let entry = &mut self.entries[key];
+        if let Some(is_long) = entry.waits_as.take() {
+            self.shares.end_wait(self.now, entry.tenant, is_long);
+        }
+    }
+}
+
+impl Ticket {
+    /// What a decision is to go by: where the request stands, and the state of the network.
+    pub fn look(&self, now: Time, priority: Priority, is_long: bool) -> (Standing, Network) {
+        self.door.at(now, |State { entries, shares, window, overload, .. }| {
+            let entry = &mut entries[self.key];
+            if entry.waits_as.is_none() {
+                entry.waits_as = Some(is_long);
+                shares.begin_wait(now, entry.tenant, is_long);
+            }
+            let standing = shares.standing(now, entry.tenant, is_long);
+            let is_excess = crate::knob!("EX", 1.0) > 0.0
+                && is_long
+                && priority == Priority::Interactive
+                && overload.blames(now, entry.tenant);
+            let priority = if is_excess { Priority::Excess } else { priority };
+            (Standing { priority, ..standing }, window.network(now))
+        })
+    }
+
+    /// Whether an order that stands for so many tokens may leave. If not, the request is in line.
+    pub fn pass(&self, now: Time, standing: Standing, tokens: u32) -> bool {
+        self.door.at(now, |state| {
+            // An answer that has begun goes first, and has no other hope.
+            if !state.window.is_limited() || standing.priority == Priority::Accepted {
+                state.leave_line(self.key);
+                return true;
+            }
+            let entry = &mut state.entries[self.key];
+            if entry.place.is_none() && !entry.is_called {
+                // The bits of floats that are not negative are in their order.
+                let place = (
+                    standing.priority,
+                    if crate::knob!("CAP", 0.0) > 0.0 {
+                        standing.usage.to_bits()
+                    } else {
+                        (1.0 + standing.usage).log2() as u32 * 2
+                            + u32::from(crate::knob!("SF", 0.0) > 0.0 && tokens >= 2048)
+                    },
+                    if crate::knob!("LIFO", 1.0) > 0.0 {
+                        Time::from_nanos(u64::MAX - entry.arrived.as_nanos())
+                    } else {
+                        entry.arrived
+                    },
+                    self.key,
+                );
+                state.line.insert(*entry.place.insert(place), FIXED_TOKENS + tokens);
+            }
+            state.call();
+            state.entries[self.key].is_called && state.leave_line(self.key)
+        })
+    }
+
+    /// Counts an order for so many tokens and seconds of service, and the ping that follows it.
+    pub fn sent(&self, now: Time, tokens: u32, service_s: f32, ping: Option<link::Ping>) {
+        self.door.at(now, |State { entries, shares, window, overload, .. }| {
+            let entry = &mut entries[self.key];
+            window.sent(now, FIXED_TOKENS + tokens, ping);
+            if let Some(is_long) = entry.waits_as.filter(|_| !entry.is_charged) {
+                entry.is_charged = true;
+                shares.charge(now, entry.tenant, is_long, service_s);
+            }
+            overload.passed(now, FIXED_TOKENS + tokens, entry.held_since.take().is_some());
+        });
+    }
+
+    /// Notes that a request of so many tokens has to wait. Returns for how long it has.
+    pub fn hold(&self, now: Time, tokens: u32) -> Duration {
+        self.door.at(now, |State { entries, overload, .. }| {
+            let entry = &mut entries[self.key];
+            let since = *entry.held_since.get_or_insert_with(|| {
+                overload.held(now, entry.tenant, FIXED_TOKENS + tokens);
+                now
+            });
+            now - since
+        })
+    }
+
+    /// Whether its tenant is overloading the fleet.
+    pub fn is_blamed(&self, now: Time) -> bool {
+        self.door.at(now, |state| state.overload.blames(now, state.entries[self.key].tenant))
+    }
+
+    /// Gives up the request's place in line, or its call.
+    pub fn step_aside(&self, now: Time) {
+        self.door.at(now, |state| {
+            state.leave_line(self.key);
+            state.call();
+        });
+    }
+
+    /// Whether the window has room for the request now. If not, `waker` is woken when it has.
+    pub fn is_called(&self, waker: &Waker) -> bool {
+        let entry = &mut self.door.0.lock().entries[self.key];
+        entry.waker = Some(waker.clone());
+        entry.is_called
+    }
+
+    /// The request's first token has come.
+    pub fn served(&self, now: Time) {
+        self.door.at(now, |state| state.end_wait(self.key));
+    }
+}
+
+impl Drop for Ticket {
+    fn drop(&mut self) {
+        let state = &mut *self.door.0.lock();
+        state.end_wait(self.key);
+        if state.leave_line(self.key) {
+            state.call();
+        }
+        let Entry { tenant, weight, arrived, .. } = state.entries.remove(self.key);
+        state.shares.close(tenant, weight, arrived);
+    }
+}

@@ -1,0 +1,123 @@
+//! What each tenant has lately asked of the fleet through this router, for its weight.
+
+use foldhash::HashMap;
+
+use crate::scheduler::Standing;
+use crate::{TenantTag, Time, knob};
+
+/// A tenant's short jobs or its long ones. They are kept apart, or one cold prompt would hold up
+/// its tenant's cache hits for seconds.
+#[derive(Clone, Copy, Default)]
+struct Class {
+    waiting: u32,
+    served_s: f32,
+    /// The time that its requests spent without a first token, added up.
+    waited_s: f32,
+}
+
+/// The sum of some requests' ages, each over its tenant's weight.
+#[derive(Clone, Copy, Default)]
+struct Ages {
+    rate: f64,
+    offset: f64,
+}
+
+impl Ages {
+    fn add(&mut self, arrived: Time, rate: f32) {
+        self.rate += f64::from(rate);
+        self.offset += f64::from(rate) * (arrived - Time::ZERO).as_secs_f64();
+    }
+
+    fn at(self, now: Time) -> f64 {
+        self.rate * (now - Time::ZERO).as_secs_f64() - self.offset
+    }
+}
+
+#[derive(Default)]
+struct Account {
+    weight: f32,
+    at: Time,
+    classes: [Class; 2],
+    open: u32,
+    ages: Ages,
+}
+
+#[derive(Default)]
+pub(super) struct Shares {
+    accounts: HashMap<TenantTag, Account>,
+    /// The tenants that have a request open, and the ages of all those requests.
+    present: u32,
+    ages: Ages,
+}
+
+impl Shares {
+    fn account(&mut self, now: Time, tenant: TenantTag) -> &mut Account {
+        let account = self.accounts.entry(tenant).or_default();
+        let kept = (-(now - account.at).as_secs_f32() / Standing::MEMORY_S).exp();
+        account.at = account.at.max(now);
+        for class in &mut account.classes {
+            class.served_s *= kept;
+            class.waited_s =
+                kept * class.waited_s + (1.0 - kept) * Standing::MEMORY_S * class.waiting as f32;
+        }
+        account
+    }
+
+    pub fn open(&mut self, now: Time, tenant: TenantTag, weight: f32) {
+        // Without a tenants file there is no end to their number.
+        if self.accounts.len() == self.accounts.capacity() {
+            self.accounts.retain(|_, it| {
+                it.open > 0 || (now - it.at).as_secs_f32() < 5.0 * Standing::MEMORY_S
+            });
+            self.accounts.reserve(self.accounts.len());
+        }
+        let account = self.account(now, tenant);
+        (account.open, account.weight) = (account.open + 1, weight);
+        account.ages.add(now, 1.0 / weight);
+        self.present += u32::from(account.open == 1);
+        self.ages.add(now, 1.0 / weight);
+    }
+
+    pub fn close(&mut self, tenant: TenantTag, weight: f32, arrived: Time) {
+        let account = self.accounts.get_mut(&tenant).expect("it is kept while a request is open");
+        account.open -= 1;
+        self.present -= u32::from(account.open == 0);
+        // Starting afresh keeps rounding errors from adding up.
+        for (ages, open) in [(&mut account.ages, account.open), (&mut self.ages, self.present)] {
+            if open == 0 { *ages = Ages::default() } else { ages.add(arrived, -1.0 / weight) }
+        }
+    }
+
+    pub fn begin_wait(&mut self, now: Time, tenant: TenantTag, is_long: bool) {
+        self.account(now, tenant).classes[usize::from(is_long)].waiting += 1;
+    }
+
+    pub fn end_wait(&mut self, now: Time, tenant: TenantTag, is_long: bool) {
+        self.account(now, tenant).classes[usize::from(is_long)].waiting -= 1;
+    }
+
+    pub fn charge(&mut self, now: Time, tenant: TenantTag, is_long: bool, seconds: f32) {
+        self.account(now, tenant).classes[usize::from(is_long)].served_s += seconds;
+    }
+
+    /// The usage that counts against a short job or a long one, and whether the tenant is heavy.
+    ///
+    /// Heavy is half of the mean in open requests, weighed by their ages. So a lone tenant is
+    /// heavy, as are fifty that are alike, and one whose requests soon end is not.
+    pub fn standing(&mut self, now: Time, tenant: TenantTag, is_long: bool) -> Standing {
+        let mean = self.ages.at(now) / f64::from(self.present.max(1));
+        let account = self.account(now, tenant);
+        let classes = account.classes[..=usize::from(is_long)].iter();
+        let waited_s = classes.clone().fold(0.0, |most, it| it.waited_s.max(most));
+        let served_s: f32 = classes.map(|it| it.served_s).sum();
+        let own = account.classes[usize::from(is_long)];
+        let most = if is_long { knob!("KL", 5.0) } else { knob!("KS", 20.0) };
+        Standing {
+            usage: served_s / account.weight
+                + Standing::ALWAYS_WAITING_S * (waited_s / Standing::MEMORY_S).min(1.0),
+            is_backlogged: own.waited_s > most * own.served_s,
+            is_heavy: 2.0 * account.ages.at(now) >= mean - 1e-6,
+            ..Standing::default()
+        }
+    }
+}

@@ -1,0 +1,212 @@
+//! Keeps a router from sending more than its links, and the processors at both ends, can take.
+//!
+//! What waits in a socket cannot be called back, and makes every report and answer behind it late.
+//! The router then knows less, so its orders grow, and the queue never drains. Workers' loads show
+//! none of this. So a ping follows some orders on their job link. Once most of those queue, one
+//! follows every order, and the router limits the work whose pings are unanswered.
+//!
+//! As in BBR, the limit is the measured rate of delivery times the delay that is aimed for, and the
+//! queues are drained now and then to tell their delay from distance. Work is counted in the tokens
+//! that a worker must compute or copy, since the bytes follow those.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::FIXED_TOKENS;
+use super::link::{LinkDelay, Ping, Pong};
+use crate::scheduler::Meter;
+use crate::wire::TokenSources;
+use crate::{Time, knob};
+
+/// The queueing delay that is aimed for. It is half of the limit on extra wait.
+const TARGET_S: f32 = 0.25;
+/// A ping that speaks for the fleet follows an order this often, and so many of them are judged.
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
+const SAMPLES: usize = 12;
+/// The limit changes this often.
+const ROUND: Duration = Duration::from_millis(100);
+/// The limit while the queues drain, and the least at any time.
+const LEAST_ORDERS: u32 = 6;
+const LEAST_WORK: f32 = (LEAST_ORDERS * 2 * FIXED_TOKENS) as f32;
+/// A longer delay is never put down to distance, which keeps it well within a lease.
+const MOST_DISTANCE_S: f32 = 0.8;
+/// An unanswered ping, a measured delay and a limit that nothing waits for count for this long.
+pub(super) const MEMORY: Duration = Duration::from_secs(2);
+/// A copy is charged the network's delay once for every so many tokens.
+const TOKENS_PER_DELAY: f32 = 2048.0;
+/// Shorter delays come and go on any busy machine.
+const NOISE_S: f32 = 0.03;
+
+struct Limit {
+    work: f32,
+    /// The work that has arrived since `work` last changed, and when that was.
+    arrived: (u32, Time),
+    /// When a request last waited for it.
+    needed: Time,
+    /// The queues have been draining since then, and pings that left later have met these delays.
+    draining: Option<(Time, Vec<Duration>)>,
+    drained: Time,
+}
+
+/// The queueing on all of a router's job links.
+#[derive(Default)]
+pub(super) struct Window {
+    /// When the latest samples left, and how long those that are answered queued.
+    samples: VecDeque<(Time, Option<Duration>)>,
+    /// Their median beyond the distance, and the shortest round trip of the latest one's link.
+    delay_s: f32,
+    least: Duration,
+    /// Delay that sending less does not shorten, such as that of a route which has grown longer.
+    distance_s: f32,
+    /// The mean of the delays in workers' latest reports.
+    fetch_delay_s: f32,
+    work_per_s: Meter,
+    next_sample: Time,
+    /// The work whose pings are unanswered, by the round in which it was sent.
+    in_flight: VecDeque<(Time, u32)>,
+    limit: Option<Limit>,
+}
+
+impl Window {
+    pub fn is_limited(&self) -> bool {
+        self.limit.is_some()
+    }
+
+    pub fn observe(&mut self, now: Time, Pong { sent, work, least }: Pong) {
+        if let Some((_, left)) = self.in_flight.iter_mut().rfind(|(from, _)| *from <= sent) {
+            *left = left.saturating_sub(work);
+        }
+        let delay = now - sent - least;
+        if let Some(sample) = self.samples.iter_mut().rfind(|it| it.0 == sent) {
+            (sample.1, self.least) = (Some(delay), least);
+        }
+        let Some(limit) = &mut self.limit else { return };
+        let round_trip_s = |distance_s| knob!("TGT", TARGET_S) + least.as_secs_f32() + distance_s;
+        limit
+            .draining
+            .iter_mut()
+            .for_each(|(since, met)| met.extend((sent > *since).then_some(delay)));
+        if let Some((_, met)) =
+            limit.draining.take_if(|(_, met)| met.len() > LEAST_ORDERS as usize / 2)
+        {
+            let before_s = round_trip_s(self.distance_s);
+            // These were the quicker half, so their slowest has about the median delay.
+            let delay = met.into_iter().max().unwrap_or_default();
+            self.distance_s = delay.as_secs_f32().min(MOST_DISTANCE_S);
+            limit.work *= round_trip_s(self.distance_s) / before_s;
+            (limit.drained, limit.arrived) = (now, (0, now + delay));
+        }
+        limit.arrived.0 = limit.arrived.0.saturating_add(work);
+        if limit.draining.is_none() && now - limit.arrived.1 >= ROUND {
+            let rate = limit.arrived.0 as f32 / (now - limit.arrived.1).as_secs_f32();
+            // It grows by half in a round at most, which bounds a burst when the queues empty.
+            let fitting = (rate * round_trip_s(self.distance_s)).min(3.0 * limit.work);
+            limit.work += (fitting.max(LEAST_WORK) - limit.work) / 4.0;
+            limit.arrived = (0, now);
+        }
+    }
+
+    pub fn observe_fetches(&mut self, delay_s: f32) {
+        self.fetch_delay_s += (delay_s - self.fetch_delay_s) / 256.0;
+    }
+
+    /// Counts an order, and the ping that follows it, if any.
+    pub fn sent(&mut self, now: Time, work: u32, ping: Option<Ping>) {
+        self.work_per_s.add(now, work as f32);
+        let Some(ping) = ping else { return };
+        match self.in_flight.back_mut() {
+            Some((from, sum)) if now - *from < ROUND => *sum = sum.saturating_add(work),
+            _ => self.in_flight.push_back((now, work)),
+        }
+        if ping.is_sample && now >= self.next_sample {
+            self.next_sample = now + SAMPLE_INTERVAL;
+            self.samples.push_back((now, None));
+        }
+        self.judge(now);
+    }
+
+    /// Judges the samples that have had time to return. One that has not counts at its age, since
+    /// in a flood the answers come far too late to act on.
+    fn judge(&mut self, now: Time) {
+        while self.samples.pop_front_if(|(sent, _)| now - *sent >= MEMORY).is_some() {}
+        self.forget_stuck(now);
+        let standing_s = self.distance_s + knob!("STAND", 0.5) * TARGET_S;
+        let delay_s = |&(sent, delay): &(Time, Option<Duration>)| {
+            let age = (now - sent).saturating_sub(self.least);
+            (age.as_secs_f32() > standing_s).then(|| delay.unwrap_or(age).as_secs_f32())
+        };
+        let mut delays = [0.0; SAMPLES];
+        let judged = self.samples.iter().rev().filter_map(delay_s);
+        // Fewer say little of the fleet, and so little traffic needs no limit.
+        if judged.zip(&mut delays).map(|(delay, it)| *it = delay).count() < SAMPLES {
+            return self.delay_s = 0.0;
+        }
+        delays.sort_unstable_by(f32::total_cmp);
+        let [low, median, high] = [1, 2, 3].map(|quarters| delays[quarters * SAMPLES / 4]);
+        self.delay_s = (median - self.distance_s).max(0.0);
+        if self.limit.is_none() {
+            // Slowly, or chance would take the jitter out of it.
+            self.distance_s -= (self.distance_s - high).max(0.0) / 128.0;
+            // It begins at the usual traffic, so that a short hiccup of the network delays little.
+            let round_trip_s = TARGET_S + self.least.as_secs_f32() + self.distance_s;
+            let work = (self.work_per_s.share(now) * round_trip_s).max(LEAST_WORK);
+            let (arrived, draining) = ((0, now), Some((now, Vec::new())));
+            let limit = Limit { work, arrived, needed: now, draining, drained: now };
+            self.limit = (low > standing_s).then_some(limit);
+        }
+    }
+
+    /// Work that is far later than the rest is stuck on a few links, and must not fill the window.
+    fn forget_stuck(&mut self, now: Time) {
+        let usual_s = TARGET_S + self.least.as_secs_f32() + self.delay_s + self.distance_s;
+        let stuck = Duration::from_secs_f32(2.0 * usual_s).min(MEMORY);
+        while self.in_flight.pop_front_if(|(from, _)| now - *from >= stuck).is_some() {}
+    }
+
+    /// The work that may be sent now. `is_needed` says that a request waits to be.
+    pub fn room(&mut self, now: Time, is_needed: bool) -> f32 {
+        self.limit.take_if(|limit| now - limit.needed >= MEMORY && self.delay_s < TARGET_S / 2.0);
+        self.forget_stuck(now);
+        let Some(limit) = &mut self.limit else { return f32::INFINITY };
+        let in_flight: f32 = self.in_flight.iter().map(|&(_, work)| work as f32).sum();
+        if is_needed && in_flight >= limit.work || limit.draining.is_some() {
+            limit.needed = now;
+            if now - limit.drained >= MEMORY.mul_f32(knob!("REDRAIN", 2.0)) {
+                limit.draining.get_or_insert((now, Vec::new()));
+            }
+        }
+        limit.draining.as_ref().map_or(limit.work, |_| LEAST_WORK) - in_flight
+    }
+
+    pub fn network(&self, now: Time) -> Network {
+        let delay_s = if now - self.next_sample < MEMORY { self.delay_s } else { 0.0 };
+        let least_s = if self.is_limited() { TARGET_S / 2.0 } else { 0.0 };
+        Network {
+            is_limited: self.is_limited(),
+            wants_sample: now >= self.next_sample,
+            delay_s: delay_s.max(self.fetch_delay_s - self.distance_s).max(least_s),
+            distance_s: self.distance_s,
+        }
+    }
+}
+
+/// What one decision is to go by.
+#[derive(Clone, Copy, Default)]
+pub struct Network {
+    pub is_limited: bool,
+    pub(super) wants_sample: bool,
+    delay_s: f32,
+    distance_s: f32,
+}
+
+impl Network {
+    /// The seconds that the network adds to a candidate's score.
+    ///
+    /// A link counts only if it is much slower than the rest, or chance would move sessions about.
+    /// A copy slows everything else down, so it is made only for a large gain.
+    pub fn penalty_s(&self, now: Time, link: &LinkDelay, tokens: TokenSources) -> f32 {
+        let copied = (tokens.peer + tokens.store) as f32;
+        (link.seconds(now) - self.distance_s - TARGET_S / 2.0 - 2.0 * self.delay_s).max(0.0)
+            + (self.delay_s - NOISE_S).max(0.0) * copied / TOKENS_PER_DELAY
+    }
+}
