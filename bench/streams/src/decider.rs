@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use quillpath_core::index::Slot;
 use quillpath_core::model::ModelSpec;
 use quillpath_core::routing::{DEADLINE, Pool, Query, Search};
-use quillpath_core::wire::{JobId, Load, Member, Rank, Update};
+use quillpath_core::wire::{JobId, Load, Member, Update};
 use quillpath_core::{BLOCK_TOKENS, BlockKey, ShortHash, Tenant};
 use quillpath_server::clock;
 use quillpath_server::link::{LinkArgs, Network};

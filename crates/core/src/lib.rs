@@ -30,12 +30,3 @@ pub use time::Time;
 pub const MAX_PROMPT_TOKENS: usize = 262_144;
 /// The longest answer that is served, in tokens.
 pub const MAX_OUTPUT_TOKENS: u32 = 131_072;
-
-#[doc(hidden)]
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::OnceLock<f32> = std::sync::OnceLock::new();
-        *VALUE.get_or_init(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()))
-    }};
-}

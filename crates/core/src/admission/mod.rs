@@ -12,6 +12,7 @@ mod shares;
 mod tests;
 mod window;
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::task::Waker;
@@ -25,7 +26,7 @@ pub use self::overload::Overload;
 use self::shares::Shares;
 pub use self::window::Network;
 use self::window::Window;
-use crate::scheduler::{Priority, Standing};
+use crate::scheduler::{Priority, SHORT_TOKENS, Standing};
 use crate::{TenantTag, Time};
 
 /// A request's fixed messages load the network as much as so many tokens.
@@ -49,12 +50,15 @@ impl Default for Share {
 }
 
 /// The order of the line for the window: priority, the tenant's usage, arrival and the entry.
-type Place = (Priority, u32, Time, usize);
+///
+/// Usage counts only by its power of two, so that a shortage is spread over the large tenants. One
+/// that bore it all would come back with all its prompts cold. The newest request goes first, so
+/// that waits are short again as soon as a shortage ends.
+type Place = (Priority, u32, Reverse<Time>, usize);
 
 /// A request that has come to the door, until its answer ends.
 struct Entry {
     tenant: TenantTag,
-    weight: f32,
     arrived: Time,
     /// Whether it is a long job, for as long as it has no first token.
     waits_as: Option<bool>,
@@ -88,6 +92,7 @@ pub struct Door(Arc<Mutex<State>>);
 pub struct Ticket {
     door: Door,
     key: usize,
+    weight: f32,
 }
 
 impl Door {
@@ -105,7 +110,6 @@ impl Door {
             let arrived = now;
             let entry = Entry {
                 tenant,
-                weight,
                 arrived,
                 waits_as,
                 is_charged,
@@ -115,7 +119,7 @@ impl Door {
                 is_called,
                 waker,
             };
-            Ticket { door: self.clone(), key: state.entries.insert(entry) }
+            Ticket { door: self.clone(), key: state.entries.insert(entry), weight }
         })
     }
 
@@ -136,8 +140,7 @@ impl Door {
     /// That spares the router's own processors, which may be what messages are queueing for.
     pub fn turns_away(&self, now: Time, tenant: TenantTag) -> bool {
         self.at(now, |State { line, overload, .. }| {
-            let is_shed = line.len() >= crate::knob!("LINE", AMPLE_LINE as f32) as usize
-                && overload.blames(now, tenant);
+            let is_shed = line.len() >= AMPLE_LINE && overload.blames(now, tenant);
             if is_shed {
                 overload.held(now, tenant, FIXED_TOKENS);
             }
@@ -182,8 +185,10 @@ impl State {
 }
 
 impl Ticket {
-    /// What a decision is to go by: where the request stands, and the state of the network.
-    pub fn look(&self, now: Time, priority: Priority, is_long: bool) -> (Standing, Network) {
+    /// What a decision is to go by: where a request that has so many tokens to compute stands, and
+    /// the state of the network.
+    pub fn look(&self, now: Time, priority: Priority, tokens: u32) -> (Standing, Network) {
+        let is_long = tokens >= SHORT_TOKENS;
         self.door.at(now, |State { entries, shares, window, overload, .. }| {
             let entry = &mut entries[self.key];
             if entry.waits_as.is_none() {
@@ -191,13 +196,16 @@ impl Ticket {
                 shares.begin_wait(now, entry.tenant, is_long);
             }
             let standing = shares.standing(now, entry.tenant, is_long);
-            let is_excess = crate::knob!("EX", 1.0) > 0.0
-                && is_long
-                && priority == Priority::Interactive
-                && overload.blames(now, entry.tenant);
+            let is_excess =
+                is_long && priority == Priority::Interactive && overload.blames(now, entry.tenant);
             let priority = if is_excess { Priority::Excess } else { priority };
             (Standing { priority, ..standing }, window.network(now))
         })
+    }
+
+    /// The label of a job that will be served for so long.
+    pub fn label(&self, standing: Standing, service_s: f32) -> Standing {
+        Standing { usage: standing.usage + service_s / self.weight, ..standing }
     }
 
     /// Whether an order that stands for so many tokens may leave. If not, the request is in line.
@@ -210,22 +218,8 @@ impl Ticket {
             }
             let entry = &mut state.entries[self.key];
             if entry.place.is_none() && !entry.is_called {
-                // The bits of floats that are not negative are in their order.
-                let place = (
-                    standing.priority,
-                    if crate::knob!("CAP", 0.0) > 0.0 {
-                        standing.usage.to_bits()
-                    } else {
-                        (1.0 + standing.usage).log2() as u32 * 2
-                            + u32::from(crate::knob!("SF", 0.0) > 0.0 && tokens >= 2048)
-                    },
-                    if crate::knob!("LIFO", 1.0) > 0.0 {
-                        Time::from_nanos(u64::MAX - entry.arrived.as_nanos())
-                    } else {
-                        entry.arrived
-                    },
-                    self.key,
-                );
+                let level = (1.0 + standing.usage).log2() as u32;
+                let place = (standing.priority, level, Reverse(entry.arrived), self.key);
                 state.line.insert(*entry.place.insert(place), FIXED_TOKENS + tokens);
             }
             state.call();
@@ -242,7 +236,12 @@ impl Ticket {
                 entry.is_charged = true;
                 shares.charge(now, entry.tenant, is_long, service_s);
             }
-            overload.passed(now, FIXED_TOKENS + tokens, entry.held_since.take().is_some());
+            overload.passed(
+                now,
+                entry.tenant,
+                FIXED_TOKENS + tokens,
+                entry.held_since.take().is_some(),
+            );
         });
     }
 
@@ -291,7 +290,7 @@ impl Drop for Ticket {
         if state.leave_line(self.key) {
             state.call();
         }
-        let Entry { tenant, weight, arrived, .. } = state.entries.remove(self.key);
-        state.shares.close(tenant, weight, arrived);
+        let Entry { tenant, arrived, .. } = state.entries.remove(self.key);
+        state.shares.close(tenant, self.weight, arrived);
     }
 }

@@ -3,7 +3,13 @@
 use foldhash::HashMap;
 
 use crate::scheduler::Standing;
-use crate::{TenantTag, Time, knob};
+use crate::{TenantTag, Time};
+
+/// The time constant with which a flood is noticed, and forgiven.
+const RECENT_S: f32 = 2.0;
+/// A tenant's short jobs or its long ones are backlogged if they take so many times their own
+/// service. A crowd that the fleet can carry stays below this.
+const BACKLOGGED_SLOWDOWN: [f32; 2] = [20.0, 5.0];
 
 /// A tenant's short jobs or its long ones. They are kept apart, or one cold prompt would hold up
 /// its tenant's cache hits for seconds.
@@ -11,8 +17,9 @@ use crate::{TenantTag, Time, knob};
 struct Class {
     waiting: u32,
     served_s: f32,
-    /// The time that its requests spent without a first token, added up.
-    waited_s: f32,
+    /// The recent means of its requests that had no first token, and of those being served.
+    mean_waiting: f32,
+    in_service: f32,
 }
 
 /// The sum of some requests' ages, each over its tenant's weight.
@@ -53,12 +60,13 @@ pub(super) struct Shares {
 impl Shares {
     fn account(&mut self, now: Time, tenant: TenantTag) -> &mut Account {
         let account = self.accounts.entry(tenant).or_default();
-        let kept = (-(now - account.at).as_secs_f32() / Standing::MEMORY_S).exp();
+        let passed_s = (now - account.at).as_secs_f32();
+        let [kept, recent] = [Standing::MEMORY_S, RECENT_S].map(|it| (-passed_s / it).exp());
         account.at = account.at.max(now);
         for class in &mut account.classes {
             class.served_s *= kept;
-            class.waited_s =
-                kept * class.waited_s + (1.0 - kept) * Standing::MEMORY_S * class.waiting as f32;
+            class.in_service *= recent;
+            class.mean_waiting += (1.0 - recent) * (class.waiting as f32 - class.mean_waiting);
         }
         account
     }
@@ -97,7 +105,9 @@ impl Shares {
     }
 
     pub fn charge(&mut self, now: Time, tenant: TenantTag, is_long: bool, seconds: f32) {
-        self.account(now, tenant).classes[usize::from(is_long)].served_s += seconds;
+        let class = &mut self.account(now, tenant).classes[usize::from(is_long)];
+        class.served_s += seconds;
+        class.in_service += seconds / RECENT_S;
     }
 
     /// The usage that counts against a short job or a long one, and whether the tenant is heavy.
@@ -108,14 +118,13 @@ impl Shares {
         let mean = self.ages.at(now) / f64::from(self.present.max(1));
         let account = self.account(now, tenant);
         let classes = account.classes[..=usize::from(is_long)].iter();
-        let waited_s = classes.clone().fold(0.0, |most, it| it.waited_s.max(most));
+        let waiting = classes.clone().fold(0.0, |most, it| it.mean_waiting.max(most));
         let served_s: f32 = classes.map(|it| it.served_s).sum();
         let own = account.classes[usize::from(is_long)];
-        let most = if is_long { knob!("KL", 5.0) } else { knob!("KS", 20.0) };
         Standing {
-            usage: served_s / account.weight
-                + Standing::ALWAYS_WAITING_S * (waited_s / Standing::MEMORY_S).min(1.0),
-            is_backlogged: own.waited_s > most * own.served_s,
+            usage: served_s / account.weight + Standing::ALWAYS_WAITING_S * waiting.min(1.0),
+            is_backlogged: own.mean_waiting
+                > BACKLOGGED_SLOWDOWN[usize::from(is_long)] * own.in_service,
             is_heavy: 2.0 * account.ages.at(now) >= mean - 1e-6,
             ..Standing::default()
         }

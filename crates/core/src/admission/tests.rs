@@ -44,7 +44,7 @@ impl Path {
                     self.held.push((ticket, who, arrived));
                     continue;
                 }
-                let (standing, network) = ticket.look(now, Priority::Interactive, false);
+                let (standing, network) = ticket.look(now, Priority::Interactive, 200);
                 if !ticket.pass(now, standing, 200) {
                     match ticket.hold(now, 200) >= Overload::PATIENCE && ticket.is_blamed(now) {
                         true => refused[who] += 1,
@@ -118,7 +118,7 @@ fn a_burst_is_no_overload_however_long_it_takes_to_serve() {
     (0..1000).for_each(|_| overload.held(now, tenant, 1));
     for step in 0..1000 {
         now += 10 * STEP;
-        overload.passed(now, 1, true);
+        overload.passed(now, tenant, 1, true);
         if step % 2 == 0 {
             overload.held(now, tenant, 1);
         }

@@ -14,9 +14,9 @@ use std::time::Duration;
 
 use super::FIXED_TOKENS;
 use super::link::{LinkDelay, Ping, Pong};
+use crate::Time;
 use crate::scheduler::Meter;
 use crate::wire::TokenSources;
-use crate::{Time, knob};
 
 /// The queueing delay that is aimed for. It is half of the limit on extra wait.
 const TARGET_S: f32 = 0.25;
@@ -81,7 +81,7 @@ impl Window {
             (sample.1, self.least) = (Some(delay), least);
         }
         let Some(limit) = &mut self.limit else { return };
-        let round_trip_s = |distance_s| knob!("TGT", TARGET_S) + least.as_secs_f32() + distance_s;
+        let round_trip_s = |distance_s| TARGET_S + least.as_secs_f32() + distance_s;
         limit
             .draining
             .iter_mut()
@@ -130,7 +130,7 @@ impl Window {
     fn judge(&mut self, now: Time) {
         while self.samples.pop_front_if(|(sent, _)| now - *sent >= MEMORY).is_some() {}
         self.forget_stuck(now);
-        let standing_s = self.distance_s + knob!("STAND", 0.5) * TARGET_S;
+        let standing_s = self.distance_s + TARGET_S / 2.0;
         let delay_s = |&(sent, delay): &(Time, Option<Duration>)| {
             let age = (now - sent).saturating_sub(self.least);
             (age.as_secs_f32() > standing_s).then(|| delay.unwrap_or(age).as_secs_f32())
@@ -171,7 +171,7 @@ impl Window {
         let in_flight: f32 = self.in_flight.iter().map(|&(_, work)| work as f32).sum();
         if is_needed && in_flight >= limit.work || limit.draining.is_some() {
             limit.needed = now;
-            if now - limit.drained >= MEMORY.mul_f32(knob!("REDRAIN", 2.0)) {
+            if now - limit.drained >= 2 * MEMORY {
                 limit.draining.get_or_insert((now, Vec::new()));
             }
         }

@@ -13,7 +13,7 @@ use crate::index::Slot;
 use crate::scheduler::{Demand, Estimate, Priority, SHORT_TOKENS, Standing};
 use crate::stream::{LEASE, PROBE_INTERVAL};
 use crate::wire::{InFlightPrefix, Load, Plan, Rank, Terms};
-use crate::{BLOCK_TOKENS, CHUNK_BLOCKS, Time, knob};
+use crate::{BLOCK_TOKENS, CHUNK_BLOCKS, Time};
 
 /// The other workers that are looked at for a short job and for a long one. Only long jobs are
 /// worth a wide search, and a sample keeps routers from all picking the same worker.
@@ -63,9 +63,7 @@ impl Search<'_> {
         let compute = estimate.compute.seconds;
         let counts = compute <= SMALL_PROMPT_S && self.standing.priority != Priority::Accepted;
         let left = self.left.as_secs_f32() - if counts { compute } else { 0.0 };
-        (knob!("QUEUE", QUEUE_S) + estimate.service() + self.waited.as_secs_f32())
-            .min(left)
-            .max(0.0)
+        (QUEUE_S + estimate.service() + self.waited.as_secs_f32()).min(left).max(0.0)
     }
 
     fn takes(&self, candidate: &Candidate) -> bool {
@@ -114,7 +112,7 @@ impl Pool {
         let uncached = choice.survey.uncached_tokens(query);
         let network;
         (choice.search.standing, network) =
-            ticket.look(query.now, search.standing.priority, uncached >= SHORT_TOKENS);
+            ticket.look(query.now, search.standing.priority, uncached);
         // A job that is handed back has to be sent twice.
         choice.search.is_choosy &= !network.is_limited;
         let best = choice.best(&network, &is_wanted).map_err(|obstacle| (obstacle, uncached))?;
@@ -122,6 +120,7 @@ impl Pool {
         if !ticket.pass(query.now, choice.search.standing, lacking) {
             return Err((Obstacle::Network, lacking));
         }
+        choice.search.standing = ticket.label(choice.search.standing, best.estimate.service());
         // Without a route, the worker has left since it was weighed.
         let Some(route) = choice.commit(&best) else {
             return self.route(query, search, ticket, is_wanted);
@@ -317,7 +316,7 @@ impl Choice<'_> {
         };
         let seconds = |seconds| Duration::try_from_secs_f32(seconds).unwrap_or(Duration::MAX);
         let max_wait = seconds(max_wait_s + SURPRISE_S);
-        let fair_time = seconds(knob!("QUEUE", QUEUE_S) + SURPRISE_S + 2.0 * estimate.service());
+        let fair_time = seconds(QUEUE_S + SURPRISE_S + 2.0 * estimate.service());
         let terms = Terms { rank, max_wait, standing };
         pool.common.lock().memory.observe(paces.copy_s(0, tokens.store as usize));
         let compute_from = pool.hasten(query, best, &paces, &mut plan);

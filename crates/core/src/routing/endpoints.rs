@@ -4,6 +4,7 @@ use std::sync::OnceLock;
 
 use parking_lot::RwLock;
 
+use super::Query;
 use crate::Time;
 use crate::admission::LinkDelay;
 use crate::index::Slot;
@@ -59,8 +60,9 @@ impl Endpoint {
         self.load.paces.compute > 0.0 && !self.load.draining && !self.load.down
     }
 
-    pub fn is_good_source(&self, now: Time) -> bool {
-        self.load.paces.peer > 0.0 && self.suspect_until <= now
+    /// One that is suspect but answers probes may serve peers, who do not wait long for it.
+    pub fn is_good_source(&self, query: &Query<'_>, slot: Slot) -> bool {
+        self.load.paces.peer > 0.0 && (self.suspect_until <= query.now || query.is_fresh(slot))
     }
 }
 

@@ -15,7 +15,7 @@ use crate::admission::{Overload, Share, Ticket};
 use crate::engine::Needs;
 use crate::index::Slot;
 use crate::model::OutputToken;
-use crate::scheduler::{Priority, SHORT_TOKENS, Standing};
+use crate::scheduler::{Priority, Standing};
 use crate::wire::{
     EngineResponse, EngineUsage, PROGRESS_INTERVAL, Plan, Rank, TokenSources, Update,
 };
@@ -376,7 +376,7 @@ impl Request {
         let sent = router.query(|pool, query| {
             let from = from.min(query.keys.len());
             let tokens = (query.tokens - from * BLOCK_TOKENS) as u32;
-            let (standing, network) = ticket.look(now, priority, tokens >= SHORT_TOKENS);
+            let (standing, network) = ticket.look(now, priority, tokens);
             let send =
                 || Action::SendPrompt(from, pool.send(now, slot, ticket, &network, (tokens, 0.0)));
             ticket.pass(now, standing, tokens).then(send).ok_or(tokens)

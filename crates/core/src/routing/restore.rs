@@ -37,7 +37,7 @@ impl Pool {
         let backlog = |&slot: &Slot| {
             self.endpoints.read(slot, |endpoint| {
                 let seconds = endpoint.load.inbound.seconds() + endpoint.load.outbound;
-                let is_fit = endpoint.is_open() && endpoint.is_good_source(query.now);
+                let is_fit = endpoint.is_open() && endpoint.is_good_source(query, slot);
                 is_fit.then(|| (seconds, endpoint.member.clone()))
             })
         };

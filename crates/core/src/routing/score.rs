@@ -5,7 +5,6 @@
 //! on the rest. Long jobs then run at nearly full pace, and no worker idles while one waits.
 
 use crate::index::Slot;
-use crate::knob;
 use crate::scheduler::{Demand, Estimate};
 use crate::wire::{Load, TokenSources};
 
@@ -50,10 +49,8 @@ impl Candidate {
             // One short job delays others little, but the rest of its session follows it here. So
             // it answers for the delay that this worker's short jobs cause together.
             let [short, long] = lane.rivals;
-            computing += if copy.seconds > 0.0 { knob!("MOVING", MOVING) * short } else { short };
-            computing += knob!("HK", 2.0)
-                * load.compute.short_share
-                * long.min(knob!("HELD", MOST_HELD_UP_S));
+            computing += if copy.seconds > 0.0 { MOVING * short } else { short };
+            computing += 2.0 * load.compute.short_share * long.min(MOST_HELD_UP_S);
         }
         let score = latency
             + computing * load.paces.compute / load.priced_pace()

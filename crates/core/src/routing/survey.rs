@@ -72,7 +72,7 @@ impl Survey {
         for (slot, reach) in others.filter(|&(_, reach)| reach > own) {
             let Some((outbound, source)) = endpoints.read(slot, |endpoint| {
                 endpoint
-                    .is_good_source(query.now)
+                    .is_good_source(query, slot)
                     .then(|| (endpoint.load.outbound, endpoint.member.clone()))
             }) else {
                 continue;

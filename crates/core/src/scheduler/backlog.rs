@@ -4,7 +4,11 @@ use serde::{Deserialize, Serialize};
 
 use super::queue::{flows, patience};
 use super::{Priority, Work};
-use crate::{TenantTag, knob};
+use crate::TenantTag;
+
+/// Once a short job or a long one has waited this long, each further second counts as a second of
+/// its work done, so shorter jobs cannot hold it back for ever.
+const AGEING_AFTER_S: [f32; 2] = [2.0, 1.5];
 
 /// One tenant's short jobs or its long ones.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -13,9 +17,9 @@ pub(super) struct Flow {
     pub priority: Priority,
     is_long: bool,
     seconds: f32,
-    /// As its newest job has it.
-    usage: f32,
-    pub is_backlogged: bool,
+    /// As its newest job has it. Of the flows that are overdue, the lightest goes first.
+    pub usage: f32,
+    is_backlogged: bool,
     /// How much longer its jobs give way to shorter ones.
     pub slack: f32,
     /// Those by which its first job and its last are ordered.
@@ -26,11 +30,7 @@ impl Flow {
     pub fn of(work: &Work) -> Self {
         let Work { tenant, standing, seconds, is_long, waiters, waited } = *work;
         let (each, waited) = (seconds / waiters as f32, waited.as_secs_f32());
-        // Long jobs grow shorter as they wait, or the longest would never begin. They never become
-        // short, since a cache hit behind one would wait for many times its own length.
-        let overdue =
-            (waited - if is_long { knob!("AGE", 1.5) } else { knob!("AGES", 2.0) }).max(0.0);
-        let length = each.min((each - overdue).max(knob!("FLOOR", -100.0) + each / 100.0));
+        let length = each - (waited - AGEING_AFTER_S[usize::from(is_long)]).max(0.0);
         Self {
             tenant,
             priority: standing.priority,
@@ -55,18 +55,16 @@ impl Flow {
     }
 
     /// Whether it goes ahead of another that is shorter, or has aged, once it is overdue.
+    ///
+    /// A long job passes only a tenant that is backlogged. Otherwise a crowd's cache hits would wait
+    /// for everyone's cold prompts, where holding those back a little would have done.
     pub fn may_pass(&self, other: &Self) -> bool {
         let is_hit = !self.is_long && (!other.is_long || 2.0 * self.usage < other.usage);
         self.priority == other.priority
             && self.priority != Priority::Accepted
             && self.tenant != other.tenant
-            && self.weight() < other.weight()
+            && self.usage < other.usage
             && (other.is_backlogged || is_hit)
-    }
-
-    /// Of the flows that are overdue, the lightest goes first.
-    pub fn weight(&self) -> f32 {
-        self.usage + self.lengths[0].max(0.0) * knob!("WL", 1.0)
     }
 
     /// The seconds of its work that are shorter than `length`, if they are spread evenly.
@@ -118,7 +116,7 @@ impl Backlog {
 
     pub fn is_plausible(&self) -> bool {
         let is_sound = |it: &Flow| {
-            it.seconds >= 0.0 && (it.seconds + it.weight() + it.slack + it.lengths[1]).is_finite()
+            it.seconds >= 0.0 && (it.seconds + it.usage + it.slack + it.lengths[1]).is_finite()
         };
         (0.0..=1.0).contains(&self.short_share) && self.flows.iter().all(is_sound)
     }
@@ -145,7 +143,7 @@ impl Backlog {
                 true => 0.0,
                 // Long jobs age while this one waits, so a little length does not let it pass them.
                 false if flow.is_long && new.is_long => {
-                    flow.shorter_than(new.seconds + knob!("MARGIN", 2.5))
+                    flow.shorter_than(new.seconds + AGEING_AFTER_S[0])
                 }
                 false => shorter,
             };
@@ -158,8 +156,7 @@ impl Backlog {
         }
         // Short work that is yet to come goes first too. Routers move it away from long jobs, so
         // only about half of it stays.
-        let is_passed = (new.is_long || new.is_backlogged && knob!("INF", 0.0) > 0.0)
-            && new.priority != Priority::Accepted;
+        let is_passed = new.is_long && new.priority != Priority::Accepted;
         let passing = if is_passed { self.short_share / 2.0 } else { 0.0 };
         let wait = (ahead + heavier.min(new.slack) + new.seconds) / (1.0 - passing) - new.seconds;
         Outlook { wait, ..outlook }

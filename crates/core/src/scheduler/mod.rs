@@ -57,8 +57,9 @@ pub struct Standing {
 }
 
 impl Standing {
-    /// Usage is forgotten with this time constant.
-    pub const MEMORY_S: f32 = 2.0;
+    /// Service is forgotten with this time constant. It spans many cold prompts, or weights would
+    /// count for little.
+    pub const MEMORY_S: f32 = 8.0;
     /// A tenant that always has a request waiting counts as having had so much more. Beside fifty
     /// busy tenants, each gets less than a quiet one asks for, and only this tells them apart.
     pub const ALWAYS_WAITING_S: f32 = 16.0;

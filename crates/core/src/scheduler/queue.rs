@@ -9,11 +9,10 @@ use smallvec::SmallVec;
 
 use super::Work;
 use super::backlog::Flow;
-use crate::knob;
 
-/// How long work of so many seconds gives way to shorter work.
+/// How long work of so many seconds gives way to shorter work: for about its own length.
 pub(super) fn patience(seconds: f32) -> f32 {
-    (seconds * knob!("PK", 1.0)).clamp(knob!("P0", 0.03), knob!("P1", 2.0))
+    seconds.clamp(0.03, 2.0)
 }
 
 /// Each flow with the job of it that goes first. `jobs` are in the order of their arrival.
@@ -43,6 +42,6 @@ pub fn next<T>(ready: impl Iterator<Item = (T, Work)>) -> Option<T> {
     })?;
     let first = flows[shortest].0;
     let due = all().filter(|&(at, it)| at == shortest || it.slack <= 0.0 && it.may_pass(&first));
-    let (lightest, _) = due.min_by(|(_, a), (_, b)| a.weight().total_cmp(&b.weight()))?;
+    let (lightest, _) = due.min_by(|(_, a), (_, b)| a.usage.total_cmp(&b.usage))?;
     Some(flows.swap_remove(lightest).1)
 }

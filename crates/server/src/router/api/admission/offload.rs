@@ -93,14 +93,14 @@ impl Turns {
         });
         let overload = &self.lines.overload;
         if let Some(turn) = turn.as_mut().now_or_never() {
-            overload.lock().passed(clock::now(), 1, false);
+            overload.lock().passed(clock::now(), self.tenant, 1, false);
             return Ok(turn);
         }
         // It waits on the same terms as at the router's door.
         overload.lock().held(clock::now(), self.tenant, 1);
         loop {
             if let Ok(turn) = tokio::time::timeout(Overload::PATIENCE, &mut turn).await {
-                overload.lock().passed(clock::now(), 1, true);
+                overload.lock().passed(clock::now(), self.tenant, 1, true);
                 return Ok(turn);
             }
             let is_late = Instant::now() + Overload::PATIENCE >= deadline;
