@@ -76,8 +76,8 @@ The last two seemed idle after five minutes of `returning`, and I had deleted th
   1.36 to 1.74 s at p90, because dead tails look useful under the prior. The price now follows the share
   of requests that really wait for the store.
 
-Each worker's own eviction cost stays in the score. It fills empty workers first, but made no measurable
-difference to a full fleet, and 2.5 times the weight was worse. A copy that a peer has taken is marked rather than
+Each worker's own eviction cost was part of the score at 4998ff3. It filled empty workers first, but made no measurable
+difference to a full fleet, and 2.5 times the weight was worse, so it is gone. A copy that a peer has taken is marked rather than
 dropped, so that a hot prefix's next use restores it. A prior of 0.4 in place of 0.1 for those cost 0.5 points.
 
 ## Fair shares

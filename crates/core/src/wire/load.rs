@@ -46,9 +46,6 @@ pub struct Load {
     pub outbound: f32,
     /// The blocks that jobs have pinned or are about to.
     pub memory: Occupancy,
-    /// The store reads a second that a new block would cause by displacing another. Zero while
-    /// there is room.
-    pub eviction_cost: f32,
     /// The jobs that are decoding or are about to.
     pub seats: Occupancy,
     /// The jobs that wait for their first token.
@@ -81,18 +78,9 @@ impl Load {
     /// Whether predictions can be made from these numbers.
     pub fn is_plausible(&self) -> bool {
         let Paces { compute, peer, store } = self.paces;
-        [
-            compute,
-            peer,
-            store,
-            self.latency,
-            self.crowding,
-            self.fetch_delay,
-            self.outbound,
-            self.eviction_cost,
-        ]
-        .iter()
-        .all(|n| n.is_finite() && *n >= 0.0)
+        [compute, peer, store, self.latency, self.crowding, self.fetch_delay, self.outbound]
+            .iter()
+            .all(|n| n.is_finite() && *n >= 0.0)
             && self.compute.is_plausible()
             && self.inbound.is_plausible()
     }

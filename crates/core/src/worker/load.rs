@@ -57,7 +57,6 @@ impl<K: Kernel> Worker<K> {
             inbound: Backlog::new(jobs().map(|job| job.link_work(now, &paces)), 0.0),
             outbound: self.outbound.promised_s(&self.paces),
             memory: Occupancy::new(pinned, self.cache.capacity()),
-            eviction_cost: self.cache.marginal_worth(now),
             seats: Occupancy::new(self.jobs(), MAX_ANSWERS),
             queue: Occupancy::new(self.jobs.len(), MAX_JOBS),
             latency: 0.0,

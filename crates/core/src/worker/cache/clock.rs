@@ -27,11 +27,7 @@ impl Clock {
 
     /// As of the last [`Self::tick`].
     pub fn now(&self) -> Time {
-        self.at(self.now)
-    }
-
-    pub fn at(&self, now: Time) -> Time {
-        now + self.lead
+        self.now + self.lead
     }
 
     pub fn tick(&mut self, now: Time) {

@@ -42,8 +42,6 @@ pub struct Eviction {
     pub newest: Option<Owner>,
     reviewed: Time,
     added_since: usize,
-    /// The worth of what would be evicted to make room for [`REVIEW_SHARE`], at the last review.
-    marginal_worth: f32,
 }
 
 #[derive(Default)]
@@ -63,7 +61,6 @@ impl Eviction {
             newest: None,
             reviewed: Time::ZERO,
             added_since: 0,
-            marginal_worth: 0.0,
         }
     }
 
@@ -113,36 +110,17 @@ impl Eviction {
         let (elapsed, share) = (now - self.reviewed, REVIEW_SHARE * self.capacity as f32);
         let room = self.capacity.saturating_sub(blocks) as f32;
         let is_due = elapsed >= REVIEW_INTERVAL || self.added_since as f32 >= share.max(128.0);
-        if room >= share {
-            self.marginal_worth = 0.0;
-        }
         if room >= share || !is_due {
             return;
         }
         (self.reviewed, self.added_since) = (now, 0);
         self.returns.fit(now, elapsed, runs.iter().map(|(_, run)| (&run.usage, run.keys.len())));
-        let mut worths = Vec::with_capacity(runs.len());
-        for (id, run) in runs.iter_mut().filter(|(_, run)| run.holds == 0) {
-            let worth = self.worth(now, run).to_bits();
-            worths.push((worth, run.keys.len() as u32));
-            if run.is_evictable() && run.rank.0 != worth {
+        for (id, run) in runs.iter_mut().filter(|(_, run)| run.is_evictable()) {
+            if run.rank.0 != self.worth(now, run).to_bits() {
                 self.withdraw(id as RunId, run);
                 self.offer(now, id as RunId, run);
             }
         }
-        worths.sort_unstable();
-        let mut freed = room;
-        let marginal = worths.iter().find(|&&(_, blocks)| {
-            freed += blocks as f32;
-            freed >= share
-        });
-        self.marginal_worth = marginal.map_or(1.0, |&(worth, _)| f32::from_bits(worth));
-    }
-
-    /// The worth of the blocks that new ones would displace. Zero while there is room.
-    pub fn marginal_worth(&self, now: Time) -> f32 {
-        // An idle worker holds no reviews, so the figure ages as the prior says.
-        self.marginal_worth / (1.0 + self.marginal_worth * (now - self.reviewed).as_secs_f32())
     }
 
     fn worth(&self, now: Time, run: &Run) -> f32 {

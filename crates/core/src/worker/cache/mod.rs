@@ -158,11 +158,6 @@ impl Cache {
         self.in_transit = blocks;
     }
 
-    /// The store reads that a block of new memory would cause each second, by displacing another.
-    pub fn marginal_worth(&self, now: Time) -> f32 {
-        self.eviction.marginal_worth(self.clock.at(now))
-    }
-
     /// Moves `pin` over as many of `keys` as are held. The first of them is at the pin.
     pub fn advance(&mut self, pin: &mut Pin, mut keys: &[BlockKey]) {
         let (mut reached, mut position) = (None, pin.position);
