@@ -32,9 +32,14 @@ spec:
             - --port=8100
             - --enable-prefix-caching
             - --enable-prompt-tokens-details
+            # Without these, vLLM refuses a chat with tools. The parsers depend on the model.
+            - --enable-auto-tool-choice
+            - --tool-call-parser=hermes
+            - --reasoning-parser=qwen3
+            # Each data-parallel rank adds its number to both ports, so they lie well apart.
             - >-
               --kv-events-config={"enable_kv_cache_events": true, "publisher": "zmq",
-              "endpoint": "tcp://127.0.0.1:5557", "replay_endpoint": "tcp://127.0.0.1:5558"}
+              "endpoint": "tcp://127.0.0.1:5557", "replay_endpoint": "tcp://127.0.0.1:5657"}
           env:
             - {name: HOME, value: /cache}
             - {name: USER, value: vllm}
@@ -53,7 +58,7 @@ spec:
             - --engine=http://127.0.0.1:8100
             - --engine-events=tcp://127.0.0.1:5557
             - --bind-events
-            - --engine-replay=tcp://127.0.0.1:5558
+            - --engine-replay=tcp://127.0.0.1:5657
           envFrom:
             - configMapRef: {name: quillpath}
           env:

@@ -24,14 +24,14 @@ def free_address():
 class Nodes:
     """One router, and the bridges that join it."""
 
-    def __init__(self, folder, stack):
+    def __init__(self, folder, stack, *router_flags):
         self.folder, self.stack = folder, stack
         self.bridges = {}
         entries = (f'[tenants.{name}]\nkeys = ["{key}"]\n' for name, key in KEYS.items())
         (folder / "tenants.toml").write_text("".join(entries))
         clients, self.listen = free_address(), free_address()
         flags = [f"--http={clients}", f"--listen={self.listen}", f"--tenants={folder}/tenants.toml"]
-        self.router = self.node("router", "router", *flags)
+        self.router = self.node("router", "router", *flags, *router_flags)
         self.router.url = f"http://{clients}"
 
     def spawn(self, *argv):

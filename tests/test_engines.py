@@ -14,14 +14,16 @@ from clients import bearer
 from cluster import eventually, request
 from test_bridge import Nodes
 
+LLAMA = {"id": "m", "owned_by": "llamacpp", "meta": {"n_ctx_train": 32768}}
+
 
 class Engine(ThreadingHTTPServer):
     """Its tokens are the characters of a request's prompt or messages."""
 
-    def __init__(self, cards=({"id": "m"},), heeds_salts=True, ranks=1):
+    def __init__(self, cards=({"id": "m"},), heeds_salts=True, ranks=(0,), settings=None):
         super().__init__(("127.0.0.1", 0), Handler)
         self.cards, self.heeds_salts, self.ranks = cards, heeds_salts, ranks
-        self.cache, self.chats = [], []
+        self.cache, self.chats, self.settings, self.running = [], [], settings, 0
         self.is_loaded, self.may_answer = True, threading.Event()
         self.may_answer.set()
         threading.Thread(target=self.serve_forever, args=[0.05], daemon=True).start()
@@ -37,9 +39,12 @@ class Handler(BaseHTTPRequestHandler):
         self.wfile.write((body if isinstance(body, str) else json.dumps(body)).encode())
 
     def do_GET(self):
-        gauges = (f'vllm:num_requests_running{{engine="{n}"}} 0' for n in range(self.server.ranks))
-        body = "\n".join(gauges) if self.path == "/metrics" else {"data": self.server.cards}
-        self.reply(200 if self.server.is_loaded else 503, body)
+        engine = self.server
+        gauges = (
+            f'vllm:num_requests_running{{engine="{n}"}} {engine.running}' for n in engine.ranks
+        )
+        pages = {"/metrics": "\n".join(gauges), "/v1/models": {"data": engine.cards}}
+        self.reply(200 if engine.is_loaded else 503, pages.get(self.path, engine.settings))
 
     def do_POST(self):
         engine, body = self.server, json.loads(self.rfile.read(int(self.headers["content-length"])))
@@ -84,12 +89,12 @@ def worker(response):
 
 
 def test_sessions_stay_on_their_rank_of_an_engine_without_events(fleet):
-    engine = fleet.join("e", Engine(ranks=3))
+    engine = fleet.join("e", Engine(ranks=(3, 4, 5)))
     fleet.await_ready()
     for session in range(6):
         first = f"session {session} " * 1000
         name = worker(fleet.chat(first))
-        assert name == f"e.{engine.chats[-1]['rank']}"
+        assert name == f"e.{3 + int(engine.chats[-1]['rank'])}"
 
         def is_credited(first=first):
             body = {"tenant": "acme", "messages": [{"role": "user", "content": first}]}
@@ -106,11 +111,82 @@ def test_aliases_and_adapters_reach_the_engines_that_list_them(fleet):
     fleet.await_ready()
     for _ in range(4):
         assert [worker(fleet.chat(model=it)) for it in ("latest", "sql")] == ["plain", "tuned"]
-    assert tuned.chats[-1]["model"] == "m:sql"
+    assert [it.chats[-1]["model"] for it in (plain, tuned)] == ["latest", "m:sql"]
     assert tuned.chats[-1]["cache_salt"] != plain.chats[-1]["cache_salt"]
     cards = request(f"{fleet.router.url}/v1/models", headers=bearer()).json()["data"]
     listed = {card["id"]: (card["max_model_len"], card["parent"]) for card in cards}
     assert listed == {"m": (500_000, None), "latest": (500_000, None), "sql": (500_000, "m")}
+
+
+def test_a_routers_aliases_reach_the_engine_under_its_own_names(tmp_path):
+    aliases = ["claude-*-sql=sql", "claude-*=m", "fast=m", "m=sql", "lost=gone"]
+    with contextlib.ExitStack() as stack:
+        fleet = Fleet(tmp_path, stack, *(f"--model-alias={alias}" for alias in aliases))
+        engine = fleet.join("e", Engine([{"id": "m"}, {"id": "sql", "parent": "m"}]))
+        fleet.await_ready()
+        for name in ("claude-opus-9", "claude-x-sql", "fast", "m"):
+            worker(fleet.chat(model=name))
+        assert [chat["model"] for chat in engine.chats] == ["m", "sql", "m", "m"]
+        assert len({chat["cache_salt"] for chat in engine.chats}) == 2
+        assert fleet.chat(model="my-claude-x").status == 404
+        assert "`gone` does not exist" in fleet.chat(model="lost").text
+        cards = request(f"{fleet.router.url}/v1/models", headers=bearer()).json()["data"]
+        assert [card["id"] for card in cards] == ["m", "sql", "fast"]
+        body = {"tenant": "acme", "model": "claude-opus-9", "prompt": "Hello"}
+        assert fleet.router.call("/explain", body).json()["candidates"]
+
+
+@pytest.mark.parametrize(
+    ("card", "settings", "window"),
+    [
+        (LLAMA, {"default_generation_settings": {"n_ctx": 8192}}, 8192),
+        ({"owned_by": "sglang", "max_model_len": 32768}, {"max_total_num_tokens": 9000}, 9000),
+        ({"context_length": 4096}, None, 4096),
+        ({}, None, None),
+    ],
+)
+def test_a_router_gives_each_kind_of_engines_window(fleet, card, settings, window):
+    fleet.join("e", Engine([card | {"id": "m"}], settings=settings))
+    fleet.await_ready()
+    url, anthropic = f"{fleet.router.url}/v1/models/m", {"anthropic-version": "2023-06-01"}
+    assert request(url, headers=bearer()).json()["max_model_len"] == window
+    assert request(url, headers=bearer() | anthropic).json()["max_input_tokens"] == window
+
+
+def test_a_prompt_in_one_of_llama_cpps_slots_earns_no_credit_while_it_is_in_use(fleet):
+    engine = fleet.join("e", Engine([LLAMA], settings={"total_slots": 4}))
+    fleet.await_ready()
+    text = "opening " * 1000
+
+    def holders():
+        body = {"tenant": "acme", "messages": [{"role": "user", "content": text}]}
+        return fleet.router.call("/explain", body).json()["holders"]
+
+    worker(fleet.chat(text))
+    eventually(holders, "credit")
+    engine.may_answer.clear()
+    with ThreadPoolExecutor() as pool:
+        answer = pool.submit(fleet.chat, text, "Go on")
+        try:
+            eventually(lambda: not holders(), "credit to end")
+        finally:
+            engine.may_answer.set()
+        worker(answer.result())
+    eventually(holders, "credit to return")
+
+
+def test_a_dead_engines_requests_are_no_longer_shown(fleet):
+    engine = fleet.join("e", Engine())
+    engine.running = 5
+    fleet.await_ready()
+
+    def shows(count):
+        return f"bridge_engine_running {count}" in fleet.bridges["e"].call("/metrics").text
+
+    eventually(lambda: shows(5), "the engine's count")
+    engine.shutdown()
+    engine.server_close()
+    eventually(lambda: shows(0), "the count to go")
 
 
 def test_a_new_version_takes_whole_sessions_and_shares_no_cache(fleet):

@@ -5,12 +5,12 @@
 #![no_main]
 
 use quillpath_core::Time;
-use quillpath_core::engine::{Batch, Mirror};
+use quillpath_core::engine::{Batch, Evidence, Mirror};
 use quillpath_core::model::ModelSpec;
 use quillpath_core::wire::Event;
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
-    let mut mirror = Mirror::new(ModelSpec::engine("model"), None, true, 1);
+    let mut mirror = Mirror::new(ModelSpec::engine("model"), None, Evidence::Events, 1);
     mirror.replayed(mirror.probe(Time::ZERO), &[], true);
     mirror.expire(Time::ZERO, true);
     let mut sequence = 0;

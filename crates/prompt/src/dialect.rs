@@ -18,6 +18,8 @@ pub enum Dialect {
     #[default]
     Vllm,
     Sglang,
+    /// SGLang 0.5.
+    OldSglang,
 }
 
 impl Dialect {
@@ -25,7 +27,7 @@ impl Dialect {
     pub(crate) fn variables(self, chat: &Chat, needs: &Needs) -> Record {
         match self {
             Self::Vllm => vllm::variables(chat, needs),
-            Self::Sglang => sglang::variables(chat, needs),
+            Self::Sglang | Self::OldSglang => sglang::variables(chat, needs, self),
         }
     }
 }
@@ -136,7 +138,7 @@ mod sglang {
 
     const TOOL_ORDER: [&str; 5] = ["description", "name", "parameters", "strict", "defer_loading"];
 
-    pub fn variables(chat: &Chat, needs: &Needs) -> Record {
+    pub fn variables(chat: &Chat, needs: &Needs, dialect: Dialect) -> Record {
         let mut messages: Vec<_> =
             chat.messages.iter().map(|it| message(it, needs.parts_for_sglang)).collect();
         // It reads a final answer as the user's, unless the answer is to be continued.
@@ -150,7 +152,7 @@ mod sglang {
             }
         }
         let variables = (Record::default().with("messages", list(messages)))
-            .with("tools", tools(chat))
+            .with("tools", tools(chat, dialect))
             .with("documents", ())
             // Nemotron's templates have this switch in place of an effort.
             .with_some(
@@ -166,7 +168,7 @@ mod sglang {
     }
 
     /// Only the tools that `tool_choice` allows, with their fields in the client's order.
-    fn tools(chat: &Chat) -> Option<Value> {
+    fn tools(chat: &Chat, dialect: Dialect) -> Option<Value> {
         let choice = chat.tool_choice.clone().unwrap_or_default();
         let name = |function: &Value| function.get_attr("name").ok();
         let chosen = choice.get_attr("function").ok().and_then(|function| name(&function));
@@ -176,7 +178,9 @@ mod sglang {
         let tools: Vec<_> = (chat.tools.iter().flatten().filter(is_allowed))
             .map(|tool| {
                 let given = Record::of(&tool.function).into_iter().flat_map(Record::fields);
-                tool_value(tool, given.map(|(name, _)| &**name).chain(TOOL_ORDER))
+                let value = tool_value(tool, given.map(|(name, _)| &**name).chain(TOOL_ORDER));
+                let adds_null = dialect == Dialect::OldSglang && tool.defer_loading.is_none();
+                value.with_some("defer_loading", adds_null.then_some(()))
             })
             .collect();
         (!tools.is_empty()).then(|| list(tools))

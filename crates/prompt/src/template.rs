@@ -90,12 +90,15 @@ impl Template {
         let outcome = match dialect {
             Dialect::Vllm => self.run(variables, bounds),
             // SGLang tries again with tools as bare functions, which some templates expect.
-            Dialect::Sglang => self.run(variables.clone(), bounds).or_else(|error| {
-                let tools = variables.get("tools").and_then(|tools| read::items(tools).ok());
-                let tools = tools.filter(|_| error.kind() != ErrorKind::OutOfFuel).ok_or(error)?;
-                let bare = list(tools.iter().flat_map(|tool| tool.get_attr("function")));
-                self.run(variables.clone().with("tools", bare), bounds)
-            }),
+            Dialect::Sglang | Dialect::OldSglang => {
+                self.run(variables.clone(), bounds).or_else(|error| {
+                    let tools = variables.get("tools").and_then(|tools| read::items(tools).ok());
+                    let tools =
+                        tools.filter(|_| error.kind() != ErrorKind::OutOfFuel).ok_or(error)?;
+                    let bare = list(tools.iter().flat_map(|tool| tool.get_attr("function")));
+                    self.run(variables.clone().with("tools", bare), bounds)
+                })
+            }
         };
         let refuse = |problem: &str| Err(BadRequest::field("messages", problem));
         let mut text = match outcome {
@@ -124,7 +127,7 @@ impl Template {
                         "the template drops the final message",
                     )
                 })?),
-                Dialect::Sglang => text.extend_from_slice(last.as_bytes()),
+                Dialect::Sglang | Dialect::OldSglang => text.extend_from_slice(last.as_bytes()),
             }
         }
         Ok(Some(text))

@@ -60,8 +60,9 @@ impl fmt::Display for Cause {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
             Self::PromptLength => {
-                "routers and the engine count different prompt lengths: the routers' --tokenizer \
-                 probably lacks this model's tokeniser or chat template"
+                "routers and the engine count different prompt lengths: either the engine \
+                 prepares chats in another way, by its release or its own template settings, or \
+                 the routers' --tokenizer is not this model's"
             }
             Self::UnforeseenHits => {
                 "the engine hits where routers predict misses: their tokeniser or chat template \
@@ -69,7 +70,8 @@ impl fmt::Display for Cause {
             }
             Self::MissedHits => {
                 "the engine misses where routers predict hits: its events probably come from \
-                 another engine or rank, or the model's hybrid cache evicts in other groups"
+                 another engine or rank, or a hybrid model has kept no window at the end of a \
+                 shared opening"
             }
         })
     }

@@ -24,7 +24,7 @@ pub struct Catalog {
 /// What tells the engines that may answer a request from the others of its model.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Needs {
-    alias: Option<String>,
+    pub alias: Option<String>,
     pub adapter: Option<String>,
     /// The version that its session falls to, or `Some(None)` for any that sets no share.
     version: Option<Option<String>>,
@@ -36,8 +36,8 @@ impl Catalog {
     pub fn new<'a>(offers: impl Iterator<Item = (&'a Offer, bool)> + Clone) -> Self {
         let all = offers.clone().map(|(offer, _)| offer);
         let open = offers.filter(|&(_, is_open)| is_open).map(|(offer, _)| offer);
-        let count = |kind: &EngineKind| all.clone().filter(|offer| offer.kind == *kind).count();
-        let kinds = [EngineKind::Sglang, EngineKind::Vllm, EngineKind::Other];
+        let kinds = all.clone().map(|offer| offer.kind);
+        let count = |kind: &EngineKind| kinds.clone().filter(|other| other == kind).count();
         let mut versions = BTreeMap::new();
         for (version, percent) in open.clone().filter_map(Offer::share) {
             // While a share is being raised, engines differ, and every router must choose alike.
@@ -47,7 +47,10 @@ impl Catalog {
         // An engine that is down has not shown whom it serves.
         let tenants: Option<BTreeSet<_>> = open.clone().map(|it| it.only_tenant.clone()).collect();
         Self {
-            kind: kinds.into_iter().max_by_key(count).unwrap_or_default(),
+            kind: BTreeSet::from_iter(kinds.clone())
+                .into_iter()
+                .max_by_key(count)
+                .unwrap_or_default(),
             window: all.clone().filter_map(|offer| offer.window).max(),
             aliases: all.clone().flat_map(|offer| offer.aliases.clone()).collect(),
             adapters: all.clone().flat_map(|offer| offer.adapters.clone()).collect(),

@@ -13,7 +13,7 @@ mod tests;
 pub use self::alarm::{Agreement, Alarm, Cause, Counts};
 pub use self::catalog::{Catalog, Needs};
 pub use self::isolation::{Barred, Isolation, SaltCheck};
-pub use self::mirror::{BadBatch, Batch, Mirror, PROOF_LIFE, Stamp, Verdict, trial_salt};
+pub use self::mirror::{BadBatch, Batch, Evidence, Mirror, PROOF_LIFE, Stamp, Verdict, trial_salt};
 pub use self::offer::{EngineKind, Offer};
 pub use self::pulse::Pulse;
 pub use self::queue::{Entry, Gauges, Queue, Ticket, Turn};

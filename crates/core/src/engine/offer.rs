@@ -5,12 +5,23 @@ use serde::{Deserialize, Serialize};
 use crate::Tenant;
 
 /// Engines turn one request into different tokens.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub enum EngineKind {
     Vllm,
     Sglang,
     #[default]
     Other,
+    /// Its releases before 1.0.
+    OldSglang,
+    LlamaCpp,
+}
+
+impl EngineKind {
+    pub fn is_sglang(self) -> bool {
+        matches!(self, Self::Sglang | Self::OldSglang)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

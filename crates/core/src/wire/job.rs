@@ -169,6 +169,8 @@ pub struct Relay {
     pub is_rendered: bool,
     /// The LoRA adapter that the request names.
     pub adapter: Option<String>,
+    /// The engine's other name for the model, if the request is for that.
+    pub alias: Option<String>,
     /// The most tokens that any engine holds, which a cache that they share may hold too.
     pub cached_anywhere: u32,
     /// One for each of the prompt's blocks.

@@ -128,3 +128,13 @@ fn each_engine_prepares_a_chat_in_its_own_way() {
         assert_eq!(tokenizer.encode(&body), tokenizer.encode_text(&text), "{dialect:?}");
     }
 }
+
+#[test]
+fn old_sglang_adds_a_null_to_each_tool() {
+    let tokenizer =
+        configured(json!({"chat_template": "{{ tools[0].items() | list | last | tojson }}"}));
+    let body = json!({"tools": [{"function": {"name": "f"}}], "messages": [user(json!("a"))]});
+    let mut body = Body::parse(Kind::Chat, body.to_string().into()).unwrap();
+    body.dialect = Dialect::OldSglang;
+    assert_eq!(tokenizer.encode(&body), tokenizer.encode_text(r#"["defer_loading", null]"#));
+}

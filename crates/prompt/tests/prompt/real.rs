@@ -27,7 +27,11 @@ struct Case {
 impl Case {
     fn body(&self) -> Body {
         let mut body = Body::parse(Kind::Tokenize, self.request.to_string().into()).unwrap();
-        body.dialect = if self.engine == "sglang" { Dialect::Sglang } else { Dialect::Vllm };
+        body.dialect = match &self.engine[..] {
+            "sglang" => Dialect::Sglang,
+            "old-sglang" => Dialect::OldSglang,
+            _ => Dialect::Vllm,
+        };
         body
     }
 }

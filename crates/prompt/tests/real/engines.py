@@ -1,6 +1,6 @@
 """Records what an engine's own code makes of each request, with every template that `trl` ships.
 
-Usage: engines.py vllm|sglang MODEL_FOLDER TEMPLATES_FOLDER OUTPUT_FOLDER
+Usage: engines.py vllm|sglang|old-sglang MODEL_FOLDER TEMPLATES_FOLDER OUTPUT_FOLDER
 
 Run it with the Python in which that engine is installed. No weights are loaded. It writes model
 folders with an `expected.json`, as prepare.py does, and leaves out what the engine refuses.
@@ -86,11 +86,11 @@ def record(engine: str, model: Path, template: Path, folder: Path) -> int:
     config["tokenizer_class"] = "PreTrainedTokenizerFast"
     (folder / "tokenizer_config.json").write_text(json.dumps(config))
     shutil.copy(template, folder / "chat_template.jinja")
-    render = {"vllm": vllm, "sglang": sglang}[engine](folder)
+    render = {"vllm": vllm, "sglang": sglang, "old-sglang": sglang}[engine](folder)
     cases = []
     for request in CHATS:
         # SGLang tokenises the text to continue by itself, which can change the last tokens.
-        if engine == "sglang" and request.get("continue_final_message"):
+        if engine != "vllm" and request.get("continue_final_message"):
             continue
         try:
             tokens = render(copy.deepcopy(request))

@@ -37,7 +37,7 @@ pub enum Command {
     #[command(after_help = "\
 Example:
   quillpath bridge --name gpu-0 --engine http://127.0.0.1:8000 \\
-      --engine-events tcp://127.0.0.1:5557 --engine-replay tcp://127.0.0.1:5558 \\
+      --engine-events tcp://127.0.0.1:5557 --engine-replay tcp://127.0.0.1:5657 \\
       --routers 127.0.0.1:9002")]
     Bridge(Box<quillpath_server::bridge::Args>),
     /// Send traffic at a set rate, check every answer, and report the waits

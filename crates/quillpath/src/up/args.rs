@@ -46,6 +46,11 @@ pub struct Args {
     #[command(flatten)]
     pub model: ModelArgs,
 
+    /// Another name for a model, in which * stands for any text, as in 'claude-*=coder'. May be
+    /// repeated, and the first that matches counts
+    #[arg(long, value_name = "NAME=MODEL")]
+    pub model_alias: Vec<quillpath_server::router::api::Alias>,
+
     /// Multiplies every pace of the workers
     #[arg(long, value_name = "X", default_value_t = 1.0, value_parser = positive)]
     pub speed: f32,

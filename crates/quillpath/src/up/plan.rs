@@ -109,6 +109,7 @@ fn role_flags(
     let extra = match role {
         Role::Router => {
             argv.path("tenants", args.tenants.as_deref())?;
+            args.model_alias.iter().for_each(|alias| argv.flag("model-alias", alias));
             &args.router_arg
         }
         Role::Worker => {

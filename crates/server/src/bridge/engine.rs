@@ -1,5 +1,6 @@
 //! An engine's HTTP API.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
@@ -13,6 +14,7 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use quillpath_core::engine::EngineKind;
 use quillpath_core::engine::Gauges;
+use serde_json::Value;
 
 use super::body::Usage;
 use super::gauges;
@@ -22,12 +24,15 @@ pub const MAX_REPLY_BYTES: usize = 16 << 20;
 
 /// The most aliases, and the most adapters, that are offered. Every report of load names them.
 const MAX_NAMES: usize = 256;
+/// Where servers put a model's window in `/v1/models`.
+const WINDOW_FIELDS: [&str; 5] =
+    ["/max_model_len", "/meta/n_ctx", "/context_length", "/context_window", "/max_context_length"];
 
 #[derive(Debug, thiserror::Error)]
 #[error("the engine's response is over the limit of {} MiB; ask for a stream", MAX_REPLY_BYTES >> 20)]
 pub struct TooLong;
 
-/// What the engine says at `/v1/models`.
+/// What the engine says that it serves.
 #[derive(Clone, Default, PartialEq)]
 pub struct Listing {
     pub name: String,
@@ -35,13 +40,42 @@ pub struct Listing {
     pub window: Option<u32>,
     pub aliases: Vec<String>,
     pub adapters: Vec<String>,
+    /// How many requests llama.cpp runs at once.
+    pub slots: Option<u32>,
+}
+
+impl Listing {
+    /// What to ask the engine for. The client's own word may be an alias that only routers know.
+    pub fn name_for(&self, model: &str, adapter: Option<&str>) -> String {
+        match adapter {
+            // SGLang answers with the base model unless an adapter is spelt in this way.
+            Some(adapter) if self.kind.is_sglang() => format!("{}:{adapter}", self.name),
+            _ => adapter.unwrap_or(model).to_owned(),
+        }
+    }
+
+    /// Adds what the engine's [settings](Engine::settings) say.
+    pub fn refined(mut self, settings: &Value) -> Self {
+        let number = |path| settings.pointer(path)?.as_u64()?.try_into().ok();
+        // llama.cpp divides its context between its slots, and SGLang's memory may hold less than
+        // the model's context.
+        let limits = ["/default_generation_settings/n_ctx", "/max_total_num_tokens"].map(number);
+        self.window = limits.into_iter().chain([self.window]).flatten().filter(|&it| it > 0).min();
+        self.slots = number("/total_slots");
+        if self.kind.is_sglang()
+            && settings["version"].as_str().is_some_and(|it| it.starts_with("0."))
+        {
+            self.kind = EngineKind::OldSglang;
+        }
+        self
+    }
 }
 
 #[derive(Clone)]
 pub struct Engine {
     base: String,
     authorization: Option<HeaderValue>,
-    /// The data-parallel rank that requests go to, if there are several.
+    /// Which of its data-parallel ranks requests go to, counting from 0, if it has several.
     pub rank: Option<u16>,
     client: Client<HttpConnector, Full<Bytes>>,
 }
@@ -68,10 +102,6 @@ impl Engine {
         let url = url.to_string();
         let base = url.trim_end_matches('/').trim_end_matches("/v1").to_owned();
         Ok(Self { base, authorization: authorization.transpose()?, rank: None, client })
-    }
-
-    pub fn of_rank(&self, rank: u16) -> Self {
-        Self { rank: Some(rank), ..self.clone() }
     }
 
     /// Dropping the future or the response closes the connection, which stops the engine's work.
@@ -122,7 +152,10 @@ impl Engine {
             owned_by: Option<String>,
             /// An adapter's model.
             parent: Option<String>,
-            max_model_len: Option<u32>,
+            /// llama.cpp lists its other names here.
+            aliases: Option<Vec<String>>,
+            #[serde(flatten)]
+            rest: Value,
         }
         let reply = self.call(Method::GET, "/v1/models", Bytes::new()).await?;
         let mut cards = serde_json::from_slice::<List>(&reply)?.data;
@@ -131,23 +164,40 @@ impl Engine {
         let kind = match model.owned_by.as_deref() {
             Some("vllm") => EngineKind::Vllm,
             Some("sglang") => EngineKind::Sglang,
+            Some("llamacpp") => EngineKind::LlamaCpp,
             _ => EngineKind::Other,
         };
         // If the model is itself an adapter, the other names stand for other weights.
         let others = cards.iter().filter(|_| model.parent.is_none());
-        let names = |is_adapter| {
+        let names = |is_adapter: bool| {
             let cards = others.clone().filter(|card| card.parent.is_some() == is_adapter);
-            cards.map(|card| card.id.clone()).take(MAX_NAMES).collect()
+            let own = model.aliases.iter().flatten().filter(|it| !is_adapter && **it != model.id);
+            cards.map(|card| &card.id).chain(own).take(MAX_NAMES).cloned().collect()
         };
         let (aliases, adapters) = (names(false), names(true));
-        Ok(Listing { name: model.id.clone(), kind, window: model.max_model_len, aliases, adapters })
+        let window =
+            WINDOW_FIELDS.iter().find_map(|it| model.rest.pointer(it)?.as_u64()?.try_into().ok());
+        Ok(Listing { name: model.id.clone(), kind, window, aliases, adapters, slots: None })
+    }
+
+    /// How the engine was started, or null if it does not say. SGLang asks its scheduler for this,
+    /// so it is read once for each run of the engine.
+    pub async fn settings(&self, kind: EngineKind) -> anyhow::Result<Value> {
+        let path = match kind {
+            EngineKind::Sglang | EngineKind::OldSglang => "/server_info",
+            EngineKind::LlamaCpp => "/props",
+            EngineKind::Vllm | EngineKind::Other => return Ok(Value::Null),
+        };
+        let response = self.send(Method::GET, path, &[], Bytes::new()).await?;
+        ensure!(response.status() != 503, "{path} answered {}", response.status());
+        Ok(serde_json::from_slice(&read_whole(response.into_body()).await?).unwrap_or_default())
     }
 
     /// Each rank's load. There is none if the engine does not report it.
-    pub async fn gauges(&self, kind: EngineKind) -> anyhow::Result<Vec<Gauges>> {
-        let (path, parse): (_, fn(&[u8]) -> _) = match kind {
-            EngineKind::Sglang => ("/v1/loads", gauges::from_loads),
-            _ => ("/metrics", gauges::from_metrics),
+    pub async fn gauges(&self, kind: EngineKind) -> anyhow::Result<BTreeMap<u16, Gauges>> {
+        let (path, parse): (_, fn(&[u8]) -> _) = match kind.is_sglang() {
+            true => ("/v1/loads", gauges::from_loads),
+            false => ("/metrics", gauges::from_metrics),
         };
         let response = self.send(Method::GET, path, &[], Bytes::new()).await?;
         Ok(parse(&read_whole(response.into_body()).await?))

@@ -1,4 +1,5 @@
-//! Engines' own accounts of their load, one for each data-parallel rank.
+//! Engines' own accounts of their load, by data-parallel rank. Ranks are numbered across all the
+//! nodes of a deployment, so one node's need not begin at 0.
 
 use std::collections::BTreeMap;
 
@@ -6,23 +7,22 @@ use quillpath_core::engine::Gauges;
 use serde::Deserialize;
 
 /// Reads SGLang's `/v1/loads`.
-pub fn from_loads(json: &[u8]) -> Vec<Gauges> {
+pub fn from_loads(json: &[u8]) -> BTreeMap<u16, Gauges> {
     #[derive(Default, Deserialize)]
     struct Reply {
         loads: Vec<Rank>,
     }
     #[derive(Deserialize)]
     struct Rank {
-        dp_rank: Option<u32>,
+        dp_rank: Option<u16>,
         num_running_reqs: u32,
         num_waiting_reqs: u32,
         max_running_requests: Option<u32>,
         max_total_num_tokens: Option<u64>,
         token_usage: f32,
     }
-    let mut ranks = serde_json::from_slice::<Reply>(json).unwrap_or_default().loads;
-    ranks.sort_by_key(|rank| rank.dp_rank);
-    let gauges = |rank: Rank| Gauges {
+    let ranks = serde_json::from_slice::<Reply>(json).unwrap_or_default().loads;
+    let gauges = |rank: &Rank| Gauges {
         running: rank.num_running_reqs,
         waiting: rank.num_waiting_reqs,
         max_running: rank.max_running_requests,
@@ -30,12 +30,12 @@ pub fn from_loads(json: &[u8]) -> Vec<Gauges> {
         memory_share: rank.token_usage,
         progress: None,
     };
-    ranks.into_iter().map(gauges).collect()
+    ranks.iter().map(|rank| (rank.dp_rank.unwrap_or(0), gauges(rank))).collect()
 }
 
 /// Reads the `/metrics` of vLLM or llama.cpp.
-pub fn from_metrics(text: &[u8]) -> Vec<Gauges> {
-    let mut ranks = BTreeMap::<u64, Gauges>::new();
+pub fn from_metrics(text: &[u8]) -> BTreeMap<u16, Gauges> {
+    let mut ranks = BTreeMap::new();
     for line in str::from_utf8(text).unwrap_or_default().lines() {
         let Some((series, value)) = line.rsplit_once(' ') else { continue };
         let Ok(value) = value.parse::<f64>() else { continue };
@@ -63,9 +63,9 @@ pub fn from_metrics(text: &[u8]) -> Vec<Gauges> {
             },
             _ => continue,
         };
-        set(ranks.entry(label("engine").unwrap_or(0)).or_default());
+        set(ranks.entry(label("engine").unwrap_or(0) as u16).or_default());
     }
-    ranks.into_values().collect()
+    ranks
 }
 
 #[cfg(test)]
@@ -91,15 +91,15 @@ vllm:cache_config_info{hash_block_size="None",block_size="128",engine="1",num_gp
             progress: Some(1_200_000),
         };
         let first = Gauges { running: 1, ..Gauges::default() };
-        assert_eq!(from_metrics(text.as_bytes()), [first, second]);
-        assert_eq!(from_metrics(b"{}"), []);
+        assert_eq!(from_metrics(text.as_bytes()), [(0, first), (1, second)].into());
+        assert!(from_metrics(b"{}").is_empty());
     }
 
     #[test]
     fn sglang_tells_its_seats() {
         let json = br#"{"loads":[{"dp_rank":0,"num_running_reqs":8,"num_waiting_reqs":2,
             "max_total_num_tokens":40000,"max_running_requests":8,"token_usage":0.25}]}"#;
-        let [gauges] = from_loads(json)[..] else { panic!("there is one rank") };
+        let gauges = from_loads(json)[&0];
         assert_eq!((gauges.running, gauges.waiting, gauges.max_running), (8, 2, Some(8)));
     }
 }

@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use anyhow::ensure;
-use quillpath_core::engine::EngineKind;
+use quillpath_core::engine::Gauges;
+use serde_json::Value;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Bridge;
 use super::engine::Listing;
+use super::state::State;
 use crate::clock::now;
 
 /// The time between two health checks, and between two readings of the gauges.
@@ -21,11 +23,22 @@ const STIR_TIMEOUT: Duration = Duration::from_secs(60);
 /// Adapters come and go while an engine runs.
 const LISTING_INTERVAL: Duration = Duration::from_secs(2);
 
+impl State {
+    /// llama.cpp has gauges only with `--metrics`, and none that counts its slots.
+    fn with_slots(&self, gauges: Option<Gauges>) -> Option<Gauges> {
+        let Some(slots) = self.listing.slots else { return gauges };
+        let sent = self.jobs.len().saturating_sub(self.turns.len()) as u32;
+        let (running, waiting) = (sent.min(slots), sent.saturating_sub(slots));
+        let gauges = gauges.unwrap_or(Gauges { running, waiting, ..Gauges::default() });
+        Some(Gauges { max_running: Some(slots), ..gauges })
+    }
+}
+
 impl Bridge {
     pub(super) async fn check_health(&self) {
         let (mut was_failing, mut listed_at) = (false, None::<Instant>);
         // The engine's own name for the model. SGLang answers to any, so --model may differ.
-        let mut first_name = None;
+        let (mut first_name, mut settings) = (None, Value::Null);
         loop {
             // SGLang takes a second over each check, so the pause counts from its start.
             let next = Instant::now() + INTERVAL;
@@ -35,7 +48,10 @@ impl Bridge {
                     let first = first_name.get_or_insert_with(|| listing.name.clone());
                     let is_same = listing.name == *first || listing.name == self.model.name;
                     ensure!(is_same, "it now serves {}, not {first}", listing.name);
-                    self.offer(listing);
+                    if was_failing || listed_at.is_none() {
+                        settings = self.engine.settings(listing.kind).await?;
+                    }
+                    self.offer(listing.refined(&settings));
                     listed_at = Some(Instant::now());
                 }
                 self.engine.check_health().await
@@ -52,7 +68,7 @@ impl Bridge {
                 state.pulse.checked(now(), result.is_ok());
                 if result.is_err() {
                     state.mirror.doubt(now());
-                } else if state.listing.kind == EngineKind::Sglang {
+                } else if state.listing.kind.is_sglang() {
                     // It answers only once its scheduler has put something out.
                     state.pulse.stepped(now());
                 }
@@ -74,8 +90,9 @@ impl Bridge {
             let kind = self.state.lock().listing.kind;
             let reply = timeout(CALL_TIMEOUT, self.engine.gauges(kind)).await;
             if let Ok(Ok(ranks)) = reply {
-                let gauges = ranks.get(usize::from(self.engine.rank.unwrap_or(0))).copied();
+                let gauges = ranks.into_values().nth(self.engine.rank.unwrap_or(0).into());
                 self.change(|state| {
+                    let gauges = state.with_slots(gauges);
                     let progress = [state.queue.gauges(), gauges].map(|it| it?.progress);
                     if matches!(progress, [Some(before), Some(after)] if after > before) {
                         state.pulse.stepped(now());
@@ -84,6 +101,9 @@ impl Bridge {
                     state.queue.observe(now(), gauges);
                     state.mirror.set_capacity(gauges.and_then(|it| it.memory_tokens));
                 });
+            } else if !*self.is_up.borrow() {
+                // The last reading counts requests that have gone with the engine.
+                self.change(|state| state.queue.observe(now(), None));
             }
             sleep(INTERVAL).await;
         }

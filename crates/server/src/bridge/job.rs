@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use hyper::Method;
 use hyper_util::client;
-use quillpath_core::engine::{EngineKind, Stamp, Ticket, Turn};
+use quillpath_core::engine::{Stamp, Ticket, Turn};
 use quillpath_core::wire::{JobId, PROGRESS_INTERVAL, Relay, Update};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
@@ -48,6 +48,7 @@ impl Drop for RelayJob {
     fn drop(&mut self) {
         self.bridge.change(|state| {
             state.queue.leave(now(), self.ticket);
+            state.mirror.release(self.stamp);
             state.turns.remove(&self.ticket);
             state.streaming.remove(&self.ticket);
             state.jobs.remove(&(self.router.id(), self.id));
@@ -105,18 +106,17 @@ impl RelayJob {
 
     /// Returns the job's last update.
     async fn serve(&self, inbox: Inbox) -> anyhow::Result<Update> {
-        let Relay { namespace, path, headers, body, adapter, .. } = &*self.relay;
+        let Relay { namespace, path, headers, body, adapter, alias, .. } = &*self.relay;
         let (admitted, salt, model) = {
             let mut state = self.bridge.state.lock();
-            // SGLang answers with the base model unless an adapter is spelt in this way.
-            let adapter = adapter.as_ref().filter(|_| state.listing.kind == EngineKind::Sglang);
-            let model = adapter.map(|adapter| format!("{}:{adapter}", state.listing.name));
+            let model = alias.as_ref().unwrap_or(&self.bridge.model.name);
+            let model = state.listing.name_for(model, adapter.as_deref());
             (state.isolation.admit(namespace), state.mirror.salt(namespace), model)
         };
         if let Err(barred) = admitted {
             return Ok(self.reject(403, &barred.to_string()));
         }
-        let request = match Outgoing::new(body, salt.as_deref(), model.as_deref()) {
+        let request = match Outgoing::new(body, salt.as_deref(), Some(&model)) {
             Ok(request) => request,
             Err(error) => return Ok(self.reject(400, &format!("the body is not valid: {error}"))),
         };

@@ -23,6 +23,7 @@ use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use futures_util::future::{join_all, try_join_all};
 use quillpath_core::BlockKey;
+use quillpath_core::engine::EngineKind;
 use quillpath_core::model::ModelSpec;
 use quillpath_core::wire::Role;
 use tokio::time::{sleep, timeout};
@@ -52,7 +53,7 @@ pub struct Args {
     #[arg(long, requires = "engine_events")]
     pub bind_events: bool,
 
-    /// The engine's replay endpoint, such as tcp://127.0.0.1:5558
+    /// The engine's replay endpoint, such as tcp://127.0.0.1:5657
     #[arg(long, value_name = "ENDPOINT", value_parser = endpoint, requires = "engine_events")]
     pub engine_replay: Option<String>,
 
@@ -104,8 +105,8 @@ impl Args {
     /// Each data-parallel rank has a cache of its own, and adds its number to the event ports.
     fn of_rank(&self, rank: u16) -> anyhow::Result<Self> {
         let mut args = self.clone();
-        args.holder.node.name += &format!(".{rank}");
-        for endpoint in args.engine_events.iter_mut().chain(&mut args.engine_replay) {
+        let endpoints = args.engine_events.iter_mut().chain(&mut args.engine_replay);
+        for endpoint in endpoints.filter(|_| rank > 0) {
             let shifted = endpoint.rsplit_once(':').and_then(|(host, port)| {
                 Some(format!("{host}:{}", port.parse::<u16>().ok()?.checked_add(rank)?))
             });
@@ -131,20 +132,21 @@ async fn serve(args: Args, stop: impl Future<Output = ()>) -> anyhow::Result<()>
     let network = Network::new(&args.holder.node.link)?;
     let (metrics, joined) = (Arc::new(Metrics::default()), Arc::new(OnceLock::new()));
     serve_admin(&args, &metrics, &joined).await?;
-    let (name, count) = tokio::select! {
+    let (name, kind, numbers) = tokio::select! {
         found = await_engine(&engine, args.model.as_deref()) => found,
         () = &mut stop => return Ok(()),
     };
     let model = network.keyed(ModelSpec::engine(&name));
-    let join = |rank| {
-        let (args, engine) = match count {
-            1 => (args.clone(), engine.clone()),
-            _ => (args.of_rank(rank)?, engine.of_rank(rank)),
-        };
+    let join = |(index, &rank)| {
+        let (mut args, mut engine) = (args.of_rank(rank)?, engine.clone());
+        if numbers.len() > 1 {
+            args.holder.node.name += &format!(".{rank}");
+            engine.rank = Some(index);
+        }
         let uplink = args.holder.uplink(&network, Role::Worker(model.clone()));
-        Ok(Bridge::new(args, model.clone(), engine, uplink, metrics.clone()))
+        Ok(Bridge::new(args, model.clone(), kind, engine, uplink, metrics.clone()))
     };
-    let ranks = (0..count).map(join).collect::<anyhow::Result<Vec<_>>>()?;
+    let ranks = (0..).zip(&numbers).map(join).collect::<anyhow::Result<Vec<_>>>()?;
     let explain = explain_route(&args, model, ranks.clone());
     let Joined { ranks, .. } = joined.get_or_init(|| Joined { ranks, explain });
     let sample = async {
@@ -165,14 +167,15 @@ async fn serve(args: Args, stop: impl Future<Output = ()>) -> anyhow::Result<()>
     }
 }
 
-/// Waits while the engine loads. Returns the model's name and the number of data-parallel ranks.
-async fn await_engine(engine: &Engine, given: Option<&str>) -> (String, u16) {
+/// Waits while the engine loads. Returns its model's name, its kind and its data-parallel ranks.
+async fn await_engine(engine: &Engine, given: Option<&str>) -> (String, EngineKind, Vec<u16>) {
     let mut has_warned = false;
     loop {
         let ask = async {
             let listing = engine.listing(given).await?;
-            let ranks = engine.gauges(listing.kind).await?.len().max(1);
-            anyhow::Ok((given.map_or(listing.name, str::to_owned), ranks.try_into()?))
+            let ranks = Vec::from_iter(engine.gauges(listing.kind).await?.into_keys());
+            let ranks = if ranks.is_empty() { vec![0] } else { ranks };
+            anyhow::Ok((given.map_or(listing.name, str::to_owned), listing.kind, ranks))
         };
         match timeout(health::CALL_TIMEOUT, ask).await.context("no answer").flatten() {
             Ok(found) => return found,

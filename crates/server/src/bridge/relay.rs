@@ -11,7 +11,7 @@ use hyper::header::CONTENT_TYPE;
 use quillpath_core::engine::Counts;
 use quillpath_core::wire::{EngineResponse, EngineUsage, TokenSources, Update};
 use serde_json::json;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::body::{Usage, finish_reasons, is_aborted, streamed_error};
 use super::engine::{MAX_REPLY_BYTES, TooLong, read_whole};
@@ -19,6 +19,8 @@ use super::job::RelayJob;
 use crate::clock::now;
 
 const JSON: &str = "application/json";
+/// The time for new credit to reach routers.
+const REPORT_TIME: Duration = Duration::from_millis(20);
 
 /// What is known of a prompt when its request goes to the engine.
 #[derive(Clone, Copy)]
@@ -44,6 +46,7 @@ impl RelayJob {
         ensure!(!is_aborted(&body), "the engine aborted the answer");
         let usage = Usage::find(&body);
         let cached = self.review(usage.as_ref(), forecast).unwrap_or(forecast.cached);
+        self.release_slot().await;
         self.send_head(200, content_type, cached.saturating_sub(forecast.sliced));
         if let Some(usage) = usage {
             self.send_usage(&usage, forecast);
@@ -94,6 +97,9 @@ impl RelayJob {
                 });
             }
             self.bridge.state.lock().pulse.stepped(now());
+            if has_finished == Some(true) || data == b"[DONE]" {
+                self.release_slot().await;
+            }
             if data == b"[DONE]" {
                 self.review(last_usage.as_ref(), forecast);
                 last_usage.inspect(|usage| self.send_usage(usage, forecast));
@@ -111,6 +117,15 @@ impl RelayJob {
                 }
             }
             self.router.send(self.id, Update::RelayBody(event));
+        }
+    }
+
+    /// A prompt in a slot earns credit only as its answer ends, and an agent's next turn follows
+    /// that at once. So the credit is sent ahead of the end.
+    async fn release_slot(&self) {
+        if self.bridge.state.lock().mirror.release(self.stamp) {
+            self.bridge.uplink.changed_urgently();
+            sleep(REPORT_TIME).await;
         }
     }
 

@@ -5,7 +5,8 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use quillpath_core::engine::{
-    Agreement, Alarm, Entry, Isolation, Mirror, Offer, Pulse, Queue, SaltCheck, Ticket, Turn,
+    Agreement, Alarm, EngineKind, Entry, Evidence, Isolation, Mirror, Offer, Pulse, Queue,
+    SaltCheck, Ticket, Turn,
 };
 use quillpath_core::model::ModelSpec;
 use quillpath_core::wire::{Event, JobId, Load, Order, Relay, Update};
@@ -74,10 +75,15 @@ pub struct Handle {
 }
 
 impl State {
-    fn new(model: &ModelSpec, args: &Args) -> Self {
+    fn new(model: &ModelSpec, kind: EngineKind, args: &Args) -> Self {
         let (version, has_events) = (args.weights_version.as_deref(), args.engine_events.is_some());
+        let evidence = match kind {
+            _ if has_events => Evidence::Events,
+            EngineKind::LlamaCpp => Evidence::Slots,
+            _ => Evidence::Served,
+        };
         Self {
-            mirror: Mirror::new(model.clone(), version, has_events, fastrand::u64(..)),
+            mirror: Mirror::new(model.clone(), version, evidence, fastrand::u64(..)),
             queue: Queue::default(),
             alarm: Alarm::default(),
             agreements: HashMap::new(),
@@ -105,13 +111,14 @@ impl Bridge {
     pub fn new(
         args: Args,
         model: ModelSpec,
+        kind: EngineKind,
         engine: Engine,
         uplink: Uplink,
         metrics: Arc<Metrics>,
     ) -> Arc<Self> {
         Arc::new_cyclic(|this| Self {
             this: this.clone(),
-            state: Mutex::new(State::new(&model, &args)),
+            state: Mutex::new(State::new(&model, kind, &args)),
             is_up: watch::Sender::new(false),
             signals: Signals::default(),
             args,
@@ -147,7 +154,7 @@ impl Bridge {
         let now = now();
         let State { queue, pulse, mirror, .. } = &mut *state;
         let shows_decoding = queue.gauges().is_some_and(|gauges| gauges.progress.is_some());
-        // Without events a hit is a guess. llama.cpp shares no prefix between its slots.
+        // Without events a hit is a guess.
         let given = if mirror.has_events() { queue.given() } else { queue.given_uncached() };
         pulse.expect(given, queue.answers() > 0 && !shows_decoding);
         let is_up = state.has_probed && state.pulse.silent_since(now).is_none();
@@ -203,15 +210,15 @@ impl Bridge {
     fn start(&self, router: &RouterLink, id: JobId, relay: Box<Relay>) {
         let bridge = self.this.upgrade().expect("the bridge is in use");
         let mut state = self.state.lock();
-        let held = &relay.short_hashes
-            [..relay.short_hashes.partition_point(|&short_hash| state.mirror.holds(short_hash))];
+        let (held, relied_on) = state.mirror.expect(&relay.short_hashes);
+        // The queue has jobs wait for the blocks that another is computing.
+        let shareable = if state.mirror.shares_blocks() { &relay.short_hashes[..] } else { &[] };
         let entry = Entry {
             tenant: relay.namespace.tenant.tag(),
             prompt_tokens: relay.prompt_tokens,
-            cached: (held.len() * BLOCK_TOKENS) as u32,
+            cached: (held * BLOCK_TOKENS) as u32,
             cached_anywhere: if relay.is_rendered { relay.cached_anywhere } else { 0 },
-            chunk_hashes: relay
-                .short_hashes
+            chunk_hashes: shareable
                 .iter()
                 .skip(CHUNK_BLOCKS - 1)
                 .step_by(CHUNK_BLOCKS)
@@ -237,8 +244,10 @@ impl Bridge {
             (router.id(), id),
             Handle { _wanted: wanted, tokens: Some(give_tokens), computed: 0 },
         );
-        let relied_on = held.last().and_then(|&short_hash| state.mirror.served_at(short_hash));
-        let stamp = state.mirror.stamp();
+        let stamp = state.mirror.admit(&relay.short_hashes);
+        if relied_on.is_some() && !state.mirror.shares_blocks() {
+            self.uplink.changed_urgently();
+        }
         drop(state);
         let job = RelayJob { bridge, router: router.clone(), id, ticket, stamp, relied_on, relay };
         tokio::spawn(async move {

@@ -1,13 +1,16 @@
 //! An engine's blocks, whatever their size, and which of our 16-token blocks each stands for.
 
 use std::collections::hash_map::Entry;
+use std::iter::successors;
 
 use foldhash::HashMap;
 
 use super::event::{EngineEvent, EngineHash, Medium, Stored};
 use super::salt::Salts;
 use super::served::Served;
+use super::slots::Slots;
 use super::tree::Tree;
+use super::windows::Windows;
 use crate::{BLOCK_TOKENS, BlockKey, ShortHash};
 
 /// So many doubted blocks are kept, however few others there are.
@@ -20,17 +23,20 @@ pub struct Cache {
     /// Blocks whose sure copies have all gone, but not their doubtful ones. They earn no credit
     /// until the engine builds on them.
     doubted: HashMap<EngineHash, Block>,
-    /// The cache group that is followed. A hybrid model has several, which evict separately.
+    /// The cache group with full attention that is followed. Any others evict alike.
     group: Option<u64>,
+    windows: Windows,
     pub block_size: usize,
     pub tree: Tree,
     pub served: Served,
+    pub slots: Slots,
 }
 
 /// Where our chain of keys stands after some number of tokens.
 #[derive(Clone)]
 struct Chain {
     key: BlockKey,
+    position: usize,
     /// The last whole block, if there is one.
     last: Option<ShortHash>,
     /// The tokens after it.
@@ -52,6 +58,13 @@ struct Block {
     doubtful: u32,
 }
 
+impl Block {
+    fn discredit(&self, tree: &mut Tree) {
+        self.feeds.iter().for_each(|&short_hash| tree.remove(short_hash));
+        self.short_hashes.iter().rev().for_each(|&short_hash| tree.release(short_hash));
+    }
+}
+
 impl Cache {
     pub fn apply(&mut self, event: &EngineEvent, salts: &Salts) {
         match event {
@@ -60,9 +73,21 @@ impl Cache {
                     self.store(stored, salts);
                 }
             }
+            EngineEvent::Windowed(windowed) => {
+                self.windows.store(windowed);
+                let Some(&tail) = windowed.hashes.last() else { return };
+                self.restore(tail, false);
+                if self.group.is_none() && windowed.medium == Medium::Device {
+                    self.served.stored(tail);
+                }
+            }
             EngineEvent::Removed { hashes, medium, group } => {
-                if self.group == Some(*group) {
-                    hashes.iter().for_each(|&hash| self.remove(hash, *medium));
+                for &hash in hashes {
+                    self.windows.remove(*group, hash, *medium);
+                    // A model may have no group with full attention.
+                    if self.group.is_none_or(|followed| followed == *group) {
+                        self.remove(hash, *medium);
+                    }
                 }
             }
             EngineEvent::Cleared => self.clear(),
@@ -75,10 +100,50 @@ impl Cache {
     }
 
     pub fn clear(&mut self) {
-        (self.blocks, self.doubted) = Default::default();
-        self.group = None;
+        (self.blocks, self.doubted, self.group, self.windows, self.slots) = Default::default();
         self.tree.clear();
         self.served.clear();
+    }
+
+    /// Cuts a hybrid model's chains back to where it can still hit. Windows come and go while a
+    /// request runs, so only an eviction has a chain cut. It takes a pass over all blocks.
+    pub fn trim(&mut self) {
+        let disturbed = std::mem::take(&mut self.windows.disturbed);
+        if disturbed.is_empty() {
+            return;
+        }
+        let Self { blocks, tree, windows, .. } = self;
+        let is_credited = |block: &Block| block.end.last.is_some_and(|last| tree.contains(last));
+        let credited: Vec<_> = blocks.iter().filter(|(_, block)| is_credited(block)).collect();
+        let mut children = HashMap::<EngineHash, u32>::default();
+        for parent in credited.iter().filter_map(|(_, block)| block.parent) {
+            *children.entry(parent).or_default() += 1;
+        }
+        let leaves: Vec<_> =
+            credited.into_iter().filter(|it| !children.contains_key(it.0)).collect();
+        let chain = |from| {
+            let parent = |&(_, block): &(_, &Block)| blocks.get_key_value(&block.parent?);
+            // The length rules out a cycle, which only colliding hashes could make.
+            successors(Some(from), parent).take(blocks.len())
+        };
+        for leaf in leaves {
+            let (mut useless, mut was_evicted) = (Vec::new(), false);
+            for (hash, block) in chain(leaf).take_while(|it| children.get(it.0) <= Some(&1)) {
+                let ends = chain((hash, block)).map(|(&hash, block)| (hash, block.end.position));
+                let mut gaps = windows.gaps(ends).peekable();
+                if gaps.peek().is_none() {
+                    break;
+                }
+                was_evicted |= gaps.chain([*hash]).any(|it| disturbed.contains(&it));
+                useless.push(block);
+            }
+            let Some(top) = useless.last().filter(|_| was_evicted) else { continue };
+            top.parent
+                .and_then(|it| children.get_mut(&it))
+                .into_iter()
+                .for_each(|count| *count -= 1);
+            useless.into_iter().for_each(|block| block.discredit(tree));
+        }
     }
 
     fn store(&mut self, event: &Stored, salts: &Salts) {
@@ -122,15 +187,18 @@ impl Cache {
         salts: &Salts,
     ) -> Option<Block> {
         let tokens = event.tokens.chunks(event.block_size.max(1)).nth(index)?;
-        let Chain { mut key, last: after, mut rest } = match parent {
+        let Chain { mut key, position, last: after, mut rest } = match parent {
             Some(parent) => self.blocks.get(&parent)?.end.clone(),
-            None => Chain { key: salts.root(&event.salt)?, last: None, rest: Vec::new() },
+            None => {
+                Chain { key: salts.root(&event.salt)?, position: 0, last: None, rest: Vec::new() }
+            }
         };
         rest.extend_from_slice(tokens);
         let short_hashes: Vec<_> =
             key.chain(&rest).inspect(|&k| key = k).map(BlockKey::short_hash).collect();
         let rest = rest[short_hashes.len() * BLOCK_TOKENS..].to_vec();
-        let end = Chain { key, last: short_hashes.last().copied().or(after), rest };
+        let last = short_hashes.last().copied().or(after);
+        let end = Chain { key, position: position + tokens.len(), last, rest };
         Some(Block {
             parent,
             after,
@@ -210,8 +278,8 @@ impl Cache {
             && entry.get().copies == [0; 2]
         {
             let block = entry.remove();
-            block.feeds.iter().for_each(|&short_hash| self.tree.remove(short_hash));
-            block.short_hashes.iter().rev().for_each(|&short_hash| self.tree.release(short_hash));
+            block.discredit(&mut self.tree);
+            self.windows.disturbed.extend(block.parent.filter(|_| self.windows.is_hybrid()));
             // A hit that was only announced again is never removed a second time.
             if self.doubted.len() > self.blocks.len().max(FEW_DOUBTED) {
                 self.doubted.clear();

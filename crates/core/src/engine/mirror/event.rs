@@ -37,9 +37,21 @@ pub struct Stored {
     pub group: u64,
 }
 
+/// Blocks stored by a cache group that does not attend to the whole prompt.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Windowed {
+    pub hashes: Vec<EngineHash>,
+    pub block_size: usize,
+    /// In tokens, or 0 for a recurrent state.
+    pub window: usize,
+    pub medium: Medium,
+    pub group: u64,
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub enum EngineEvent {
     Stored(Stored),
+    Windowed(Windowed),
     Removed { hashes: Vec<EngineHash>, medium: Medium, group: u64 },
     Cleared,
 }
@@ -61,6 +73,7 @@ const STORED_FIELDS: &[&str] = &[
     "extra_keys",
     "group_idx",
     "kv_cache_spec_kind",
+    "kv_cache_spec_sliding_window",
 ];
 const REMOVED_FIELDS: &[&str] = &["type", "block_hashes", "medium", "group_idx"];
 
@@ -75,7 +88,7 @@ pub fn decode(mut payload: &[u8]) -> Result<Vec<EngineEvent>, BadBatch> {
 fn decode_event(event: &ValueRef) -> Result<Option<EngineEvent>, BadBatch> {
     let fields = |order| Fields { event, order };
     match fields(&["type"]).text("type").ok_or(BadBatch("an event has no type"))? {
-        "BlockStored" => Ok(decode_stored(&fields(STORED_FIELDS))?.map(EngineEvent::Stored)),
+        "BlockStored" => decode_stored(&fields(STORED_FIELDS)),
         "BlockRemoved" => {
             let fields = fields(REMOVED_FIELDS);
             let (hashes, group) = (fields.hashes()?, fields.group());
@@ -86,23 +99,22 @@ fn decode_event(event: &ValueRef) -> Result<Option<EngineEvent>, BadBatch> {
     }
 }
 
-fn decode_stored(fields: &Fields) -> Result<Option<Stored>, BadBatch> {
-    let whole_attention = matches!(
-        fields.text("kv_cache_spec_kind"),
-        None | Some("full_attention" | "mla_attention")
-    );
-    let adapter = fields.get("lora_id").is_some() || fields.text("lora_name").is_some();
-    let Some(medium) = fields.medium().filter(|_| whole_attention) else {
-        return Ok(None);
-    };
-    let mut hashes = fields.hashes()?;
+fn decode_stored(fields: &Fields) -> Result<Option<EngineEvent>, BadBatch> {
+    let Some(medium) = fields.medium() else { return Ok(None) };
+    let (mut hashes, group) = (fields.hashes()?, fields.group());
+    let block_size = fields.number("block_size") as usize;
+    let kind = fields.text("kv_cache_spec_kind");
+    if !matches!(kind, None | Some("full_attention" | "mla_attention" | "sink_full_attention")) {
+        let window = fields.number("kv_cache_spec_sliding_window") as u32 as usize;
+        let windowed = Windowed { hashes, block_size, window, medium, group };
+        return Ok(Some(EngineEvent::Windowed(windowed)));
+    }
     let tail = hashes.last().copied();
     let parent = fields.get("parent_block_hash").map(hash).transpose()?;
-    let block_size = fields.get("block_size").and_then(ValueRef::as_u64).unwrap_or(0) as usize;
     let tokens = fields.list("token_ids").iter().map(token).collect::<Option<Vec<_>>>();
     let tokens = tokens.filter(|tokens| Some(tokens.len()) == hashes.len().checked_mul(block_size));
 
-    if adapter {
+    if fields.get("lora_id").is_some() || fields.text("lora_name").is_some() {
         hashes.clear();
     }
     let mut salt = fields.salt();
@@ -117,8 +129,9 @@ fn decode_stored(fields: &Fields) -> Result<Option<Stored>, BadBatch> {
             Some(_) => hashes.truncate(position),
         }
     }
-    let (tokens, group) = (tokens.unwrap_or_default(), fields.group());
-    Ok(Some(Stored { hashes, tail, parent, tokens, block_size, salt, medium, group }))
+    let tokens = tokens.unwrap_or_default();
+    let stored = Stored { hashes, tail, parent, tokens, block_size, salt, medium, group };
+    Ok(Some(EngineEvent::Stored(stored)))
 }
 
 /// One event's fields by name, whichever its encoding. Nil reads as absent.
@@ -150,8 +163,12 @@ impl<'a> Fields<'a> {
         hashes.ok_or(BadBatch("an event has no block hashes"))?.iter().map(hash).collect()
     }
 
+    fn number(&self, name: &str) -> u64 {
+        self.get(name).and_then(ValueRef::as_u64).unwrap_or(0)
+    }
+
     fn group(&self) -> u64 {
-        self.get("group_idx").and_then(ValueRef::as_u64).unwrap_or(0)
+        self.number("group_idx")
     }
 
     fn medium(&self) -> Option<Medium> {

@@ -9,9 +9,11 @@ mod cache;
 mod event;
 mod salt;
 mod served;
+mod slots;
 #[cfg(test)]
 mod tests;
 mod tree;
+mod windows;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -75,13 +77,23 @@ pub enum Verdict {
     Unreadable(BadBatch),
 }
 
+/// How the contents of an engine's cache become known.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Evidence {
+    Events,
+    /// Only from the prompts that it has served, which any number of requests can hit.
+    Served,
+    /// The same, but one request at a time can hit each.
+    Slots,
+}
+
 /// Turns an engine's events into ours.
 ///
 /// Give it every live batch, probe several times in each [`PROOF_LIFE`], one probe at a time, and
 /// call [`Mirror::expire`] as often. It credits nothing until a probe has succeeded. For
 /// an engine without events, it credits only what was [served](Mirror::served).
 pub struct Mirror {
-    has_events: bool,
+    evidence: Evidence,
     capacity: usize,
     cache: Cache,
     salts: Salts,
@@ -102,9 +114,9 @@ pub struct Mirror {
 
 impl Mirror {
     /// `seed` must differ from that of any earlier bridge of the same engine.
-    pub fn new(model: ModelSpec, version: Option<&str>, has_events: bool, seed: u64) -> Self {
+    pub fn new(model: ModelSpec, version: Option<&str>, evidence: Evidence, seed: u64) -> Self {
         Self {
-            has_events,
+            evidence,
             capacity: USUAL_CAPACITY,
             cache: Cache::default(),
             salts: Salts::new(model, version),
@@ -126,7 +138,12 @@ impl Mirror {
     }
 
     pub fn has_events(&self) -> bool {
-        self.has_events
+        self.evidence == Evidence::Events
+    }
+
+    /// Whether requests that run together can use each other's blocks.
+    pub fn shares_blocks(&self) -> bool {
+        self.evidence != Evidence::Slots
     }
 
     pub fn set_capacity(&mut self, tokens: Option<u64>) {
@@ -134,13 +151,39 @@ impl Mirror {
         self.capacity = blocks.filter(|&blocks| blocks > 0).unwrap_or(USUAL_CAPACITY);
     }
 
-    /// Dates a request as it arrives.
-    pub fn stamp(&mut self) -> Stamp {
-        self.cache.served.stamp()
+    /// The blocks of a prompt that should hit, and when they were last served if their credit
+    /// rests on that.
+    pub fn expect(&self, short_hashes: &[ShortHash]) -> (usize, Option<Stamp>) {
+        if !self.shares_blocks() {
+            let (blocks, stamp) = self.cache.slots.find(short_hashes).unzip();
+            return (blocks.unwrap_or(0), stamp);
+        }
+        let held = &short_hashes[..short_hashes.partition_point(|&it| self.holds(it))];
+        (held.len(), held.last().and_then(|&last| self.cache.tree.served_at(last)))
+    }
+
+    /// Dates a request as it is admitted. It must be [released](Self::release) in the end.
+    pub fn admit(&mut self, short_hashes: &[ShortHash]) -> Stamp {
+        let stamp = self.cache.served.stamp();
+        if !self.shares_blocks() {
+            self.cache.slots.take(&mut self.cache.tree, short_hashes, stamp);
+            self.collect();
+        }
+        stamp
+    }
+
+    /// A request has left the engine. Returns whether that brings new credit.
+    pub fn release(&mut self, stamp: Stamp) -> bool {
+        let is_news = self.cache.slots.release(&mut self.cache.tree, stamp, self.capacity);
+        self.collect();
+        is_news
     }
 
     /// The engine has computed a prompt. Credits what its events do not show of it.
     pub fn served(&mut self, short_hashes: &[ShortHash], stamp: Stamp) {
+        if !self.shares_blocks() {
+            return self.cache.slots.computed(short_hashes, stamp);
+        }
         let Cache { tree, served, block_size, .. } = &mut self.cache;
         // An engine keeps only whole blocks of its own size.
         let kept = short_hashes.len().saturating_sub(block_size.saturating_sub(1) / BLOCK_TOKENS);
@@ -150,16 +193,12 @@ impl Mirror {
         }
     }
 
-    /// When a block was last served, if that is all that its credit rests on.
-    pub fn served_at(&self, short_hash: ShortHash) -> Option<Stamp> {
-        self.cache.tree.served_at(short_hash)
-    }
-
     /// A prompt that was last served at `stamp` has missed. Without events, only this shows how
     /// far the engine has evicted.
     pub fn missed(&mut self, stamp: Stamp) {
-        if !self.has_events {
+        if !self.has_events() {
             self.cache.served.evict_to(&mut self.cache.tree, stamp);
+            self.cache.slots.evict_to(&mut self.cache.tree, stamp);
             self.collect();
         }
     }
@@ -186,6 +225,8 @@ impl Mirror {
             Verdict::Current { .. } => {
                 self.proven = Some(probe.sent);
                 self.salts.end_history();
+                self.cache.trim();
+                self.collect();
             }
             Verdict::Incomplete => {}
             Verdict::Restarted => self.start_at(0),
@@ -268,7 +309,7 @@ impl Mirror {
     /// The engine has failed a health check. The next to pass one may be another process.
     pub fn doubt(&mut self, now: Time) {
         self.doubted = Some(now);
-        if !self.has_events {
+        if !self.has_events() {
             self.start_at(0);
         }
     }
@@ -278,7 +319,7 @@ impl Mirror {
     pub fn expire(&mut self, now: Time, is_serving: bool) -> bool {
         let proven = self.proven.filter(|&sent| Some(sent) > self.doubted);
         let is_proven = proven.is_some_and(|sent| now - sent < PROOF_LIFE);
-        let shown = is_serving && (is_proven || !self.has_events);
+        let shown = is_serving && (is_proven || !self.has_events());
         let changed = std::mem::replace(&mut self.shown, shown) != shown;
         if changed {
             self.events = vec![Event::Cleared];
@@ -307,7 +348,7 @@ impl Mirror {
 
     /// Whether the engine held a block when it was last heard from, however long ago.
     pub fn holds(&self, short_hash: ShortHash) -> bool {
-        self.cache.tree.contains(short_hash) || self.served_at(short_hash).is_some()
+        self.cache.tree.contains(short_hash) || self.cache.tree.served_at(short_hash).is_some()
     }
 }
 

@@ -16,7 +16,7 @@ use crate::ShortHash;
 const MAX_PROMPTS: usize = 1 << 16;
 
 /// Orders requests by their arrival.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Stamp(u64);
 
 #[derive(Default)]

@@ -64,7 +64,8 @@ struct Rig {
 
 impl Rig {
     fn new() -> Self {
-        let (mirror, index) = (Mirror::new(model(), None, true, 1), Index::new(1 << 30));
+        let (mirror, index) =
+            (Mirror::new(model(), None, Evidence::Events, 1), Index::new(1 << 30));
         let mut rig = Self { log: Vec::new(), oldest: 0, clock: 0, mirror, index };
         rig.probe();
         rig
@@ -199,7 +200,7 @@ fn a_restarted_bridge_credits_no_past_chain_whose_salt_is_not_reported() {
     let fields = ["BlockStored".into(), list(&[1]), Value::Nil, list(&prompt), 16.into()];
     rig.mirror.salt(&Namespace::new("acme", ""));
     rig.publish(Value::Array(fields.into()));
-    rig.mirror = Mirror::new(model(), None, true, 2);
+    rig.mirror = Mirror::new(model(), None, Evidence::Events, 2);
     assert_eq!(rig.probe(), Verdict::Current { recovered: 1 });
     assert_eq!(rig.credit(&prompt), 0);
 }
@@ -394,7 +395,7 @@ proptest! {
 impl Rig {
     /// Has the engine serve a prompt that routers key as `ours`, and store block `hash` for it.
     fn serve(&mut self, ours: &[u32], hash: u64) {
-        let stamp = self.mirror.stamp();
+        let stamp = self.mirror.admit(&[]);
         self.publish(stored(&[hash], None, &[hash as u32; 16]));
         let keys = Namespace::new("default", "").root(&model()).chain(ours);
         self.mirror.served(&keys.map(BlockKey::short_hash).collect::<Vec<_>>(), stamp);
@@ -428,28 +429,120 @@ fn events_take_over_the_credit_of_a_prompt_that_was_served() {
 
 #[test]
 fn without_events_a_miss_a_failed_check_or_a_lack_of_room_ends_credit() {
-    let mut mirror = Mirror::new(model(), None, false, 1);
+    let mut mirror = Mirror::new(model(), None, Evidence::Served, 1);
     mirror.set_capacity(Some(3 * 16));
     mirror.expire(at(0), true);
     for short_hash in 1..=4 {
-        let stamp = mirror.stamp();
+        let stamp = mirror.admit(&[]);
         mirror.served(&[ShortHash(short_hash)], stamp);
     }
     let credited =
         |mirror: &Mirror| [1, 2, 3, 4].map(|short_hash| mirror.credits(ShortHash(short_hash)));
     assert_eq!(credited(&mirror), [false, true, true, true]);
-    mirror.missed(mirror.served_at(ShortHash(3)).unwrap());
+    mirror.missed(mirror.expect(&[ShortHash(3)]).1.unwrap());
     assert_eq!(credited(&mirror), [false, false, false, true]);
-    let before = mirror.stamp();
+    let before = mirror.admit(&[]);
     mirror.doubt(at(0));
     mirror.served(&[ShortHash(1)], before);
     assert_eq!(credited(&mirror), [false; 4]);
 }
 
 #[test]
+fn a_slots_prompt_is_credited_only_while_no_request_has_it() {
+    let mut mirror = Mirror::new(model(), None, Evidence::Slots, 1);
+    mirror.expire(at(0), true);
+    let prompt = |blocks: &[u64]| Vec::from_iter(blocks.iter().copied().map(ShortHash));
+    let (first, next, other) = (prompt(&[1, 2, 3]), prompt(&[1, 2, 4, 5]), prompt(&[1, 6]));
+    let credit = |mirror: &Mirror, it: &[ShortHash]| it.partition_point(|&it| mirror.credits(it));
+    let run = |mirror: &mut Mirror, prompt: &[ShortHash]| {
+        let stamp = mirror.admit(prompt);
+        mirror.served(prompt, stamp);
+        stamp
+    };
+    let stamp = run(&mut mirror, &first);
+    assert_eq!(credit(&mirror, &first), 0);
+    assert!(mirror.release(stamp) && !mirror.release(stamp));
+    assert_eq!((credit(&mirror, &next), mirror.expect(&next)), (2, (2, Some(stamp))));
+
+    // A request that is cancelled before it runs gives the prompt back.
+    let cancelled = mirror.admit(&next);
+    assert_eq!((credit(&mirror, &next), mirror.expect(&next).0), (0, 0));
+    mirror.release(cancelled);
+    assert_eq!(credit(&mirror, &first), 3);
+
+    // Sharing only an opening takes nothing from a session.
+    assert_eq!(mirror.expect(&other), (0, None));
+    let stamp = run(&mut mirror, &other);
+    mirror.release(stamp);
+    assert_eq!([credit(&mirror, &first), credit(&mirror, &other)], [3, 2]);
+    mirror.missed(cancelled);
+    assert_eq!([credit(&mirror, &first), credit(&mirror, &other)], [1, 2]);
+}
+
+fn in_group(event: Value, group: u64, kind: &str, window: u64) -> Value {
+    let event = with(with(event, "group_idx", group), "kv_cache_spec_kind", kind);
+    with(event, "kv_cache_spec_sliding_window", window)
+}
+
+#[test]
+fn a_hybrid_model_is_credited_up_to_the_last_place_where_it_can_hit() {
+    let (all, prompt) = ([1, 2, 3, 4, 5, 6], tokens(96));
+    // The other group's kind, window and blocks, then a group's evictions, and the blocks credited.
+    for (kind, window, kept, group, evicted, expected) in [
+        ("sliding_window", 32, &all[..], 1, &[1, 2, 3, 4][..], 6),
+        ("sliding_window", 32, &all, 1, &[6], 5),
+        ("sliding_window", 32, &all, 1, &[5], 4),
+        ("sliding_window", 32, &all, 1, &[2, 4, 6], 1),
+        ("sliding_window", 32, &[5, 6], 1, &[5], 0),
+        ("sliding_window", 32, &[5, 6], 0, &[6], 0),
+        ("sliding_window", 33, &[2, 4, 6], 1, &[6], 4),
+        ("mamba", 0, &[2, 5], 1, &[2], 6),
+        ("mamba", 0, &[2, 5], 1, &[5], 2),
+    ] {
+        let mut rig = Rig::new();
+        let block_size = if window == 33 { 32 } else { 16 };
+        let windowed =
+            in_group(stored(kept, None, &vec![0; block_size * kept.len()]), 1, kind, window);
+        rig.publish(windowed.clone());
+        rig.publish(in_group(stored(&all, None, &prompt), 0, "full_attention", 0));
+        rig.publish(with(removed(evicted), "group_idx", group));
+        rig.probe();
+        assert_eq!(rig.credit(&prompt), 16 * expected, "{kind} {kept:?} {evicted:?}");
+        rig.publish(windowed);
+        assert!(group == 0 || rig.credit(&prompt) >= 80, "credit returns with the window");
+    }
+}
+
+#[test]
+fn a_hybrid_models_opening_is_credited_while_any_prompt_on_it_can_hit() {
+    let mut rig = Rig::new();
+    let [first, second] = [1000, 2000].map(|n| [tokens(32), vec![n; 16]].concat());
+    rig.publish(stored(&[1, 2, 3], None, &first));
+    rig.publish(stored(&[4], Some(2), &second[32..]));
+    rig.publish(in_group(stored(&[3, 4], None, &[]), 1, "mamba", 0));
+    for (evicted, expected) in [(3, [32, 48]), (4, [0, 0])] {
+        rig.publish(with(removed(&[evicted]), "group_idx", 1));
+        rig.probe();
+        assert_eq!([rig.credit(&first), rig.credit(&second)], expected);
+    }
+}
+
+#[test]
+fn a_model_with_only_a_window_loses_served_credit_as_it_evicts() {
+    let mut rig = Rig::new();
+    let stamp = rig.mirror.admit(&[]);
+    rig.publish(in_group(stored(&[1], None, &tokens(16)), 0, "sliding_window", 32));
+    rig.mirror.served(&[ShortHash(7)], stamp);
+    assert!(rig.mirror.credits(ShortHash(7)));
+    rig.publish(removed(&[1]));
+    assert!(!rig.mirror.credits(ShortHash(7)));
+}
+
+#[test]
 fn versions_of_the_weights_share_no_salt() {
-    let salt =
-        |version| Mirror::new(model(), version, true, 1).salt(&Namespace::new("default", ""));
+    let salt = |version| {
+        Mirror::new(model(), version, Evidence::Events, 1).salt(&Namespace::new("default", ""))
+    };
     let salts = HashSet::from([None, Some("a"), Some("b"), Some("a")].map(salt));
     assert_eq!(salts.len(), 3);
 }

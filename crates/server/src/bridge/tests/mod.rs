@@ -85,6 +85,7 @@ async fn credit_agrees_with_every_hit_of_a_recorded_vllm() {
                 if line["step"] == "report_mode_full" {
                     request["vllm_xargs"] = json!({});
                 }
+                request["model"] = json!("m");
                 assert_eq!(received, request);
                 for payload in batches.drain(..) {
                     rig.stream.publish(payload.into()).await;

@@ -299,6 +299,7 @@ impl Rig {
             prompt_tokens: tokens as u32,
             is_rendered: true,
             adapter: None,
+            alias: None,
             cached_anywhere: cached as u32,
             short_hashes: root.chain(&vec![0; cached]).map(BlockKey::short_hash).collect(),
             terms: Terms { max_wait: patience, ..Terms::default() },

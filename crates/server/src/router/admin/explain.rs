@@ -45,7 +45,11 @@ impl Parts {
     pub(super) fn explain(&self, mut question: Question) -> Result<Explanation, Failure> {
         question.namespace.tenant = self.api.tenants().named(question.namespace.tenant.as_str());
         let models = self.dispatcher.models();
-        let model = choose(&models, question.body.model.as_deref())?;
+        let asked = question.body.model.take();
+        let catalog = |model: &ModelSpec| self.dispatcher.catalog(model);
+        let found = asked.as_deref().and_then(|name| self.api.find_model(&models, catalog, name));
+        question.body.model = found.as_ref().map(|(_, name)| (*name).to_owned());
+        let model = choose(&models, found.as_ref().map(|it| &it.0.name[..]).or(asked.as_deref()))?;
         let unnamed = ModelSpec::full(DEFAULT_NAME);
         let spec = model.unwrap_or(&unnamed);
         if let Some(catalog) = self.dispatcher.catalog(spec) {

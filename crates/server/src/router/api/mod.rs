@@ -6,6 +6,7 @@
 //! Nothing is kept between requests, so any router can resume any stream.
 
 mod admission;
+mod alias;
 mod answer;
 mod backend;
 mod body;
@@ -26,7 +27,9 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use parking_lot::Mutex;
+use quillpath_core::engine::Catalog;
 use quillpath_core::ledger::Retired;
+use quillpath_core::model::ModelSpec;
 use quillpath_prompt::{Encoder, Tokenizer};
 use tokio::net::TcpListener;
 use tokio::time::Instant;
@@ -34,6 +37,7 @@ use tokio_rustls::TlsAcceptor;
 
 pub use admission::refusal::{Refusal, RefusalKind};
 pub use admission::share::Unread;
+pub use alias::Alias;
 pub use backend::{Answer, Backend, Credit, Piece, Request};
 pub use format::Finish;
 pub use metering::meter::Meter;
@@ -75,6 +79,11 @@ pub struct ApiArgs {
     /// One model's tokenizer folder, in place of --tokenizer. May be repeated
     #[arg(long, value_name = "MODEL=DIR", value_parser = model_tokenizer)]
     pub model_tokenizer: Vec<(String, PathBuf)>,
+
+    /// Another name for a model, in which * stands for any text, as in 'claude-*=coder'. May be
+    /// repeated, and the first that matches counts
+    #[arg(long, value_name = "NAME=MODEL")]
+    pub model_alias: Vec<Alias>,
 
     /// PEM certificate chain, to serve clients over HTTPS
     #[arg(long, value_name = "FILE", requires = "tls_key")]
@@ -160,6 +169,7 @@ pub struct Api {
     batching: Batching,
     default_encoder: Encoder,
     model_encoders: Vec<(String, Encoder)>,
+    aliases: Vec<Alias>,
 }
 
 impl Api {
@@ -204,6 +214,7 @@ impl Api {
             batching: Batching::new(Duration::from_millis(args.token_batch_ms.into())),
             default_encoder,
             model_encoders,
+            aliases: args.model_alias.clone(),
         }))
     }
 
@@ -214,6 +225,26 @@ impl Api {
     pub fn encoder(&self, model: &str) -> &Encoder {
         let own = self.model_encoders.iter().find(|(name, _)| name == model);
         own.map_or(&self.default_encoder, |(_, encoder)| encoder)
+    }
+
+    /// The model that a client's `name` stands for, and that model's or its engines' name for what
+    /// is asked. A name that is served is never taken for an alias.
+    pub fn find_model<'a>(
+        &'a self,
+        models: &[Arc<ModelSpec>],
+        catalog: impl Fn(&ModelSpec) -> Option<Arc<Catalog>>,
+        name: &'a str,
+    ) -> Option<(Arc<ModelSpec>, &'a str)> {
+        let served = |name: &'a str| {
+            let lists = |model| catalog(model).is_some_and(|it| it.lists(name));
+            let model = models.iter().find(|model| model.name == name);
+            Some((model.or_else(|| models.iter().find(|model| lists(model)))?.clone(), name))
+        };
+        served(name).or_else(|| served(&self.alias(name)?.model))
+    }
+
+    fn alias(&self, name: &str) -> Option<&Alias> {
+        self.aliases.iter().find(|alias| alias.matches(name))
     }
 
     pub fn tenants(&self) -> &Tenants {

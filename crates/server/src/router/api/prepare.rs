@@ -8,7 +8,7 @@ use hyper::StatusCode;
 use quillpath_core::engine::{Barred, Catalog, EngineKind, Needs};
 use quillpath_core::model::ModelSpec;
 use quillpath_core::routing::{DEADLINE, PROMISED_WAIT};
-use quillpath_core::{Namespace, Tenant, TenantTag, Time};
+use quillpath_core::{MAX_PROMPT_TOKENS, Namespace, Tenant, TenantTag, Time};
 use quillpath_prompt::{Body, Dialect, Kind, Pending, Prompt, Tokens, peak_bytes};
 use tokio::time::Instant;
 
@@ -132,7 +132,8 @@ impl<B: Backend> Service<B> {
     }
 
     fn begin(&self, tenant: Tenant, id: u64, mut body: Body) -> Result<(Asked, Pending), ApiError> {
-        let model = self.model(body.model.as_deref())?;
+        let (model, served_name) = self.model(body.model.as_deref())?;
+        let name = body.model.replace(served_name).unwrap_or_else(|| model.name.clone());
         let mut namespace = Namespace { tenant, salt: body.cache_salt.clone() };
         let needs = self.needs(&model, &mut body, &mut namespace)?;
         let conversation = model.is_engine().then(|| body.conversation()).flatten();
@@ -141,7 +142,7 @@ impl<B: Backend> Service<B> {
         let engine_body =
             if model.is_engine() { encoder.engine_json(&body, &model) } else { Bytes::new() };
         let Body { answers, max_tokens, stop, session, stream_options, aliases, echo, .. } = body;
-        let (id, name) = (format!("{id:016x}"), body.model.unwrap_or_else(|| model.name.clone()));
+        let id = format!("{id:016x}");
         let envelope = Envelope { id, model: name, stream_options, aliases, echo };
         let is_streamed = body.stream;
         let asked = Asked {
@@ -175,21 +176,22 @@ impl<B: Backend> Service<B> {
         Ok(suit_engines(&catalog, model, body, namespace))
     }
 
-    /// A body's tokens, by way of no memo.
+    /// A body's tokens, by way of no memo, and its model's window.
     pub async fn tokens(
         &self,
         kind: Kind,
         body: &mut Upload,
         room: &mut Reservation,
-    ) -> Result<Tokens, ApiError> {
+    ) -> Result<(Tokens, Option<u32>), ApiError> {
         let Received { bytes, since, .. } = self.receive(body, room).await?;
         room.hold(bytes.len() + peak_bytes(&bytes))?;
         let (service, is_heavy) = (self.clone(), bytes.len() > LIGHT_TOKENIZE_BYTES);
         let work = move || {
             let mut body = Body::parse(kind, bytes)?;
-            let model = service.model(body.model.as_deref())?;
+            let (model, _) = service.model(body.model.as_deref())?;
             body.dialect = dialect(&service.backend.catalog(&model).unwrap_or_default());
-            Ok(service.api.encoder(&model.name).tokenizer().encode_for(&body, &model)?)
+            let tokens = service.api.encoder(&model.name).tokenizer().encode_for(&body, &model)?;
+            Ok((tokens, service.window(&model)))
         };
         match is_heavy {
             true => room.account.turns.on_thread(Line::Tokenise, since + DEADLINE, work).await,
@@ -197,16 +199,21 @@ impl<B: Backend> Service<B> {
         }
     }
 
-    pub fn model(&self, name: Option<&str>) -> Result<Arc<ModelSpec>, ApiError> {
+    /// It is unknown for engines that do not say.
+    pub fn window(&self, model: &ModelSpec) -> Option<u32> {
+        match model.is_engine() {
+            true => self.backend.catalog(model)?.window,
+            false => Some(MAX_PROMPT_TOKENS as u32),
+        }
+    }
+
+    /// As [`Api::find_model`](super::Api::find_model). The only model need not be named.
+    pub fn model(&self, name: Option<&str>) -> Result<(Arc<ModelSpec>, String), ApiError> {
         let models = self.backend.models();
-        let found = match name {
-            Some(name) => models.iter().find(|model| model.name == name).or_else(|| {
-                let lists = |model| self.backend.catalog(model).is_some_and(|it| it.lists(name));
-                models.iter().find(|model| lists(model))
-            }),
-            None => models.first().filter(|_| models.len() == 1),
-        };
-        found.cloned().ok_or_else(|| {
+        let only = models.first().filter(|_| models.len() == 1).map(|model| &model.name[..]);
+        let catalog = |model: &ModelSpec| self.backend.catalog(model);
+        let found = name.or(only).and_then(|name| self.api.find_model(&models, catalog, name));
+        found.map(|(model, name)| (model, name.to_owned())).ok_or_else(|| {
             // Its workers may be yet to connect, and a 404 would tell the client not to retry.
             if models.is_empty() || !self.backend.is_ready() {
                 return ApiError::unavailable("no worker for this model has joined the router");
@@ -217,6 +224,7 @@ impl<B: Backend> Service<B> {
                     ApiError::bad_request(format!("`model` is required; choose from: {served}"))
                 }
                 Some(name) => {
+                    let name = self.api.alias(name).map_or(name, |alias| &alias.model);
                     let message =
                         format!("the model `{name:.200}` does not exist; choose from: {served}");
                     ApiError::new(StatusCode::NOT_FOUND, "model_not_found", message)
@@ -238,7 +246,11 @@ pub fn suit_engines(
 }
 
 fn dialect(catalog: &Catalog) -> Dialect {
-    if catalog.kind == EngineKind::Sglang { Dialect::Sglang } else { Dialect::default() }
+    match catalog.kind {
+        EngineKind::Sglang => Dialect::Sglang,
+        EngineKind::OldSglang => Dialect::OldSglang,
+        EngineKind::Vllm | EngineKind::LlamaCpp | EngineKind::Other => Dialect::Vllm,
+    }
 }
 
 /// Holds a request at a router that has just started, until `is_over`.

@@ -7,8 +7,6 @@ use hyper::body::Incoming;
 use hyper::header::{ALLOW, CONNECTION, HeaderValue};
 use hyper::{Method, Response, StatusCode, Version};
 use percent_encoding::percent_decode_str;
-use quillpath_core::MAX_PROMPT_TOKENS;
-use quillpath_core::model::ModelSpec;
 use quillpath_prompt::{Kind, write_ids};
 use serde_json::json;
 
@@ -17,7 +15,7 @@ use super::body::{self, Reply};
 use super::error::{ApiError, Dialect};
 use super::format::Shape;
 use super::head::{Head, header_value};
-use super::{Api, Backend, Observer, RefusalKind};
+use super::{Alias, Api, Backend, Observer, RefusalKind};
 use crate::http::{self, Connection};
 
 /// A model's name follows it.
@@ -153,17 +151,17 @@ impl<B: Backend> Service<B> {
             Endpoint::Prefetch(shape) => Ok(self.prefetch(shape, head, body, connection).await),
             Endpoint::Tokenize => {
                 let mut room = reserve()?;
-                let tokens = self.tokens(Kind::Tokenize, body, &mut room).await?;
+                let (tokens, window) = self.tokens(Kind::Tokenize, body, &mut room).await?;
                 if !tokens.is_rendered {
                     let message = "only this model's engine can tell how it tokenises this request";
                     return Err(ApiError::bad_request(message));
                 }
-                let list = token_list(&tokens.ids);
+                let list = token_list(&tokens.ids, window);
                 room.hold(list.capacity())?;
                 Ok(body::long_json(list, room))
             }
             Endpoint::CountTokens => {
-                let tokens = self.tokens(Kind::CountTokens, body, &mut reserve()?).await?;
+                let (tokens, _) = self.tokens(Kind::CountTokens, body, &mut reserve()?).await?;
                 Ok(body::json(json!({"input_tokens": tokens.ids.len()}).to_string()))
             }
             Endpoint::Models(name) => self.models(head, name.as_deref()),
@@ -176,34 +174,39 @@ impl<B: Backend> Service<B> {
 
     fn models(&self, head: &Head, only: Option<&str>) -> Result<Response<Reply>, ApiError> {
         head.tenant()?;
-        let describe = |model: &ModelSpec, name: &str| {
-            let catalog = self.backend.catalog(model).unwrap_or_default();
-            let window = catalog.window.unwrap_or(MAX_PROMPT_TOKENS as u32);
-            let parent = catalog.adapters.contains(name).then_some(&model.name);
-            match head.dialect {
+        let describe = |name: &str| {
+            let (model, served_name) = self.model(Some(name))?;
+            let (catalog, window) = (self.backend.catalog(&model), self.window(&model));
+            let parent =
+                catalog.and_then(|it| it.adapters.contains(&served_name).then_some(&model.name));
+            Ok::<_, ApiError>(match head.dialect {
                 Dialect::OpenAi => json!({"id": name, "object": "model", "created": 0,
                     "owned_by": "quillpath", "max_model_len": window, "parent": parent}),
-                Dialect::Anthropic => json!({"id": name, "type": "model",
-                    "display_name": name, "created_at": "1970-01-01T00:00:00Z"}),
-            }
+                Dialect::Anthropic => json!({"id": name, "type": "model", "display_name": name,
+                    "created_at": "1970-01-01T00:00:00Z", "max_input_tokens": window}),
+            })
         };
         if let Some(name) = only {
-            return Ok(body::json(describe(&*self.model(only)?, name).to_string()));
+            return Ok(body::json(describe(name)?.to_string()));
         }
-        let mut data = Vec::new();
+        let mut names = Vec::new();
         for model in self.backend.models() {
             let catalog = self.backend.catalog(&model).unwrap_or_default();
-            let names = [&model.name].into_iter().chain(&catalog.aliases).chain(&catalog.adapters);
-            data.extend(names.map(|name| describe(&model, name)));
+            names.extend(
+                [&model.name].into_iter().chain(&catalog.aliases).chain(&catalog.adapters).cloned(),
+            );
         }
+        for name in self.api.aliases.iter().filter_map(Alias::name).map(str::to_owned) {
+            names.extend((!names.contains(&name)).then_some(name));
+        }
+        let data: Vec<_> = names.iter().flat_map(|name| describe(name)).collect();
         Ok(body::json(json!({"object": "list", "data": data, "has_more": false}).to_string()))
     }
 }
 
-fn token_list(tokens: &[u32]) -> Vec<u8> {
-    let count = tokens.len();
-    let mut out =
-        format!(r#"{{"count":{count},"max_model_len":{MAX_PROMPT_TOKENS},"tokens":"#).into_bytes();
+fn token_list(tokens: &[u32], window: Option<u32>) -> Vec<u8> {
+    let (count, window) = (tokens.len(), json!(window));
+    let mut out = format!(r#"{{"count":{count},"max_model_len":{window},"tokens":"#).into_bytes();
     write_ids(tokens, &mut out);
     out.push(b'}');
     out

@@ -201,6 +201,7 @@ impl Context {
                 prompt_tokens: prompt.token_count() as u32,
                 is_rendered: prompt.is_rendered(),
                 adapter: self.request.needs.adapter.clone(),
+                alias: self.request.needs.alias.clone(),
                 cached_anywhere: route.held_anywhere * BLOCK_TOKENS as u32,
                 short_hashes: prompt.keys().iter().map(|key| key.short_hash()).collect(),
                 terms,
