@@ -12,7 +12,8 @@ use crate::wire::{Incarnation, Repair, Report, ReportBody};
 
 /// Repairs under way at once. Live events queue behind them, so they are few.
 const MAX_REPAIRS: usize = 32;
-/// A node that is this slow with its repair gives up its turn, though it may still finish.
+/// A node that sends none of its repair for this long gives up its turn, though it may still finish.
+/// One that is only slow keeps it, or a slow network would be given every snapshot at once.
 const TURN: Duration = Duration::from_millis(500);
 /// Repairs begin only while reports wait less than this to be applied.
 const SPARE_LAG: Duration = Duration::from_millis(25);
@@ -96,6 +97,9 @@ impl Intake {
             let earliest = now - SHEDDING_SPAN / 40;
             self.next_shedding = self.next_shedding.max(earliest) + SHEDDING_SPAN / self.count;
         }
+        if matches!(report.body, ReportBody::Snapshot { .. }) {
+            self.turns.iter_mut().filter(|turn| turn.0 == slot).for_each(|turn| turn.1 = now);
+        }
         subscriber.receive(report, &self.index, now);
         self.leases.credit_until(slot, subscriber.credited_until());
         if !subscriber.is_in_step() && !subscriber.is_repairing() && !stream.queued {
@@ -107,9 +111,9 @@ impl Intake {
     /// The repairs to ask for now. `lag` is how long reports are waiting to be applied.
     pub fn repairs(&mut self, lag: Duration, now: Time) -> Vec<(Slot, Repair)> {
         let streams = &mut self.streams;
-        self.turns.retain(|&(slot, began)| {
+        self.turns.retain(|&(slot, heard)| {
             let stream = streams[slot.0 as usize].as_ref();
-            now - began < TURN && stream.is_some_and(|stream| stream.subscriber.is_repairing())
+            now - heard < TURN && stream.is_some_and(|stream| stream.subscriber.is_repairing())
         });
         let mut repairs = Vec::new();
         while lag < SPARE_LAG

@@ -266,6 +266,19 @@ fn frozen_nodes_do_not_hold_up_the_repairs_of_others() {
 }
 
 #[test]
+fn snapshots_that_a_slow_network_holds_up_are_not_joined_by_more() {
+    let (mut intake, mut now) = (crowd(100), Time::ZERO);
+    let asked = intake.repairs(NO_LAG, now);
+    for part in 0..20 {
+        now += Duration::from_millis(300);
+        let body = ReportBody::Snapshot { part, last: part == 19, events: Vec::new() };
+        let report = Report { incarnation: Incarnation(1), sequence: 0, body };
+        asked.iter().for_each(|&(slot, _)| intake.receive(slot, &report, NO_LAG, now));
+        assert_eq!(intake.repairs(NO_LAG, now).len(), if part == 19 { asked.len() } else { 0 });
+    }
+}
+
+#[test]
 fn a_passing_stall_costs_few_streams_and_a_lasting_one_as_many_as_it_takes() {
     let (mut intake, mut now) = (crowd(1000), Time::ZERO + LEASE);
     let empty = Publisher::new(Incarnation(1)).snapshot(Vec::new()).next().unwrap();
