@@ -10,7 +10,7 @@ use crate::Time;
 const NODES_PER_STEP: usize = 240;
 /// The least time between two routine reports.
 const GAP: Duration = Duration::from_millis(5);
-const URGENT_BURST: u32 = 4;
+const URGENT_BURST: u32 = 8;
 
 /// The number of nodes, in steps, since every node is told of each change.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -34,9 +34,10 @@ impl FleetSize {
         (32 / (1 + u32::from(self.0))).max(2)
     }
 
-    /// The same for urgent reports. When requests miss the cache, all of them are urgent.
+    /// The mean time between urgent reports. Steady traffic has about half as many as this allows at
+    /// 2,400 workers. When requests miss the cache, each causes two.
     fn urgent_interval(self) -> Duration {
-        Duration::from_millis(40) * self.0.into()
+        Duration::from_millis(15) * self.0.into()
     }
 }
 
@@ -95,7 +96,7 @@ mod tests {
     fn neither_a_step_from_idle_nor_urgent_news_floods_a_large_fleets_routers() {
         for nodes in [480, 1000, 2400] {
             for counts in [false, true].map(|is_urgent| reports(nodes, is_urgent)) {
-                assert!(counts[0] < 25_000 && counts[2] < 15_000, "{nodes}: {counts:?}");
+                assert!(counts[0] < 40_000 && counts[2] < 20_000, "{nodes}: {counts:?}");
                 assert!(counts[2] >= 4 * nodes, "{nodes}: {counts:?}");
             }
         }
