@@ -66,6 +66,10 @@ class Process:
     def memory_gb(self, field: str = "VmRSS") -> float:
         return int((self.proc / "status").read_text().split(f"{field}:")[1].split()[0]) * 1024 / 1e9
 
+    def sent_bytes(self) -> int:
+        """All that has crossed the loopback interface, whoever sent it."""
+        return int((self.proc / "net/dev").read_text().split("lo:")[1].split()[0])
+
     def threads(self, prefix: str) -> list[int]:
         tasks = (self.proc / "task").iterdir()
         return [int(task.name) for task in tasks if (task / "comm").read_text().startswith(prefix)]
@@ -108,6 +112,12 @@ class Rig:
         router = self.start(binary(), "router", "--name=router", "--log=warn", *addresses, *flags)
         eventually(self.is_ready, "the router", 120)
         return router
+
+    def start_peer(self, name: str, *flags: str) -> Process:
+        """One more router, which the feeders learn of from the first."""
+        addresses = [f"--{flag}={free_address()}" for flag in ("listen", "admin", "http")]
+        argv = ["router", f"--name={name}", "--log=error", f"--join={self.address}", *addresses]
+        return self.start(binary(), *argv, *flags)
 
     def is_ready(self) -> bool:
         with contextlib.suppress(ConnectionError):

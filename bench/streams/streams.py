@@ -19,6 +19,7 @@ from rig import FEEDERS, STORES, Fleet, Process, Rig, on_cores
 
 # Stored and evicted blocks a second, for each worker: 12 million for 2,400.
 RATE = 5000
+ROUTERS = 12
 SECONDS, QUICK_SECONDS = 24, 8
 Rows = Iterator[tuple[str, dict[str, Any]]]
 
@@ -70,9 +71,9 @@ def marker_delays(
     return [stored for stored, _ in pairs], [evicted for _, evicted in pairs]
 
 
-def restart(rig: Rig) -> tuple[Process, dict[str, Any]]:
+def restart(rig: Rig, *flags: str) -> tuple[Process, dict[str, Any]]:
     start = time.monotonic()
-    router = rig.start_router()
+    router = rig.start_router(*flags)
     ready = time.monotonic() - start
     nodes = rig.fleet.workers + STORES
     eventually(lambda: rig.metrics()["streams_credited"] == nodes, "the whole index", 120)
@@ -185,6 +186,32 @@ def overload(fleet: Fleet, seconds: int) -> Rows:
         yield "half_memory", {"limit_gb": round(limit * 2**20 / 1e9, 2), **observe(rig, router)}
 
 
+def partitions(fleet: Fleet, seconds: int) -> Rows:
+    """Routers that divide the index, and the same with the whole of it in each."""
+    for design, least in (("divided", 1), ("whole", fleet.workers + 1)):
+        with contextlib.closing(Rig(fleet)) as rig:
+            flag = f"--partition-from-workers={least}"
+            routers = [rig.start_router(flag)]
+            for number in range(1, ROUTERS):
+                routers.append(rig.start_peer(f"router-{number}", flag))
+                time.sleep(fleet.workers / 600)
+            rig.set_rate(RATE)
+            time.sleep(20)
+            cpu, sent = sum(map(Process.cpu_seconds, routers)), routers[0].sent_bytes()
+            time.sleep(seconds)
+            memory = [router.memory_gb() for router in routers]
+            row = {
+                "cores": round((sum(map(Process.cpu_seconds, routers)) - cpu) / seconds, 2),
+                "MB_s": round((routers[0].sent_bytes() - sent) / seconds / 1e6),
+                "mean_rss_gb": round(sum(memory) / ROUTERS, 2),
+                "most_rss_gb": round(max(memory), 2),
+            }
+            stored, evicted = marker_delays(rig, seconds)
+            yield design, row | milliseconds(stored + evicted)
+            routers[0].kill()
+            yield f"{design}_restart", restart(rig, flag)[1]
+
+
 def bystander(fleet: Fleet, seconds: int) -> Rows:
     """A real, full worker answers through one router while another keeps restarting."""
     flags = ("--workers=1", "--routers=2", "--stores=0", "--profile=light", "--speed=1000")
@@ -217,14 +244,14 @@ def bystander(fleet: Fleet, seconds: int) -> Rows:
 
 
 PARTS: dict[str, Callable[[Fleet, int], Rows]] = {
-    part.__name__: part for part in (steady, decisions, overload, turnovers, bystander)
+    part.__name__: part for part in (steady, decisions, overload, turnovers, bystander, partitions)
 }
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(prog="bench/run streams", description=__doc__)
     parser.add_argument("--quick", action="store_true", help="take under five minutes")
-    parser.add_argument("--only", nargs="+", choices=PARTS, default=list(PARTS))
+    parser.add_argument("--only", nargs="+", choices=PARTS, default=list(PARTS)[:-1])
     parser.add_argument("--workers", type=int, default=2400)
     parser.add_argument("--blocks-per-worker", type=int, default=200_000)
     parser.add_argument("--shape", default="fleet", help="a shape of `bench/run index`")

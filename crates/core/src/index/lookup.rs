@@ -2,13 +2,34 @@
 
 use std::cell::{Cell, OnceCell};
 use std::ops::Range;
+use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::fingerprint::{Fingerprint, Name};
 use super::holders::{Holders, WorkerId};
 use super::{Index, Slot};
-use crate::{BlockKey, CHUNK_BLOCKS, ShortHash};
+use crate::{BlockKey, CHUNK_BLOCKS};
+
+/// Who holds a prompt, as one router tells another.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Holdings<Node = Slot> {
+    /// With their overlaps, deepest first.
+    pub workers: Vec<(Node, u32)>,
+    /// Only a router that is still loading the stores' chunks asks for these.
+    pub stores: Option<Vec<(Node, Range<u32>)>>,
+}
+
+impl<Node: Copy> Holdings<Node> {
+    /// Leaves out the nodes that have no new name.
+    pub fn rename<New>(self, name: impl Fn(Node) -> Option<New>) -> Holdings<New> {
+        let workers = self.workers.into_iter().filter_map(|(it, to)| Some((name(it)?, to)));
+        let store = |(it, blocks)| Some((name(it)?, blocks));
+        let stores = self.stores.map(|stores| stores.into_iter().filter_map(store).collect());
+        Holdings { workers: workers.collect(), stores }
+    }
+}
 
 /// Who holds the blocks of one prompt.
 ///
@@ -20,6 +41,8 @@ pub struct Lookup<'a> {
     index: &'a Index,
     keys: &'a [BlockKey],
     path: SmallVec<[Step; 6]>,
+    /// Another router's answer, which stands in for the path.
+    told: Option<Arc<Holdings>>,
     /// By chunk. A scorer asks about the same chunks for one candidate after another.
     stores: OnceCell<Box<[Cell<Stores>]>>,
 }
@@ -61,7 +84,34 @@ impl<'a> Lookup<'a> {
                 break;
             }
         }
-        Self { index, keys, path, stores: OnceCell::new() }
+        Self { index, keys, path, told: None, stores: OnceCell::new() }
+    }
+
+    pub(super) fn as_told(index: &'a Index, keys: &'a [BlockKey], told: Arc<Holdings>) -> Self {
+        Self { index, keys, path: SmallVec::new(), told: Some(told), stores: OnceCell::new() }
+    }
+
+    /// Whether another router has told of this node.
+    pub(crate) fn is_vouched_for(&self, slot: Slot) -> bool {
+        self.told_overlap(slot).is_some()
+            || self.told_stores().is_some_and(|stores| stores.iter().any(|it| it.0 == slot))
+    }
+
+    fn told_overlap(&self, slot: Slot) -> Option<u32> {
+        self.told.as_ref()?.workers.iter().find(|it| it.0 == slot).map(|it| it.1)
+    }
+
+    fn told_stores(&self) -> Option<&[(Slot, Range<u32>)]> {
+        self.told.as_ref()?.stores.as_deref()
+    }
+
+    /// Offers the stores that hold a chunk to `accept`, and returns whether it accepted one.
+    fn any_store(&self, chunk: usize, mut accept: impl FnMut(Slot) -> bool) -> bool {
+        let last = (chunk + 1) * CHUNK_BLOCKS - 1;
+        match self.told_stores() {
+            Some(told) => told.iter().any(|it| it.1.contains(&(last as u32)) && accept(it.0)),
+            None => self.index.chunk_hashes.any(self.keys[last].short_hash(), accept),
+        }
     }
 
     #[cfg(test)]
@@ -88,6 +138,15 @@ impl<'a> Lookup<'a> {
         spin: u64,
         usable: impl Fn(Slot) -> bool,
     ) -> Vec<(Slot, u32)> {
+        if let Some(told) = &self.told {
+            return told
+                .workers
+                .iter()
+                .copied()
+                .filter(|&(slot, _)| usable(slot))
+                .take(limit)
+                .collect();
+        }
         let mut found = Vec::with_capacity(limit.min(32));
         for step in self.path.iter().rev() {
             if found.len() == limit {
@@ -118,7 +177,9 @@ impl<'a> Lookup<'a> {
 
     /// Sets the [`overlap`](Self::overlap) of each of `workers`, with one visit to each run.
     pub fn overlaps(&self, workers: &mut [(Slot, u32)]) {
-        workers.iter_mut().for_each(|(_, overlap)| *overlap = 0);
+        workers
+            .iter_mut()
+            .for_each(|(slot, overlap)| *overlap = self.told_overlap(*slot).unwrap_or(0));
         for step in &self.path {
             if workers.iter().all(|&(_, overlap)| overlap < step.start) {
                 break;
@@ -137,31 +198,27 @@ impl<'a> Lookup<'a> {
         let first = from as usize / CHUNK_BLOCKS;
         let count = self.keys.len() / CHUNK_BLOCKS;
         let known = self.stores.get_or_init(|| vec![Cell::new(Stores::Unknown); count].into());
-        let chunk_hashes =
-            BlockKey::chunk_hashes(self.keys.get(first * CHUNK_BLOCKS..).unwrap_or_default());
-        let is_stored = |&(chunk_hash, known): &(ShortHash, &Cell<Stores>)| match known.get() {
+        let is_stored = |&(chunk, known): &(usize, &Cell<Stores>)| match known.get() {
             Stores::None => false,
             Stores::Include(store) if usable(store) => true,
             _ => {
                 known.set(Stores::None);
-                self.index.chunk_hashes.any(chunk_hash, |store| {
+                self.any_store(chunk, |store| {
                     known.set(Stores::Include(store));
                     usable(store)
                 })
             }
         };
-        let chunks = chunk_hashes.zip(known.iter().skip(first)).take_while(is_stored).count();
+        let chunks = known.iter().enumerate().skip(first).take_while(is_stored).count();
         from.max(((first + chunks) * CHUNK_BLOCKS) as u32)
     }
 
     /// Each usable store's runs of whole chunks, in blocks, ordered by slot and position.
     pub fn store_ranges(&self, usable: impl Fn(Slot) -> bool) -> Vec<(Slot, Range<u32>)> {
         let mut chunks = Vec::new();
-        for (start, chunk_hash) in
-            (0..).step_by(CHUNK_BLOCKS).zip(BlockKey::chunk_hashes(self.keys))
-        {
-            self.index.chunk_hashes.any(chunk_hash, |store| {
-                chunks.extend(usable(store).then_some((store, start)));
+        for chunk in 0..self.keys.len() / CHUNK_BLOCKS {
+            self.any_store(chunk, |store| {
+                chunks.extend(usable(store).then_some((store, (chunk * CHUNK_BLOCKS) as u32)));
                 false
             });
         }

@@ -12,6 +12,7 @@ mod fingerprint;
 mod holders;
 mod lookup;
 mod memory;
+pub mod partition;
 mod run;
 mod shards;
 mod stranded;
@@ -20,8 +21,8 @@ mod tree;
 #[cfg(test)]
 mod tests;
 
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 
@@ -29,7 +30,7 @@ use crate::wire::{Event, ExtentId};
 use crate::{BlockKey, CHUNK_BLOCKS};
 use chunk_hashes::ChunkHashes;
 use extents::{Editor, Extents};
-pub use lookup::Lookup;
+pub use lookup::{Holdings, Lookup};
 use memory::{Memory, Meter, Tier};
 use tree::{Tree, WARMED_EVENTS};
 
@@ -199,6 +200,15 @@ impl Index {
     /// Looks up the prompt whose blocks have these keys.
     pub fn lookup<'a>(&'a self, keys: &'a [BlockKey]) -> Lookup<'a> {
         Lookup::new(self, keys)
+    }
+
+    /// The same, but as another router has `told`, if one has.
+    pub fn lookup_as_told<'a>(
+        &'a self,
+        keys: &'a [BlockKey],
+        told: Option<Arc<Holdings>>,
+    ) -> Lookup<'a> {
+        told.map_or_else(|| self.lookup(keys), |told| Lookup::as_told(self, keys, told))
     }
 
     /// Heap memory in use, less the allocator's overhead and a fixed few megabytes.

@@ -253,6 +253,26 @@ fn a_prefix_on_thousands_of_workers_is_credited_exactly_as_they_come_and_go() {
 }
 
 #[test]
+fn another_routers_answer_stands_in_for_workers_and_if_it_names_them_for_stores() {
+    let (index, keys) = (Index::new(UNLIMITED), chain(std::iter::repeat_n(1, 200)));
+    index.apply(Slot(0), &[stored(0, None, 0, &keys)]).unwrap();
+    index.apply(Slot(9), &[Event::ChunksStored(vec![keys[63].short_hash()])]).unwrap();
+    let told_stores = vec![(Slot(7), 0..64), (Slot(8), 64..192)];
+    for (stores, ranges) in
+        [(None, vec![(Slot(9), 0..64)]), (Some(told_stores.clone()), told_stores)]
+    {
+        let told = Holdings { workers: vec![(Slot(1), 90), (Slot(2), 40)], stores };
+        let lookup = index.lookup_as_told(&keys, Some(told.into()));
+        assert_eq!(lookup.deepest(5, 0, |slot| slot != Slot(1)), [(Slot(2), 40)]);
+        assert_eq!([0, 1].map(|slot| lookup.overlap(Slot(slot))), [0, 90]);
+        assert_eq!(lookup.store_ranges(|_| true), ranges);
+        assert_eq!(lookup.stored_to(10, |_| true), ranges[ranges.len() - 1].1.end);
+        assert_eq!(lookup.stored_to(10, |slot| slot != Slot(8)), 64);
+        assert!(lookup.is_vouched_for(Slot(2)) && !lookup.is_vouched_for(Slot(0)));
+    }
+}
+
+#[test]
 fn spin_reaches_every_one_of_equal_workers() {
     let (index, keys) = (Index::new(UNLIMITED), chain([0; 200]));
     for slot in 0..100 {

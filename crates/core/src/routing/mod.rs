@@ -58,7 +58,7 @@ pub struct Query<'a> {
 
 impl Query<'_> {
     fn is_credited(&self, slot: Slot) -> bool {
-        self.leases.is_credited(slot, self.now)
+        self.leases.credits(self.lookup, slot, self.now)
     }
 
     /// Sets the blocks that each of `workers` is credited with.

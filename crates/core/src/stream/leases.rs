@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use super::LEASE;
 use crate::Time;
-use crate::index::Slot;
+use crate::index::{Lookup, Slot};
 
 /// The most nodes that one router follows.
 pub const MAX_SLOTS: u32 = 32_768;
@@ -32,6 +32,12 @@ impl Leases {
     pub fn is_credited(&self, slot: Slot, now: Time) -> bool {
         now.as_nanos() < self.ends(slot).credited.load(Ordering::Acquire)
             && self.is_responsive(slot, now)
+    }
+
+    /// Whether `lookup` may be believed about this node. Another router has checked its own lease
+    /// for the nodes that it told of.
+    pub fn credits(&self, lookup: &Lookup<'_>, slot: Slot, now: Time) -> bool {
+        self.is_credited(slot, now) || lookup.is_vouched_for(slot) && self.is_responsive(slot, now)
     }
 
     /// Whether the node answers probes, even if its stream has a gap.

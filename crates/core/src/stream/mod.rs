@@ -10,11 +10,13 @@
 
 mod cadence;
 mod intake;
+mod labels;
 mod leases;
 mod prober;
 mod publisher;
 mod reporter;
 mod roster;
+mod scopes;
 mod subscriber;
 
 #[cfg(test)]
@@ -31,6 +33,7 @@ pub use prober::{Prober, Turn};
 pub use publisher::Publisher;
 pub use reporter::{Link, Reporter, SNAPSHOT_WINDOW_BYTES};
 pub use roster::Roster;
+pub use scopes::Scopes;
 pub use subscriber::Progress;
 
 /// How long credit lasts from the clock reading that a node has echoed.

@@ -7,10 +7,10 @@ use crate::wire::{Event, Incarnation, Report, ReportBody};
 
 /// About the most that one report carries, so that other messages can pass between reports.
 const REPORT_BYTES: usize = 48 << 10;
-/// Recent batches kept for replay: about five seconds of a worker at full churn.
-const REPLAY_BYTES: usize = 256 << 10;
+/// Recent batches kept for replay: about two and a half seconds of a worker at full churn.
+const REPLAY_BYTES: usize = 128 << 10;
 
-/// Numbers a node's events, for all routers at once.
+/// Numbers a node's events for one router.
 ///
 /// Give [`publish`](Self::publish) every pending event before asking for an echo or a snapshot.
 pub struct Publisher {
@@ -32,7 +32,17 @@ impl Publisher {
         }
     }
 
-    /// Cuts `events` into batches, and passes `send` those that go to every router.
+    /// One for a later link, whose numbers follow `sequence` after a gap. So no report that is left
+    /// over from an earlier link can pass for one of its own.
+    pub fn after(incarnation: Incarnation, sequence: u64) -> Self {
+        Self { sequence: sequence + 1, ..Self::new(incarnation) }
+    }
+
+    pub fn sequence(&self) -> u64 {
+        self.sequence
+    }
+
+    /// Cuts `events` into batches, and passes `send` those that go to the router.
     pub fn publish(&mut self, events: Vec<Event>, mut send: impl FnMut(&Report)) {
         for events in cut(events) {
             self.sequence += 1;

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use super::labels::{Labelled, Labels};
 use super::{Cadence, Publisher};
 use crate::Time;
+use crate::index::partition::Partitions;
 use crate::wire::{Event, Incarnation, Load, Repair, Report, ToRouter};
 
 /// A router that is this far behind is sent no more batches or loads. It will find the gap.
@@ -13,80 +15,111 @@ pub const SNAPSHOT_WINDOW_BYTES: usize = 256 << 10;
 
 /// The stream link to one router.
 pub trait Link {
-    /// A message that is encoded once, however many routers get it.
-    type Frame: Clone;
-
-    fn frame(message: ToRouter) -> Self::Frame;
-
-    fn send(&mut self, frame: &Self::Frame);
+    fn send(&mut self, message: ToRouter);
 
     /// The bytes that were sent and have not yet left.
     fn backlog(&self) -> usize;
 }
 
-struct Snapshot<F> {
+struct Snapshot {
     parts: Box<dyn Iterator<Item = Report> + Send>,
     /// The reports that must follow it.
-    held: Vec<F>,
+    held: Vec<Report>,
     held_bytes: usize,
 }
 
-struct Feed<L: Link> {
+/// The reports on their way to one router.
+struct Outlet<L> {
     link: L,
-    /// The newest probe that waits for its echo.
-    probe: Option<Time>,
-    snapshot: Option<Snapshot<L::Frame>>,
-    /// Until it has asked for a snapshot a router has no use for batches, and little time for them.
-    following: bool,
+    snapshot: Option<Snapshot>,
 }
 
-impl<L: Link> Feed<L> {
+impl<L: Link> Outlet<L> {
     fn keeps_up(&self) -> bool {
         let held = self.snapshot.as_ref().map_or(0, |snapshot| snapshot.held_bytes);
         self.link.backlog() + held < MAX_BEHIND_BYTES
     }
 
-    fn send_in_order(&mut self, frame: &L::Frame, bytes: usize) {
+    fn send_in_order(&mut self, report: Report) {
         match &mut self.snapshot {
             Some(snapshot) => {
-                snapshot.held_bytes += bytes;
-                snapshot.held.push(frame.clone());
+                snapshot.held_bytes += report.weight();
+                snapshot.held.push(report);
             }
-            None => self.link.send(frame),
+            None => self.link.send(ToRouter::Report(report)),
         }
+    }
+}
+
+struct Feed<L> {
+    outlet: Outlet<L>,
+    publisher: Publisher,
+    partitions: Partitions,
+    /// The newest probe that waits for its echo.
+    probe: Option<Time>,
+    /// Until it has asked for a snapshot a router has no use for batches, and little time for them.
+    following: bool,
+}
+
+impl<L: Link> Feed<L> {
+    fn publish(&mut self, events: Vec<Event>) {
+        self.publisher.publish(events, |batch| {
+            if self.outlet.keeps_up() {
+                self.outlet.send_in_order(batch.clone());
+            }
+        });
     }
 }
 
 /// One node's streams to all of its routers, which `R` names.
 ///
 /// When the node has changed or was probed, call [`report`](Self::report) as its [`Cadence`] says.
-pub struct Reporter<R, L: Link> {
-    pub publisher: Publisher,
+///
+/// Where a method takes `cut`, that gives in one step the pending events and those that rebuild the
+/// node's contents.
+pub struct Reporter<R, L> {
     pub cadence: Cadence,
+    incarnation: Incarnation,
     feeds: BTreeMap<R, Feed<L>>,
+    /// The highest sequence number of any link that has ended.
+    ended_at: Option<u64>,
+    labels: Labels,
     last_load: Option<Load>,
 }
 
 impl<R: Ord + Copy, L: Link> Reporter<R, L> {
     pub fn new(incarnation: Incarnation) -> Self {
-        Self {
-            publisher: Publisher::new(incarnation),
-            cadence: Cadence::default(),
-            feeds: BTreeMap::new(),
-            last_load: None,
-        }
+        let (cadence, feeds, ended_at, labels, last_load) = Default::default();
+        Self { cadence, incarnation, feeds, ended_at, labels, last_load }
     }
 
     pub fn add(&mut self, router: R, link: L) {
-        self.feeds.insert(router, Feed { link, probe: None, snapshot: None, following: false });
+        self.remove(router);
+        let feed = Feed {
+            outlet: Outlet { link, snapshot: None },
+            publisher: match self.ended_at {
+                Some(sequence) => Publisher::after(self.incarnation, sequence),
+                None => Publisher::new(self.incarnation),
+            },
+            partitions: Partitions::ALL,
+            probe: None,
+            following: false,
+        };
+        self.feeds.insert(router, feed);
     }
 
     pub fn remove(&mut self, router: R) {
-        self.feeds.remove(&router);
+        let ended = self.feeds.remove(&router).map(|feed| feed.publisher.sequence());
+        self.ended_at = self.ended_at.max(ended);
     }
 
     pub fn links(&mut self) -> impl Iterator<Item = (R, &mut L)> {
-        self.feeds.iter_mut().map(|(&router, feed)| (router, &mut feed.link))
+        self.feeds.iter_mut().map(|(&router, feed)| (router, &mut feed.outlet.link))
+    }
+
+    /// For tests: loses the next `count` batches on the way to each router.
+    pub fn drop_batches(&mut self, count: u64) {
+        self.feeds.values_mut().for_each(|feed| feed.publisher.drop_batches(count));
     }
 
     /// The echo leaves with the next report, so that many routers' probes do not add reports.
@@ -103,18 +136,15 @@ impl<R: Ord + Copy, L: Link> Reporter<R, L> {
             self.cadence.reported(now);
         }
         self.publish(events);
-        let load_frame = load.clone().map(|load| L::frame(ToRouter::Load(load)));
-        for feed in self.feeds.values_mut() {
-            let probe = feed.probe.take();
-            if let Some(load) = &load_frame
-                && (is_new_load && feed.following || probe.is_some())
-                && feed.keeps_up()
+        for Feed { outlet, publisher, probe, .. } in self.feeds.values_mut() {
+            if let Some(load) = &load
+                && (is_new_load || probe.is_some())
+                && outlet.keeps_up()
             {
-                feed.link.send(load);
+                outlet.link.send(ToRouter::Load(load.clone()));
             }
-            if let Some(echo) = probe.map(|sent| self.publisher.echo(sent)) {
-                let bytes = echo.weight();
-                feed.send_in_order(&L::frame(ToRouter::Report(echo)), bytes);
+            if let Some(sent) = probe.take() {
+                outlet.send_in_order(publisher.echo(sent));
             }
         }
         // After a load that went with an echo only, routers differ, so the next change goes to all.
@@ -122,16 +152,50 @@ impl<R: Ord + Copy, L: Link> Reporter<R, L> {
     }
 
     fn publish(&mut self, events: Vec<Event>) {
-        self.publisher.publish(events, |batch| {
-            let (frame, bytes) = (L::frame(ToRouter::Report(batch.clone())), batch.weight());
-            for feed in self.feeds.values_mut().filter(|feed| feed.following && feed.keeps_up()) {
-                feed.send_in_order(&frame, bytes);
-            }
-        });
+        let events = self.labels.label(events);
+        for feed in self.feeds.values_mut().filter(|feed| feed.following) {
+            feed.publish(
+                events
+                    .iter()
+                    .filter(|it| it.concerns(feed.partitions))
+                    .map(|it| it.event.clone())
+                    .collect(),
+            );
+        }
     }
 
-    /// Replays batches, or else begins a snapshot. `cut` gives, in one step, the pending events and
-    /// those that rebuild the node's contents. Returns whether to call
+    /// Publishes the pending events, and returns the contents.
+    fn cut(&mut self, (pending, contents): (Vec<Event>, Vec<Event>)) -> Vec<Labelled> {
+        self.publish(pending);
+        self.labels.label(contents)
+    }
+
+    /// Changes the partitions that a router follows. To the router, the blocks of those that it
+    /// gives up are evicted and those of the new ones are stored, so it loses no credit meanwhile.
+    pub fn follow(
+        &mut self,
+        router: R,
+        new: Partitions,
+        cut: impl FnOnce() -> (Vec<Event>, Vec<Event>),
+    ) {
+        let is_following = self.feeds.get(&router).is_some_and(|feed| feed.following);
+        let contents = if is_following { self.cut(cut()) } else { Vec::new() };
+        let Some(feed) = self.feeds.get_mut(&router) else { return };
+        let old = std::mem::replace(&mut feed.partitions, new);
+        let (mut dropped, mut added) = (Vec::new(), Vec::new());
+        for labelled in contents {
+            match (labelled.concerns(old), labelled.concerns(new), labelled.event) {
+                (true, false, Event::Stored { extent, start, .. }) => {
+                    dropped.push(Event::Evicted { extent, from: start })
+                }
+                (false, true, event) => added.push(event),
+                _ => {}
+            }
+        }
+        feed.publish(dropped.into_iter().rev().chain(added).collect());
+    }
+
+    /// Replays batches, or else begins a snapshot. Returns whether to call
     /// [`continue_snapshot`](Self::continue_snapshot).
     pub fn repair(
         &mut self,
@@ -139,34 +203,36 @@ impl<R: Ord + Copy, L: Link> Reporter<R, L> {
         repair: Repair,
         cut: impl FnOnce() -> (Vec<Event>, Vec<Event>),
     ) -> bool {
-        let Some(feed) = self.feeds.get_mut(&router).filter(|feed| feed.snapshot.is_none()) else {
+        let Some(feed) = self.feeds.get_mut(&router).filter(|it| it.outlet.snapshot.is_none())
+        else {
             return false;
         };
         if let Repair::Replay(from) = repair
-            && let Some(batches) = self.publisher.replay(from)
+            && let Some(batches) = feed.publisher.replay(from)
         {
-            batches.for_each(|batch| feed.link.send(&L::frame(ToRouter::Report(batch.clone()))));
+            batches.for_each(|batch| feed.outlet.send_in_order(batch.clone()));
             return false;
         }
-        let (pending, contents) = cut();
-        self.publish(pending);
-        let parts = Box::new(self.publisher.snapshot(contents));
-        let snapshot = Some(Snapshot { parts, held: Vec::new(), held_bytes: 0 });
-        self.feeds
-            .entry(router)
-            .and_modify(|feed| (feed.snapshot, feed.following) = (snapshot, true));
+        let contents = self.cut(cut()).into_iter();
+        self.feeds.entry(router).and_modify(|feed| {
+            let contents = contents.filter(|it| it.concerns(feed.partitions)).map(|it| it.event);
+            let parts = Box::new(feed.publisher.snapshot(contents.collect()));
+            feed.outlet.snapshot = Some(Snapshot { parts, held: Vec::new(), held_bytes: 0 });
+            feed.following = true;
+        });
         true
     }
 
     /// Sends a snapshot's next part. Returns whether to call again, once the link's backlog is
     /// down to [`SNAPSHOT_WINDOW_BYTES`].
     pub fn continue_snapshot(&mut self, router: R) -> bool {
-        let Some(Feed { link, snapshot, .. }) = self.feeds.get_mut(&router) else { return false };
-        if let Some(part) = snapshot.as_mut().and_then(|snapshot| snapshot.parts.next()) {
-            link.send(&L::frame(ToRouter::Report(part)));
+        let Some(Feed { outlet, .. }) = self.feeds.get_mut(&router) else { return false };
+        if let Some(part) = outlet.snapshot.as_mut().and_then(|snapshot| snapshot.parts.next()) {
+            outlet.link.send(ToRouter::Report(part));
             return true;
         }
-        snapshot.take().iter().flat_map(|it| &it.held).for_each(|frame| link.send(frame));
+        let held = outlet.snapshot.take().into_iter().flat_map(|snapshot| snapshot.held);
+        held.for_each(|report| outlet.send_in_order(report));
         false
     }
 }

@@ -313,6 +313,100 @@ fn a_stores_huge_event_travels_in_small_parts() {
     assert_eq!(arrived, chunk_hashes);
 }
 
+mod partitions {
+    use fastrand::Rng;
+
+    use super::*;
+    use crate::index::partition::{Partition, Partitions};
+    use crate::wire::ToRouter;
+
+    impl Link for Vec<ToRouter> {
+        fn send(&mut self, message: ToRouter) {
+            self.push(message);
+        }
+
+        fn backlog(&self) -> usize {
+            0
+        }
+    }
+
+    fn partition(prompt: usize) -> Partition {
+        Partition::of(keys(prompt)[0].short_hash())
+    }
+
+    #[test]
+    fn whatever_a_router_follows_next_its_credit_is_never_stale_and_is_whole_where_it_says_so() {
+        const SLOT: Slot = Slot(0);
+        let (mut covered, mut gaps) = (0, 0);
+        for seed in 0..200 {
+            let (rng, mut cache, mut now) =
+                (&mut Rng::with_seed(seed), Cache::default(), Time::ZERO);
+            let (index, leases) = (Arc::new(Index::new(usize::MAX)), Arc::<Leases>::default());
+            let mut intake = Intake::new(index.clone(), leases.clone());
+            let (mut reporter, mut scopes) = (Reporter::new(Incarnation(1)), Scopes::default());
+            let (mut wanted, loses_batches) = (Partitions::ALL, seed % 2 == 1);
+            reporter.add((), Vec::new());
+            scopes.join(SLOT, wanted);
+            intake.join(SLOT, Incarnation(1));
+            for _ in 0..100 {
+                now += PROBE_INTERVAL;
+                cache.set(rng.usize(..PROMPTS), rng.usize(..=PROMPT_BLOCKS));
+                if rng.u8(..4) == 0 {
+                    wanted = (0..PROMPTS).filter(|_| rng.bool()).map(partition).collect();
+                }
+                reporter.drop_batches((loses_batches && rng.u8(..8) == 0).into());
+                for (_, repair) in intake.repairs(NO_LAG, now) {
+                    let repair = if rng.bool() { repair } else { Repair::Snapshot };
+                    reporter.repair((), repair, || (cache.take_events(), cache.padded(2)));
+                }
+                for _ in scopes.changes(wanted, &leases, now) {
+                    reporter.follow((), wanted, || (cache.take_events(), cache.padded(0)));
+                }
+                while reporter.continue_snapshot(()) {}
+                reporter.probed((), now);
+                reporter.report(now, cache.take_events(), None, true);
+                leases.answered(SLOT, now);
+                for message in std::mem::take(reporter.links().next().unwrap().1) {
+                    let ToRouter::Report(report) = message else { unreachable!() };
+                    intake.receive(SLOT, &report, NO_LAG, now);
+                }
+
+                let coverage = scopes.coverage(&leases, now);
+                assert!(coverage.credited == 1 || loses_batches, "seed {seed}");
+                for prompt in (0..PROMPTS).filter(|_| coverage.credited == 1) {
+                    let is_covered = coverage.partitions.contains(partition(prompt));
+                    let expected = if is_covered { cache.held[prompt] as u32 } else { 0 };
+                    assert_eq!(index.lookup(&keys(prompt)).overlap(SLOT), expected, "seed {seed}");
+                    covered += expected;
+                }
+                assert!(coverage.partitions == wanted || loses_batches, "seed {seed}");
+            }
+            gaps += intake.totals().gaps;
+        }
+        assert!(covered > 0 && gaps > 0);
+    }
+
+    #[test]
+    fn few_workers_change_at_once_and_a_silent_one_gives_up_its_turn() {
+        let (mut scopes, leases, now) = (Scopes::default(), Leases::default(), Time::ZERO + LEASE);
+        let echo = |slot, sent| {
+            leases.answered(slot, sent);
+            leases.credit_until(slot, sent + LEASE);
+        };
+        for slot in (0..100).map(Slot) {
+            scopes.join(slot, Partitions::NONE);
+            echo(slot, now - PROBE_INTERVAL);
+        }
+        let first = scopes.changes(Partitions::ALL, &leases, now);
+        assert!((1..=50).contains(&first.len()));
+        assert_eq!(scopes.changes(Partitions::ALL, &leases, now), []);
+        echo(first[0], now);
+        leases.link_closed(first[1]);
+        assert_eq!(scopes.coverage(&leases, now).partitions, Partitions::NONE);
+        assert_eq!(scopes.changes(Partitions::ALL, &leases, now).len(), 2);
+    }
+}
+
 mod roster {
     use super::*;
 

@@ -9,6 +9,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{JobId, Load, Order, Update, packed};
+use crate::index::Holdings;
+use crate::index::partition::{Coverage, Partitions};
 use crate::ledger::Ledger;
 use crate::model::ModelSpec;
 use crate::stream::FleetSize;
@@ -87,7 +89,7 @@ pub struct Ticket(pub u64);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Report {
     pub incarnation: Incarnation,
-    /// A count of the node's batches of events. The first batch is number 1.
+    /// A count of the batches of events for this router. It goes on from the node's earlier links.
     pub sequence: u64,
     pub body: ReportBody,
 }
@@ -132,6 +134,35 @@ pub struct Fleet {
     pub stores: Vec<Member>,
 }
 
+/// Asks another router who holds a prompt.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Question {
+    /// The chunk hashes of its first chunks.
+    #[serde(with = "packed")]
+    pub opening: Vec<ShortHash>,
+    /// The short hashes of the blocks after those.
+    #[serde(with = "packed")]
+    pub rest: Vec<ShortHash>,
+    pub wanted: Wanted,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Wanted {
+    pub most_workers: u32,
+    pub stores: bool,
+}
+
+/// Questions are answered in order.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Answer {
+    /// Only credited nodes are named.
+    Holdings(Holdings<Incarnation>),
+    /// The router knows only so many chunks of the opening.
+    Knows(usize),
+    /// It has just given the partition up.
+    Declined,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToRouter {
     /// The first message on a job link: the ticket from the stream link's welcome.
@@ -164,6 +195,9 @@ pub enum ToRouter {
     Leaving,
     /// Another router's figures for operators, as JSON, on a link that carries nothing else.
     Summary(Bytes),
+    /// The first message on a link that carries only another router's questions.
+    Questions,
+    Question(Question),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -190,4 +224,9 @@ pub enum FromRouter {
     Quota(quota::Reply),
     /// A reading of the router's clock, which shows how long orders queue on the job link.
     Ping(Time),
+    /// The partitions to report from now on. The change arrives as events, before any later echo.
+    Follow(Partitions),
+    /// What the router can be asked about. It is sent several times a second.
+    Coverage(Coverage),
+    Answer(Answer),
 }

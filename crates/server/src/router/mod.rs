@@ -1,4 +1,4 @@
-//! The router: any number run side by side, each with the whole index.
+//! The router: any number run side by side, and each takes any request.
 
 pub mod admin;
 pub mod api;

@@ -288,6 +288,7 @@ impl Dialler {
                     }
                 }
                 FromRouter::Repair(repair) => self.reporter.repair(router, sender, repair),
+                FromRouter::Follow(partitions) => self.reporter.follow(router, partitions),
                 FromRouter::Fleet(fleet) => self.learn(incarnation, fleet),
                 FromRouter::Ledger(news) => self.note(&news, sender),
                 FromRouter::Warning(problem) => warn!("this node is misconfigured: {problem}"),
@@ -296,12 +297,7 @@ impl Dialler {
                     this.for_each(|link| link.caught_up = true);
                 }),
                 FromRouter::TurnedAway(reason) => bail!("it turned this node away: {reason}"),
-                FromRouter::Welcome { .. }
-                | FromRouter::Quota(_)
-                | FromRouter::Job(..)
-                | FromRouter::Ping(_) => {
-                    bail!("it spoke out of turn")
-                }
+                _ => bail!("it spoke out of turn"),
             }
         }
     }

@@ -6,24 +6,19 @@ use std::sync::atomic::Ordering;
 use futures_util::FutureExt;
 use parking_lot::Mutex;
 use quillpath_core::Time;
+use quillpath_core::index::partition::Partitions;
 use quillpath_core::stream::{self, FleetSize, SNAPSHOT_WINDOW_BYTES};
 use quillpath_core::wire::{Repair, ToRouter};
 use tokio::time::timeout;
 
 use super::{Holder, RouterId, Shared};
 use crate::clock;
-use crate::link::{Frame, Sender};
+use crate::link::Sender;
 
 impl stream::Link for Sender<ToRouter> {
-    type Frame = Frame<ToRouter>;
-
-    fn frame(message: ToRouter) -> Self::Frame {
-        Frame::new(&message).expect("reports and loads are far below the frame limit")
-    }
-
     /// The task that reads a closed link removes it.
-    fn send(&mut self, frame: &Self::Frame) {
-        let _ = self.send_frame(frame);
+    fn send(&mut self, message: ToRouter) {
+        let _ = Sender::send(self, &message);
     }
 
     fn backlog(&self) -> usize {
@@ -55,7 +50,7 @@ impl Reporter {
             let state = &mut *self.state.lock();
             let has_changed = shared.changed.swap(false, Ordering::AcqRel);
             let (events, load) = (self.holder.take_events(), self.holder.load());
-            state.publisher.drop_batches(shared.batches_to_drop.swap(0, Ordering::AcqRel));
+            state.drop_batches(shared.batches_to_drop.swap(0, Ordering::AcqRel));
             state.report(clock::now(), events, load, has_changed);
         }
     }
@@ -84,6 +79,10 @@ impl Reporter {
     pub fn probed(&self, router: RouterId, sent: Time) {
         self.state.lock().probed(router, sent);
         self.shared.report_due.notify_one();
+    }
+
+    pub fn follow(&self, router: RouterId, partitions: Partitions) {
+        self.state.lock().follow(router, partitions, || self.holder.snapshot());
     }
 
     pub fn repair(self: &Arc<Self>, router: RouterId, link: &Sender<ToRouter>, repair: Repair) {

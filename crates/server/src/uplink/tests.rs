@@ -195,7 +195,18 @@ impl Router {
 
     fn start_at(address: &str, join: &[&str]) -> Self {
         let join = join.iter().map(|&router| router.to_owned()).collect();
-        let directory = Directory::new(&DirectoryArgs { join, ..DirectoryArgs::default() });
+        Self::with(address, &DirectoryArgs { join, ..DirectoryArgs::default() })
+    }
+
+    fn partitioned(address: &str) -> Self {
+        Self::with(
+            address,
+            &DirectoryArgs { partition_from_workers: 1, ..DirectoryArgs::default() },
+        )
+    }
+
+    fn with(address: &str, args: &DirectoryArgs) -> Self {
+        let directory = Directory::new(args);
         let (network, log, process) = (network(address), Arc::<Log>::default(), Process::start());
         process.runtime.block_on(directory.start(network.clone(), log.clone())).unwrap();
         Self { directory, log, address: network.advertised(), process }
@@ -216,8 +227,15 @@ impl Router {
     }
 
     fn credits(&self, prompt: u32) -> bool {
-        let usable = |slot| self.directory.leases().is_credited(slot, clock::now());
-        !self.directory.index().lookup(&keys(prompt)).deepest(1, 0, usable).is_empty()
+        let (directory, keys) = (&self.directory, keys(prompt));
+        self.process.runtime.block_on(directory.locate(&keys, clock::now()));
+        let lookup = directory.lookup(&keys);
+        let usable = |slot| directory.leases().credits(&lookup, slot, clock::now());
+        !lookup.deepest(1, 0, usable).is_empty()
+    }
+
+    fn has_indexed(&self, prompt: u32) -> bool {
+        !self.directory.index().lookup(&keys(prompt)).deepest(1, 0, |_| true).is_empty()
     }
 
     fn lines(&self) -> Vec<String> {
@@ -405,4 +423,30 @@ fn nodes_find_routers_by_name_and_by_word_of_mouth_and_link_to_each_once() {
         soon(|| router.credits(0));
         assert_eq!(router.lines(), ["joined worker"]);
     }
+}
+
+#[test]
+fn routers_that_divide_the_index_all_credit_every_prompt_and_none_for_too_long() {
+    let mut routers: Vec<_> = (0..8).map(|_| Router::partitioned("127.0.0.1:0")).collect();
+    let worker = Node::ready("worker", &routers.iter().collect::<Vec<_>>());
+    (0..16).for_each(|prompt| worker.change(stored(prompt)));
+    let all_credit = |routers: &[Router]| routers.iter().all(|it| (0..16).all(|p| it.credits(p)));
+    let copies = |prompt| routers.iter().filter(|it| it.has_indexed(prompt)).count();
+    soon(|| (0..16).all(|prompt| copies(prompt) == 3) && all_credit(&routers));
+
+    // Of the three that know prompt 0, one dies and one freezes.
+    routers.sort_by_key(|router| router.has_indexed(0));
+    let address = routers.pop().unwrap().address.clone();
+    let frozen = routers[6].process.freeze();
+    soon(|| all_credit(&routers[..6]));
+    worker.uplink.drop_batches(1);
+    worker.change(Event::Evicted { extent: ExtentId(0), from: 0 });
+    within(PROMISE, || !routers[..6].iter().any(|router| router.credits(0)));
+    drop(frozen);
+    soon(|| routers[6].credits(1) && !routers[6].credits(0));
+
+    routers.push(Router::partitioned(&address));
+    soon(|| routers.iter().all(|router| (1..16).all(|prompt| router.credits(prompt))));
+    let _frozen = worker.process.freeze();
+    within(PROMISE, || !routers.iter().any(|it| (0..16).any(|prompt| it.credits(prompt))));
 }

@@ -74,7 +74,7 @@ impl<'a> Striker<'a> {
             }
             Fault::Weather(weather) => cluster.change(node, |it| it.uplink.weather = weather),
             Fault::DropBatches(count) => {
-                cluster.change(node, |it| it.uplink.reporter.publisher.drop_batches(count));
+                cluster.change(node, |it| it.uplink.reporter.drop_batches(count));
             }
             Fault::Skew { seconds } => {
                 if let Some(Node::Router(router)) = cluster.world.node_mut(node) {

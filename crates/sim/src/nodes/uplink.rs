@@ -43,14 +43,8 @@ struct Link {
 pub struct Outbox(Vec<Arc<ToRouter>>);
 
 impl stream::Link for Outbox {
-    type Frame = Arc<ToRouter>;
-
-    fn frame(message: ToRouter) -> Self::Frame {
-        message.into()
-    }
-
-    fn send(&mut self, frame: &Self::Frame) {
-        self.0.push(frame.clone());
+    fn send(&mut self, message: ToRouter) {
+        self.0.push(message.into());
     }
 
     fn backlog(&self) -> usize {

@@ -8,6 +8,7 @@ use quillpath_core::index::Slot;
 use quillpath_core::model::{DEFAULT_NAME, ModelSpec};
 use quillpath_core::wire::TokenSources;
 use serde::Serialize;
+use tokio::runtime::Handle;
 
 use super::{Candidate, Parts, Reasons};
 use crate::admin::{Failure, Holding, Question, Tier};
@@ -59,9 +60,8 @@ impl Parts {
         let (holders, reasons) = match model {
             Some(model) => {
                 let keys = question.keys(model, &tokens);
-                let reasons =
-                    self.dispatcher.explain(model, &question.namespace, &keys, tokens.len());
-                (self.holders(&keys), reasons)
+                let holders = self.holders(&keys);
+                (holders, self.dispatcher.explain(model, &question.namespace, &keys, tokens.len()))
             }
             // Until a worker names a model, no key can be derived, so nothing can be credited.
             None => (Vec::new(), Reasons::default()),
@@ -119,9 +119,9 @@ impl Parts {
 
     fn holders(&self, keys: &[BlockKey]) -> Vec<Holding> {
         let (fast, stored) = {
-            let lookup = self.directory.index().lookup(keys);
+            let lookup = Handle::current().block_on(self.directory.lookup_all(keys));
             let now = clock::now();
-            let credited = |slot| self.directory.leases().is_credited(slot, now);
+            let credited = |slot| self.directory.leases().credits(&lookup, slot, now);
             (lookup.deepest(usize::MAX, 0, credited), lookup.store_ranges(credited))
         };
         let fast = fast.into_iter().map(|(slot, depth)| (slot, Tier::Fast, 0..depth));

@@ -37,8 +37,8 @@ pub trait Backend: Send + Sync + 'static {
     }
 
     /// How much of the prompt is likely to be computed.
-    fn uncached_tokens(&self, request: &Request) -> u32 {
-        request.prompt.token_count() as u32
+    fn uncached_tokens(&self, request: &Request) -> impl Future<Output = u32> + Send {
+        std::future::ready(request.prompt.token_count() as u32)
     }
 
     /// Resolves when the first token is ready. Dropping the future cancels the request.

@@ -208,7 +208,8 @@ impl<B: Backend> Service<B> {
         let limits = self.api.tenants.limits(tenant);
         request.meter = tally.meter(limits.is_some());
         let Some(limits) = limits else { return Ok(Vec::new()) };
-        let estimate = [1, self.backend.uncached_tokens(request), output_tokens].map(i64::from);
+        let estimate =
+            [1, self.backend.uncached_tokens(request).await, output_tokens].map(i64::from);
         let verdict;
         (verdict, tally.permit) = self.api.quotas.ask(tenant, limits, estimate).await;
         let headers = limits::headers(limits, verdict, head.dialect);

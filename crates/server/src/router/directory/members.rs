@@ -188,8 +188,12 @@ impl Members {
     /// Whether no node that answers is still being caught up with, and none seems on its way.
     pub fn is_settled(&self, now: Time) -> bool {
         let is_stuck = self.fruitless_looks >= FRUITLESS_LOOKS;
+        self.have_all_joined(now) && (is_stuck || !self.newcomers.values().any(|&answers| answers))
+    }
+
+    /// Whether no more nodes seem to be on their way.
+    pub fn have_all_joined(&self, now: Time) -> bool {
         now - self.last_join >= JOINING_LULL
-            && (is_stuck || !self.newcomers.values().any(|&answers| answers))
     }
 
     /// Tells every node what is new in the ledger, and says whether anything was.

@@ -17,6 +17,8 @@ pub fn write(directory: &Directory, scrape: &mut Scrape) -> fmt::Result {
         ("stream_replays", "Replays asked for", totals.replays),
         ("stream_snapshots", "Snapshots taken in, one per join included", totals.snapshots),
         ("stream_abandoned", "Streams set aside for overload or a bad event", totals.abandoned),
+        ("lookups_asked", "Lookups that went to another router", directory.peers.asked.get()),
+        ("lookups_unanswered", "Those that none answered", directory.peers.unanswered.get()),
     ] {
         scrape.counter(name, help, value)?;
     }
@@ -24,6 +26,7 @@ pub fn write(directory: &Directory, scrape: &mut Scrape) -> fmt::Result {
     let (nodes, index) = (directory.nodes(), directory.index());
     let credited = nodes.iter().filter(|node| node.credited).count();
     let lag = queues.iter().map(|queue| queue.lag).max().unwrap_or_default();
+    let partitions = directory.followed.coverage().partitions.count();
     let queued: usize = directory.queues.iter().map(Queue::bytes).sum();
     for (name, help, value) in [
         ("streams", "Linked workers and stores", nodes.len() as f64),
@@ -31,6 +34,7 @@ pub fn write(directory: &Directory, scrape: &mut Scrape) -> fmt::Result {
         ("stream_lag_seconds", "Longest recent wait to be applied", lag.as_secs_f64()),
         ("stream_queued_bytes", "Reports waiting to be applied", queued as f64),
         ("index_memory_bytes", "Memory that the index uses", index.memory_bytes() as f64),
+        ("index_partitions", "Partitions that it answers for, of 256", partitions.into()),
         ("index_fast_blocks", "Blocks indexed in fast memory", index.worker_blocks() as f64),
         ("index_store_blocks", "Blocks indexed in stores", index.store_blocks() as f64),
     ] {

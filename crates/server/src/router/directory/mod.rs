@@ -10,6 +10,8 @@ mod members;
 mod metrics;
 mod names;
 mod pace;
+mod partitions;
+mod peers;
 mod reader;
 mod session;
 
@@ -23,6 +25,7 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use quillpath_core::Time;
+use quillpath_core::index::partition::Ownership;
 use quillpath_core::index::{Index, Slot};
 use quillpath_core::model::ModelSpec;
 use quillpath_core::stream::{Leases, Progress};
@@ -35,6 +38,8 @@ use self::indexer::{QUEUES, Queue};
 use self::members::Members;
 pub use self::names::Receipt;
 use self::pace::Pace;
+use self::partitions::Followed;
+use self::peers::Peers;
 use self::session::Reception;
 use super::quota::Quotas;
 use crate::admin::on_scrape;
@@ -45,7 +50,7 @@ use crate::link::{Closed, Network, STALL_LIMIT, Sender};
 const ANNOUNCE_INTERVAL: Duration = Duration::from_secs(2);
 const UNREAD_SUMMARIES: usize = 2048;
 const QUIET_FAILURES: u32 = 8;
-const CHORE_INTERVAL: Duration = Duration::from_millis(50);
+const CHORE_INTERVAL: Duration = Ownership::TICK;
 /// Nodes redial twice a second or more, so by now all that are alive have dialled.
 const SHORTEST_START: Duration = Duration::from_secs(1);
 /// Nodes that keep joining, or whose snapshots keep failing, do not hold a router back for ever.
@@ -56,6 +61,9 @@ pub struct DirectoryArgs {
     /// Memory for the prefix index, in MiB. Past it, the router gives less credit
     #[arg(long, value_name = "MIB", default_value_t = Self::default().index_memory_mib)]
     pub index_memory_mib: usize,
+    /// With this many workers, routers divide the index between them and ask each other
+    #[arg(long, value_name = "N", default_value_t = Self::default().partition_from_workers)]
+    pub partition_from_workers: usize,
     /// Running routers' --listen addresses. The nodes of either router then find both
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = crate::args::host_and_port)]
     pub join: Vec<String>,
@@ -65,6 +73,7 @@ impl Default for DirectoryArgs {
     fn default() -> Self {
         Self {
             index_memory_mib: (crate::host::memory_bytes() / 5).min(8 << 30) >> 20,
+            partition_from_workers: 960,
             join: Vec::new(),
         }
     }
@@ -131,6 +140,9 @@ pub struct Directory {
     join: Vec<String>,
     index: Arc<Index>,
     leases: Arc<Leases>,
+    partition_from_workers: usize,
+    followed: Followed,
+    peers: Arc<Peers>,
     ledger: SharedLedger,
     /// Other routers reach it on the same port as nodes do.
     pub quotas: Arc<Quotas>,
@@ -156,6 +168,9 @@ impl Directory {
                 pace::give_way,
             )),
             leases: Arc::default(),
+            partition_from_workers: args.partition_from_workers,
+            followed: Followed::default(),
+            peers: Arc::default(),
             ledger: SharedLedger::default(),
             quotas: Quotas::new(),
             has_met: AtomicBool::new(false),
@@ -179,7 +194,7 @@ impl Directory {
         listener.serve_patient_links_on(reader.clone());
         let reception = Reception::new(self.clone(), watcher, network.advertised(), reader)?;
         self.spawn_indexers()?;
-        tokio::spawn(self.clone().keep_house());
+        tokio::spawn(self.clone().keep_house(network.clone()));
         for router in &self.join {
             tokio::spawn(self.clone().announce(network.clone(), router.clone()));
         }
@@ -192,8 +207,8 @@ impl Directory {
         Ok(())
     }
 
-    async fn keep_house(self: Arc<Self>) {
-        let started = clock::now();
+    async fn keep_house(self: Arc<Self>, network: Network) {
+        let (started, mut has_caught_up, mut is_large) = (clock::now(), false, false);
         loop {
             tokio::time::sleep(CHORE_INTERVAL).await;
             let (mut members, now) = (self.members.lock(), clock::now());
@@ -203,19 +218,30 @@ impl Directory {
             self.spread(&mut members, now);
             members.welcome_credited(&self.leases, now);
             self.pace.suit(members.count());
-            let age = now - started;
-            if age >= SHORTEST_START && members.is_settled(now) || age >= LONGEST_START {
-                self.ready.store(true, Ordering::Release);
+            let (age, workers) = (now - started, self.followed.workers());
+            has_caught_up |=
+                age >= SHORTEST_START && members.is_settled(now) || age >= LONGEST_START;
+            if !self.is_ready() {
+                let linked = members.have_all_joined(now).then_some(workers);
+                let is_ready = self.peers.allow_serving(has_caught_up, linked);
+                self.ready.store(is_ready || age >= LONGEST_START, Ordering::Release);
             }
+            is_large |= workers >= self.partition_from_workers;
+            if is_large {
+                self.peers.link(&network, members.routers());
+            }
+            drop(members);
+            self.review_partitions(has_caught_up, now);
         }
     }
 
-    /// Whether the router has, since it started, caught up with all the nodes that answer.
+    /// Whether the router has, since it started, caught up with all the nodes that answer, or found
+    /// other routers to ask meanwhile.
     pub fn is_ready(&self) -> bool {
         self.ready.load(Ordering::Acquire)
     }
 
-    /// What the nodes have reported. Believe it only of those that [`Leases::is_credited`] allows.
+    /// What the nodes have reported to this router, which may be only some partitions.
     pub fn index(&self) -> &Index {
         &self.index
     }

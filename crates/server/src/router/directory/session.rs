@@ -81,6 +81,7 @@ impl Reception {
             Ok(Some(ToRouter::Quota(hello))) => {
                 self.directory.quotas.clone().answer(*hello, link).await
             }
+            Ok(Some(ToRouter::Questions)) => self.directory.answer_questions(link).await,
             Ok(Some(ToRouter::Summary(mut summary))) => loop {
                 self.directory.keep_summary(summary);
                 let Ok(Some(ToRouter::Summary(next))) = timeout(STALL_LIMIT, link.1.recv()).await
@@ -150,7 +151,7 @@ impl Reception {
 
         directory.leases.answered(slot, welcomed);
         let queue = directory.choose_queue(&role);
-        let watcher = match role {
+        let watcher = match role.clone() {
             Role::Worker(model) => (self.watcher)
                 .joined(slot, member, model, WorkerLink(orders.clone()))
                 .map(|()| Some(&self.watcher)),
@@ -158,6 +159,7 @@ impl Reception {
         };
         match watcher {
             Ok(watcher) => {
+                directory.followed.join(slot, &role, incarnation, sender.clone());
                 queue.push(slot, Input::Joined(incarnation, sender.clone()));
                 let passing = pass_updates(
                     self.directory.clone(),
@@ -175,6 +177,7 @@ impl Reception {
                 session.serve(&sender, receiver, self.opened).await;
 
                 directory.leases.link_closed(slot);
+                directory.followed.leave(slot);
                 sender.close();
                 let unfinished = timeout(LAST_WORDS, &mut passing).await.is_err();
                 orders.close();

@@ -10,7 +10,7 @@ use quillpath_core::routing::{
     self, Action, Demands, Head, Input, Obstacle, PROMISED_WAIT, Pool, Query, Route, Step,
     Surroundings,
 };
-use quillpath_core::wire::{EngineUsage, Job, Order, Rank, Relay, TokenSources};
+use quillpath_core::wire::{EngineUsage, Job, Order, Rank, Relay, TokenSources, Update};
 use quillpath_core::{BLOCK_TOKENS, Time};
 
 use super::Shared;
@@ -87,6 +87,10 @@ impl Driver {
                 Some(input) => input,
                 None => self.input().await,
             };
+            if may_route(&input) {
+                let Context { shared, request, .. } = &self.context;
+                shared.directory.locate(request.prompt.keys(), request.arrived).await;
+            }
             let Step { ended, action } = self.state.step(input, &mut self.context);
             if let Some(error) = ended {
                 self.context.shared.count(error);
@@ -169,6 +173,22 @@ impl Driver {
     fn head(&self) -> &Head {
         self.state.head().expect("a driver is handed out only once its answer has begun")
     }
+}
+
+/// False for the updates of a job that is going well, which need no lookup.
+fn may_route(input: &Input) -> bool {
+    use Update::{Began, Progress, RelayBody, RelayEnd, RelayHead, RelayUsage, Tokens};
+    let Input::Update(update) = input else { return true };
+    !matches!(
+        update,
+        Progress(_)
+            | Began { .. }
+            | Tokens(_)
+            | RelayHead { .. }
+            | RelayBody(_)
+            | RelayUsage(_)
+            | RelayEnd(_)
+    )
 }
 
 fn refusal(cause: routing::Refusal) -> Refusal {

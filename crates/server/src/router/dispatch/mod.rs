@@ -43,7 +43,7 @@ impl Shared {
         tokens: usize,
         ask: impl FnOnce(&Query<'_>) -> T,
     ) -> T {
-        let (lookup, leases) = (&self.directory.index().lookup(keys), self.directory.leases());
+        let (lookup, leases) = (&self.directory.lookup(keys), self.directory.leases());
         ask(&Query { now: clock::now(), tenant: &namespace.tenant, keys, tokens, lookup, leases })
     }
 
@@ -113,7 +113,8 @@ impl Backend for Dispatcher {
         pools.peek().is_some() && pools.all(|pool| pool.door.turns_away(now, tenant.tag()))
     }
 
-    fn uncached_tokens(&self, request: &Request) -> u32 {
+    async fn uncached_tokens(&self, request: &Request) -> u32 {
+        self.0.directory.locate(request.prompt.keys(), request.arrived).await;
         let Request { namespace, prompt, .. } = request;
         let Some(model) = self.0.workers.models.served(&request.model) else { return 0 };
         let ask = |query: &Query<'_>| model.pool.uncached_tokens(query);
