@@ -9,6 +9,7 @@ mod http;
 pub mod ledger;
 pub mod link;
 pub mod router;
+mod runners;
 mod secret;
 pub mod shutdown;
 mod state;

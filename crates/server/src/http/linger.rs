@@ -14,7 +14,6 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
 use super::LINGER;
-use super::repoll::AWAITS_BODY;
 
 /// Past this many, streams are reset at once.
 static PLACES: Semaphore = Semaphore::const_new(1024);
@@ -40,9 +39,7 @@ impl Body for Lingering {
         mut self: Pin<&mut Self>,
         cx: &mut Context<'_>,
     ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
-        let polled = self.body.as_mut().map_or(Poll::Ready(None), |it| Pin::new(it).poll_frame(cx));
-        AWAITS_BODY.set(polled.is_pending());
-        polled
+        self.body.as_mut().map_or(Poll::Ready(None), |body| Pin::new(body).poll_frame(cx))
     }
 
     fn size_hint(&self) -> SizeHint {

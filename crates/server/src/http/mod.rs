@@ -4,7 +4,6 @@ mod connections;
 mod frames;
 mod linger;
 mod origin;
-mod repoll;
 mod streams;
 
 use std::convert::Infallible;
@@ -28,6 +27,7 @@ use hyper_util::rt::TokioIo;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_io_timeout::TimeoutWriter;
@@ -45,7 +45,6 @@ pub use self::origin::is_from_another_site;
 
 use self::connections::Connections;
 use self::frames::{Paced, Traffic};
-use self::repoll::Repoll;
 use self::streams::{StreamTasks, Watched};
 
 /// The longest request body, for clients and the admin API alike.
@@ -151,6 +150,10 @@ pub async fn serve<H: Handler>(
     server.cut_off.clone().drop_guard()
 }
 
+fn spawn(task: impl Future<Output = ()> + Send + 'static) {
+    crate::runners::spawn(&Handle::current(), task);
+}
+
 struct Server<H> {
     handler: Arc<H>,
     limits: Limits,
@@ -179,13 +182,11 @@ impl<H: Handler> Server<H> {
             let (server, entry) = (self.clone(), self.connections.enter().await);
             // Separate tasks, so that a plain connection does not carry room for a TLS session.
             match tls.clone() {
-                None => tokio::spawn(async move { server.plain(socket, entry.connection()).await }),
+                None => spawn(async move { server.plain(socket, entry.connection()).await }),
                 Some(tls) => {
-                    tokio::spawn(
-                        async move { server.secure(socket, tls, entry.connection()).await },
-                    )
+                    spawn(async move { server.secure(socket, tls, entry.connection()).await })
                 }
-            };
+            }
         }
     }
 
@@ -281,12 +282,11 @@ impl<H: Handler> Server<H> {
                     .max_buf_size(BUFFER_BYTES)
                     .serve_connection(TokioIo::new(&mut socket), service)
             );
-            let repoll = Repoll::new();
             let step = |cx: &mut task::Context, is_closing| {
                 if is_closing {
                     protocol.as_mut().graceful_shutdown();
                 }
-                repoll.poll(protocol.as_mut(), cx)
+                protocol.as_mut().poll(cx)
             };
             self.drive(step, pending(), pending(), connection).await
         };

@@ -50,13 +50,13 @@ impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for StreamT
                 sleep_until(since() + write_time).await;
             }
         };
-        self.running.spawn(WAITING.scope(Cell::new(None), async {
+        super::spawn(self.running.track_future(WAITING.scope(Cell::new(None), async {
             tokio::select! {
                 biased;
                 () = stream => {}
                 () = stalled => {}
             }
-        }));
+        })));
     }
 }
 

@@ -75,7 +75,7 @@ pub fn open<Out, In>(Proved { stream, urgency, runtime }: Proved) -> (Sender<Out
     let (read, mut write) = tokio::io::split(stream);
     let shared = Arc::new(Shared::default());
     let writer = shared.clone();
-    runtime.spawn(async move {
+    crate::runners::spawn(&runtime, async move {
         tokio::select! {
             biased;
             () = writer.wait(|outbox| outbox.closed.then_some(())) => {}

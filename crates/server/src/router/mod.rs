@@ -46,6 +46,7 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let stop = shutdown::requested();
+    crate::runners::install();
     let directory = Directory::new(&args.directory);
     let ledger = directory.ledger().clone();
     let network = Network::new(&args.node.link)?;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
+use futures_util::FutureExt;
 use parking_lot::Mutex;
 use quillpath_core::index::Slot;
 use quillpath_core::ledger::Ledger;
@@ -168,7 +169,8 @@ impl Reception {
                     watcher.cloned(),
                     sender.clone(),
                 );
-                let mut passing = self.job_runtime.spawn(passing);
+                let (task, mut passing) = passing.remote_handle();
+                crate::runners::spawn(&self.job_runtime, task);
                 let parts =
                     if watcher.is_some() { QUEUED_WORKER_PARTS } else { QUEUED_STORE_PARTS };
                 let parts = Arc::new(Semaphore::new(parts));
@@ -182,7 +184,7 @@ impl Reception {
                 let unfinished = timeout(LAST_WORDS, &mut passing).await.is_err();
                 orders.close();
                 if unfinished {
-                    let _ = passing.await;
+                    passing.await;
                 }
                 if let Some(courier) = courier {
                     courier.left(slot).await;

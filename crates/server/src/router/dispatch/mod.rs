@@ -16,6 +16,7 @@ use quillpath_core::model::ModelSpec;
 use quillpath_core::routing::{AttemptError, DEADLINE, Query, Stalls};
 use quillpath_core::wire::Load;
 use quillpath_core::{BlockKey, Namespace, Tenant};
+use tokio::runtime::Handle;
 
 use self::driver::Driver;
 use self::models::Models;
@@ -23,7 +24,7 @@ use self::workers::Workers;
 use super::admin::{Candidate, Inspect, Reasons};
 use super::api::{Backend, Refusal, RefusalKind, Request};
 use super::directory::{Directory, Watcher};
-use crate::clock;
+use crate::{clock, runners};
 
 pub struct Dispatcher(Arc<Shared>);
 
@@ -72,7 +73,8 @@ impl Dispatcher {
         let help = "Whole prompts sent to workers that lacked a part that was left out";
         registry.register("prompts_resent", help, shared.prompts_resent.clone());
         let shared = Arc::new(shared);
-        tokio::spawn(watch_for_stalls(shared.clone()));
+        // In the queue of the requests, so that it is late when they are.
+        runners::spawn(&Handle::current(), watch_for_stalls(shared.clone()));
         Self(shared)
     }
 
