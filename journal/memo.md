@@ -95,7 +95,7 @@ expected page faults, and found under one a request. A profile of steady editor 
 | Looking pages up | 2% | 3% |
 
 So this crate is about a quarter of such a request, and no part of it is large. The cost is in waking threads, and in
-running everything on cold caches. The hash was the part that could still be cut.
+running everything on cold caches (router-cpu.md). The hash was the part that could still be cut.
 
 | µs to hash 112 KiB in pages of | 16 KiB | 2 KiB | 512 bytes |
 |---|--:|--:|--:|

@@ -1,7 +1,7 @@
 //! Runs a router's frequent tasks on as few threads as keep up with them.
 //!
-//! The runtime wakes another thread whenever two tasks are ready. Far below saturation that costs a
-//! third of a request's CPU, in the waking and in cold caches. So these tasks wait in one queue, out
+//! The runtime wakes another thread whenever two tasks are ready. Far below saturation that costs
+//! CPU, in the waking and in cold caches. So these tasks wait in one queue, out
 //! of the runtime's sight, and it sees only the *runners* that empty it. One is added when the queue
 //! stands, and each ends when it finds nothing to do.
 
