@@ -83,6 +83,7 @@ struct State {
     line: BTreeMap<Place, u32>,
     /// The work of the requests that are called and have not come yet.
     called: u32,
+    held: usize,
 }
 
 #[derive(Clone, Default)]
@@ -150,7 +151,7 @@ impl Door {
 
     /// The requests that are being held.
     pub fn held(&self) -> usize {
-        self.0.lock().entries.iter().filter(|(_, it)| it.held_since.is_some()).count()
+        self.0.lock().held
     }
 }
 
@@ -229,8 +230,9 @@ impl Ticket {
 
     /// Counts an order for so many tokens and seconds of service, and the ping that follows it.
     pub fn sent(&self, now: Time, tokens: u32, service_s: f32, ping: Option<link::Ping>) {
-        self.door.at(now, |State { entries, shares, window, overload, .. }| {
+        self.door.at(now, |State { entries, shares, window, overload, held, .. }| {
             let entry = &mut entries[self.key];
+            *held -= usize::from(entry.held_since.is_some());
             window.sent(now, FIXED_TOKENS + tokens, ping);
             if let Some(is_long) = entry.waits_as.filter(|_| !entry.is_charged) {
                 entry.is_charged = true;
@@ -247,9 +249,10 @@ impl Ticket {
 
     /// Notes that a request of so many tokens has to wait. Returns for how long it has.
     pub fn hold(&self, now: Time, tokens: u32) -> Duration {
-        self.door.at(now, |State { entries, overload, .. }| {
+        self.door.at(now, |State { entries, overload, held, .. }| {
             let entry = &mut entries[self.key];
             let since = *entry.held_since.get_or_insert_with(|| {
+                *held += 1;
                 overload.held(now, entry.tenant, FIXED_TOKENS + tokens);
                 now
             });
@@ -290,7 +293,8 @@ impl Drop for Ticket {
         if state.leave_line(self.key) {
             state.call();
         }
-        let Entry { tenant, arrived, .. } = state.entries.remove(self.key);
+        let Entry { tenant, arrived, held_since, .. } = state.entries.remove(self.key);
+        state.held -= usize::from(held_since.is_some());
         state.shares.close(tenant, self.weight, arrived);
     }
 }

@@ -87,6 +87,7 @@ fn a_network_that_nearly_stops_is_noticed_before_any_answer_shows_it() {
     let mut path = Path::default();
     path.run(5, STEP / 2);
     path.run(1, 100 * STEP);
+    assert_eq!(path.door.held(), path.held.len());
     assert!(path.held.len() > 400, "{}", path.held.len());
 }
 

@@ -137,7 +137,7 @@ impl RelayJob {
     fn judge_error(&self, status: u16, content_type: String, body: Bytes) -> Update {
         match status {
             // It is full or shutting down, which says nothing of the request.
-            408 | 429 | 503 => Update::Failed,
+            408 | 429 | 503 => Update::Refused(self.bridge.current_load().into()),
             // The key, the path and the model are not the client's to get wrong here.
             401 | 403 | 404 => {
                 self.note_engine_error(status, &body);

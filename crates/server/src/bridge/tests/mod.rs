@@ -324,12 +324,16 @@ async fn a_clients_error_is_relayed_and_an_engines_error_fails_the_job() {
         (200, in_stream, (Some(400), "{\"error\":{\"code\":400}}", ENDED)),
         (404, "no such model", (None, "", erred(502))),
         (500, "broken", (None, "", erred(500))),
-        (503, "full", (None, "", Update::Failed)),
+        (503, "full", (None, "", Update::Refused(Box::default()))),
     ] {
         rig.relay(&open(), &json!({"stream": true}), 10, 0);
         let status = StatusCode::from_u16(status).unwrap();
         rig.call().await.1.send((status, body).into_response()).unwrap();
-        assert_eq!(rig.response().await, (expected.0, expected.1.to_owned(), expected.2));
+        let mut response = rig.response().await;
+        if let Update::Refused(load) = &mut response.2 {
+            **load = Default::default();
+        }
+        assert_eq!(response, (expected.0, expected.1.to_owned(), expected.2));
     }
     assert!(rig.takes_jobs());
 }

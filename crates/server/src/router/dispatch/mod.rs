@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use quillpath_core::engine::Catalog;
 use quillpath_core::index::Slot;
@@ -73,8 +74,10 @@ impl Dispatcher {
         let help = "Whole prompts sent to workers that lacked a part that was left out";
         registry.register("prompts_resent", help, shared.prompts_resent.clone());
         let shared = Arc::new(shared);
+        let held = Gauge::default();
+        registry.register("requests_held", "Requests that are waiting at the door", held.clone());
         // In the queue of the requests, so that it is late when they are.
-        runners::spawn(&Handle::current(), watch_for_stalls(shared.clone()));
+        runners::spawn(&Handle::current(), keep_watch(shared.clone(), held));
         Self(shared)
     }
 
@@ -83,10 +86,11 @@ impl Dispatcher {
     }
 }
 
-async fn watch_for_stalls(shared: Arc<Shared>) {
+async fn keep_watch(shared: Arc<Shared>, held: Gauge) {
     loop {
         tokio::time::sleep(Stalls::TICK).await;
         shared.stalls.woke(clock::now());
+        held.set(shared.workers.models.all().iter().map(|it| it.pool.door.held() as i64).sum());
     }
 }
 

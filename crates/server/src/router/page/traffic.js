@@ -21,6 +21,8 @@ const REFUSALS = {
   memory: "A router's request memory is full.",
   tokenising: "A router is short of CPU.",
   no_worker: "No worker serves the model.",
+  engine_lost: "An engine died during an answer.",
+  engines_failed: "Two engines failed at one request.",
   not_ready: "A router is starting.",
 };
 /** Above this, waits grow quickly. */
