@@ -7,7 +7,7 @@ import random
 import time
 from collections import Counter
 from collections.abc import AsyncIterator, Callable, Coroutine
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 
@@ -19,14 +19,10 @@ from prompts import BLOCK, Segment, vocabulary
 from record import Record, Recorder, Row, Verdict
 from traffic import COMPUTE_PACE, SYSTEM_TOKENS
 
-KEYS = {"quiet": "sk-quiet", "hog": "sk-hog"}
-BLOCKS_PER_WORKER = 40_000
 P90_LIMIT_MS, P99_LIMIT_MS = 100, 500
 LEAST_PINNED = 0.9
 LEAST_EVENNESS = 0.8
 """The emptiest worker's answers over the fullest's, once the fleet takes no more."""
-# About 16% of the fleet's compute at speed 1, so far less than a fair share.
-QUIET_RATE_PER_WORKER = 5
 
 
 @dataclass
@@ -37,22 +33,30 @@ class Bench:
     seconds: float
     seed: str
     flags: list[str]
+    busy: int
+    """The tenants that the flood is divided between."""
+    context: int
+    """The tokens of each of the quiet tenant's openings."""
+    quiet_rate: float
+    """Its requests a second, for each worker."""
+    blocks: int
 
     @contextlib.asynccontextmanager
     async def fleet(self, workers: int, speed: float, decode: float) -> AsyncIterator[Client]:
         """`decode` is each answer's tokens a second, or 0 if decoding is free."""
         flags = ["--routers=2", f"--workers={workers}", "--profile=light", f"--speed={speed}"]
-        flags += [f"--blocks-per-worker={BLOCKS_PER_WORKER}", "--log=warn", *self.flags]
+        flags += [f"--blocks-per-worker={self.blocks}", "--log=warn", *self.flags]
         flags += [f"--decode-tokens-per-s={decode / speed}"] if decode else []
-        with cluster.up(*flags, tenants=KEYS, program=self.program) as up:
-            shared = {"model": "stand-in", **await vocabulary(up.routers[0].url, KEYS["quiet"])}
+        keys = {name: f"sk-{name}" for name in ["quiet", *(f"hog{n}" for n in range(self.busy))]}
+        with cluster.up(*flags, tenants=keys, program=self.program) as up:
+            shared = {"model": "stand-in", **await vocabulary(up.routers[0].url, keys["quiet"])}
             recorder = Recorder(self.folder)
             facts = {"profile": "light", "speed": speed, "decode": decode / speed}
             recorder.write(
                 "setup", at=time.time(), own_fleet=True, bridged=False, **facts, **shared
             )
             routers = {router.name: router.url for router in up.routers}
-            shared |= {"routers": routers, "keys": KEYS, "folder": str(self.folder)}
+            shared |= {"routers": routers, "keys": keys, "folder": str(self.folder)}
             yield Client(recorder, shared)
 
     def judge(self) -> tuple[list[Row], list[str]]:
@@ -104,7 +108,7 @@ async def send_quietly(bench: Bench, client: Client, openings: list[list[Segment
     """An editor's traffic: a known opening, now and then a new file, and a fresh question."""
     rng, due, end = random.Random(bench.seed), time.time(), time.time() + bench.seconds
     async with asyncio.TaskGroup() as tasks:
-        while (due := due + rng.expovariate(QUIET_RATE_PER_WORKER * bench.workers)) < end:
+        while (due := due + rng.expovariate(bench.quiet_rate * bench.workers)) < end:
             await asyncio.sleep(due - time.time())
             fresh = rng.randint(1, 840) + 2048 * (rng.random() < 0.03)
             segments = [*rng.choice(openings), (f"question/{due}", fresh)]
@@ -115,19 +119,21 @@ async def quiet_tenant(worst: Worst | None, is_open: bool, bench: Bench) -> Row:
     speed, decode = (worst.speed, worst.decode) if worst else (1, 50)
     pace = COMPUTE_PACE * speed
     async with bench.fleet(bench.workers, speed, decode) as client:
-        openings = [[("system", SYSTEM_TOKENS), (f"repository/{n}", 8000)] for n in range(4)]
+        files = bench.context - SYSTEM_TOKENS
+        openings = [[("system", SYSTEM_TOKENS), (f"repository/{n}", files)] for n in range(4)]
         for number, opening in enumerate(openings):
             await client.send(request("quiet", opening, number))
         await asyncio.sleep(1)
         hogs = []
-        for _ in range(HOG_PROCESSES if worst else 0):
-            assert worst
-            hog = Hog("hog", bench.seconds, worst.tokens, worst.max_tokens, worst.reads)
+        if worst:
+            parts = max(HOG_PROCESSES, bench.busy)
+            hog = Hog("", bench.seconds, worst.tokens, worst.max_tokens, worst.reads)
             if is_open:
-                hog.rate = worst.overload * bench.workers * pace / worst.tokens / HOG_PROCESSES
+                hog.rate = worst.overload * bench.workers * pace / worst.tokens / parts
             else:
-                hog.connections = worst.connections * bench.workers // HOG_PROCESSES
-            hogs.append(hog.run(client.settings))
+                hog.connections = math.ceil(worst.connections * bench.workers / parts)
+            each = [replace(hog, tenant=f"hog{n % bench.busy}") for n in range(parts)]
+            hogs = [hog.run(client.settings) for hog in each]
         await asyncio.gather(send_quietly(bench, client, openings), *hogs)
 
     requests, breaches = bench.judge()
@@ -156,10 +162,10 @@ async def quiet_tenant(worst: Worst | None, is_open: bool, bench: Bench) -> Row:
 async def pinning(load: float, bench: Bench) -> Row:
     """Answers that never end arrive at `load` of the fleet's pace, until a fifth too many came."""
     workers, speed, prefix, own = 2 * bench.workers, 20, 30_000, 4_800
-    can_pin = workers * ((BLOCKS_PER_WORKER - prefix // BLOCK) // (own // BLOCK))
+    can_pin = workers * ((bench.blocks - prefix // BLOCK) // (own // BLOCK))
     rate, count = load * workers * speed * COMPUTE_PACE / own, round(1.2 * can_pin)
     async with bench.fleet(workers, speed, decode=2) as client, asyncio.TaskGroup() as tasks:
-        await client.send(request("hog", [("prefix", prefix)], 0, max_tokens=1))
+        await client.send(request("hog0", [("prefix", prefix)], 0, max_tokens=1))
         start = time.time()
         # The last to come is answered or refused before any client leaves.
         end = start + count / rate + check_answers.WAIT_LIMIT + 1
@@ -167,7 +173,7 @@ async def pinning(load: float, bench: Bench) -> Row:
             await asyncio.sleep(start + number / rate - time.time())
             fields = {"max_tokens": LONGEST_ANSWER, "leave": {"seconds": end - time.time()}}
             segments = [("prefix", prefix), (f"own/{number}", own)]
-            tasks.create_task(client.send(request("hog", segments, number, **fields)))
+            tasks.create_task(client.send(request("hog0", segments, number, **fields)))
 
     requests, breaches = bench.judge()
     attempts = [r["attempts"][0] for r in requests[1:]]
