@@ -140,10 +140,10 @@ impl Door {
     /// Sheds a request before its prompt is read, if enough are in line to keep the window full.
     /// That spares the router's own processors, which may be what messages are queueing for.
     pub fn turns_away(&self, now: Time, tenant: TenantTag) -> bool {
-        self.at(now, |State { line, overload, .. }| {
-            let is_shed = line.len() >= AMPLE_LINE && overload.blames(now, tenant);
+        self.at(now, |state| {
+            let is_shed = state.line.len() >= AMPLE_LINE && state.blames(tenant);
             if is_shed {
-                overload.held(now, tenant, FIXED_TOKENS);
+                state.overload.held(now, tenant, FIXED_TOKENS);
             }
             is_shed
         })
@@ -156,6 +156,12 @@ impl Door {
 }
 
 impl State {
+    /// On engines even a quiet tenant's hits are held, so it must also be heavy.
+    fn blames(&mut self, tenant: TenantTag) -> bool {
+        self.overload.blames(self.now, tenant)
+            && self.shares.standing(self.now, tenant, false).is_heavy
+    }
+
     /// Wakes the first in line, for as many as the window has room.
     fn call(&mut self) {
         let room = self.window.room(self.now, !self.line.is_empty());
@@ -190,17 +196,16 @@ impl Ticket {
     /// the state of the network.
     pub fn look(&self, now: Time, priority: Priority, tokens: u32) -> (Standing, Network) {
         let is_long = tokens >= SHORT_TOKENS;
-        self.door.at(now, |State { entries, shares, window, overload, .. }| {
-            let entry = &mut entries[self.key];
-            if entry.waits_as.is_none() {
-                entry.waits_as = Some(is_long);
-                shares.begin_wait(now, entry.tenant, is_long);
+        self.door.at(now, |state| {
+            let Entry { tenant, ref mut waits_as, .. } = state.entries[self.key];
+            if waits_as.is_none() {
+                *waits_as = Some(is_long);
+                state.shares.begin_wait(now, tenant, is_long);
             }
-            let standing = shares.standing(now, entry.tenant, is_long);
-            let is_excess =
-                is_long && priority == Priority::Interactive && overload.blames(now, entry.tenant);
+            let is_excess = is_long && priority == Priority::Interactive && state.blames(tenant);
             let priority = if is_excess { Priority::Excess } else { priority };
-            (Standing { priority, ..standing }, window.network(now))
+            let standing = Standing { priority, ..state.shares.standing(now, tenant, is_long) };
+            (standing, state.window.network(now))
         })
     }
 
@@ -262,7 +267,7 @@ impl Ticket {
 
     /// Whether its tenant is overloading the fleet.
     pub fn is_blamed(&self, now: Time) -> bool {
-        self.door.at(now, |state| state.overload.blames(now, state.entries[self.key].tenant))
+        self.door.at(now, |state| state.blames(state.entries[self.key].tenant))
     }
 
     /// Gives up the request's place in line, or its call.

@@ -10,9 +10,8 @@ use crate::{TenantTag, Time};
 const PERIOD: Duration = Duration::from_secs(1);
 const PERIODS: u32 = 2;
 /// It has to grow by so many requests, and by this part of the work that passed. A queue that grows
-/// more slowly is kept short enough by the deadline. Less keeps an overload going, or each lull would
-/// let two seconds of backlog in again.
-const LEAST_GROWTH: [(i32, f32); 2] = [(4, 0.1), (1, 0.05)];
+/// more slowly is kept short enough by the deadline.
+const LEAST_GROWTH: (i32, f32) = (4, 0.1);
 
 /// Whether the requests that are held keep outnumbering those that are let go.
 #[derive(Default)]
@@ -23,6 +22,8 @@ pub struct Overload {
     growth: (i32, f32),
     passed: f32,
     periods_grown: u32,
+    /// The requests by which it grew in the latest of those periods.
+    usual_growth: f32,
     /// The work by which each tenant's part of the queue has grown in this period, and the tenants
     /// that had at least half of the mean part in the last one's growth.
     parts: HashMap<TenantTag, f32>,
@@ -36,17 +37,23 @@ impl Overload {
 
     fn advance(&mut self, now: Time) {
         let Some(since) = self.since.filter(|&since| now - since >= PERIOD) else { return };
+        // An overload goes on through a lull, or each would let two seconds of backlog in again.
+        // But what is left to drain after a flood must not keep it going.
+        let is_enough = match self.periods_grown >= PERIODS {
+            true => self.growth.0 as f32 > self.usual_growth / 4.0,
+            false => {
+                self.growth.0 >= LEAST_GROWTH.0 && self.growth.1 >= LEAST_GROWTH.1 * self.passed
+            }
+        };
         // A period that ended long ago says nothing of the present.
-        let (requests, work) = LEAST_GROWTH[usize::from(self.periods_grown >= PERIODS)];
-        let has_grown = now - since < 2 * PERIOD
-            && self.growth.0 >= requests
-            && self.growth.1 >= work * self.passed;
+        let has_grown = is_enough && now - since < 2 * PERIOD;
         if !has_grown {
             return *self = Self::default();
         }
         self.parts.retain(|_, work| *work > 0.0);
         let mean = self.parts.values().sum::<f32>() / self.parts.len() as f32;
         self.blamed = self.parts.drain().filter(|it| 2.0 * it.1 >= mean).map(|it| it.0).collect();
+        self.usual_growth = (self.usual_growth + self.growth.0 as f32) / 2.0;
         (self.since, self.growth, self.passed) = (Some(now), (0, 0.0), 0.0);
         self.periods_grown += 1;
     }

@@ -66,6 +66,12 @@ impl Pulse {
         self.may_decode_unseen = may_decode_unseen;
     }
 
+    /// Whether its last step was so long before `then` that it had already stopped. An idle engine
+    /// is made to take one about every second.
+    pub fn had_hung_by(&self, then: Time) -> bool {
+        self.is_stirred && then - self.stepped > IDLE + IDLE / 2
+    }
+
     pub fn is_idle(&self, now: Time) -> bool {
         now - self.stepped > IDLE
     }

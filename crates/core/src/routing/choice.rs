@@ -11,9 +11,9 @@ use crate::admission::{Network, Ticket};
 use crate::engine::Needs;
 use crate::index::Slot;
 use crate::scheduler::{Demand, Estimate, Priority, SHORT_TOKENS, Standing};
-use crate::stream::{LEASE, PROBE_INTERVAL};
+use crate::stream::Leases;
 use crate::wire::{InFlightPrefix, Load, Plan, Rank, Terms};
-use crate::{BLOCK_TOKENS, CHUNK_BLOCKS, Time};
+use crate::{BLOCK_TOKENS, CHUNK_BLOCKS, TenantTag, Time};
 
 /// The other workers that are looked at for a short job and for a long one. Only long jobs are
 /// worth a wide search, and a sample keeps routers from all picking the same worker.
@@ -68,14 +68,6 @@ impl Search<'_> {
 
     fn takes(&self, candidate: &Candidate) -> bool {
         candidate.estimate.is_within(self.max_wait_s(&candidate.estimate))
-    }
-}
-
-impl Query<'_> {
-    /// Whether a worker answered its latest probes. A frozen one keeps its lease for longer than it
-    /// takes a job to fall silent.
-    pub(super) fn is_fresh(&self, slot: Slot) -> bool {
-        self.leases.is_responsive(slot, self.now + (LEASE - 2 * PROBE_INTERVAL))
     }
 }
 
@@ -145,8 +137,15 @@ impl Pool {
     }
 
     /// Whether any worker is known to be within reach at this moment.
-    pub(super) fn is_in_reach(&self, query: &Query<'_>) -> bool {
-        Arc::clone(&self.common.lock().slots).iter().any(|&slot| query.is_fresh(slot))
+    pub(super) fn is_in_reach(&self, now: Time, leases: &Leases) -> bool {
+        let slots = Arc::clone(&self.common.lock().slots);
+        slots.iter().any(|&slot| leases.is_fresh(slot, now))
+    }
+
+    /// Whether to [shed](crate::admission::Door::turns_away) a request unread. A router that is cut
+    /// off does not, since it has to say that instead.
+    pub fn turns_away(&self, now: Time, tenant: TenantTag, leases: &Leases) -> bool {
+        self.door.turns_away(now, tenant) && self.is_in_reach(now, leases)
     }
 
     /// The work in flight that routing would credit, and the candidates, best first.
@@ -276,8 +275,8 @@ impl Choice<'_> {
             });
             let load = (is_able && endpoint.is_open()).then_some(&endpoint.load)?;
             // Workers tend to fail together.
-            let has_failed =
-                search.failed.contains(&slot) || !search.failed.is_empty() && !query.is_fresh(slot);
+            let has_failed = search.failed.contains(&slot)
+                || !search.failed.is_empty() && !query.leases.is_fresh(slot, query.now);
             let is_suspect = has_failed || query.now < endpoint.suspect_until;
             Some(Candidate::new(slot, held, &demand(load), load, is_suspect))
         })

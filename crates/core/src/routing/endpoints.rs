@@ -62,7 +62,8 @@ impl Endpoint {
 
     /// One that is suspect but answers probes may serve peers, who do not wait long for it.
     pub fn is_good_source(&self, query: &Query<'_>, slot: Slot) -> bool {
-        self.load.paces.peer > 0.0 && (self.suspect_until <= query.now || query.is_fresh(slot))
+        self.load.paces.peer > 0.0
+            && (self.suspect_until <= query.now || query.leases.is_fresh(slot, query.now))
     }
 }
 

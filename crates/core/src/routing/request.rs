@@ -571,6 +571,6 @@ impl Request {
 /// A router that cannot reach its workers says so, whatever else that has led to. Its client can
 /// then go to another at once.
 fn refuse(refusal: Refusal, router: &mut impl Surroundings) -> Action {
-    let is_in_reach = router.query(|pool, query| pool.is_in_reach(query));
+    let is_in_reach = router.query(|pool, query| pool.is_in_reach(query.now, query.leases));
     Action::Refuse(if is_in_reach { refusal } else { Refusal::Held(Obstacle::NoWorker) })
 }

@@ -45,6 +45,12 @@ impl Leases {
         now.as_nanos() < self.ends(slot).responsive.load(Ordering::Acquire)
     }
 
+    /// Whether it answered its latest probes. A frozen node stays responsive for longer than it
+    /// takes a job to fall silent.
+    pub fn is_fresh(&self, slot: Slot, now: Time) -> bool {
+        self.is_responsive(slot, now + (LEASE - 2 * super::PROBE_INTERVAL))
+    }
+
     /// The clock reading as of which the index shows the node, unless its stream is out of step.
     pub fn confirmed_at(&self, slot: Slot) -> Option<Time> {
         let end = self.ends(slot).credited.load(Ordering::Acquire);

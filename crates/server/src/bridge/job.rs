@@ -59,6 +59,7 @@ impl Drop for RelayJob {
 impl RelayJob {
     /// The router keeps the deadline, and cancels the job when that passes.
     pub async fn run(self, inbox: Inbox) {
+        let came = now();
         let outcome = tokio::select! {
             biased;
             outcome = self.serve(inbox) => outcome,
@@ -66,11 +67,14 @@ impl RelayJob {
         };
         let last = outcome.unwrap_or_else(|error| {
             tracing::debug!("a request failed: {error:#}");
-            // Routers hold a failure against the request, so one that never reached the engine is
-            // handed back instead.
-            let is_unsent = self.bridge.state.lock().turns.contains_key(&self.ticket)
+            // Routers hold a failure against the request, so one that cannot have caused it is
+            // handed back instead: it never reached the engine, or came when that had stopped.
+            let state = self.bridge.state.lock();
+            let is_blameless = state.turns.contains_key(&self.ticket)
+                || state.pulse.had_hung_by(came)
                 || error.downcast_ref::<client::legacy::Error>().is_some_and(|it| it.is_connect());
-            if is_unsent {
+            drop(state);
+            if is_blameless {
                 Update::Refused(self.bridge.current_load().into())
             } else {
                 Update::Failed

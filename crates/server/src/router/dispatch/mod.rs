@@ -116,7 +116,8 @@ impl Backend for Dispatcher {
     fn turns_away(&self, tenant: &Tenant) -> bool {
         let (models, now) = (self.0.workers.models.all(), clock::now());
         let mut pools = models.iter().map(|it| &it.pool).filter(|it| !it.is_empty()).peekable();
-        pools.peek().is_some() && pools.all(|pool| pool.door.turns_away(now, tenant.tag()))
+        pools.peek().is_some()
+            && pools.all(|pool| pool.turns_away(now, tenant.tag(), self.0.directory.leases()))
     }
 
     async fn uncached_tokens(&self, request: &Request) -> u32 {
