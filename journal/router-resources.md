@@ -120,3 +120,9 @@ keeps a grown connection busy keeps its memory too.
 
 Raising the drain from 25 s to 300 s exposed one more wait: `h2` closes only once the client has answered a ping, which an idle
 Python client never does. Such a connection is now closed after half a second.
+
+Closing those connections was not enough. With 22 threads the process still grew by 100 to 180 KiB for each, and with four it levelled off.
+The memory was in the allocator: empty pages that each thread keeps, and freed ranges that are given back only during later allocation. A thread that
+purges once a second gave 102 to 106 KiB. With each thread also collecting its own heap before it sleeps, at most ten times a second, three runs gave
+−3 to 79. A client with a single connection read 41 by the same measure. All of these ran on a busy machine.
+Side by side at 1,500 requests a second, that added 1.6 page faults a request, and no CPU that we could see.

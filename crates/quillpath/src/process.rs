@@ -1,6 +1,8 @@
 //! What every subcommand's process sets up: logs, limits and a runtime.
 
+use std::cell::Cell;
 use std::io::{IsTerminal, stderr};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use rustix::process::{self, Pid, Resource, Rlimit, Signal};
@@ -82,10 +84,30 @@ pub fn on_every_core(main: impl Future<Output = anyhow::Result<()>>) -> anyhow::
     block_on(&mut Builder::new_multi_thread(), main)
 }
 
-/// For routers and stores. In a virtual machine the first touch of a huge page can take 10 ms, and
+/// In a virtual machine the first touch of a huge page can take 10 ms, and
 /// each thread holds several that are mostly unused.
 pub fn without_huge_pages(main: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
     block_on(&mut Builder::new_multi_thread(), main)
+}
+
+/// A router has no huge pages either. The allocator gives freed memory back only after seconds,
+/// and only while it is in use, so a router would keep what its last burst took.
+pub fn as_router(main: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    std::thread::Builder::new().name("allocator".into()).spawn(|| {
+        loop {
+            std::thread::sleep(Duration::from_secs(1));
+            mimalloc::collect(true);
+        }
+    })?;
+    thread_local!(static TIDIED: Cell<Instant> = Cell::new(Instant::now()));
+    // Only a thread itself can give up its empty pages.
+    let tidy = || {
+        if TIDIED.get().elapsed() >= Duration::from_millis(100) {
+            mimalloc::collect(false);
+            TIDIED.set(Instant::now());
+        }
+    };
+    block_on(Builder::new_multi_thread().on_thread_park(tidy), main)
 }
 
 fn block_on(

@@ -85,7 +85,7 @@ impl Command {
             Self::Status(args) => process::on_one_thread(status::run(args)),
             Self::Purge(args) => process::on_one_thread(names::purge(args)),
             Self::Redefine(args) => process::on_one_thread(names::redefine(args)),
-            Self::Router(args) => process::without_huge_pages(quillpath_server::router::run(*args)),
+            Self::Router(args) => process::as_router(quillpath_server::router::run(*args)),
             Self::Worker(args) => process::on_one_thread(quillpath_server::worker::run(*args)),
             Self::Store(args) => process::without_huge_pages(quillpath_server::store::run(*args)),
         }
