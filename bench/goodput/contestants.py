@@ -23,6 +23,10 @@ BATCHING = {
     "batching": [],
     "chunked": ["--max-num-batched-tokens=2048", "--long-prefill-token-threshold=1024"],
 }
+# Extra wait allows 15,000 tokens/s, which these engines keep at an editor's contexts. At an agent's
+# they need twice the arithmetic, or even an idle one would break the limits.
+DOUBLED = ["--tokens-per-s=38600", "--attention-ns=0.485"]
+BATCHING |= {f"{form}-2x": flags + DOUBLED for form, flags in BATCHING.items()}
 
 
 def stock_binary() -> Path:
@@ -36,12 +40,14 @@ def local(port: int) -> str:
 class Fleet:
     """Processes that end with the namespace that they were started in."""
 
-    def __init__(self, folder: Path, workers: int) -> None:
+    def __init__(self, folder: Path, workers: int, overrides: list[str]) -> None:
         resource.setrlimit(
             resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2
         )
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
         self.folder, self.workers = folder, workers
+        # Settings that take the place of a peer's usual ones, each as NAME=VALUE.
+        self.overrides = overrides
         self.log = (folder / "log").open("w")
         # The processes that make routing decisions.
         self.router_pids: list[int] = []
@@ -143,6 +149,7 @@ def bridged(fleet: Fleet) -> None:
 
 def dynamo(fleet: Fleet, **settings: object) -> None:
     """Its selection service decides, and the front forwards and reports back."""
+    settings |= dict(it.split("=") for it in fleet.overrides)
     variables = {f"DYN_ROUTER_{name.upper()}": str(value) for name, value in settings.items()}
     service = f"http://{local(8092)}"
     argv = [peers.python("dynamo"), "-m", "dynamo.select_service", "--port=8092"]
@@ -172,6 +179,7 @@ def gateway(fleet: Fleet, peer: str, *flags: object) -> None:
     workers = ["--worker-startup-check-interval=1", "--worker-urls", *fleet.engines]
     # A retry would compute a prompt twice, and a breaker would take out a merely busy engine.
     plain = ["--disable-retries", "--disable-circuit-breaker"]
+    flags += tuple(f"--{it}" for it in fleet.overrides)
     fleet.spawn_router(peers.python(peer), "-m", module, *listen, *plain, *flags, *workers)
     all_healthy = fleet.workers
     fleet.await_ok(f"{FRONT}/workers", lambda text: text.count('"is_healthy":true') >= all_healthy)
@@ -241,3 +249,8 @@ CONTESTANTS = {
     "round-robin": Contestant(Fleet.start_front, (0.03, 0.12)),
     "hashing": Contestant(hashing, (0.2, 0.45)),
 }
+
+
+def named(name: str) -> Contestant:
+    """A name may go on with settings for the peer, as in `smg-tuned+cache-threshold=0.5`."""
+    return CONTESTANTS[name.partition("+")[0]]

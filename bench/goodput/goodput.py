@@ -21,7 +21,7 @@ from typing import Any
 import cluster
 import peers
 import shapes
-from contestants import BATCHING, CONTESTANTS
+from contestants import BATCHING, CONTESTANTS, named
 
 TRIAL = Path(__file__).with_name("trial.py")
 # Dynamo listens on every address, so each fleet gets a network of loopback alone.
@@ -52,7 +52,7 @@ def search_flags(trial: Trial, args: argparse.Namespace) -> list[str]:
     if any(trial.rates):
         rates = ",".join(f"{rate:.1f}" for rate in trial.rates)
         return [f"--rate={rates}", *["--search"] * (len(trial.rates) == 1)]
-    share = CONTESTANTS[trial.contestant].first_share[trial.engines == "improved"]
+    share = named(trial.contestant).first_share[trial.engines == "improved"]
     return ["--search", f"--ramp-from={share * WORKLOADS[trial.workload] * args.workers:.1f}"]
 
 
@@ -107,12 +107,13 @@ def best_step(result: Result) -> Result:
 
 def describe(result: Result) -> str:
     """One run in one line. A whole step that broke a limit has its rate in brackets."""
-    line = f"{result['workload']:12}{result['engines']:9}{result['contestant']:13}"
+    line = f"{result['workload']:12}{result['engines']:12}{result['contestant']:13}"
     if "steps" not in result:
         return f"{line}did not finish"
     whole = max(step["seconds"] for step in result["steps"])
     steps = [step for step in result["steps"] if step["seconds"] == whole]
     tried = " ".join(("({:.0f})" if is_broken(s) else "{:.0f}").format(s["rate"]) for s in steps)
+    tried += f", cores {max(s['cores_busy'] for s in steps):.0%} busy"
     if not (step := best_step(result))["rate"]:
         return f"{line}{'none':>5}{'':38}{tried}, caches {result['fast_tiers']}"
     computed = step["fleet"]["computed"] / step["requests"] / step["mean_never_seen"]
@@ -146,9 +147,7 @@ def best_peers(results: list[Result]) -> dict[tuple[str, str], tuple[float, str]
 def report(results: list[Result]) -> None:
     rates = group(results)
     print("Rates in requests/s; first token at p50 and p99, and extra wait at p99, in ms.")
-    print(
-        "workload    workers  router        rate  ceil    p50    p99  extra computed  whole steps"
-    )
+    print("workload    workers     router        rate  ceil    p50    p99  extra computed  steps")
     print(*sorted(map(describe, results)), sep="\n")
     ratios: dict[str, dict[str, float]] = defaultdict(dict)
     for (workload, engines), (theirs, _) in best_peers(results).items():
@@ -171,7 +170,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="bench/run goodput", description=__doc__)
     add = parser.add_argument
     add("--quick", action="store_true", help="4 workers, steps of 10 s, and the best peer alone")
-    add("--routers", type=names, help=f"from {', '.join(CONTESTANTS)}")
+    add("--routers", type=names, help=f"from {', '.join(CONTESTANTS)}; add +SETTING=VALUE to tune")
     add("--only", type=names, default=[], help="runs, as WORKLOAD/ENGINES/ROUTER[/RATE..]")
     add("--engines", type=names, default=ENGINES, help=f"from {', '.join(ENGINES)}")
     add("--traces", type=Path, default=Path(), help="where a WORKLOAD that is a trace lies")
@@ -192,7 +191,7 @@ def parse_arguments() -> argparse.Namespace:
         args.routers = args.routers or ["quillpath", "bridged", "dynamo-tuned"]
     args.routers = [trial.split("/")[2] for trial in args.only] or args.routers
     args.routers = args.routers or [n for n in CONTESTANTS if n != "baseline" or args.baseline]
-    if unknown := set(args.routers) - set(CONTESTANTS):
+    if unknown := {name.partition("+")[0] for name in args.routers} - set(CONTESTANTS):
         parser.error(f"no such router: {', '.join(unknown)}")
     if any(it.split("/")[0] in shapes.SHAPES and it.count("/") < 4 for it in args.only):
         parser.error(f"{', '.join(shapes.SHAPES)} need two rates or more")
@@ -212,7 +211,7 @@ def main() -> None:
             subprocess.run(build.split(), cwd=cluster.ROOT, check=True)
     if args.baseline:
         os.environ["QUILLPATH_BASELINE_BIN"] = os.path.abspath(args.baseline)
-    for package in {CONTESTANTS[name].package for name in args.routers} - {""}:
+    for package in {named(name).package for name in args.routers} - {""}:
         peers.python(package)
 
     # In each round, every router meets the same seed.
@@ -220,8 +219,8 @@ def main() -> None:
         Trial(name, engines, workload, args.seed)
         for workload in args.workloads
         for name in args.routers
-        for engines in (["own"] if CONTESTANTS[name].has_own_workers else args.engines)
-        if engines in BATCHING or not CONTESTANTS[name].engine_flags
+        for engines in (["own"] if named(name).has_own_workers else args.engines)
+        if engines in BATCHING or not named(name).engine_flags
     ]
     if args.only:
         wanted = [trial.split("/") for trial in args.only]

@@ -16,7 +16,7 @@ from pathlib import Path
 from typing import Any
 
 import cluster
-from contestants import CONTESTANTS, FRONT, ROUTER_ADMIN, Fleet
+from contestants import FRONT, ROUTER_ADMIN, Fleet, named
 
 TOKENS = re.compile(r'^quillpath_worker_tokens_total\{source="(\w+)"\} (\d+)', re.MULTILINE)
 GAPS = re.compile(r'^vllm:inter_token_latency_seconds_bucket.*le="(.+)"\} (\d+)', re.MULTILINE)
@@ -42,6 +42,12 @@ def totals(fleet: Fleet) -> Counter[str]:
     if fleet.is_bridged:
         for cause, count in SETBACKS.findall(cluster.request(f"{ROUTER_ADMIN}/metrics").text):
             counts[f"setbacks_{cause}"] = int(count)
+    # The cores that the fleet may use, and how much of them anything on the machine took.
+    cores = {f"cpu{core}" for core in os.sched_getaffinity(0)}
+    for name, *ticks in map(str.split, Path("/proc/stat").read_text().splitlines()):
+        if name in cores:
+            counts["core_ticks"] += sum(map(int, ticks[:8]))
+            counts["idle_ticks"] += int(ticks[3]) + int(ticks[4])
     everyone = [int(name) for name in os.listdir("/proc") if name.isdigit()]
     for name, pids in [("router_cpu_ms", fleet.router_pids), ("cpu_ms", everyone)]:
         counts[name] = int(1000 * sum(map(cpu_seconds, pids)))
@@ -63,15 +69,17 @@ def measure(fleet: Fleet, flags: list[str]) -> dict[str, Any]:
     report: dict[str, Any] = json.loads((fleet.folder / "report").read_text())
     for step, before, after in zip(report["steps"], marks, marks[1:], strict=False):
         step["fleet"] = after - before
+        step["cores_busy"] = 1 - step["fleet"]["idle_ticks"] / max(1, step["fleet"]["core_ticks"])
         del step["timeline"]
+    report["load_average"] = os.getloadavg()[1]
     return report
 
 
 def main() -> None:
     name, engines, workers, *flags = sys.argv[1:]
-    contestant = CONTESTANTS[name]
+    contestant = named(name)
     folder = Path(tempfile.mkdtemp())
-    fleet = Fleet(folder, int(workers))
+    fleet = Fleet(folder, int(workers), name.split("+")[1:])
     try:
         if not contestant.has_own_workers:
             fleet.start_engines(engines, *contestant.engine_flags)

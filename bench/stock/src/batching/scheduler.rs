@@ -20,9 +20,13 @@ pub struct Limits {
     #[arg(long, default_value_t = 8.0)]
     pub step_ms: f64,
 
-    /// The pace of computing tokens, a prompt's or an answer's
-    #[arg(long, default_value_t = 15_000.0)]
+    /// The pace of computing tokens, a prompt's or an answer's, apart from attention
+    #[arg(long, default_value_t = 19_300.0)]
     pub tokens_per_s: f64,
+
+    /// What attention takes for each token that is computed and each token before it
+    #[arg(long, default_value_t = 0.97)]
+    pub attention_ns: f64,
 
     /// What a step takes for each token of context that it reads
     #[arg(long, default_value_t = 12.0)]
@@ -44,6 +48,16 @@ pub struct Limits {
     /// Name unsalted blocks as vLLM's sha256_cbor does, which vllm-router needs
     #[arg(long)]
     pub portable_hashes: bool,
+}
+
+impl Limits {
+    /// What a step takes for one sequence's next `tokens`, which end at `to`. Attention is bound by
+    /// arithmetic when they are many, and by reading the context when they are few.
+    fn seconds(&self, tokens: usize, to: usize) -> f64 {
+        let (tokens, to) = (tokens as f64, to as f64);
+        let arithmetic = self.attention_ns * tokens * (to - tokens / 2.0);
+        tokens / self.tokens_per_s + arithmetic.max(self.context_ns * to) / 1e9
+    }
 }
 
 /// A token, and the tokens of the prompt that hit.
@@ -147,7 +161,7 @@ impl Scheduler {
         }
         self.waiting.retain(|request| !request.outputs.is_closed());
         let (mut budget, mut stored) = (self.limits.max_num_batched_tokens, Vec::new());
-        let (mut index, mut context, mut has_preempted) = (0, 0, false);
+        let (mut index, mut seconds, mut has_preempted) = (0, self.limits.step_ms / 1e3, false);
         while budget > 0 && (index < self.running.len() || !has_preempted && self.admit()) {
             let request = &self.running[index];
             let most = self.limits.long_prefill_token_threshold.unwrap_or(budget).min(budget);
@@ -157,17 +171,13 @@ impl Scheduler {
             if self.pool.allocate(lacks) {
                 self.running[index].private += lacks;
                 stored.extend(self.compute(index, tokens).map(|blocks| (index, blocks)));
-                context += self.running[index].computed;
+                seconds += self.limits.seconds(tokens, self.running[index].computed);
                 (index, budget) = (index + 1, budget - tokens);
             } else {
                 self.preempt_last();
                 has_preempted = true;
             }
         }
-        let tokens = self.limits.max_num_batched_tokens - budget;
-        let Limits { step_ms, tokens_per_s, context_ns, .. } = self.limits;
-        let seconds =
-            step_ms / 1e3 + tokens as f64 / tokens_per_s + context as f64 * context_ns / 1e9;
         let takes = Duration::from_secs_f64(seconds);
         self.clock += takes;
         (index > 0 || has_preempted).then(|| Step {
@@ -290,17 +300,29 @@ fn advance(model: &ModelSpec, State { link, reader, .. }: &mut State, tokens: &[
 mod tests {
     use super::*;
 
+    fn defaults() -> Limits {
+        let command = <Limits as clap::Args>::augment_args(clap::Command::new("batching"));
+        clap::FromArgMatches::from_arg_matches(&command.get_matches_from(["batching"])).unwrap()
+    }
+
+    #[test]
+    fn prefill_slows_with_the_context_however_it_is_chunked() {
+        let limits = defaults();
+        let whole = limits.seconds(30_000, 30_000);
+        let chunks: f64 = (1..=30).map(|chunk| limits.seconds(1000, 1000 * chunk)).sum();
+        assert!((whole - 2.0).abs() < 0.01 && (whole - chunks).abs() < 1e-6);
+        assert!(limits.seconds(1000, 100_000) > 2.5 * limits.seconds(1000, 1000));
+    }
+
     #[test]
     fn answers_are_right_through_chunks_hits_evictions_and_preemptions() {
         let limits = Limits {
-            step_ms: 8.0,
-            tokens_per_s: 15_000.0,
-            context_ns: 12.0,
             blocks: 40,
             max_num_seqs: 4,
             max_num_batched_tokens: 100,
             long_prefill_token_threshold: Some(60),
             portable_hashes: true,
+            ..defaults()
         };
         let model = ModelSpec::light("m");
         let mut scheduler = Scheduler::new(model.clone(), limits);
