@@ -75,11 +75,12 @@ pub struct Engine {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
+    let tactics = if args.improved { Tactics::QUILLPATH } else { Tactics::STOCK };
     let config = Config {
         blocks: args.blocks_per_worker,
         speed: 1.0,
         decode_tokens_per_s: args.decode_tokens_per_s,
-        tactics: if args.improved { Tactics::QUILLPATH } else { Tactics::STOCK },
+        tactics: Tactics { spots_slices: true, ..tactics },
     };
     let secret = std::fs::read(&args.block_secret_file)?;
     let mut worker = Worker::new(StandIn::new(args.model.spec(), &secret), config);

@@ -285,9 +285,17 @@ impl Ticket {
         entry.is_called
     }
 
-    /// The request's first token has come.
-    pub fn served(&self, now: Time) {
-        self.door.at(now, |state| state.end_wait(self.key));
+    /// The request's first token has come. It would have needed `unavoidable` with no queue at all,
+    /// and that says nothing of its tenant.
+    pub fn served(&self, now: Time, unavoidable: Duration) {
+        self.door.at(now, |state| {
+            let Entry { tenant, arrived, waits_as, .. } = state.entries[self.key];
+            if let Some(is_long) = waits_as {
+                let seconds = unavoidable.min(now - arrived).as_secs_f32();
+                state.shares.excuse(now, tenant, is_long, seconds);
+            }
+            state.end_wait(self.key);
+        });
     }
 }
 

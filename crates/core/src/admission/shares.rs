@@ -110,6 +110,12 @@ impl Shares {
         class.in_service += seconds / RECENT_S;
     }
 
+    /// Takes back seconds for which a request counted as waiting.
+    pub fn excuse(&mut self, now: Time, tenant: TenantTag, is_long: bool, seconds: f32) {
+        let class = &mut self.account(now, tenant).classes[usize::from(is_long)];
+        class.mean_waiting = (class.mean_waiting - seconds / RECENT_S).max(0.0);
+    }
+
     /// The usage that counts against a short job or a long one, and whether the tenant is heavy.
     ///
     /// Heavy is half of the mean in open requests, weighed by their ages. So a lone tenant is

@@ -126,3 +126,18 @@ fn a_burst_is_no_overload_however_long_it_takes_to_serve() {
         assert!(!overload.blames(now, tenant));
     }
 }
+
+#[test]
+fn an_engines_own_steps_do_not_make_a_quiet_tenant_look_backlogged() {
+    for (unavoidable, is_backlogged) in [(300 * STEP, false), (Duration::ZERO, true)] {
+        let (door, mut now, mut standing) = (Door::default(), Time::ZERO, Standing::default());
+        for _ in 0..20 {
+            let ticket = door.enter(now, TenantTag(0), 1.0);
+            (standing, _) = ticket.look(now, Priority::Interactive, 60);
+            ticket.sent(now, 60, 0.003, None);
+            ticket.served(now + 300 * STEP, unavoidable);
+            now += 500 * STEP;
+        }
+        assert_eq!(standing.is_backlogged, is_backlogged);
+    }
+}

@@ -319,12 +319,16 @@ impl Choice<'_> {
         let terms = Terms { rank, max_wait, standing };
         pool.common.lock().memory.observe(paces.copy_s(0, tokens.store as usize));
         let compute_from = pool.hasten(query, best, &paces, &mut plan);
+        if pool.catalog().is_some() {
+            pool.history.lock().add(query.now, query.keys);
+        }
         let held_anywhere = survey.holders.first().map_or(0, |&(_, held)| held);
         Some(Route {
             slot,
             held,
             expected: own,
             held_anywhere,
+            shared: survey.shared_to,
             plan,
             terms,
             fair_time,

@@ -2,6 +2,7 @@
 
 mod choice;
 mod endpoints;
+mod history;
 mod in_flight;
 mod memory;
 mod offers;
@@ -29,6 +30,7 @@ pub use score::Candidate;
 pub use stalls::Stalls;
 
 use self::endpoints::{Endpoint, Endpoints};
+use self::history::History;
 use self::in_flight::InFlight;
 use self::memory::MemoryShortage;
 use self::offers::Offers;
@@ -82,6 +84,8 @@ pub struct Route {
     pub expected: u32,
     /// The most blocks that any worker is thought to hold.
     pub held_anywhere: u32,
+    /// The blocks that a cache behind the engines may hold.
+    pub shared: u32,
     pub plan: Plan,
     pub terms: Terms,
     /// The longest that a request should take to its first token there, unless it was held.
@@ -111,6 +115,7 @@ pub struct Pool {
     in_flight: InFlight,
     offers: Offers,
     popularity: Mutex<Popularity>,
+    history: Mutex<History>,
     pub door: Door,
     /// Every decision takes this lock, so no endpoint or index is searched under it.
     common: Mutex<Common>,
@@ -139,6 +144,7 @@ impl Pool {
             in_flight,
             offers: Offers::default(),
             popularity: Mutex::default(),
+            history: Mutex::default(),
             door: Door::default(),
             common,
         }
@@ -241,7 +247,9 @@ impl Pool {
     fn survey(&self, query: &Query<'_>, rank: Rank, spin: u64) -> Survey {
         let holders = query.lookup.deepest(SOURCES, spin, |slot| query.is_credited(slot));
         let usable = |slot, other| other < rank && query.is_credited(slot);
-        Survey::new(query, holders, self.in_flight.deepest(query.keys, SOURCES, spin, usable))
+        let producers = self.in_flight.deepest(query.keys, SOURCES, spin, usable);
+        let shared = self.catalog().map(|_| self.history.lock().computed(query.now, query.keys));
+        Survey { shared_to: shared.unwrap_or(0), ..Survey::new(query, holders, producers) }
     }
 
     fn book_copy(&self, source: Slot, blocks: u32) {

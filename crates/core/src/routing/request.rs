@@ -38,6 +38,8 @@ const CHOOSY_REFUSALS: u32 = 2;
 /// How long a new request waits for a worker to appear. It covers a router that wakes from a
 /// pause to find every lease expired.
 const WORKER_GRACE: Duration = Duration::from_secs(1);
+/// A batching engine that is kept busy takes a few steps of this length in all over any request.
+const ENGINE_STEPS: Duration = Duration::from_millis(400);
 /// The pause before looking for a worker again. An accepted answer takes the shortest, or new
 /// requests would reach a returning worker before it.
 const PAUSE_S: [f32; 2] = [0.05, 0.25];
@@ -324,7 +326,9 @@ impl Request {
             self.allow(now, more);
         }
         if let Update::Began { .. } | Update::RelayHead { .. } = update {
-            self.ticket.iter().for_each(|ticket| ticket.served(now));
+            let is_engine = matches!(update, Update::RelayHead { .. });
+            let steps = if is_engine { ENGINE_STEPS } else { Duration::ZERO };
+            self.ticket.iter().for_each(|ticket| ticket.served(now, steps));
         }
         let is_slow = now - self.waiting_since > fair_time;
         let is_relayed = self.head.as_ref().is_some_and(|head| head.relay.is_some());

@@ -43,7 +43,7 @@ pub struct Candidate {
 impl Candidate {
     pub fn new(slot: Slot, held: u32, demand: &Demand, load: &Load, is_suspect: bool) -> Self {
         let estimate = load.estimate(demand);
-        let Estimate { copy, compute, link, lane, latency, .. } = estimate;
+        let Estimate { copy, compute, link, lane, .. } = estimate;
         let mut computing = lane.wait + COMPUTE_WEIGHT * compute.seconds + lane.overtaken;
         if !compute.is_long {
             // One short job delays others little, but the rest of its session follows it here. So
@@ -52,7 +52,7 @@ impl Candidate {
             computing += if copy.seconds > 0.0 { MOVING * short } else { short };
             computing += 2.0 * load.compute.short_share * long.min(MOST_HELD_UP_S);
         }
-        let score = latency
+        let score = load.latency + load.seat_wait
             + computing * load.paces.compute / load.priced_pace()
             // A copy takes the same time from the link's other users.
             + link.wait + 2.0 * copy.seconds

@@ -16,11 +16,13 @@ pub(super) struct Survey {
     pub peer_to: u32,
     /// How far the store reaches on from there.
     pub store_to: u32,
+    /// How far a cache behind the engines may reach. They read it at their pace for peers.
+    pub shared_to: u32,
 }
 
 impl Survey {
     pub fn new(query: &Query<'_>, holders: Vec<(Slot, u32)>, producers: Vec<Producer>) -> Self {
-        let mut survey = Self { holders, producers, peer_to: 0, store_to: 0 };
+        let mut survey = Self { holders, producers, peer_to: 0, store_to: 0, shared_to: 0 };
         survey.peer_to = survey.sources().map(|(_, to)| to).max().unwrap_or(0);
         survey.store_to = query.stored_to(survey.peer_to);
         survey
@@ -44,7 +46,8 @@ impl Survey {
 
     /// Where a worker with the first `own` blocks would get a prompt.
     pub fn tokens(&self, query: &Query<'_>, own: u32, paces: &Paces) -> TokenSources {
-        let peer_to = if paces.peer > 0.0 { self.peer_to.max(own) } else { own };
+        let reach = self.peer_to.max(self.shared_to);
+        let peer_to = if paces.peer > 0.0 { reach.max(own) } else { own };
         let store_to = if paces.store > 0.0 { query.stored_to(peer_to) } else { peer_to };
         let [fast, peer, store] =
             [own, peer_to - own, store_to - peer_to].map(|blocks| blocks * BLOCK_TOKENS as u32);

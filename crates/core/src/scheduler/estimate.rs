@@ -65,7 +65,8 @@ impl Load {
         let lane = self.compute.outlook(&compute);
         let held = [(&self.memory, demand.blocks()), (&self.seats, 1), (&self.queue, 1)];
         let has_room = held.iter().all(|(it, amount)| it.has_room(standing, *amount));
-        Estimate { copy, compute, link, lane, latency: self.latency, has_room }
+        let latency = self.latency + if standing.is_heavy { self.seat_wait } else { 0.0 };
+        Estimate { copy, compute, link, lane, latency, has_room }
     }
 
     /// Counts a job that the worker has not reported yet.

@@ -53,7 +53,7 @@ impl Server {
         self.served[left.tenant.0.min(2) as usize] += seconds;
         (left.seconds <= 0.0).then(|| {
             let Job { length, weight, left, ticket } = self.jobs.remove(index);
-            ticket.served(self.now);
+            ticket.served(self.now, Duration::ZERO);
             drop(ticket);
             if left.tenant.0 > 0 {
                 self.add(left.tenant.0, weight, length);

@@ -52,6 +52,8 @@ pub struct Load {
     pub queue: Occupancy,
     /// The seconds to a first token that no queue above accounts for, such as an engine's steps.
     pub latency: f32,
+    /// The seconds until a full engine has a seat for a heavy tenant. Others get the next one.
+    pub seat_wait: f32,
     /// The seconds that one more answer would take from the others in its batch.
     pub crowding: f32,
     /// The seconds that peers have lately taken to reply.
@@ -78,9 +80,18 @@ impl Load {
     /// Whether predictions can be made from these numbers.
     pub fn is_plausible(&self) -> bool {
         let Paces { compute, peer, store } = self.paces;
-        [compute, peer, store, self.latency, self.crowding, self.fetch_delay, self.outbound]
-            .iter()
-            .all(|n| n.is_finite() && *n >= 0.0)
+        [
+            compute,
+            peer,
+            store,
+            self.latency,
+            self.seat_wait,
+            self.crowding,
+            self.fetch_delay,
+            self.outbound,
+        ]
+        .iter()
+        .all(|n| n.is_finite() && *n >= 0.0)
             && self.compute.is_plausible()
             && self.inbound.is_plausible()
     }

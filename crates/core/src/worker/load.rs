@@ -60,6 +60,7 @@ impl<K: Kernel> Worker<K> {
             seats: Occupancy::new(self.jobs(), MAX_ANSWERS),
             queue: Occupancy::new(self.jobs.len(), MAX_JOBS),
             latency: 0.0,
+            seat_wait: 0.0,
             crowding: 0.0,
             fetch_delay: self.delays.peer.get(now).as_secs_f32(),
             in_flight: jobs().filter_map(PrefillJob::in_flight).collect(),

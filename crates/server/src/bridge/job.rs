@@ -25,6 +25,7 @@ const STREAM_PATIENCE: Duration = Duration::from_secs(9);
 /// An unstreamed answer can begin again elsewhere, so it waits only as long as that would cost,
 /// and leaves time for it.
 const WHOLE_PATIENCE: Duration = Duration::from_secs(6);
+const TRIAL_PATIENCE: Duration = Duration::from_secs(5);
 
 /// An admitted request. Dropping it frees its place in the queue.
 pub struct RelayJob {
@@ -53,6 +54,36 @@ impl Drop for RelayJob {
             state.streaming.remove(&self.ticket);
             state.jobs.remove(&(self.router.id(), self.id));
         });
+    }
+}
+
+impl Bridge {
+    /// Finds out whether the engine lets a hit pass a cold prompt. Traffic seldom shows that once
+    /// prompts are being sliced, and they would then be slowed for nothing.
+    pub(super) async fn try_passing(&self, salt: &str) {
+        let Some(tokens) = self.change(|state| {
+            let longest = state.listing.window.map_or(u32::MAX, |window| window / 2);
+            let tokens = state.queue.trial_tokens()?.min(longest);
+            state.pulse.expect(state.queue.time_for(tokens), false);
+            Some(tokens)
+        }) else {
+            return;
+        };
+        let cold = Vec::from_iter((0..tokens).map(|_| fastrand::u32(32..256)));
+        let time = async |prompt: &[u32], delay| {
+            sleep(delay).await;
+            let sent = now();
+            let reply = self.engine.prefill(&self.model.name, Some(salt), prompt);
+            timeout(TRIAL_PATIENCE, reply).await.ok()?.ok().map(|_| now() - sent)
+        };
+        if let (Some(cold), Some(tiny)) =
+            tokio::join!(time(&cold, Duration::ZERO), time(&[1], TICK))
+        {
+            self.change(|state| {
+                state.pulse.stepped(now());
+                state.queue.tried(cold, tiny);
+            });
+        }
     }
 }
 

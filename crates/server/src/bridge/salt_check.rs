@@ -46,6 +46,9 @@ impl Bridge {
                 (prompt, owner) = self.cache_a_prompt().await?;
             }
             let stranger = self.hit(&trial_salt(fastrand::u64(..)), &prompt).await?;
+            if pause == PAUSES[0] {
+                self.try_passing(&trial_salt(fastrand::u64(..))).await;
+            }
             self.record(SaltCheck::judge(owner, stranger.unwrap_or(0)));
             self.await_next_trial(Instant::now() + pause).await;
             pause = PAUSES[1].min(2 * pause);

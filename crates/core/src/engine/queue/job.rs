@@ -13,7 +13,7 @@ pub struct Entry {
     pub prompt_tokens: u32,
     /// The tokens that are expected to be in the engine's cache.
     pub cached: u32,
-    /// The most tokens that any engine holds.
+    /// The most tokens that any engine holds, or has computed before.
     pub cached_anywhere: u32,
     /// The short hash of the last block of each whole chunk.
     pub chunk_hashes: Vec<ShortHash>,
@@ -71,6 +71,8 @@ pub struct Running {
     /// Of the turns then in the engine, the tokens that were thought to be computed already.
     pub done_before: u32,
     pub is_long: bool,
+    /// It may be reading from a shared tier, which takes time that is not computing.
+    pub may_read: bool,
     /// Nothing but computing has held it up, so its time shows the engine's speed.
     pub is_timed: bool,
 }
@@ -79,6 +81,11 @@ impl QueuedJob {
     /// The position from which the engine has to compute.
     pub fn start(&self) -> u32 {
         self.entry.cached.max(self.fetch_to)
+    }
+
+    /// The tokens that are expected from the shared tier.
+    pub fn to_read(&self) -> u32 {
+        self.fetch_to.saturating_sub(self.entry.cached)
     }
 
     pub fn remaining(&self) -> u32 {

@@ -1,9 +1,11 @@
 //! What the queue learns of the engine from its turns and its gauges.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use super::job::{CHUNK_TOKENS, QueuedJob, Running, Timing};
 use super::slicing::ALIGNMENT;
+use super::speed::{SharedTier, Votes};
 use super::{Gauges, Queue, Ticket, seconds};
 use crate::Time;
 use crate::engine::Counts;
@@ -16,6 +18,9 @@ const OVERDUE: Duration = Duration::from_millis(300);
 const LARGE: (u32, f32) = (45_000, 3.0);
 /// A prompt's own time may be so many times the prediction. Beyond that it is waiting.
 const MOST_OVERRUN: f32 = 10.0;
+/// A trial's prompt takes about so long. It must span several of the engine's steps.
+const TRIAL_S: f32 = 0.8;
+const TRIAL_TOKENS: Range<u32> = 4096..131_072;
 
 /// The part of a job's time so far that does not count against its deadline.
 pub fn allowance(job: &QueuedJob) -> Duration {
@@ -76,7 +81,9 @@ impl Queue {
     /// more than it was given.
     fn bound_rate(&mut self, now: Time) {
         let long = self.turns().filter(|turn| turn.is_timed && turn.tokens >= SHORT_TOKENS);
-        let Some(oldest) = long.min_by_key(|turn| turn.sent) else { return };
+        let Some(oldest) = long.filter(|turn| !turn.may_read).min_by_key(|turn| turn.sent) else {
+            return;
+        };
         // Later turns share its steps only if the engine lets them pass.
         let passes = self.slicing.passes.verdict() == Some(true);
         let given = self.turns().filter(|it| passes || it.sent <= oldest.sent).map(|it| it.tokens);
@@ -87,6 +94,17 @@ impl Queue {
     /// Learns from a request of the bridge's own, which an idle engine had to itself.
     pub fn timed(&mut self, now: Time, tokens: u32, took: Duration) {
         self.speed.timed(now, tokens, took);
+    }
+
+    /// The tokens of a cold prompt with which to try whether the engine lets hits pass, unless it is
+    /// too slow or too fast for that to show.
+    pub fn trial_tokens(&self) -> Option<u32> {
+        Some((TRIAL_S * self.speed.rate()) as u32).filter(|it| TRIAL_TOKENS.contains(it))
+    }
+
+    /// Learns how long that prompt took, and a tiny one that was sent just behind it.
+    pub fn tried(&mut self, cold: Duration, tiny: Duration) {
+        self.slicing.passes = Votes::settled(2 * tiny < cold);
     }
 
     /// Learns from the usage with which an answer ends.
@@ -124,7 +142,7 @@ impl Queue {
         let others = ((self.computed - turn.ended_before) as u32).saturating_sub(turn.done_before);
         self.computed += u64::from(turn.tokens);
         self.busy_until = self.busy_until.min(now + self.given());
-        if was_seen && turn.is_timed && !turn.is_long {
+        if was_seen && turn.is_timed && !turn.is_long && !turn.may_read {
             let earlier = self.turns().filter(|other| other.is_long && other.sent < turn.sent);
             let margin = seconds(4.0 * self.speed.latency()).max(now - turn.sent);
             match earlier.map(|long| long.due).max() {
@@ -164,8 +182,7 @@ impl Queue {
         let tokens = to.saturating_sub(hit.unwrap_or(cached)) + others;
         // The last block or two of a turn may be computed however much is cached.
         let elsewhere = to.min(cached_anywhere).saturating_sub(ALIGNMENT);
-        // Blocks that came while it waited are counted in whole chunks, so a small gap proves nothing.
-        if let Some(hit) = hit.filter(|_| elsewhere > cached + 2 * CHUNK_TOKENS) {
+        if let Some(hit) = hit.filter(|_| SharedTier::may_add(cached, elsewhere)) {
             self.shared.hits.add(hit >= elsewhere);
             if hit >= elsewhere {
                 let reading = took.as_secs_f32() - self.speed.seconds(tokens - others);
@@ -173,6 +190,9 @@ impl Queue {
                 return self.shared.rate.add_rate(now, hit - cached, reading);
             }
         }
-        self.speed.learn(now, tokens, took);
+        // A hit that nobody foresaw was read from somewhere, and that took some of the time.
+        if !hit.is_some_and(|hit| SharedTier::may_add(cached, hit)) {
+            self.speed.learn(now, tokens, took);
+        }
     }
 }

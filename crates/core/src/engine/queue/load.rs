@@ -4,7 +4,7 @@ use foldhash::HashSet;
 
 use super::Queue;
 use super::job::{CHUNK_TOKENS, Entry, QueuedJob};
-use crate::scheduler::{Backlog, Occupancy, SHORT_TOKENS};
+use crate::scheduler::{Backlog, Occupancy, SHORT_TOKENS, Work};
 use crate::wire::{InFlightPrefix, Load, Paces};
 use crate::{BLOCK_TOKENS, ShortHash, Time};
 
@@ -67,6 +67,11 @@ impl Queue {
             });
             self.work(now, job, owed.saturating_sub(done))
         });
+        let reads = self.jobs.values().map(|job| {
+            let whole = self.shared.seconds(job.to_read());
+            let left = job.turn.map_or(whole, |turn| whole.min((turn.due - now).as_secs_f32()));
+            Work::new(job.entry.tenant, job.entry.terms.standing, left, rate)
+        });
         // Nothing passes a turn that the engine has begun, unless the engine itself sees to that.
         let is_blocking = self.slicing.passes.verdict() != Some(true)
             && self.turns().any(|turn| turn.tokens >= 4 * SHORT_TOKENS);
@@ -90,6 +95,7 @@ impl Queue {
                 store: 0.0,
             },
             compute: Backlog::new(work, self.short_work.share(now)),
+            inbound: Backlog::new(reads, 0.0),
             memory: Occupancy::new(pinned + wanted.min(pinned), OVERBOOKING * capacity),
             seats: Occupancy::new(seated, seats),
             queue: Occupancy::new(self.jobs.len(), MAX_JOBS),
@@ -97,8 +103,8 @@ impl Queue {
                 if capacity > 0 { (pinned + wanted) as f32 / capacity as f32 } else { 0.0 },
                 self.seats.limit().map_or(0.0, |limit| seated as f32 / limit.max(1) as f32),
             ]),
-            latency: self.speed.latency().min(MOST_LATENCY_S)
-                + blocked.max(self.seat_wait(now, self.jobs.len())),
+            latency: self.speed.latency().min(MOST_LATENCY_S) + blocked,
+            seat_wait: (self.seat_wait(now, self.jobs.len()) - blocked).max(0.0),
             crowding: crowding_s(seated as f32),
             ..Load::default()
         }

@@ -70,6 +70,8 @@ pub struct Queue {
     answer_time: Median,
     /// When the engine should have computed all that it was given, its latency aside.
     busy_until: Time,
+    /// When it should have read all that it needs from the shared tier.
+    read_until: Time,
     /// The tokens of all the turns that have ended.
     computed: u64,
     /// When jobs' own times were last brought up to date.
@@ -90,7 +92,8 @@ impl Queue {
         let fetch_to = self.shared.tokens_per_s().map_or(0, |_| reach);
         let Entry { tenant, terms, .. } = entry;
         let computed = load::owed(&entry, fetch_to, &coming);
-        let tokens = TokenSources { computed, ..TokenSources::default() };
+        let peer = fetch_to.saturating_sub(entry.cached);
+        let tokens = TokenSources { peer, computed, ..TokenSources::default() };
         let estimate =
             self.backlog(now).estimate(&Demand { tenant, standing: terms.standing, tokens });
         let bytes: usize = self.jobs.values().map(|job| job.entry.body_bytes).sum();
@@ -158,14 +161,19 @@ impl Queue {
         };
         let tokens = to.saturating_sub(job.start());
         self.busy_until = self.busy_until.max(now) + seconds(self.speed.seconds(tokens));
+        let reading = self.shared.seconds(job.to_read());
+        self.read_until = self.read_until.max(now) + seconds(reading);
+        let read = if reading > 0.0 { self.read_until } else { now };
         job.turn = Some(Running {
             sent: now,
-            due: self.busy_until + seconds(self.speed.latency()),
+            due: self.busy_until.max(read) + seconds(self.speed.latency()),
             to,
             tokens,
             ended_before: self.computed,
             done_before,
             is_long: remaining >= SHORT_TOKENS,
+            may_read: SharedTier::may_add(cached, job.entry.cached_anywhere)
+                && self.shared.hits.verdict() != Some(false),
             is_timed: self.seats.limit().is_none_or(|limit| self.answers.len() < limit as usize),
         });
         Some((ticket, turn))
@@ -240,14 +248,16 @@ impl Queue {
     }
 
     /// Counts the time since the last call as their own for the job whose turn is the oldest, and
-    /// for those that wait for its blocks.
+    /// for those that wait for its blocks. An engine that lets prompts pass computes all its turns.
     fn accrue(&mut self, now: Time) {
         let passed = now - std::mem::replace(&mut self.accrued, now);
         let running = self.jobs.iter().filter_map(|(&ticket, job)| Some((job.turn?.sent, ticket)));
         let Some((_, oldest)) = running.min().filter(|_| !self.seats.is_full) else { return };
         let chunk_hashes = self.jobs[&oldest].entry.ahead().to_vec();
+        let passes = self.slicing.passes.verdict() == Some(true);
         for (&ticket, job) in &mut self.jobs {
             if ticket == oldest
+                || passes && job.turn.is_some()
                 || job.entry.ahead().first().is_some_and(|it| chunk_hashes.contains(it))
             {
                 job.own += passed;

@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::job::CHUNK_TOKENS;
 use crate::Time;
 use crate::scheduler::SHORT_TOKENS;
 
@@ -141,6 +142,10 @@ impl Speed {
 pub struct Votes(VecDeque<bool>);
 
 impl Votes {
+    pub fn settled(verdict: bool) -> Self {
+        Self([verdict; 2].into())
+    }
+
     pub fn add(&mut self, vote: bool) {
         self.0.truncate(2);
         self.0.push_front(vote);
@@ -164,5 +169,15 @@ impl SharedTier {
     /// The speed at which the engine reads from it, while it can be relied on.
     pub fn tokens_per_s(&self) -> Option<f32> {
         self.rate.get().filter(|_| self.hits.verdict() == Some(true))
+    }
+
+    pub fn seconds(&self, tokens: u32) -> f32 {
+        self.rate.get().map_or(0.0, |rate| tokens as f32 / rate)
+    }
+
+    /// Whether a prompt of which an engine holds `cached` tokens may gain from it. Blocks that come
+    /// while a job waits are counted in whole chunks, so a small gap means nothing.
+    pub fn may_add(cached: u32, cached_anywhere: u32) -> bool {
+        cached_anywhere > cached + 2 * CHUNK_TOKENS
     }
 }

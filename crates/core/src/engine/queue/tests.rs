@@ -178,6 +178,21 @@ fn a_cold_prompt_is_sliced_only_where_the_engine_would_make_hits_wait_for_it() {
 }
 
 #[test]
+fn a_trial_settles_whether_to_slice_before_any_traffic() {
+    for (tiny_ms, slices) in [(200, false), (750, true)] {
+        let mut rig = Rig::new();
+        assert!(rig.queue.trial_tokens().is_some());
+        rig.queue.tried(Duration::from_millis(850), Duration::from_millis(tiny_ms));
+        rig.offer(2000, 100, 200);
+        let ticket = rig.send(entry("acme", 30_000), 5);
+        assert_eq!(rig.queue.would_slice(at(rig.now), ticket), slices);
+    }
+    let mut slow = Queue::default();
+    slow.timed(at(0), 600, Duration::from_secs(1));
+    assert_eq!(slow.trial_tokens(), None);
+}
+
+#[test]
 fn a_full_engine_shows_its_seats_and_the_next_goes_to_the_tenant_that_has_none() {
     for has_gauges in [false, true] {
         let mut rig = Rig { seats: 8, has_gauges, ..Rig::new() };
@@ -191,7 +206,13 @@ fn a_full_engine_shows_its_seats_and_the_next_goes_to_the_tenant_that_has_none()
         let last = (0..4).map(|_| rig.send(flood(), 100)).last().unwrap();
         rig.send(entry("other", 101), 5);
         let load = rig.queue.load(at(rig.now));
-        assert!(load.latency > 2.0 && load.seats.used == 15, "{load:?}");
+        assert!(load.seat_wait > 2.0 && load.seats.used == 15, "{load:?}");
+        let wait = |is_heavy| {
+            let standing = scheduler::Standing { is_heavy, ..Default::default() };
+            let (tenant, tokens) = (Tenant::new("new").tag(), TokenSources::default());
+            load.estimate(&Demand { tenant, standing, tokens }).wait()
+        };
+        assert!(wait(false) < 0.5 && wait(true) > 2.0);
         assert!(rig.queue.lag(at(rig.now), last).is_some());
         assert_eq!(rig.queue.own_time(at(rig.now), last), Duration::ZERO);
         rig.run(20_000);
@@ -284,4 +305,22 @@ fn routers_hear_of_a_shared_tier_only_while_it_hits() {
         queue.leave(at(now), ticket);
         assert_eq!(queue.load(at(now)).paces.peer > 50_000.0, is_reported, "at {now}");
     }
+}
+
+#[test]
+fn a_read_from_a_shared_tier_is_not_taken_for_computing() {
+    let mut queue = Queue::default();
+    queue.timed(at(0), 15_000, Duration::from_secs(1));
+    queue.shared.hits = speed::Votes::settled(true);
+    queue.shared.rate.add_rate(at(0), 50_000, 1.0);
+    let entry = Entry { cached_anywhere: 100_000, ..entry("acme", 103_000) };
+    let ticket = queue.admit(at(0), entry).unwrap();
+    queue.ready(ticket, false, true);
+    queue.next_turn(at(0), |_| false).unwrap();
+    let load = queue.load(at(0));
+    assert!(load.compute.seconds() < 0.25 && load.inbound.seconds() == 2.0, "{load:?}");
+    queue.observe(at(2000), None);
+    queue.began(at(2200), ticket);
+    queue.finished(at(2200), ticket, Counts { prompt: 103_000, cached: Some(100_000) }, 1);
+    assert_eq!(queue.rate(), 15_000.0);
 }

@@ -222,7 +222,7 @@ impl Context {
                 is_rendered: prompt.is_rendered(),
                 adapter: self.request.needs.adapter.clone(),
                 alias: self.request.needs.alias.clone(),
-                cached_anywhere: route.held_anywhere * BLOCK_TOKENS as u32,
+                cached_anywhere: route.held_anywhere.max(route.shared) * BLOCK_TOKENS as u32,
                 short_hashes: prompt.keys().iter().map(|key| key.short_hash()).collect(),
                 terms,
             }));
