@@ -279,7 +279,7 @@ impl Request {
         }
     }
 
-    fn deadline(&self) -> Time {
+    pub fn deadline(&self) -> Time {
         self.waiting_since + DEADLINE + self.demands.extra_wait
     }
 

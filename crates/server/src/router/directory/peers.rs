@@ -22,10 +22,10 @@ use crate::link::{Network, STALL_LIMIT, Sender};
 
 /// Twice the holders that routing weighs, since it also looks up workers that it samples.
 const ROUTING_HOLDERS: u32 = 16;
-/// The next peer is asked too after the first of these. After the second none is waited for, since
-/// a request's deadline is only 0.7 s short of its limit.
+/// The next peer is asked too after the first of these. The second is long, since a request that is
+/// placed with no answer misses the cache, and peers are slow just when the fleet is busy.
 const HEDGE_AFTER: Duration = Duration::from_millis(50);
-const PATIENCE: Duration = Duration::from_millis(600);
+const PATIENCE: Duration = Duration::from_millis(1200);
 /// An answer serves the requests that arrived up to the first of these after its question, until it
 /// is as old as the second. So a request that waits for a worker does not keep asking.
 const FRESH: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(1)];

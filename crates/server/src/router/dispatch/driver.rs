@@ -89,7 +89,8 @@ impl Driver {
             };
             if may_route(&input) {
                 let Context { shared, request, .. } = &self.context;
-                shared.directory.locate(request.prompt.keys(), request.arrived).await;
+                let locating = shared.directory.locate(request.prompt.keys(), request.arrived);
+                _ = tokio::time::timeout(self.state.deadline() - clock::now(), locating).await;
             }
             let Step { ended, action } = self.state.step(input, &mut self.context);
             if let Some(error) = ended {
