@@ -139,7 +139,9 @@ impl Indexer {
                 self.take(queued, &directory);
             }
             let now = clock::now();
-            for (slot, repair) in self.intake.repairs(queue.lag(now), now) {
+            let is_linking = directory.is_linking.load(Ordering::Relaxed);
+            let lag = if is_linking { Duration::MAX } else { queue.lag(now) };
+            for (slot, repair) in self.intake.repairs(lag, now) {
                 let _ = self.senders[&slot].send(&FromRouter::Repair(repair));
             }
             if now - summarised >= SUMMARY_INTERVAL {

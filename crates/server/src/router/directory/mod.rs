@@ -53,6 +53,9 @@ const QUIET_FAILURES: u32 = 8;
 const CHORE_INTERVAL: Duration = Ownership::TICK;
 /// Nodes redial twice a second or more, so by now all that are alive have dialled.
 const SHORTEST_START: Duration = Duration::from_secs(1);
+/// With fewer workers, or for longer, snapshots do not wait for more nodes to join.
+const CROWD: usize = 120;
+const LONGEST_LINKING: Duration = Duration::from_secs(4);
 /// Nodes that keep joining, or whose snapshots keep failing, do not hold a router back for ever.
 const LONGEST_START: Duration = Duration::from_secs(60);
 
@@ -155,6 +158,9 @@ pub struct Directory {
     /// How many workers and stores have ever joined.
     joined: [AtomicUsize; 2],
     pace: Arc<Pace>,
+    /// A large fleet is still dialling this router. Snapshots would slow that fivefold, and it needs
+    /// the links before it can serve, but not the index. So it asks for none yet.
+    is_linking: AtomicBool,
     ready: AtomicBool,
 }
 
@@ -179,6 +185,7 @@ impl Directory {
             queues: Default::default(),
             joined: Default::default(),
             pace: Arc::default(),
+            is_linking: AtomicBool::new(false),
             ready: AtomicBool::new(false),
         })
     }
@@ -226,6 +233,9 @@ impl Directory {
                 let is_ready = self.peers.allow_serving(has_caught_up, linked);
                 self.ready.store(is_ready || age >= LONGEST_START, Ordering::Release);
             }
+            let is_linking =
+                age < LONGEST_LINKING && workers >= CROWD && !members.have_all_joined(now);
+            self.is_linking.store(is_linking, Ordering::Relaxed);
             is_large |= workers >= self.partition_from_workers;
             if is_large {
                 self.peers.link(&network, members.routers());
