@@ -1,6 +1,6 @@
 # The index
 
-Every router holds all 480 million entries and applies 12 million updates a second, while route decisions read it from several threads. Current figures are in docs/benchmarks/index.md. Those here were taken along the way on 32-core AMD EPYC virtual machines: "quiet" means that nothing else ran, and otherwise the load average was 20 to 70.
+A router may hold all 480 million entries and apply 12 million updates a second, while route decisions read it from several threads. [Many routers divide that](partitions.md). Current figures are in docs/benchmarks/index.md. Those here were taken along the way on 32-core AMD EPYC virtual machines: "quiet" means that nothing else ran, and otherwise the load average was 20 to 70.
 
 A *run* is a stretch of blocks in the tree, and an *extent* is a stretch that a worker names by one id in its events. A *short hash* is 8 bytes of a block's key, and a *fingerprint* is the part of it that the tree keeps. A *chunk hash* stands for a whole chunk of 64 blocks.
 

@@ -39,7 +39,7 @@ It has no credit then either.
 
 A new link always begins with a snapshot, even for the same incarnation. Replay across links would save 1.6 MB
 a worker after a short break, and need the index to keep state for nodes that may never return. A restarted
-router has all 2,400 snapshots within seconds, so we left it out.
+router [asks others](partitions.md) until it has its snapshots, so we left it out.
 
 ## Silence is counted, not timed
 

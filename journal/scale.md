@@ -53,14 +53,21 @@ Computed tokens rose from 460 a request to 1,500, and store reads from 8 to 5,50
 more CPU still. The window bounded the queues, and answers were slowly rising when the step ended. Starving a router on one
 machine never showed this, probably because 48 workers' events cost nothing.
 
-What to try, in order:
+That was not the whole of it. Routers that were overloaded alone later kept their credit, and a higher priority for their event threads did not help.
+The collapse came when the workers' machines were nearly full too. We could not run that again, but found these ways in which a shortage made more work:
 
-1. Refuse requests when a router's stream lag passes about 0.3 s, so that credit is the last thing it gives up.
-2. Run the stream and index threads at a higher priority than requests.
-3. Let the window start wide. A step from idle trips it for two seconds. We think that new connections delay the pings, and
-   that the delivery rate is still that of an idle router.
+| Loop | Change |
+|---|---|
+| A router with no credit sent requests to the wrong workers, whose copies are events for every router | It [asks other routers](partitions.md) |
+| A snapshot's turn ended after 500 ms, so a router on a full network asked for 256 more each second, and echoes queued behind them | A turn ends only when its snapshot ends or stops |
+| A step from idle let every node send 32 reports in quick succession, and a missed request causes two urgent ones | [Both are bounded](stream-cost.md#bursts-and-urgent-reports) |
+
+None of them is shown to be the cause of that collapse.
 
 ## The plan for 10,000 and 25,000 workers
+
+This was worked out before routers [divided the index](partitions.md). That takes a router's index and its events down to three over the number of routers.
+Sockets, loads and the stores' chunks still grow as below.
 
 Every router follows every worker. At 65,000 requests a second that cost one router 1.16 cores of indexing and 0.33 of
 reading, 3.2 GB of index, and 280 bytes for each of the fleet's requests. Its own requests cost 0.5 CPU-ms each. The table

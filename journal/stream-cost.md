@@ -126,3 +126,20 @@ Every report crosses the network once for each router, so the interval is now 10
 2,400 workers. Long jobs are still reported at once, and a quiet node's first reports leave after 5 ms. This gives up
 the target of 100 ms for an event's delay. With 2,400 real workers a router takes about 10,000 reports a second for 0.6 of
 a core, of which indexing is 0.42. The streams benchmark was not run again.
+
+## Bursts and urgent reports
+
+A quiet node could send 32 reports 5 ms apart, and urgent reports had no limit. Both now shrink as the fleet grows.
+
+The first limit, an urgent report every 400 ms at 2,400 workers (ec4ecd5), was a guess, and too low: steady traffic sends 3.5 a second. With 2,400 simulated workers,
+hand-backs rose from 1,488 to 16,546. These are single runs of 240 workers and 12 routers at 90% of the ceiling, told that they were 2,400.
+
+| Urgent interval, ms | Urgent burst | Routine burst | Reports in the warm-up's first 10 s | Setbacks | Computed over never seen |
+|---|--:|--:|--:|--:|--:|
+| None | | 32 | 36,848 | 22 | 1.018 |
+| None | | 2 | 29,162 | 23 | 1.018 |
+| 100 | 8 | 2 | 17,325 | 26 | 1.018 |
+| 200 | 8 | 2 | 13,067 | 29 | 1.018 |
+| 400 | 4 | 2 | 9,033 | 334 | 1.021 |
+
+We took 150 ms. We had expected misses to multiply reports tenfold, but the links' paces already hold that to about twice.
