@@ -68,6 +68,18 @@ The machine could not carry twelve whole indexes of 2,400 workers.
 On 16 machines, with 400 real workers, 9 routers and 7,000 requests a second for 20 s, none of 94,602 questions went unanswered. A router that was killed was ready 1.1 s after its start, and nothing was refused.
 With other work starving those routers, 58 of 25,027 went unanswered within the 0.6 s that was then allowed.
 
+## A restart
+
+Two routers and 2,400 streams of the `fleet` history, with stores of 1.9 billion blocks. These are seconds until the restarted one is ready.
+
+| | Runs | Load average |
+|---|---|--:|
+| It waits for its own index | 10.7, 17.1 | 55 to 70 |
+| It asks its peer | 7.8, 6.7 | 60 to 80 |
+| And asks for no snapshot until the nodes have joined | 2.4, 1.1, 1.8 | 35 |
+
+An earlier form of the last, in turn with the second at a load average of 150, took 4.9 and 5.3 s against 7.0 and 16.5. The router's own index was whole after 10 to 15 s in the last two rows.
+
 ## What went wrong
 
 | Seen | Cause | Change |
