@@ -84,6 +84,8 @@ struct State {
     /// The work of the requests that are called and have not come yet.
     called: u32,
     held: usize,
+    /// The entries of answers that had no worker within reach, and their deadlines.
+    stranded: BTreeMap<usize, Time>,
 }
 
 #[derive(Clone, Default)]
@@ -205,7 +207,9 @@ impl Ticket {
             let is_excess = is_long && priority == Priority::Interactive && state.blames(tenant);
             let priority = if is_excess { Priority::Excess } else { priority };
             let standing = Standing { priority, ..state.shares.standing(now, tenant, is_long) };
-            (standing, state.window.network(now))
+            let stranded = || state.stranded.values().any(|&deadline| now < deadline);
+            let must_yield = priority != Priority::Accepted && stranded();
+            (standing, Network { must_yield, ..state.window.network(now) })
         })
     }
 
@@ -270,6 +274,16 @@ impl Ticket {
         self.door.at(now, |state| state.blames(state.entries[self.key].tenant))
     }
 
+    /// Notes that an answer which has begun can reach no worker, until its `deadline`, or else that
+    /// it is being served again.
+    pub fn set_stranded(&self, deadline: Option<Time>) {
+        let stranded = &mut self.door.0.lock().stranded;
+        match deadline {
+            Some(deadline) => stranded.insert(self.key, deadline),
+            None => stranded.remove(&self.key),
+        };
+    }
+
     /// Gives up the request's place in line, or its call.
     pub fn step_aside(&self, now: Time) {
         self.door.at(now, |state| {
@@ -303,6 +317,7 @@ impl Drop for Ticket {
     fn drop(&mut self) {
         let state = &mut *self.door.0.lock();
         state.end_wait(self.key);
+        state.stranded.remove(&self.key);
         if state.leave_line(self.key) {
             state.call();
         }

@@ -22,7 +22,7 @@ pub struct Overload {
     growth: (i32, f32),
     passed: f32,
     periods_grown: u32,
-    /// The requests by which it grew in the latest of those periods.
+    /// The requests by which it has lately grown in a period. After the first, it is half of that one.
     usual_growth: f32,
     /// The work by which each tenant's part of the queue has grown in this period, and the tenants
     /// that had at least half of the mean part in the last one's growth.
@@ -37,12 +37,14 @@ impl Overload {
 
     fn advance(&mut self, now: Time) {
         let Some(since) = self.since.filter(|&since| now - since >= PERIOD) else { return };
-        // An overload goes on through a lull, or each would let two seconds of backlog in again.
-        // But what is left to drain after a flood must not keep it going.
+        // Growth that falls off is the end of a flood, or of a burst that another router let in.
+        // Otherwise an overload goes on through a lull, or each would let more backlog in.
+        let (requests, work) = self.growth;
         let is_enough = match self.periods_grown >= PERIODS {
-            true => self.growth.0 as f32 > self.usual_growth / 4.0,
+            true => requests as f32 > self.usual_growth / 4.0,
             false => {
-                self.growth.0 >= LEAST_GROWTH.0 && self.growth.1 >= LEAST_GROWTH.1 * self.passed
+                requests >= LEAST_GROWTH.0.max(self.usual_growth as i32)
+                    && work >= LEAST_GROWTH.1 * self.passed
             }
         };
         // A period that ended long ago says nothing of the present.

@@ -183,6 +183,7 @@ impl Window {
         let least_s = if self.is_limited() { TARGET_S / 2.0 } else { 0.0 };
         Network {
             is_limited: self.is_limited(),
+            must_yield: false,
             wants_sample: now >= self.next_sample,
             delay_s: delay_s.max(self.fetch_delay_s - self.distance_s).max(least_s),
             distance_s: self.distance_s,
@@ -194,9 +195,12 @@ impl Window {
 #[derive(Clone, Copy, Default)]
 pub struct Network {
     pub is_limited: bool,
+    /// The router was cut off, and its links come back one at a time. Until the answers that were
+    /// stranded go on, new requests leave them those links.
+    pub must_yield: bool,
     pub(super) wants_sample: bool,
-    delay_s: f32,
-    distance_s: f32,
+    pub(super) delay_s: f32,
+    pub(super) distance_s: f32,
 }
 
 impl Network {

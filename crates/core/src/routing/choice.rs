@@ -37,6 +37,8 @@ pub enum Obstacle {
     },
     /// It is in line for the window.
     Network,
+    /// Answers that have begun go first.
+    Stranded,
     NoWorker,
 }
 
@@ -178,6 +180,9 @@ impl Choice<'_> {
         }
         if candidates.is_empty() {
             return Err(Obstacle::NoWorker);
+        }
+        if network.must_yield {
+            return Err(Obstacle::Stranded);
         }
         if pool.catalog().is_some() {
             pool.popularity.lock().reprice(query, &self.survey, &mut candidates, search.is_first);

@@ -189,13 +189,14 @@ pub struct Request {
     faults: Vec<Slot>,
     /// The worker that has just handed it back on the widest terms, and is passed over once.
     full: Option<Slot>,
+    is_stranded: bool,
     usage: Option<EngineUsage>,
 }
 
 impl Request {
     pub fn new(arrived: Time, demands: Demands) -> Self {
         let (ticket, head, attempt, woke, obstacle) = Default::default();
-        let (retry_at, refusals, failed, faults, full, usage) = Default::default();
+        let (retry_at, refusals, failed, faults, full, is_stranded, usage) = Default::default();
         let waiting_since = arrived;
         Self {
             demands,
@@ -210,6 +211,7 @@ impl Request {
             failed,
             faults,
             full,
+            is_stranded,
             usage,
         }
     }
@@ -289,6 +291,13 @@ impl Request {
         may_be && self.ticket.as_ref().is_some_and(|ticket| ticket.is_blamed(now))
     }
 
+    fn set_stranded(&mut self, is_stranded: bool) {
+        if std::mem::replace(&mut self.is_stranded, is_stranded) != is_stranded {
+            let deadline = is_stranded.then(|| self.deadline() - self.demands.extra_wait);
+            self.ticket.iter().for_each(|ticket| ticket.set_stranded(deadline));
+        }
+    }
+
     /// An engine would not repeat its answer exactly, so nobody else can finish its stream.
     fn is_bound_to_engine(&self) -> bool {
         self.demands.is_streamed && self.head.as_ref().is_some_and(|head| head.relay.is_some())
@@ -324,6 +333,9 @@ impl Request {
             let more = own.saturating_sub(attempt.own);
             attempt.own += more;
             self.allow(now, more);
+            if !more.is_zero() {
+                self.set_stranded(false);
+            }
         }
         if let Update::Began { .. } | Update::RelayHead { .. } = update {
             let is_engine = matches!(update, Update::RelayHead { .. });
@@ -397,6 +409,7 @@ impl Request {
         let token_time = self.attempt.as_ref().and_then(|it| it.token_time).unwrap_or_default();
         self.allow(now, token_time.saturating_mul(tokens.len() as u32));
         self.demands.output.start += tokens.len() as u32;
+        self.set_stranded(false);
         self.refusals = 0;
         self.failed.clear();
         Ok(Action::Tokens(tokens))
@@ -472,7 +485,11 @@ impl Request {
         let route = router.query(|pool, query| {
             let enter = || pool.door.enter(now, query.tenant.tag(), share.weight);
             pool.route(query, search, self.ticket.get_or_insert_with(enter), is_wanted)
-        })?;
+        });
+        if matches!(route, Err((Obstacle::NoWorker, _))) && self.head.is_some() {
+            self.set_stranded(true);
+        }
+        let route = route?;
         let fair_time = if self.is_blamed(now) { Duration::MAX } else { route.fair_time };
         let (slot, own) = (route.slot, Duration::ZERO);
         self.attempt =
@@ -504,7 +521,7 @@ impl Request {
             {
                 return Action::Refuse(Refusal::Held(obstacle));
             }
-            Obstacle::NoWorker => 0.0,
+            Obstacle::NoWorker | Obstacle::Stranded => 0.0,
             _ if ticket.hold(now, tokens) >= Overload::PATIENCE && self.is_blamed(now) => {
                 return refuse(Refusal::Shed(obstacle), router);
             }

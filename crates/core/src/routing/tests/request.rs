@@ -269,3 +269,19 @@ fn a_stranded_answer_may_use_a_suspect_worker_once_that_has_spoken_or_nothing_el
         assert!((moved..moved + SECOND / 5).contains(&(rig.router.now - Time::ZERO)));
     }
 }
+
+#[test]
+fn after_a_router_was_cut_off_new_requests_wait_until_its_streams_go_on() {
+    let mut rig = Rig::new(2);
+    rig.start(Input::Timer);
+    rig.step(Input::Update(began(Duration::ZERO)));
+    rig.request.delivered(Time::ZERO);
+    (rig.router.workers, rig.router.now) = (0..0, Time::ZERO + 8 * SECOND);
+    assert!(matches!(rig.step(Input::Timer), Action::Wait));
+    rig.router.workers = 0..2;
+    let mut new = request(rig.router.now, Duration::ZERO);
+    assert!(matches!(new.step(Input::Timer, &mut rig.router).action, Action::Wait));
+    assert!(matches!(rig.wake(), Action::Start(_)));
+    rig.step(Input::Update(began(Duration::ZERO)));
+    assert!(matches!(new.step(Input::Timer, &mut rig.router).action, Action::Start(_)));
+}

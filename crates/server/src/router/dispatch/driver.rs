@@ -203,6 +203,7 @@ fn refusal(cause: routing::Refusal) -> Refusal {
         Shed(Obstacle::Workers { excess_s }) => busy(RefusalKind::OverShare, excess_s),
         Held(Obstacle::Network) | Shed(Obstacle::Network) => RefusalKind::Congestion.into(),
         Held(Obstacle::NoWorker) | Shed(Obstacle::NoWorker) => RefusalKind::NoWorker.into(),
+        Held(Obstacle::Stranded) | Shed(Obstacle::Stranded) => RefusalKind::Queues.into(),
         Late => RefusalKind::Setbacks.into(),
         Broken => RefusalKind::EngineLost.into(),
         Harmful => RefusalKind::EnginesFailed.into(),
