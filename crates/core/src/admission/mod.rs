@@ -151,6 +151,10 @@ impl Door {
         })
     }
 
+    pub fn is_cut_off(&self, now: Time) -> bool {
+        self.0.lock().window.is_cut_off(now)
+    }
+
     /// The requests that are being held.
     pub fn held(&self) -> usize {
         self.0.lock().held

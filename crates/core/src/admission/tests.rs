@@ -141,3 +141,18 @@ fn an_engines_own_steps_do_not_make_a_quiet_tenant_look_backlogged() {
         assert_eq!(standing.is_backlogged, is_backlogged);
     }
 }
+
+#[test]
+fn links_that_keep_going_down_are_told_from_congested_ones() {
+    let mut path = Path::default();
+    path.run(2, STEP / 2);
+    path.run(5, 4 * STEP);
+    assert!(!path.door.is_cut_off(path.now));
+    for frozen in [LINKS, 0] {
+        path.frozen = frozen;
+        path.run(2, STEP / 2);
+        assert!(path.door.is_cut_off(path.now));
+    }
+    path.run(5, STEP / 2);
+    assert!(!path.door.is_cut_off(path.now));
+}

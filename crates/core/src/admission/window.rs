@@ -64,6 +64,9 @@ pub(super) struct Window {
     next_sample: Time,
     /// The work whose pings are unanswered, by the round in which it was sent.
     in_flight: VecDeque<(Time, u32)>,
+    /// When the first ping left that no pong at all has followed, and when such a silence last ended.
+    silent_since: Option<Time>,
+    silence_ended: Option<Time>,
     limit: Option<Limit>,
 }
 
@@ -72,7 +75,19 @@ impl Window {
         self.limit.is_some()
     }
 
+    fn is_silent(&self, now: Time) -> bool {
+        let most = self.least + Duration::from_secs_f32(2.0 * TARGET_S + self.distance_s);
+        self.is_limited() && self.silent_since.is_some_and(|since| now - since > most)
+    }
+
+    /// Whether all the links are down, or keep going down. Congested ones would deliver something.
+    pub fn is_cut_off(&self, now: Time) -> bool {
+        self.is_silent(now) || self.silence_ended.is_some_and(|ended| now - ended < 2 * MEMORY)
+    }
+
     pub fn observe(&mut self, now: Time, Pong { sent, work, least }: Pong) {
+        self.silence_ended = self.is_silent(now).then_some(now).or(self.silence_ended);
+        self.silent_since = None;
         if let Some((_, left)) = self.in_flight.iter_mut().rfind(|(from, _)| *from <= sent) {
             *left = left.saturating_sub(work);
         }
@@ -114,6 +129,7 @@ impl Window {
     pub fn sent(&mut self, now: Time, work: u32, ping: Option<Ping>) {
         self.work_per_s.add(now, work as f32);
         let Some(ping) = ping else { return };
+        self.silent_since.get_or_insert(now);
         match self.in_flight.back_mut() {
             Some((from, sum)) if now - *from < ROUND => *sum = sum.saturating_add(work),
             _ => self.in_flight.push_back((now, work)),

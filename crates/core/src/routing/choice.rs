@@ -141,7 +141,7 @@ impl Pool {
     /// Whether any worker is known to be within reach at this moment.
     pub(super) fn is_in_reach(&self, now: Time, leases: &Leases) -> bool {
         let slots = Arc::clone(&self.common.lock().slots);
-        slots.iter().any(|&slot| leases.is_fresh(slot, now))
+        !self.door.is_cut_off(now) && slots.iter().any(|&slot| leases.is_fresh(slot, now))
     }
 
     /// Whether to [shed](crate::admission::Door::turns_away) a request unread. A router that is cut

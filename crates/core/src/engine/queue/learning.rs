@@ -14,8 +14,8 @@ use crate::scheduler::SHORT_TOKENS;
 /// A turn is overdue once it has taken twice its predicted time and this much more.
 const OVERDUE: Duration = Duration::from_millis(300);
 /// A first token is due within the deadline, its compute included, unless the prompt has more
-/// tokens to compute than this or the engine needs longer for them.
-const LARGE: (u32, f32) = (45_000, 3.0);
+/// tokens to compute than this or the engine was known to need longer for them.
+const LARGE: (u32, f32) = (45_000, 4.0);
 /// A prompt's own time may be so many times the prediction. Beyond that it is waiting.
 const MOST_OVERRUN: f32 = 10.0;
 /// A trial's prompt takes about so long. It must span several of the engine's steps.
@@ -26,7 +26,7 @@ const TRIAL_TOKENS: Range<u32> = 4096..131_072;
 pub fn allowance(job: &QueuedJob) -> Duration {
     let ((tokens, predicted), own) = (job.size, job.own.as_secs_f32());
     let own = own.min(MOST_OVERRUN * predicted);
-    if tokens > LARGE.0 || predicted.max(own) > LARGE.1 { seconds(own) } else { Duration::ZERO }
+    if tokens > LARGE.0 || predicted > LARGE.1 { seconds(own) } else { Duration::ZERO }
 }
 
 impl Queue {
