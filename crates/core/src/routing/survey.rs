@@ -3,9 +3,9 @@
 use super::Query;
 use super::endpoints::Endpoints;
 use super::in_flight::Producer;
-use crate::BLOCK_TOKENS;
 use crate::index::Slot;
 use crate::wire::{Paces, Plan, TokenSources};
+use crate::{BLOCK_TOKENS, CHUNK_BLOCKS};
 
 /// The holders and producers of one prompt.
 pub(super) struct Survey {
@@ -16,7 +16,7 @@ pub(super) struct Survey {
     pub peer_to: u32,
     /// How far the store reaches on from there.
     pub store_to: u32,
-    /// How far a cache behind the engines may reach. They read it at their pace for peers.
+    /// How far a cache behind the engines may reach.
     pub shared_to: u32,
 }
 
@@ -46,9 +46,12 @@ impl Survey {
 
     /// Where a worker with the first `own` blocks would get a prompt.
     pub fn tokens(&self, query: &Query<'_>, own: u32, paces: &Paces) -> TokenSources {
-        let reach = self.peer_to.max(self.shared_to);
-        let peer_to = if paces.peer > 0.0 { reach.max(own) } else { own };
-        let store_to = if paces.store > 0.0 { query.stored_to(peer_to) } else { peer_to };
+        let peer_to = if paces.peer > 0.0 { self.peer_to.max(own) } else { own };
+        // A cache that takes only evicted blocks lacks those that another engine still holds.
+        let shared_to =
+            if self.peer_to < peer_to + CHUNK_BLOCKS as u32 { self.shared_to } else { 0 };
+        let store_to =
+            if paces.store > 0.0 { query.stored_to(peer_to).max(shared_to) } else { peer_to };
         let [fast, peer, store] =
             [own, peer_to - own, store_to - peer_to].map(|blocks| blocks * BLOCK_TOKENS as u32);
         TokenSources { fast, peer, store, computed: query.tokens as u32 - fast - peer - store }

@@ -173,6 +173,8 @@ pub struct Relay {
     pub alias: Option<String>,
     /// The most tokens that any engine holds, which a cache that they share may hold too.
     pub cached_anywhere: u32,
+    /// No other engine holds much more than this one, so the rest of those can only have been evicted.
+    pub is_evicted: bool,
     /// One for each of the prompt's blocks.
     #[serde(with = "packed")]
     pub short_hashes: Vec<ShortHash>,

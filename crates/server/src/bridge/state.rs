@@ -218,6 +218,7 @@ impl Bridge {
             prompt_tokens: relay.prompt_tokens,
             cached: (held * BLOCK_TOKENS) as u32,
             cached_anywhere: if relay.is_rendered { relay.cached_anywhere } else { 0 },
+            is_evicted: relay.is_evicted,
             chunk_hashes: shareable
                 .iter()
                 .skip(CHUNK_BLOCKS - 1)

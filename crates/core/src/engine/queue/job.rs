@@ -15,6 +15,8 @@ pub struct Entry {
     pub cached: u32,
     /// The most tokens that any engine holds, or has computed before.
     pub cached_anywhere: u32,
+    /// Those beyond `cached` are in no engine's own memory.
+    pub is_evicted: bool,
     /// The short hash of the last block of each whole chunk.
     pub chunk_hashes: Vec<ShortHash>,
     pub body_bytes: usize,
@@ -119,4 +121,5 @@ pub struct Timing {
     pub to: u32,
     pub cached: u32,
     pub cached_anywhere: u32,
+    pub is_evicted: bool,
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::job::{CHUNK_TOKENS, QueuedJob, Running, Timing};
 use super::slicing::ALIGNMENT;
 use super::speed::{SharedTier, Votes};
-use super::{Gauges, Queue, Ticket, seconds};
+use super::{Entry, Gauges, Queue, Ticket, seconds};
 use crate::Time;
 use crate::engine::Counts;
 use crate::scheduler::SHORT_TOKENS;
@@ -138,7 +138,7 @@ impl Queue {
         }
         let job = self.jobs.get_mut(&ticket)?;
         let turn = job.turn.take()?;
-        let (cached, cached_anywhere) = (job.entry.cached, job.entry.cached_anywhere);
+        let Entry { cached, cached_anywhere, is_evicted, .. } = job.entry;
         let others = ((self.computed - turn.ended_before) as u32).saturating_sub(turn.done_before);
         self.computed += u64::from(turn.tokens);
         self.busy_until = self.busy_until.min(now + self.given());
@@ -154,7 +154,8 @@ impl Queue {
             }
         }
         let (sent, ended) = (turn.sent, was_seen.then_some(now));
-        let timing = Timing { sent, ended, others, to: turn.to, cached, cached_anywhere };
+        let timing =
+            Timing { sent, ended, others, to: turn.to, cached, cached_anywhere, is_evicted };
         // How much of a longer turn was computed meanwhile is only a guess.
         let beside = self.turns().map(|other| other.tokens).sum::<u32>().max(others);
         let is_clear = turn.is_timed && (beside < CHUNK_TOKENS || beside <= 2 * turn.tokens);
@@ -177,13 +178,13 @@ impl Queue {
     }
 
     pub(super) fn learn(&mut self, now: Time, timing: Timing, hit: Option<u32>) {
-        let Timing { sent, ended, others, to, cached, cached_anywhere } = timing;
+        let Timing { sent, ended, others, to, cached, cached_anywhere, is_evicted } = timing;
         let took = ended.unwrap_or(now) - sent;
         let tokens = to.saturating_sub(hit.unwrap_or(cached)) + others;
         // The last block or two of a turn may be computed however much is cached.
         let elsewhere = to.min(cached_anywhere).saturating_sub(ALIGNMENT);
         if let Some(hit) = hit.filter(|_| SharedTier::may_add(cached, elsewhere)) {
-            self.shared.hits.add(hit >= elsewhere);
+            self.shared.hits[usize::from(is_evicted)].add(hit >= elsewhere);
             if hit >= elsewhere {
                 let reading = took.as_secs_f32() - self.speed.seconds(tokens - others);
                 let reading = reading.max(took.as_secs_f32() / 4.0);

@@ -91,8 +91,8 @@ impl Queue {
         Load {
             paces: Paces {
                 compute: rate,
-                peer: self.shared.tokens_per_s().unwrap_or(0.0),
-                store: 0.0,
+                peer: self.shared.tokens_per_s(false).unwrap_or(0.0),
+                store: self.shared.tokens_per_s(true).unwrap_or(0.0),
             },
             compute: Backlog::new(work, self.short_work.share(now)),
             inbound: Backlog::new(reads, 0.0),

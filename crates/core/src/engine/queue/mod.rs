@@ -89,11 +89,12 @@ impl Queue {
         }
         // The last token is always computed.
         let reach = entry.cached_anywhere.min(entry.prompt_tokens.saturating_sub(1));
-        let fetch_to = self.shared.tokens_per_s().map_or(0, |_| reach);
+        let fetch_to = self.shared.tokens_per_s(entry.is_evicted).map_or(0, |_| reach);
         let Entry { tenant, terms, .. } = entry;
         let computed = load::owed(&entry, fetch_to, &coming);
-        let peer = fetch_to.saturating_sub(entry.cached);
-        let tokens = TokenSources { peer, computed, ..TokenSources::default() };
+        let read = fetch_to.saturating_sub(entry.cached);
+        let (peer, store) = if entry.is_evicted { (0, read) } else { (read, 0) };
+        let tokens = TokenSources { peer, store, computed, ..TokenSources::default() };
         let estimate =
             self.backlog(now).estimate(&Demand { tenant, standing: terms.standing, tokens });
         let bytes: usize = self.jobs.values().map(|job| job.entry.body_bytes).sum();
@@ -173,7 +174,7 @@ impl Queue {
             done_before,
             is_long: remaining >= SHORT_TOKENS,
             may_read: SharedTier::may_add(cached, job.entry.cached_anywhere)
-                && self.shared.hits.verdict() != Some(false),
+                && self.shared.hits[usize::from(job.entry.is_evicted)].verdict() != Some(false),
             is_timed: self.seats.limit().is_none_or(|limit| self.answers.len() < limit as usize),
         });
         Some((ticket, turn))

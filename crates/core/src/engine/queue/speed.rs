@@ -162,13 +162,14 @@ impl Votes {
 #[derive(Default)]
 pub struct SharedTier {
     pub rate: Median,
-    pub hits: Votes,
+    /// For what another engine still holds, and for what is evicted. Some tiers take only that.
+    pub hits: [Votes; 2],
 }
 
 impl SharedTier {
     /// The speed at which the engine reads from it, while it can be relied on.
-    pub fn tokens_per_s(&self) -> Option<f32> {
-        self.rate.get().filter(|_| self.hits.verdict() == Some(true))
+    pub fn tokens_per_s(&self, is_evicted: bool) -> Option<f32> {
+        self.rate.get().filter(|_| self.hits[usize::from(is_evicted)].verdict() == Some(true))
     }
 
     pub fn seconds(&self, tokens: u32) -> f32 {

@@ -12,9 +12,18 @@ fn at(millis: u64) -> Time {
 
 fn entry(tenant: &str, prompt_tokens: u32) -> Entry {
     let terms = Terms { max_wait: Duration::from_secs(6), ..Terms::default() };
-    let (cached, cached_anywhere, chunk_hashes, body_bytes) = Default::default();
+    let (cached, cached_anywhere, is_evicted, chunk_hashes, body_bytes) = Default::default();
     let tenant = Tenant::new(tenant).tag();
-    Entry { tenant, prompt_tokens, cached, cached_anywhere, chunk_hashes, body_bytes, terms }
+    Entry {
+        tenant,
+        prompt_tokens,
+        cached,
+        cached_anywhere,
+        is_evicted,
+        chunk_hashes,
+        body_bytes,
+        terms,
+    }
 }
 
 struct Sequence {
@@ -311,13 +320,14 @@ fn routers_hear_of_a_shared_tier_only_while_it_hits() {
 fn a_read_from_a_shared_tier_is_not_taken_for_computing() {
     let mut queue = Queue::default();
     queue.timed(at(0), 15_000, Duration::from_secs(1));
-    queue.shared.hits = speed::Votes::settled(true);
+    queue.shared.hits[1] = speed::Votes::settled(true);
     queue.shared.rate.add_rate(at(0), 50_000, 1.0);
-    let entry = Entry { cached_anywhere: 100_000, ..entry("acme", 103_000) };
+    let entry = Entry { cached_anywhere: 100_000, is_evicted: true, ..entry("acme", 103_000) };
     let ticket = queue.admit(at(0), entry).unwrap();
     queue.ready(ticket, false, true);
     queue.next_turn(at(0), |_| false).unwrap();
     let load = queue.load(at(0));
+    assert_eq!(load.paces.peer, 0.0, "a move would still be computed");
     assert!(load.compute.seconds() < 0.25 && load.inbound.seconds() == 2.0, "{load:?}");
     queue.observe(at(2000), None);
     queue.began(at(2200), ticket);

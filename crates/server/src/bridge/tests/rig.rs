@@ -301,6 +301,7 @@ impl Rig {
             adapter: None,
             alias: None,
             cached_anywhere: cached as u32,
+            is_evicted: false,
             short_hashes: root.chain(&vec![0; cached]).map(BlockKey::short_hash).collect(),
             terms: Terms { max_wait: patience, ..Terms::default() },
         };
