@@ -46,6 +46,8 @@ struct Limit {
     /// The queues have been draining since then, and pings that left later have met these delays.
     draining: Option<(Time, Vec<Duration>)>,
     drained: Time,
+    /// The median delay before that. It is not yet known at the first time.
+    delay_before_s: f32,
 }
 
 /// The queueing on all of a router's job links.
@@ -107,7 +109,10 @@ impl Window {
             let before_s = round_trip_s(self.distance_s);
             // These were the quicker half, so their slowest has about the median delay.
             let delay = met.into_iter().max().unwrap_or_default();
-            self.distance_s = delay.as_secs_f32().min(MOST_DISTANCE_S);
+            // Workers' own traffic does not drain, so a delay that fell at all is a queue's.
+            let has_fallen = delay.as_secs_f32() < 0.9 * limit.delay_before_s;
+            self.distance_s =
+                if has_fallen { 0.0 } else { delay.as_secs_f32().min(MOST_DISTANCE_S) };
             limit.work *= round_trip_s(self.distance_s) / before_s;
             (limit.drained, limit.arrived) = (now, (0, now + delay));
         }
@@ -167,7 +172,8 @@ impl Window {
             let round_trip_s = TARGET_S + self.least.as_secs_f32() + self.distance_s;
             let work = (self.work_per_s.share(now) * round_trip_s).max(LEAST_WORK);
             let (arrived, draining) = ((0, now), Some((now, Vec::new())));
-            let limit = Limit { work, arrived, needed: now, draining, drained: now };
+            let limit =
+                Limit { work, arrived, needed: now, draining, drained: now, delay_before_s: 0.0 };
             self.limit = (low > standing_s).then_some(limit);
         }
     }
@@ -187,8 +193,9 @@ impl Window {
         let in_flight: f32 = self.in_flight.iter().map(|&(_, work)| work as f32).sum();
         if is_needed && in_flight >= limit.work || limit.draining.is_some() {
             limit.needed = now;
-            if now - limit.drained >= 2 * MEMORY {
-                limit.draining.get_or_insert((now, Vec::new()));
+            if limit.draining.is_none() && now - limit.drained >= MEMORY {
+                limit.draining = Some((now, Vec::new()));
+                limit.delay_before_s = self.delay_s + self.distance_s;
             }
         }
         limit.draining.as_ref().map_or(limit.work, |_| LEAST_WORK) - in_flight
