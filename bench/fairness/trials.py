@@ -119,7 +119,7 @@ async def quiet_tenant(worst: Worst | None, is_open: bool, bench: Bench) -> Row:
     speed, decode = (worst.speed, worst.decode) if worst else (1, 50)
     pace = COMPUTE_PACE * speed
     async with bench.fleet(bench.workers, speed, decode) as client:
-        files = bench.context - SYSTEM_TOKENS
+        files = (bench.context - SYSTEM_TOKENS) // BLOCK * BLOCK
         openings = [[("system", SYSTEM_TOKENS), (f"repository/{n}", files)] for n in range(4)]
         for number, opening in enumerate(openings):
             await client.send(request("quiet", opening, number))

@@ -44,7 +44,7 @@ impl Watcher for Router {
     }
 
     fn load(&self, slot: Slot, load: Load) {
-        self.pool.report(slot, load);
+        self.pool.report(clock::now(), slot, load);
     }
 
     fn update(&self, _: Slot, _: JobId, _: Update) {}
@@ -75,7 +75,7 @@ impl Router {
         let route = pool.route(&query, search, &ticket, |_| true).ok();
         let ended = Instant::now();
         // The job is taken back, or it would pile up in the runs in which workers report nothing.
-        route.iter().for_each(|route| pool.report(route.slot, feeder::idle_load()));
+        route.iter().for_each(|route| pool.report(clock::now(), route.slot, feeder::idle_load()));
         Timing {
             from_due: ended - due,
             pacing,

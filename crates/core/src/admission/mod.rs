@@ -63,7 +63,8 @@ struct Entry {
     /// Whether it is a long job, for as long as it has no first token.
     waits_as: Option<bool>,
     is_charged: bool,
-    held_since: Option<Time>,
+    /// Since when, and whether as a long job.
+    held: Option<(Time, bool)>,
     /// The tokens that its order stands for.
     work: u32,
     place: Option<Place>,
@@ -108,15 +109,14 @@ impl Door {
     pub fn enter(&self, now: Time, tenant: TenantTag, weight: f32) -> Ticket {
         self.at(now, |state| {
             state.shares.open(now, tenant, weight);
-            let (waits_as, is_charged, held_since, work, place, is_called, waker) =
-                Default::default();
+            let (waits_as, is_charged, held, work, place, is_called, waker) = Default::default();
             let arrived = now;
             let entry = Entry {
                 tenant,
                 arrived,
                 waits_as,
                 is_charged,
-                held_since,
+                held,
                 work,
                 place,
                 is_called,
@@ -189,6 +189,15 @@ impl State {
         std::mem::take(&mut entry.is_called)
     }
 
+    /// Returns whether the request was being held.
+    fn release(&mut self, key: usize) -> bool {
+        let entry = &mut self.entries[key];
+        let Some((_, is_long)) = entry.held.take() else { return false };
+        self.held -= 1;
+        self.shares.hold_long(self.now, entry.tenant, -i32::from(is_long));
+        true
+    }
+
     fn end_wait(&mut self, key: usize) {
         let entry = &mut self.entries[key];
         if let Some(is_long) = entry.waits_as.take() {
@@ -243,31 +252,28 @@ impl Ticket {
 
     /// Counts an order for so many tokens and seconds of service, and the ping that follows it.
     pub fn sent(&self, now: Time, tokens: u32, service_s: f32, ping: Option<link::Ping>) {
-        self.door.at(now, |State { entries, shares, window, overload, held, .. }| {
-            let entry = &mut entries[self.key];
-            *held -= usize::from(entry.held_since.is_some());
-            window.sent(now, FIXED_TOKENS + tokens, ping);
+        self.door.at(now, |state| {
+            let (work, was_held) = (FIXED_TOKENS + tokens, state.release(self.key));
+            let entry = &mut state.entries[self.key];
             if let Some(is_long) = entry.waits_as.filter(|_| !entry.is_charged) {
                 entry.is_charged = true;
-                shares.charge(now, entry.tenant, is_long, service_s);
+                state.shares.charge(now, entry.tenant, is_long, service_s);
             }
-            overload.passed(
-                now,
-                entry.tenant,
-                FIXED_TOKENS + tokens,
-                entry.held_since.take().is_some(),
-            );
+            state.window.sent(now, work, ping);
+            state.overload.passed(now, entry.tenant, work, was_held);
         });
     }
 
     /// Notes that a request of so many tokens has to wait. Returns for how long it has.
     pub fn hold(&self, now: Time, tokens: u32) -> Duration {
-        self.door.at(now, |State { entries, overload, held, .. }| {
+        self.door.at(now, |State { entries, shares, overload, held, .. }| {
             let entry = &mut entries[self.key];
-            let since = *entry.held_since.get_or_insert_with(|| {
+            let (since, _) = *entry.held.get_or_insert_with(|| {
+                let is_long = entry.waits_as == Some(true);
+                shares.hold_long(now, entry.tenant, is_long.into());
                 *held += 1;
                 overload.held(now, entry.tenant, FIXED_TOKENS + tokens);
-                now
+                (now, is_long)
             });
             now - since
         })
@@ -325,8 +331,8 @@ impl Drop for Ticket {
         if state.leave_line(self.key) {
             state.call();
         }
-        let Entry { tenant, arrived, held_since, .. } = state.entries.remove(self.key);
-        state.held -= usize::from(held_since.is_some());
+        state.release(self.key);
+        let Entry { tenant, arrived, .. } = state.entries.remove(self.key);
         state.shares.close(tenant, self.weight, arrived);
     }
 }

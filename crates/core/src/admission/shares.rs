@@ -46,6 +46,8 @@ struct Account {
     at: Time,
     classes: [Class; 2],
     open: u32,
+    /// Its long jobs that are being held at the door.
+    held_long: u32,
     ages: Ages,
 }
 
@@ -104,6 +106,11 @@ impl Shares {
         self.account(now, tenant).classes[usize::from(is_long)].waiting -= 1;
     }
 
+    pub fn hold_long(&mut self, now: Time, tenant: TenantTag, change: i32) {
+        let held = &mut self.account(now, tenant).held_long;
+        *held = held.saturating_add_signed(change);
+    }
+
     pub fn charge(&mut self, now: Time, tenant: TenantTag, is_long: bool, seconds: f32) {
         let class = &mut self.account(now, tenant).classes[usize::from(is_long)];
         class.served_s += seconds;
@@ -127,10 +134,12 @@ impl Shares {
         let waiting = classes.clone().fold(0.0, |most, it| it.mean_waiting.max(most));
         let served_s: f32 = classes.map(|it| it.served_s).sum();
         let own = account.classes[usize::from(is_long)];
+        // The means take seconds to show a tenant that has just filled every worker.
+        let overflows = is_long && account.held_long >= (own.waiting / 3).max(3);
         Standing {
             usage: served_s / account.weight + Standing::ALWAYS_WAITING_S * waiting.min(1.0),
-            is_backlogged: own.mean_waiting
-                > BACKLOGGED_SLOWDOWN[usize::from(is_long)] * own.in_service,
+            is_backlogged: overflows
+                || own.mean_waiting > BACKLOGGED_SLOWDOWN[usize::from(is_long)] * own.in_service,
             is_heavy: 2.0 * account.ages.at(now) >= mean - 1e-6,
             ..Standing::default()
         }

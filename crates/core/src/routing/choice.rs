@@ -302,7 +302,7 @@ impl Choice<'_> {
             if let Some(prefix) = prefix {
                 pool.in_flight.add(slot, &prefix);
                 load.in_flight.push(prefix.clone());
-                let job = Unacknowledged { demand, prefix, sent: query.now, reports: 0 };
+                let job = Unacknowledged { demand, prefix, sent: query.now };
                 endpoint.unacknowledged.push(job);
             }
             Some(load.paces)

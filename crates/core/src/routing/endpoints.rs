@@ -9,21 +9,16 @@ use crate::Time;
 use crate::admission::LinkDelay;
 use crate::index::Slot;
 use crate::scheduler::Demand;
-use crate::stream::MAX_SLOTS;
+use crate::stream::{LEASE, MAX_SLOTS};
 use crate::wire::{InFlightPrefix, Load, Member};
 
 const PAGE: usize = 64;
-
-/// If its client leaves at once, a job and its ping may never be sent. Each probe brings a report,
-/// so it is forgotten within a few seconds.
-const UNACKNOWLEDGED_REPORTS: u8 = 5;
 
 /// A long job that was sent, and that the worker may not have yet.
 pub(super) struct Unacknowledged {
     pub demand: Demand,
     pub prefix: InFlightPrefix,
     pub sent: Time,
-    pub reports: u8,
 }
 
 pub(super) struct Endpoint {
@@ -44,11 +39,11 @@ impl Endpoint {
 
     /// Adds the long jobs that crossed a report on their way. On a slow link, forgetting them
     /// would have the same prompt sent again, and more long jobs sent to this worker.
-    pub fn complete(&mut self, load: &mut Load) {
-        self.unacknowledged.retain_mut(|job| {
-            job.reports += 1;
+    pub fn complete(&mut self, now: Time, load: &mut Load) {
+        self.unacknowledged.retain(|job| {
             let is_listed = load.in_flight.iter().any(|it| it.rank == job.prefix.rank);
-            !is_listed && job.reports <= UNACKNOWLEDGED_REPORTS
+            // If its client left at once, it and its ping may never have been sent.
+            !is_listed && now - job.sent < LEASE
         });
         for job in &self.unacknowledged {
             load.add(&job.demand);

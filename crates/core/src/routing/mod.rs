@@ -177,11 +177,11 @@ impl Pool {
         }
     }
 
-    pub fn report(&self, slot: Slot, mut load: Load) {
+    pub fn report(&self, now: Time, slot: Slot, mut load: Load) {
         if load.is_plausible() {
             self.door.observe_fetches(load.fetch_delay);
             let _freed_outside_the_lock = self.endpoints.write(slot, |endpoint| {
-                endpoint.complete(&mut load);
+                endpoint.complete(now, &mut load);
                 self.offers.report(slot, &load);
                 self.in_flight.replace(slot, &endpoint.load.in_flight, &load.in_flight);
                 Some(std::mem::replace(&mut endpoint.load, load))

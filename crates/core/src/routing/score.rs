@@ -44,13 +44,16 @@ impl Candidate {
     pub fn new(slot: Slot, held: u32, demand: &Demand, load: &Load, is_suspect: bool) -> Self {
         let estimate = load.estimate(demand);
         let Estimate { copy, compute, link, lane, .. } = estimate;
-        let mut computing = lane.wait + COMPUTE_WEIGHT * compute.seconds + lane.overtaken;
+        // Making way for a long job pays only where a session can take its blocks along.
+        let making_way = f32::from(load.offer.is_none());
+        let mut computing =
+            lane.wait + COMPUTE_WEIGHT * compute.seconds + making_way * lane.overtaken;
         if !compute.is_long {
             // One short job delays others little, but the rest of its session follows it here. So
             // it answers for the delay that this worker's short jobs cause together.
             let [short, long] = lane.rivals;
             computing += if copy.seconds > 0.0 { MOVING * short } else { short };
-            computing += 2.0 * load.compute.short_share * long.min(MOST_HELD_UP_S);
+            computing += making_way * 2.0 * load.compute.short_share * long.min(MOST_HELD_UP_S);
         }
         let score = load.latency + load.seat_wait
             + computing * load.paces.compute / load.priced_pace()

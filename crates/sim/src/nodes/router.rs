@@ -163,7 +163,7 @@ impl Router {
         match (frame, &mut self.intake) {
             (ToRouter::Load(load), _) => {
                 let pools = &mut self.requests.pools[..self.requests.pools_in_use];
-                pools.iter_mut().for_each(|pool| pool.report(slot, load.clone()));
+                pools.iter_mut().for_each(|pool| pool.report(post.now, slot, load.clone()));
             }
             (ToRouter::Report(report), Some(intake)) => {
                 if let ReportBody::Echo(sent) = report.body {

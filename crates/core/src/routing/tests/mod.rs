@@ -27,7 +27,7 @@ fn requests_are_placed_and_no_prefix_is_left_in_flight_while_workers_report_come
         leases.answered(slot, Time::ZERO);
         leases.credit_until(slot, Time::ZERO + crate::stream::LEASE);
         pool.join(slot, member(slot));
-        pool.report(slot, idle());
+        pool.report(Time::ZERO, slot, idle());
     }
     let decide = move |seed| {
         let mut rng = fastrand::Rng::with_seed(seed);
@@ -39,7 +39,7 @@ fn requests_are_placed_and_no_prefix_is_left_in_flight_while_workers_report_come
             let ticket = pool.door.enter(Time::ZERO, tenant.tag(), 1.0);
             let route = pool.route(&query, search, &ticket, |_| true).expect("worker 0 stays");
             assert!(route.plan.peer.is_none_or(|peer| peer != member(route.slot)));
-            pool.report(Slot(rng.u32(..WORKERS)), idle());
+            pool.report(Time::ZERO, Slot(rng.u32(..WORKERS)), idle());
         }
     };
     std::thread::scope(|scope| {
@@ -47,7 +47,7 @@ fn requests_are_placed_and_no_prefix_is_left_in_flight_while_workers_report_come
             for slot in (1..WORKERS).map(Slot).cycle().take_while(|_| !done.load(Relaxed)) {
                 pool.leave(slot);
                 pool.join(slot, member(slot));
-                pool.report(slot, idle());
+                pool.report(Time::ZERO, slot, idle());
             }
         });
         let deciders = [1, 2, 3].map(|seed| scope.spawn(move || decide(seed)));
@@ -57,7 +57,7 @@ fn requests_are_placed_and_no_prefix_is_left_in_flight_while_workers_report_come
     });
     assert_eq!(pool.loads().count(), WORKERS as usize);
     (0..WORKERS).for_each(|slot| pool.pong(Time::ZERO, Slot(slot), Time::ZERO));
-    (0..WORKERS).for_each(|slot| pool.report(Slot(slot), idle()));
+    (0..WORKERS).for_each(|slot| pool.report(Time::ZERO, Slot(slot), idle()));
     for keys in prompts {
         assert_eq!(pool.in_flight.deepest(keys, usize::MAX, 0, |_, _| true), []);
     }

@@ -66,7 +66,7 @@ impl Rig {
         let (pool, index, leases) = (Pool::new(1), Index::new(usize::MAX), Leases::default());
         for slot in (0..workers).map(Slot) {
             pool.join(slot, member(slot));
-            pool.report(slot, at_pace(1.0));
+            pool.report(Time::ZERO, slot, at_pace(1.0));
         }
         let request = request(Time::ZERO, Duration::ZERO);
         Self {
@@ -79,7 +79,7 @@ impl Rig {
         self.router
             .workers
             .clone()
-            .for_each(|slot| self.router.pool.report(Slot(slot), load.clone()));
+            .for_each(|slot| self.router.pool.report(Time::ZERO, Slot(slot), load.clone()));
     }
 
     fn step(&mut self, input: Input) -> Action {
@@ -190,7 +190,7 @@ fn a_silent_job_does_not_move_to_a_worker_that_froze_with_its_own() {
 fn the_one_worker_with_room_is_found() {
     let mut rig = Rig::new(500);
     rig.report_all(&full());
-    rig.router.pool.report(Slot(77), at_pace(1.0));
+    rig.router.pool.report(Time::ZERO, Slot(77), at_pace(1.0));
     assert_eq!(rig.start(Input::Timer).slot, Slot(77));
 }
 
@@ -237,7 +237,7 @@ fn a_lagging_job_moves_only_to_a_faster_worker() {
     rig.report_all(&at_pace(0.1));
     assert!(matches!(rig.step(Input::Update(Update::Lagging(5 * SECOND))), Action::Wait));
     let fast = Slot((slow.0 + 1) % 3);
-    rig.router.pool.report(fast, at_pace(1.0));
+    rig.router.pool.report(Time::ZERO, fast, at_pace(1.0));
     assert_eq!(rig.start(Input::Update(Update::Lagging(5 * SECOND))).slot, fast);
 }
 

@@ -107,7 +107,7 @@ impl Watcher for Workers {
 
     fn load(&self, slot: Slot, load: Load) {
         if let Some(worker) = self.get(slot) {
-            worker.model.pool.report(slot, load);
+            worker.model.pool.report(clock::now(), slot, load);
         }
     }
 
@@ -115,7 +115,7 @@ impl Watcher for Workers {
         let Some(worker) = self.get(slot) else { return };
         worker.model.pool.heard(slot);
         if let Update::Refused(load) = &update {
-            worker.model.pool.report(slot, Load::clone(load));
+            worker.model.pool.report(clock::now(), slot, Load::clone(load));
         }
         if let Some(computed) = update.computed() {
             let meter = worker.meters.lock().remove(&id);
