@@ -39,6 +39,16 @@ A tenth is what the disk allowance already had to spare. The most recently used 
 
 Whether a run is provisional is not on disk. In a rolling restart a store may therefore come back with 110% of its size, and evicting at once would take its own oldest blocks. So a store keeps all that it finds until it has sent away what belongs elsewhere. The same rule saves the blocks when `up` divides one size among more stores. It also exposed that a crash brought back a second's evictions, 40% of a small store in the benchmark's churn, so evictions are now noted on disk after each segment's worth too.
 
+That rule was not enough. We had assumed that whatever lay beyond the size belonged on another store and could be sent there. But the copies from a store that was removed, or is still down, belong where they are. The fault harness's short plan removes a store two minutes before its rolling restart, and twice lost 128 and 256 of about 215,000 watched blocks. Its logs showed a store of 150,000 blocks opening with 163,971, and a few seconds later it evicted down to its size. Most of what went was older traffic, which the check does not watch, so a loss of thousands showed as a hundred or as none. We had suspected moves in progress and unsynced writes, and neither played a part.
+
+| Design | Verdict |
+|---|---|
+| Mark provisional runs on disk | Needs a new kind of head, and another write whenever a run is adopted |
+| Keep the excess for good | The store would never again have room for another's copies |
+| Each new block also evicts one block of the excess | Chosen, and the only one built |
+
+So an idle store deletes nothing, and a busy one is back at its size after a tenth of it has been written. Only an excess of more than a fifth is evicted at once. Copies and a crash do not leave that much, so it means that an operator has lowered the size.
+
 Moving now has two steps: copy, and then ask the other store to keep the runs. It answers after a sync, and only then is the original deleted. Before, a second's wait stood in for that, and a store that was too small evicted the first runs of a move while the sender deleted them all.
 
 A move evicts nothing either. Our first version let the runs that were kept push out the coldest, as a direct write would have. But what did not fit in one pass then waited for the next change of the list, so a later restart of any store set off evictions. Now it stays where it is, is found there, and reaches its home when a worker next evicts it.

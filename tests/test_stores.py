@@ -171,6 +171,22 @@ def test_a_rolling_restart_of_full_stores_leaves_each_as_it_was(start):
         eventually(lambda: contents(cluster, prompts) == before, "the copies to go")
 
 
+def test_a_store_that_restarts_with_an_absent_ones_blocks_evicts_only_for_new_ones(start):
+    with up(*SMALL, "--stores", 2, tenants=KEYS) as cluster:
+        prompts, (store, other) = fill_to_the_brim(cluster), cluster.stores
+        stop(other)
+        before = [store.holders("acme", prompt) for prompt in prompts]
+        stop(store)
+        start(store)
+        eventually(lambda: is_ready(store), "the restart")
+        # A store evicts nothing until the list of stores has stood for three seconds.
+        time.sleep(5)
+        assert metric(store, "blocks") > 3_200
+        assert [store.holders("acme", prompt) for prompt in prompts] == before
+        text_of(complete(cluster.routers[0], prompt_of(8, BLOCKS * 16)))
+        eventually(lambda: metric(store, "blocks") <= 3_200, "the return to its size")
+
+
 def test_a_default_size_that_has_shrunk_keeps_the_blocks_and_a_given_one_does_not(start):
     with up(*SMALL, tenants=KEYS) as cluster:
         prompts, store = fill_to_the_brim(cluster), cluster.stores[0]

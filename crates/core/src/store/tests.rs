@@ -337,6 +337,23 @@ fn a_move_takes_only_free_room_and_a_removal_the_place_of_the_coldest() {
 }
 
 #[test]
+fn what_a_restart_finds_beyond_the_size_gives_way_only_to_new_blocks() {
+    let mut before = Catalog::new(1_000);
+    fill(&mut before, "acme", false, 0..100);
+    lend(&mut before, 100..110);
+    let heads = || before.list(0..before.slots()).filter_map(|it| before.head(it.run));
+    assert!(restored(900, heads()).release_excess());
+
+    let mut after = restored(1_000, heads());
+    assert!(!after.release_excess());
+    assert_eq!(count_held(&after, 0..110), 110);
+    fill(&mut after, "acme", false, 200..204);
+    assert_eq!([0..8, 8..204].map(|it| count_held(&after, it)), [0, 106]);
+    fill(&mut after, "acme", false, 204..220);
+    assert_eq!((after.blocks(), after.capacity()), (1_000, 1_000));
+}
+
+#[test]
 fn what_was_used_once_goes_first_but_keeps_half_of_the_store() {
     let mut catalog = Catalog::new(3_000);
     fill(&mut catalog, "acme", true, 0..50);

@@ -58,7 +58,9 @@ async fn settle(shard: &Arc<Shard>, peers: &Peers) {
     if !shard.settings.is_exact {
         shard.update(|state| state.catalog.keep_excess());
     }
-    in_steps(shard, Catalog::shrink).await;
+    if shard.update(|state| state.catalog.release_excess()) {
+        in_steps(shard, Catalog::shrink).await;
+    }
     sleep_until(deadline).await;
     in_steps(shard, Catalog::adopt).await;
 }

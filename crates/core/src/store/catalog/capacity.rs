@@ -3,6 +3,9 @@
 //! A run that another store sends is *provisional*: the sender has it too, and may only be
 //! restarting. Such runs displace nothing. They take free room and a tenth of the size beyond it,
 //! and they are the first to go, until the sender gives up its copy or stays away.
+//!
+//! The disk does not say which runs are provisional, so a restart may find more than the size. That
+//! *excess* is the store's own, and only new blocks push it out.
 
 use super::{Catalog, Path, blocks_in};
 use crate::store::eviction::Claim;
@@ -111,10 +114,22 @@ impl Catalog {
         !self.provisional.is_empty()
     }
 
-    /// Evicts some of what a restart found beyond the size. Returns whether more is left.
-    pub fn shrink(&mut self) -> bool {
+    /// From now on, each new block also evicts one of the excess. Returns whether there is more of
+    /// it than provisional runs and a crash can leave, which shows that the size has been lowered.
+    pub fn release_excess(&mut self) -> bool {
+        self.is_excess_released = true;
+        self.reduce_excess(0);
+        self.capacity > self.size + self.size / 5
+    }
+
+    pub(super) fn reduce_excess(&mut self, blocks: u64) {
         let held = self.capacity.min(self.own_blocks());
-        self.capacity = self.size.max(held.saturating_sub(BLOCKS_PER_STEP));
+        self.capacity = self.size.max(held.saturating_sub(blocks));
+    }
+
+    /// Evicts some of the excess at once. Returns whether more is left.
+    pub fn shrink(&mut self) -> bool {
+        self.reduce_excess(BLOCKS_PER_STEP);
         self.make_room(Claim::New);
         self.capacity > self.size
     }

@@ -101,6 +101,7 @@ pub struct Catalog {
     size: u64,
     /// The size, or more for a while if a restart found more.
     capacity: u64,
+    is_excess_released: bool,
     max_runs: usize,
     provisional: BTreeSet<RunRef>,
     provisional_blocks: u64,
@@ -120,6 +121,7 @@ impl Catalog {
             ghosts: Ghosts::new(size),
             size,
             capacity: size,
+            is_excess_released: false,
             max_runs: (size / BLOCKS_PER_RUN) as usize + SPARE_RUNS,
             provisional: BTreeSet::new(),
             provisional_blocks: 0,
@@ -298,6 +300,9 @@ impl Catalog {
                 self.provisional_blocks += (keys.len() - held) as u64;
             } else {
                 self.adopt_path(&path);
+                if self.is_excess_released {
+                    self.reduce_excess((keys.len() - held) as u64);
+                }
                 let claim = if was_missed { Claim::Missed } else { self.eviction.claim(run.slot) };
                 self.make_room(claim);
             }

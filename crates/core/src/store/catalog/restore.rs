@@ -29,7 +29,7 @@ impl Restore {
 
     /// Of two copies of a run, the one in the later place counts. The other is reported as removed,
     /// as is any run that makes no sense or has lost its parent. All others are kept, even beyond
-    /// the size, until [`Catalog::shrink`].
+    /// the size, until [`Catalog::release_excess`].
     pub fn finish(self) -> Catalog {
         let mut catalog = self.0;
         let mut slots: Vec<u32> = (0..catalog.runs.slots()).collect();
