@@ -17,7 +17,7 @@ pub struct Piece {
 
 #[derive(Default)]
 pub struct Staging {
-    /// By their first position.
+    /// By their first position. None lies within another, so the last one also ends last.
     pieces: BTreeMap<usize, Piece>,
     blocks: usize,
 }
@@ -29,11 +29,14 @@ impl Staging {
 
     pub fn add(&mut self, piece: Piece) {
         let range = piece.blocks.range();
-        let longest = self.pieces.get(&range.start).map_or(0, |other| other.blocks.range().len());
-        if range.len() <= longest {
+        let before = self.pieces.range(..=range.start).next_back();
+        if range.is_empty() || before.is_some_and(|(_, it)| range.end <= it.blocks.range().end) {
             return;
         }
-        self.blocks += range.len() - longest;
+        let is_within = |_: &usize, other: &mut Piece| other.blocks.range().end <= range.end;
+        let within = self.pieces.extract_if(range.clone(), is_within);
+        self.blocks -= within.map(|(_, it)| it.blocks.range().len()).sum::<usize>();
+        self.blocks += range.len();
         self.pieces.insert(range.start, piece);
     }
 
@@ -50,5 +53,33 @@ impl Staging {
 
     pub fn last(&self) -> Option<&Verified> {
         self.pieces.values().next_back().map(|piece| &piece.blocks)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::model::ModelSpec;
+    use crate::worker::kernel::{After, Kernel, StandIn};
+    use crate::{BLOCK_TOKENS, Namespace};
+
+    /// The lane and the link can both deliver the same blocks, and the tail goes on from the last.
+    #[test]
+    fn a_piece_within_another_is_dropped_whichever_comes_first() {
+        let (kernel, namespace) =
+            (StandIn::new(ModelSpec::light("m"), b""), Namespace::new("a", ""));
+        let (parent, tokens) = (kernel.root(&namespace), [0; 64 * BLOCK_TOKENS]);
+        let keys: Vec<_> = parent.chain(&tokens).collect();
+        for ranges in [[0..64, 8..16, 60..70], [8..16, 60..70, 0..64]] {
+            let mut staging = Staging::default();
+            for range in ranges {
+                let after = After { namespace: &namespace, parent, previous: None };
+                let keys = &keys[..range.len()];
+                let blocks = Verified::compute(&kernel, range.start, after, keys, &tokens);
+                staging.add(Piece { blocks, source: None, is_new: true });
+            }
+            assert_eq!(staging.ranges().collect::<Vec<_>>(), [0..64, 60..70]);
+            assert_eq!(staging.blocks(), 74);
+        }
     }
 }

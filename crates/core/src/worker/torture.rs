@@ -394,11 +394,12 @@ impl Bench {
         let mut polls_at_once = 0;
         while self.now < end {
             let checks_failed = self.worker.counts().checks_failed;
+            let spans: Vec<_> = self.worker.jobs.iter().map(|job| job.span.clone()).collect();
             let due = self.worker.poll(self.now).map_or(end, |due| due.clamp(self.now, end));
             // Damage that was found since may have taken away the prefix that it held.
             let is_intact = self.worker.counts().checks_failed == checks_failed;
             if let Some(first) = self.worker.kernel.1.take().filter(|_| is_intact) {
-                self.check_a_model_could_compute(first);
+                self.check_a_model_could_compute(first, &spans);
             }
             polls_at_once = if due == self.now { polls_at_once + 1 } else { 0 };
             assert!(polls_at_once < 100, "a busy loop");
@@ -408,7 +409,8 @@ impl Bench {
     }
 
     /// A model goes on from a prefix that it holds whole, or computes a tail that is not stored.
-    fn check_a_model_could_compute(&self, first: BlockKey) {
+    /// `spans` are those of the jobs from before it computed.
+    fn check_a_model_could_compute(&self, first: BlockKey, spans: &[Span]) {
         let could = |job: &PrefillJob| {
             let offset = job.span.keys.iter().position(|&key| key == first)?;
             let is_stored = |key| {
@@ -417,9 +419,10 @@ impl Bench {
             let holds_prefix = job.span.start() + offset <= job.position();
             Some(holds_prefix || !job.span.keys[offset..].iter().any(is_stored))
         };
-        // There are none if the slice ended its job.
         let jobs: Vec<_> = self.worker.jobs.iter().filter_map(could).collect();
-        assert!(jobs.is_empty() || jobs.contains(&true), "a middle part was computed");
+        // A job that the slice ended has its whole prompt. Others may name the block and only wait.
+        let has_ended = spans.iter().filter(|it| it.keys.contains(&first)).count() > jobs.len();
+        assert!(has_ended || jobs.contains(&true), "a middle part was computed");
     }
 
     fn collect(&mut self) {
