@@ -25,7 +25,7 @@ gone or are going. It costs one map entry for each store event, and errs early b
 Served blocks hang below those that events show, in the same tree, and events take over any that they later name. So a
 rightly rendered prompt keeps exact credit even if its answer outruns its events.
 
-Without events, only a miss shows an eviction. That is enough for affinity: a session whose blocks are gone loses nothing
+llama.cpp needs [a rule of its own](slots-and-windows.md). For other engines without events, only a miss shows an eviction. That is enough for affinity: a session whose blocks are gone loses nothing
 by going back to the same engine. The five seconds do not hold there.
 
 On live vLLM, later turns hit 85.3% of their tokens with the right template, 85.4% with a wrong one and 85.6% with none.

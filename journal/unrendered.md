@@ -42,3 +42,9 @@ Claude Code sends reminders as system messages in the middle of a conversation, 
 those. vLLM then merges them into the opening system message, so every new reminder changes the whole prompt. Since the
 router writes the chat that the engine gets, it passes them as the user's text instead, which only adds to the prompt.
 The model sees them with less authority, so they stay system messages wherever the template is known to take them.
+
+## Releases that differ
+
+SGLang 0.5.23 adds `"defer_loading": null` to every tool and 1.0.1 does not. llama.cpp drops `strict` and fills in an empty
+description. With either, every request with tools was miscounted, and the alarm blamed the tokeniser. Bridges now read
+SGLang's release from `/server_info`, and routers have a dialect for each. The alarm names both possible causes, since a count cannot tell them apart.

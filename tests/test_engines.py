@@ -24,6 +24,7 @@ class Engine(ThreadingHTTPServer):
         super().__init__(("127.0.0.1", 0), Handler)
         self.cards, self.heeds_salts, self.ranks = cards, heeds_salts, ranks
         self.cache, self.chats, self.settings, self.running = [], [], settings, 0
+        self.paths = []
         self.is_loaded, self.may_answer = True, threading.Event()
         self.may_answer.set()
         threading.Thread(target=self.serve_forever, args=[0.05], daemon=True).start()
@@ -40,6 +41,7 @@ class Handler(BaseHTTPRequestHandler):
 
     def do_GET(self):
         engine = self.server
+        engine.paths.append(self.path)
         gauges = (
             f'vllm:num_requests_running{{engine="{n}"}} {engine.running}' for n in engine.ranks
         )
@@ -173,6 +175,13 @@ def test_a_prompt_in_one_of_llama_cpps_slots_earns_no_credit_while_it_is_in_use(
             engine.may_answer.set()
         worker(answer.result())
     eventually(holders, "credit to return")
+
+
+def test_an_idle_llama_cpp_is_watched_without_taking_a_slot(fleet):
+    engine = fleet.join("e", Engine([LLAMA], heeds_salts=False))
+    fleet.await_ready()
+    eventually(lambda: "/slots" in engine.paths, "a check of the scheduler")
+    assert [1] not in [prompt for _, prompt in engine.cache]
 
 
 def test_a_dead_engines_requests_are_no_longer_shown(fleet):

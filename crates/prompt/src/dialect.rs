@@ -20,6 +20,7 @@ pub enum Dialect {
     Sglang,
     /// SGLang 0.5.
     OldSglang,
+    LlamaCpp,
 }
 
 impl Dialect {
@@ -28,6 +29,13 @@ impl Dialect {
         match self {
             Self::Vllm => vllm::variables(chat, needs),
             Self::Sglang | Self::OldSglang => sglang::variables(chat, needs, self),
+            Self::LlamaCpp => {
+                let mut variables = vllm::variables(chat, needs);
+                if let Some(tools) = &chat.tools {
+                    variables.set("tools".into(), list(tools.iter().map(llama_cpp_tool)));
+                }
+                variables
+            }
         }
     }
 }
@@ -57,6 +65,15 @@ fn tool_value<'a>(tool: &'a Tool, order: impl Iterator<Item = &'a str>) -> Recor
         _ => function,
     });
     typed("function").with("function", function).with_some("defer_loading", tool.defer_loading)
+}
+
+/// llama.cpp keeps three of a function's fields, and fills in those that are missing.
+fn llama_cpp_tool(tool: &Tool) -> Record {
+    let given = |name| Record::of(&tool.function).and_then(|it| it.get(name)).cloned();
+    let function = (Record::default().with("name", given("name")))
+        .with("description", given("description").unwrap_or_else(|| "".into()))
+        .with("parameters", given("parameters").unwrap_or_else(|| Record::default().into()));
+    typed("function").with("function", function)
 }
 
 mod vllm {

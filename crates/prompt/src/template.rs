@@ -88,7 +88,7 @@ impl Template {
         let variables =
             dialect.variables(chat, &self.needs).with(python::MAX_BYTES, bounds.max_bytes);
         let outcome = match dialect {
-            Dialect::Vllm => self.run(variables, bounds),
+            Dialect::Vllm | Dialect::LlamaCpp => self.run(variables, bounds),
             // SGLang tries again with tools as bare functions, which some templates expect.
             Dialect::Sglang | Dialect::OldSglang => {
                 self.run(variables.clone(), bounds).or_else(|error| {
@@ -121,12 +121,14 @@ impl Template {
         if let Some(last) = chat.messages.last().filter(|_| chat.continue_final_message) {
             let last = last.texts().last().unwrap_or_default();
             match dialect {
-                Dialect::Vllm => text.truncate(end_of(&last, utf8(&text)).ok_or_else(|| {
-                    BadRequest::field(
-                        "continue_final_message",
-                        "the template drops the final message",
-                    )
-                })?),
+                Dialect::Vllm | Dialect::LlamaCpp => {
+                    text.truncate(end_of(&last, utf8(&text)).ok_or_else(|| {
+                        BadRequest::field(
+                            "continue_final_message",
+                            "the template drops the final message",
+                        )
+                    })?)
+                }
                 Dialect::Sglang | Dialect::OldSglang => text.extend_from_slice(last.as_bytes()),
             }
         }

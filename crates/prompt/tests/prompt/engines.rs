@@ -117,6 +117,11 @@ fn each_engine_prepares_a_chat_in_its_own_way() {
             "rules||{\"arguments\": {}, \"name\": \"f\"}a\nb",
         ),
         (
+            Dialect::LlamaCpp,
+            r#"{"name": "f", "description": "", "parameters": {}}"#,
+            "rules||{\"arguments\": {}, \"name\": \"f\"}a\nb",
+        ),
+        (
             Dialect::Sglang,
             r#"{"strict": true, "name": "f", "description": null, "parameters": null}"#,
             "x-anthropic-billing-header: 7\nrules||{\"name\": \"f\", \"arguments\": {}}a b",

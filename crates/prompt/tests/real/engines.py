@@ -13,6 +13,7 @@ import multiprocessing
 import shutil
 import sys
 from collections.abc import Callable
+from importlib import import_module
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
@@ -47,11 +48,10 @@ def vllm(folder: Path) -> Render:
     return lambda body: loop.run_until_complete(render(body))["prompt_token_ids"]
 
 
-def sglang(folder: Path) -> Render:
+def sglang(folder: Path, package: str = "sglang.srt") -> Render:
     from sglang.srt.configs.model_config import ModelConfig
     from sglang.srt.entrypoints.openai.protocol import ChatCompletionRequest
     from sglang.srt.entrypoints.openai.serving_chat import OpenAIServingChat
-    from sglang.srt.hf_transformers.tokenizer import get_tokenizer
     from sglang.srt.parser.template_manager import TemplateManager
     from sglang.srt.runtime_context import publish
     from sglang.srt.server_args import ServerArgs
@@ -61,7 +61,7 @@ def sglang(folder: Path) -> Render:
     manager = SimpleNamespace(
         server_args=settings,
         model_config=ModelConfig(str(folder)),
-        tokenizer=get_tokenizer(str(folder)),
+        tokenizer=import_module(f"{package}.hf_transformers.tokenizer").get_tokenizer(str(folder)),
         processor=None,
         mm_processor=None,
         served_model_name="m",
@@ -77,6 +77,10 @@ def sglang(folder: Path) -> Render:
     return render
 
 
+def old_sglang(folder: Path) -> Render:
+    return sglang(folder, "sglang.srt.utils")
+
+
 def record(engine: str, model: Path, template: Path, folder: Path) -> int:
     folder.mkdir(parents=True)
     for name in ("config.json", "tokenizer.json"):
@@ -86,7 +90,7 @@ def record(engine: str, model: Path, template: Path, folder: Path) -> int:
     config["tokenizer_class"] = "PreTrainedTokenizerFast"
     (folder / "tokenizer_config.json").write_text(json.dumps(config))
     shutil.copy(template, folder / "chat_template.jinja")
-    render = {"vllm": vllm, "sglang": sglang, "old-sglang": sglang}[engine](folder)
+    render = {"vllm": vllm, "sglang": sglang, "old-sglang": old_sglang}[engine](folder)
     cases = []
     for request in CHATS:
         # SGLang tokenises the text to continue by itself, which can change the last tokens.

@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use anyhow::ensure;
+use bytes::Bytes;
+use hyper::Method;
 use quillpath_core::engine::Gauges;
 use serde_json::Value;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -122,19 +124,29 @@ impl Bridge {
         }
     }
 
-    /// Has an idle scheduler take a step, with a request of one token. That proves it alive, and
-    /// makes it publish a reset of its cache.
+    /// Has an idle scheduler take a step. That proves it alive, and makes it publish a reset of its
+    /// cache.
     pub(super) async fn stir(&self) {
         loop {
             sleep(TICK).await;
             if !self.state.lock().pulse.is_idle(now()) {
                 continue;
             }
-            // SGLang takes the prompt `[0]` for an empty one.
-            if !matches!(timeout(STIR_TIMEOUT, self.time_prefill(None, &[1])).await, Ok(Ok(_))) {
+            if !matches!(timeout(STIR_TIMEOUT, self.cause_step()).await, Ok(Ok(()))) {
                 sleep(INTERVAL).await;
             }
         }
+    }
+
+    async fn cause_step(&self) -> anyhow::Result<()> {
+        if self.state.lock().mirror.shares_blocks() {
+            // SGLang takes the prompt `[0]` for an empty one.
+            return self.time_prefill(None, &[1]).await.map(drop);
+        }
+        // Any prompt would take a session's slot. The list of slots comes from the scheduler too.
+        self.engine.send(Method::GET, "/slots", &[], Bytes::new()).await?;
+        self.state.lock().pulse.stepped(now());
+        Ok(())
     }
 
     /// Has the engine compute a prompt of the bridge's own, and returns the tokens that hit. Routers

@@ -211,12 +211,11 @@ impl RelayJob {
     }
 
     async fn tokens_to_slice(&self, tokens: oneshot::Receiver<Vec<u32>>) -> Option<Vec<u32>> {
-        let Relay { prompt_tokens, is_rendered, adapter, path, .. } = &*self.relay;
+        let Relay { prompt_tokens, adapter, .. } = &*self.relay;
         let is_worthwhile = {
             let state = self.bridge.state.lock();
             // Slices would be wasted on the wrong tokens, or on a prompt that is to be rejected.
-            let agrees =
-                *is_rendered && state.agreements.get(path).is_some_and(|it| it.is_trusted());
+            let agrees = state.agrees_on(&self.relay);
             let fits = state.listing.window.is_none_or(|most| *prompt_tokens < most);
             agrees && fits && adapter.is_none() && state.queue.would_slice(now(), self.ticket)
         };

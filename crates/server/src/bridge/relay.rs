@@ -90,7 +90,7 @@ impl RelayJob {
                 self.bridge.change(|state| {
                     state.streaming.insert(self.ticket);
                     // Requests that share the prompt need not wait for the end of this answer.
-                    if !self.relay.is_rendered || !state.mirror.has_events() {
+                    if !state.agrees_on(&self.relay) || !state.mirror.has_events() {
                         state.mirror.served(&self.relay.short_hashes, self.stamp);
                     }
                     state.queue.began(now(), self.ticket);

@@ -77,9 +77,11 @@ impl Bridge {
         loop {
             sleep(PAUSES[0]).await;
             let state = self.state.lock();
+            // Nothing can undo that verdict, and each trial displaces a prompt in llama.cpp.
+            let is_due = Instant::now() >= due && state.isolation.check() != SaltCheck::Ignored;
             let is_wanted = match state.jobs.is_empty() {
                 true if self.args.let_engine_idle => false,
-                is_idle => Instant::now() >= due || is_idle && state.queue.doubts_rate(),
+                is_idle => is_due || is_idle && state.queue.doubts_rate(),
             };
             if is_wanted {
                 return;

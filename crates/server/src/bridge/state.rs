@@ -100,6 +100,11 @@ impl State {
         }
     }
 
+    /// Whether the router's tokens for a request are likely to be the engine's.
+    pub fn agrees_on(&self, relay: &Relay) -> bool {
+        relay.is_rendered && self.agreements.get(&relay.path).is_some_and(|it| it.is_trusted())
+    }
+
     /// The hits of a request by the engine's account. Older engines leave out a count of zero.
     pub fn hits(&mut self, reported: Option<u32>) -> Option<u32> {
         self.counts_hits |= reported.is_some();

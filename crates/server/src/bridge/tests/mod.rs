@@ -389,6 +389,19 @@ async fn a_hit_passes_a_cold_prompt_whose_usage_stays_true() {
 }
 
 #[tokio::test]
+async fn a_prompt_that_was_rendered_wrongly_is_credited_from_its_first_token() {
+    let mut rig = Rig::start(QUIET).await;
+    rig.relay(&open(), &json!({}), 151, 0);
+    rig.call().await.1.send(answer(163, 0)).unwrap();
+    rig.response().await;
+    rig.relay(&open(), &json!({"stream": true}), 151, 144);
+    let (write, response) = stream();
+    rig.call().await.1.send(response).unwrap();
+    write.send("data: 1\n\n").unwrap();
+    eventually("it is credited", async || rig.credit(&open(), &[0; 151]) == 144).await;
+}
+
+#[tokio::test]
 async fn a_wrong_template_raises_the_alarm() {
     let mut rig = Rig::start(QUIET).await;
     for _ in 0..8 {

@@ -249,7 +249,8 @@ fn dialect(catalog: &Catalog) -> Dialect {
     match catalog.kind {
         EngineKind::Sglang => Dialect::Sglang,
         EngineKind::OldSglang => Dialect::OldSglang,
-        EngineKind::Vllm | EngineKind::LlamaCpp | EngineKind::Other => Dialect::Vllm,
+        EngineKind::LlamaCpp => Dialect::LlamaCpp,
+        EngineKind::Vllm | EngineKind::Other => Dialect::Vllm,
     }
 }
 
