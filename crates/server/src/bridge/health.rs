@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use bytes::Bytes;
 use hyper::Method;
-use quillpath_core::engine::Gauges;
+use quillpath_core::engine::{Gauges, SaltCheck};
 use serde_json::Value;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -94,7 +94,11 @@ impl Bridge {
             if let Ok(Ok(ranks)) = reply {
                 let gauges = ranks.into_values().nth(self.engine.rank.unwrap_or(0).into());
                 self.change(|state| {
-                    let gauges = state.with_slots(gauges);
+                    let mut gauges = state.with_slots(gauges);
+                    if state.isolation.check() == SaltCheck::Pending {
+                        // Only the trial's own requests wait, which says nothing of seats.
+                        gauges.iter_mut().for_each(|gauges| gauges.waiting = 0);
+                    }
                     let progress = [state.queue.gauges(), gauges].map(|it| it?.progress);
                     if matches!(progress, [Some(before), Some(after)] if after > before) {
                         state.pulse.stepped(now());
