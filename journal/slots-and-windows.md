@@ -20,7 +20,7 @@ keeps its credit, and the newcomer is priced as cold. Jobs in such a queue no lo
 Credit now returns only as an answer ends, and an agent's next turn follows at once. So the bridge reports the credit and holds the
 answer's last events for 20 ms. Of 600 turns sent with no pause to scripted engines, none moved.
 
-Live, the 14 streams went 7 and 7 in one run and 6 and 8 in another. The whole 30-layer model, on cores that were several times
+Live, the 14 streams went 7 and 7 in one run and 6 and 8 in two others, with the model cut to four layers. The whole 30-layer model, on cores that were several times
 oversubscribed, still had 7 refused and 10 of 72 turns moved. Round robin's last first token took 21 s there, so ten seconds could not be kept.
 
 **Our own probe cost hits.** Claude Code's second turn missed all 2,800 tokens on a one-slot engine. The bridge's one-token
