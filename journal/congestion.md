@@ -4,6 +4,8 @@ At 674b11b a two-second dip in the network, at 71% of the ceiling, ended with ne
 stopped. The runs here have 48 real workers on four hosts (network namespaces), with links capped at 1.5 times their
 steady traffic.
 
+The window below refused what did not fit. Requests now [wait at the door](door.md) instead.
+
 ## The loop
 
 We expected silence to come first: workers seem dead, so their jobs are tried again. The counters show an earlier step.

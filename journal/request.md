@@ -39,5 +39,5 @@ opens a way to jump the queue: leave a stream unread until the router drops it, 
 
 ## Refusing only after a full search
 
-A short job is weighed on its holders and four other workers. If none has room, the router now searches the whole fleet before it refuses. That search is limited to
+A short job is weighed on its holders and four other workers. If none has room, the router now searches the whole fleet before it [holds the request](door.md). That search is limited to
 about a tenth of a core, or a flood's refusals would cost a router more than its answers.

@@ -1,5 +1,7 @@
 # One fair scheduler, at the worker
 
+These are the rules of 4998ff3. [Labels from the router](standing.md) have replaced the debts, and that file has the cause of the hot prefix's cliff.
+
 ## The problem
 
 Fairness was an alarm that each router raised from its own traffic ([overload.md](overload.md)). It had 23

@@ -1,0 +1,80 @@
+# Wait first, and refuse in one place
+
+## The problem
+
+At 4998ff3 about 22 mechanisms could refuse or delay a request, and several refused on a guess. One frozen worker of eight, at 1% load,
+had 92% of requests refused for as long as they kept coming. Delay alone had 7 to 18% refused. At 2,400 workers a step from idle refused 0.5%,
+so even 40,000 requests/s did not count as sustained. Each guess was reasonable, and a wrong one cost the request.
+
+## What was built
+
+A guess now only holds a request at the router's door. Two things refuse it: its deadline, and a queue that has grown for two seconds.
+Both designs were built. The one that refuses is 4998ff3, and 9f802da is the first that waits, with its constants in variables.
+
+These are real processes, with 20 workers on links of 1.5 times their steady traffic, in single runs.
+The waiting design is as it stood at 4a45bba. [The benchmark page](../docs/benchmarks/congestion.md) has the final code.
+
+| | Refusing | Waiting |
+|---|--:|--:|
+| Refusals with room, in the cases of a frozen worker, jitter and a pause | 92%, 7 to 18%, most | 0 |
+| Recovery from a dip of 2 s, and of 20 s at the routers | 1 and 1 s | 2 and 1 s |
+| Recovery from a dip of 20 s at the workers, and at the stores | 1 and 3 s | 5 and 12 s |
+| Recovery from starved workers, and from a fivefold burst | 6 and 4 s | 2 and 3 s |
+| The time to a refusal in a lasting shortage, at p90 | 0 to 1.3 s | 1.3 to 3.0 s |
+
+Waiting wins where there is room, which is the common case and the contract's promise. It loses after a long shortage, because what waited
+must still be served. With slow stores the fleet answered nearly everything, 2 to 3 s late, and never saw a growing queue. I kept it.
+
+## How long a worker's queue may be
+
+A request goes to the best worker only if that queue is under 0.7 s plus the job's own time. It does not take a worse worker instead: on engines that
+would mean a recompute to save a short wait. The limit grows with the time held. Without that, a closed loop's new request takes each place
+that frees up, and the ones that wait reach their deadline. It also tells a request when to look again, so this part needs no line.
+
+## Telling an overload from a burst
+
+CoDel's test, a queue that has not been empty, would refuse 14 prompts that two engines begin within 7 s. So the test is growth: more requests
+held than let go, in two periods of a second. Every part of that rule came from a failed run.
+
+| Rule | What went wrong |
+|---|---|
+| Shed only at the door | The first two seconds of a fivefold burst had gone to workers, and waits were still 7 s twelve seconds later. Shedding those too gave 3 s |
+| Shed at workers throughout | Refusals in a lasting shortage took 2.9 s at p90. Now only what was placed before the overload was known is shed there |
+| Blame by requests held | A flood's victims have many hits held behind one cold prompt. 55 to 208 of their requests were refused in the simulator. By work that stays held, 0 or 1 |
+| Blame by work alone | On engines a quiet tenant's hits are held too, and 12 of 52 were shed. It must also have many requests open |
+| Stay in overload at any growth over 5% | The backlog after a flood kept it going for 5 s, and 90% were answered against a limit of 95%. It now ends when growth falls to a quarter |
+| Any growth in the second period | A router that woke from a pause let in a burst, and the other routers shed 79 requests. The second period must have half the first's growth |
+
+A blamed tenant's long jobs go behind everyone else's. Without that, a flood of unique prompts put the others' p90 at 1.6 s, against 0.2 s.
+
+## The line for the network
+
+| Order, simulated | Recovery from 5 s and 20 s at the routers | Answers over what the links could carry, in the 20 s |
+|---|--:|--:|
+| Least usage first, then oldest | 2 and 15 s | 1.00 |
+| Oldest first | 5 and 10 s | 0.66 |
+| Newest first | 0 and 8 s | 0.64 |
+| **Usage by its power of two, then newest** | 3 and 15 s | 0.93 |
+
+Strict fairness puts a whole shortage on the largest tenants, whose sessions then all come back cold. The simulator's sessions go on as if refused turns had been
+answered, so no order recovers from 20 s within 3 s there, and 4998ff3 took 7 s. On real processes, putting short orders first as well raised answers from 0.86 to 0.94,
+and recovery from an 8 s dip from 1 to 9 s, so it was left out.
+
+The window no longer keeps shares or a bias by size. It finds distance by draining its queues, as BBR does.
+
+- **I brought the collapse back for ten minutes.** To keep a frozen worker from looking like congestion, I let a link give a sample only while it had no
+  unanswered ping. In a flood every link has one, so eight workers never gave the twelve samples that open the window, and 0.4% of requests were answered. The simulator,
+  with 48 workers, did not show it. A link now gives up to three.
+- The first pong after a drain is the quickest, so under jitter it read 50 ms for a mean of 200. The slowest of the first four is used.
+- Workers' own copies do not drain, so their queue passed for distance, and the window grew until answers took 3 s. A later drain that shortens the delay at all now resets it.
+
+## A router that is cut off
+
+It must say 503, so that clients go elsewhere. Leases alone were too slow for links that flap every second, so half a second without any pong counts too.
+Its links then come back one at a time, and new requests won the race for them against stranded streams: 11 streams ended in an error behind new work in one run.
+New requests now wait until those streams go on or end.
+
+## Engines that fail at a request
+
+Two failures end a request, with a 502 that SDKs do not retry. My first version counted an engine's 429 and an engine that had already hung, and so gave that 502 to 98 harmless
+requests when all engines were paused. A bridge now hands back whatever cannot have caused the failure.
