@@ -217,12 +217,13 @@ impl Ticket {
                 *waits_as = Some(is_long);
                 state.shares.begin_wait(now, tenant, is_long);
             }
-            let is_excess = is_long && priority == Priority::Interactive && state.blames(tenant);
+            let is_blamed = priority != Priority::Accepted && state.blames(tenant);
+            let is_excess = is_long && priority == Priority::Interactive && is_blamed;
             let priority = if is_excess { Priority::Excess } else { priority };
             let standing = Standing { priority, ..state.shares.standing(now, tenant, is_long) };
             let stranded = || state.stranded.values().any(|&deadline| now < deadline);
             let must_yield = priority != Priority::Accepted && stranded();
-            (standing, Network { must_yield, ..state.window.network(now) })
+            (standing, Network { must_yield, is_blamed, ..state.window.network(now) })
         })
     }
 

@@ -9,7 +9,7 @@ use crate::{TenantTag, Time};
 const RECENT_S: f32 = 2.0;
 /// A tenant's short jobs or its long ones are backlogged if they take so many times their own
 /// service. A crowd that the fleet can carry stays below this.
-const BACKLOGGED_SLOWDOWN: [f32; 2] = [20.0, 5.0];
+const BACKLOGGED_SLOWDOWN: [f32; 2] = [40.0, 5.0];
 
 /// A tenant's short jobs or its long ones. They are kept apart, or one cold prompt would hold up
 /// its tenant's cache hits for seconds.

@@ -207,6 +207,7 @@ impl Window {
         Network {
             is_limited: self.is_limited(),
             must_yield: false,
+            is_blamed: false,
             wants_sample: now >= self.next_sample,
             delay_s: delay_s.max(self.fetch_delay_s - self.distance_s).max(least_s),
             distance_s: self.distance_s,
@@ -221,6 +222,8 @@ pub struct Network {
     /// The router was cut off, and its links come back one at a time. Until the answers that were
     /// stranded go on, new requests leave them those links.
     pub must_yield: bool,
+    /// The request's tenant is overloading the fleet.
+    pub is_blamed: bool,
     pub(super) wants_sample: bool,
     pub(super) delay_s: f32,
     pub(super) distance_s: f32,

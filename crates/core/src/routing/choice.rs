@@ -52,6 +52,8 @@ pub struct Search<'a> {
     pub left: Duration,
     /// Whether a worker should hand the job back if it is much busier than the router thinks.
     pub is_choosy: bool,
+    /// Its tenant is overloading the fleet.
+    pub is_blamed: bool,
     /// It has not looked before.
     pub is_first: bool,
     pub failed: &'a [Slot],
@@ -69,7 +71,14 @@ impl Search<'_> {
     }
 
     fn takes(&self, candidate: &Candidate) -> bool {
-        candidate.estimate.is_within(self.max_wait_s(&candidate.estimate))
+        let estimate = &candidate.estimate;
+        // Shorter jobs could go on passing one another, and leave seconds of work to drain. So all
+        // of them count in an overload, and the dearest are kept out first.
+        let is_full = self.is_blamed
+            && !estimate.compute.is_long
+            && estimate.lane.rivals[0]
+                > QUEUE_S * (1.0 - candidate.tokens.computed as f32 / SHORT_TOKENS as f32);
+        !is_full && estimate.is_within(self.max_wait_s(estimate))
     }
 }
 
@@ -107,6 +116,7 @@ impl Pool {
         let network;
         (choice.search.standing, network) =
             ticket.look(query.now, search.standing.priority, uncached);
+        choice.search.is_blamed = network.is_blamed;
         // A job that is handed back has to be sent twice.
         choice.search.is_choosy &= !network.is_limited;
         let best = choice.best(&network, &is_wanted).map_err(|obstacle| (obstacle, uncached))?;

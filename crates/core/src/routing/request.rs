@@ -478,6 +478,7 @@ impl Request {
             waited: now - self.waiting_since,
             left: self.deadline() - now,
             is_choosy: self.refusals < CHOOSY_REFUSALS,
+            is_blamed: false,
             is_first: self.ticket.is_none(),
             failed: &self.failed,
             needs: needs.as_ref(),
