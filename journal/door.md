@@ -31,6 +31,9 @@ A request goes to the best worker only if that queue is under 0.7 s plus the job
 would mean a recompute to save a short wait. The limit grows with the time held. Without that, a closed loop's new request takes each place
 that frees up, and the ones that wait reach their deadline. It also tells a request when to look again, so this part needs no line.
 
+At first that held even near the deadline. After a pause, idle workers looked slow, and 7 of 40 requests waited for the others until they were refused. Workers that would miss the
+deadline now come last, and a pause of over a second no longer counts as slowness.
+
 ## Telling an overload from a burst
 
 CoDel's test, a queue that has not been empty, would refuse 14 prompts that two engines begin within 7 s. So the test is growth: more requests

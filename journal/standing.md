@@ -30,7 +30,7 @@ These are simulated on 24 workers. *Margin* is a minute's worst condition over i
 | **The same at 20 times for short jobs, and hits pass long jobs at twice the usage** | 0.8, 2.7, 0.8, 1.0, 1.0 | 0.44 s |
 
 As last time, whoever goes second on a full worker bears the whole queue. A crowd's hits must stay ahead of others' cold prompts until they really are a flood.
-At 20 times, three of five fresh crowds held, and one of the others was called backlogged and lost 1,095 requests. So it is 40 times.
+At 20 times, three of five fresh crowds held, and one of the others was called backlogged and lost 1,095 requests. At 40 times, three of five further seeds held, where the target was four. One of the two that missed peaked at 117%.
 
 Weights needed two corrections. A label is fixed when its job is sent, so a starved tenant kept a stale, high one, and a weight of 3 gave 5.7 times the service. Labels now
 decay while their jobs wait. With a memory of 2 s, one cold prompt was as large as the whole signal, and the ratio was 1.5 to 2.2. With 8 s it is 3.0 for short jobs and 2.5 to 3.1

@@ -64,10 +64,15 @@ impl Search<'_> {
     /// The longest wait at a worker that is worth beginning now. It grows as the request is held,
     /// so that newer requests cannot keep passing it.
     fn max_wait_s(&self, estimate: &Estimate) -> f32 {
+        let patience_s = QUEUE_S + estimate.service() + self.waited.as_secs_f32();
+        patience_s.min(self.left_s(estimate))
+    }
+
+    /// The longest wait at a worker that keeps the deadline.
+    fn left_s(&self, estimate: &Estimate) -> f32 {
         let compute = estimate.compute.seconds;
         let counts = compute <= SMALL_PROMPT_S && self.standing.priority != Priority::Accepted;
-        let left = self.left.as_secs_f32() - if counts { compute } else { 0.0 };
-        (QUEUE_S + estimate.service() + self.waited.as_secs_f32()).min(left).max(0.0)
+        (self.left.as_secs_f32() - if counts { compute } else { 0.0 }).max(0.0)
     }
 
     fn takes(&self, candidate: &Candidate) -> bool {
@@ -174,7 +179,7 @@ impl Pool {
 
 impl Choice<'_> {
     /// The worker with the lowest score, if its queue is short enough. A worse one is not taken
-    /// instead, since waiting for the best costs less. A suspect one is the last resort.
+    /// instead, since waiting for the best costs less, unless that would miss the deadline. A suspect one is the last resort.
     fn best(
         &mut self,
         network: &Network,
@@ -209,7 +214,9 @@ impl Choice<'_> {
             it.score += pool.endpoints.read(it.slot, penalty).unwrap_or(0.0);
         }
         let best = |is_suspect| {
-            candidates.iter().filter(|it| it.is_suspect == is_suspect).min_by(|a, b| a.order(b))
+            let is_late = |it: &Candidate| it.estimate.wait() > search.left_s(&it.estimate);
+            let alike = candidates.iter().filter(|it| it.is_suspect == is_suspect);
+            alike.min_by(|a, b| is_late(a).cmp(&is_late(b)).then(a.order(b)))
         };
         let best = [best(false), best(true)].into_iter().flatten();
         let excess = |it: &Candidate| it.estimate.wait() - search.max_wait_s(&it.estimate);

@@ -45,9 +45,9 @@ impl Candidate {
         let estimate = load.estimate(demand);
         let Estimate { copy, compute, link, lane, .. } = estimate;
         // Making way for a long job pays only where a session can take its blocks along.
-        let making_way = f32::from(load.offer.is_none());
-        let mut computing =
-            lane.wait + COMPUTE_WEIGHT * compute.seconds + making_way * lane.overtaken;
+        let (making_way, weight) =
+            if load.offer.is_none() { (1.0, 1.0) } else { (0.0, COMPUTE_WEIGHT) };
+        let mut computing = lane.wait + weight * compute.seconds + making_way * lane.overtaken;
         if !compute.is_long {
             // One short job delays others little, but the rest of its session follows it here. So
             // it answers for the delay that this worker's short jobs cause together.

@@ -44,8 +44,8 @@ impl Efficiency {
         self.worked.add(now, worked.as_secs_f32());
         // One long pause says little about the pace after it, and must not leave an idle worker
         // looking too slow to take anything.
-        const LONGEST_PAUSE_S: f32 = 0.5;
-        self.lost.add(now, lost.as_secs_f32().min(LONGEST_PAUSE_S));
+        const PAUSE: Duration = Duration::from_secs(1);
+        self.lost.add(now, if lost < PAUSE { lost.as_secs_f32() } else { 0.0 });
     }
 
     /// It drifts back to 1 while the worker idles, so that one which was once slow is tried again.

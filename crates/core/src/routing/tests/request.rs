@@ -285,3 +285,13 @@ fn after_a_router_was_cut_off_new_requests_wait_until_its_streams_go_on() {
     rig.step(Input::Update(began(Duration::ZERO)));
     assert!(matches!(new.step(Input::Timer, &mut rig.router).action, Action::Start(_)));
 }
+
+#[test]
+fn a_worse_worker_is_taken_when_the_best_would_miss_the_deadline() {
+    for (latency, chosen) in [(2.0, 0), (20.0, 1)] {
+        let mut rig = Rig::new(2);
+        rig.router.pool.report(Time::ZERO, Slot(0), Load { latency, ..at_pace(1.0) });
+        rig.router.pool.report(Time::ZERO, Slot(1), Load { crowding: 100.0, ..at_pace(1.0) });
+        assert!(matches!(rig.wake(), Action::Start(route) if route.slot == Slot(chosen)));
+    }
+}
