@@ -1,0 +1,217 @@
+//! Finding a request a worker: at first, after a failure, and when its own is silent or slow.
+
+use std::time::Duration;
+
+use super::{
+    Action, Attempt, AttemptError, Demands, Head, Refusal, Request, SILENCE, Step, Surroundings,
+};
+use crate::admission::Overload;
+use crate::routing::{Candidate, Obstacle, Route, Search};
+use crate::scheduler::{Priority, Standing};
+use crate::wire::{EngineResponse, TokenSources};
+
+/// A job leaves a worker that has fallen behind only for one that is this much faster, so a fleet
+/// that is slow all over does not multiply its own work.
+const FASTER: f32 = 1.25;
+/// A request that so many workers have failed at may be what breaks them, and reaches no other.
+const MAX_FAULTS: usize = 2;
+/// So many hand-backs are tried again at once, and only for the wait that was predicted.
+const CHOOSY_REFUSALS: u32 = 2;
+/// How long a new request waits for a worker to appear. It covers a router that wakes from a
+/// pause to find every lease expired.
+const WORKER_GRACE: Duration = Duration::from_secs(1);
+/// The pause before looking for a worker again. An accepted answer takes the shortest, or new
+/// requests would reach a returning worker before it.
+const PAUSE_S: [f32; 2] = [0.05, 0.25];
+
+impl Request {
+    /// The fault may be the engine's or the request's, so one other engine is asked. After that the
+    /// client gets the error as it is.
+    pub(super) fn erred(
+        &mut self,
+        response: EngineResponse,
+        router: &mut impl Surroundings,
+    ) -> Step {
+        self.faults.extend(self.attempt.as_ref().map(|attempt| attempt.slot));
+        let faults = self.faults.clone();
+        if faults.len() < MAX_FAULTS
+            && let Ok(route) = self.route(router, |it| !faults.contains(&it.slot))
+        {
+            return Step { ended: Some(AttemptError::Failed), action: Action::Start(route) };
+        }
+        let EngineResponse { status, content_type, body } = response;
+        let relay = Some((status, content_type));
+        self.head = Some(Head { sources: TokenSources::default(), relay });
+        self.demands.output = 0..0;
+        Step { ended: None, action: Action::Relayed(body) }
+    }
+
+    /// Ends the attempt, and makes another if there is hope.
+    pub(super) fn retry(&mut self, error: AttemptError, router: &mut impl Surroundings) -> Step {
+        let Some(Attempt { slot, .. }) = self.attempt.take() else {
+            let refusal = self.obstacle.map_or(Refusal::Late, Refusal::Held);
+            return Step { ended: None, action: refuse(refusal, router) };
+        };
+        self.refusals += u32::from(error == AttemptError::Refused);
+        match error {
+            AttemptError::Refused => {
+                self.full = Some(slot).filter(|_| self.refusals > CHOOSY_REFUSALS)
+            }
+            // A client could otherwise go ahead of every tenant by not reading.
+            AttemptError::Unread => self.demands.share.priority = Priority::Batch,
+            _ => self.failed.push(slot),
+        }
+        let is_engine = router.query(|pool, _| pool.catalog().is_some());
+        self.faults.extend((is_engine && error == AttemptError::Failed).then_some(slot));
+        let action = if router.now() >= self.deadline() {
+            refuse(Refusal::Late, router)
+        } else if self.is_bound_to_engine() {
+            Action::Refuse(Refusal::Broken)
+        } else if self.faults.len() >= MAX_FAULTS {
+            Action::Refuse(Refusal::Harmful)
+        } else {
+            self.head.take_if(|head| head.relay.is_some());
+            // Each try is an order on the network, so only the first few follow one another at once.
+            match self.full.is_some() || self.failed.len() > CHOOSY_REFUSALS as usize {
+                true => self.hold(Obstacle::Workers { excess_s: 0.0 }, 0, router),
+                false => self.place(router),
+            }
+        };
+        Step { ended: Some(error), action }
+    }
+
+    fn route(
+        &mut self,
+        router: &mut impl Surroundings,
+        is_wanted: impl Fn(&Candidate) -> bool,
+    ) -> Result<Route, (Obstacle, u32)> {
+        let (now, Demands { rank, share, needs, .. }) = (router.now(), &self.demands);
+        let search = Search {
+            rank: *rank,
+            standing: Standing { priority: share.priority, ..Standing::default() },
+            waited: now - self.waiting_since,
+            left: self.deadline() - now,
+            is_choosy: self.refusals < CHOOSY_REFUSALS,
+            is_blamed: false,
+            is_first: self.ticket.is_none(),
+            failed: &self.failed,
+            needs: needs.as_ref(),
+        };
+        let route = router.query(|pool, query| {
+            let enter = || pool.door.enter(now, query.tenant.tag(), share.weight);
+            pool.route(query, search, self.ticket.get_or_insert_with(enter), is_wanted)
+        });
+        if matches!(route, Err((Obstacle::NoWorker, _))) && self.head.is_some() {
+            self.set_stranded(true);
+        }
+        let route = route?;
+        let fair_time = if self.is_blamed(now) { Duration::MAX } else { route.fair_time };
+        let (slot, own) = (route.slot, Duration::ZERO);
+        self.attempt =
+            Some(Attempt { slot, heard: now, owed_from: None, fair_time, own, token_time: None });
+        self.obstacle = None;
+        Ok(route)
+    }
+
+    pub(super) fn place(&mut self, router: &mut impl Surroundings) -> Action {
+        let full = self.full.take();
+        match self.route(router, |it| Some(it.slot) != full) {
+            Ok(route) => Action::Start(route),
+            Err((obstacle, tokens)) => self.hold(obstacle, tokens, router),
+        }
+    }
+
+    /// Keeps a request that lacks so many tokens at the door, unless it is to be refused.
+    pub(super) fn hold(
+        &mut self,
+        obstacle: Obstacle,
+        tokens: u32,
+        router: &mut impl Surroundings,
+    ) -> Action {
+        let now = router.now();
+        let ticket = self.ticket.as_ref().expect("it has looked for a worker");
+        if obstacle != Obstacle::Network {
+            ticket.step_aside(now);
+        }
+        let is_new = self.head.is_none();
+        let pause_s = match obstacle {
+            // This router may be cut off, and the client is better off at another.
+            Obstacle::NoWorker
+                if is_new && now >= self.waiting_since.max(self.woke) + WORKER_GRACE =>
+            {
+                return Action::Refuse(Refusal::Held(obstacle));
+            }
+            Obstacle::NoWorker | Obstacle::Stranded => 0.0,
+            _ if ticket.hold(now, tokens) >= Overload::PATIENCE && self.is_blamed(now) => {
+                return refuse(Refusal::Shed(obstacle), router);
+            }
+            // The queue shortens as fast as the wait that the request will accept grows.
+            Obstacle::Workers { excess_s } if excess_s > 0.0 => excess_s / 2.0,
+            Obstacle::Workers { .. } if !is_new => 0.0,
+            _ => f32::MAX,
+        };
+        self.obstacle = Some(obstacle);
+        self.retry_at = now + Duration::from_secs_f32(pause_s.clamp(PAUSE_S[0], PAUSE_S[1]));
+        Action::Wait
+    }
+
+    /// Moves the job if another worker is `better`. If none is, the attempt goes on: it may only be
+    /// held up, and starting again would add to whatever holds it up.
+    fn leave(
+        &mut self,
+        error: AttemptError,
+        router: &mut impl Surroundings,
+        is_better: impl Fn(&Candidate) -> bool,
+    ) -> Step {
+        let slot = self.attempt.as_ref().map(|attempt| attempt.slot);
+        self.failed.extend(slot);
+        match self.route(router, |it| Some(it.slot) != slot && is_better(it)) {
+            Ok(route) => {
+                self.head.take_if(|head| head.relay.is_some());
+                Step { ended: Some(error), action: Action::Start(route) }
+            }
+            Err((obstacle, _)) => {
+                self.failed.pop();
+                if obstacle == Obstacle::NoWorker && self.head.is_none() {
+                    return self.retry(error, router);
+                }
+                self.ticket.iter().for_each(|ticket| ticket.step_aside(router.now()));
+                self.retry_at = router.now() + Duration::from_secs_f32(2.0 * PAUSE_S[0]);
+                Step { ended: None, action: Action::Wait }
+            }
+        }
+    }
+
+    pub(super) fn leave_silent(&mut self, router: &mut impl Surroundings) -> Step {
+        let now = router.now();
+        let Attempt { slot, heard, .. } =
+            *self.attempt.as_ref().expect("only an attempt falls silent");
+        router.query(|pool, _| pool.suspect(now, slot));
+        self.leave(AttemptError::Silent, router, |it| !it.is_suspect || now - heard >= 2 * SILENCE)
+    }
+
+    /// `left` is the delay that the worker expects, if the job stays.
+    pub(super) fn leave_slow(&mut self, left: Duration, router: &mut impl Surroundings) -> Step {
+        let (now, is_bound) = (router.now(), self.is_bound_to_engine());
+        let Some(attempt) = self.attempt.as_mut().filter(|_| !is_bound) else {
+            return Step { ended: None, action: Action::Wait };
+        };
+        attempt.heard = now;
+        let (pace, is_engine) =
+            router.query(|pool, _| (pool.pace(attempt.slot), pool.catalog().is_some()));
+        self.leave(AttemptError::Slow, router, |it| {
+            // An engine lags for want of a seat, so what counts is whether another has one.
+            let has_seat = is_engine && 4.0 * it.estimate.wait() < left.as_secs_f32();
+            (has_seat || it.pace >= FASTER * pace)
+                && !it.is_suspect
+                && it.estimate.first_token() < left.as_secs_f32()
+        })
+    }
+}
+
+/// A router that cannot reach its workers says so, whatever else that has led to. Its client can
+/// then go to another at once.
+fn refuse(refusal: Refusal, router: &mut impl Surroundings) -> Action {
+    let is_in_reach = router.query(|pool, query| pool.is_in_reach(query.now, query.leases));
+    Action::Refuse(if is_in_reach { refusal } else { Refusal::Held(Obstacle::NoWorker) })
+}
