@@ -267,13 +267,15 @@ impl Ticket {
 
     /// Notes that a request of so many tokens has to wait. Returns for how long it has.
     pub fn hold(&self, now: Time, tokens: u32) -> Duration {
-        self.door.at(now, |State { entries, shares, overload, held, .. }| {
+        self.door.at(now, |State { entries, shares, overload, window, held, .. }| {
             let entry = &mut entries[self.key];
             let (since, _) = *entry.held.get_or_insert_with(|| {
                 let is_long = entry.waits_as == Some(true);
                 shares.hold_long(now, entry.tenant, is_long.into());
                 *held += 1;
-                overload.held(now, entry.tenant, FIXED_TOKENS + tokens);
+                if !window.is_measuring(now) {
+                    overload.held(now, entry.tenant, FIXED_TOKENS + tokens);
+                }
                 (now, is_long)
             });
             now - since

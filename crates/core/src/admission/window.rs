@@ -77,6 +77,12 @@ impl Window {
         self.limit.is_some()
     }
 
+    /// Whether the limit is new, and the delay not yet told from distance. That takes a few round trips.
+    pub fn is_measuring(&self, now: Time) -> bool {
+        let is_first = |it: &Limit| it.delay_before_s == 0.0 && now - it.drained < MEMORY;
+        self.limit.as_ref().is_some_and(|it| it.draining.is_some() && is_first(it))
+    }
+
     fn is_silent(&self, now: Time) -> bool {
         let most = self.least + Duration::from_secs_f32(2.0 * TARGET_S + self.distance_s);
         self.is_limited() && self.silent_since.is_some_and(|since| now - since > most)

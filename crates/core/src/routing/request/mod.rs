@@ -240,7 +240,8 @@ impl Request {
         let in_line = self.ticket.as_ref().filter(|_| self.obstacle == Some(Obstacle::Network));
         let is_called = in_line.is_some_and(|ticket| ticket.is_called(waker));
         self.retry_at = if is_called { Time::ZERO } else { self.retry_at };
-        is_called
+        // A call that the next step would ignore must not keep its caller from sleeping.
+        is_called && self.wake_at() == Time::ZERO
     }
 
     pub fn step(&mut self, input: Input, router: &mut impl Surroundings) -> Step {
@@ -325,6 +326,11 @@ impl Request {
             }
         }
         if let Update::Began { .. } | Update::RelayHead { .. } = update {
+            // A bridge waits only briefly for a prompt, and has gone on without it.
+            if self.attempt.as_mut().and_then(|it| it.owed_from.take()).is_some() {
+                self.obstacle = None;
+                self.ticket.iter().for_each(|ticket| ticket.step_aside(now));
+            }
             let is_engine = matches!(update, Update::RelayHead { .. });
             let steps = if is_engine { ENGINE_STEPS } else { Duration::ZERO };
             self.ticket.iter().for_each(|ticket| ticket.served(now, steps));

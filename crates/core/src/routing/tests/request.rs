@@ -295,3 +295,28 @@ fn a_worse_worker_is_taken_when_the_best_would_miss_the_deadline() {
         assert!(matches!(rig.wake(), Action::Start(route) if route.slot == Slot(chosen)));
     }
 }
+
+#[test]
+fn a_stream_that_begins_while_its_prompt_waits_for_the_window_leaves_the_line() {
+    let mut rig = Rig::new(8);
+    let (rank, share, extra_wait, needs) = Default::default();
+    let demands = Demands { rank, share, extra_wait, output: 0..9, is_streamed: true, needs };
+    rig.request = Request::new(Time::ZERO, demands);
+    rig.start(Input::Timer);
+    // No ping is answered, so the window closes.
+    let mut others = Vec::new();
+    while rig.router.pool.door.held() == 0 {
+        rig.router.now += SECOND / 50;
+        _ = others
+            .push_mut(request(rig.router.now, Duration::ZERO))
+            .step(Input::Timer, &mut rig.router);
+    }
+    assert!(matches!(rig.step(Input::Update(Update::NeedTokens)), Action::Wait));
+    let (status, content_type, sources) = Default::default();
+    rig.step(Input::Update(Update::RelayHead { status, content_type, sources }));
+    drop(others);
+    rig.router.now += 3 * SECOND;
+    _ = request(rig.router.now, Duration::ZERO).step(Input::Timer, &mut rig.router);
+    assert!(!rig.request.is_called(std::task::Waker::noop()));
+    assert!(matches!(rig.step(Input::Timer), Action::Wait));
+}
