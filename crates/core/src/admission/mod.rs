@@ -297,6 +297,11 @@ impl Ticket {
         };
     }
 
+    /// Calls those in line for whom time alone has made room.
+    pub fn keep_line_moving(&self, now: Time) {
+        self.door.at(now, State::call);
+    }
+
     /// Gives up the request's place in line, or its call.
     pub fn step_aside(&self, now: Time) {
         self.door.at(now, |state| {

@@ -93,6 +93,8 @@ struct Choice<'a> {
     query: &'a Query<'a>,
     survey: Survey,
     search: Search<'a>,
+    /// Workers keep handing the job back, so even a short one is worth a wide search.
+    is_hard: bool,
     slots: Arc<Vec<Slot>>,
     rng: fastrand::Rng,
 }
@@ -104,7 +106,7 @@ impl Pool {
             (rng.fork(), Arc::clone(slots))
         };
         let survey = self.survey(query, search.rank, rng.u64(..));
-        Choice { pool: self, query, survey, search, slots, rng }
+        Choice { pool: self, query, survey, search, is_hard: !search.is_choosy, slots, rng }
     }
 
     /// Places a request on a worker that is wanted, and counts it there until that reports again.
@@ -238,8 +240,8 @@ impl Choice<'_> {
     /// The holders, the producers, and the least busy of a sample of the rest.
     fn candidates(&mut self) -> Vec<Candidate> {
         let own = self.survey.holders.first().map_or(0, |&(_, held)| held);
-        let is_thorough = self.query.tokens as u32 - own * BLOCK_TOKENS as u32 >= SHORT_TOKENS
-            || !self.search.is_choosy;
+        let is_thorough =
+            self.query.tokens as u32 - own * BLOCK_TOKENS as u32 >= SHORT_TOKENS || self.is_hard;
         let sample = shortlist(self.sample().take(SAMPLES[usize::from(is_thorough)]));
         let mut workers = self.survey.holders.clone();
         for other in self.survey.producers.iter().map(|producer| (producer.slot, 0)).chain(sample) {

@@ -244,6 +244,14 @@ impl Request {
         is_called && self.wake_at() == Time::ZERO
     }
 
+    /// Whether it waits for the window to place it, and has not been called. Its timer then needs no
+    /// lookup.
+    pub fn is_in_line(&self) -> bool {
+        self.obstacle == Some(Obstacle::Network)
+            && self.attempt.is_none()
+            && self.retry_at != Time::ZERO
+    }
+
     pub fn step(&mut self, input: Input, router: &mut impl Surroundings) -> Step {
         let now = router.now();
         self.note_stall(router.stall(now));
@@ -255,6 +263,7 @@ impl Request {
                     Ok(self.resend(slot, from, router))
                 }
                 Some(_) => return self.leave_silent(router),
+                None if self.is_in_line() => Ok(self.stay_in_line(router)),
                 None => Ok(self.place(router)),
             },
             Input::Update(Update::Lagging(left)) => return self.leave_slow(left, router),

@@ -121,6 +121,16 @@ impl Request {
         }
     }
 
+    /// The window may be shut because the router is short of CPU, so those in line must not use it
+    /// up in searching. They only make sure that there are still workers to wait for.
+    pub(super) fn stay_in_line(&mut self, router: &mut impl Surroundings) -> Action {
+        if !router.query(|pool, query| pool.is_in_reach(query.now, query.leases)) {
+            return self.place(router);
+        }
+        self.ticket.iter().for_each(|ticket| ticket.keep_line_moving(router.now()));
+        self.hold(Obstacle::Network, 0, router)
+    }
+
     /// Keeps a request that lacks so many tokens at the door, unless it is to be refused.
     pub(super) fn hold(
         &mut self,

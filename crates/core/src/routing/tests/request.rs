@@ -320,3 +320,40 @@ fn a_stream_that_begins_while_its_prompt_waits_for_the_window_leaves_the_line() 
     assert!(!rig.request.is_called(std::task::Waker::noop()));
     assert!(matches!(rig.step(Input::Timer), Action::Wait));
 }
+
+/// Sends orders whose pings only one worker answers, until a request has to wait for the window.
+fn in_line() -> Rig {
+    let mut rig = Rig::new(64);
+    while !rig.request.is_in_line() {
+        rig.router.now += SECOND / 500;
+        assert!(rig.router.now < Time::ZERO + SECOND, "the window never shut");
+        rig.router.pool.pong(rig.router.now, Slot(0), rig.router.now);
+        rig.request = request(rig.router.now, Duration::ZERO);
+        rig.step(Input::Timer);
+    }
+    rig
+}
+
+#[test]
+fn a_request_in_line_looks_at_no_worker_until_it_is_called() {
+    let mut rig = in_line();
+    // A search would find them full, and take the request out of the line.
+    rig.report_all(&full());
+    while !rig.request.is_called(std::task::Waker::noop()) {
+        rig.router.now = rig.request.wake_at();
+        assert!(matches!(rig.step(Input::Timer), Action::Wait) && rig.request.is_in_line());
+        rig.router.pool.pong(rig.router.now, Slot(0), rig.router.now);
+    }
+    rig.report_all(&at_pace(1.0));
+    assert!(!rig.request.is_in_line());
+    rig.start(Input::Timer);
+}
+
+#[test]
+fn a_request_in_line_notices_that_the_workers_are_gone() {
+    let mut rig = in_line();
+    let since = rig.router.now;
+    (0..64).for_each(|slot| rig.router.pool.leave(Slot(slot)));
+    assert!(matches!(rig.wake(), Action::Refuse(Refusal::Held(Obstacle::NoWorker))));
+    assert!(rig.router.now - since < 2 * SECOND);
+}

@@ -87,7 +87,7 @@ impl Driver {
                 Some(input) => input,
                 None => self.input().await,
             };
-            if may_route(&input) {
+            if may_route(&input) && !self.state.is_in_line() {
                 let Context { shared, request, .. } = &self.context;
                 let locating = shared.directory.locate(request.prompt.keys(), request.arrived);
                 _ = tokio::time::timeout(self.state.deadline() - clock::now(), locating).await;
