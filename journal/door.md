@@ -70,7 +70,7 @@ The window no longer keeps shares or a bias by size. It finds distance by draini
   unanswered ping. In a flood every link has one, so eight workers never gave the twelve samples that open the window, and 0.4% of requests were answered. The simulator,
   with 48 workers, did not show it. A link now gives up to three.
 - The first pong after a drain is the quickest, so under jitter it read 50 ms for a mean of 200. The slowest of the first four is used.
-- Workers' own copies do not drain, so their queue passed for distance, and the window grew until answers took 3 s. A later drain that shortens the delay at all now resets it.
+- Workers' own copies do not drain, so their queue passed for distance, and the window grew until answers took 3 s. A later drain that shortens the delay at all now halves it.
 - Requests that were held while distance was being measured counted as an overload, and 37 were shed when a round trip grew to 400 ms in front of engines. They no longer count.
 - A bridge waits only 0.5 s for a prompt, so a stream could begin while its prompt was still in line. When its turn came it was woken, had nothing to do, and was woken again. That spin
   stopped a whole router for 8 s. Only the fault check with bridges and delay together found it.

@@ -77,10 +77,10 @@ impl Window {
         self.limit.is_some()
     }
 
-    /// Whether the limit is new, and the delay not yet told from distance. That takes a few round trips.
+    /// Whether the queues are draining, to tell their delay from distance. That takes a few round trips.
     pub fn is_measuring(&self, now: Time) -> bool {
-        let is_first = |it: &Limit| it.delay_before_s == 0.0 && now - it.drained < MEMORY;
-        self.limit.as_ref().is_some_and(|it| it.draining.is_some() && is_first(it))
+        let draining = self.limit.as_ref().and_then(|it| it.draining.as_ref());
+        draining.is_some_and(|&(since, _)| now - since < MEMORY)
     }
 
     fn is_silent(&self, now: Time) -> bool {
@@ -115,10 +115,10 @@ impl Window {
             let before_s = round_trip_s(self.distance_s);
             // These were the quicker half, so their slowest has about the median delay.
             let delay = met.into_iter().max().unwrap_or_default();
-            // Workers' own traffic does not drain, so a delay that fell at all is a queue's.
+            // Workers' own traffic does not drain, so a delay that fell at all is partly a queue's.
             let has_fallen = delay.as_secs_f32() < 0.9 * limit.delay_before_s;
             self.distance_s =
-                if has_fallen { 0.0 } else { delay.as_secs_f32().min(MOST_DISTANCE_S) };
+                delay.as_secs_f32().min(MOST_DISTANCE_S) / if has_fallen { 2.0 } else { 1.0 };
             limit.work *= round_trip_s(self.distance_s) / before_s;
             (limit.drained, limit.arrived) = (now, (0, now + delay));
         }
