@@ -180,8 +180,10 @@ def test_a_prompt_in_one_of_llama_cpps_slots_earns_no_credit_while_it_is_in_use(
 def test_an_idle_llama_cpp_is_watched_without_taking_a_slot(fleet):
     engine = fleet.join("e", Engine([LLAMA], heeds_salts=False))
     fleet.await_ready()
-    eventually(lambda: "/slots" in engine.paths, "a check of the scheduler")
-    assert [1] not in [prompt for _, prompt in engine.cache]
+    # The trials at the start send prompts of their own.
+    prompts, checks = len(engine.cache), engine.paths.count("/slots")
+    eventually(lambda: engine.paths.count("/slots") > checks, "a check of the scheduler")
+    assert len(engine.cache) == prompts
 
 
 def test_a_dead_engines_requests_are_no_longer_shown(fleet):
