@@ -278,6 +278,7 @@ impl Ticket {
                 }
                 (now, is_long)
             });
+            overload.still_held(now - since);
             now - since
         })
     }

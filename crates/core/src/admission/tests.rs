@@ -156,3 +156,19 @@ fn links_that_keep_going_down_are_told_from_congested_ones() {
     path.run(5, STEP / 2);
     assert!(!path.door.is_cut_off(path.now));
 }
+
+#[test]
+fn usual_traffic_behind_another_routers_burst_is_an_overload_only_if_it_waits_for_long() {
+    let (mut overload, tenant, mut now) = (Overload::default(), TenantTag(0), Time::ZERO);
+    for step in 0..1300 {
+        now += 10 * STEP;
+        match step < 1000 {
+            true => overload.passed(now, tenant, 1, false),
+            false => overload.held(now, tenant, 1),
+        }
+        overload.still_held(1500 * STEP);
+        assert!(!overload.blames(now, tenant));
+    }
+    overload.still_held(2000 * STEP);
+    assert!(overload.blames(now, tenant));
+}
