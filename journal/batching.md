@@ -36,8 +36,13 @@ We first used slices of 2 s until hits had been seen to wait twice. That costs e
 of 20 s never got past them. Now the rate of hits alone decides, unless hits are seen to pass within the engine.
 
 With `--long-prefill-token-threshold 1024` at 120 requests/s, slices gave an extra wait of 0.19 s at p90 and whole
-prompts 0.32 s, but cold prompts just missed their 3 s with slices and met it whole. Neither wins, so the engine's own
-means is used where it is seen. Short slices hide it, so under busy editor traffic such an engine is still sliced.
+prompts 0.32 s, but cold prompts just missed their 3 s with slices and met it whole. So the engine's own means is used
+where it has one. We first waited to see that in traffic, but short slices hide it, and a warm-up with no hits never shows it.
+
+Now the bridge tries once before it serves: 0.8 s of cold prompt, and one token 0.1 s behind it. Hits pass if the small one takes under
+half as long. A fixed 8,192 tokens at the first idle moment was tried before; it would stall a CPU engine for many seconds and can meet
+real requests. On `chunked` engines at 128 requests/s, cold prompts missed their 3 s (3.45 s) when sliced and met it whole, while p90 rose from
+0.18 to 0.42 s. The gain is one step of about 12%.
 
 vLLM's `priority` was read and not used. Running requests get a step's budget first, so it does not let a hit pass a
 prompt that has begun.
@@ -71,6 +76,34 @@ requests, so many routers replicate later than one.
 
 Holding hits back while a crowd's prefix is computed made the crowd's p99 worse (3.5 s against 2.9 s), and was not kept.
 
+## A store behind the engines
+
+Over workers that read a shared store, agents' turns waited 1.07 s at p90 where SMG's waited 0.36 s. There were three causes.
+
+- The bridge sliced for nothing, as above.
+- The benchmark's engine counted each slice as a reuse, and so kept the wrong blocks. It now ignores slices.
+- A session that had left every engine's memory looked cold, since the store publishes no events. Its read of a second counted as six seconds of
+  computing, which drove that engine's other sessions away. Routers now remember which chunks they have sent, and the bridge
+  counts those as reads for as long as they turn out to hit. A bridge's own memory would not do, as a session can return anywhere.
+
+With all three changed, 640 sessions on eight workers waited 0.15 s at p90, against SMG's 0.17 s and plain hashing's 0.10 s. We did not measure the
+three apart. On three other seeds the routers are level at p90, but we still read 10 to 35% more from the store than SMG in most runs, because some turns move.
+
+Our first version had one verdict on whether the store hits. A store that takes only evicted blocks then made every move look like a read, and
+the fleet computed 1.35 times the never-seen tokens. With one verdict for evicted blocks and one for held ones it computes 1.0 to 1.04 times,
+though on other seeds and at lower loads.
+
+## A quiet tenant
+
+Two engines, three times overloaded by 1, 5 or 50 tenants with cold prompts, tiny prompts or long answers, beside one that sends two hits a second.
+
+| What the quiet tenant met | Why | Change |
+|---|---|---|
+| Beside 50, hits waited 1.9 s at p50 | A hit's service is 3 ms and a busy engine's steps take 300, so it always counted as backlogged | The door excuses 0.4 s of each wait for an engine: 0.15 s |
+| Beside 5 that fill the seats, a fifth were refused | The door held it for the whole queue's wait, though it gets the next seat | Only heavy tenants are held for that: none refused |
+| Beside 50 that fill the seats, 23 to 58% were refused | Probably because its waiting requests make it count as heavy | Not solved |
+| Beside 50 with tiny prompts, an eighth were refused in one run of six | Not known | None |
+
 ## Seats
 
 Only SGLang tells its seats. Otherwise an engine counts as full when it reports more requests waiting than the bridge
@@ -91,7 +124,7 @@ moved. The bridge now reports its rate in the routers' tokens.
 
 - llama.cpp fails the live check's 14 streams: 13 were refused where round robin answered all, slowly. Each slot computes a shared
   prefix again, and served credit does not know that. A step's allowance now assumes a miss there, but routing does not.
-- Over workers that read a shared store, agents' conversations wait 1.07 s at p90 where SMG's wait 0.36 s. We did not find out why.
+- The bridge learns one rate, though prefill slows with the context. Its predictions for long contexts are too short.
 - No GPU was run, so the cost of a slice in a real front end is unknown.
 - An unstreamed answer hides its first token, so the queue moves on by its estimate, or when the engine reports none waiting.
 - Copying a prefix between engines through `NixlConnector` was not tried. It is the only way left to gain on agents'

@@ -150,3 +150,32 @@ router a layout file, after which its own metrics showed hits.
 
 We expected a prefill threshold to help every router alike. It nearly doubled Dynamo's steady rate and left ours where it was, since
 slices already did that job. Our limit there is the cold prompts' own wait, so longer slices or none are the first thing to try.
+
+The bridge has since stopped slicing on such engines, and is level with Dynamo or a step ahead.
+
+## Bracketing every setting
+
+The first headline, 1.5 times, rested on single runs in which Dynamo was never tried above 132 requests/s, and on sessions only at 480. The
+engine's prefill also ran at one pace whatever the context. We gave it attention's cost, tuned the peers again on seed 1, and ran fixed
+ladders on three new seeds.
+
+With that cost, one seed's recorded conversations had an extra wait of 3.75 s at p99 by arithmetic alone, with every hit and no queue. Changing the
+measure would have made runs incomparable, so sessions run on an engine with twice the arithmetic.
+
+| Traffic, on `chunked` | Setting | Computed over never-seen tokens | Extra wait |
+|---|---|--:|---|
+| 320 sessions | Dynamo, credit 1.3 / 2.5 / 4 / 8 / 100 | 1.55 / 1.27 / 1.15 / 1.44 / 1.02 | p99 7.3 / 6.0 / 3.3 / 5.4 / 5.1 s |
+| | SMG, threshold 0.8 / 0.5 / 0.3 | 1.23 / 1.13 / 1.07 | p99 9.2 / 8.7 / 8.9 s |
+| | vllm-router | 3.69 | p99 11.5 s |
+| Steady at 110 requests/s | Dynamo, credit 2.5 / 5 | 1.03 / 1.76 | p90 0.33 / 4.0 s |
+| Flash crowd at 34 requests/s, for 30 s | Dynamo, credit 2.5 | 1.16 | p90 2.7 s |
+| | With credit decay 1 | 3.54 | p90 2.5 s |
+| | With a weight of 50,000 / 300,000 for each request | 2.79 / 5.09 | p90 3.7 / 4.2 s |
+
+The old figures flattered us on sessions. We had published 2.5 and 1.3 times, against settings that were chosen for editor traffic. With
+settings of their own, both Dynamo and SMG hold 320 sessions on `chunked` engines.
+
+Holding is not monotonic. A run of sessions has 200 to 1,200 requests, so a handful of large prompts decides its p99, and a peer can fail at 80 sessions and
+hold 320. In a flash crowd on `chunked` engines, the crowd's first prompt alone takes nearly the 3 s that p99 allows. Reporting the highest load that
+held favours whoever is luckier, so the page lists every step. We failed the first step of that crowd on all three seeds. We suspect the rate that
+bridges learn in the accelerated warm-up, and did not prove it.
