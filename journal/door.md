@@ -48,6 +48,7 @@ held than let go, in two periods of a second. Every part of that rule came from 
 | Stay in overload at any growth over 5% | The backlog after a flood kept it going for 5 s, and 90% were answered against a limit of 95%. It now ends when growth falls to a quarter |
 | Any growth in the second period | A router that woke from a pause let in a burst, and the other routers shed 79 requests. The second period must have half the first's growth |
 | Growth alone | That still shed after such a pause in 2 short fault runs of 14, since all of a router's usual traffic is held for a while. The queue must also grow by more than that traffic, or hold one request for 2 s |
+| 2 s for any held request | The short fault run then failed on a quiet machine: 16 refusals with room, at the router that had not paused. Workers need about 4 s for a woken router's 500 requests, so a wait for workers must last 6 s. With 6 s for the network too, the unit test of a shortage failed |
 | A short job counts only the shorter ones ahead of it | Each size of job filled the limit in turn, so workers held 3 to 4 s after a flood. Draining that looked like a second overload in 1 flood of 15. In an overload all short work now counts, and answers rose from 1.2 to 1.3 times the sustained rate |
 
 A blamed tenant's long jobs go behind everyone else's. Without that, a flood of unique prompts put the others' p90 at 1.6 s, against 0.2 s.

@@ -35,6 +35,9 @@ const FIXED_TOKENS: u32 = 512;
 /// A line this long cannot run dry before new requests are ready to join it.
 const AMPLE_LINE: usize = 64;
 
+/// So much of a wait for workers may be for what another router let in when it woke from a pause.
+const LONGEST_BURST: Duration = Duration::from_secs(4);
+
 /// A tenant's claim on the fleet.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Share {
@@ -278,7 +281,8 @@ impl Ticket {
                 }
                 (now, is_long)
             });
-            overload.still_held(now - since);
+            let excused = if entry.place.is_some() { Duration::ZERO } else { LONGEST_BURST };
+            overload.still_held((now - since).saturating_sub(excused));
             now - since
         })
     }

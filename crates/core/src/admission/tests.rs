@@ -172,3 +172,23 @@ fn usual_traffic_behind_another_routers_burst_is_an_overload_only_if_it_waits_fo
     overload.still_held(2000 * STEP);
     assert!(overload.blames(now, tenant));
 }
+
+#[test]
+fn a_wait_for_workers_outlasts_another_routers_burst_before_it_shows_an_overload() {
+    let (door, mut now) = (Door::default(), Time::ZERO);
+    for _ in 0..1000 {
+        now += 10 * STEP;
+        door.enter(now, TenantTag(0), 1.0).sent(now, 200, 0.01, None);
+    }
+    let (began, mut held) = (now, Vec::new());
+    while held.first().is_none_or(|first: &Ticket| !first.is_blamed(now)) {
+        assert!(now - began < 7000 * STEP);
+        now += 10 * STEP;
+        let ticket = door.enter(now, TenantTag(0), 1.0);
+        ticket.look(now, Priority::Interactive, 200);
+        ticket.hold(now, 200);
+        held.push(ticket);
+        held[0].hold(now, 200);
+    }
+    assert!(now - began >= 6000 * STEP);
+}
