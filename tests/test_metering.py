@@ -111,7 +111,9 @@ def test_so_is_a_notice_that_comes_with_the_end_of_an_http2_connection(tmp_path)
         url = urlsplit(cluster.routers[0].url)
         with socket.create_connection((url.hostname, url.port)) as connection:
             connection.sendall(opening)
-            connection.recv(1)
+            # A router that still owes its acknowledgement of the settings would fail to write that.
+            acknowledged = frame(4, 1, 0, b"")
+            eventually(lambda: acknowledged in connection.recv(999, socket.MSG_PEEK), "settings")
             # Paused, so that it reads the notice and the end together.
             os.kill(cluster.routers[0].pid, signal.SIGSTOP)
             connection.sendall(notice)
