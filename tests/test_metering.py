@@ -111,14 +111,19 @@ def test_so_is_a_notice_that_comes_with_the_end_of_an_http2_connection(tmp_path)
         url = urlsplit(cluster.routers[0].url)
         with socket.create_connection((url.hostname, url.port)) as connection:
             connection.sendall(opening)
-            # A router that still owes its acknowledgement of the settings would fail to write that.
-            acknowledged = frame(4, 1, 0, b"")
-            eventually(lambda: acknowledged in connection.recv(999, socket.MSG_PEEK), "settings")
+            connection.recv(1)
             # Paused, so that it reads the notice and the end together.
             os.kill(cluster.routers[0].pid, signal.SIGSTOP)
             connection.sendall(notice)
         os.kill(cluster.routers[0].pid, signal.SIGCONT)
         assert [line["outcome"] for line in eventually(log, "its line")] == ["answered"]
+
+        # This client has gone before the router can acknowledge its settings.
+        os.kill(cluster.routers[0].pid, signal.SIGSTOP)
+        with socket.create_connection((url.hostname, url.port)) as connection:
+            connection.sendall(opening + notice)
+        os.kill(cluster.routers[0].pid, signal.SIGCONT)
+        assert eventually(lambda: log()[1:], "a second line")[0]["outcome"] == "answered"
 
 
 def test_a_log_that_hangs_is_reported_at_once_and_again_when_its_lines_are_lost(tmp_path):

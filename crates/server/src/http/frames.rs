@@ -177,8 +177,15 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Paced<'_, S> {
         cx: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let written = ready!(Pin::new(&mut self.socket).poll_write_vectored(cx, slices))?;
-        let (mut state, mut left) = (self.traffic.state.lock(), written);
+        let written = ready!(Pin::new(&mut self.socket).poll_write_vectored(cx, slices));
+        let mut state = self.traffic.state.lock();
+        // A failed write ends the connection too, so it also waits for a turn of its own.
+        if written.is_err() && state.may_read < TURN_BYTES {
+            cx.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        let written = written?;
+        let mut left = written;
         state.is_unflushed = true;
         for slice in slices {
             let slice = &slice[..left.min(slice.len())];
