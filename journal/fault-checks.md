@@ -118,6 +118,34 @@ No long run passed between 674b11b and 4998ff3. Of 12 runs before 674b11b, with 
 and one on a starved harness. None of the 12 gave a wrong answer or a block across tenants. Their narrowest margins were service after a flood or a router's pause
 (95.0 to 95.3%, against 95%) and a wait of 9.75 s, since a token that a `stop` string holds back can add 0.65 s to the deadline.
 
+## The last check of 7a986ac
+
+A model that wrote none of the product or the harness ran eleven modes, once each, on machines of their own. The figures are on the pages for
+[faults](../docs/benchmarks/faults.md#results) and [congestion](../docs/benchmarks/congestion.md). Six runs held and five did not. The code was frozen, so **none of this is fixed**.
+`--profile full` was not run. With a machine for each run, no wait passed 9.46 s, where 4998ff3's shared machine had given 15 over the limit.
+
+| Finding | How often | What the record shows |
+|---|---|---|
+| A stream with `stop` strings gets a 200 and then an error, with no text | 4 in 1,796,965 | The first token came just before the deadline and was held back. Only a delivered token restarts the deadline or gives the priority of an accepted answer, so the error came 0.09 to 0.98 s after the 200. In the three cases that were counted, the router had accepted 216 to 1,029 later requests. Two of the four routers had just been cut off, and two had not |
+| A router sheds for 11 s after all workers wake | After the only such pause in the mixed runs | The other routers stopped refusing after 5.6 and 6.3 s. This one refused 742 requests, 112 of them a second tenant's. One worker had frozen again, and the load was about 77% of the ceiling. Why it stayed in overload is not known |
+| A cut-off router answers 429 | 33 of 52,723 refusals by cut-off routers in the mixed runs | 32 were that router's shedding, in the first 0.5 s of a partition. One was a request's deadline, 0.5 s into the fourth cut of a flapping link. A router takes half a second to know that it is cut off, and the check allows it none while there is room |
+| A prompt of 45,000 tokens is refused after its worker's death | 1 of 6 in `long-prompts` | I had put that step straight after `long-pause-router`, so the fleet was probably still draining 13 s of a router's traffic. The record cannot show whether a worker had room. I did not run it again in another order |
+| Recovery on tight links is slow | 4 of 12 shortages at 1.5×, 10 of 12 at 1.25× | Little is refused afterwards, and waits fall slowly. At 1.25× they never settled in the 209 s after the first long dip, as further shortages came. `bench/run congestion` missed the limit in 5 of its 10 recoveries |
+| Refusals in a lasting shortage are slow | 7 of the 7 shortages that had any | 2.3 to 9.3 s at p90, against 1 s. In the workers' dip at 1.5×, early refusals stopped after about 9 s, and the rest came at the deadline |
+
+**The check has a blind spot for the first of these.** It flagged one of the four, as an error with no cause. `check_precedence` counts a stall from the 200 and allows 3 s, and
+`check_ending` excuses any error within 10 s of a shortage or a bad link. I found the others by listing every error that came within 3 s of a stream's last sign of life.
+A stream that has had no text should be dated from when it was sent.
+
+**Waiting at the door made recovery slower.** On the same machines with `--congested 1.5`, 4998ff3 recovered from dips of 20 s at the routers, stores and workers in 1, 3 and 1 s,
+from starved workers in 6 s and from the burst in 4 s. 7a986ac took 0, 5 and 12 s or more, and then 4 and 2 s. [The door's record](door.md) has the trade. Its runs of 4a45bba took 12 s at the stores and 5 s at the
+workers, so single runs vary by that much. With 48 workers, the earlier figures were 0 to 2 s after dips, 6 to 9 s after starved workers and 8 to 11 s after a burst. They are now 0 to 18, 7 and 16 s,
+though on another machine. A request there now takes 8,700 bytes and not 6,600.
+
+These come from earlier runs by the model that led the work, whose records I did not see. On 7a986ac, after a router's pause of 13 s at 80% load, another router shed requests for a second or two in 3 runs of 8.
+My one such pause did not show that. Once a stream on the woken router ended in an error with no cause, which may be the first finding above. On an earlier commit, one resumed Responses stream
+waited 10.07 s on a cut-off router. That did not recur.
+
 ## What the faults of room and storage show on 4998ff3
 
 Each was run on 4998ff3 to see that it can fail, with 8 workers unless it says otherwise.
@@ -180,7 +208,8 @@ ac9299f restored both, and a cut-off router's status now has a check of its own.
 Every change to the harness and its tests from 4998ff3 to b4536cc has had a second reader, a model that wrote none of them. It found those two restorations, the wider check of precedence,
 the counting of a router's short pause, the checks of room and the longer run at least as strict as before. Two other changes were looser, and f47d342 undid them.
 The short run ended with its traffic off and its stores just restarted, so the last checks had no job to find and searched fresh metrics for secrets. And the test of `check_waking` had lost two cases.
-That commit is the reader's own, and nobody else has read it. `five-hogs` and `wait-longer` ask for more than the contract, which would allow a refusal once their load had lasted for 2 s.
+That commit is the reader's own, and has since had a second reader too. So has the change to `core/src/worker/torture.rs` in 74419b3, which the model that led the work read.
+From f47d342 to 7a986ac the harness gained only the flag `--routers` and a mutant's new target, and no check changed. `five-hogs` and `wait-longer` ask for more than the contract, which would allow a refusal once their load had lasted for 2 s.
 
 The other changes up to 4998ff3 follow. Small made-up records in `tests/test_faults.py` lie on both sides of most excuses.
 
