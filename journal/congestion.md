@@ -74,7 +74,7 @@ is the same debt, and have not shown it.
 
 ## Bytes and packets
 
-At 48 workers a request went from 12,300 bytes in 26.7 packets to about 6,600 in 9.3. [At full size](scale.md) it is 58%
+At 48 workers a request went from 12,300 bytes in 26.7 packets to about 6,600 in 9.3. [At full size](scale.md), with 14 routers, it was 58%
 and 41% of what it was.
 
 | Change | Price |

@@ -4,7 +4,7 @@
 That came to 6.4 GB, 0.7 of a core and 18 s. A router that had lost its credit also sent its requests to the wrong workers.
 
 Unless it says otherwise, a figure here is one run on a shared 32-core AMD EPYC VM at a load average of 35 to 150.
-So times are poor evidence, and bytes and memory are good. **The division has not run at 2,400 real workers.**
+So times are poor evidence, and bytes and memory are good. [At full size](#at-2400-workers) it has run only divided.
 
 ## Why tuning was not enough
 
@@ -67,6 +67,24 @@ The machine could not carry twelve whole indexes of 2,400 workers.
 
 On 16 machines, with 400 real workers, 9 routers and 7,000 requests a second for 20 s, none of 94,602 questions went unanswered. A router that was killed was ready 1.1 s after its start, and nothing was refused.
 With other work starving those routers, 58 of 25,027 went unanswered within the 0.6 s that was then allowed.
+
+## At 2,400 workers
+
+With 24 routers, each kept 20 to 41 partitions, and 88% of requests asked a peer. At 7a986ac none of 28.5 million questions went unanswered, through
+three faults and an overload. Earlier builds lost 856 of 3.9 million while ten routers were saturated. No step of that commit set a stream aside.
+
+| At 40,000 requests a second | Whole, 14 routers, an earlier build | Divided, 24 routers |
+|---|--:|--:|
+| A router's cores for following the fleet | 0.6 | 0.38 |
+| All routers' cores | 30.0 | 38.3 |
+| A router's resident GB | 6.3 | 3.55 |
+| Bytes and packets for a request | 10,900, 19.8 | 14,600, 35.6 |
+
+This is no fair trial, since the routers' number, the machines and the code all differ, and we did not run today's code undivided. It shows that memory
+fell as planned and that the bytes did not. Workers still send 10 KB for a request, and their machines send 17 packets. We expect that reports to 24 routers
+account for much of that, but did not count them apart.
+
+The largest index grew from 0.83 GB to 1.53 GB over the first 14 million requests, and then stayed there.
 
 ## A restart
 

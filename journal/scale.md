@@ -35,8 +35,8 @@ ones, so this does not show that the cause of the earlier refusals is gone. Rout
 
 ## 2,400 workers, after the cure for [congestion](congestion.md)
 
-The figures are on [the benchmark page](../docs/benchmarks/scale.md). The comparison at 40,000 a second used a build from
-before the last 40 minutes of changes, and the rest is of 018ce7b.
+No step of 018ce7b was sustained, with 20 routers. Each refused about half a second's traffic as it began. At 65,000 a second, freezing 8% of the workers
+cost 4 refusals, and at 92,100 the answers fell to 21,000 a second. At 40,000, a build from 40 minutes earlier took 30.0 cores in 14 routers, against 674b11b's 36.3.
 
 | Tried | Result |
 |---|---|
@@ -63,6 +63,47 @@ The collapse came when the workers' machines were nearly full too. We could not 
 | A step from idle let every node send 32 reports in quick succession, and a missed request causes two urgent ones | [Both are bounded](stream-cost.md#bursts-and-urgent-reports) |
 
 None of them is shown to be the cause of that collapse.
+
+## 2,400 workers, with one door and a divided index
+
+The last series is on [the benchmark page](../docs/benchmarks/scale.md). These came before it on the same machines, with no link-time optimisation.
+Each is a single step of 60 s. Rows marked † are from the routers' counters, and their answers' checks were not collected.
+
+| Build | Offered | Result |
+|---|--:|---|
+| 74419b3 | 40,000 | Sustained, with 47.4 cores in routers |
+| | 73,000 | 4.3% refused, nearly all by 10 of the 24 routers. The fleet answered 48,000 a second for the first 6 s |
+| | 65,000, with the three faults | 1.9% refused, nearly all by 5 routers |
+| Half of the routers at the fix below | 97,000 | We restarted those 12 routers 11 s into the step, by mistake. Answers fell to 29,000 a second for 10 s, and then ran at 50,000 to 69,000. 27% were refused, 23,794 failed and none was wrong |
+| † | 73,000 | Two generators missed the start. Of the remaining 67,000, 0.14% were refused, by routers of both builds |
+| † | 97,000 | Void, since 21 generators missed the start |
+| 6a5255e † | 55,000, 62,000, 68,000 | Nothing refused |
+| † | 97,000 | 67,000 answered a second, falling to 57,000 |
+
+**A router that fell behind stayed behind.** One had been answering 2,700 a second with 3.1 cores. It then answered under 200 a second for 11 s and under 1,000 for 5 more, with up to 4.4 cores.
+So refusing cost as much as answering. Its pongs wait in the same run queue as its clients' requests, so its own shortage looked like congestion, and the window shut.
+A profile of another such router had the search for workers at its top, for two reasons:
+
+- A limited window turns hand-backs off, and the same flag meant that a request had been handed back twice. So every short job sampled 96 workers instead of 4.
+- Each of 3,000 requests in line searched again four times a second, and asked a peer again every second.
+
+6a5255e removes both. **Its gain is not proved.** In the only step that ran both builds side by side with no restart, no router of either fell that far.
+Their memory had grown by then, and fresh pages are dear on these machines, which may be why. The last series also had link-time optimisation, which alone may explain it:
+routers took 38 cores at 40,000 a second instead of 47. No machine averaged over 7 busy cores of its 8, so one at 6 has less to spare than it seems.
+
+**Wrong guesses.** We suspected the divided index first, but it lost no credit, and computed tokens stayed at 1.01 times the never seen while nothing was refused.
+Thousands of retransmissions a second on the slow routers were tail-loss probes, with next to no real loss, and so an effect. After the first series we expected 73,000 to be out of these machines' reach.
+
+**Left open.**
+
+- In the overload, 282,000 attempts reached their deadline at a worker, while the door shed only 32,000 requests. A router held about 1,200 requests of its 8,192.
+  We think that the rest queued for the CPU of the slowest workers' machines, which no worker's load shows and the median ping does not see. The freeze's 90 refusals were late in the same way.
+- 236,000 were refused as too late to tokenise. A prompt with new text keeps one of a few turns while it yields between steps, so a long run queue makes each turn long.
+  Letting it work for a share of the time that it waited should help, and was not tried.
+- A request costs a router 0.7 CPU-ms here. The profile is flat, with a third of it in the kernel.
+
+**The warm-up** took 216 s when one generator had to top up the emptiest workers, and its fillers pushed the warmed sessions out to the stores.
+Slowing each worker once it was full sent the fillers to the others, and took 62 s. The last series did that from outside, and `quillpath load` does not do it yet.
 
 ## The plan for 10,000 and 25,000 workers
 
