@@ -87,3 +87,10 @@ New requests now wait until those streams go on or end.
 
 Two failures end a request, with a 502 that SDKs do not retry. My first version counted an engine's 429 and an engine that had already hung, and so gave that 502 to 98 harmless
 requests when all engines were paused. A bridge now hands back whatever cannot have caused the failure.
+
+## What the 6 s cost
+
+A second reader expected mild overloads to be noticed later. In the simulator, on one seed, steady traffic at 147% and 200% of the ceiling was answered at 815 and 792 a second, against 794 and 793.
+A flash crowd and a noisy tenant did not change. A flood of long prompts adds few requests, so only a long hold proves it: the extra wait at p90 went from 0.55 s to 1.38 s, and one other
+tenant's request was refused. I kept the change, because a refusal with room breaks a promise. Two things are untried: comparing the queue's growth in work with the usual work, and having
+a router that wakes tell the others. The second would replace the guess. The allowance is also lost when a request moves from waiting for workers to the line for the window.
