@@ -15,5 +15,6 @@ pub mod shutdown;
 mod state;
 pub mod store;
 pub mod tenants;
+pub mod transfer;
 pub mod uplink;
 pub mod worker;

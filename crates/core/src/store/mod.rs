@@ -6,6 +6,7 @@
 //! costs the same however many prompts part at one block.
 
 mod catalog;
+mod chain;
 mod eviction;
 mod ghosts;
 mod head;
@@ -19,6 +20,7 @@ mod tests;
 pub use catalog::{
     Admit, Catalog, Extract, Listed, MEMORY_PER_BLOCK, Rejected, Removed, Restore, Written,
 };
+pub use chain::{Chain, Layout, UnsupportedLayout};
 pub use head::{Fingerprint, Head, Origin, Place, Size};
 pub use in_memory::InMemory;
 pub use placement::Placement;

@@ -25,6 +25,10 @@ impl Placement {
         self.stores.iter().max_by_key(|store| xxh3_64_with_seed(store.name.as_bytes(), first.0))
     }
 
+    pub fn stores(&self) -> &[Member] {
+        &self.stores
+    }
+
     /// Sorts `items` by the store that each belongs on.
     pub fn group<T>(
         &self,

@@ -5,8 +5,10 @@
 //! | to a router | workers, stores, bridges | [`ToRouter`] | [`FromRouter`] |
 //! | to a worker | workers | [`ToPeer`] | [`FromPeer`] |
 //! | to a store | workers | [`ToStore`] | [`FromStore`] |
+//! | bulk, to a store or a bridge | bridges, stores | [`ToBulk`] | counts and records |
 
 mod blocks;
+mod bulk;
 pub mod frame;
 mod job;
 mod load;
@@ -17,6 +19,7 @@ mod stream;
 mod tests;
 
 pub use blocks::*;
+pub use bulk::*;
 pub use job::*;
 pub use load::*;
 pub use stream::*;

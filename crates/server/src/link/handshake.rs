@@ -13,9 +13,11 @@ use anyhow::{Context, Result, ensure};
 use aws_lc_rs::{hmac, rand};
 use quillpath_core::model::KeySeed;
 use quillpath_core::wire::VERSION;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
+use tokio_rustls::TlsStream;
+use tokio_util::either::Either;
 
 use super::tls::Tls;
 use super::{LinkArgs, Urgency};
@@ -27,9 +29,7 @@ const CHALLENGE_BYTES: usize = 32;
 const PROOF_BYTES: usize = 32;
 const WRONG_SECRET: &str = "it does not hold the same --cluster-secret-file as this node";
 
-pub trait Duplex: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
-impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Duplex for T {}
-pub type Stream = Box<dyn Duplex>;
+pub type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
 
 pub enum Side {
     Dialler(Urgency),
@@ -78,22 +78,22 @@ impl Credentials {
     }
 
     pub async fn shake_hands(&self, mut tcp: TcpStream, side: Side) -> Result<Proved> {
-        let (dialling, mut urgency) = match side {
+        let (dialling, urgency) = match side {
             Side::Dialler(urgency) => (true, urgency),
             Side::Listener(_) => (false, Urgency::Prompt),
         };
         let ours = self.greeting(urgency)?;
         tcp.write_all(&ours).await?;
         let (theirs, asked) = self.read_greeting(&mut tcp).await?;
-        let mut runtime = Handle::current();
+        let (mut runtime, urgency) = (Handle::current(), if dialling { urgency } else { asked });
         if let (Side::Listener(patient), Urgency::Patient) = (side, asked) {
-            (runtime, urgency) = (patient, asked);
+            runtime = patient;
             let _inside = runtime.enter();
             tcp = TcpStream::from_std(tcp.into_std()?)?;
         }
         let (mut stream, session) = match &self.tls {
             Some(tls) => tls.begin(tcp, dialling).await?,
-            None => (Box::new(tcp) as Stream, [0; 32]),
+            None => (Either::Left(tcp), [0; 32]),
         };
         let our_claim = [&[dialling.into()], &ours[..], &theirs, &session].concat();
         let their_claim = [&[(!dialling).into()], &theirs[..], &ours, &session].concat();
@@ -116,7 +116,7 @@ impl Credentials {
     fn greeting(&self, urgency: Urgency) -> Result<Vec<u8>> {
         let mut challenge = [0; CHALLENGE_BYTES];
         rand::fill(&mut challenge).ok().context("the system gave no random bytes")?;
-        let flags = [self.tls.is_some(), urgency == Urgency::Patient].map(u8::from);
+        let flags = [self.tls.is_some().into(), urgency as u8];
         Ok([&MAGIC[..], &VERSION.to_le_bytes(), &flags, &challenge].concat())
     }
 
@@ -132,7 +132,11 @@ impl Credentials {
             rest[0] == u8::from(self.tls.is_some()),
             "only one of the two nodes has --cluster-tls-cert"
         );
-        let urgency = if rest[1] == 0 { Urgency::Prompt } else { Urgency::Patient };
+        let urgency = match rest[1] {
+            0 => Urgency::Prompt,
+            1 => Urgency::Patient,
+            _ => Urgency::Bulk,
+        };
         Ok(([&magic[..], &version.to_le_bytes(), &rest].concat(), urgency))
     }
 }

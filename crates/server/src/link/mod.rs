@@ -1,5 +1,6 @@
 //! Links between nodes: typed messages over TCP, once both ends have proved the cluster secret.
 
+mod bulk;
 mod channel;
 mod dialler;
 mod handshake;
@@ -26,6 +27,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
+pub use self::bulk::{Bulk, BulkHandler, BulkPool};
 pub use self::channel::{Closed, Frame, MAX_BACKLOG_BYTES, Receiver, STALL_LIMIT, Sender};
 pub use self::dialler::Dialler;
 use self::handshake::{Credentials, Proved, Side};
@@ -80,6 +82,8 @@ pub enum Urgency {
     Prompt,
     /// They may wait a few milliseconds, to be read with those of other links.
     Patient,
+    /// It is a [`Bulk`] link, which has a thread to itself while it is busy.
+    Bulk,
 }
 
 /// One node's way of reaching the others, and of being reached.
@@ -132,6 +136,10 @@ impl Network {
         address: &str,
         urgency: Urgency,
     ) -> Result<(Sender<Out>, Receiver<In>)> {
+        Ok(channel::open(self.connect(address, urgency).await?))
+    }
+
+    async fn connect(&self, address: &str, urgency: Urgency) -> Result<Proved> {
         let dialling = async {
             let tcp = TcpStream::connect(address).await?;
             ensure!(
@@ -140,8 +148,7 @@ impl Network {
             );
             secure(tcp, &self.credentials, Side::Dialler(urgency)).await
         };
-        let stream = in_time(dialling).await;
-        Ok(channel::open(stream.with_context(|| format!("cannot link to {address}"))?))
+        in_time(dialling).await.with_context(|| format!("cannot link to {address}"))
     }
 
     /// Starts listening. A node does so once.
@@ -156,6 +163,7 @@ impl Network {
             credentials: self.credentials.clone(),
             patient: Handle::current(),
             handshakes: JoinSet::new(),
+            bulk: None,
             messages: PhantomData,
         })
     }
@@ -192,6 +200,7 @@ pub struct Listener<Out, In> {
     credentials: Arc<Credentials>,
     patient: Handle,
     handshakes: JoinSet<Option<Proved>>,
+    bulk: Option<bulk::Server>,
     messages: PhantomData<fn(Out) -> In>,
 }
 
@@ -201,13 +210,21 @@ impl<Out: Serialize, In: DeserializeOwned> Listener<Out, In> {
         self.patient = runtime;
     }
 
+    /// Has `handler` serve the bulk links that [`accept`](Self::accept) meets, for as long as this
+    /// listener lasts. Without one, they are closed.
+    pub fn serve_bulk_links_with(&mut self, handler: BulkHandler) {
+        self.bulk = Some(bulk::Server::new(handler));
+    }
+
     /// The next link whose other end has proved the secret. Cancel-safe.
     pub async fn accept(&mut self) -> (Sender<Out>, Receiver<In>) {
         loop {
             tokio::select! {
                 Some(finished) = self.handshakes.join_next() => {
-                    if let Ok(Some(stream)) = finished {
-                        return channel::open(stream);
+                    match (finished, &mut self.bulk) {
+                        (Ok(Some(it)), _) if it.urgency != Urgency::Bulk => return channel::open(it),
+                        (Ok(Some(it)), Some(bulk)) => bulk.serve(it.stream),
+                        _ => {}
                     }
                 }
                 accepted = self.tcp.accept(), if self.handshakes.len() < MAX_HANDSHAKES => {

@@ -65,11 +65,11 @@ impl Tls {
             let name = CERTIFICATE_NAME.try_into()?;
             let tls = self.connector.connect(name, tcp).await.map_err(failed)?;
             let session = tls.get_ref().1.export_keying_material([0; 32], EXPORTER_LABEL, None)?;
-            (Box::new(tls), session)
+            (Stream::Right(Box::new(tls.into())), session)
         } else {
             let tls = self.acceptor.accept(tcp).await.map_err(failed)?;
             let session = tls.get_ref().1.export_keying_material([0; 32], EXPORTER_LABEL, None)?;
-            (Box::new(tls), session)
+            (Stream::Right(Box::new(tls.into())), session)
         })
     }
 }

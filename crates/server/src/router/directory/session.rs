@@ -67,7 +67,7 @@ impl Reception {
 
     pub fn receive(self: &Arc<Self>, link: Link) {
         match link.1.urgency() {
-            Urgency::Prompt => self.job_runtime.spawn(self.clone().pair(link)),
+            Urgency::Prompt | Urgency::Bulk => self.job_runtime.spawn(self.clone().pair(link)),
             Urgency::Patient => self.stream_runtime.spawn(self.clone().run(link)),
         };
     }

@@ -1,0 +1,34 @@
+//! Moving engines' blocks, which are too large to be copied into frames.
+//!
+//! A bulk link carries one request at a time. An engine's *record* is a block's bytes and then its
+//! digest, and records follow their frames as they are.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::{ChunkOffer, ChunkRead, ChunkWrite, packed, short_hash};
+use crate::ShortHash;
+use crate::store::Chain;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ToBulk {
+    /// Asks a store how many leading keys of each chunk it holds, for someone who would read
+    /// them. The reply is a `Vec<u8>`.
+    Look(Vec<ChunkRead>),
+    /// The same, but it does not count as a hit or a miss.
+    Offer(Vec<ChunkOffer>),
+    /// Asks a store for blocks, by the short hashes of their last keys. For each, the reply is the
+    /// byte 1 and its record. The byte 0 ends it early.
+    Read {
+        #[serde(with = "packed")]
+        blocks: Vec<ShortHash>,
+        record_bytes: u32,
+    },
+    /// Gives a store the record that follows. There is no reply.
+    Write { block: ChunkWrite, record_bytes: u32, is_provisional: bool },
+    /// Tells a store that a record failed its check. There is no reply.
+    Damaged(#[serde(with = "short_hash")] ShortHash),
+    /// Asks a peer for blocks, which need not be consecutive. The reply is as to a `Read`.
+    Copy { node: Arc<str>, blocks: Chain },
+}

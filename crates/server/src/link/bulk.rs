@@ -1,0 +1,278 @@
+//! Links for megabytes. After the usual handshake they are used by blocking calls, so that bytes
+//! move straight between the socket and their place, on as many cores as there are busy links.
+
+use std::fs::File;
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::{Shutdown, TcpStream};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use quillpath_core::wire::{ToBulk, frame};
+use rustix::event::{PollFd, PollFlags, poll};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::runtime::Handle;
+use tokio::sync::{Semaphore, oneshot};
+use tokio::task::JoinSet;
+use tokio_rustls::TlsStream;
+use tokio_rustls::rustls::{self, Connection};
+
+use super::handshake::Stream;
+use super::{Network, STALL_LIMIT, Urgency};
+
+/// Room for the keys of a few million tokens.
+const MAX_FRAME_BYTES: usize = 4 << 20;
+/// The links that a node serves at once. Others wait their turn.
+const MAX_THREADS: usize = 256;
+/// A link that has been idle for this long gives up its thread.
+const LINGER: Duration = Duration::from_millis(20);
+const MAX_IDLE_LINKS: usize = 256;
+
+/// A socket on which every call ends by a deadline.
+struct Socket {
+    tcp: Arc<TcpStream>,
+    deadline: Instant,
+}
+
+impl Socket {
+    fn attempt<T>(
+        &self,
+        ready: PollFlags,
+        mut call: impl FnMut(&TcpStream) -> io::Result<T>,
+    ) -> io::Result<T> {
+        loop {
+            let left = self.deadline.checked_duration_since(Instant::now());
+            let left = left.ok_or(ErrorKind::TimedOut)?.try_into().map_err(io::Error::other)?;
+            match call(&self.tcp) {
+                // The next call reports any error.
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    _ = poll(&mut [PollFd::new(&self.tcp, ready)], Some(&left));
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+}
+
+impl Read for Socket {
+    fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
+        self.attempt(PollFlags::IN, |mut tcp| tcp.read(bytes))
+    }
+}
+
+impl Write for Socket {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.attempt(PollFlags::OUT, |mut tcp| tcp.write(bytes))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+trait Duplex: Read + Write {}
+impl<T: Read + Write> Duplex for T {}
+
+/// After any error, the link must be dropped.
+pub struct Bulk {
+    socket: Socket,
+    tls: Option<Box<Connection>>,
+}
+
+impl Bulk {
+    fn new(stream: Stream) -> io::Result<Self> {
+        let (tcp, tls) = match stream {
+            Stream::Left(tcp) => (tcp, None),
+            Stream::Right(tls) => match *tls {
+                TlsStream::Client(tls) => {
+                    let (tcp, tls) = tls.into_inner();
+                    (tcp, Some(Box::new(tls.into())))
+                }
+                TlsStream::Server(tls) => {
+                    let (tcp, tls) = tls.into_inner();
+                    (tcp, Some(Box::new(tls.into())))
+                }
+            },
+        };
+        Ok(Self { socket: Socket { tcp: tcp.into_std()?.into(), deadline: Instant::now() }, tls })
+    }
+
+    fn with<T>(&mut self, call: impl FnOnce(&mut dyn Duplex) -> T) -> T {
+        let socket = &mut self.socket;
+        match self.tls.as_deref_mut() {
+            None => call(socket),
+            Some(Connection::Client(tls)) => call(&mut rustls::Stream::new(tls, socket)),
+            Some(Connection::Server(tls)) => call(&mut rustls::Stream::new(tls, socket)),
+        }
+    }
+
+    /// Gives the other end [`STALL_LIMIT`] for what comes next.
+    pub fn extend_deadline(&mut self) {
+        self.socket.deadline = Instant::now() + STALL_LIMIT;
+    }
+
+    pub fn send_bytes(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.with(|stream| stream.write_all(bytes).and_then(|()| stream.flush()))
+    }
+
+    pub fn receive_bytes(&mut self, bytes: &mut [u8]) -> io::Result<()> {
+        self.with(|stream| stream.read_exact(bytes))
+    }
+
+    pub fn send(&mut self, message: &impl Serialize) -> io::Result<()> {
+        let mut bytes = Vec::new();
+        frame::encode(message, &mut bytes).map_err(io::Error::other)?;
+        self.send_bytes(&bytes)
+    }
+
+    pub fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        self.receive_rest(&[])
+    }
+
+    fn receive_rest<T: DeserializeOwned>(&mut self, begun: &[u8]) -> io::Result<T> {
+        let mut length = [0; 4];
+        length[..begun.len()].copy_from_slice(begun);
+        self.receive_bytes(&mut length[begun.len()..])?;
+        let length = u32::from_le_bytes(length) as usize;
+        if length > MAX_FRAME_BYTES {
+            return Err(ErrorKind::InvalidData.into());
+        }
+        let mut body = vec![0; length];
+        self.receive_bytes(&mut body)?;
+        postcard::from_bytes(&body).map_err(io::Error::other)
+    }
+
+    /// Sends the first `bytes` of a file that has just been opened. Without TLS, nothing is copied.
+    pub fn send_file(&mut self, file: &File, bytes: usize) -> io::Result<()> {
+        let mut left = bytes;
+        while left > 0 {
+            let sent = if self.tls.is_some() {
+                let mut file = io::BufReader::with_capacity(64 << 10, file.take(left as u64));
+                self.with(|stream| io::copy(&mut file, stream))? as usize
+            } else {
+                let send = |tcp: &TcpStream| Ok(rustix::fs::sendfile(tcp, file, None, left)?);
+                self.socket.attempt(PollFlags::OUT, send)?
+            };
+            if sent == 0 {
+                return Err(ErrorKind::UnexpectedEof.into());
+            }
+            left -= sent;
+        }
+        self.with(|stream| stream.flush())
+    }
+
+    /// Whether the other end has neither closed an idle link nor spoken on it.
+    fn is_quiet(&self) -> bool {
+        self.socket.tcp.peek(&mut [0]).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
+    }
+
+    fn serve_until_idle(&mut self, handler: &BulkHandler) -> io::Result<()> {
+        loop {
+            let mut first = [0];
+            self.socket.deadline = Instant::now() + LINGER;
+            match self.receive_bytes(&mut first) {
+                Err(error) if error.kind() == ErrorKind::TimedOut => return Ok(()),
+                outcome => outcome?,
+            }
+            self.extend_deadline();
+            let request = self.receive_rest(&first)?;
+            handler(self, request)?;
+        }
+    }
+}
+
+/// Answers one request. An error closes the link.
+pub type BulkHandler = Arc<dyn Fn(&mut Bulk, ToBulk) -> io::Result<()> + Send + Sync>;
+
+pub(super) struct Server {
+    handler: BulkHandler,
+    threads: Arc<Semaphore>,
+    links: JoinSet<io::Result<()>>,
+}
+
+/// Ends the calls of a link's thread when its task is dropped.
+struct Closer(Arc<TcpStream>);
+
+impl Drop for Closer {
+    fn drop(&mut self) {
+        _ = self.0.shutdown(Shutdown::Both);
+    }
+}
+
+impl Server {
+    pub fn new(handler: BulkHandler) -> Self {
+        Self { handler, threads: Semaphore::new(MAX_THREADS).into(), links: JoinSet::new() }
+    }
+
+    pub fn serve(&mut self, stream: Stream) {
+        while self.links.try_join_next().is_some() {}
+        let (handler, threads) = (self.handler.clone(), self.threads.clone());
+        self.links.spawn(async move {
+            let mut link = Bulk::new(stream)?;
+            let closer = Closer(link.socket.tcp.clone());
+            loop {
+                let (turn, handler) = (threads.acquire().await, handler.clone());
+                let (done, idle) = oneshot::channel();
+                std::thread::Builder::new().name("bulk".into()).spawn(move || {
+                    _ = done.send(link.serve_until_idle(&handler).map(|()| link));
+                })?;
+                link = idle.await.map_err(io::Error::other)??;
+                drop(turn);
+                // Watched only while it is idle, or every packet would wake the runtime.
+                tokio::net::TcpStream::from_std(closer.0.try_clone()?)?.readable().await?;
+            }
+        });
+    }
+}
+
+/// Bulk links to other nodes, which are kept between uses.
+pub struct BulkPool {
+    network: Network,
+    runtime: Handle,
+    /// The longest idle come first.
+    idle: Mutex<Vec<(Arc<str>, Bulk)>>,
+}
+
+impl BulkPool {
+    /// Links are dialled on the current runtime.
+    pub fn new(network: &Network) -> Self {
+        Self { network: network.clone(), runtime: Handle::current(), idle: Mutex::default() }
+    }
+
+    /// Blocks while `work` has a link to itself, on which every call ends by `deadline`.
+    pub fn with_link<T>(
+        &self,
+        address: &Arc<str>,
+        deadline: Instant,
+        work: impl FnOnce(&mut Bulk) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let mut kept = std::iter::from_fn(|| {
+            let mut idle = self.idle.lock();
+            let at = idle.iter().rposition(|(to, _)| to == address)?;
+            Some(idle.remove(at).1)
+        });
+        let mut link =
+            kept.find(Bulk::is_quiet).map_or_else(|| self.dial(address, deadline), Ok)?;
+        link.socket.deadline = deadline;
+        let outcome = work(&mut link)?;
+        let mut idle = self.idle.lock();
+        if idle.len() == MAX_IDLE_LINKS {
+            idle.remove(0);
+        }
+        idle.push((address.clone(), link));
+        Ok(outcome)
+    }
+
+    /// The wait does not use the runtime's clock, so it ends in time even if the runtime is stuck.
+    fn dial(&self, address: &Arc<str>, deadline: Instant) -> io::Result<Bulk> {
+        let (network, address) = (self.network.clone(), address.clone());
+        let (done, dialled) = flume::bounded(1);
+        self.runtime.spawn(async move {
+            let proved = network.connect(&address, Urgency::Bulk).await;
+            let proved = proved.inspect_err(|error| tracing::debug!("{error:#}"));
+            _ = done.send(proved.map_err(io::Error::other).and_then(|it| Bulk::new(it.stream)));
+        });
+        dialled.recv_deadline(deadline).map_err(|_| ErrorKind::TimedOut)?
+    }
+}

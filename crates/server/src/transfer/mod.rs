@@ -1,0 +1,270 @@
+//! Moving an engine's blocks between its memory, the stores and its peers.
+//!
+//! Calls block, and end by their deadlines. They only borrow the engine's memory, and their threads
+//! are scoped, so nothing touches it once they have returned. Every failure has the same result:
+//! fewer blocks than were asked for.
+
+mod locate;
+mod seal;
+mod serve;
+mod speed;
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Instant;
+
+use quillpath_core::store::Chain;
+use quillpath_core::wire::{Member, ToBulk};
+use tokio::sync::watch;
+
+use self::locate::{Located, Purpose, held_to, leading};
+pub use self::seal::DIGEST_BYTES;
+use self::seal::Sealer;
+pub use self::serve::{Ask, Loan, Source};
+pub use self::speed::Path;
+use self::speed::Speeds;
+use crate::link::{Bulk, BulkPool, Network};
+
+/// The links that one call uses side by side, unless it needs more to reach every store.
+const STREAMS: usize = 4;
+/// Less than this is not worth another link and thread.
+const STREAM_BYTES: usize = 1 << 20;
+
+/// Where blocks are read from.
+#[derive(Clone, Copy, Debug)]
+pub enum Holder<'a> {
+    Stores,
+    Peer(&'a Member),
+}
+
+/// How many leading blocks of a read have passed their check. The memory of the others holds
+/// nothing of use.
+#[must_use]
+#[derive(Debug, PartialEq, Eq)]
+pub struct Verified {
+    blocks: usize,
+    is_damaged: bool,
+}
+
+impl Verified {
+    pub fn blocks(&self) -> usize {
+        self.blocks
+    }
+
+    /// Whether any block arrived whole and failed its check.
+    pub fn met_damage(&self) -> bool {
+        self.is_damaged
+    }
+}
+
+/// A block's place in its chain, and its memory.
+type Slot<'a> = (usize, &'a mut [u8]);
+
+pub struct Transfer {
+    network: Network,
+    links: BulkPool,
+    stores: watch::Receiver<Vec<Member>>,
+    sealer: Sealer,
+    speeds: Speeds,
+}
+
+impl Transfer {
+    /// It dials on the current runtime, so the blocking calls must not be made on that.
+    pub fn new(
+        network: &Network,
+        stores: watch::Receiver<Vec<Member>>,
+        block_secret: &[u8],
+    ) -> Arc<Self> {
+        let (links, sealer) = (BulkPool::new(network), Sealer::new(block_secret));
+        Arc::new(Self { network: network.clone(), links, stores, sealer, speeds: <_>::default() })
+    }
+
+    /// In bytes a second, once something has moved that way.
+    pub fn speed(&self, path: Path) -> Option<f64> {
+        self.speeds.of(path)
+    }
+
+    /// How many consecutive blocks the stores hold, from block `from` on. A router credits them
+    /// with the first `credited` of the chain, so those are sought on every store.
+    pub fn held(&self, chain: &Chain, from: usize, credited: usize, deadline: Instant) -> usize {
+        let found = self.locate(chain, (from..usize::MAX, credited), Purpose::Look, deadline);
+        leading(&found).iter().map(|it| it.held().len()).sum()
+    }
+
+    /// Gives the stores those of `blocks` that they lack. The first is block `from` of the chain.
+    /// Returns how many of them the stores hold now.
+    ///
+    /// A store takes a block only if it holds the earlier ones of its chunk.
+    pub fn write(&self, chain: &Chain, from: usize, blocks: &[&[u8]], deadline: Instant) -> usize {
+        assert!(blocks.iter().all(|it| it.len() == chain.layout.block_bytes()));
+        let (began, wanted) = (Instant::now(), from..from + blocks.len());
+        let found = self.locate(chain, (wanted, 0), Purpose::Write, halfway_to(deadline));
+        let held: usize = found.iter().map(|it| it.held().len()).sum();
+        let lacks = |it: &&Located| it.held_to.is_some_and(|end| it.wanted.contains(&end));
+        let (due, next): (Vec<_>, _) = (found.iter().filter(lacks).collect(), AtomicUsize::new(0));
+        let write = |chunk: &Located| {
+            let send = |link: &mut Bulk| self.send_chunk(link, chain, chunk, (from, blocks));
+            self.links.with_link(&chunk.store.address, deadline, send).unwrap_or(0)
+        };
+        let stream = |_| -> usize {
+            std::iter::from_fn(|| due.get(next.fetch_add(1, Relaxed)).copied()).map(write).sum()
+        };
+        let added: usize = in_parallel(0..due.len().min(STREAMS), stream).into_iter().sum();
+        self.speeds.note(Path::StoreWrite, added * chain.layout.block_bytes(), began.elapsed());
+        held + added
+    }
+
+    /// One link takes a whole chunk, so that each block arrives after the one that it hangs from.
+    /// Returns how many blocks the store has gained.
+    fn send_chunk(
+        &self,
+        link: &mut Bulk,
+        chain: &Chain,
+        chunk: &Located,
+        (from, blocks): (usize, &[&[u8]]),
+    ) -> io::Result<usize> {
+        let (lacking, record_bytes) = (chunk.held().end..chunk.wanted.end, record_bytes(chain));
+        for at in lacking.clone() {
+            let block = chain.write(at, self.sealer.id);
+            link.send(&ToBulk::Write { block, record_bytes, is_provisional: false })?;
+            self.sealer.send(link, (chain, chain.keys[at]), blocks[at - from], || true)?;
+        }
+        link.send(&self.question(chain, std::slice::from_ref(&lacking), Purpose::Write))?;
+        let keys = link.receive::<Vec<u8>>()?.first().copied().unwrap_or(0);
+        Ok(held_to(chain, &lacking, keys).clamp(lacking.start, lacking.end) - lacking.start)
+    }
+
+    /// Fills `into` with the chain's blocks from block `from` on, as far as it can.
+    pub fn read(
+        &self,
+        holder: Holder,
+        chain: &Chain,
+        from: usize,
+        into: &mut [&mut [u8]],
+        deadline: Instant,
+    ) -> Verified {
+        let (began, block_bytes) = (Instant::now(), chain.layout.block_bytes());
+        assert!(into.iter().all(|it| it.len() == block_bytes));
+        let wanted = from..chain.keys.len().min(from + into.len());
+        let mut slots = wanted.clone().zip(into.iter_mut().map(|it| &mut **it));
+        let mut shares: Vec<(Member, Vec<Slot>)> = Vec::new();
+        if let Holder::Peer(peer) = holder {
+            shares.push((peer.clone(), slots.collect()));
+        } else {
+            let found =
+                self.locate(chain, (wanted, usize::MAX), Purpose::Read, halfway_to(deadline));
+            for chunk in leading(&found) {
+                let slots = slots.by_ref().take(chunk.held().len());
+                match shares.iter_mut().find(|(store, _)| *store == chunk.store) {
+                    Some((_, share)) => share.extend(slots),
+                    None => shares.push((chunk.store.clone(), slots.collect())),
+                }
+            }
+        }
+        let end = AtomicUsize::new(from + shares.iter().map(|it| it.1.len()).sum::<usize>());
+        let most = STREAMS.div_ceil(shares.len().max(1));
+        let streams = shares.into_iter().flat_map(|(node, slots)| {
+            let streams = (slots.len() * block_bytes).div_ceil(STREAM_BYTES).min(most);
+            deal(slots, streams).map(move |slots| (node.clone(), slots))
+        });
+        let stream = |(node, slots): (Member, Vec<Slot>)| {
+            self.read_stream(holder, &node, chain, slots, &end, deadline)
+        };
+        let is_damaged = in_parallel(streams, stream).contains(&true);
+        let blocks = end.into_inner() - from;
+        let path = if let Holder::Stores = holder { Path::StoreRead } else { Path::PeerRead };
+        self.speeds.note(path, blocks * block_bytes, began.elapsed());
+        Verified { blocks, is_damaged }
+    }
+
+    /// Lowers `end` to the first of these blocks that is not verified, and returns whether that
+    /// one was damaged. It stops where another stream has failed.
+    fn read_stream(
+        &self,
+        holder: Holder,
+        node: &Member,
+        chain: &Chain,
+        mut slots: Vec<Slot>,
+        end: &AtomicUsize,
+        deadline: Instant,
+    ) -> bool {
+        let keys = slots.iter().map(|(at, _)| chain.keys[*at]);
+        let request = match holder {
+            Holder::Stores => ToBulk::Read {
+                blocks: keys.map(|key| key.short_hash()).collect(),
+                record_bytes: record_bytes(chain),
+            },
+            Holder::Peer(_) => ToBulk::Copy {
+                node: node.name.clone(),
+                blocks: Chain { keys: keys.collect(), ..*chain },
+            },
+        };
+        let (mut verified, mut is_damaged) = (0, false);
+        _ = self.links.with_link(&node.address, deadline, |link| {
+            link.send(&request)?;
+            for (at, block) in &mut slots {
+                let mut follows = [0];
+                link.receive_bytes(&mut follows)?;
+                if follows == [0] {
+                    break;
+                }
+                if *at > end.load(Relaxed) {
+                    return Err(io::ErrorKind::Interrupted.into());
+                }
+                // What was misfiled may be another tenant's.
+                let is_good = self.sealer.receive(link, (chain, chain.keys[*at]), block);
+                if !is_good.inspect_err(|_| block.fill(0))? {
+                    block.fill(0);
+                    is_damaged = true;
+                    return Err(io::ErrorKind::InvalidData.into());
+                }
+                verified += 1;
+            }
+            Ok(())
+        });
+        let Some(&(failed, _)) = slots.get(verified) else { return false };
+        end.fetch_min(failed, Relaxed);
+        if let (true, Holder::Stores) = (is_damaged, holder) {
+            _ = self.links.with_link(&node.address, deadline, |link| {
+                link.send(&ToBulk::Damaged(chain.keys[failed].short_hash()))?;
+                // The answer shows that the block has gone, so the next write will replace it.
+                link.send(&ToBulk::Offer(Vec::new()))?;
+                link.receive::<Vec<u8>>()
+            });
+        }
+        is_damaged
+    }
+}
+
+fn record_bytes(chain: &Chain) -> u32 {
+    (chain.layout.block_bytes() + DIGEST_BYTES) as u32
+}
+
+/// A store that is silent must leave time for the blocks on the others.
+fn halfway_to(deadline: Instant) -> Instant {
+    deadline - deadline.saturating_duration_since(Instant::now()) / 2
+}
+
+/// Deals `items` out in turn, so that the leading ones arrive first. No hand is empty.
+fn deal<T>(items: Vec<T>, hands: usize) -> impl Iterator<Item = Vec<T>> {
+    let mut dealt: Vec<Vec<T>> = (0..hands.min(items.len())).map(|_| Vec::new()).collect();
+    for (at, item) in items.into_iter().enumerate() {
+        dealt[at % hands].push(item);
+    }
+    dealt.into_iter()
+}
+
+/// The first item runs on this thread, and each of the others on its own.
+fn in_parallel<T: Send, R: Send>(
+    items: impl IntoIterator<Item = T>,
+    work: impl Fn(T) -> R + Sync,
+) -> Vec<R> {
+    let (mut items, work) = (items.into_iter(), &work);
+    let Some(first) = items.next() else { return Vec::new() };
+    std::thread::scope(|scope| {
+        let others: Vec<_> = items.map(|item| scope.spawn(move || work(item))).collect();
+        let others = others.into_iter().map(|it| it.join().expect("a transfer's thread panicked"));
+        std::iter::once(work(first)).chain(others).collect()
+    })
+}
