@@ -121,6 +121,13 @@ pub fn host_and_port(text: &str) -> Result<String, &'static str> {
     }
 }
 
+/// Parses the size of a store, such as 500GB or 1TiB.
+pub fn store_size(text: &str) -> Result<u64, &'static str> {
+    let bytes = text.parse().ok().map(|size: bytesize::ByteSize| size.as_u64());
+    let bytes = bytes.filter(|bytes| (1_000_000..=10u64.pow(15)).contains(bytes));
+    bytes.ok_or("expected a size from 1MB to 1PB, such as 500GB")
+}
+
 /// Parses a speed or a pace. Beyond this range, the paces that follow from it overflow or stand still.
 pub fn positive(text: &str) -> Result<f32, &'static str> {
     let number = text.parse().ok().filter(|number| (1e-4..=1e9).contains(number));

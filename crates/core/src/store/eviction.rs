@@ -41,8 +41,18 @@ struct Entry {
     account: u32,
     newer: u32,
     older: u32,
-    blocks: u8,
+    /// In three bytes, so that an entry takes 24.
+    weight: [u8; 3],
     reused: bool,
+}
+
+pub(super) const MAX_WEIGHT: u64 = (1 << 24) - 1;
+
+impl Entry {
+    fn blocks(self) -> u64 {
+        let [low, middle, high] = self.weight;
+        u32::from_le_bytes([low, middle, high, 0]).into()
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -118,7 +128,7 @@ impl Eviction {
         Some(self.next_of(&self.accounts[*self.by_owner.get(&owner)? as usize]).1)
     }
 
-    pub fn add(&mut self, slot: u32, blocks: u8, label: Label) {
+    pub fn add(&mut self, slot: u32, weight: u64, label: Label) {
         let account = *self.by_owner.entry(label.owner).or_insert_with(|| {
             let queues = [Queue { newest: NONE, oldest: NONE }; 2];
             let (owner, blocks) = (label.owner, 0);
@@ -129,8 +139,9 @@ impl Eviction {
         if slot == self.entries.len() {
             self.entries.push(Entry::default());
         }
-        self.added += u64::from(blocks);
-        self.entries[slot] = Entry { account, blocks, reused: label.reused, ..Entry::default() };
+        self.added += weight;
+        let [weight @ .., _] = (weight as u32).to_le_bytes();
+        self.entries[slot] = Entry { account, weight, reused: label.reused, ..Entry::default() };
         self.link(slot);
     }
 
@@ -139,7 +150,7 @@ impl Eviction {
         let reused = label.reused || self.entries[slot].reused;
         if label.owner.is_some() && self.label(slot).owner.is_none() {
             self.remove(slot);
-            self.add(slot, self.entries[slot].blocks, Label { reused, ..label });
+            self.add(slot, self.entries[slot].blocks(), Label { reused, ..label });
             return true;
         }
         self.unlink(slot);
@@ -221,7 +232,7 @@ impl Eviction {
         self.clock += 1;
         let entry = &mut self.entries[slot];
         let account = &mut self.accounts[entry.account as usize];
-        let blocks = u64::from(entry.blocks);
+        let blocks = entry.blocks();
         (account.idle_hours, account.used_at) = (0, self.added);
         account.blocks += blocks;
         account.reused_blocks += blocks * u64::from(entry.reused);
@@ -237,8 +248,8 @@ impl Eviction {
     }
 
     fn unlink(&mut self, slot: u32) {
-        let Entry { account, newer, older, blocks, reused, .. } = self.entries[slot];
-        let (account, blocks) = (&mut self.accounts[account as usize], u64::from(blocks));
+        let Entry { account, newer, older, reused, .. } = self.entries[slot];
+        let (account, blocks) = (&mut self.accounts[account as usize], self.entries[slot].blocks());
         account.blocks -= blocks;
         account.reused_blocks -= blocks * u64::from(reused);
         self.blocks -= blocks;

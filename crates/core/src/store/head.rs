@@ -43,10 +43,22 @@ pub struct Size {
     pub record_bytes: u32,
 }
 
+/// Marks the `record_bytes` of a *filed* run: one engine block, whose record is a file of its own.
+/// The other bits are the size of that file.
+pub(super) const FILED: u32 = 1 << 31;
+
 impl Size {
-    /// Of all of the run's records.
+    /// Of all of the run's records in the log.
     pub fn bytes(self) -> usize {
-        usize::from(self.blocks) * self.record_bytes as usize
+        usize::from(self.blocks) * self.logged_record_bytes()
+    }
+
+    pub(super) fn logged_record_bytes(self) -> usize {
+        self.file_bytes().map_or(self.record_bytes as usize, |_| 0)
+    }
+
+    pub fn file_bytes(self) -> Option<u32> {
+        self.record_bytes.checked_sub(FILED)
     }
 }
 

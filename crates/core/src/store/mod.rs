@@ -18,7 +18,7 @@ mod runs;
 mod tests;
 
 pub use catalog::{
-    Admit, Catalog, Extract, Listed, MEMORY_PER_BLOCK, Rejected, Removed, Restore, Written,
+    Admit, Catalog, Extract, Filed, Listed, MEMORY_PER_BLOCK, Rejected, Removed, Restore, Written,
 };
 pub use chain::{Chain, Layout, UnsupportedLayout};
 pub use head::{Fingerprint, Head, Origin, Place, Size};

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
 use clap::value_parser;
-use quillpath_server::args::{ModelArgs, host_and_port, node_name, positive};
+use quillpath_server::args::{ModelArgs, host_and_port, node_name, positive, store_size};
 
 pub const EXAMPLES: &str = "\
 Examples:
@@ -64,6 +64,10 @@ pub struct Args {
     /// as many as fit in half the free disk and half the memory if that is less]
     #[arg(long, value_name = "B", value_parser = value_parser!(u64).range(1..1 << 48))]
     pub store_blocks: Option<u64>,
+
+    /// The same as disk, such as 500GB, which suits the blocks of real engines
+    #[arg(long, value_name = "SIZE", value_parser = store_size, conflicts_with = "store_blocks")]
+    pub store_bytes: Option<u64>,
 
     /// Paces each request's output [default: decoding is free]
     #[arg(long, value_name = "X", value_parser = positive)]

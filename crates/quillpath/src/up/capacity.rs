@@ -29,11 +29,15 @@ pub fn blocks_per_store(args: &Args, disk: u64) -> anyhow::Result<u64> {
     let (stores, model) = (u64::from(args.stores), args.model.spec());
     let needs = |share| stores.saturating_mul(store::disk_bytes(share, &model));
     let megabytes = |bytes: u64| bytes / 1_000_000;
-    if let Some(blocks) = args.store_blocks {
+    let in_bytes = |bytes| (format!("--store-bytes {bytes}"), store::blocks_in(bytes, &model));
+    let in_blocks = |blocks| (format!("--store-blocks {blocks}"), blocks);
+    if let Some((flag, blocks)) =
+        args.store_bytes.map(in_bytes).or(args.store_blocks.map(in_blocks))
+    {
         let share = blocks.div_ceil(stores);
         ensure!(
             needs(share) <= disk,
-            "--store-blocks {blocks} cannot fit: it needs {} MB of disk, and {} MB are free",
+            "{flag} cannot fit: it needs {} MB of disk, and {} MB are free",
             megabytes(needs(share)),
             megabytes(disk)
         );
@@ -77,5 +81,8 @@ mod tests {
         assert_eq!(share("--store-blocks 2000000", 1_000_000).unwrap(), 1_000_000);
         let error = share("--store-blocks 2100000", 1_000_000).unwrap_err();
         assert!(error.to_string().contains("cannot fit"), "{error}");
+        assert_eq!(share("--store-bytes 840MB", 1_000_000).unwrap(), 1_000_000);
+        let error = share("--store-bytes 1GB", 1_000_000).unwrap_err();
+        assert!(error.to_string().contains("--store-bytes 1000000000 cannot fit"), "{error}");
     }
 }

@@ -122,8 +122,12 @@ fn role_flags(
         }
         Role::Store => {
             let disk = quillpath_server::store::available_disk(&folder.stores())?;
-            let flag = if args.store_blocks.is_some() { "store-blocks" } else { "default-blocks" };
-            argv.flag(flag, capacity::blocks_per_store(args, disk)?);
+            let blocks = capacity::blocks_per_store(args, disk)?;
+            match (args.store_bytes, args.store_blocks) {
+                (Some(bytes), _) => argv.flag("store-bytes", bytes / u64::from(args.stores)),
+                (None, Some(_)) => argv.flag("store-blocks", blocks),
+                (None, None) => argv.flag("default-blocks", blocks),
+            }
             &args.store_arg
         }
     };

@@ -162,6 +162,23 @@ impl Bulk {
         self.with(|stream| stream.flush())
     }
 
+    /// Appends the next `bytes` to a file.
+    pub fn receive_file(&mut self, mut file: &File, bytes: usize) -> io::Result<()> {
+        let mut piece = vec![0; bytes.min(256 << 10)];
+        for start in (0..bytes).step_by(256 << 10) {
+            let piece = &mut piece[..(bytes - start).min(256 << 10)];
+            self.receive_bytes(piece)?;
+            file.write_all(piece)?;
+        }
+        Ok(())
+    }
+
+    /// Waits until a store has dealt with the requests that have no reply.
+    pub fn flush(&mut self) -> io::Result<()> {
+        self.send(&ToBulk::Offer(Vec::new()))?;
+        self.receive::<Vec<u8>>().map(drop)
+    }
+
     /// Whether the other end has neither closed an idle link nor spoken on it.
     fn is_quiet(&self) -> bool {
         self.socket.tcp.peek(&mut [0]).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)

@@ -25,8 +25,9 @@ pub(super) struct Cleaner {
 }
 
 impl Cleaner {
-    pub fn new(shard: &Shard, log: &Log) -> Result<Self> {
-        let percent = (log.bytes() + shard.folder.free_bytes()?) * 100 / shard.room.total();
+    pub fn new(shard: &Shard, log: &Log, file_bytes: u64) -> Result<Self> {
+        let percent =
+            (log.bytes() + file_bytes + shard.folder.free_bytes()?) * 100 / shard.room.total();
         if percent < 100 {
             tracing::warn!("the free disk is enough for only {percent}% of the store's size");
         }
@@ -50,7 +51,8 @@ impl Cleaner {
         ensure!(free >= room.least_free(), "the disk is full");
         self.ceiling = (free < room.spare()).then(|| self.ceiling.unwrap_or(bytes));
         // A size or a profile that has changed takes no disk from the blocks that are still held.
-        let allowance = room.log.max(self.found.min(log.live_bytes() / 2 * 3));
+        let files = shard.state.lock().catalog.filed_totals().bytes;
+        let allowance = room.log_beside(files).max(self.found.min(log.live_bytes() / 2 * 3));
         let limit = allowance.min(self.ceiling.unwrap_or(u64::MAX));
         let next = match emptiest {
             _ if log.len() as u64 > bytes / room.segment() + EXTRA_SEGMENTS => log.smallest(),

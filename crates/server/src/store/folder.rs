@@ -7,11 +7,14 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 
+use super::files::Files;
 use super::room::Room;
 
 /// A format's version is in its files' names, where damage to a file cannot change it.
 const ANY_FORMAT: &str = "blocks-v";
 const SEGMENT: &str = "blocks-v2-";
+/// The folder of engines' blocks, whose heads an earlier release would misread.
+const FILES: &str = "blocks-v3";
 /// What release 0.1.0 wrote. SQLite's own files begin with this too.
 const DATABASE: &str = "blocks-v1.sqlite";
 
@@ -19,6 +22,7 @@ pub struct Folder {
     path: PathBuf,
     /// Holds the lock, which the kernel drops however the process ends.
     handle: File,
+    pub files: Files,
 }
 
 impl Folder {
@@ -29,8 +33,10 @@ impl Folder {
         let handle = handle.with_context(|| format!("cannot open the --data folder {shown}"))?;
         handle.try_lock().with_context(|| format!("another store is using {shown}"))?;
         let disk = rustix::fs::fstatvfs(&handle)?;
-        let folder = Self { path: path.to_owned(), handle };
-        let is_known = |name: &String| name.starts_with(SEGMENT) || name.starts_with(DATABASE);
+        let folder = Self { path: path.to_owned(), handle, files: Files::new(path.join(FILES)) };
+        let is_known = |name: &String| {
+            name.starts_with(SEGMENT) || name.starts_with(DATABASE) || name == FILES
+        };
         if let Some(name) = folder.names(ANY_FORMAT)?.iter().find(|name| !is_known(name)) {
             bail!(
                 "{shown} holds {name}, which this version of Quillpath cannot read. \
@@ -40,7 +46,7 @@ impl Folder {
         let size = disk.f_blocks * disk.f_frsize;
         ensure!(
             room.total() <= size,
-            "--store-blocks cannot fit: it needs {} MB, and the disk of {shown} has {} MB in all",
+            "--store-bytes or --store-blocks cannot fit: it needs {} MB, and the disk of {shown} has {} MB in all",
             room.total() / 1_000_000,
             size / 1_000_000,
         );

@@ -4,18 +4,20 @@
 //! confirmed that it has the run on its disk.
 
 use std::cmp::Reverse;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use quillpath_core::store::{Catalog, Listed, Placement, RunId, RunRef};
-use quillpath_core::wire::{ChunkName, ChunkOffer, ChunkWrite, Member};
+use quillpath_core::wire::{ChunkName, ChunkOffer, ChunkWrite, Member, ToBulk};
 use tokio::task::{spawn_blocking, yield_now};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::peers::Peers;
 use super::reader::Piece;
 use super::shard::Shard;
+use crate::link::{BulkPool, STALL_LIMIT};
 
 /// The list of stores must stand for this long before runs move. By then every worker has it too.
 const SETTLE: Duration = Duration::from_secs(3);
@@ -162,9 +164,13 @@ async fn copy(shard: &Arc<Shard>, peers: &Peers, store: &Member, runs: &[&Listed
         let batch = batch(shard, &mut runs);
         let offers: Vec<_> = batch.iter().map(|(write, _)| offer(write)).collect();
         let held = peers.offer(store, &offers).await?;
-        let (reader, wanted) = (shard.clone(), batch.into_iter().zip(held.clone()).collect());
-        let writes = spawn_blocking(move || fill(&reader, wanted)).await.ok()?;
-        if writes.is_empty() {
+        let (filed, logged): (Vec<_>, _) = (batch.into_iter().zip(held.clone()))
+            .filter(|((write, _), held)| usize::from(*held) < write.keys.len())
+            .partition(|((_, piece), _)| piece.extract.file_bytes.is_some());
+        let (reader, links, to) = (shard.clone(), peers.bulk.clone(), store.address.clone());
+        let work = move || (send_files(&reader, &links, &to, filed), fill(&reader, logged));
+        let (sent, writes) = spawn_blocking(work).await.ok()?;
+        if sent.ok()? + writes.len() == 0 {
             continue;
         }
         for write in writes {
@@ -187,7 +193,7 @@ fn batch(shard: &Shard, runs: &mut impl Iterator<Item = RunRef>) -> Vec<(ChunkWr
     for run in runs.take(RUNS_PER_STEP) {
         let state = shard.state.lock();
         if let Some((write, whole)) = state.catalog.write_of(run).zip(state.catalog.whole(run)) {
-            bytes += whole.run_bytes;
+            bytes += whole.file_bytes.map_or(whole.run_bytes, |bytes| bytes as usize);
             batch.push((write, Piece::new(&state, whole)));
         }
         if bytes >= BYTES_PER_STEP {
@@ -197,9 +203,32 @@ fn batch(shard: &Shard, runs: &mut impl Iterator<Item = RunRef>) -> Vec<(ChunkWr
     batch
 }
 
-/// Gives each write the records that the other store lacks, and leaves out those that need none.
-fn fill(shard: &Shard, mut wanted: Vec<((ChunkWrite, Piece), u8)>) -> Vec<ChunkWrite> {
-    wanted.retain(|((write, _), held)| usize::from(*held) < write.keys.len());
+/// Runs that the other store lacks, each with the count of its chunk's blocks that it has.
+type Wanted = Vec<((ChunkWrite, Piece), u8)>;
+
+/// Returns how many it sent, once the other store has dealt with them.
+fn send_files(shard: &Shard, links: &BulkPool, to: &Arc<str>, runs: Wanted) -> io::Result<usize> {
+    if runs.is_empty() {
+        return Ok(0);
+    }
+    links.with_link(to, std::time::Instant::now() + STALL_LIMIT, |link| {
+        let mut sent = 0;
+        for ((block, Piece { extract, .. }), _) in runs {
+            let Some((file, record_bytes)) = shard.open_file(&extract).zip(extract.file_bytes)
+            else {
+                continue;
+            };
+            shard.metrics.handed_over_blocks.inc_by(block.blocks() as u64);
+            link.send(&ToBulk::Write { block, record_bytes, is_provisional: true })?;
+            link.send_file(&file, record_bytes as usize)?;
+            sent += 1;
+        }
+        link.flush().map(|()| sent)
+    })
+}
+
+/// Gives each write the records that the other store lacks.
+fn fill(shard: &Shard, wanted: Wanted) -> Vec<ChunkWrite> {
     wanted.iter().for_each(|((_, piece), _)| piece.prefetch());
     let fill = |((write, mut piece), held): ((ChunkWrite, Piece), u8)| {
         piece.extract.blocks.start = held.saturating_sub(write.skip).into();

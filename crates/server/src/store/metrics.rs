@@ -9,6 +9,10 @@ use prometheus_client::registry::{Metric, Registry};
 pub struct Metrics {
     pub blocks: Gauge,
     pub capacity: Gauge,
+    pub capacity_bytes: Gauge,
+    pub engine_blocks: Gauge,
+    pub engine_bytes: Gauge,
+    pub engine_read_bytes: Counter,
     pub provisional_blocks: Gauge,
     pub runs: Gauge,
     pub disk_bytes: Gauge,
@@ -55,6 +59,10 @@ impl Metrics {
                 "capacity_blocks",
                 "The most blocks of its own that may be held",
             ),
+            capacity_bytes: plain(registry, "capacity_bytes", "The same, as disk"),
+            engine_blocks: plain(registry, "engine_blocks", "Blocks of real engines held"),
+            engine_bytes: plain(registry, "engine_bytes", "Size of the engines' blocks held"),
+            engine_read_bytes: plain(registry, "engine_read_bytes", "Bytes sent to bridges"),
             provisional_blocks: plain(
                 registry,
                 "provisional_blocks",

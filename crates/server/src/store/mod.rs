@@ -3,7 +3,9 @@
 //! The catalog in memory decides everything, and the disk only keeps each run's records. A store
 //! holds no block secret, so records are opaque here and workers check them.
 
+mod bulk;
 mod cleaning;
+mod files;
 mod folder;
 mod handover;
 mod log;
@@ -17,6 +19,8 @@ mod segment;
 mod service;
 mod shard;
 #[cfg(test)]
+pub(crate) mod testing;
+#[cfg(test)]
 mod tests;
 mod writer;
 
@@ -29,16 +33,18 @@ use quillpath_core::wire::Role;
 use tokio::signal::unix::{SignalKind, signal};
 
 use self::peers::Peers;
-pub use self::room::{available_disk, default_blocks, disk_bytes};
+pub use self::room::{available_disk, blocks_in, default_blocks, disk_bytes};
 use self::service::Service;
 use self::shard::{Settings, Shard};
 use crate::admin::{self, Holding, Tier};
-use crate::args::{HolderArgs, ModelArgs};
+use crate::args::{HolderArgs, ModelArgs, store_size};
 use crate::link::Network;
 use crate::uplink::Uplink;
 use crate::{host, shutdown};
 
 const DRAIN_LIMIT: Duration = Duration::from_secs(8);
+/// The most memory that a run takes, as one of a whole chunk does.
+const RUN_MEMORY: usize = 400;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
@@ -57,6 +63,10 @@ pub struct Args {
     #[arg(long, value_name = "B")]
     #[arg(value_parser = clap::value_parser!(u64).range(1..1 << 32))]
     pub store_blocks: Option<u64>,
+
+    /// The size as disk, such as 500GB, which suits the blocks of real engines
+    #[arg(long, value_name = "SIZE", value_parser = store_size, conflicts_with = "store_blocks")]
+    pub store_bytes: Option<u64>,
 
     /// The size without --store-blocks, in place of what fits. A folder that holds more keeps it
     #[arg(long, value_name = "B")]
@@ -82,12 +92,15 @@ pub async fn run(args: Args) -> Result<()> {
     let mut registry = admin::registry();
     let (spec, reporter) = (network.keyed(args.model.spec()), uplink.clone());
     let changed = move || reporter.changed();
-    let blocks = match args.store_blocks.or(args.default_blocks) {
+    let chosen = args.store_blocks.or(args.store_bytes.map(|bytes| blocks_in(bytes, &spec)));
+    let blocks = match chosen.or(args.default_blocks) {
         Some(blocks) => blocks,
         None => default_blocks(available_disk(&args.data)?, host::memory_bytes() as u64, &spec)?,
     };
-    let (is_exact, purges_unowned) = (args.store_blocks.is_some(), args.purge_unowned);
-    let settings = Settings { blocks, is_exact, purges_unowned };
+    // A size in bytes says nothing of the memory that as many small blocks would take.
+    let max_runs = args.store_bytes.map_or(usize::MAX, |_| host::memory_bytes() / 2 / RUN_MEMORY);
+    let (is_exact, purges_unowned) = (chosen.is_some(), args.purge_unowned);
+    let settings = Settings { blocks, max_runs, is_exact, purges_unowned };
     let shard = Shard::open(&args.data, settings, &spec, &mut registry, changed)?;
     uplink.ledger().keep_tenants_in(&args.data)?;
     let listener = network.listen().await?;

@@ -15,7 +15,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 
 use crate::clock;
-use crate::link::{Dialler, Network};
+use crate::link::{BulkPool, Dialler, Network};
 
 const MAX_LINKS: usize = 1_024;
 /// By now the worker that asked is computing the blocks instead.
@@ -31,6 +31,7 @@ pub struct Peers {
     /// The live stores, which may or may not include this one.
     pub stores: watch::Receiver<Vec<Member>>,
     links: Arc<Dialler<ToStore, FromStore>>,
+    pub bulk: Arc<BulkPool>,
     waiting: Mutex<Waiting>,
     requests: AtomicU64,
 }
@@ -58,7 +59,8 @@ impl Peers {
             };
             let links = Dialler::new(network.clone(), MAX_LINKS, Box::new(on_reply));
             let (waiting, requests) = Default::default();
-            Self { name: name.into(), stores, links, waiting, requests }
+            let bulk = BulkPool::new(network).into();
+            Self { name: name.into(), stores, links, bulk, waiting, requests }
         })
     }
 

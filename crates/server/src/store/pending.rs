@@ -33,6 +33,8 @@ pub struct Pending {
     pub freed: Vec<(Place, Size)>,
     /// Runs whose heads on disk lack their owner.
     pub labelled: Vec<RunRef>,
+    /// The files that no run needs any more, and their sizes.
+    pub doomed: Vec<(RunId, usize)>,
     bytes: usize,
 }
 
@@ -42,7 +44,10 @@ impl Pending {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.changes.is_empty() && self.freed.is_empty() && self.labelled.is_empty()
+        self.changes.is_empty()
+            && self.freed.is_empty()
+            && self.labelled.is_empty()
+            && self.doomed.is_empty()
     }
 
     /// A run's changes, oldest first.
@@ -63,6 +68,7 @@ impl Pending {
     pub fn remove(&mut self, run: Removed) {
         self.done(run.id, usize::MAX);
         self.freed.extend(run.place.map(|place| (place, run.size)));
+        self.doomed.extend(run.size.file_bytes().map(|bytes| (run.id, bytes as usize)));
     }
 
     /// Forgets a run's first `count` changes.

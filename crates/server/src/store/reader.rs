@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use quillpath_core::store::Extract;
+use quillpath_core::store::{Extract, RunRef};
 use quillpath_core::wire::{ChunkName, ChunkRead, FetchId, FromStore};
 use smallvec::SmallVec;
 
@@ -38,6 +38,12 @@ pub(super) struct ReadTask {
 pub(super) struct Chunk {
     number: u32,
     pieces: SmallVec<[Piece; 1]>,
+}
+
+impl Chunk {
+    pub fn blocks(&self) -> usize {
+        self.pieces.iter().map(|piece| piece.extract.blocks.len()).sum()
+    }
 }
 
 /// Records of one run as it was when the catalog was asked, whatever happens to it since.
@@ -142,20 +148,31 @@ impl Shard {
         let (run, mut failure) = (piece.extract.run, None);
         let records =
             piece.records(|file, it| file.read(it).map_err(|error| failure = Some(error)).ok()?);
-        if let Some(error) = failure {
-            let (unreadable, now) = (&mut self.state.lock().unreadable, Instant::now());
-            if unreadable.len() == MAX_UNREADABLE_RUNS {
-                unreadable.clear();
-            }
-            if now - *unreadable.entry(run.id).or_insert(now) < UNREADABLE_FOR {
-                self.metrics.dropped_reads.inc();
-                return Err(error);
-            }
+        if let Some(error) = failure.filter(|_| !self.stays_unreadable(run)) {
+            return Err(error);
         }
-        if records.is_none() && self.update(|state| state.catalog.discard(run)) {
-            self.metrics.damaged_runs.inc();
+        if records.is_none() {
+            self.lose(run);
         }
         Ok(records)
+    }
+
+    /// Notes a failed read, and returns whether the run's reads have failed for too long.
+    pub(super) fn stays_unreadable(&self, run: RunRef) -> bool {
+        let (unreadable, now) = (&mut self.state.lock().unreadable, Instant::now());
+        if unreadable.len() == MAX_UNREADABLE_RUNS {
+            unreadable.clear();
+        }
+        let is_lost = now - *unreadable.entry(run.id).or_insert(now) >= UNREADABLE_FOR;
+        self.metrics.dropped_reads.inc_by((!is_lost).into());
+        is_lost
+    }
+
+    /// Gives up a run that is damaged.
+    pub(super) fn lose(&self, run: RunRef) {
+        if self.update(|state| state.catalog.discard(run)) {
+            self.metrics.damaged_runs.inc();
+        }
     }
 
     /// `found` are the records of the chunk's leading pieces.

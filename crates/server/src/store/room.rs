@@ -14,6 +14,11 @@ pub fn disk_bytes(blocks: u64, model: &ModelSpec) -> u64 {
     Room::new(blocks, model).total()
 }
 
+/// The size in blocks of a store that may use `bytes` for them.
+pub fn blocks_in(bytes: u64, model: &ModelSpec) -> u64 {
+    bytes / Room::new(0, model).per_block
+}
+
 /// The disk that stores under `folder` may use: what is free, and what they hold already.
 pub fn available_disk(folder: &Path) -> Result<u64> {
     let measure = || -> io::Result<u64> {
@@ -45,15 +50,22 @@ pub fn default_blocks(disk: u64, memory: u64, model: &ModelSpec) -> Result<u64> 
 /// How a store divides its disk.
 #[derive(Clone, Copy, Debug)]
 pub struct Room {
-    /// For the segments. Past it, the store moves the runs out of the emptiest and deletes that.
+    /// For the segments, and for engines' blocks. Past it, the store moves the runs out of the
+    /// emptiest segment and deletes that.
     pub log: u64,
+    pub per_block: u64,
 }
 
 impl Room {
     pub fn new(blocks: u64, model: &ModelSpec) -> Self {
         // Heads take about 8 bytes a block. The spare third keeps the moving of runs rare.
         let per_block = (u64::from(model.block_bytes) + DIGEST_BYTES as u64 + 8) * 3 / 2;
-        Self { log: blocks.saturating_mul(per_block).saturating_add(1 << 20) }
+        Self { log: blocks.saturating_mul(per_block).saturating_add(1 << 20), per_block }
+    }
+
+    /// What engines' files leave for the segments, which always have room for those files' heads.
+    pub fn log_beside(self, file_bytes: u64) -> u64 {
+        self.log.saturating_sub(file_bytes).max(self.log / 16).max(1 << 20)
     }
 
     pub fn segment(self) -> u64 {

@@ -308,7 +308,7 @@ impl Segment {
 }
 
 /// A file that somebody has deleted needs no more care, and must not hold up the others for good.
-fn unless_deleted(outcome: io::Result<()>) -> io::Result<()> {
+pub fn unless_deleted(outcome: io::Result<()>) -> io::Result<()> {
     outcome
         .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
@@ -323,7 +323,7 @@ fn extent(offset: u32, head: &Head) -> Range<u64> {
 }
 
 /// `kept` must be in order.
-fn zero_all_but(
+pub fn zero_all_but(
     file: &File,
     length: u64,
     kept: impl Iterator<Item = Range<u64>>,

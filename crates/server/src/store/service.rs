@@ -1,5 +1,6 @@
 //! A store's connections from workers and from other stores.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -7,7 +8,7 @@ use std::time::Duration;
 use quillpath_core::store::Catalog;
 use quillpath_core::wire::{ChunkOffer, ChunkRead, FetchId, FromStore, ToStore};
 use tokio::sync::Semaphore;
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::sleep;
 
 use super::handover;
@@ -53,7 +54,8 @@ impl Service {
                 handover::leave(&self.shard, &self.peers, limit, withdraw).await;
             }
         });
-        let mut links = JoinSet::new();
+        let (mut links, shard) = (JoinSet::new(), self.shard.clone());
+        listener.serve_bulk_links_with(Arc::new(move |link, it| shard.serve_bulk(link, it)));
         loop {
             tokio::select! {
                 (sender, receiver) = listener.accept() => {
@@ -127,11 +129,17 @@ impl Service {
             (state.catalog.keep(chunks), state.to_sync.end)
         });
         self.shard.wake_writer.notify_one();
-        if self.is_open_once(|state| state.to_sync.start >= written).await {
-            held
-        } else {
-            Vec::new()
-        }
+        let is_durable = self.sync_files(chunks).await
+            && self.is_open_once(|state| state.to_sync.start >= written).await;
+        if is_durable { held } else { Vec::new() }
+    }
+
+    async fn sync_files(&self, chunks: &[ChunkOffer]) -> bool {
+        let runs = chunks.iter().flat_map(|it| self.shard.state.lock().catalog.locate(&it.name));
+        let runs: BTreeSet<_> = runs.filter_map(|it| it.file_bytes.and(Some(it.run.id))).collect();
+        let folder = self.shard.folder.clone();
+        runs.is_empty()
+            || spawn_blocking(move || folder.files.sync(&runs)).await.is_ok_and(|it| it.is_ok())
     }
 
     /// A router credits these chunks to some store. If the stores have changed since they were

@@ -36,6 +36,7 @@ const MAX_RECORD_BYTES: usize = 64 << 10;
 #[derive(Clone, Copy)]
 pub struct Settings {
     pub blocks: u64,
+    pub max_runs: usize,
     /// An operator chose the size. Otherwise it never makes the store drop what its folder holds.
     pub is_exact: bool,
     /// Any purge also wipes the blocks that name no tenant.
@@ -63,6 +64,8 @@ pub(super) struct State {
     /// The catalog or the disk may still have blocks of owners that are gone.
     pub is_purging: bool,
     pub takes_writes: bool,
+    /// Whose files are being received.
+    pub arriving: Vec<Option<Owner>>,
     /// When the reads of these runs first failed.
     pub unreadable: HashMap<RunId, Instant>,
     /// The runs below the first id are durable, and those below the second are waited for.
@@ -109,12 +112,13 @@ impl Shard {
             settings,
             folder: Arc::new(Folder::open(data, room)?),
             state: Mutex::new(State {
-                catalog: Catalog::new(settings.blocks),
+                catalog: Catalog::on_disk(settings.blocks, room.per_block, settings.max_runs),
                 pending: Pending::default(),
                 files: HashMap::default(),
                 gone: Gone::default(),
                 is_purging: false,
                 takes_writes: false,
+                arriving: Vec::new(),
                 unreadable: HashMap::default(),
                 to_sync: RunId(0)..RunId(0),
                 stopping: false,
@@ -219,6 +223,9 @@ impl Shard {
         metrics.provisional_blocks.set(state.catalog.provisional_blocks() as i64);
         metrics.blocks.set(state.catalog.blocks() as i64);
         metrics.reused_blocks.set(state.catalog.reused_blocks() as i64);
+        metrics.capacity_bytes.set((state.catalog.capacity() * self.room.per_block) as i64);
+        metrics.engine_blocks.set(state.catalog.filed_totals().runs as i64);
+        metrics.engine_bytes.set(state.catalog.filed_totals().bytes as i64);
         metrics.runs.set(state.catalog.runs() as i64);
         metrics.queued_bytes.set(state.pending.bytes() as i64);
         metrics.purging.set(state.is_purging.into());

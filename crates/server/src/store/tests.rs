@@ -32,7 +32,7 @@ impl Drop for Store {
 }
 
 fn sized(blocks: u64) -> Settings {
-    Settings { blocks, is_exact: true, purges_unowned: false }
+    Settings { blocks, max_runs: usize::MAX, is_exact: true, purges_unowned: false }
 }
 
 fn wait_until(mut is_done: impl FnMut() -> bool) {

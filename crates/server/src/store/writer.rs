@@ -6,14 +6,14 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use quillpath_core::store::{Head, Restore, RunRef};
+use quillpath_core::store::{Catalog, Head, Restore, RunRef};
 
 use super::cleaning::Cleaner;
 use super::log::Log;
 use super::migrate;
 use super::pending::Pending;
 use super::reader::Piece;
-use super::shard::{Shard, State};
+use super::shard::{Settings, Shard, State};
 
 /// How long writes gather before they go to the disk, and so about what a crash loses.
 const LINGER: Duration = Duration::from_millis(50);
@@ -22,6 +22,8 @@ const SECOND: Duration = Duration::from_secs(1);
 const HOUR: Duration = Duration::from_secs(3_600);
 /// Bounds the time for which a step holds the lock.
 pub(super) const RUNS_PER_STEP: usize = 1_024;
+/// Bounds the time for which erasing files holds up the log.
+const FILE_BYTES_PER_STEP: usize = 32 << 20;
 
 pub(super) struct Disk {
     log: Log,
@@ -117,7 +119,8 @@ impl Shard {
             disk.checked = Instant::now();
             disk.is_outdated |= disk.log.has_recovered();
         }
-        self.metrics.disk_bytes.set(disk.log.bytes() as i64);
+        self.metrics.disk_bytes.set(disk.log.bytes() as i64 + self.metrics.engine_bytes.get());
+        let has_doomed = self.delete_files(FILE_BYTES_PER_STEP)?;
         if disk.cleaner.step(self, &mut disk.log, free)? {
             return Ok(true);
         }
@@ -129,7 +132,7 @@ impl Shard {
             disk.log.sync()?;
             self.state.lock().to_sync.start = to_sync.end;
         }
-        Ok(false)
+        Ok(has_doomed)
     }
 
     /// Tells the log of the runs that have gone, and of those that have been given an owner.
@@ -228,6 +231,13 @@ impl Shard {
         if self.update(|state| state.catalog.purge(is_gone, RUNS_PER_STEP)) {
             return Ok(true);
         }
+        // In this order, because a file that stops arriving may join those to be deleted.
+        if self.state.lock().arriving.iter().copied().any(is_gone) {
+            return Ok(false);
+        }
+        if self.delete_files(FILE_BYTES_PER_STEP)? {
+            return Ok(true);
+        }
         // The heads must name every owner that the catalog knows, or a held run could be wiped.
         self.take_notes(log);
         let has_scrubbed = log.scrub(is_gone)?;
@@ -236,6 +246,7 @@ impl Shard {
         }
         // Segments that were deleted must not come back either.
         self.folder.sync()?;
+        self.folder.files.sync_names()?;
         self.update(|state| state.is_purging = state.gone != gone);
         Ok(false)
     }
@@ -243,10 +254,10 @@ impl Shard {
     /// Takes back what the folder holds.
     pub(super) fn open_disk(&self) -> Result<Disk> {
         migrate::run(&self.folder, self.room)?;
-        let mut restore = Restore::new(self.settings.blocks);
+        let Settings { blocks, max_runs, .. } = self.settings;
+        let mut restore = Restore::of(Catalog::on_disk(blocks, self.room.per_block, max_runs));
         let found = |head, place| restore.add(head, place);
         let log = Log::open(self.folder.clone(), self.room.segment(), found)?;
-        let cleaner = Cleaner::new(self, &log)?;
         if !log.is_whole() {
             restore.reserve_ids_below(log.unused_id());
             self.metrics.disk_failures.inc();
@@ -256,6 +267,8 @@ impl Shard {
             // They stay on disk, since their parents may be in a segment that was not read.
             catalog.take_removed();
         }
+        self.folder.files.reconcile(&mut catalog, log.is_whole())?;
+        let cleaner = Cleaner::new(self, &log, catalog.filed_totals().bytes)?;
         let _replaced = self.update(|state| {
             catalog.succeed(&state.catalog);
             (state.pending, state.takes_writes) = (Pending::default(), true);

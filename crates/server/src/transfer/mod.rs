@@ -8,6 +8,8 @@ mod locate;
 mod seal;
 mod serve;
 mod speed;
+#[cfg(test)]
+mod tests;
 
 use std::io;
 use std::sync::Arc;
@@ -228,9 +230,8 @@ impl Transfer {
         if let (true, Holder::Stores) = (is_damaged, holder) {
             _ = self.links.with_link(&node.address, deadline, |link| {
                 link.send(&ToBulk::Damaged(chain.keys[failed].short_hash()))?;
-                // The answer shows that the block has gone, so the next write will replace it.
-                link.send(&ToBulk::Offer(Vec::new()))?;
-                link.receive::<Vec<u8>>()
+                // Once the block has gone, the next write replaces it.
+                link.flush()
             });
         }
         is_damaged

@@ -34,8 +34,8 @@ impl Catalog {
     }
 
     /// Whether so many more blocks and runs would be too many even for provisional ones.
-    pub(super) fn overflows(&self, blocks: usize, runs: usize) -> bool {
-        self.blocks() + blocks as u64 > self.capacity.max(self.size + self.size / 10)
+    pub(super) fn overflows(&self, blocks: u64, runs: usize) -> bool {
+        self.blocks() + blocks > self.capacity.max(self.size + self.size / 10)
             || self.runs() + runs > self.max_runs
     }
 
@@ -79,8 +79,8 @@ impl Catalog {
             let path = self.path(&chunk.name);
             let is_provisional = |slot| self.provisional.contains(&self.runs.reference(slot));
             let new = path.iter().filter(|&&(slot, _)| is_provisional(slot));
-            let blocks: usize = new.map(|&(slot, _)| self.runs[slot].fingerprints.len()).sum();
-            if self.own_blocks() + blocks as u64 <= self.capacity {
+            let blocks: u64 = new.map(|&(slot, _)| self.weight_of(slot)).sum();
+            if self.own_blocks() + blocks <= self.capacity {
                 *kept = blocks_in(&path) as u8;
                 self.adopt_path(&path);
             } else {
@@ -100,7 +100,7 @@ impl Catalog {
 
     fn adopt_run(&mut self, slot: u32) {
         if self.provisional.remove(&self.runs.reference(slot)) {
-            self.provisional_blocks -= self.runs[slot].fingerprints.len() as u64;
+            self.provisional_blocks -= self.weight_of(slot);
         }
     }
 

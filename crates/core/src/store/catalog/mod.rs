@@ -1,6 +1,7 @@
 //! Matching, admission and removal for one store.
 
 mod capacity;
+mod filed;
 mod restore;
 
 use std::collections::BTreeSet;
@@ -11,10 +12,11 @@ use smallvec::SmallVec;
 
 pub use self::capacity::MEMORY_PER_BLOCK;
 use self::capacity::{BLOCKS_PER_RUN, SPARE_RUNS};
+pub use self::filed::Filed;
 pub use self::restore::Restore;
 use super::eviction::{Claim, Eviction};
 use super::ghosts::Ghosts;
-use super::head::{Fingerprint, Head, Origin, Place, Size};
+use super::head::{FILED, Fingerprint, Head, Origin, Place, Size};
 use super::runs::{Run, RunId, RunRef, Runs};
 use crate::wire::{ChunkName, ChunkOffer, ChunkRead, ChunkWrite, Event, Label, ShortKey};
 use crate::{BlockKey, CHUNK_BLOCKS, Owner, ShortHash};
@@ -32,6 +34,8 @@ pub struct Extract {
     pub record_bytes: usize,
     /// The size of all of the run's records.
     pub run_bytes: usize,
+    /// A filed run has no records in the log, but a file of this size.
+    pub file_bytes: Option<u32>,
 }
 
 impl Extract {
@@ -56,7 +60,7 @@ pub enum Rejected {
     Malformed,
     #[error("only {held} of the blocks before those written are held")]
     Detached { held: u8 },
-    #[error("there is no room for provisional blocks")]
+    #[error("there is no room for these blocks")]
     Full,
 }
 
@@ -88,7 +92,14 @@ fn blocks_in(path: &Path) -> usize {
     path.iter().map(|(_, blocks)| blocks).sum()
 }
 
-/// The blocks that a store holds, bounded in number.
+fn record_bytes(write: &ChunkWrite) -> Result<u32, Rejected> {
+    let (given, bytes) = (write.blocks(), write.records.len());
+    let each = bytes.checked_div(given).filter(|each| each * given == bytes);
+    each.filter(|&each| each < FILED as usize).map(|each| each as u32).ok_or(Rejected::Malformed)
+}
+
+/// The blocks that a store holds, bounded in number. An engine's block counts as the stand-in
+/// blocks whose disk it takes.
 ///
 /// [`read`](Self::read), [`offer`](Self::offer) and [`write`](Self::write) count as uses. Read a
 /// message's chunks last first, so that a prompt's later chunks are evicted before its earlier
@@ -103,6 +114,9 @@ pub struct Catalog {
     capacity: u64,
     is_excess_released: bool,
     max_runs: usize,
+    /// The disk that one block of the size stands for.
+    block_bytes: u64,
+    filed: Filed,
     provisional: BTreeSet<RunRef>,
     provisional_blocks: u64,
     next_id: u64,
@@ -123,6 +137,8 @@ impl Catalog {
             capacity: size,
             is_excess_released: false,
             max_runs: (size / BLOCKS_PER_RUN) as usize + SPARE_RUNS,
+            block_bytes: 1,
+            filed: Filed::default(),
             provisional: BTreeSet::new(),
             provisional_blocks: 0,
             next_id: 0,
@@ -199,10 +215,10 @@ impl Catalog {
     }
 
     fn extract(&self, slot: u32, blocks: Range<usize>) -> Extract {
-        let run = &self.runs[slot];
-        let (record_bytes, run_bytes) = (run.record_bytes as usize, run.size().bytes());
-        let (run, place) = (self.runs.reference(slot), run.place());
-        Extract { run, place, blocks, record_bytes, run_bytes }
+        let size = self.runs[slot].size();
+        let (record_bytes, run_bytes) = (size.logged_record_bytes(), size.bytes());
+        let (run, place) = (self.runs.reference(slot), self.runs[slot].place());
+        Extract { run, place, blocks, record_bytes, run_bytes, file_bytes: size.file_bytes() }
     }
 
     fn extracts(&self, path: &Path, skip: u8) -> Vec<Extract> {
@@ -237,25 +253,28 @@ impl Catalog {
     }
 
     pub fn write(&mut self, write: &ChunkWrite) -> Result<Written, Rejected> {
-        self.admit(write, false)
+        self.admit(write, record_bytes(write)?, false)
     }
 
     /// A write from another store. It evicts nothing.
     pub fn write_provisional(&mut self, write: &ChunkWrite) -> Result<Written, Rejected> {
-        if self.overflows(write.blocks(), 1) {
-            Err(Rejected::Full)
-        } else {
-            self.admit(write, true)
-        }
+        self.admit(write, record_bytes(write)?, true)
     }
 
-    fn admit(&mut self, write: &ChunkWrite, is_provisional: bool) -> Result<Written, Rejected> {
+    fn admit(
+        &mut self,
+        write: &ChunkWrite,
+        record_bytes: u32,
+        is_provisional: bool,
+    ) -> Result<Written, Rejected> {
         let ChunkWrite { mut label, last, ref keys, skip, .. } = *write;
-        let (given, bytes) = (write.blocks(), write.records.len());
-        if given == 0 || keys.len() > CHUNK_BLOCKS || !bytes.is_multiple_of(given) {
+        if write.blocks() == 0 || keys.len() > CHUNK_BLOCKS {
             return Err(Rejected::Malformed);
         }
-        let record_bytes = u32::try_from(bytes / given).map_err(|_| Rejected::Malformed)?;
+        let given = self.weight(Size { blocks: write.blocks() as u8, record_bytes });
+        if is_provisional && self.overflows(given, 1) {
+            return Err(Rejected::Full);
+        }
         let path = self.path_of_keys(keys);
         let held = blocks_in(&path);
         // A key fixes its record's size and its place in the trie. Only damage, or keys that are no
@@ -265,7 +284,7 @@ impl Catalog {
         let misplaced = || self.runs.ending_with(last).filter(|_| held < keys.len());
         if let Some(wrong) = wrong_size.or_else(misplaced) {
             self.remove(wrong);
-            return self.admit(write, is_provisional);
+            return self.admit(write, record_bytes, is_provisional);
         }
         if held < skip.into() {
             return Err(Rejected::Detached { held: held as u8 });
@@ -295,13 +314,14 @@ impl Catalog {
         });
         self.touch(&path, label);
         if let Some(run) = added {
+            let weight = self.weight_of(run.slot);
             if is_provisional {
                 self.provisional.insert(run);
-                self.provisional_blocks += (keys.len() - held) as u64;
+                self.provisional_blocks += weight;
             } else {
                 self.adopt_path(&path);
                 if self.is_excess_released {
-                    self.reduce_excess((keys.len() - held) as u64);
+                    self.reduce_excess(weight);
                 }
                 let claim = if was_missed { Claim::Missed } else { self.eviction.claim(run.slot) };
                 self.make_room(claim);
@@ -311,10 +331,11 @@ impl Catalog {
     }
 
     fn add_unlinked(&mut self, head: Head, place: Option<Place>) -> u32 {
-        let (blocks, label) = (head.size().blocks, head.label);
+        let (weight, label) = (self.weight(head.size()), head.label);
+        self.filed.add(head.size());
         self.next_id = self.next_id.max(head.id.0 + 1);
         let slot = self.runs.add_unlinked(head, place);
-        self.eviction.add(slot, blocks, label);
+        self.eviction.add(slot, weight, label);
         slot
     }
 
@@ -381,8 +402,9 @@ impl Catalog {
     fn forget(&mut self, slot: u32, run: &Run) {
         self.eviction.remove(slot);
         if self.provisional.remove(&RunRef { id: run.id, slot }) {
-            self.provisional_blocks -= run.fingerprints.len() as u64;
+            self.provisional_blocks -= self.weight(run.size());
         }
+        self.filed.remove(run.size());
         self.removed.push(Removed { id: run.id, place: run.place(), size: run.size() });
     }
 
@@ -424,7 +446,8 @@ impl Catalog {
         let mut ranges: Vec<Range<usize>> = Vec::new();
         for (chunk, keys) in prompt.chunks(CHUNK_BLOCKS).enumerate() {
             let start = chunk * CHUNK_BLOCKS;
-            let end = start + blocks_in(&self.path_of_keys(&ShortKey::of(keys)));
+            let logged = blocks_in(&self.path_of_keys(&ShortKey::of(keys)));
+            let end = start + logged.max(self.count_filed(keys));
             match ranges.last_mut() {
                 Some(last) if last.end == start => last.end = end,
                 _ if start < end => ranges.push(start..end),
@@ -448,6 +471,11 @@ impl Catalog {
             record_bytes: held.record_bytes,
             fingerprints: held.fingerprints.to_vec(),
         })
+    }
+
+    /// The runs that hold a chunk's leading blocks.
+    pub fn locate(&self, name: &ChunkName) -> Vec<Extract> {
+        self.extracts(&self.path(name), 0)
     }
 
     /// All of a run's records.

@@ -11,7 +11,12 @@ pub struct Restore(Catalog);
 
 impl Restore {
     pub fn new(size: u64) -> Self {
-        Self(Catalog::new(size))
+        Self::of(Catalog::new(size))
+    }
+
+    /// `catalog` must be empty.
+    pub fn of(catalog: Catalog) -> Self {
+        Self(catalog)
     }
 
     pub fn add(&mut self, head: Head, place: Place) {

@@ -1,0 +1,178 @@
+//! Every fault must give fewer blocks, and never wrong ones. The reads here check all that they get.
+
+use std::fs;
+use std::path::PathBuf;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, Instant};
+
+use quillpath_core::ledger::Ledger;
+
+use super::rig::*;
+use crate::link::STALL_LIMIT;
+use crate::transfer::Holder;
+
+/// Ends the calls that meet a frozen node.
+const DEADLINE: Duration = Duration::from_millis(500);
+
+#[test]
+fn a_spoilt_file_ends_the_read_there_and_the_next_write_replaces_it() {
+    fn edit(path: &PathBuf, change: impl FnOnce(&mut Vec<u8>)) {
+        let mut bytes = fs::read(path).unwrap();
+        change(&mut bytes);
+        fs::write(path, bytes).unwrap();
+    }
+    // Each is given the file to spoil, its neighbour, and another tenant's.
+    let spoilers: [fn([&PathBuf; 3]); 9] = [
+        |[file, ..]| edit(file, |bytes| bytes[0] ^= 1),
+        |[file, ..]| edit(file, |bytes| bytes[BLOCK_BYTES - 1] ^= 128),
+        |[file, ..]| edit(file, |bytes| bytes[BLOCK_BYTES + 15] ^= 1),
+        |[file, ..]| edit(file, |bytes| bytes[..BLOCK_BYTES].rotate_left(256 << 10)),
+        |[file, ..]| edit(file, |bytes| bytes.fill(0)),
+        |[file, ..]| edit(file, |bytes| bytes.truncate(1_000)),
+        |[file, ..]| fs::remove_file(file).unwrap(),
+        |[file, next, _]| {
+            let bytes = fs::read(next).unwrap();
+            fs::copy(file, next).and_then(|_| fs::write(file, bytes)).unwrap();
+        },
+        |[file, _, foreign]| _ = fs::copy(foreign, file).unwrap(),
+    ];
+    let rig = Rig::new();
+    let (store, client) = (rig.store("a", 100), rig.client());
+    let (foreign, blocks) = (chain("u", 2, 2, 1), chain("t", 1, 1, 8));
+    assert_eq!((write(&client, &foreign), write(&client, &blocks)), (1, 8));
+    for spoil in spoilers {
+        wait_until(|| store.is_settled() && rig.files("a").len() == 9);
+        let files = rig.files("a");
+        spoil([&files[6], &files[7], &files[0]]);
+        assert_eq!(read(&client, &blocks), 5);
+        assert_eq!(store.ranges(&prompt(1, 1, 8)), std::slice::from_ref(&(0..40)));
+        assert!(store.holder().snapshot().1.is_empty());
+        assert_eq!((write(&client, &blocks), read(&client, &blocks)), (8, 8));
+    }
+    assert_eq!(read(&client, &foreign), 1);
+}
+
+#[test]
+fn a_restart_drops_runs_without_files_and_erases_files_without_runs() {
+    let (rig, blocks) = (Rig::new(), chain("t", 1, 1, 8));
+    let (store, client) = (rig.store("a", 100), rig.client());
+    write(&client, &blocks);
+    drop(store);
+    let files = rig.files("a");
+    fs::rename(&files[5], files[5].with_file_name("77")).unwrap();
+    fs::copy(&files[4], files[4].with_file_name("arriving-3")).unwrap();
+    let _store = rig.store("a", 100);
+    assert_eq!((client.held(&blocks, 0, 0, patiently()), read(&client, &blocks)), (5, 5));
+    wait_until(|| rig.files("a") == files[..5]);
+}
+
+#[test]
+fn a_read_ends_by_its_deadline_when_a_store_or_a_peer_fails_midway() {
+    let (rig, blocks) = (Rig::new(), chain("t", 1, 1, 16));
+    let (store, client) = (rig.store("a", 100), rig.client());
+    let peer = rig.peer(Engine::holding(&blocks));
+    for fault in [Fault::Cut, Fault::Freeze] {
+        for bytes in [0, 1_000, 5 * BLOCK_BYTES, 15 * BLOCK_BYTES] {
+            rig.list(store.member.clone());
+            assert_eq!(write(&client, &blocks), 16);
+            rig.list(rig.wire(&store.member, bytes, fault));
+            for holder in [Holder::Stores, Holder::Peer(&rig.wire(&peer, bytes, fault))] {
+                let (reader, began) = (rig.client(), Instant::now());
+                let good = read_by(&reader, holder, &blocks, 0, began + DEADLINE);
+                assert!(good <= bytes / BLOCK_BYTES, "{good} blocks after {fault:?} at {bytes}");
+                // Nothing but the deadline could have ended it this soon.
+                assert!(began.elapsed() < STALL_LIMIT / 4);
+            }
+        }
+    }
+    rig.list(store.member.clone());
+    assert_eq!(read(&client, &blocks), 16);
+}
+
+#[test]
+fn a_frozen_store_costs_only_the_blocks_from_its_first_chunk_on() {
+    let (rig, blocks) = (Rig::new(), chain("t", 1, 1, 48));
+    let stores = ["a", "b"].map(|name| rig.store(name, 100));
+    write(&rig.client(), &blocks);
+    let holds_start = |it: &&crate::store::testing::Node| !it.ranges(&prompt(1, 1, 1)).is_empty();
+    let (first, other): (Vec<_>, Vec<_>) = stores.iter().partition(holds_start);
+    let leading = first[0].ranges(&prompt(1, 1, 48))[0].end / 8;
+    assert!(leading < 48);
+    rig.list(rig.wire(&other[0].member, 0, Fault::Freeze));
+    let deadline = Instant::now() + 10 * DEADLINE;
+    assert_eq!(read_by(&rig.client(), Holder::Stores, &blocks, 0, deadline), leading);
+}
+
+#[test]
+fn a_write_that_fails_midway_ends_by_its_deadline_and_leaves_only_good_blocks_readable() {
+    let rig = Rig::new();
+    let (store, client) = (rig.store("a", 100), rig.client());
+    for (family, fault) in (1..).zip([Fault::Cut, Fault::Freeze, Fault::Flip]) {
+        let (blocks, began) = (chain("t", family, family, 8), Instant::now());
+        rig.list(rig.wire(&store.member, 7 * BLOCK_BYTES / 2, fault));
+        let stored = write_by(&client, &blocks, 0, began + DEADLINE);
+        assert!(began.elapsed() < STALL_LIMIT / 4 && (stored == 0 || fault == Fault::Flip));
+        rig.list(store.member.clone());
+        assert!(read(&client, &blocks) <= 3);
+        // A damaged block may still be on its way, and then it takes one more read to find it.
+        wait_until(|| write(&client, &blocks) == 8 && read(&client, &blocks) == 8);
+    }
+}
+
+#[test]
+fn a_purge_waits_for_a_block_that_is_still_arriving() {
+    let (rig, wires) = (Rig::new(), Rig::new());
+    let store = rig.store("a", 100);
+    rig.list(wires.wire(&store.member, BLOCK_BYTES - 1_000, Fault::Freeze));
+    let client = rig.client();
+    wait_until(|| {
+        write_by(&client, &chain("gone", 1, 1, 1), 0, Instant::now() + DEADLINE);
+        !rig.files("a").is_empty()
+    });
+    let mut ledger = Ledger::default();
+    ledger.purge("gone", Duration::ZERO);
+    store.holder().retire(&ledger.retired());
+    std::thread::sleep(Duration::from_millis(200));
+    assert!(store.holder().is_retiring() || rig.files("a").is_empty());
+    drop(wires);
+    wait_until(|| !store.holder().is_retiring());
+    assert!(rig.files("a").is_empty());
+}
+
+#[test]
+fn a_peers_block_is_refused_if_the_wire_or_the_engine_changed_it() {
+    let (rig, blocks) = (Rig::new(), chain("t", 1, 1, 3));
+    let (engine, client) = (Engine::holding(&blocks), rig.client());
+    let peer = rig.peer(engine.clone());
+    let flipping = rig.wire(&peer, 3 * BLOCK_BYTES / 2, Fault::Flip);
+    assert_eq!(read_by(&client, Holder::Peer(&flipping), &blocks, 0, patiently()), 1);
+    engine.reuses_last.store(true, SeqCst);
+    assert_eq!(read_by(&client, Holder::Peer(&peer), &blocks, 0, patiently()), 2);
+}
+
+#[test]
+fn many_clients_get_only_right_blocks_from_small_stores_that_restart() {
+    let rig = Rig::new();
+    let mut stores = vec![rig.store("a", 30), rig.store("b", 30)];
+    let work = |seed: u64| {
+        let (client, mut random, mut good) = (rig.client(), fastrand::Rng::with_seed(seed), 0);
+        for _ in 0..40 {
+            let (family, member, length) =
+                (random.u32(0..4), random.u32(4..6), random.usize(1..20));
+            let blocks = chain(["t", "u"][family as usize % 2], family, member, length);
+            write(&client, &blocks);
+            good += read(&client, &blocks);
+        }
+        good
+    };
+    std::thread::scope(|scope| {
+        let clients = [1, 2, 3, 4].map(|seed| scope.spawn(move || work(seed)));
+        while !clients.iter().all(|client| client.is_finished()) {
+            std::thread::sleep(Duration::from_millis(100));
+            let name = stores.remove(0).member.name.clone();
+            stores.push(rig.store(&name, 30));
+        }
+        assert!(clients.into_iter().all(|client| client.join().unwrap() > 0));
+    });
+    wait_until(|| rig.files("a").len() <= 30 && rig.files("b").len() <= 30);
+}
