@@ -201,7 +201,7 @@ mod tests {
     const NOW: Duration = Duration::from_secs(1_800_000_000);
 
     fn remove(ledger: &mut Ledger, name: &str, key: u32, time: Duration) {
-        ledger.tenure(name).doubt(&[KeyId(key)].into(), time);
+        ledger.tenure(name).doubt("r", &[KeyId(key)].into(), time);
         ledger.tenure(name).remove();
     }
 
@@ -252,12 +252,13 @@ mod tests {
             for (step, name, is_light, number) in steps {
                 let spec = if is_light { ModelSpec::light(&name) } else { ModelSpec::full(&name) };
                 let time = Duration::from_millis(number.into());
+                let router = if is_light { "r" } else { "s" };
                 match step {
                     0 => remove(&mut ledger, &name, number, time),
                     1 => ledger.purge(&name, time),
                     2 => ledger.propose(&spec, time),
-                    3 => ledger.tenure(&name).doubt(&[KeyId(number)].into(), time),
-                    4 => ledger.tenure(&name).reappear(&[KeyId(number)].into()),
+                    3 => ledger.tenure(&name).doubt(router, &[KeyId(number)].into(), time),
+                    4 => ledger.tenure(&name).reappear(router, &[KeyId(number)].into(), time),
                     _ => ledger.define(&spec, time),
                 }
             }

@@ -15,8 +15,8 @@ use super::{Keys, Ledger};
 /// How often a router reads its file. An absence is counted in good readings rather than in time,
 /// because a bad file or a paused router is no evidence.
 pub const READING_INTERVAL: Duration = Duration::from_millis(250);
-pub const READINGS_TO_END_REQUESTS: u32 = 9;
-pub const READINGS_TO_REMOVE: u32 = 29;
+pub const READINGS_TO_END_REQUESTS: u32 = 10;
+pub const READINGS_TO_REMOVE: u32 = 30;
 
 /// A router keeps it on disk, to notice what changed while it was down.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -59,9 +59,10 @@ impl Roster {
         self.names.values().any(|sighting| matches!(sighting, Sighting::Missing { .. }))
     }
 
-    /// Takes in one good reading of the file, and tells the ledger what follows from it.
+    /// Takes in one good reading of `router`'s file, and tells the ledger what follows from it.
     pub fn read(
         &mut self,
+        router: &str,
         file: &BTreeMap<&Arc<str>, &Keys>,
         ledger: &mut Ledger,
         unix_time: Duration,
@@ -76,12 +77,16 @@ impl Roster {
                     return true;
                 }
                 (Sighting::Listed(keys), Some(new)) => {
-                    ledger.tenants.get_mut(name).into_iter().for_each(|it| it.rotate(keys, new));
+                    match ledger.tenants.get_mut(name) {
+                        Some(tenure) if keys.is_empty() => tenure.reappear(router, new, unix_time),
+                        Some(tenure) => tenure.rotate(keys, new),
+                        None => {}
+                    }
                     *keys = new.clone();
                     Movement::Rotated
                 }
                 (Sighting::Listed(keys), None) => {
-                    ledger.tenure(name).doubt(keys, unix_time);
+                    ledger.tenure(name).doubt(router, keys, unix_time);
                     *sighting =
                         Sighting::Missing { keys: keys.clone(), since: reading, readings: 1 };
                     Movement::Vanished
@@ -90,14 +95,14 @@ impl Roster {
                     Movement::Removed
                 }
                 (Sighting::Missing { keys, .. }, Some(new)) if !new.is_disjoint(keys) => {
-                    ledger.tenure(name).reappear(keys);
+                    ledger.tenure(name).reappear(router, keys, unix_time);
                     ledger.tenure(name).rotate(keys, new);
                     *sighting = Sighting::Listed(new.clone());
                     Movement::Returned
                 }
                 (Sighting::Missing { keys, since, readings }, _) => {
-                    // Again, since it may have returned to the file of a router that lags.
-                    ledger.tenure(name).doubt(keys, unix_time);
+                    // Again, since a router that had not heard may have begun a later absence.
+                    ledger.tenure(name).doubt(router, keys, unix_time);
                     if refilled_from.is_some_and(|from| from <= *since) {
                         *readings = 0;
                     }
@@ -118,7 +123,9 @@ impl Roster {
         });
         for (&name, &keys) in file {
             if !self.names.contains_key(name) {
-                ledger.tenants.get_mut(name).into_iter().for_each(|it| it.reappear(keys));
+                if let Some(tenure) = ledger.tenants.get_mut(name) {
+                    tenure.reappear(router, keys, unix_time);
+                }
                 self.names.insert(name.clone(), Sighting::Listed(keys.clone()));
                 movements.push((name.clone(), Movement::Added));
             }
@@ -141,6 +148,8 @@ impl Roster {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use super::*;
     use crate::Tenant;
     use crate::ledger::KeyId;
@@ -171,7 +180,7 @@ mod tests {
             let file = file.iter().map(|(name, keys)| (name, keys)).collect();
             for _ in 0..times {
                 self.now += Duration::from_secs(1);
-                self.rosters[router].read(&file, &mut self.ledger, self.now);
+                self.rosters[router].read(&router.to_string(), &file, &mut self.ledger, self.now);
             }
         }
 
@@ -242,6 +251,50 @@ mod tests {
         cluster.read(1, "a1", 1);
         cluster.read(1, "a2", 1);
         assert_ne!(cluster.tenant("a1"), cluster.tenant("a2"));
+    }
+
+    #[test]
+    fn a_return_at_a_router_that_lags_does_not_make_the_newcomer_a_rotation() {
+        // How far the router with the current file has got when the other sees the return.
+        for ahead in [&[][..], &[""; READINGS_TO_REMOVE as usize], &["a2"], &["a2", "", "a2"]] {
+            let mut cluster = Cluster::listing("a1");
+            cluster.read(0, "", 1);
+            ahead.iter().for_each(|file| cluster.read(0, file, 1));
+            cluster.restart(0);
+            cluster.read(1, "", 1);
+            cluster.read(1, "a1", 1);
+            let old_holder = [Tenant::new("a"), cluster.tenant("a1")];
+            for router in [1, 0] {
+                cluster.read(router, "a2", 1);
+                let newcomer = cluster.tenant("a2");
+                assert!(!old_holder.contains(&newcomer) && newcomer != cluster.tenant("a1"));
+            }
+        }
+    }
+
+    #[test]
+    fn a_rotation_keeps_the_cache_once_every_router_has_seen_the_return() {
+        for readings in [1, READINGS_TO_REMOVE] {
+            let mut cluster = Cluster::listing("a1");
+            (0..2).for_each(|router| cluster.read(router, "", readings));
+            (0..2).for_each(|router| cluster.read(router, "a1", 1));
+            let put_back = cluster.tenant("a1");
+            (0..2).for_each(|router| cluster.read(router, "a2", 1));
+            assert!(cluster.tenant("a2") == put_back && !cluster.ledger.is_retired(&put_back));
+        }
+    }
+
+    #[test]
+    fn former_holders_of_a_name_share_nothing() {
+        let mut cluster = Cluster::listing("a1");
+        for file in ["", "a2", "", "a3", "", "a4"] {
+            cluster.read(0, file, 1);
+        }
+        let holders = ["a1", "a2", "a3", "a4"].map(|entry| cluster.tenant(entry));
+        assert_eq!(BTreeSet::from_iter(holders.iter().map(Tenant::generation)).len(), 4);
+        assert!(holders.iter().all(|holder| cluster.ledger.tenants("a").contains(holder)));
+        cluster.ledger.purge("a", Duration::ZERO);
+        assert!(holders.iter().all(|holder| cluster.ledger.is_retired(holder)));
     }
 
     #[test]

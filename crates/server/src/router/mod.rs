@@ -57,7 +57,7 @@ pub async fn run(args: Args) -> Result<()> {
     });
     data.as_deref().map(|folder| ledger.keep_in(folder)).transpose()?;
     let tenants = Tenants::open(args.api.tenants.as_deref())?;
-    let tenants = tenants.in_cluster(ledger.clone(), data.as_deref())?;
+    let tenants = tenants.in_cluster(&args.node.name, ledger.clone(), data.as_deref())?;
     let api = Api::new(&args.api, tenants, directory.quotas.clone())?;
     let memos = api.clone();
     tokio::spawn(ledger.follow_retirements(move |retired| {

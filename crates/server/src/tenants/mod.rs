@@ -19,7 +19,7 @@ use quillpath_core::admission::Share;
 use quillpath_core::ledger::{Keys, Ledger, Movement, READING_INTERVAL, Roster};
 use quillpath_core::quota::Limits;
 use tokio::sync::Notify;
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::time::{MissedTickBehavior, interval, timeout};
 use tokio_util::sync::CancellationToken;
 use tracing::{error, info};
 
@@ -28,9 +28,14 @@ use crate::ledger::{SharedLedger, unix_time};
 use crate::state::StateFile;
 
 const ROSTER_FILE: &str = "tenants.json";
+/// How long a purge waits for a disk that hangs.
+const PURGE_READING: Duration = Duration::from_secs(1);
 
 pub struct Tenants {
     file: Option<(PathBuf, RwLock<Listing>)>,
+    /// Held from a reading of the file to its review, so that reviews come in order.
+    reading: tokio::sync::Mutex<()>,
+    router: String,
     ledger: SharedLedger,
     roster: Mutex<Roster>,
     roster_file: Option<StateFile>,
@@ -62,6 +67,10 @@ impl Drop for Watch {
     }
 }
 
+async fn read(path: &Path) -> Result<Vec<u8>, String> {
+    tokio::fs::read(path).await.map_err(|error| error.to_string())
+}
+
 impl Tenants {
     /// Without a file, every key is its own tenant.
     pub fn open(path: Option<&Path>) -> Result<Self> {
@@ -69,9 +78,12 @@ impl Tenants {
             let listing = file::parse(path, std::fs::read(path).map_err(|e| e.to_string()))?;
             anyhow::Ok((path.to_owned(), RwLock::new(listing)))
         };
-        let (ledger, roster, roster_changed, next_watch, watches) = Default::default();
+        let (reading, router, ledger, roster, roster_changed, next_watch, watches) =
+            Default::default();
         let tenants = Self {
             file: path.map(read).transpose()?,
+            reading,
+            router,
             ledger,
             roster,
             roster_file: None,
@@ -84,8 +96,13 @@ impl Tenants {
     }
 
     /// Makes removals known to the cluster, those made while this router was down among them.
-    pub fn in_cluster(mut self, ledger: SharedLedger, data: Option<&Path>) -> Result<Self> {
-        self.ledger = ledger;
+    pub fn in_cluster(
+        mut self,
+        router: &str,
+        ledger: SharedLedger,
+        data: Option<&Path>,
+    ) -> Result<Self> {
+        (self.router, self.ledger) = (router.to_owned(), ledger);
         self.roster_file = data.map(|folder| StateFile::new(folder, ROSTER_FILE));
         if let Some((_, listing)) = &self.file {
             let saved = self.roster_file.as_ref().map(StateFile::load).transpose()?;
@@ -157,6 +174,20 @@ impl Tenants {
         Watch { token, id, watches: self.watches.clone() }
     }
 
+    /// Call before a purge of `name`. If the file has no keys for it now, its holder is removed,
+    /// so that a router whose file lags cannot fill the cache of whoever is given the name next.
+    pub async fn prepare_purge(&self, name: &str) {
+        let Some((path, _)) = &self.file else { return };
+        let review = async {
+            let _reading = self.reading.lock().await;
+            if let Ok(mut listing) = file::parse(path, read(path).await) {
+                listing.tenants.retain(|it, settings| **it != *name || !settings.keys.is_empty());
+                self.review(&listing);
+            }
+        };
+        _ = timeout(PURGE_READING, review).await;
+    }
+
     /// Follows changes to the file and the ledger for as long as it is polled.
     pub async fn follow(&self) -> ! {
         tokio::select! {
@@ -186,7 +217,6 @@ impl Tenants {
     /// of replacing a file, such as a Kubernetes secret's swap of links.
     async fn reload(&self) -> ! {
         let Some((path, listing)) = &self.file else { std::future::pending().await };
-        let read = async || tokio::fs::read(path).await.map_err(|e| e.to_string());
         let follow_file = async || -> ! {
             let mut ticks = interval(READING_INTERVAL);
             ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -194,10 +224,13 @@ impl Tenants {
             let (mut last_read, mut is_good) = (None, None);
             loop {
                 ticks.tick().await;
-                let bytes = read().await;
+                let _reading = self.reading.lock().await;
+                let bytes = read(path).await;
                 match is_good {
                     // They must be read twice, so that a quick rewrite refuses nobody's key.
+                    // One reading is enough to show that a name was vacant.
                     _ if last_read.as_ref() != Some(&bytes) => {
+                        file::parse(path, bytes.clone()).iter().for_each(|it| self.review(it));
                         (last_read, is_good) = (Some(bytes), None);
                     }
                     None => {
@@ -232,7 +265,7 @@ impl Tenants {
         let file = listing.tenants.iter().map(|(name, settings)| (name, &settings.keys)).collect();
         let mut ledger = Ledger::clone(&self.ledger.get());
         let mut roster = self.roster.lock();
-        let movements = roster.read(&file, &mut ledger, unix_time());
+        let movements = roster.read(&self.router, &file, &mut ledger, unix_time());
         self.ledger.merge(&ledger);
         let mut overdue = BTreeSet::new();
         for (tenant, movement) in movements {

@@ -153,11 +153,44 @@ async fn a_slow_rewrite_with_half_written_lines_ends_no_request() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_name_that_is_vacant_for_one_reading_is_not_inherited() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, acme_with("old")).unwrap();
+    let tenants = Tenants::open(Some(file.path())).unwrap();
+    let edits = async {
+        tokio::time::sleep(READING_INTERVAL * 5 / 2).await;
+        for (text, readings) in [(OTHER.to_owned(), 1), (acme_with("new"), 2)] {
+            std::fs::write(&file, text).unwrap();
+            tokio::time::sleep(readings * READING_INTERVAL).await;
+        }
+    };
+    tokio::select! {
+        never = tenants.follow() => never,
+        () = edits => assert_ne!(tenants.identify(Some(b"new")).unwrap(), Tenant::new("acme")),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_between_two_edits_hands_a_name_over_though_no_router_has_read_the_first() {
+    for vacant in [OTHER.to_owned(), format!("{OTHER}[tenants.acme]\nkeys = []")] {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, acme_with("old")).unwrap();
+        let tenants = Tenants::open(Some(file.path())).unwrap();
+        std::fs::write(&file, vacant).unwrap();
+        tenants.prepare_purge("acme").await;
+        tenants.ledger.change(|ledger| ledger.purge("acme", unix_time()));
+        let old_holder = tenants.identify(Some(b"old")).unwrap();
+        reload(&tenants, &acme_with("new"));
+        assert_ne!(tenants.identify(Some(b"new")).unwrap(), old_holder);
+    }
+}
+
 #[test]
 fn a_router_whose_file_lags_keeps_the_old_holder_out_of_the_newcomers_cache() {
     let ledger = SharedLedger::default();
-    let router = || open(acme_with("old")).unwrap().in_cluster(ledger.clone(), None).unwrap();
-    let (prompt, lagging) = (router(), router());
+    let router = |name| open(acme_with("old")).unwrap().in_cluster(name, ledger.clone(), None);
+    let (prompt, lagging) = (router("prompt").unwrap(), router("lagging").unwrap());
     reload(&prompt, OTHER);
     reload(&prompt, &acme_with("new"));
     let newcomer = prompt.identify(Some(b"new")).unwrap();

@@ -55,6 +55,7 @@ impl Parts {
         if tenant.len() > MAX_NAME_BYTES {
             return Err(Failure::bad_request(format!("`tenant` is over {MAX_NAME_BYTES} bytes")));
         }
+        self.api.tenants().prepare_purge(&tenant).await;
         let receipt = self.directory.purge(&tenant).await;
         Ok(Purged { unlisted: !self.api.tenants().admits(&tenant), receipt })
     }
