@@ -47,9 +47,8 @@ HARMLESS = {
     "It asks for what happens anyway": """
         clear_at.never keep.all downsize allowed_callers.direct mode.standard context.auto
         context.all_turns verbosity.medium custom.format.text""",
-    "The tool is not offered, and a request that depends on it is refused": """
-        web_search web_search_preview web_search_20250305 web_search_20260209
-        web_search_20260318""",
+    "It marks the search that Codex always offers, which is refused if a request rests on it": """
+        web_search.external_web_access""",
     "Every deferred tool is shown at once, so there is nothing to search for": """
         tool_search tool_search_tool_bm25_20251119 tool_search_tool_regex_20251119""",
 }

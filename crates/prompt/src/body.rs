@@ -166,8 +166,8 @@ impl Reader<'_> {
         let (kind, fields) = (self.kind, self.fields);
         let (mut aliases, mut echo, mut prompts) = (Vec::new(), String::new(), 1);
         let mut loss = None;
-        let mut translated = |Translation { chat, settings, unknown }| {
-            loss = unknown.map(BadRequest::from);
+        let mut translated = |Translation { chat, settings, loss: fault }| {
+            loss = fault.map(BadRequest::from);
             (Input::Chat(chat.into()), Some(settings))
         };
         let (input, settings) = match (kind, ids) {

@@ -7,6 +7,7 @@ use std::iter::once;
 use minijinja::Value;
 use smallvec::SmallVec;
 
+use crate::BadRequest;
 use crate::chat::{Call, Chat, Message, Part, Tool};
 use crate::json::{Record, list, typed};
 use crate::needs::Needs;
@@ -24,6 +25,29 @@ pub enum Dialect {
 }
 
 impl Dialect {
+    /// Refuses a converted request's setting that only vLLM has, as the others ignore it silently.
+    pub(crate) fn check_settings(self, settings: &Record) -> Result<(), BadRequest> {
+        const BUDGET: &str = "thinking_token_budget";
+        let all = [BUDGET, "structured_outputs", "include_stop_str_in_output"];
+        let more: &[_] = match self {
+            Self::Vllm => return Ok(()),
+            Self::Sglang | Self::OldSglang => &[],
+            Self::LlamaCpp => &["min_tokens", "repetition_penalty", "stop_token_ids"],
+        };
+        let asks = |name| settings.get(name).is_some_and(|it| *it != Value::from(false));
+        match all.iter().chain(more).find(|name| asks(name)) {
+            None => Ok(()),
+            Some(&BUDGET) => Err(BadRequest::field(
+                "thinking.budget_tokens",
+                format_args!(
+                    "this model's engine cannot limit thinking, by this or by `{BUDGET}`; \
+                     ask for `adaptive` thinking, which only `max_tokens` limits"
+                ),
+            )),
+            Some(name) => Err(BadRequest::field(name, "this model's engine does not support it")),
+        }
+    }
+
     /// A template's variables.
     pub(crate) fn variables(self, chat: &Chat, needs: &Needs) -> Record {
         match self {

@@ -5,16 +5,22 @@
 
 use std::borrow::Cow;
 use std::collections::HashMap;
+use std::iter::{from_fn, once};
 
 use minijinja::Value;
 
-use crate::chat::{Call, Chat, Content, Message, Part};
+use crate::chat::{Call, Chat, Content, Message, Part, Tool};
 use crate::json::{self, Layout, Record};
 use crate::text::{Text, utf8};
+use crate::whole::Check;
 
 /// The efforts of both APIs, from the least.
 const EFFORTS: [&str; 7] = ["minimal", "low", "medium", "high", "xhigh", "ultra", "max"];
 const NO_EFFORT: &str = "none";
+/// These label text that a template takes only in another role.
+const TOOLS: &str = "[The tools that you can call]";
+const RESULT: &str = "[The tool's result]";
+const PREAMBLE: &str = "[What you wrote before the call]";
 
 /// The default suits a template that the router does not have.
 #[derive(Default)]
@@ -23,8 +29,14 @@ pub(crate) struct Abilities {
     takes_reminders: bool,
     /// Whether it refuses two messages in a row from the user.
     needs_turns: bool,
-    /// Whether it prints an answer's text only in a message that has no calls.
-    needs_text_apart: bool,
+    /// Whether it prints the opening system message only at times, or never.
+    drops_system: bool,
+    drops_tools: bool,
+    drops_calls: bool,
+    drops_results: bool,
+    /// Whether it prints only one call in a message, or refuses more.
+    needs_single_calls: bool,
+    preambles: Preambles,
     /// Whether it prints the definitions of the tools that a result refers to.
     takes_references: bool,
     /// The places in [`EFFORTS`] of those that it knows. It is empty if the template reads none.
@@ -32,6 +44,18 @@ pub(crate) struct Abilities {
     knows_no_effort: bool,
     /// Whether only an effort makes its model think.
     needs_effort: bool,
+    pub check: Check,
+}
+
+/// Where a template prints the text that an answer has beside its calls.
+#[derive(Clone, Copy, Default)]
+enum Preambles {
+    #[default]
+    InPlace,
+    /// Only in a message that has no calls.
+    Apart,
+    /// Nowhere as the assistant's, so it has to go with the call's result.
+    InResult,
 }
 
 impl Abilities {
@@ -40,14 +64,44 @@ impl Abilities {
         let mut abilities = Self {
             takes_reminders: takes_reminders(&render),
             needs_turns: render(&sample(&["user", "user"])).is_none(),
-            needs_text_apart: needs_text_apart(&render),
             takes_references: source.contains("tool_reference"),
             ..Self::default()
         };
+        abilities.probe_parts(&render);
         if source.contains("reasoning_effort") {
             abilities.probe_efforts(source, render);
         }
         abilities
+    }
+
+    fn probe_parts(&mut self, render: impl Fn(&Chat) -> Option<String>) {
+        let prints = |chat: &Chat, mark| render(chat).is_some_and(|text| text.contains(mark));
+        let omits = |chat: &Chat, mark| render(chat).is_some_and(|text| !text.contains(mark));
+        let function = (Record::default().with("name", "probed").with("description", "<tool>"))
+            .with("parameters", json::typed("object").with("properties", Record::default()));
+        let tools = Some(vec![Tool { function: function.into(), defer_loading: None }]);
+        let offering = |roles| Chat { tools: tools.clone(), ..sample(roles) };
+        self.drops_tools = omits(&offering(&["user"]), "<tool>");
+        self.drops_system = !prints(&sample(&["system", "user"]), "<0>")
+            || omits(&offering(&["system", "user", "assistant", "tool"]), "<0>");
+
+        let mut turn = offering(&["user", "assistant", "tool"]);
+        self.drops_results = !prints(&turn, "<2>");
+        self.drops_calls = self.drops_results || !prints(&turn, "called2");
+        if self.drops_calls {
+            return;
+        }
+        let parallel = offering(&["user", "assistant", "tool", "tool"]);
+        self.needs_single_calls = !prints(&parallel, "called3");
+        let mut later = offering(&["user", "assistant", "tool", "assistant", "user"]);
+        if prints(&turn, "<1>") {
+            // Some templates drop such text only from earlier turns, as their models expect.
+            self.check.forgets_preambles = omits(&later, "<1>");
+        } else {
+            [&mut turn, &mut later].into_iter().for_each(set_text_apart);
+            let is_printed = prints(&turn, "<1>") && prints(&later, "<1>");
+            self.preambles = if is_printed { Preambles::Apart } else { Preambles::InResult };
+        }
     }
 
     fn probe_efforts(&mut self, source: &str, render: impl Fn(&Chat) -> Option<String>) {
@@ -87,18 +141,47 @@ impl Abilities {
         if chat.messages.iter().any(Message::has_references) {
             self.spell_out_references(fitted.to_mut());
         }
+        if self.drops_tools && chat.tools.is_some() {
+            describe_tools(fitted.to_mut());
+        }
+        let has_calls = |it: &Message| !it.calls.is_empty() || it.is("tool");
+        if self.drops_calls && chat.messages.iter().any(has_calls) {
+            self.spell_out_calls(fitted.to_mut());
+        }
         let is_misplaced = |pair: &[Message]| {
             pair[1].is("system") && !self.takes_reminders
                 || self.needs_turns && pair.iter().all(|it| it.is("user"))
         };
-        if chat.messages.windows(2).any(is_misplaced) {
+        if self.drops_system || fitted.messages.windows(2).any(is_misplaced) {
             let messages = &mut fitted.to_mut().messages;
             *messages = self.in_turns(std::mem::take(messages));
         }
-        if self.needs_text_apart {
-            set_text_apart(fitted.to_mut());
+        if self.needs_single_calls && chat.messages.iter().any(|it| it.calls.len() > 1) {
+            one_call_a_message(fitted.to_mut());
+        }
+        match self.preambles {
+            Preambles::InPlace => {}
+            Preambles::Apart => set_text_apart(fitted.to_mut()),
+            Preambles::InResult => move_text_to_results(fitted.to_mut()),
         }
         fitted
+    }
+
+    /// Makes calls the assistant's text, and results the user's if the template has no role for them.
+    fn spell_out_calls(&self, chat: &mut Chat) {
+        for message in &mut chat.messages {
+            if self.drops_results && message.is("tool") {
+                let result = Text::join(&Vec::from_iter(message.texts()), "\n");
+                *message = Message::new("user", lines([RESULT.into(), result]));
+            } else if !message.calls.is_empty() {
+                let calls = std::mem::take(&mut message.calls).into_iter().map(|call| {
+                    as_json(
+                        Record::default().with("name", call.name).with("arguments", call.arguments),
+                    )
+                });
+                message.content = lines(message.texts().chain(calls)).into();
+            }
+        }
     }
 
     /// The nearest effort that the template knows, and of two the greater.
@@ -142,13 +225,15 @@ impl Abilities {
         }
     }
 
-    /// Makes each later system message text from the user, if the template cannot take it. Moving
+    /// Makes each system message text from the user, if the template cannot take it. Moving
     /// them to the top would suit the same templates, but every new one would change the whole prompt.
     fn in_turns(&self, given: Vec<Message>) -> Vec<Message> {
         let mut messages: Vec<Message> = Vec::with_capacity(given.len());
         let mut last_was_moved = false;
         for mut message in given {
-            let is_moved = message.is("system") && !messages.is_empty() && !self.takes_reminders;
+            let is_taken =
+                if messages.is_empty() { !self.drops_system } else { self.takes_reminders };
+            let is_moved = message.is("system") && !is_taken;
             if is_moved {
                 message.role = "user".into();
             }
@@ -177,33 +262,78 @@ fn set_text_apart(chat: &mut Chat) {
     }
 }
 
-fn needs_text_apart(render: impl Fn(&Chat) -> Option<String>) -> bool {
-    let prints_text = |chat: &Chat| render(chat).is_some_and(|text| text.contains("<1>"));
-    // Some templates drop such text only from earlier turns, as their models expect.
-    let is_printed = prints_text(&sample(&["user", "assistant", "tool"]));
-    let mut chat = sample(&["user", "assistant", "tool", "assistant", "user"]);
-    set_text_apart(&mut chat);
-    !is_printed && prints_text(&chat)
+fn move_text_to_results(chat: &mut Chat) {
+    for next in 1..chat.messages.len() {
+        if let [answer, result] = &mut chat.messages[next - 1..=next]
+            && !answer.calls.is_empty()
+            && result.is("tool")
+            && answer.texts().any(|text| !text.trim().is_empty())
+        {
+            let texts = once(PREAMBLE.into()).chain(answer.texts()).chain([RESULT.into()]);
+            result.content = lines(texts.chain(result.texts())).into();
+            answer.content = Content::default();
+        }
+    }
+}
+
+/// Gives each of several calls a message of its own, just before its result.
+fn one_call_a_message(chat: &mut Chat) {
+    let mut given = std::mem::take(&mut chat.messages).into_iter().peekable();
+    while let Some(mut message) = given.next() {
+        let mut calls = std::mem::take(&mut message.calls);
+        let results = Vec::from_iter(from_fn(|| given.next_if(|it| it.is("tool"))));
+        let ids = results.iter().map(|result| result.tool_call_id.as_deref());
+        let places: HashMap<_, _> = ids.zip(0..).collect();
+        calls.sort_by_key(|call| places.get(&Some(&*call.id)).copied().unwrap_or(usize::MAX));
+        let (mut first, mut results) = (Some(message), results.into_iter());
+        for call in calls {
+            let caller =
+                first.take().unwrap_or_else(|| Message::new("assistant", Content::default()));
+            chat.messages.push(Message { calls: vec![call], ..caller });
+            chat.messages.extend(results.next());
+        }
+        chat.messages.extend(first.into_iter().chain(results));
+    }
+}
+
+/// The engine still gets the list of tools, by which it parses calls.
+fn describe_tools(chat: &mut Chat) {
+    if !chat.messages.first().is_some_and(|first| first.is("system")) {
+        chat.messages.insert(0, Message::new("system", Content::default()));
+    }
+    let functions = chat.tools.iter().flatten().filter_map(|tool| Record::of(&tool.function));
+    let shown = ["name", "description", "parameters"];
+    let tools = functions.map(|it| as_json(Record::default().with_fields(it, &shown)));
+    let system = &mut chat.messages[0];
+    system.content = lines(system.texts().chain([TOOLS.into()]).chain(tools)).into();
 }
 
 fn definition(name: &Text, function: Option<&Record>) -> Text {
     let shown = Record::default().with("name", name);
     let shown =
         shown.with_fields(function.unwrap_or(&Record::default()), &["description", "parameters"]);
-    utf8(&json::write(&shown.into(), Layout::python()).expect("it came from JSON")).into()
+    as_json(shown)
+}
+
+fn as_json(record: Record) -> Text {
+    utf8(&json::write(&record.into(), Layout::python()).expect("it came from JSON")).into()
+}
+
+fn lines(texts: impl IntoIterator<Item = Text>) -> Text {
+    Text::join(&Vec::from_iter(texts.into_iter().filter(|text| !text.is_empty())), "\n")
 }
 
 /// A chat whose messages have these roles, and their positions in angle brackets as their text.
 fn sample(roles: &[&str]) -> Chat {
-    // Mistral's templates want nine letters or digits.
-    let id = Text::from("call00001");
     let mut messages: Vec<Message> = Vec::new();
     for (position, &role) in roles.iter().enumerate() {
         let mut message = Message::new(role, Text::from(format!("<{position}>")));
-        if let Some(caller) = messages.last_mut().filter(|_| role == "tool") {
-            let arguments = Record::default().into();
-            caller.calls.push(Call { id: id.clone(), name: "f".into(), arguments });
-            message.tool_call_id = Some(id.clone());
+        if let Some(caller) = messages.iter_mut().rfind(|it| role == "tool" && !it.is("tool")) {
+            // Mistral's templates want nine letters or digits.
+            let id = Text::from(format!("call{position:05}"));
+            let (name, arguments) = (format!("called{position}").into(), Record::default().into());
+            caller.calls.push(Call { id: id.clone(), name, arguments });
+            message.tool_call_id = Some(id);
         }
         messages.push(message);
     }

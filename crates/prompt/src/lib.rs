@@ -26,6 +26,7 @@ mod source;
 mod template;
 mod text;
 mod tokenizer;
+mod whole;
 
 pub use body::{Body, Kind, StreamOptions};
 pub use cost::peak_bytes;

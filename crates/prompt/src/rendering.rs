@@ -62,6 +62,9 @@ impl Tokenizer {
         if let Some(objection) = if is_strict { &content.objection } else { &content.loss } {
             return Err(objection.clone());
         }
+        if let Some(settings) = content.settings.as_ref().filter(|_| !is_strict) {
+            dialect.check_settings(settings)?;
+        }
         let mut is_rendered = !content.is_approximate;
         let text = match &content.input {
             Input::Ids(ids) => return Ok(Some((Rendering::Ids(ids.clone()), is_rendered))),
@@ -85,7 +88,15 @@ impl Tokenizer {
                     .template(&chat)
                     .and_then(|template| template.render(&chat, dialect, bounds))
                 {
-                    Ok(Some(text)) => text.into(),
+                    Ok(Some(text)) => {
+                        if let Some(template) = self.known_template(&chat, reader)
+                            && chat.is_converted
+                            && template.check_whole(&chat, &text, dialect, bounds)?.is_none()
+                        {
+                            return Ok(None);
+                        }
+                        text.into()
+                    }
                     Ok(None) => return Ok(None),
                     Err(error) if is_strict => return Err(error),
                     Err(_) => {
@@ -122,12 +133,16 @@ impl Tokenizer {
     }
 
     fn arranged<'a>(&self, chat: &'a Chat, reader: Reader) -> Cow<'a, Chat> {
-        // With no folder given, the router knows nothing of an engine's template.
-        let is_known = reader == Reader::StandIn || self.origin != Origin::Embedded;
-        match self.template(chat).ok().filter(|_| is_known) {
+        match self.known_template(chat, reader) {
             Some(template) => template.abilities.fit(chat),
             None => Abilities::default().fit(chat),
         }
+    }
+
+    /// With no folder given, the router knows nothing of an engine's template.
+    fn known_template(&self, chat: &Chat, reader: Reader) -> Option<&Template> {
+        let is_known = reader == Reader::StandIn || self.origin != Origin::Embedded;
+        self.template(chat).ok().filter(|_| is_known)
     }
 
     fn template(&self, chat: &Chat) -> Result<&Template, BadRequest> {

@@ -135,6 +135,23 @@ impl Template {
         Ok(Some(text))
     }
 
+    /// Refuses a chat of which `rendered` lacks a part. It is none if light effort was not enough.
+    pub fn check_whole(
+        &self,
+        chat: &Chat,
+        rendered: &[u8],
+        dialect: Dialect,
+        bounds: Bounds,
+    ) -> Result<Option<()>, BadRequest> {
+        let check = &self.abilities.check;
+        if check.is_verbatim(chat, rendered) {
+            return Ok(Some(()));
+        }
+        let bounds = Bounds { expected_bytes: 0, ..bounds };
+        let marked = self.render(&check.marked(chat), dialect, bounds)?;
+        marked.map(|marked| check.verify(chat, &marked)).transpose()
+    }
+
     fn run(&self, variables: Record, bounds: Bounds) -> Result<Vec<u8>, Error> {
         let environment = match bounds.effort {
             Effort::Light => &self.light,

@@ -27,7 +27,7 @@ const SHAPES: [(Kind, &str, &str); 13] = [
     (Kind::Completion, r#"{"prompt":[@1]}"#, "1,"),
     (Kind::CountTokens, r#"{"messages":[{"role":"user","content":[@{"type":"text","text":"a"}]}]}"#, r#"{"type":"tool_result","tool_use_id":"1"},"#),
     (Kind::CountTokens, r#"{"messages":[{"role":"user","content":[{"type":"tool_result","tool_use_id":"1","content":[@{"type":"text","text":"a"}]}]}]}"#, r#"{"type":"tool_reference","tool_name":"f"},{"type":"search_result","content":"a"},"#),
-    (Kind::Responses, r#"{"input":"a","tools":[@{"type":"web_search"}]}"#, r##"{"type":"custom","name":"#"},"##),
+    (Kind::Responses, r#"{"input":"a","tools":[@{"type":"custom","name":"a"}]}"#, r##"{"type":"custom","name":"#"},"##),
     (Kind::Responses, r#"{"input":[@{"role":"user","content":"a"}]}"#, r#"{"type":"tool_search_call","call_id":""},"#),
 ];
 

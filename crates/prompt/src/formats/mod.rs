@@ -61,14 +61,15 @@ pub(crate) struct Translation {
     pub chat: Chat,
     /// The fields of its chat completion that play no part in the prompt.
     pub settings: Record,
-    /// Names a top-level field that neither API defines. It may have been meant for an engine.
-    pub unknown: Option<Fault>,
+    /// Names what is left out, and could change an engine's answer but not a stand-in's.
+    pub loss: Option<Fault>,
 }
 
 impl Translation {
     /// `known` lists the format's own fields.
     fn new(mut chat: Chat, body: &Record, known: &[&[&str]]) -> Read<Self> {
-        let unknown = only(body, &[known, &[SAMPLING, COMMON]].concat()).err();
+        // A field that neither API defines may have been meant for an engine.
+        let loss = only(body, &[known, &[SAMPLING, COMMON]].concat()).err();
         chat.variables =
             body.read("chat_template_kwargs", read::object)?.cloned().unwrap_or_default();
         let mut settings = Record::default().with_fields(body, SAMPLING);
@@ -76,7 +77,7 @@ impl Translation {
             settings =
                 settings.with("stream_options", Record::default().with("include_usage", true));
         }
-        Ok(Self { chat, settings, unknown })
+        Ok(Self { chat, settings, loss })
     }
 }
 

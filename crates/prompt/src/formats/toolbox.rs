@@ -24,6 +24,10 @@ pub(super) struct Toolbox {
     withdrawn: Record,
     /// The type of the request's tool for searching the web, which only a provider can run.
     pub web_search: Option<Text>,
+    /// Whether the search is the one that Codex offers on every turn, whatever its user asks.
+    pub is_routine_search: bool,
+    /// A custom tool whose grammar would have to bind the model.
+    pub grammar_of: Option<Text>,
     /// Whether the provider was to search among the deferred tools. All are then shown at once.
     pub loads_all: bool,
 }
@@ -74,7 +78,7 @@ impl Toolbox {
 
     pub fn offer(
         self,
-        Translation { chat, settings, .. }: &mut Translation,
+        Translation { chat, settings, loss }: &mut Translation,
         choice: Option<Choice>,
         is_parallel: Option<bool>,
     ) -> Read<()> {
@@ -84,16 +88,25 @@ impl Toolbox {
             function: if self.loads_all { loaded(function) } else { function.clone() },
             defer_loading: None,
         }));
-        // Codex offers a web search on every turn, so one is left out unless the request rests on it.
         let needs_search = match choice {
             None | Some(Choice::Auto) => tools.is_empty(),
             Some(Choice::Required) => true,
             Some(Choice::None | Choice::Named(_)) => false,
         };
-        if let Some(kind) = self.web_search.as_deref().filter(|_| needs_search) {
-            return Err(
-                Fault::new(format_args!("a tool of type `{kind}` {NOT_CARRIED}")).at("tools")
-            );
+        let may_call_any = matches!(choice, None | Some(Choice::Auto | Choice::Required));
+        if let Some(kind) = self.web_search.as_deref().filter(|_| may_call_any) {
+            let fault =
+                Fault::new(format_args!("a tool of type `{kind}` {NOT_CARRIED}")).at("tools");
+            if needs_search {
+                return Err(fault);
+            } else if !self.is_routine_search {
+                loss.get_or_insert(fault);
+            }
+        }
+        if let Some(name) = self.grammar_of.as_deref() {
+            let problem =
+                format_args!("the `grammar` in the `format` of `{name}` cannot be enforced");
+            loss.get_or_insert(Fault::new(problem).at("tools"));
         }
         let choice = choice.map(|choice| match choice {
             Choice::Auto => Ok(Value::from("auto")),

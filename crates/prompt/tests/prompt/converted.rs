@@ -3,13 +3,14 @@
 //! `tests/test_sdk_fields.py` tries each field alone. These are the parts that depend on others.
 
 use quillpath_core::model::ModelSpec;
-use quillpath_prompt::{Body, Kind};
+use quillpath_prompt::{BadRequest, Body, Dialect, Kind};
 use serde_json::{Value, json};
 
 use crate::formats::{parse, sent, sent_with};
 use crate::requests::{configured, embedded};
 
-const MESSAGES: &str = "{% for m in messages %}{{ m.role }}:{{ m.content }};{% endfor %}";
+const MESSAGES: &str = "{{ tools }}{% for m in messages %}{{ m.role }}:{{ m.content }}\
+    {{ m.tool_calls }};{% endfor %}";
 
 fn merged(mut body: Value, more: Value) -> Value {
     body.as_object_mut().unwrap().extend(more.as_object().unwrap().clone());
@@ -245,8 +246,115 @@ fn text_beside_a_call_gets_its_own_message_if_the_template_would_drop_it() {
     assert_eq!(contents(MESSAGES), json!(["a", "b", "c"]));
     let dropping = MESSAGES.replace("m.content", "'call' if m.tool_calls else m.content");
     assert_eq!(contents(&dropping), json!(["a", "b", "", "c"]));
-    let forgetting = dropping.replace("m.tool_calls", "m.tool_calls and loop.revindex > 2");
+    let forgetting = dropping.replace("if m.tool_calls", "if m.tool_calls and loop.revindex > 2");
     assert_eq!(contents(&forgetting), json!(["a", "b", "c"]));
+}
+
+fn refusal(template: &str, dialect: Dialect, (kind, body): &(Kind, Value)) -> Option<BadRequest> {
+    let mut body = parse(*kind, body);
+    body.dialect = dialect;
+    configured(json!({"chat_template": template})).encode_for(&body, &ModelSpec::engine("m")).err()
+}
+
+/// Instructions, a tool, and two turns, of which the first has text beside two calls.
+pub fn session() -> (Kind, Value) {
+    let call = |id| json!({"type": "function_call", "call_id": format!("call0000{id}"), "name": format!("do{id}")});
+    let output = |id| json!({"type": "function_call_output", "call_id": format!("call0000{id}"), "output": format!("got \"{id}")});
+    let input = json!([
+        said("user", "First"),
+        said("assistant", "Looking"),
+        call("1"),
+        call("2"),
+        output("2"),
+        output("1"),
+        said("assistant", "Done"),
+        said("user", "Second"),
+        call("3"),
+        output("3"),
+    ]);
+    response(json!({"instructions": "Rules", "tools": [function("ls")], "input": input}))
+}
+
+#[test]
+fn what_a_template_drops_is_given_to_it_in_a_form_that_it_prints() {
+    let only = |condition: &str| MESSAGES.replace("messages", &format!("messages if {condition}"));
+    let no_two_answers =
+        "{% for m in messages %}{% if m.role == 'assistant' == loop.previtem.role %}\
+        {{ raise_exception('no') }}{% endif %}{% endfor %}"
+            .replace("if m.role", "if not loop.first and m.role");
+    for template in [
+        only("m.role != 'system' or messages[-1].role == 'user'"),
+        only("m.role != 'tool'"),
+        MESSAGES.replace("{{ tools }}", ""),
+        MESSAGES.replace("m.tool_calls", "''"),
+        MESSAGES.replace("m.tool_calls", "m.tool_calls[0] if m.tool_calls"),
+        MESSAGES.replace("m.content", "m.content if not m.tool_calls") + &no_two_answers,
+        MESSAGES.replace("m.content", "m.content | tojson"),
+    ] {
+        let chat = on(&template, &session());
+        let environment = minijinja::Environment::new();
+        let text = environment
+            .render_str(&template.replace("| tojson", ""), minijinja::value::Serde(&chat))
+            .unwrap();
+        for part in ["Rules", "About ls", "First", "Looking", "do1", "do2", "got \"1", "got \"3"] {
+            assert!(text.contains(part), "{template} drops {part}: {text}");
+        }
+    }
+}
+
+#[test]
+fn calls_that_are_taken_one_at_a_time_each_come_before_their_result() {
+    let single = MESSAGES.replace("m.tool_calls", "m.tool_calls[0] if m.tool_calls");
+    let messages = json!(on(&single, &session())["messages"].as_array().unwrap()[2..6]);
+    assert_eq!(
+        column(&messages, "/tool_calls/0/id"),
+        json!(["call00002", null, "call00001", null])
+    );
+    assert_eq!(column(&messages, "/tool_call_id"), json!([null, "call00002", null, "call00001"]));
+}
+
+#[test]
+fn what_a_template_drops_even_so_is_refused_by_name() {
+    // The probes' chats are too short to show these.
+    for (lost, name) in [
+        ("m.content", "`assistant` message: `Done`"),
+        ("m.tool_calls", "`assistant` message: `do3`"),
+    ] {
+        let dropping = MESSAGES.replace(lost, &format!("{lost} if loop.index < 6"));
+        for dialect in [Dialect::Vllm, Dialect::Sglang] {
+            let error = refusal(&dropping, dialect, &session()).expect(name);
+            assert!(error.message.contains(name), "{error}");
+        }
+    }
+}
+
+#[test]
+fn a_rule_that_the_engine_would_not_keep_is_refused_by_name() {
+    let budget = |n| message(json!({"thinking": {"type": "enabled", "budget_tokens": n}}));
+    let custom = |name| {
+        let format = json!({"type": "grammar", "syntax": "regex", "definition": "a+"});
+        response(json!({"tools": [{"type": "custom", "name": name, "format": format}]}))
+    };
+    let claudes = json!([{"name": "ls", "input_schema": {}}, {"type": "web_search_20250305"}]);
+    let search = json!({"tools": [function("ls"), {"type": "web_search"}]});
+    let choices = json!({"structured_outputs": {"choice": ["a"]}});
+    for (dialect, request, name) in [
+        (Dialect::Sglang, budget(1024), Some("`thinking.budget_tokens`")),
+        (Dialect::LlamaCpp, budget(1024), Some("`thinking.budget_tokens`")),
+        (Dialect::Vllm, budget(1024), None),
+        (Dialect::Sglang, budget(4095), None),
+        (Dialect::OldSglang, response(choices), Some("`structured_outputs`")),
+        (Dialect::Vllm, custom("sql"), Some("`grammar` in the `format` of `sql`")),
+        (Dialect::Vllm, custom("apply_patch"), None),
+        (Dialect::Vllm, message(json!({"tools": claudes})), Some("`web_search_20250305`")),
+        (Dialect::Vllm, response(search.clone()), Some("`web_search`")),
+        (Dialect::Vllm, response(merged(search, json!({"tool_choice": "none"}))), None),
+    ] {
+        let error = refusal(MESSAGES, dialect, &request);
+        assert_eq!(error.is_some(), name.is_some(), "{request:?}: {error:?}");
+        assert!(error.zip(name).is_none_or(|(error, name)| error.message.contains(name)));
+        assert!(embedded().encode(&parse(request.0, &request.1)).is_ok());
+    }
 }
 
 #[test]

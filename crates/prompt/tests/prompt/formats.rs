@@ -138,7 +138,7 @@ fn a_responses_request_becomes_a_chat() {
         "tools": [
             {"type": "namespace", "name": "fs", "tools": [{"type": "function", "name": "ls", "strict": false}]},
             {"type": "custom", "name": "patch"},
-            {"type": "web_search"},
+            {"type": "web_search", "external_web_access": false},
         ],
         "input": [
             {"role": "developer", "content": [{"type": "input_text", "text": "No network."}]},

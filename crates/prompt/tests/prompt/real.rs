@@ -58,6 +58,17 @@ fn tokens_equal_those_recorded() {
 
 #[test]
 #[ignore = "needs downloads: run crates/prompt/tests/real/run"]
+fn an_agents_session_reaches_the_model_whole() {
+    let (kind, body) = crate::converted::session();
+    let body = crate::formats::parse(kind, &body);
+    let refusals = models().filter_map(|(folder, tokenizer)| {
+        tokenizer.encode(&body).err().map(|error| format!("{}: {error}", folder.display()))
+    });
+    assert_eq!(refusals.collect::<Vec<_>>().join("\n"), "");
+}
+
+#[test]
+#[ignore = "needs downloads: run crates/prompt/tests/real/run"]
 fn remembered_prompts_equal_the_whole_path() {
     for (folder, tokenizer) in models() {
         let hits = crate::memo::check_against_whole_path(tokenizer, 200);

@@ -100,7 +100,11 @@ impl Tools {
             "custom" => {
                 with(&["name", "format"])?;
                 let grammar = tool.read("format", grammar)?.flatten();
-                (ToolKind::Custom, tool.need("name", text)?, grammar, Some(CUSTOM_SCHEMA.clone()))
+                let name = tool.need("name", text)?;
+                if grammar.is_some() && !SELF_CHECKING.contains(&&*name) {
+                    self.offered.grammar_of = Some(name.clone());
+                }
+                (ToolKind::Custom, name, grammar, Some(CUSTOM_SCHEMA.clone()))
             }
             "tool_search" if tool.read("execution", string)? == Some("client") => {
                 with(&["execution", "parameters"])?;
@@ -116,6 +120,7 @@ impl Tools {
             }
             kind if is_web_search(kind) => {
                 self.offered.web_search = Some(kind.into());
+                self.offered.is_routine_search = tool.get("external_web_access").is_some();
                 return Ok(());
             }
             // OpenAI runs some of the others. The rest have no schema, as its models know them.
@@ -166,6 +171,9 @@ impl Tools {
         if self.offered.has(&name) { Ok(name) } else { Err(not_offered(&name)) }
     }
 }
+
+/// Codex's tools with grammars. It parses their input itself, and tells the model of a mistake.
+const SELF_CHECKING: [&str; 2] = ["apply_patch", "exec"];
 
 fn is_web_search(kind: &str) -> bool {
     kind.starts_with("web_search")

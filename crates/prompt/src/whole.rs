@@ -1,0 +1,75 @@
+//! Checks that a template has printed every text and call of a chat.
+//!
+//! Fitting a chat to its template mends the losses that small chats show. This catches the rest.
+
+use std::collections::HashSet;
+
+use memchr::memmem;
+
+use crate::BadRequest;
+use crate::chat::{Chat, Message, Part};
+use crate::text::{Text, utf8};
+
+/// A text is looked for by so many of its first bytes, and then compared.
+const OPENING_BYTES: usize = 32;
+/// It is only letters, so that no template escapes it.
+const MARK: &str = "qpmark";
+
+/// Reasoning is not checked, since models expect that of earlier turns to be dropped.
+#[derive(Default)]
+pub(crate) struct Check {
+    /// Whether the template takes the text beside a call for reasoning, and drops it as it does that.
+    pub forgets_preambles: bool,
+}
+
+impl Check {
+    /// The quick way, which is enough if the template prints everything unchanged and in order.
+    pub fn is_verbatim(&self, chat: &Chat, mut rendered: &[u8]) -> bool {
+        chat.messages.iter().flat_map(|message| self.pieces(message)).all(|piece| {
+            let piece = piece.trim().as_bytes();
+            let at = memmem::find(rendered, &piece[..piece.len().min(OPENING_BYTES)]);
+            at.and_then(|at| rendered[at..].strip_prefix(piece)).map(|it| rendered = it).is_some()
+        })
+    }
+
+    /// The same chat with a numbered mark in place of each piece, which shows wherever it is printed.
+    pub fn marked(&self, chat: &Chat) -> Chat {
+        let mut marks = (0..).map(|number| Text::from(format!("{MARK}{number}{MARK}")));
+        let mut marked = chat.clone();
+        for message in &mut marked.messages {
+            let is_exempt = self.forgets_preambles && !message.calls.is_empty();
+            let texts = message.content.parts.iter_mut().filter_map(|part| match part {
+                Part::Text(text) if !is_exempt => Some(text),
+                _ => None,
+            });
+            let pieces = texts.chain(message.calls.iter_mut().map(|call| &mut call.name));
+            let pieces = pieces.filter(|piece| !piece.trim().is_empty());
+            pieces.zip(&mut marks).for_each(|(piece, mark)| *piece = mark);
+        }
+        marked
+    }
+
+    /// Names the first piece of `chat` whose mark is not in the rendering of [`Self::marked`].
+    pub fn verify(&self, chat: &Chat, rendered: &[u8]) -> Result<(), BadRequest> {
+        let shown: HashSet<usize> = utf8(rendered).split(MARK).flat_map(str::parse).collect();
+        let pieces = chat.messages.iter().flat_map(|it| self.pieces(it).map(move |to| (it, to)));
+        match pieces.enumerate().find(|(number, _)| !shown.contains(number)) {
+            None => Ok(()),
+            Some((_, (message, piece))) => Err(BadRequest::new(format_args!(
+                "the model's chat template leaves out this part of a `{}` message: `{:.80}`",
+                &*message.role,
+                piece.trim()
+            ))),
+        }
+    }
+
+    fn pieces<'a>(&self, message: &'a Message) -> impl Iterator<Item = &'a Text> {
+        let is_exempt = self.forgets_preambles && !message.calls.is_empty();
+        let texts = message.content.parts.iter().filter_map(move |part| match part {
+            Part::Text(text) if !is_exempt => Some(text),
+            _ => None,
+        });
+        let pieces = texts.chain(message.calls.iter().map(|call| &call.name));
+        pieces.filter(|piece| !piece.trim().is_empty())
+    }
+}
