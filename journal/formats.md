@@ -61,20 +61,36 @@ Claude Code 2.1.358 and Codex 0.177.4, run against a scripted engine, settled wh
 - Its `auto` mode sends `safeguards`, which no SDK defines. We guessed that it would fall back on a check of its own if we ignored the field, and then that it would if we refused it.
   It does neither, and denies the command both ways. So the field is ignored, which saves a round trip.
 - Codex offers `web_search` on every turn, so that tool cannot be refused. Claude Code sends it alone when it wants a search, where leaving it out would invite invented results.
-  Hence the rule: it is left out only if the request does not rest on it.
+  So Codex's offer, known by its `external_web_access`, is left out unless the request rests on it, and any other is refused. Codex's grammars are the same
+  kind of exception, and it parses those tools' input itself. Both bend the rule, since the provider's model might have searched or been constrained.
 - vLLM refuses `thinking_token_budget` without a reasoning parser, and Claude Code's budget is `max_tokens` less one. A budget that cannot bind is not sent. SGLang's chat has no such field,
-  and its own Messages endpoint ignores the budget too. We did not refuse it there, as `enabled` thinking cannot be asked for without one.
+  and its own Messages endpoint ignores the budget too. A budget that could bind is refused there, and `adaptive` thinking needs none.
 
 ## Fitting to the template
 
 We rendered what the engine got for both agents' recorded sessions (parallel results with images, a search for tools, later instructions) with `transformers`, unchanged as SGLang
-passes it, and looked for a marker in each text. Of the 79 templates in `trl` 1.21 that take tools, 31 showed everything at 4998ff3 and 74 do now. The rest are Llama 3.1 and 3.2
+passes it, and looked for a marker in each text. Of the 79 templates in `trl` 1.21 that take tools, 31 showed everything at 4998ff3 and 74 at cfda1f4. The rest were Llama 3.1 and 3.2
 (one call a message), Mistral 7B and Nemo (they print the system prompt only before a last message from the user), and gpt-oss, which engines do not render by its template.
 
 A table of models would be out of date in a month, and a template's source misleads: gpt-oss names `developer` but prints only the first such message. So the router renders small
 chats when it loads a template. Two first probes were too kind. Mistral Medium takes a system message after the user but not after a tool, which is where Claude Code puts them. GLM-5.3 raises no
 error for `medium`, but takes it as `max`; an effort counts as known only if it renders unlike a nonsense word, or the source names it.
 A third was too eager: gpt-oss drops the text beside a call from earlier turns on purpose, and setting that text apart would have ended its turn early.
+
+Probes alone cannot promise anything, so each request is now checked too.
+
+| Check | Outcome |
+|---|---|
+| Look for each text in the rendering | Cheap, but it refuses a template that escapes or moves a text, as Llama 3.1's does with results. Not built alone |
+| Render again with a numbered mark for each text | Exact, at the price of a second rendering of every request. Not built alone |
+| **The first, and the second if that fails** | 2 to 6% more time on Qwen3's templates, and 60% more on Llama 3.1's, which always needs both |
+
+Those are for parsing, keying and converting a session of 200 calls (193 kB): the best of 300, twice, in a development build on a busy machine.
+The quick way can miss a dropped text if the same words are printed further on, before the next piece.
+
+Refusing all that the check finds would have shut agents out of every model whose template lacks tools. So the probes also look for lost instructions,
+tools, calls and results, which are then passed as text. We rendered one session with parallel calls through `transformers`, on all 220 templates in `trl` 1.21.
+It is whole on 218, and none is refused. The other two are gpt-oss's, which drop the text beside an earlier call on purpose.
 
 Tools that a search found used to stay out of the list of tools, to keep the prefix. They now join it, since engines parse and constrain calls by that list. On a template that cannot defer tools,
 each search therefore costs one miss. `allowed_tools` costs the same, as neither engine's chat has it.

@@ -39,8 +39,9 @@ that it reports itself to the next router that has forgotten.
   seen both the removal and the newcomer. It would then fill the newcomer's cache with the old holder's
   prompts. Refusing removed keys for good would stop an operator from undoing a mistake, so those keys get
   a generation of their own. We first accepted one cold start when a restored tenant later rotated its key, though
-  the manual promised none. Now the new keys join the old ones if the two lists overlap, or if some router saw the name
-  come back. Without that evidence, a change of keys looks just like a lagging router's step from the old holder to the newcomer.
+  the manual promised none. Now the new keys join the old ones if the two lists overlap, or if the name has
+  [come back](#when-a-return-counts). Without that evidence, a change of keys looks just like a lagging router's step from the old holder to the newcomer.
+  All removed holders of a name used to share that one generation, so one that was put back could meet another at a lagging router. Each now has its own.
 - **Sweeps run twice.** A job that is running when its tenant is purged adds blocks until its router
   cancels it. A second sweep after 12 s needed no check on the request path.
 - **Answers do not depend on the generation**, only block keys do. The first generation adds nothing to
@@ -73,9 +74,26 @@ Those times are from one run of a development build on a busy machine.
 - **Only progress restarts the wait.** Restarting it at every change would let a script that adds a tenant each second put off a removal for ever.
   It restarts when a tenant returns that vanished no later than this one. There are only so many of those, so a rewrite may take any time, and a removal still ends.
 - **The wait counts good readings.** An empty or invalid file, a paused router and a router that is down add nothing.
-- **The router that sees the absence repeats it.** Otherwise a quick rewrite at a router with an older file would undo a real removal. For the same reason
-  the missing names are in `tenants.json`: a restart with an unchanged file must not look like a return.
+- **The missing names are in `tenants.json`.** A restart with an unchanged file must not look like a return.
 - **A key of a missing tenant gets a 401 at once.** A 503 would make SDKs retry through a slow rewrite, but a revoked key would then be invited to retry.
+
+## When a return counts
+
+At first one router's sight of a return closed the doubt for all. But a router with an old file that is rewritten in place also sees the tenant
+vanish and return. Its next step, to the newcomer's key, then passed for a rotation, and the newcomer shared a cache with the old holder.
+
+| Option | Outcome |
+|---|---|
+| A router that still lacks the name says so again when it hears of a return | It did so until the removal. Doing it for ever leaves a gap of one reading, and any length of partition. Not built |
+| After any absence, only overlapping keys are a rotation | Safe, but a tenant that was once put back loses its cache to a change of keys that the manual calls safe. Not built |
+| **The ledger lists, by router, the holders that left its file. A return counts when no router lists that holder** | Kept. A router that is down or cut off still objects. If it never comes back, that tenant's one-step rotation is a cold start |
+
+A router that goes from no entry to other keys never withdraws its objection, which is what keeps the newcomer apart at routers that come later.
+
+Two more holes were in how the file is read. Contents had to be read twice before they counted, so a name that was vacant for up to half a second
+was never missed. The first reading now informs the ledger, and only refusing keys waits for the second. And the manual's way to hand a name over,
+`keys = []` and a purge, gave the old and new keys one generation, which a lagging router could fill. A purge now reads the file first, and removes
+a holder that has no keys there.
 
 ## A wrong guess: that a router without a disk would do
 
@@ -116,9 +134,10 @@ cluster secret cannot do that, since block keys follow from it, so there the mar
 
 - A router that has lost its folder, has no `--join` (or reaches only itself by it), and hears only a new, odd
   worker for a second cannot be told from a new cluster. It takes that worker's word until it meets another node.
-- A name that is removed and listed again before any router has read the file is a rotation.
+- A name that is removed and listed again before any router has read the file is a rotation, since the bytes before and after are those of one.
+  Timestamps and file notifications can show that there were two writes, but an ordinary rewrite in place has two as well.
 - A router that sees a removal only after it is over must remove the name again, to delete what the old keys cached through it. Caches drop
   all generations below a floor, so a newcomer starts cold once more.
-- If a tenant returns to the file of a router that has not heard of its removal, and that router then goes straight to a newcomer's key, it is a rotation.
-- Every name that has ever been missing keeps an entry in the ledger, of a few dozen bytes.
+- A router that has heard nothing of a removal, and whose file goes straight to the newcomer's key, sees a rotation until it hears.
+- Every name that has ever been missing keeps an entry in the ledger, of about a hundred bytes and a few dozen more for each router.
 - A real engine cannot drop one tenant. Its old blocks become unreachable, and age out.
