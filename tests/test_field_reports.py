@@ -1,7 +1,10 @@
 """Ways in which other routers have failed in service. bench/faults has the others."""
 
 import contextlib
+import gzip
+import http.client
 import itertools
+import json
 import os
 import re
 import signal
@@ -33,8 +36,8 @@ def send_all(cluster, prompts, at_once):
     return responses
 
 
-def resident_kib(node):
-    return int(re.search(r"VmRSS:\s+(\d+)", Path(f"/proc/{node.pid}/status").read_text())[1])
+def resident_kib(node, field="VmRSS"):
+    return int(re.search(rf"{field}:\s+(\d+)", Path(f"/proc/{node.pid}/status").read_text())[1])
 
 
 def metric(node, name):
@@ -60,6 +63,26 @@ def test_resident_memory_levels_off_while_unique_prompts_turn_the_caches_over():
     # A leak of 8 bytes a block would add 11,700 KiB in three rounds.
     growth = {name: memory[-1][name] - memory[1][name] for name in memory[0]}
     assert max(growth.values()) < 11_700, memory
+
+
+def test_a_flood_of_compressed_bodies_grows_a_router_by_less_than_its_memory_for_requests():
+    keys = {f"t{number}": f"sk-{number}" for number in range(5)}
+    pads = ["x" * 900_000 * times for times in (1, 2, 5, 11, 17)]
+    bodies = [gzip.compress(json.dumps({"prompt": "a", "pad": pad}).encode()) for pad in pads]
+    with up(*LIGHT, "--workers", 1, "--router-arg=--request-mib=341", tenants=keys) as cluster:
+        router = cluster.routers[0]
+
+        def send(number):
+            headers = {"authorization": f"Bearer sk-{number % 5}", "content-encoding": "gzip"}
+            link = http.client.HTTPConnection(router.url.removeprefix("http://"))
+            with contextlib.closing(link):
+                link.request("POST", "/v1/completions", bodies[number // 5 % 5], headers)
+                return link.getresponse().status
+
+        idle = resident_kib(router)
+        with ThreadPoolExecutor(200) as pool:
+            assert set(pool.map(send, range(4000))) <= {200, 429}
+        assert resident_kib(router, "VmHWM") - idle < 341 << 10
 
 
 def test_one_prefix_for_all_traffic_is_served_by_every_worker():

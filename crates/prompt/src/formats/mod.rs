@@ -81,14 +81,14 @@ impl Translation {
     }
 }
 
-/// A call's arguments, which may be JSON in a string. Like vLLM, this takes whatever is not an object
-/// as an empty one: a call that was cut short stays in the history, and must not end the session.
-fn arguments(given: Option<&Value>, parser: &mut Parser) -> Value {
+/// A call's arguments, which may be JSON in a string, if they are an object. A call that was cut
+/// short stays in the history, and must not end the session.
+fn arguments(given: Option<&Value>, parser: &mut Parser) -> Option<Value> {
     let parsed = match given.and_then(Value::as_str) {
         Some(json) => parser.parse(json.as_bytes()).ok(),
         None => given.cloned(),
     };
-    parsed.filter(|value| Record::of(value).is_some()).unwrap_or_else(|| Record::default().into())
+    parsed.filter(|value| Record::of(value).is_some())
 }
 
 fn unsupported(what: &str, kind: &str) -> Fault {

@@ -114,7 +114,9 @@ fn call(call: &Record, parser: &mut Parser) -> Read<Call> {
     let id = call.read("id", text)?.unwrap_or_default();
     call.need("function", |function| {
         let function = object(function)?;
-        let arguments = arguments(function.get("arguments"), parser);
+        // As on vLLM.
+        let arguments = arguments(function.get("arguments"), parser)
+            .unwrap_or_else(|| Record::default().into());
         Ok(Call { id, name: function.need("name", text)?, arguments })
     })
 }

@@ -153,7 +153,7 @@ fn a_responses_request_becomes_a_chat() {
     let messages = json!([
         {"role": "system", "content": "Be brief.\n\nNo network."},
         {"role": "assistant", "content": "On it.", "reasoning_content": "Hm.",
-         "tool_calls": [call("1", "fs__ls", "{}"), call("2", "patch", r#"{"input":"+a"}"#)]},
+         "tool_calls": [call("1", "fs__ls", r#"{"INVALID_JSON":"{\"cut"}"#), call("2", "patch", r#"{"input":"+a"}"#)]},
         {"role": "tool", "content": "a.rs", "tool_call_id": "1"},
     ]);
     assert_eq!(chat["messages"], messages);

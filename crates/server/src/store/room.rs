@@ -9,6 +9,9 @@ use quillpath_core::model::ModelSpec;
 use quillpath_core::store::MEMORY_PER_BLOCK;
 use quillpath_core::worker::DIGEST_BYTES;
 
+/// About the most memory that a store's queues and links take.
+const BUFFER_BYTES: u64 = 400_000_000;
+
 /// The disk that a store of this many blocks may use.
 pub fn disk_bytes(blocks: u64, model: &ModelSpec) -> u64 {
     Room::new(blocks, model).total()
@@ -39,12 +42,14 @@ fn bytes_under(path: &Path) -> u64 {
 }
 
 /// The most blocks that fit in half of `disk`, and in half of `memory` even if all prompts are short.
+/// They leave room for the buffers, but take an eighth of a memory that is too small for those.
 pub fn default_blocks(disk: u64, memory: u64, model: &ModelSpec) -> Result<u64> {
     let fits = |blocks| disk_bytes(blocks, model) <= disk / 2;
     let bits = (0..u32::BITS).rev().map(|bit| 1 << bit);
     let fit = bits.fold(0, |fit, bit| if fits(fit | bit) { fit | bit } else { fit });
     ensure!(fit > 0, "a store cannot fit: it has only {} MB of free disk", disk / 1_000_000);
-    Ok(fit.min(memory / 2 / MEMORY_PER_BLOCK))
+    let spare = memory.saturating_sub(BUFFER_BYTES).clamp(memory / 8, memory / 2);
+    Ok(fit.min(spare / MEMORY_PER_BLOCK))
 }
 
 /// How a store divides its disk.
@@ -89,5 +94,18 @@ impl Room {
 
     pub fn total(self) -> u64 {
         self.log.saturating_add(self.spare())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_store_of_the_default_size_fits_in_memory_with_its_buffers() {
+        for memory in [512 << 20, 1 << 30, 64 << 30] {
+            let blocks = default_blocks(1 << 50, memory, &ModelSpec::full("m")).unwrap();
+            assert!(blocks > 1_000_000 && blocks * MEMORY_PER_BLOCK + BUFFER_BYTES <= memory);
+        }
     }
 }

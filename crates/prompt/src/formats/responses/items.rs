@@ -65,7 +65,7 @@ impl<'a> Reader<'a> {
                     "arguments",
                     "parsed_arguments",
                 ])?;
-                let arguments = arguments(item.get("arguments"), self.parser);
+                let arguments = whole_arguments(item, self.parser);
                 self.call(item, function_name(item)?, arguments)
             }
             "custom_tool_call" => {
@@ -80,7 +80,7 @@ impl<'a> Reader<'a> {
             // The calls that this server returns have a `name`.
             "tool_search_call" => {
                 with(&["call_id", "execution", "arguments", "name"])?;
-                let arguments = arguments(item.get("arguments"), self.parser);
+                let arguments = whole_arguments(item, self.parser);
                 self.call(item, SEARCH_FUNCTION.into(), arguments)
             }
             "function_call_output" | "custom_tool_call_output" => {
@@ -224,4 +224,11 @@ fn part(part: &Record) -> Read<Part> {
         }
         kind => Err(unsupported("a content part", kind)),
     }
+}
+
+/// Engines take only an object, so anything else is wrapped as the Messages API does it.
+fn whole_arguments(call: &Record, parser: &mut Parser) -> Value {
+    let given = call.get("arguments").filter(|given| given.as_str() != Some(""));
+    arguments(given, parser)
+        .unwrap_or_else(|| Record::default().with_some("INVALID_JSON", given.cloned()).into())
 }

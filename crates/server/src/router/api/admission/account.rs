@@ -16,6 +16,8 @@ use crate::router::api::error::ApiError;
 
 /// A request's tasks and state, and the buffers of its connection here and in the kernel.
 const REQUEST_BYTES: usize = 2 * http::BUFFER_BYTES + http::UNSENT_BYTES;
+/// The largest body must fit in one tenant's share of a router that has 1 GiB.
+const MAX_MARGIN_BYTES: usize = 24 << 20;
 /// A guess on the long side, so that a tenant's first burst stays within its limit.
 const FIRST_ANSWER_TOKENS: u32 = 2048;
 
@@ -96,8 +98,14 @@ impl Account {
 }
 
 impl Reservation {
-    /// Sets the memory that the request holds from now on, besides what every request does.
+    /// Like [`Self::keep`], for memory that is soon freed. It counts twice, since
+    /// the allocator still has what the requests before it freed.
     pub fn hold(&mut self, bytes: usize) -> Result<(), ApiError> {
+        self.keep(bytes + bytes.min(MAX_MARGIN_BYTES))
+    }
+
+    /// Sets the memory that the request holds from now on, besides what every request does.
+    pub fn keep(&mut self, bytes: usize) -> Result<(), ApiError> {
         Ok(self.memory.resize(REQUEST_BYTES + bytes)?)
     }
 
