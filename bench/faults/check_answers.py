@@ -186,7 +186,7 @@ def check_ending(record: Record, request: Row, attempt: Row, verdict: Verdict) -
             and (fault.effect in ("dead", "frozen", "cut") or fault.name == "lose-answers")
             for fault in faults
         )
-        if attempt is request["attempts"][0] and not attempt["events"] and "stop" not in request:
+        if attempt is request["attempts"][0] and not attempt["events"]:
             verdict.breach("answers", f"a request was accepted with no token ready {where}")
     if record.knows_faults and not has_cause:
         verdict.breach("answers", f"an attempt ended {end} with no cause {where}")

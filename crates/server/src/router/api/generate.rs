@@ -104,8 +104,11 @@ impl<B: Backend> Service<B> {
             Plan::Relay => relay::respond(answer, tally, batching).await,
             Plan::StandIn { output, sink, .. } => {
                 let mut writer = writer(sink);
-                let source = StandIn::new(answer, *output, earlier, usage, &mut writer);
-                reply::respond(source, writer, tally, &batching.count_only()).await
+                let mut source = StandIn::new(answer, *output, earlier, usage, &mut writer);
+                match source.begin(&mut writer, &mut tally).await {
+                    Ok(()) => reply::respond(source, writer, tally, &batching.count_only()).await,
+                    Err(error) => tally.refuse(error),
+                }
             }
             Plan::Translate => match engine_failure(&mut answer, &mut tally).await {
                 Ok(()) => {

@@ -29,6 +29,8 @@ pub struct StandIn<A> {
     tokens: Vec<OutputToken>,
     taken: usize,
     in_turn: usize,
+    /// What [`Self::begin`] wrote has not been taken.
+    is_ahead: bool,
 }
 
 /// The text that a client had before it resumed, for a format whose last events repeat it. It is
@@ -79,12 +81,25 @@ impl<A> StandIn<A> {
             writer.out.clear();
             writer.format.skip(output.resumed_at());
         }
-        Self { answer, output, usage, earlier, tokens: Vec::new(), taken: 0, in_turn: 0 }
+        let (tokens, taken, in_turn, is_ahead) = Default::default();
+        Self { answer, output, usage, earlier, tokens, taken, in_turn, is_ahead }
     }
 
     fn ending(&self) -> Option<Ending> {
         let usage = Usage { output_tokens: self.output.settled(), ..self.usage };
         Some(Ending { finish: self.output.finish().filter(|_| self.earlier.is_none())?, usage })
+    }
+}
+
+impl<A: Answer> StandIn<A> {
+    /// Waits for the first token that no stop string could remove. Until then the request can still
+    /// be refused, which its client can retry.
+    pub async fn begin(&mut self, writer: &mut Writer, tally: &mut Tally) -> Result<(), ApiError> {
+        while self.output.settled() <= self.output.resumed_at() && self.output.finish().is_none() {
+            self.step(writer, tally).await?;
+        }
+        self.is_ahead = true;
+        Ok(())
     }
 }
 
@@ -94,6 +109,9 @@ impl<A: Answer> Source for StandIn<A> {
         writer: &mut Writer,
         tally: &mut Tally,
     ) -> Result<Option<Ending>, ApiError> {
+        if std::mem::take(&mut self.is_ahead) {
+            return Ok(self.ending());
+        }
         if let Some(EarlierText(text)) = self.earlier.take_if(|_| self.output.finish().is_some()) {
             let text = tally.unless_removed(text).await?.map_err(|_| broken_off())??;
             writer.format.prepend(&text);
@@ -115,11 +133,12 @@ impl<A: Answer> Source for StandIn<A> {
             let closing_events = if batch.len() >= self.output.wanted().len() { 3 } else { 0 };
             writer.out.reserve((batch.len() + closing_events) * EVENT_BYTES);
         }
+        let settled = self.output.settled();
         self.output.push(batch, |count, text| {
             writer.out.tokens = count;
             writer.delta(ascii(text));
         });
-        if !writer.out.is_empty() {
+        if writer.is_streamed() && self.output.settled() > settled.max(self.output.resumed_at()) {
             self.answer.delivered();
         }
         writer.out.tokens = self.output.settled();

@@ -69,6 +69,15 @@ async fn a_stop_string_that_spans_tokens_cuts_the_text() {
 }
 
 #[tokio::test]
+async fn a_stream_is_not_accepted_while_its_first_token_may_begin_a_stop_string() {
+    let router = Router::start(Script::FailAt(1));
+    for (stop, status) in [(format!("{}!", expected(1)), 503), ("never".to_owned(), 200)] {
+        let got = router.post(COMPLETIONS, &[], streamed(json!({"stop": stop}))).await;
+        assert_eq!(got.status, status);
+    }
+}
+
+#[tokio::test]
 async fn another_router_resumes_a_stream_after_any_event() {
     let (first, second) = (Router::start(Script::Whole), Router::start(Script::Whole));
     for stop in [Value::Null, expected(8)[22..40].into(), expected(8)[..3].into()] {
