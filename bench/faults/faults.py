@@ -224,8 +224,13 @@ class Faults:
             self.audit("harness", f"the tap can {mode}", touched > 0)
 
     async def restart_router_beside(self, mode: str) -> None:
-        """One worker links to the new router, which cannot catch up with it for 14 s."""
-        async with self.victim("worker", tapped=True) as worker, self.victim("router") as router:
+        """One worker links to the new router, which cannot catch up with it for 14 s. Another
+        holds a marker, for which the router owes credit as soon as it is ready."""
+        async with (
+            self.victim("worker", tapped=True) as worker,
+            self.victim("worker"),
+            self.victim("router") as router,
+        ):
             with self.during(Fault(mode, [worker.name], "hindered")):
                 await self.fleet.set_tap(worker, mode)
 
