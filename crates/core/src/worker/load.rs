@@ -48,13 +48,15 @@ impl<K: Kernel> Worker<K> {
         let jobs = || self.jobs.iter();
         let coming = jobs().map(|job| job.end().saturating_sub(job.position().max(job.shared_to)));
         let pinned = self.cache.pinned() + coming.sum::<usize>();
+        // A frozen router's jobs would keep other routers' away for as long as it sleeps.
+        let ready = || jobs().filter(|job| !job.is_stuck(now));
         Load {
             paces,
             compute: Backlog::new(
-                jobs().map(|job| job.lane_work(now, &paces)),
+                ready().map(|job| job.lane_work(now, &paces)),
                 self.short_work.share(now),
             ),
-            inbound: Backlog::new(jobs().map(|job| job.link_work(now, &paces)), 0.0),
+            inbound: Backlog::new(ready().map(|job| job.link_work(now, &paces)), 0.0),
             outbound: self.outbound.promised_s(&self.paces),
             memory: Occupancy::new(pinned, self.cache.capacity()),
             seats: Occupancy::new(self.jobs(), MAX_ANSWERS),

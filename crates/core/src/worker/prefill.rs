@@ -24,9 +24,9 @@ use crate::{BLOCK_TOKENS, BlockKey, Time};
 
 /// The lane looks for more urgent work this often.
 const SLICE: Duration = Duration::from_millis(8);
-/// A long job's blocks go to the store so many at a time, about a second's worth. If its worker is
+/// A long job's blocks go to the store so many at a time, a quarter of a second's worth. If its worker is
 /// lost, there would be no time to compute a whole large prompt again.
-const UNSAVED_BLOCKS: usize = 1024;
+const UNSAVED_BLOCKS: usize = 256;
 
 /// What the lane is computing.
 pub struct Slice {

@@ -116,20 +116,25 @@ impl StoreFetch {
         out: &mut Outbox,
     ) -> Self {
         let base = wanted.start / CHUNK_BLOCKS * CHUNK_BLOCKS;
+        let recompute = |blocks: usize| time_for(blocks * BLOCK_TOKENS, sources.paces.compute);
+        let head_start = (recompute(wanted.len()) / 4).clamp(LEAST_HEAD_START, SILENCE);
+        let credited = stored_to.min(wanted.end).saturating_sub(base) / CHUNK_BLOCKS;
+        // Most prompts end in a few new blocks, and asking for those would add to a slow store's queue.
+        let is_hopeless = sources.placement.is_empty()
+            || credited == 0 && sources.delays.store.get(now) > 4 * head_start;
         let chunk = |start| Chunk {
             lacking: bits(start, &wanted),
             skip: 0,
-            state: if sources.placement.is_empty() { State::Spent } else { State::Unasked },
+            state: if is_hopeless { State::Spent } else { State::Unasked },
             is_direct: start + CHUNK_BLOCKS > stored_to,
         };
-        let recompute = time_for(wanted.len() * BLOCK_TOKENS, sources.paces.compute);
         Self {
             id: out.fetch_id(),
             base,
             chunks: (base..wanted.end).step_by(CHUNK_BLOCKS).map(chunk).collect(),
-            credited: stored_to.min(wanted.end).saturating_sub(base) / CHUNK_BLOCKS,
+            credited,
             is_in_order: false,
-            head_start: (recompute / 4).clamp(LEAST_HEAD_START, SILENCE),
+            head_start,
             reach: stored_to.clamp(wanted.start, wanted.end),
             is_silent: false,
             heard: now,
@@ -342,7 +347,11 @@ impl StoreFetch {
         };
         let oldest = self.chunks.iter().filter_map(asked).min()?;
         let since = if has_tokens { oldest } else { self.heard.max(oldest) };
-        let until = since + delays.store.patience(since, self.head_start);
+        // A store that is known to be slow is worth more patience only for blocks that it is known to have.
+        let until = match self.credited {
+            0 => since + self.head_start,
+            _ => since + delays.store.patience(since, self.head_start),
+        };
         if until <= now {
             // The lane then fills only the gaps that a silent store leaves between the others' chunks.
             (self.is_silent, self.is_in_order) = (true, true);

@@ -341,6 +341,27 @@ fn a_lying_or_silent_store_costs_about_one_recompute() {
 }
 
 #[test]
+fn a_slow_store_does_not_hold_up_a_new_question() {
+    let mut fleet = Fleet::new(1, 200_000);
+    fleet.mood = StoreMood::Silent;
+    for (id, delay_ms) in [(1, 90), (2, 900)] {
+        let (now, delay) = (fleet.now, Duration::from_millis(delay_ms));
+        (0..50).for_each(|_| fleet.workers[0].delays.store.sample(now, delay));
+        let (wait, _) = fleet.ask(0, &prompt(&[(id, 450)]), 0, Plan::default());
+        assert!(wait < 0.06, "{wait}");
+    }
+}
+
+#[test]
+fn a_frozen_routers_job_does_not_make_its_worker_look_busy() {
+    let mut fleet = Fleet::new(1, 200_000);
+    fleet.orphan = Some(fleet.send(0, "acme", &prompt(&[(1, 30_000)]), 1, Plan::default()));
+    assert!(!fleet.workers[0].load(fleet.now).compute.is_empty());
+    fleet.run_for(Duration::from_secs(1));
+    assert!(fleet.workers[0].load(fleet.now).compute.is_empty());
+}
+
+#[test]
 fn damage_in_the_store_heals() {
     let prompt = prompt(&[(1, 4_000)]);
     let mut fleet = Fleet::warm(3, &prompt);
