@@ -27,6 +27,7 @@ use self::shares::Shares;
 pub use self::window::Network;
 use self::window::Window;
 use crate::scheduler::{Priority, SHORT_TOKENS, Standing};
+use crate::wire::Load;
 use crate::{TenantTag, Time};
 
 /// A request's fixed messages load the network as much as so many tokens.
@@ -34,9 +35,6 @@ const FIXED_TOKENS: u32 = 512;
 
 /// A line this long cannot run dry before new requests are ready to join it.
 const AMPLE_LINE: usize = 64;
-
-/// So much of a wait for workers may be for what another router let in when it woke from a pause.
-const LONGEST_BURST: Duration = Duration::from_secs(4);
 
 /// A tenant's claim on the fleet.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -68,6 +66,8 @@ struct Entry {
     is_charged: bool,
     /// Since when, and whether as a long job.
     held: Option<(Time, bool)>,
+    /// The work with which it counts towards an overload while it is held.
+    excess: Option<u32>,
     /// The tokens that its order stands for.
     work: u32,
     place: Option<Place>,
@@ -112,7 +112,8 @@ impl Door {
     pub fn enter(&self, now: Time, tenant: TenantTag, weight: f32) -> Ticket {
         self.at(now, |state| {
             state.shares.open(now, tenant, weight);
-            let (waits_as, is_charged, held, work, place, is_called, waker) = Default::default();
+            let (waits_as, is_charged, held, excess, work, place, is_called, waker) =
+                Default::default();
             let arrived = now;
             let entry = Entry {
                 tenant,
@@ -120,6 +121,7 @@ impl Door {
                 waits_as,
                 is_charged,
                 held,
+                excess,
                 work,
                 place,
                 is_called,
@@ -136,10 +138,14 @@ impl Door {
         });
     }
 
-    /// Notes how long a worker's peers take to reply. A mean can do without the reports that would
-    /// have to wait for a decision.
-    pub fn observe_fetches(&self, delay_s: f32) {
-        self.0.try_lock().iter_mut().for_each(|state| state.window.observe_fetches(delay_s));
+    /// Notes a worker's report. There are many, so those that would have to wait for a decision are
+    /// left out.
+    pub fn observe(&self, now: Time, load: &Load) {
+        let Some(mut state) = self.0.try_lock() else { return };
+        state.window.observe_fetches(load.fetch_delay);
+        if load.compute.is_belated {
+            state.overload.excuse(now);
+        }
     }
 
     /// Sheds a request before its prompt is read, if enough are in line to keep the window full.
@@ -192,13 +198,12 @@ impl State {
         std::mem::take(&mut entry.is_called)
     }
 
-    /// Returns whether the request was being held.
-    fn release(&mut self, key: usize) -> bool {
+    fn release(&mut self, key: usize) {
         let entry = &mut self.entries[key];
-        let Some((_, is_long)) = entry.held.take() else { return false };
-        self.held -= 1;
-        self.shares.hold_long(self.now, entry.tenant, -i32::from(is_long));
-        true
+        if let Some((_, is_long)) = entry.held.take() {
+            self.held -= 1;
+            self.shares.hold_long(self.now, entry.tenant, -i32::from(is_long));
+        }
     }
 
     fn end_wait(&mut self, key: usize) {
@@ -221,7 +226,7 @@ impl Ticket {
                 state.shares.begin_wait(now, tenant, is_long);
             }
             let is_blamed = priority != Priority::Accepted && state.blames(tenant);
-            let is_excess = is_long && priority == Priority::Interactive && is_blamed;
+            let is_excess = is_long && priority < Priority::Excess && is_blamed;
             let priority = if is_excess { Priority::Excess } else { priority };
             let standing = Standing { priority, ..state.shares.standing(now, tenant, is_long) };
             let stranded = || state.stranded.values().any(|&deadline| now < deadline);
@@ -257,14 +262,15 @@ impl Ticket {
     /// Counts an order for so many tokens and seconds of service, and the ping that follows it.
     pub fn sent(&self, now: Time, tokens: u32, service_s: f32, ping: Option<link::Ping>) {
         self.door.at(now, |state| {
-            let (work, was_held) = (FIXED_TOKENS + tokens, state.release(self.key));
-            let entry = &mut state.entries[self.key];
+            state.release(self.key);
+            let (work, entry) = (FIXED_TOKENS + tokens, &mut state.entries[self.key]);
             if let Some(is_long) = entry.waits_as.filter(|_| !entry.is_charged) {
                 entry.is_charged = true;
                 state.shares.charge(now, entry.tenant, is_long, service_s);
             }
             state.window.sent(now, work, ping);
-            state.overload.passed(now, entry.tenant, work, was_held);
+            let excess = entry.excess.take();
+            state.overload.passed(now, entry.tenant, excess.unwrap_or(work), excess.is_some());
         });
     }
 
@@ -277,12 +283,10 @@ impl Ticket {
                 shares.hold_long(now, entry.tenant, is_long.into());
                 *held += 1;
                 if !window.is_measuring(now) {
-                    overload.held(now, entry.tenant, FIXED_TOKENS + tokens);
+                    overload.held(now, entry.tenant, *entry.excess.insert(FIXED_TOKENS + tokens));
                 }
                 (now, is_long)
             });
-            let excused = if entry.place.is_some() { Duration::ZERO } else { LONGEST_BURST };
-            overload.still_held((now - since).saturating_sub(excused));
             now - since
         })
     }

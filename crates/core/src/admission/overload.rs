@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
 
-use crate::scheduler::Meter;
 use crate::{TenantTag, Time};
 
 /// A queue is overloaded once it has grown in so many periods in a row.
@@ -23,13 +22,7 @@ pub struct Overload {
     growth: (i32, f32),
     passed: f32,
     periods_grown: u32,
-    /// The requests that pass each second, and what that was when the queue began.
-    passing: Meter,
-    passing_before: f32,
-    /// The queue cannot be put down to a burst that another router let in. That would hold no more
-    /// than this router's usual requests, and none of them for long.
-    is_proven: bool,
-    /// The requests by which it has lately grown in a period. After the first, it is half of that one.
+    /// The requests by which it has lately grown in a period.
     usual_growth: f32,
     /// The work by which each tenant's part of the queue has grown in this period, and the tenants
     /// that had at least half of the mean part in the last one's growth.
@@ -44,22 +37,18 @@ impl Overload {
 
     fn advance(&mut self, now: Time) {
         let Some(since) = self.since.filter(|&since| now - since >= PERIOD) else { return };
-        // Growth that falls off is the end of a flood, or of a burst that another router let in.
-        // Otherwise an overload goes on through a lull, or each would let more backlog in.
+        // Growth that falls off is the end of a flood. Otherwise an overload goes on through a
+        // lull, or each would let more backlog in.
         let (requests, work) = self.growth;
         let is_enough = match self.periods_grown >= PERIODS {
             true => requests as f32 > self.usual_growth / 4.0,
-            false => {
-                requests >= LEAST_GROWTH.0.max(self.usual_growth as i32)
-                    && work >= LEAST_GROWTH.1 * self.passed
-            }
+            false => requests >= LEAST_GROWTH.0 && work >= LEAST_GROWTH.1 * self.passed,
         };
         // A period that ended long ago says nothing of the present.
         let has_grown = is_enough && now - since < 2 * PERIOD;
         if !has_grown {
-            return *self = Self { passing: self.passing, ..Self::default() };
+            return *self = Self::default();
         }
-        self.is_proven |= requests as f32 > 1.5 * self.passing_before;
         self.parts.retain(|_, work| *work > 0.0);
         let mean = self.parts.values().sum::<f32>() / self.parts.len() as f32;
         self.blamed = self.parts.drain().filter(|it| 2.0 * it.1 >= mean).map(|it| it.0).collect();
@@ -72,20 +61,21 @@ impl Overload {
     pub fn held(&mut self, now: Time, tenant: TenantTag, work: u32) {
         self.advance(now);
         *self.parts.entry(tenant).or_default() += work as f32;
-        if self.since.is_none() {
-            (self.since, self.passing_before) = (Some(now), self.passing.share(now));
-        }
+        self.since.get_or_insert(now);
         self.growth = (self.growth.0 + 1, self.growth.1 + work as f32);
     }
 
-    /// A request has been held for so long.
-    pub fn still_held(&mut self, time: Duration) {
-        self.is_proven |= self.since.is_some() && time >= PERIODS * PERIOD;
+    /// The workers are busy with what a router let in when it woke. That holds up every router's
+    /// usual traffic for seconds, but it will end, so no overload begins meanwhile.
+    pub fn excuse(&mut self, now: Time) {
+        self.advance(now);
+        if self.periods_grown < PERIODS {
+            *self = Self::default();
+        }
     }
 
     pub fn passed(&mut self, now: Time, tenant: TenantTag, work: u32, was_held: bool) {
         self.advance(now);
-        self.passing.add(now, 1.0);
         if self.since.is_some() {
             self.passed += work as f32;
             if was_held {
@@ -98,6 +88,6 @@ impl Overload {
     /// Whether there is an overload, and this tenant has a large part in it.
     pub fn blames(&mut self, now: Time, tenant: TenantTag) -> bool {
         self.advance(now);
-        self.is_proven && self.periods_grown >= PERIODS && self.blamed.contains(&tenant)
+        self.periods_grown >= PERIODS && self.blamed.contains(&tenant)
     }
 }

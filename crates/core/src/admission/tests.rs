@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use super::*;
+use crate::scheduler::{Backlog, Work};
 
 const STEP: Duration = Duration::from_millis(1);
 const LINKS: usize = 24;
@@ -158,37 +159,20 @@ fn links_that_keep_going_down_are_told_from_congested_ones() {
 }
 
 #[test]
-fn usual_traffic_behind_another_routers_burst_is_an_overload_only_if_it_waits_for_long() {
-    let (mut overload, tenant, mut now) = (Overload::default(), TenantTag(0), Time::ZERO);
-    for step in 0..1300 {
-        now += 10 * STEP;
-        match step < 1000 {
-            true => overload.passed(now, tenant, 1, false),
-            false => overload.held(now, tenant, 1),
-        }
-        overload.still_held(1500 * STEP);
-        assert!(!overload.blames(now, tenant));
-    }
-    overload.still_held(2000 * STEP);
-    assert!(overload.blames(now, tenant));
-}
-
-#[test]
-fn a_wait_for_workers_outlasts_another_routers_burst_before_it_shows_an_overload() {
-    let (door, mut now) = (Door::default(), Time::ZERO);
-    for _ in 0..1000 {
-        now += 10 * STEP;
-        door.enter(now, TenantTag(0), 1.0).sent(now, 200, 0.01, None);
-    }
-    let (began, mut held) = (now, Vec::new());
+fn a_queue_behind_a_woken_routers_requests_is_an_overload_only_once_those_are_served() {
+    let (door, mut now, mut held) = (Door::default(), Time::ZERO, Vec::new());
+    let standing = Standing { is_belated: true, ..Standing::default() };
+    let belated = std::iter::once(Work::new(TenantTag(1), standing, 1.0, 1.0));
+    let load = Load { compute: Backlog::new(belated, 0.0), ..Load::default() };
     while held.first().is_none_or(|first: &Ticket| !first.is_blamed(now)) {
-        assert!(now - began < 7000 * STEP);
         now += 10 * STEP;
+        if now - Time::ZERO <= 5000 * STEP {
+            door.observe(now, &load);
+        }
         let ticket = door.enter(now, TenantTag(0), 1.0);
         ticket.look(now, Priority::Interactive, 200);
         ticket.hold(now, 200);
         held.push(ticket);
-        held[0].hold(now, 200);
     }
-    assert!(now - began >= 6000 * STEP);
+    assert_eq!(now - Time::ZERO, 7000 * STEP);
 }

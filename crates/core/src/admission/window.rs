@@ -77,9 +77,10 @@ impl Window {
         self.limit.is_some()
     }
 
-    /// Whether the queues are draining, to tell their delay from distance. That takes a few round trips.
+    /// Whether it is not yet known if the delay is a queue's or distance. That takes a few round trips.
     pub fn is_measuring(&self, now: Time) -> bool {
-        let draining = self.limit.as_ref().and_then(|it| it.draining.as_ref());
+        let first = self.limit.as_ref().filter(|it| it.delay_before_s == 0.0);
+        let draining = first.and_then(|it| it.draining.as_ref());
         draining.is_some_and(|&(since, _)| now - since < MEMORY)
     }
 

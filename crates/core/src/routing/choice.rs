@@ -123,6 +123,7 @@ impl Pool {
         let network;
         (choice.search.standing, network) =
             ticket.look(query.now, search.standing.priority, uncached);
+        choice.search.standing.is_belated = search.standing.is_belated;
         choice.search.is_blamed = network.is_blamed;
         // A job that is handed back has to be sent twice.
         choice.search.is_choosy &= !network.is_limited;

@@ -179,7 +179,7 @@ impl Pool {
 
     pub fn report(&self, now: Time, slot: Slot, mut load: Load) {
         if load.is_plausible() {
-            self.door.observe_fetches(load.fetch_delay);
+            self.door.observe(now, &load);
             let _freed_outside_the_lock = self.endpoints.write(slot, |endpoint| {
                 endpoint.complete(now, &mut load);
                 self.offers.report(slot, &load);

@@ -60,10 +60,12 @@ impl Flow {
     /// for everyone's cold prompts, where holding those back a little would have done.
     pub fn may_pass(&self, other: &Self) -> bool {
         let is_hit = !self.is_long && (!other.is_long || 2.0 * self.usage < other.usage);
+        // Otherwise a fleet's largest tenant can starve on one worker while others have time to spare.
+        let margin = if other.lengths[0] < 0.0 && !self.is_backlogged { 2.0 } else { 1.0 };
         self.priority == other.priority
             && self.priority != Priority::Accepted
             && self.tenant != other.tenant
-            && self.usage < other.usage
+            && margin * self.usage < other.usage
             && (other.is_backlogged || is_hit)
     }
 
@@ -80,6 +82,8 @@ pub struct Backlog {
     flows: Vec<Flow>,
     /// The share of the resource that the short jobs of the last few seconds asked for.
     pub short_share: f32,
+    /// Some of the work is what a router let in when it woke from a stall.
+    pub is_belated: bool,
 }
 
 /// What new work would meet in a queue.
@@ -95,9 +99,11 @@ pub struct Outlook {
 impl Backlog {
     /// `jobs` are in the order of their arrival, and include those that are not ready yet.
     pub fn new(jobs: impl Iterator<Item = Work>, short_share: f32) -> Self {
+        let mut is_belated = false;
+        let jobs = jobs.inspect(|it| is_belated |= it.standing.is_belated);
         let flows = flows(jobs.filter(|it| it.seconds > 0.0).map(|it| ((), it)));
         let flows = flows.into_iter().map(|(flow, ())| flow).collect();
-        Self { flows, short_share: short_share.min(1.0) }
+        Self { flows, short_share: short_share.min(1.0), is_belated }
     }
 
     /// All the work that is queued.
@@ -156,7 +162,7 @@ impl Backlog {
         }
         // Short work that is yet to come goes first too. Routers move it away from long jobs, so
         // only about half of it stays.
-        let is_passed = new.is_long && new.priority != Priority::Accepted;
+        let is_passed = new.is_long && new.priority >= Priority::Interactive;
         let passing = if is_passed { self.short_share / 2.0 } else { 0.0 };
         let wait = (ahead + heavier.min(new.slack) + new.seconds) / (1.0 - passing) - new.seconds;
         Outlook { wait, ..outlook }

@@ -37,6 +37,8 @@ pub const SHORT_TOKENS: u32 = 2048;
 pub enum Priority {
     /// An answer that has begun, and has lost its worker.
     Accepted,
+    /// A request that has lost its worker before its first token, and has that much less time left.
+    Displaced,
     #[default]
     Interactive,
     /// A long job of a tenant that is overloading the fleet.
@@ -54,6 +56,8 @@ pub struct Standing {
     pub is_backlogged: bool,
     /// Its tenant keeps more requests open than most, so it may not take the last of anything.
     pub is_heavy: bool,
+    /// It came while its router stood still, and so reaches the workers with many others.
+    pub is_belated: bool,
 }
 
 impl Standing {

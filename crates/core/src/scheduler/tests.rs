@@ -129,6 +129,17 @@ fn busy_tenants_are_served_in_proportion_to_their_weights_whatever_their_lengths
 }
 
 #[test]
+fn a_job_that_has_waited_for_seconds_is_passed_only_by_a_far_lighter_tenant() {
+    let backlogged = Standing { usage: 50.0, is_backlogged: true, ..Standing::default() };
+    for (waited_s, usage, first) in [(1, 30.0, 0), (4, 30.0, 1), (4, 5.0, 0)] {
+        let hit = work(0, Standing { usage, ..Standing::default() }, 0.05);
+        let hit = Work { waited: Duration::from_millis(100), ..hit };
+        let cold = Work { waited: Duration::from_secs(waited_s), ..work(1, backlogged, 2.0) };
+        assert_eq!(next([hit, cold].into_iter().enumerate()), Some(first));
+    }
+}
+
+#[test]
 fn accepted_answers_go_first_and_batch_work_last() {
     let of = |priority, seconds| work(0, Standing { priority, ..Standing::default() }, seconds);
     let jobs =

@@ -166,6 +166,8 @@ pub struct Request {
     waiting_since: Time,
     /// When the router last woke from a stall.
     woke: Time,
+    /// It came during a long one.
+    is_belated: bool,
     /// What held it when it last looked for a worker, and when it is to look again.
     obstacle: Option<Obstacle>,
     retry_at: Time,
@@ -182,7 +184,7 @@ pub struct Request {
 
 impl Request {
     pub fn new(arrived: Time, demands: Demands) -> Self {
-        let (ticket, head, attempt, woke, obstacle) = Default::default();
+        let (ticket, head, attempt, woke, is_belated, obstacle) = Default::default();
         let (retry_at, refusals, failed, faults, full, is_stranded, usage) = Default::default();
         let waiting_since = arrived;
         Self {
@@ -192,6 +194,7 @@ impl Request {
             attempt,
             waiting_since,
             woke,
+            is_belated,
             obstacle,
             retry_at,
             refusals,
@@ -304,6 +307,8 @@ impl Request {
     fn note_stall(&mut self, stall: Range<Time>) {
         if stall.end > self.woke {
             self.woke = stall.end;
+            self.is_belated =
+                self.waiting_since < stall.end && stall.end - stall.start >= SILENCE / 2;
             self.attempt.iter_mut().for_each(|it| it.heard = it.heard.max(stall.end));
             if self.head.is_some() {
                 self.waiting_since += stall.end - stall.start.max(self.waiting_since);

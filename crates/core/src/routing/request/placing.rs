@@ -59,7 +59,10 @@ impl Request {
             }
             // A client could otherwise go ahead of every tenant by not reading.
             AttemptError::Unread => self.demands.share.priority = Priority::Batch,
-            _ => self.failed.push(slot),
+            _ => {
+                self.failed.push(slot);
+                self.displace();
+            }
         }
         let is_engine = router.query(|pool, _| pool.catalog().is_some());
         self.faults.extend((is_engine && error == AttemptError::Failed).then_some(slot));
@@ -80,6 +83,13 @@ impl Request {
         Step { ended: Some(error), action }
     }
 
+    fn displace(&mut self) {
+        let priority = &mut self.demands.share.priority;
+        if *priority == Priority::Interactive {
+            *priority = Priority::Displaced;
+        }
+    }
+
     fn route(
         &mut self,
         router: &mut impl Surroundings,
@@ -88,7 +98,11 @@ impl Request {
         let (now, Demands { rank, share, needs, .. }) = (router.now(), &self.demands);
         let search = Search {
             rank: *rank,
-            standing: Standing { priority: share.priority, ..Standing::default() },
+            standing: Standing {
+                priority: share.priority,
+                is_belated: self.is_belated,
+                ..Standing::default()
+            },
             waited: now - self.waiting_since,
             left: self.deadline() - now,
             is_choosy: self.refusals < CHOOSY_REFUSALS,
@@ -197,6 +211,7 @@ impl Request {
         let Attempt { slot, heard, .. } =
             *self.attempt.as_ref().expect("only an attempt falls silent");
         router.query(|pool, _| pool.suspect(now, slot));
+        self.displace();
         self.leave(AttemptError::Silent, router, |it| !it.is_suspect || now - heard >= 2 * SILENCE)
     }
 

@@ -215,7 +215,20 @@ fn an_answer_that_its_client_has_not_seen_is_not_yet_accepted() {
     let mut rig = Rig::new(2);
     rig.start(Input::Timer);
     rig.step(Input::Update(began(Duration::ZERO)));
-    assert_eq!(rig.start(Input::LinkLost).terms.standing.priority, Priority::Interactive);
+    assert_eq!(rig.start(Input::LinkLost).terms.standing.priority, Priority::Displaced);
+}
+
+#[test]
+fn a_request_goes_ahead_of_new_work_if_it_lost_its_worker_and_not_if_it_was_handed_back() {
+    let handed_back = Input::Update(Update::Refused(at_pace(1.0).into()));
+    for (input, priority) in
+        [(Input::Timer, Priority::Displaced), (handed_back, Priority::Interactive)]
+    {
+        let mut rig = Rig::new(2);
+        rig.start(Input::Timer);
+        rig.router.now = rig.request.wake_at();
+        assert_eq!(rig.start(input).terms.standing.priority, priority);
+    }
 }
 
 #[test]

@@ -97,14 +97,12 @@ impl Turns {
             return Ok(turn);
         }
         // It waits on the same terms as at the router's door.
-        let since = Instant::now();
         overload.lock().held(clock::now(), self.tenant, 1);
         loop {
             if let Ok(turn) = tokio::time::timeout(Overload::PATIENCE, &mut turn).await {
                 overload.lock().passed(clock::now(), self.tenant, 1, true);
                 return Ok(turn);
             }
-            overload.lock().still_held(since.elapsed());
             let is_late = Instant::now() + Overload::PATIENCE >= deadline;
             if is_late || overload.lock().blames(clock::now(), self.tenant) {
                 return Err(RefusalKind::Tokenising.into());
