@@ -106,6 +106,19 @@ of every size, and mimalloc keeps freed memory for 4 s. Below, five tenants send
 
 We expected a short delay to be enough. Giving memory back at once would make every ordinary request fault its pages in again.
 
+That still passed the limit, by up to 30% with bodies of mixed sizes, and by 35% with text of 320 to 540 kB. The rows below are from a development
+build with four threads on a busy machine, one run each, with 300 connections (750 for the last column).
+
+| Growth in MiB | gzip, 16 MB | gzip, mixed sizes | Text | Text, more connections |
+|---|--:|--:|--:|--:|
+| As above | 382 | 406 | | |
+| All that is held briefly counts twice, up to 24 MiB more | 273 | 288 | 403 | 461 |
+| That, and busy threads collect their freed memory every 50 ms | | | 381 | 456 |
+| That, but in place of collecting, memory is given back at once while over half of the limit is in use (chosen) | | | 253 | 300 |
+
+We first blamed prompts that wait for a worker, and counting those twice changed nothing. Collecting did little either, probably because freed memory
+is soon part of a new page that is mostly empty. The price of the chosen way is page faults, paid only by a router that is over half full.
+
 ## What `h2` keeps, and what it takes for an attack
 
 It reads everything that has come before it hands over one request, and ends the connection if 20 were cancelled meanwhile.

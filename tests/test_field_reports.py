@@ -65,10 +65,15 @@ def test_resident_memory_levels_off_while_unique_prompts_turn_the_caches_over():
     assert max(growth.values()) < 11_700, memory
 
 
-def test_a_flood_of_compressed_bodies_grows_a_router_by_less_than_its_memory_for_requests():
+@pytest.mark.parametrize("is_text", [False, True])
+def test_a_flood_of_compressed_bodies_grows_a_router_by_less_than_its_request_memory(is_text):
     keys = {f"t{number}": f"sk-{number}" for number in range(5)}
-    pads = ["x" * 900_000 * times for times in (1, 2, 5, 11, 17)]
-    bodies = [gzip.compress(json.dumps({"prompt": "a", "pad": pad}).encode()) for pad in pads]
+    if is_text:
+        # All but the first are tokenised until they prove too long.
+        plain = [{"prompt": " ".join(map(str, range(n)))} for n in range(55_000, 90_000, 7000)]
+    else:
+        plain = [{"prompt": "a", "pad": "x" * 900_000 * times} for times in (1, 2, 5, 11, 17)]
+    bodies = [gzip.compress(json.dumps(body).encode()) for body in plain]
     with up(*LIGHT, "--workers", 1, "--router-arg=--request-mib=341", tenants=keys) as cluster:
         router = cluster.routers[0]
 
@@ -80,8 +85,8 @@ def test_a_flood_of_compressed_bodies_grows_a_router_by_less_than_its_memory_for
                 return link.getresponse().status
 
         idle = resident_kib(router)
-        with ThreadPoolExecutor(200) as pool:
-            assert set(pool.map(send, range(4000))) <= {200, 429}
+        with ThreadPoolExecutor(400) as pool:
+            assert set(pool.map(send, range(3000))) <= {200, 429, 400 if is_text else 200}
         assert resident_kib(router, "VmHWM") - idle < 341 << 10
 
 

@@ -1,10 +1,12 @@
 //! What each tenant is using of one router.
 
-use std::sync::Arc;
+use std::ffi::c_long;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, LazyLock};
 
 use foldhash::HashMap;
+use mimalloc::sys::mi_option_purge_delay as PURGE_DELAY;
 use parking_lot::RwLock;
 use quillpath_core::Tenant;
 
@@ -101,6 +103,7 @@ impl Reservation {
     /// Like [`Self::keep`], for memory that is soon freed. It counts twice, since
     /// the allocator still has what the requests before it freed.
     pub fn hold(&mut self, bytes: usize) -> Result<(), ApiError> {
+        give_back_at_once(self.memory.is_scarce());
         self.keep(bytes + bytes.min(MAX_MARGIN_BYTES))
     }
 
@@ -111,5 +114,16 @@ impl Reservation {
 
     pub fn hold_more(&mut self, bytes: usize) -> Result<(), ApiError> {
         Ok(self.memory.resize(self.memory.amount() + bytes)?)
+    }
+}
+
+/// The allocator usually keeps freed memory for seconds, which spares each request its page faults.
+/// Under a flood that comes to half as much again as the requests hold.
+fn give_back_at_once(is_scarce: bool) {
+    static USUAL: LazyLock<c_long> = LazyLock::new(|| mimalloc::option_get(PURGE_DELAY));
+    let usual = *USUAL;
+    let delay = if is_scarce { 0 } else { usual };
+    if mimalloc::option_get(PURGE_DELAY) != delay {
+        mimalloc::option_set(PURGE_DELAY, delay);
     }
 }

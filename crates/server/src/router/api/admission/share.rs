@@ -78,6 +78,12 @@ impl Room {
         self.amount
     }
 
+    /// Whether all tenants together hold over half of the budget.
+    pub fn is_scarce(&self) -> bool {
+        let budget = &self.share.budget;
+        budget.free.load(Relaxed) < budget.total / 2
+    }
+
     /// Changes nothing if it fails, and never fails to shrink.
     pub fn resize(&mut self, amount: usize) -> Result<(), Shortfall> {
         let Share { budget, held } = &*self.share;
