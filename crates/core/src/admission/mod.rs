@@ -50,12 +50,14 @@ impl Default for Share {
     }
 }
 
-/// The order of the line for the window: priority, the tenant's usage, arrival and the entry.
+/// The order of the line for the window: priority, whether the tenant is blamed for an overload, its
+/// usage, arrival and the entry.
 ///
-/// Usage counts only by its power of two, so that a shortage is spread over the large tenants. One
-/// that bore it all would come back with all its prompts cold. The newest request goes first, so
-/// that waits are short again as soon as a shortage ends.
-type Place = (Priority, u32, Reverse<Time>, usize);
+/// Only those that are blamed are shed, so the others must not be left to wait behind them. Usage
+/// counts only by its power of two, so that a shortage is spread over the large tenants. One that
+/// bore it all would come back with all its prompts cold. The newest request goes first, so that
+/// waits are short again as soon as a shortage ends.
+type Place = (Priority, bool, u32, Reverse<Time>, usize);
 
 /// A request that has come to the door, until its answer ends.
 struct Entry {
@@ -171,10 +173,11 @@ impl Door {
 }
 
 impl State {
-    /// On engines even a quiet tenant's hits are held, so it must also be heavy.
+    /// The line lets a quiet tenant go first. But on engines even its hits wait for workers, so
+    /// there it must also be heavy.
     fn blames(&mut self, tenant: TenantTag) -> bool {
         self.overload.blames(self.now, tenant)
-            && self.shares.standing(self.now, tenant, false).is_heavy
+            && (!self.line.is_empty() || self.shares.standing(self.now, tenant, false).is_heavy)
     }
 
     /// Wakes the first in line, for as many as the window has room.
@@ -251,7 +254,8 @@ impl Ticket {
             let entry = &mut state.entries[self.key];
             if entry.place.is_none() && !entry.is_called {
                 let level = (1.0 + standing.usage).log2() as u32;
-                let place = (standing.priority, level, Reverse(entry.arrived), self.key);
+                let is_blamed = state.overload.blames(now, entry.tenant);
+                let place = (standing.priority, is_blamed, level, Reverse(entry.arrived), self.key);
                 state.line.insert(*entry.place.insert(place), FIXED_TOKENS + tokens);
             }
             state.call();

@@ -24,8 +24,8 @@ pub struct Overload {
     periods_grown: u32,
     /// The requests by which it has lately grown in a period.
     usual_growth: f32,
-    /// The work by which each tenant's part of the queue has grown in this period, and the tenants
-    /// that had at least half of the mean part in the last one's growth.
+    /// The work by which each tenant's part of the queue has lately grown, and the tenants that
+    /// had at least half of the mean part at the end of the last period.
     parts: HashMap<TenantTag, f32>,
     blamed: HashSet<TenantTag>,
 }
@@ -51,7 +51,12 @@ impl Overload {
         }
         self.parts.retain(|_, work| *work > 0.0);
         let mean = self.parts.values().sum::<f32>() / self.parts.len() as f32;
-        self.blamed = self.parts.drain().filter(|it| 2.0 * it.1 >= mean).map(|it| it.0).collect();
+        self.blamed = self.parts.iter().filter(|it| 2.0 * it.1 >= mean).map(|it| *it.0).collect();
+        // A part of one token is forgotten, so that only recent tenants take memory.
+        self.parts.retain(|_, work| {
+            *work /= 2.0;
+            *work >= 1.0
+        });
         self.usual_growth = (self.usual_growth + self.growth.0 as f32) / 2.0;
         (self.since, self.growth, self.passed) = (Some(now), (0, 0.0), 0.0);
         self.periods_grown += 1;

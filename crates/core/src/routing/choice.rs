@@ -22,7 +22,7 @@ const SAMPLES: [usize; 2] = [4, 96];
 const SHORTLIST: usize = 4;
 /// A new request is sent to wait at a worker for this long, beyond the time of its own service. What
 /// would wait longer stays at the door, so an overload leaves little at workers to drain.
-const QUEUE_S: f32 = 0.7;
+pub(super) const QUEUE_S: f32 = 0.7;
 /// A worker hands a job back if it would wait this much longer than the router predicted.
 const SURPRISE_S: f32 = 0.4;
 /// A prompt that takes no longer than this to compute is due by its deadline with that included.
@@ -340,7 +340,6 @@ impl Choice<'_> {
         };
         let seconds = |seconds| Duration::try_from_secs_f32(seconds).unwrap_or(Duration::MAX);
         let max_wait = seconds(max_wait_s + SURPRISE_S);
-        let fair_time = seconds(QUEUE_S + SURPRISE_S + 2.0 * estimate.service());
         let terms = Terms { rank, max_wait, standing };
         pool.common.lock().memory.observe(paces.copy_s(0, tokens.store as usize));
         let compute_from = pool.hasten(query, best, &paces, &mut plan);
@@ -356,7 +355,6 @@ impl Choice<'_> {
             shared: survey.shared_to,
             plan,
             terms,
-            fair_time,
             compute_from,
             ping: None,
         })

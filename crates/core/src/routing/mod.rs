@@ -88,8 +88,6 @@ pub struct Route {
     pub shared: u32,
     pub plan: Plan,
     pub terms: Terms,
-    /// The longest that a request should take to its first token there, unless it was held.
-    pub fair_time: Duration,
     /// The block at which computing is expected to begin.
     pub compute_from: u32,
     /// Send this ping after the order, and tell [`Pool::pong`] of the answer.

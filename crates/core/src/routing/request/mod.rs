@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use super::choice::QUEUE_S;
 use super::{Obstacle, Pool, Query, Route};
 use crate::admission::{Share, Ticket};
 use crate::engine::Needs;
@@ -146,8 +147,8 @@ struct Attempt {
     heard: Time,
     /// The block from which the worker wants the prompt, while that waits for the window.
     owed_from: Option<usize>,
-    /// It is shed after this long, if an overload comes to light meanwhile.
-    fair_time: Duration,
+    /// It began before any overload was known, and is shed if one comes to light while it waits.
+    is_sheddable: bool,
     /// The worker's count of the time that was the job's own.
     own: Duration,
     /// The time to decode each token, once the first has come.
@@ -329,8 +330,8 @@ impl Request {
         let now = router.now();
         let Some(attempt) = &mut self.attempt else { return Ok(Action::Wait) };
         attempt.heard = now;
-        let (slot, has_tokens, fair_time) =
-            (attempt.slot, attempt.token_time.is_some(), attempt.fair_time);
+        let (slot, has_tokens, is_sheddable) =
+            (attempt.slot, attempt.token_time.is_some(), attempt.is_sheddable);
         if let Update::Progress(own) | Update::Began { own, .. } = update {
             let more = own.saturating_sub(attempt.own);
             attempt.own += more;
@@ -349,7 +350,7 @@ impl Request {
             let steps = if is_engine { ENGINE_STEPS } else { Duration::ZERO };
             self.ticket.iter().for_each(|ticket| ticket.served(now, steps));
         }
-        let is_slow = now - self.waiting_since > fair_time;
+        let is_slow = is_sheddable && (now - self.waiting_since).as_secs_f32() > QUEUE_S;
         let is_relayed = self.head.as_ref().is_some_and(|head| head.relay.is_some());
         Ok(match update {
             // What went to workers before the overload was known would take long to drain too.

@@ -119,10 +119,15 @@ impl Request {
             self.set_stranded(true);
         }
         let route = route?;
-        let fair_time = if self.is_blamed(now) { Duration::MAX } else { route.fair_time };
-        let (slot, own) = (route.slot, Duration::ZERO);
-        self.attempt =
-            Some(Attempt { slot, heard: now, owed_from: None, fair_time, own, token_time: None });
+        let (slot, own, is_sheddable) = (route.slot, Duration::ZERO, !self.is_blamed(now));
+        self.attempt = Some(Attempt {
+            slot,
+            heard: now,
+            owed_from: None,
+            is_sheddable,
+            own,
+            token_time: None,
+        });
         self.obstacle = None;
         Ok(route)
     }
