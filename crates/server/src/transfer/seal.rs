@@ -60,7 +60,12 @@ impl Sealer {
         let mut digest = self.begin(chain, key);
         for piece in block.chunks(PIECE_BYTES) {
             self.add(&mut digest, piece);
-            link.send_bytes(piece)?;
+            if crate::knob!("KV_VMSPLICE", 0) < 2 {
+                link.lend_bytes(piece)?;
+            }
+        }
+        if crate::knob!("KV_VMSPLICE", 0) == 2 {
+            link.lend_bytes(block)?;
         }
         if !is_intact() {
             return Err(io::Error::other("the block changed while it was being sent"));
