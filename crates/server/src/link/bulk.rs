@@ -29,23 +29,10 @@ const MAX_THREADS: usize = 256;
 const LINGER: Duration = Duration::from_millis(20);
 const MAX_IDLE_LINKS: usize = 256;
 
-/// Reads a setting of an experiment.
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-            std::env::var($name).map_or($default, |it| it.parse().unwrap())
-        });
-        *VALUE
-    }};
-}
-
 /// A socket on which every call ends by a deadline.
 struct Socket {
     tcp: Arc<TcpStream>,
     deadline: Instant,
-    /// The bytes that must have arrived before a wait ends.
-    low_water: usize,
 }
 
 impl Socket {
@@ -64,26 +51,6 @@ impl Socket {
                 }
                 outcome => return outcome,
             }
-        }
-    }
-}
-
-impl Socket {
-    /// Waking for every packet would cost more than copying it. `bytes` must be sure to come.
-    #[allow(unsafe_code)]
-    fn expect(&mut self, bytes: usize) {
-        let bytes = bytes.min(knob!("KV_LOWAT", 1)).max(1);
-        if std::mem::replace(&mut self.low_water, bytes) != bytes {
-            let value = bytes as i32;
-            unsafe {
-                libc::setsockopt(
-                    std::os::fd::AsRawFd::as_raw_fd(&*self.tcp),
-                    libc::SOL_SOCKET,
-                    libc::SO_RCVLOWAT,
-                    (&raw const value).cast(),
-                    4,
-                )
-            };
         }
     }
 }
@@ -111,7 +78,6 @@ impl<T: Read + Write> Duplex for T {}
 pub struct Bulk {
     socket: Socket,
     tls: Option<Box<Connection>>,
-    pipe: Option<Arc<(io::PipeReader, io::PipeWriter)>>,
 }
 
 impl Bulk {
@@ -129,16 +95,7 @@ impl Bulk {
                 }
             },
         };
-        let socket = socket2::SockRef::from(&tcp);
-        if knob!("KV_CUBIC", 0) > 0 {
-            socket.set_tcp_congestion(b"cubic")?;
-        }
-        if knob!("KV_BUF", 0) > 0 {
-            socket.set_send_buffer_size(knob!("KV_BUF", 0))?;
-            socket.set_recv_buffer_size(knob!("KV_BUF", 0))?;
-        }
-        let socket = Socket { tcp: tcp.into_std()?.into(), deadline: Instant::now(), low_water: 1 };
-        Ok(Self { socket, tls, pipe: None })
+        Ok(Self { socket: Socket { tcp: tcp.into_std()?.into(), deadline: Instant::now() }, tls })
     }
 
     fn with<T>(&mut self, call: impl FnOnce(&mut dyn Duplex) -> T) -> T {
@@ -160,49 +117,7 @@ impl Bulk {
     }
 
     pub fn receive_bytes(&mut self, bytes: &mut [u8]) -> io::Result<()> {
-        if self.tls.is_some() {
-            return self.with(|stream| stream.read_exact(bytes));
-        }
-        let mut done = 0;
-        while done < bytes.len() {
-            self.socket.expect(bytes.len() - done);
-            match self.socket.read(&mut bytes[done..])? {
-                0 => return Err(ErrorKind::UnexpectedEof.into()),
-                count => done += count,
-            }
-        }
-        Ok(())
-    }
-
-    fn pipe(&mut self) -> io::Result<Arc<(io::PipeReader, io::PipeWriter)>> {
-        if self.pipe.is_none() {
-            let pipe = io::pipe()?;
-            _ = rustix::pipe::fcntl_setpipe_size(&pipe.0, 1 << 20);
-            self.pipe = Some(pipe.into());
-        }
-        Ok(self.pipe.clone().unwrap())
-    }
-
-    /// Gives the socket the pages of `bytes`, and not a copy.
-    #[allow(unsafe_code)]
-    pub fn lend_bytes(&mut self, mut bytes: &[u8]) -> io::Result<()> {
-        use rustix::pipe::{IoSliceRaw, SpliceFlags, splice, vmsplice};
-        if self.tls.is_some() || knob!("KV_VMSPLICE", 0) == 0 {
-            return self.send_bytes(bytes);
-        }
-        let pipe = self.pipe()?;
-        while !bytes.is_empty() {
-            let mut left = unsafe {
-                vmsplice(&pipe.1, &[IoSliceRaw::from_slice(bytes)], SpliceFlags::NONBLOCK)?
-            };
-            bytes = &bytes[left..];
-            while left > 0 {
-                left -= self.socket.attempt(PollFlags::OUT, |tcp| {
-                    Ok(splice(&pipe.0, None, tcp, None, left, SpliceFlags::MORE)?)
-                })?;
-            }
-        }
-        Ok(())
+        self.with(|stream| stream.read_exact(bytes))
     }
 
     pub fn send(&mut self, message: &impl Serialize) -> io::Result<()> {
@@ -249,25 +164,6 @@ impl Bulk {
 
     /// Appends the next `bytes` to a file.
     pub fn receive_file(&mut self, mut file: &File, bytes: usize) -> io::Result<()> {
-        if self.tls.is_none() && knob!("KV_SPLICE", 0) > 0 {
-            use rustix::pipe::{SpliceFlags, splice};
-            let (pipe, mut left, mut piped) = (self.pipe()?, bytes, 0);
-            while left > 0 {
-                self.socket.expect(left);
-                let count = self.socket.attempt(PollFlags::IN, |tcp| {
-                    Ok(splice(tcp, None, &pipe.1, None, left, SpliceFlags::NONBLOCK)?)
-                })?;
-                if count == 0 {
-                    return Err(ErrorKind::UnexpectedEof.into());
-                }
-                (left, piped) = (left - count, piped + count);
-                let kept = if left > 0 { piped % knob!("KV_SPLICE", 0) } else { 0 };
-                while piped > kept {
-                    piped -= splice(&pipe.0, None, file, None, piped - kept, SpliceFlags::empty())?;
-                }
-            }
-            return Ok(());
-        }
         let mut piece = vec![0; bytes.min(256 << 10)];
         for start in (0..bytes).step_by(256 << 10) {
             let piece = &mut piece[..(bytes - start).min(256 << 10)];

@@ -125,10 +125,7 @@ impl Shard {
             self.delete_files(bytes as usize)?;
         }
         let no_disk = |_: &io::Error| _ = self.metrics.dropped_no_disk.inc();
-        let recycles = crate::knob!("KV_RECYCLE", 0) > 0;
-        let spare =
-            self.state.lock().pending.doomed.pop_if(|it| recycles && it.1 == bytes as usize);
-        let (file, path) = self.folder.files.create(spare.map(|it| it.0)).inspect_err(no_disk)?;
+        let (file, path) = self.folder.files.create().inspect_err(no_disk)?;
         let received = link.receive_file(&file, bytes as usize).inspect_err(|error| {
             if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::FileTooLarge) {
                 no_disk(error);
@@ -139,9 +136,7 @@ impl Shard {
             files::delete(&path, self.state.lock().gone.covers(block.label.owner))?;
         }
         // Each writer frees the disk that it takes, so deleting keeps up with any number of them.
-        filed
-            .and_then(|_| self.delete_files(if recycles { 0 } else { 2 * bytes as usize }))
-            .map(drop)
+        filed.and_then(|_| self.delete_files(2 * bytes as usize)).map(drop)
     }
 
     /// Returns whether the file at `path` has become a run's.

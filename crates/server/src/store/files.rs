@@ -36,12 +36,9 @@ impl Files {
 
     /// A file for a record that has no run yet. The folder is made only now, so that earlier
     /// releases can open a store that has never had an engine's block.
-    pub fn create(&self, spare: Option<RunId>) -> io::Result<(File, PathBuf)> {
+    pub fn create(&self) -> io::Result<(File, PathBuf)> {
         let number = self.arrivals.fetch_add(1, Ordering::Relaxed);
         let path = self.path.join(format!("{ARRIVING}{number}"));
-        if spare.is_some_and(|spare| fs::rename(self.of(spare), &path).is_ok()) {
-            return Ok((File::options().write(true).open(&path)?, path));
-        }
         let file = File::create(&path)
             .or_else(|_| fs::create_dir_all(&self.path).and_then(|()| File::create(&path)))?;
         Ok((file, path))

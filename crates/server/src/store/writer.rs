@@ -120,8 +120,7 @@ impl Shard {
             disk.is_outdated |= disk.log.has_recovered();
         }
         self.metrics.disk_bytes.set(disk.log.bytes() as i64 + self.metrics.engine_bytes.get());
-        let has_doomed =
-            crate::knob!("KV_RECYCLE", 0) == 0 && self.delete_files(FILE_BYTES_PER_STEP)?;
+        let has_doomed = self.delete_files(FILE_BYTES_PER_STEP)?;
         if disk.cleaner.step(self, &mut disk.log, free)? {
             return Ok(true);
         }

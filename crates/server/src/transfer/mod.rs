@@ -112,10 +112,7 @@ impl Transfer {
         let stream = |_| -> usize {
             std::iter::from_fn(|| due.get(next.fetch_add(1, Relaxed)).copied()).map(write).sum()
         };
-        let added: usize =
-            in_parallel(0..due.len().min(crate::knob!("KV_STREAMS", STREAMS)), stream)
-                .into_iter()
-                .sum();
+        let added: usize = in_parallel(0..due.len().min(STREAMS), stream).into_iter().sum();
         self.speeds.note(Path::StoreWrite, added * chain.layout.block_bytes(), began.elapsed());
         held + added
     }
@@ -168,7 +165,7 @@ impl Transfer {
             }
         }
         let end = AtomicUsize::new(from + shares.iter().map(|it| it.1.len()).sum::<usize>());
-        let most = crate::knob!("KV_STREAMS", STREAMS).div_ceil(shares.len().max(1));
+        let most = STREAMS.div_ceil(shares.len().max(1));
         let streams = shares.into_iter().flat_map(|(node, slots)| {
             let streams = (slots.len() * block_bytes).div_ceil(STREAM_BYTES).min(most);
             deal(slots, streams).map(move |slots| (node.clone(), slots))

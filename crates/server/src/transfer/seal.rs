@@ -60,12 +60,7 @@ impl Sealer {
         let mut digest = self.begin(chain, key);
         for piece in block.chunks(PIECE_BYTES) {
             self.add(&mut digest, piece);
-            if crate::knob!("KV_VMSPLICE", 0) < 2 {
-                link.lend_bytes(piece)?;
-            }
-        }
-        if crate::knob!("KV_VMSPLICE", 0) == 2 {
-            link.lend_bytes(block)?;
+            link.send_bytes(piece)?;
         }
         if !is_intact() {
             return Err(io::Error::other("the block changed while it was being sent"));
