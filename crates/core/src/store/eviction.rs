@@ -115,6 +115,10 @@ impl Eviction {
         Label { owner: self.accounts[entry.account as usize].owner, reused: entry.reused }
     }
 
+    pub fn weight(&self, slot: u32) -> u64 {
+        self.entries[slot].blocks()
+    }
+
     /// Grows with each use of any run.
     pub fn last_use(&self, slot: u32) -> u64 {
         self.entries[slot].used

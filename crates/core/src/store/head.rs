@@ -43,23 +43,18 @@ pub struct Size {
     pub record_bytes: u32,
 }
 
-/// Marks the `record_bytes` of a *filed* run: one engine block, whose record is a file of its own.
-/// The other bits are the size of that file.
-pub(super) const FILED: u32 = 1 << 31;
-
 impl Size {
-    /// Of all of the run's records in the log.
+    /// Of all of the run's records.
     pub fn bytes(self) -> usize {
-        usize::from(self.blocks) * self.logged_record_bytes()
+        usize::from(self.blocks) * self.record_bytes as usize
     }
+}
 
-    pub(super) fn logged_record_bytes(self) -> usize {
-        self.file_bytes().map_or(self.record_bytes as usize, |_| 0)
-    }
-
-    pub fn file_bytes(self) -> Option<u32> {
-        self.record_bytes.checked_sub(FILED)
-    }
+/// The file that holds the record of an engine's block. Its run has no records in the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Filed {
+    pub number: u64,
+    pub bytes: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,6 +80,9 @@ pub struct Head {
     /// One for each block.
     #[serde(with = "packed")]
     pub fingerprints: Vec<Fingerprint>,
+    /// On disk it follows the rest only if there is one, so other heads are as they always were.
+    #[serde(skip)]
+    pub file: Option<Filed>,
 }
 
 impl Head {

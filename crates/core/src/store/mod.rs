@@ -18,10 +18,10 @@ mod runs;
 mod tests;
 
 pub use catalog::{
-    Admit, Catalog, Extract, Filed, Listed, MEMORY_PER_BLOCK, Rejected, Removed, Restore, Written,
+    Admit, Catalog, Extract, Listed, MEMORY_PER_BLOCK, Rejected, Removed, Restore, Written,
 };
 pub use chain::{Chain, Layout, UnsupportedLayout};
-pub use head::{Fingerprint, Head, Origin, Place, Size};
+pub use head::{Filed, Fingerprint, Head, Origin, Place, Size};
 pub use in_memory::InMemory;
 pub use placement::Placement;
 pub use runs::{RunId, RunRef};

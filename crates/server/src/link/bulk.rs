@@ -1,6 +1,7 @@
 //! Links for megabytes. After the usual handshake they are used by blocking calls, so that bytes
 //! move straight between the socket and their place, on as many cores as there are busy links.
 
+use std::cell::RefCell;
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{Shutdown, TcpStream};
@@ -10,8 +11,11 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use quillpath_core::wire::{ToBulk, frame};
 use rustix::event::{PollFd, PollFlags, poll};
+use rustix::net::{SendFlags, send};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use socket2::SockRef;
+use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinSet;
@@ -28,11 +32,42 @@ const MAX_THREADS: usize = 256;
 /// A link that has been idle for this long gives up its thread.
 const LINGER: Duration = Duration::from_millis(20);
 const MAX_IDLE_LINKS: usize = 256;
+/// Small enough to stay in a core's cache between the socket and the file.
+const PIECE_BYTES: usize = 256 << 10;
+
+/// BBR sets a timer for each packet, which takes a third of the CPU at these speeds. A connection
+/// that began under it stays paced, so this must come before that. Returns what it replaced.
+pub(super) fn avoid_pacing(socket: SockRef) -> io::Result<Option<Vec<u8>>> {
+    let usual = socket.tcp_congestion()?;
+    if !usual.starts_with(b"bbr") {
+        return Ok(None);
+    }
+    // Reno is the one that every user may choose.
+    socket.set_tcp_congestion(b"cubic").or_else(|_| socket.set_tcp_congestion(b"reno"))?;
+    Ok(Some(usual))
+}
+
+/// Tries each of the name's addresses.
+pub(super) async fn connect_unpaced(address: &str) -> io::Result<tokio::net::TcpStream> {
+    let mut outcome = Err(ErrorKind::NotFound.into());
+    for address in tokio::net::lookup_host(address).await? {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        _ = avoid_pacing((&socket).into());
+        outcome = socket.connect(address).await;
+        if outcome.is_ok() {
+            break;
+        }
+    }
+    outcome
+}
 
 /// A socket on which every call ends by a deadline.
 struct Socket {
     tcp: Arc<TcpStream>,
     deadline: Instant,
+    /// Whether the kernel may be holding back the end of what was written. Both ends read before
+    /// they expect anything of the other, so small writes can share packets until then.
+    is_corked: bool,
 }
 
 impl Socket {
@@ -57,13 +92,17 @@ impl Socket {
 
 impl Read for Socket {
     fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
+        if std::mem::take(&mut self.is_corked) {
+            self.tcp.set_nodelay(true)?;
+        }
         self.attempt(PollFlags::IN, |mut tcp| tcp.read(bytes))
     }
 }
 
 impl Write for Socket {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.attempt(PollFlags::OUT, |mut tcp| tcp.write(bytes))
+        self.is_corked = true;
+        self.attempt(PollFlags::OUT, |tcp| Ok(send(tcp, bytes, SendFlags::MORE)?))
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -95,7 +134,8 @@ impl Bulk {
                 }
             },
         };
-        Ok(Self { socket: Socket { tcp: tcp.into_std()?.into(), deadline: Instant::now() }, tls })
+        let (tcp, deadline) = (tcp.into_std()?.into(), Instant::now());
+        Ok(Self { socket: Socket { tcp, deadline, is_corked: false }, tls })
     }
 
     fn with<T>(&mut self, call: impl FnOnce(&mut dyn Duplex) -> T) -> T {
@@ -148,7 +188,7 @@ impl Bulk {
         let mut left = bytes;
         while left > 0 {
             let sent = if self.tls.is_some() {
-                let mut file = io::BufReader::with_capacity(64 << 10, file.take(left as u64));
+                let mut file = io::BufReader::with_capacity(PIECE_BYTES, file.take(left as u64));
                 self.with(|stream| io::copy(&mut file, stream))? as usize
             } else {
                 let send = |tcp: &TcpStream| Ok(rustix::fs::sendfile(tcp, file, None, left)?);
@@ -162,15 +202,15 @@ impl Bulk {
         self.with(|stream| stream.flush())
     }
 
-    /// Appends the next `bytes` to a file.
+    /// Writes the next `bytes` to a file that has just been opened.
     pub fn receive_file(&mut self, mut file: &File, bytes: usize) -> io::Result<()> {
-        let mut piece = vec![0; bytes.min(256 << 10)];
-        for start in (0..bytes).step_by(256 << 10) {
-            let piece = &mut piece[..(bytes - start).min(256 << 10)];
-            self.receive_bytes(piece)?;
-            file.write_all(piece)?;
-        }
-        Ok(())
+        thread_local!(static PIECE: RefCell<Vec<u8>> = vec![0; PIECE_BYTES].into());
+        PIECE.with_borrow_mut(|piece| {
+            (0..bytes).step_by(PIECE_BYTES).try_for_each(|start| {
+                let piece = &mut piece[..PIECE_BYTES.min(bytes - start)];
+                self.receive_bytes(piece).and_then(|()| file.write_all(piece))
+            })
+        })
     }
 
     /// Waits until a store has dealt with the requests that have no reply.
@@ -206,6 +246,8 @@ pub(super) struct Server {
     handler: BulkHandler,
     threads: Arc<Semaphore>,
     links: JoinSet<io::Result<()>>,
+    /// The congestion control that the listener's other links get back.
+    usual: Option<Vec<u8>>,
 }
 
 /// Ends the calls of a link's thread when its task is dropped.
@@ -218,8 +260,17 @@ impl Drop for Closer {
 }
 
 impl Server {
-    pub fn new(handler: BulkHandler) -> Self {
-        Self { handler, threads: Semaphore::new(MAX_THREADS).into(), links: JoinSet::new() }
+    pub fn new(listener: &TcpListener, handler: BulkHandler) -> Self {
+        let usual = avoid_pacing(listener.into()).ok().flatten();
+        Self { handler, threads: Semaphore::new(MAX_THREADS).into(), links: JoinSet::new(), usual }
+    }
+
+    pub fn pass_on(&self, stream: &Stream) {
+        let tcp = match stream {
+            Stream::Left(tcp) => tcp,
+            Stream::Right(tls) => tls.get_ref().0,
+        };
+        self.usual.iter().for_each(|usual| _ = SockRef::from(tcp).set_tcp_congestion(usual));
     }
 
     pub fn serve(&mut self, stream: Stream) {

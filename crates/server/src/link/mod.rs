@@ -141,7 +141,10 @@ impl Network {
 
     async fn connect(&self, address: &str, urgency: Urgency) -> Result<Proved> {
         let dialling = async {
-            let tcp = TcpStream::connect(address).await?;
+            let tcp = match urgency {
+                Urgency::Bulk => bulk::connect_unpaced(address).await?,
+                _ => TcpStream::connect(address).await?,
+            };
             ensure!(
                 tcp.peer_addr()?.ip().is_loopback() || self.credentials.has_secret(),
                 "it lies beyond loopback, so this node needs --cluster-secret-file"
@@ -213,7 +216,7 @@ impl<Out: Serialize, In: DeserializeOwned> Listener<Out, In> {
     /// Has `handler` serve the bulk links that [`accept`](Self::accept) meets, for as long as this
     /// listener lasts. Without one, they are closed.
     pub fn serve_bulk_links_with(&mut self, handler: BulkHandler) {
-        self.bulk = Some(bulk::Server::new(handler));
+        self.bulk = Some(bulk::Server::new(&self.tcp, handler));
     }
 
     /// The next link whose other end has proved the secret. Cancel-safe.
@@ -222,7 +225,10 @@ impl<Out: Serialize, In: DeserializeOwned> Listener<Out, In> {
             tokio::select! {
                 Some(finished) = self.handshakes.join_next() => {
                     match (finished, &mut self.bulk) {
-                        (Ok(Some(it)), _) if it.urgency != Urgency::Bulk => return channel::open(it),
+                        (Ok(Some(it)), bulk) if it.urgency != Urgency::Bulk => {
+                            bulk.iter().for_each(|bulk| bulk.pass_on(&it.stream));
+                            return channel::open(it);
+                        }
                         (Ok(Some(it)), Some(bulk)) => bulk.serve(it.stream),
                         _ => {}
                     }

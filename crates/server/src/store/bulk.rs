@@ -1,19 +1,21 @@
 //! A store's side of bulk links, on which engines' blocks come and go. All of it may wait for the disk.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, ErrorKind};
-use std::path::Path;
 
 use quillpath_core::ShortHash;
-use quillpath_core::store::{Extract, Layout, Rejected};
+use quillpath_core::store::{Extract, Filed, Layout, Written};
 use quillpath_core::wire::{ChunkName, ChunkRead, ChunkWrite, ToBulk};
 use rustix::io::Errno;
 
-use super::files;
+use super::files::Unused;
 use super::pending::Change;
-use super::shard::{MAX_QUEUED_BYTES, Shard};
+use super::shard::{Shard, State};
 use crate::link::Bulk;
 use crate::transfer::DIGEST_BYTES;
+
+/// The unused files that writers leave for each other. The writer's thread deletes them soon.
+const SPARE_FILES: usize = 16;
 
 impl Shard {
     pub(super) fn serve_bulk(&self, link: &mut Bulk, request: ToBulk) -> io::Result<()> {
@@ -41,22 +43,21 @@ impl Shard {
 
     fn filed(&self, last: ShortHash) -> Option<Extract> {
         let run = self.state.lock().catalog.locate(&ChunkName::Last(last)).pop();
-        run.filter(|run| run.file_bytes.is_some())
+        run.filter(|run| run.file.is_some())
     }
 
-    /// A run whose file is missing or has the wrong size is given up.
-    pub(super) fn open_file(&self, run: &Extract) -> Option<File> {
-        let opened = File::open(self.folder.files.of(run.run.id))
+    /// A run's file and its size. If that is missing or has another size, the run is given up.
+    pub(super) fn open_file(&self, run: &Extract) -> Option<(File, u32)> {
+        let filed = run.file?;
+        let opened = File::open(self.folder.files.path(filed))
             .and_then(|file| Ok((file.metadata()?.len(), file)));
-        let is_lost = match opened {
-            Ok((bytes, file)) if Some(bytes) == run.file_bytes.map(u64::from) => return Some(file),
-            Ok(_) => true,
-            // A run that is not yet in the log may not have its file's name yet either.
-            Err(error) if error.kind() == ErrorKind::NotFound => run.place.is_some(),
-            Err(_) => self.stays_unreadable(run.run),
-        };
-        if is_lost {
-            self.lose(run.run);
+        match opened {
+            Ok((bytes, file)) if bytes == u64::from(filed.bytes) => {
+                return Some((file, filed.bytes));
+            }
+            Err(error)
+                if error.kind() != ErrorKind::NotFound && !self.stays_unreadable(run.run) => {}
+            _ => self.lose(run.run),
         }
         None
     }
@@ -64,8 +65,8 @@ impl Shard {
     fn send_files(&self, link: &mut Bulk, blocks: &[ShortHash], bytes: u32) -> io::Result<()> {
         for &last in blocks {
             link.extend_deadline();
-            let run = self.filed(last).filter(|run| run.file_bytes == Some(bytes));
-            let Some((file, run)) = run.and_then(|run| Some((self.open_file(&run)?, run))) else {
+            let run = self.filed(last).filter(|run| run.file.is_some_and(|it| it.bytes == bytes));
+            let Some((file, run)) = run.and_then(|run| Some((self.open_file(&run)?.0, run))) else {
                 return link.send_bytes(&[0]);
             };
             link.send_bytes(&[1])?;
@@ -89,91 +90,77 @@ impl Shard {
         bytes: u32,
         is_provisional: bool,
     ) -> io::Result<()> {
-        let (metrics, owner) = (&self.metrics, block.label.owner);
-        let mut state = self.state.lock();
-        let refusal = match &*state {
-            _ if bytes as usize > Layout::MAX_BYTES + DIGEST_BYTES => &metrics.dropped_malformed,
-            state if !state.takes_writes || state.stopping => &metrics.dropped_no_disk,
-            state if state.pending.bytes() > MAX_QUEUED_BYTES => &metrics.dropped_busy,
-            state if state.gone.covers(owner) => &metrics.dropped_retired,
-            _ => {
-                state.arriving.push(owner);
-                drop(state);
-                let outcome = self.take_file(link, block, bytes, is_provisional);
-                let arriving = &mut self.state.lock().arriving;
-                arriving.swap_remove(arriving.iter().position(|it| *it == owner).expect("it is"));
-                return outcome;
-            }
-        };
-        refusal.inc();
-        Err(ErrorKind::ConnectionRefused.into())
-    }
-
-    fn take_file(
-        &self,
-        link: &mut Bulk,
-        block: &ChunkWrite,
-        bytes: u32,
-        is_provisional: bool,
-    ) -> io::Result<()> {
-        // On a disk that others are filling, the store stops growing.
-        if self.folder.free_bytes()? < self.room.spare() + u64::from(bytes) {
-            if is_provisional {
-                return Err(ErrorKind::StorageFull.into());
-            }
-            self.update(|state| state.catalog.evict(state.catalog.weight_of_file(bytes)));
-            self.delete_files(bytes as usize)?;
+        let (mut state, owner) = (self.state.lock(), block.label.owner);
+        let is_too_large = bytes as usize > Layout::MAX_BYTES + DIGEST_BYTES;
+        let too_large = is_too_large.then_some(&self.metrics.dropped_malformed);
+        if let Some(refusals) = too_large.or(self.refusal(&state, owner)) {
+            refusals.inc();
+            return Err(ErrorKind::ConnectionRefused.into());
         }
-        let no_disk = |_: &io::Error| _ = self.metrics.dropped_no_disk.inc();
-        let (file, path) = self.folder.files.create().inspect_err(no_disk)?;
-        let received = link.receive_file(&file, bytes as usize).inspect_err(|error| {
-            if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::FileTooLarge) {
-                no_disk(error);
+        // Writing over a file spares a third of the time. It is one of the same tenant's, so that
+        // no late reader, crash or purge ever meets one tenant's bytes under another's name.
+        let unused = &mut state.pending.unused;
+        let fits = |it: &Unused| (it.owner, it.file.bytes) == (owner, bytes);
+        let spare = unused.iter().rev().take(SPARE_FILES).position(fits);
+        let spare = spare.and_then(|back| unused.remove(unused.len() - 1 - back));
+        state.arriving.push(owner);
+        drop(state);
+
+        let file = spare.map_or_else(|| self.folder.files.name(bytes), |spare| spare.file);
+        let received = if spare.is_none() { self.make_disk(bytes, is_provisional) } else { Ok(()) }
+            .and_then(|()| self.folder.files.open_to_write(file))
+            .and_then(|file| link.receive_file(&file, bytes as usize));
+        self.update(|state| {
+            let at = state.arriving.iter().position(|it| *it == owner);
+            state.arriving.swap_remove(at.expect("this write is among them"));
+            if received.is_err() || !self.admit_file(state, block, file, is_provisional) {
+                state.pending.unused.push_back(Unused { file, owner });
             }
         });
-        let filed = received.and_then(|()| self.admit_file(&path, block, bytes, is_provisional));
-        if !matches!(filed, Ok(true)) {
-            files::delete(&path, self.state.lock().gone.covers(block.label.owner))?;
+        if let Err(ErrorKind::StorageFull | ErrorKind::FileTooLarge) =
+            received.as_ref().map_err(io::Error::kind)
+        {
+            self.metrics.dropped_no_disk.inc();
         }
-        // Each writer frees the disk that it takes, so deleting keeps up with any number of them.
-        filed.and_then(|_| self.delete_files(2 * bytes as usize)).map(drop)
+        // Each writer frees more disk than it takes, so deleting keeps up with any number of them.
+        received.and(self.delete_files(2 * bytes as usize, SPARE_FILES)).map(drop)
     }
 
-    /// Returns whether the file at `path` has become a run's.
+    /// On a disk that others are filling, the store stops growing.
+    fn make_disk(&self, bytes: u32, is_provisional: bool) -> io::Result<()> {
+        if self.folder.free_bytes()? >= self.room.spare() + u64::from(bytes) {
+            return Ok(());
+        }
+        if is_provisional {
+            return Err(ErrorKind::StorageFull.into());
+        }
+        self.update(|state| state.catalog.evict(state.catalog.weight_of_file(bytes)));
+        self.delete_files(bytes as usize, 0).map(drop)
+    }
+
+    /// Returns whether the file has become a run's.
     fn admit_file(
         &self,
-        path: &Path,
+        state: &mut State,
         block: &ChunkWrite,
-        bytes: u32,
+        file: Filed,
         is_provisional: bool,
-    ) -> io::Result<bool> {
-        let admitted = self.update(|state| {
-            let is_open = !state.gone.covers(block.label.owner) && !state.stopping;
-            is_open.then(|| state.catalog.write_filed(block, bytes, is_provisional))
-        });
-        let run = match admitted {
-            Some(Ok(written)) => written.added,
-            Some(Err(Rejected::Detached { .. })) => {
-                self.metrics.dropped_detached.inc();
-                None
-            }
-            Some(Err(Rejected::Malformed)) => {
-                self.metrics.dropped_malformed.inc();
-                None
-            }
-            Some(Err(Rejected::Full)) | None => None,
+    ) -> bool {
+        let admitted = match self.refusal(state, block.label.owner) {
+            Some(refusals) => Err(Some(refusals)),
+            None => (state.catalog.write_filed(block, file, is_provisional))
+                .map_err(|why| self.metrics.rejections(why)),
         };
-        let Some(run) = run else { return Ok(false) };
-        fs::rename(path, self.folder.files.of(run.id))
-            .inspect_err(|_| _ = self.update(|state| state.catalog.discard(run)))?;
-        // Its head goes to the log only now that the file is in place. If the run has gone
-        // meanwhile, there was no file to delete then.
-        self.update(|state| match state.catalog.whole(run) {
-            Some(_) => state.pending.push(run, Change { offset: 0, records: <_>::default() }),
-            None => state.pending.doomed.push((run.id, bytes as usize)),
-        });
-        self.metrics.written_blocks.inc_by(block.blocks() as u64);
-        self.metrics.new_bytes.inc_by(bytes.into());
-        Ok(true)
+        match admitted {
+            Ok(Written { added: Some(run), .. }) => {
+                state.pending.push(run, Change { offset: 0, records: <_>::default() });
+                self.metrics.written_blocks.inc_by(block.blocks() as u64);
+                self.metrics.new_bytes.inc_by(file.bytes.into());
+                return true;
+            }
+            Err(Some(refusals)) => _ = refusals.inc(),
+            Ok(_) | Err(None) => {}
+        }
+        false
     }
 }

@@ -51,7 +51,7 @@ impl Cleaner {
         ensure!(free >= room.least_free(), "the disk is full");
         self.ceiling = (free < room.spare()).then(|| self.ceiling.unwrap_or(bytes));
         // A size or a profile that has changed takes no disk from the blocks that are still held.
-        let files = shard.state.lock().catalog.filed_totals().bytes;
+        let files = shard.state.lock().catalog.file_bytes();
         let allowance = room.log_beside(files).max(self.found.min(log.live_bytes() / 2 * 3));
         let limit = allowance.min(self.ceiling.unwrap_or(u64::MAX));
         let next = match emptiest {

@@ -1,4 +1,4 @@
-//! The records of engines' blocks, each in a file that is named by its run.
+//! The records of engines' blocks, each in a numbered file.
 //!
 //! They are megabytes, so many can be written at once, read with no copy, and deleted without moving
 //! others. Their heads are in the log with all the rest. The files are not synced and have no
@@ -7,100 +7,131 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use foldhash::HashMap;
 use parking_lot::RwLock;
-use quillpath_core::store::{Catalog, RunId};
+use quillpath_core::Owner;
+use quillpath_core::store::{Catalog, Filed};
 
 use super::segment::{unless_deleted, zero_all_but};
 use super::shard::Shard;
 
-const ARRIVING: &str = "arriving-";
+/// A folder takes one new or deleted name at a time, so there are many.
+const FOLDERS: u64 = 64;
+
+/// A file that no run needs. It is erased if nothing says whose it is.
+#[derive(Clone, Copy)]
+pub struct Unused {
+    pub file: Filed,
+    pub owner: Option<Owner>,
+}
 
 pub struct Files {
     path: PathBuf,
-    arrivals: AtomicU64,
+    next: AtomicU64,
     /// Shared by the threads that have taken a file off the list and not yet deleted it.
     deleting: RwLock<()>,
 }
 
 impl Files {
     pub fn new(path: PathBuf) -> Self {
-        Self { path, arrivals: AtomicU64::new(0), deleting: RwLock::new(()) }
+        Self { path, next: AtomicU64::new(0), deleting: RwLock::new(()) }
     }
 
-    pub fn of(&self, run: RunId) -> PathBuf {
-        self.path.join(run.0.to_string())
+    fn folder(&self, number: u64) -> PathBuf {
+        self.path.join((number % FOLDERS).to_string())
     }
 
-    /// A file for a record that has no run yet. The folder is made only now, so that earlier
-    /// releases can open a store that has never had an engine's block.
-    pub fn create(&self) -> io::Result<(File, PathBuf)> {
-        let number = self.arrivals.fetch_add(1, Ordering::Relaxed);
-        let path = self.path.join(format!("{ARRIVING}{number}"));
-        let file = File::create(&path)
-            .or_else(|_| fs::create_dir_all(&self.path).and_then(|()| File::create(&path)))?;
-        Ok((file, path))
+    pub fn path(&self, file: Filed) -> PathBuf {
+        self.folder(file.number).join(file.number.to_string())
     }
 
-    /// Makes these runs' files durable.
-    pub fn sync(&self, runs: &BTreeSet<RunId>) -> io::Result<()> {
-        runs.iter().try_for_each(|&run| File::open(self.of(run))?.sync_data())?;
+    pub fn name(&self, bytes: u32) -> Filed {
+        Filed { number: self.next.fetch_add(1, Ordering::Relaxed), bytes }
+    }
+
+    /// Folders are made only now, so that earlier releases can open a store that has never had an
+    /// engine's block.
+    pub fn open_to_write(&self, file: Filed) -> io::Result<File> {
+        let open =
+            || File::options().write(true).create(true).truncate(false).open(self.path(file));
+        open().or_else(|_| fs::create_dir_all(self.folder(file.number)).and_then(|()| open()))
+    }
+
+    pub fn sync(&self, files: &BTreeSet<Filed>) -> io::Result<()> {
+        files.iter().try_for_each(|&file| File::open(self.path(file))?.sync_data())?;
         self.sync_names()
     }
 
     /// Makes the deletions that have begun durable, as well as new files' names.
     pub fn sync_names(&self) -> io::Result<()> {
         drop(self.deleting.write());
-        unless_deleted(File::open(&self.path).and_then(|folder| folder.sync_all()))
+        let mut folders = (0..FOLDERS).map(|it| self.folder(it)).chain([self.path.clone()]);
+        folders.try_for_each(|it| unless_deleted(File::open(it).and_then(|it| it.sync_all())))
     }
 
-    /// Drops the runs whose files are missing. If `catalog` has all that the log holds, the files
-    /// that have no run are erased, because nothing says whose they are.
-    pub fn reconcile(&self, catalog: &mut Catalog, is_whole: bool) -> io::Result<()> {
-        let mut missing = catalog.filed();
-        let entries = match fs::read_dir(&self.path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => None,
-            entries => Some(entries?),
-        };
-        for entry in entries.into_iter().flatten() {
-            let entry = entry?;
-            let name = entry.file_name().display().to_string();
-            let is_stray = match name.parse() {
-                Ok(id) => missing.remove(&RunId(id)).is_none() && is_whole,
-                Err(_) => name.starts_with(ARRIVING),
+    /// Drops the runs that have lost their files, and returns the files that have no run.
+    pub fn reconcile(&self, catalog: &mut Catalog) -> io::Result<Vec<Unused>> {
+        let mut is_taken = HashMap::default();
+        for folder in 0..FOLDERS {
+            let entries = match fs::read_dir(self.folder(folder)) {
+                Err(error) if error.kind() == ErrorKind::NotFound => continue,
+                entries => entries?,
             };
-            if is_stray {
-                delete(&entry.path(), true)?;
+            for entry in entries {
+                let number = entry?.file_name().to_str().and_then(|name| name.parse::<u64>().ok());
+                is_taken.extend(number.filter(|it| it % FOLDERS == folder).map(|it| (it, false)));
             }
         }
-        missing.into_values().for_each(|run| _ = catalog.discard(run));
-        Ok(())
+        let mut runs: Vec<_> = catalog.files().collect();
+        let last = runs.iter().map(|(_, file)| &file.number).chain(is_taken.keys()).max();
+        self.next.fetch_max(last.map_or(0, |last| last.saturating_add(1)), Ordering::Relaxed);
+        // A crash can bring back a run whose file a later one has taken over.
+        runs.sort_unstable();
+        for (run, file) in runs.into_iter().rev() {
+            match is_taken.get_mut(&file.number) {
+                Some(is_taken @ false) => *is_taken = true,
+                _ => _ = catalog.discard(run),
+            }
+        }
+        catalog.files().for_each(|(_, file)| _ = is_taken.remove(&file.number));
+        let unused = |number| {
+            let file = Filed { number, bytes: 0 };
+            let bytes = fs::metadata(self.path(file)).map_or(0, |it| it.len() as u32);
+            Unused { file: Filed { bytes, ..file }, owner: None }
+        };
+        Ok(is_taken.into_keys().map(unused).collect())
     }
-}
 
-pub fn delete(path: &Path, must_erase: bool) -> io::Result<()> {
-    let erase = || {
-        let file = File::options().write(true).open(path)?;
-        zero_all_but(&file, file.metadata()?.len(), std::iter::empty())
-    };
-    unless_deleted(if must_erase { erase() } else { Ok(()) }.and_then(|()| fs::remove_file(path)))
+    fn delete(&self, file: Filed, must_erase: bool) -> io::Result<()> {
+        let path = self.path(file);
+        if must_erase {
+            let file = File::options().write(true).open(&path)?;
+            zero_all_but(&file, file.metadata()?.len(), std::iter::empty())?;
+        }
+        fs::remove_file(path)
+    }
 }
 
 impl Shard {
-    /// Deletes about `bytes` of the files whose runs have gone. Returns whether any may be left.
-    pub(super) fn delete_files(&self, bytes: usize) -> io::Result<bool> {
+    /// Deletes about `bytes` of the unused files, but not the `spared` latest. Returns whether more
+    /// may be due.
+    pub(super) fn delete_files(&self, bytes: usize, spared: usize) -> io::Result<bool> {
         let mut deleted = 0;
         while deleted < bytes {
             let _deleting = self.folder.files.deleting.read();
             let mut state = self.state.lock();
-            let Some((run, size)) = state.pending.doomed.pop() else { return Ok(false) };
-            let must_erase = state.is_purging;
+            let is_due = state.pending.unused.len() > spared;
+            let Some(unused) = state.pending.unused.pop_front_if(|_| is_due) else {
+                return Ok(false);
+            };
+            let must_erase = state.is_purging || unused.owner.is_none();
             drop(state);
-            delete(&self.folder.files.of(run), must_erase)
-                .inspect_err(|_| self.state.lock().pending.doomed.push((run, size)))?;
-            deleted += size;
+            unless_deleted(self.folder.files.delete(unused.file, must_erase))
+                .inspect_err(|_| self.state.lock().pending.unused.push_back(unused))?;
+            deleted += unused.file.bytes as usize;
         }
         Ok(true)
     }

@@ -166,7 +166,7 @@ async fn copy(shard: &Arc<Shard>, peers: &Peers, store: &Member, runs: &[&Listed
         let held = peers.offer(store, &offers).await?;
         let (filed, logged): (Vec<_>, _) = (batch.into_iter().zip(held.clone()))
             .filter(|((write, _), held)| usize::from(*held) < write.keys.len())
-            .partition(|((_, piece), _)| piece.extract.file_bytes.is_some());
+            .partition(|((_, piece), _)| piece.extract.file.is_some());
         let (reader, links, to) = (shard.clone(), peers.bulk.clone(), store.address.clone());
         let work = move || (send_files(&reader, &links, &to, filed), fill(&reader, logged));
         let (sent, writes) = spawn_blocking(work).await.ok()?;
@@ -193,7 +193,7 @@ fn batch(shard: &Shard, runs: &mut impl Iterator<Item = RunRef>) -> Vec<(ChunkWr
     for run in runs.take(RUNS_PER_STEP) {
         let state = shard.state.lock();
         if let Some((write, whole)) = state.catalog.write_of(run).zip(state.catalog.whole(run)) {
-            bytes += whole.file_bytes.map_or(whole.run_bytes, |bytes| bytes as usize);
+            bytes += whole.file.map_or(whole.run_bytes, |file| file.bytes as usize);
             batch.push((write, Piece::new(&state, whole)));
         }
         if bytes >= BYTES_PER_STEP {
@@ -214,8 +214,7 @@ fn send_files(shard: &Shard, links: &BulkPool, to: &Arc<str>, runs: Wanted) -> i
     links.with_link(to, std::time::Instant::now() + STALL_LIMIT, |link| {
         let mut sent = 0;
         for ((block, Piece { extract, .. }), _) in runs {
-            let Some((file, record_bytes)) = shard.open_file(&extract).zip(extract.file_bytes)
-            else {
+            let Some((file, record_bytes)) = shard.open_file(&extract) else {
                 continue;
             };
             shard.metrics.handed_over_blocks.inc_by(block.blocks() as u64);

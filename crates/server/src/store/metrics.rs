@@ -5,6 +5,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
+use quillpath_core::store::Rejected;
 
 pub struct Metrics {
     pub blocks: Gauge,
@@ -44,6 +45,15 @@ pub struct Metrics {
 }
 
 impl Metrics {
+    /// A full store is no fault of the write, and is not counted.
+    pub fn rejections(&self, why: Rejected) -> Option<&Counter> {
+        match why {
+            Rejected::Detached { .. } => Some(&self.dropped_detached),
+            Rejected::Malformed => Some(&self.dropped_malformed),
+            Rejected::Full => None,
+        }
+    }
+
     pub fn new(registry: &mut Registry) -> Self {
         let registry = registry.sub_registry_with_prefix("store");
         let by_reason: Family<[(&str, &str); 1], Counter> =

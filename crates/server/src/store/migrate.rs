@@ -120,6 +120,7 @@ fn convert(id: RunId, bytes: &[u8]) -> Option<Head> {
         start => Origin::Branch { parent: RunId(old.parent), start },
     };
     Some(Head {
+        file: None,
         id,
         origin,
         first: ShortKey::of(&[old.first])[0],

@@ -1,11 +1,13 @@
 //! What the catalog has taken and the disk has not. Reads look here first, so a read just after a
 //! write hits.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use quillpath_core::store::{Place, Removed, RunId, RunRef, Size};
 use smallvec::SmallVec;
+
+use super::files::Unused;
 
 /// About what a change costs in memory beside its records, so that tiny ones are bounded too.
 const CHANGE_BYTES: usize = 256;
@@ -33,8 +35,8 @@ pub struct Pending {
     pub freed: Vec<(Place, Size)>,
     /// Runs whose heads on disk lack their owner.
     pub labelled: Vec<RunRef>,
-    /// The files that no run needs any more, and their sizes.
-    pub doomed: Vec<(RunId, usize)>,
+    /// Oldest first.
+    pub unused: VecDeque<Unused>,
     bytes: usize,
 }
 
@@ -47,7 +49,7 @@ impl Pending {
         self.changes.is_empty()
             && self.freed.is_empty()
             && self.labelled.is_empty()
-            && self.doomed.is_empty()
+            && self.unused.is_empty()
     }
 
     /// A run's changes, oldest first.
@@ -68,7 +70,7 @@ impl Pending {
     pub fn remove(&mut self, run: Removed) {
         self.done(run.id, usize::MAX);
         self.freed.extend(run.place.map(|place| (place, run.size)));
-        self.doomed.extend(run.size.file_bytes().map(|bytes| (run.id, bytes as usize)));
+        self.unused.extend(run.file.map(|file| Unused { file, owner: run.owner }));
     }
 
     /// Forgets a run's first `count` changes.

@@ -24,7 +24,7 @@ const CHECKSUM_BYTES: usize = 4;
 /// More than the longest entry. It bounds the search for the next entry after damage.
 const MAX_ENTRY_BYTES: usize = 400;
 
-/// On disk, an entry is its length in two bytes, itself in postcard, and a checksum.
+/// On disk, an entry is its length in two bytes, itself and its head's file in postcard, and a checksum.
 #[derive(Serialize, Deserialize)]
 enum Entry {
     /// A run's records begin at this offset. A later head for the same offset replaces it.
@@ -36,7 +36,13 @@ enum Entry {
 impl Entry {
     fn encode(&self, bytes: &mut Vec<u8>) {
         let mut buffer = [0; MAX_ENTRY_BYTES];
-        let body = postcard::to_slice(self, &mut buffer).expect("a head has at most 64 blocks");
+        let body = match self {
+            Self::Stored(_, Head { file: Some(file), .. }) => {
+                postcard::to_slice(&(self, file), &mut buffer)
+            }
+            _ => postcard::to_slice(self, &mut buffer),
+        };
+        let body = body.expect("a head has at most 64 blocks");
         bytes.extend((body.len() as u16).to_le_bytes());
         bytes.extend_from_slice(body);
         bytes.extend(crc32fast::hash(body).to_le_bytes());
@@ -50,7 +56,11 @@ impl Entry {
         if length > MAX_ENTRY_BYTES || *rest.first_chunk()? != crc32fast::hash(body).to_le_bytes() {
             return None;
         }
-        Some((postcard::from_bytes(body).ok()?, size_of::<u16>() + length + CHECKSUM_BYTES))
+        let (mut entry, file) = postcard::take_from_bytes(body).ok()?;
+        if let (Self::Stored(_, head), [_, ..]) = (&mut entry, file) {
+            head.file = Some(postcard::from_bytes(file).ok()?);
+        }
+        Some((entry, size_of::<u16>() + length + CHECKSUM_BYTES))
     }
 
     /// Every whole entry, and where it lies.

@@ -136,10 +136,10 @@ impl Service {
 
     async fn sync_files(&self, chunks: &[ChunkOffer]) -> bool {
         let runs = chunks.iter().flat_map(|it| self.shard.state.lock().catalog.locate(&it.name));
-        let runs: BTreeSet<_> = runs.filter_map(|it| it.file_bytes.and(Some(it.run.id))).collect();
+        let files: BTreeSet<_> = runs.filter_map(|run| run.file).collect();
         let folder = self.shard.folder.clone();
-        runs.is_empty()
-            || spawn_blocking(move || folder.files.sync(&runs)).await.is_ok_and(|it| it.is_ok())
+        files.is_empty()
+            || spawn_blocking(move || folder.files.sync(&files)).await.is_ok_and(|it| it.is_ok())
     }
 
     /// A router credits these chunks to some store. If the stores have changed since they were

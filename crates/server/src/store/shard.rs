@@ -12,6 +12,7 @@ use std::time::Instant;
 use anyhow::Result;
 use foldhash::HashMap;
 use parking_lot::{Condvar, Mutex};
+use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
 use quillpath_core::ledger::Retired;
 use quillpath_core::model::ModelSpec;
@@ -173,19 +174,25 @@ impl Shard {
 
     /// Returns how many blocks are held, if that is fewer than the write skips.
     pub(super) fn write(&self, write: ChunkWrite, admit: Admit) -> Option<u8> {
-        let metrics = &self.metrics;
-        let (dropped, held) = self.update(|state| match state {
-            _ if !state.takes_writes => Some((&metrics.dropped_no_disk, None)),
-            _ if state.pending.bytes() > MAX_QUEUED_BYTES => Some((&metrics.dropped_busy, None)),
-            _ if state.gone.covers(write.label.owner) => Some((&metrics.dropped_retired, None)),
-            _ => Some(match self.admit(state, write, admit).err()? {
-                Rejected::Detached { held } => (&metrics.dropped_detached, Some(held)),
-                Rejected::Full => return None,
-                Rejected::Malformed => (&metrics.dropped_malformed, None),
-            }),
-        })?;
-        dropped.inc();
-        held
+        self.update(|state| {
+            if let Some(refusals) = self.refusal(state, write.label.owner) {
+                refusals.inc();
+                return None;
+            }
+            let why = self.admit(state, write, admit).err()?;
+            self.metrics.rejections(why)?.inc();
+            if let Rejected::Detached { held } = why { Some(held) } else { None }
+        })
+    }
+
+    /// What counts the reason for which the store takes nothing of `owner`'s now, if there is one.
+    pub(super) fn refusal(&self, state: &State, owner: Option<Owner>) -> Option<&Counter> {
+        match state {
+            _ if !state.takes_writes => Some(&self.metrics.dropped_no_disk),
+            _ if state.pending.bytes() > MAX_QUEUED_BYTES => Some(&self.metrics.dropped_busy),
+            _ if state.gone.covers(owner) => Some(&self.metrics.dropped_retired),
+            _ => None,
+        }
     }
 
     fn admit(&self, state: &mut State, write: ChunkWrite, admit: Admit) -> Result<(), Rejected> {
@@ -224,8 +231,8 @@ impl Shard {
         metrics.blocks.set(state.catalog.blocks() as i64);
         metrics.reused_blocks.set(state.catalog.reused_blocks() as i64);
         metrics.capacity_bytes.set((state.catalog.capacity() * self.room.per_block) as i64);
-        metrics.engine_blocks.set(state.catalog.filed_totals().runs as i64);
-        metrics.engine_bytes.set(state.catalog.filed_totals().bytes as i64);
+        metrics.engine_blocks.set(state.catalog.files().len() as i64);
+        metrics.engine_bytes.set(state.catalog.file_bytes() as i64);
         metrics.runs.set(state.catalog.runs() as i64);
         metrics.queued_bytes.set(state.pending.bytes() as i64);
         metrics.purging.set(state.is_purging.into());

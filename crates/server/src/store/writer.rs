@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use quillpath_core::store::{Catalog, Head, Restore, RunRef};
+use quillpath_core::store::{Catalog, Head, Removed, Restore, RunRef};
 
 use super::cleaning::Cleaner;
 use super::log::Log;
@@ -120,7 +120,7 @@ impl Shard {
             disk.is_outdated |= disk.log.has_recovered();
         }
         self.metrics.disk_bytes.set(disk.log.bytes() as i64 + self.metrics.engine_bytes.get());
-        let has_doomed = self.delete_files(FILE_BYTES_PER_STEP)?;
+        let has_unused = self.delete_files(FILE_BYTES_PER_STEP, 0)?;
         if disk.cleaner.step(self, &mut disk.log, free)? {
             return Ok(true);
         }
@@ -132,7 +132,7 @@ impl Shard {
             disk.log.sync()?;
             self.state.lock().to_sync.start = to_sync.end;
         }
-        Ok(has_doomed)
+        Ok(has_unused)
     }
 
     /// Tells the log of the runs that have gone, and of those that have been given an owner.
@@ -235,7 +235,7 @@ impl Shard {
         if self.state.lock().arriving.iter().copied().any(is_gone) {
             return Ok(false);
         }
-        if self.delete_files(FILE_BYTES_PER_STEP)? {
+        if self.delete_files(FILE_BYTES_PER_STEP, 0)? {
             return Ok(true);
         }
         // The heads must name every owner that the catalog knows, or a held run could be wiped.
@@ -263,15 +263,19 @@ impl Shard {
             self.metrics.disk_failures.inc();
         }
         let mut catalog = restore.finish();
-        if !log.is_whole() {
-            // They stay on disk, since their parents may be in a segment that was not read.
-            catalog.take_removed();
+        let (unused, mut pending) =
+            (self.folder.files.reconcile(&mut catalog)?, Pending::default());
+        let removed = catalog.take_removed();
+        // Otherwise they stay on disk, since their parents may be in a segment that was not read.
+        if log.is_whole() {
+            // A run that was left out may name the file of one that was not.
+            removed.into_iter().for_each(|run| pending.remove(Removed { file: None, ..run }));
+            pending.unused = unused.into();
         }
-        self.folder.files.reconcile(&mut catalog, log.is_whole())?;
-        let cleaner = Cleaner::new(self, &log, catalog.filed_totals().bytes)?;
+        let cleaner = Cleaner::new(self, &log, catalog.file_bytes())?;
         let _replaced = self.update(|state| {
             catalog.succeed(&state.catalog);
-            (state.pending, state.takes_writes) = (Pending::default(), true);
+            (state.pending, state.takes_writes) = (pending, true);
             state.is_purging |= state.gone != <_>::default();
             let files = std::mem::replace(&mut state.files, log.files().collect());
             (std::mem::replace(&mut state.catalog, catalog), files)

@@ -29,7 +29,7 @@ use self::speed::Speeds;
 use crate::link::{Bulk, BulkPool, Network};
 
 /// The links that one call uses side by side, unless it needs more to reach every store.
-const STREAMS: usize = 4;
+const STREAMS: usize = 8;
 /// Less than this is not worth another link and thread.
 const STREAM_BYTES: usize = 1 << 20;
 

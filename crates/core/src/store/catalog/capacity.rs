@@ -79,7 +79,7 @@ impl Catalog {
             let path = self.path(&chunk.name);
             let is_provisional = |slot| self.provisional.contains(&self.runs.reference(slot));
             let new = path.iter().filter(|&&(slot, _)| is_provisional(slot));
-            let blocks: u64 = new.map(|&(slot, _)| self.weight_of(slot)).sum();
+            let blocks: u64 = new.map(|&(slot, _)| self.eviction.weight(slot)).sum();
             if self.own_blocks() + blocks <= self.capacity {
                 *kept = blocks_in(&path) as u8;
                 self.adopt_path(&path);
@@ -100,7 +100,7 @@ impl Catalog {
 
     fn adopt_run(&mut self, slot: u32) {
         if self.provisional.remove(&self.runs.reference(slot)) {
-            self.provisional_blocks -= self.weight_of(slot);
+            self.provisional_blocks -= self.eviction.weight(slot);
         }
     }
 

@@ -1,35 +1,35 @@
 //! Engines' blocks in a catalog. Each is a run like any other, but weighs what its file does.
 
-use std::collections::BTreeMap;
+use foldhash::HashMap;
 
 use super::{Catalog, Rejected, Written};
 use crate::BlockKey;
 use crate::store::eviction::MAX_WEIGHT;
-use crate::store::head::{FILED, Size};
-use crate::store::{RunId, RunRef};
+use crate::store::{Filed, RunRef};
 use crate::wire::ChunkWrite;
 
 /// What a file takes beyond its bytes: the rest of its last page, its name and its head.
 const FILE_OVERHEAD: u64 = 8 << 10;
 
-/// Totals of the filed runs.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Filed {
-    pub runs: u64,
-    pub bytes: u64,
+/// Kept apart from the runs, so that those of stand-ins stay small.
+#[derive(Default)]
+pub(super) struct Files {
+    by_slot: HashMap<u32, Filed>,
+    bytes: u64,
 }
 
-impl Filed {
-    pub(super) fn add(&mut self, size: Size) {
-        if let Some(bytes) = size.file_bytes() {
-            (self.runs, self.bytes) = (self.runs + 1, self.bytes + u64::from(bytes));
-        }
+impl Files {
+    pub fn of(&self, slot: u32) -> Option<Filed> {
+        self.by_slot.get(&slot).copied()
     }
 
-    pub(super) fn remove(&mut self, size: Size) {
-        if let Some(bytes) = size.file_bytes() {
-            (self.runs, self.bytes) = (self.runs - 1, self.bytes - u64::from(bytes));
-        }
+    pub fn add(&mut self, slot: u32, file: Filed) {
+        self.bytes += u64::from(file.bytes);
+        self.by_slot.insert(slot, file);
+    }
+
+    pub fn remove(&mut self, slot: u32) -> Option<Filed> {
+        self.by_slot.remove(&slot).inspect(|file| self.bytes -= u64::from(file.bytes))
     }
 }
 
@@ -40,52 +40,40 @@ impl Catalog {
         Self { block_bytes, max_runs: new.max_runs.min(max_runs), ..new }
     }
 
+    /// What a file counts for against the size and its tenant's share.
     pub fn weight_of_file(&self, bytes: u32) -> u64 {
         (u64::from(bytes) + FILE_OVERHEAD).div_ceil(self.block_bytes).min(MAX_WEIGHT)
     }
 
-    /// What a run counts for against the size and its tenant's share.
-    pub(super) fn weight(&self, size: Size) -> u64 {
-        size.file_bytes().map_or(size.blocks.into(), |bytes| self.weight_of_file(bytes))
+    pub(super) fn weight(&self, blocks: usize, file: Option<Filed>) -> u64 {
+        file.map_or(blocks as u64, |file| self.weight_of_file(file.bytes))
     }
 
-    pub(super) fn weight_of(&self, slot: u32) -> u64 {
-        self.weight(self.runs[slot].size())
-    }
-
-    /// Takes one engine block, whose record is a file of `bytes`. If the block is held already, it
-    /// keeps its file.
+    /// Takes one engine block. If that is held already, it keeps the file that it has.
     pub fn write_filed(
         &mut self,
         write: &ChunkWrite,
-        bytes: u32,
+        file: Filed,
         is_provisional: bool,
     ) -> Result<Written, Rejected> {
-        match bytes {
-            FILED.. => Err(Rejected::Malformed),
-            // It would evict everything, and then itself.
-            _ if self.weight_of_file(bytes) > self.size => Err(Rejected::Full),
-            _ => self.admit(write, FILED | bytes, is_provisional),
+        // It would evict everything, and then itself.
+        if self.weight_of_file(file.bytes) > self.size {
+            return Err(Rejected::Full);
         }
+        self.admit(write, Some(file), is_provisional)
     }
 
-    pub fn filed_totals(&self) -> Filed {
-        self.filed
+    pub fn file_bytes(&self) -> u64 {
+        self.files.bytes
     }
 
-    /// Looks at every run, if any is filed.
-    pub fn filed(&self) -> BTreeMap<RunId, RunRef> {
-        let is_filed = |&slot: &u32| self.runs.at(slot).is_some_and(|it| it.record_bytes >= FILED);
-        let slots = (0..self.slots()).filter(is_filed).take(self.filed.runs as usize);
-        slots.map(|slot| (self.runs[slot].id, self.runs.reference(slot))).collect()
+    pub fn files(&self) -> impl ExactSizeIterator<Item = (RunRef, Filed)> + '_ {
+        self.files.by_slot.iter().map(|(&slot, &file)| (self.runs.reference(slot), file))
     }
 
-    /// How many leading keys of a chunk are held in filed runs, of whatever layout.
+    /// How many leading keys of a chunk are held in files, of whatever layout.
     pub(super) fn count_filed(&self, keys: &[BlockKey]) -> usize {
-        let ends_a_run = |key: &BlockKey| {
-            let slot = self.runs.ending_with(key.short_hash());
-            slot.is_some_and(|slot| self.runs[slot].record_bytes >= FILED)
-        };
-        keys.iter().rposition(ends_a_run).map_or(0, |last| last + 1)
+        let file = |key: &BlockKey| self.files.of(self.runs.ending_with(key.short_hash())?);
+        keys.iter().rposition(|key| file(key).is_some()).map_or(0, |last| last + 1)
     }
 }

@@ -12,11 +12,11 @@ use smallvec::SmallVec;
 
 pub use self::capacity::MEMORY_PER_BLOCK;
 use self::capacity::{BLOCKS_PER_RUN, SPARE_RUNS};
-pub use self::filed::Filed;
+use self::filed::Files;
 pub use self::restore::Restore;
 use super::eviction::{Claim, Eviction};
 use super::ghosts::Ghosts;
-use super::head::{FILED, Fingerprint, Head, Origin, Place, Size};
+use super::head::{Filed, Fingerprint, Head, Origin, Place, Size};
 use super::runs::{Run, RunId, RunRef, Runs};
 use crate::wire::{ChunkName, ChunkOffer, ChunkRead, ChunkWrite, Event, Label, ShortKey};
 use crate::{BlockKey, CHUNK_BLOCKS, Owner, ShortHash};
@@ -34,8 +34,7 @@ pub struct Extract {
     pub record_bytes: usize,
     /// The size of all of the run's records.
     pub run_bytes: usize,
-    /// A filed run has no records in the log, but a file of this size.
-    pub file_bytes: Option<u32>,
+    pub file: Option<Filed>,
 }
 
 impl Extract {
@@ -73,6 +72,8 @@ pub struct Removed {
     pub id: RunId,
     pub place: Option<Place>,
     pub size: Size,
+    pub file: Option<Filed>,
+    pub owner: Option<Owner>,
 }
 
 /// A run as [`Catalog::list`] found it.
@@ -90,12 +91,6 @@ type Path = SmallVec<[(u32, usize); 4]>;
 
 fn blocks_in(path: &Path) -> usize {
     path.iter().map(|(_, blocks)| blocks).sum()
-}
-
-fn record_bytes(write: &ChunkWrite) -> Result<u32, Rejected> {
-    let (given, bytes) = (write.blocks(), write.records.len());
-    let each = bytes.checked_div(given).filter(|each| each * given == bytes);
-    each.filter(|&each| each < FILED as usize).map(|each| each as u32).ok_or(Rejected::Malformed)
 }
 
 /// The blocks that a store holds, bounded in number. An engine's block counts as the stand-in
@@ -116,7 +111,7 @@ pub struct Catalog {
     max_runs: usize,
     /// The disk that one block of the size stands for.
     block_bytes: u64,
-    filed: Filed,
+    files: Files,
     provisional: BTreeSet<RunRef>,
     provisional_blocks: u64,
     next_id: u64,
@@ -138,7 +133,7 @@ impl Catalog {
             is_excess_released: false,
             max_runs: (size / BLOCKS_PER_RUN) as usize + SPARE_RUNS,
             block_bytes: 1,
-            filed: Filed::default(),
+            files: Files::default(),
             provisional: BTreeSet::new(),
             provisional_blocks: 0,
             next_id: 0,
@@ -216,9 +211,9 @@ impl Catalog {
 
     fn extract(&self, slot: u32, blocks: Range<usize>) -> Extract {
         let size = self.runs[slot].size();
-        let (record_bytes, run_bytes) = (size.logged_record_bytes(), size.bytes());
+        let (record_bytes, run_bytes) = (size.record_bytes as usize, size.bytes());
         let (run, place) = (self.runs.reference(slot), self.runs[slot].place());
-        Extract { run, place, blocks, record_bytes, run_bytes, file_bytes: size.file_bytes() }
+        Extract { run, place, blocks, record_bytes, run_bytes, file: self.files.of(slot) }
     }
 
     fn extracts(&self, path: &Path, skip: u8) -> Vec<Extract> {
@@ -253,26 +248,27 @@ impl Catalog {
     }
 
     pub fn write(&mut self, write: &ChunkWrite) -> Result<Written, Rejected> {
-        self.admit(write, record_bytes(write)?, false)
+        self.admit(write, None, false)
     }
 
     /// A write from another store. It evicts nothing.
     pub fn write_provisional(&mut self, write: &ChunkWrite) -> Result<Written, Rejected> {
-        self.admit(write, record_bytes(write)?, true)
+        self.admit(write, None, true)
     }
 
     fn admit(
         &mut self,
         write: &ChunkWrite,
-        record_bytes: u32,
+        file: Option<Filed>,
         is_provisional: bool,
     ) -> Result<Written, Rejected> {
         let ChunkWrite { mut label, last, ref keys, skip, .. } = *write;
-        if write.blocks() == 0 || keys.len() > CHUNK_BLOCKS {
+        let (given, bytes) = (write.blocks(), file.map_or(write.records.len(), |_| 0));
+        if given == 0 || keys.len() > CHUNK_BLOCKS || !bytes.is_multiple_of(given) {
             return Err(Rejected::Malformed);
         }
-        let given = self.weight(Size { blocks: write.blocks() as u8, record_bytes });
-        if is_provisional && self.overflows(given, 1) {
+        let record_bytes = u32::try_from(bytes / given).map_err(|_| Rejected::Malformed)?;
+        if is_provisional && self.overflows(self.weight(given, file), 1) {
             return Err(Rejected::Full);
         }
         let path = self.path_of_keys(keys);
@@ -284,7 +280,7 @@ impl Catalog {
         let misplaced = || self.runs.ending_with(last).filter(|_| held < keys.len());
         if let Some(wrong) = wrong_size.or_else(misplaced) {
             self.remove(wrong);
-            return self.admit(write, record_bytes, is_provisional);
+            return self.admit(write, file, is_provisional);
         }
         if held < skip.into() {
             return Err(Rejected::Detached { held: held as u8 });
@@ -307,6 +303,7 @@ impl Catalog {
                 label,
                 record_bytes,
                 fingerprints,
+                file,
             };
             let slot = self.add_unlinked(head, None);
             self.link(slot, parent);
@@ -314,7 +311,7 @@ impl Catalog {
         });
         self.touch(&path, label);
         if let Some(run) = added {
-            let weight = self.weight_of(run.slot);
+            let weight = self.eviction.weight(run.slot);
             if is_provisional {
                 self.provisional.insert(run);
                 self.provisional_blocks += weight;
@@ -331,11 +328,12 @@ impl Catalog {
     }
 
     fn add_unlinked(&mut self, head: Head, place: Option<Place>) -> u32 {
-        let (weight, label) = (self.weight(head.size()), head.label);
-        self.filed.add(head.size());
+        let (label, file) = (head.label, head.file);
+        let weight = self.weight(head.fingerprints.len(), file);
         self.next_id = self.next_id.max(head.id.0 + 1);
         let slot = self.runs.add_unlinked(head, place);
         self.eviction.add(slot, weight, label);
+        file.into_iter().for_each(|file| self.files.add(slot, file));
         slot
     }
 
@@ -400,12 +398,18 @@ impl Catalog {
     }
 
     fn forget(&mut self, slot: u32, run: &Run) {
-        self.eviction.remove(slot);
         if self.provisional.remove(&RunRef { id: run.id, slot }) {
-            self.provisional_blocks -= self.weight(run.size());
+            self.provisional_blocks -= self.eviction.weight(slot);
         }
-        self.filed.remove(run.size());
-        self.removed.push(Removed { id: run.id, place: run.place(), size: run.size() });
+        let (file, owner) = (self.files.remove(slot), self.eviction.label(slot).owner);
+        self.eviction.remove(slot);
+        self.removed.push(Removed {
+            id: run.id,
+            place: run.place(),
+            size: run.size(),
+            file,
+            owner,
+        });
     }
 
     /// Takes the place of a catalog that routers may have heard of.
@@ -470,6 +474,7 @@ impl Catalog {
             label: self.eviction.label(run.slot),
             record_bytes: held.record_bytes,
             fingerprints: held.fingerprints.to_vec(),
+            file: self.files.of(run.slot),
         })
     }
 

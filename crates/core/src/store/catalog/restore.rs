@@ -23,7 +23,8 @@ impl Restore {
         if head.is_sound() {
             self.0.add_unlinked(head, Some(place));
         } else {
-            self.0.removed.push(Removed { id: head.id, place: Some(place), size: head.size() });
+            let (size, Head { id, file, label, .. }) = (head.size(), head);
+            self.0.removed.push(Removed { id, place: Some(place), size, file, owner: label.owner });
         }
     }
 

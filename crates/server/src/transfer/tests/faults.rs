@@ -42,8 +42,8 @@ fn a_spoilt_file_ends_the_read_there_and_the_next_write_replaces_it() {
     assert_eq!((write(&client, &foreign), write(&client, &blocks)), (1, 8));
     for spoil in spoilers {
         wait_until(|| store.is_settled() && rig.files("a").len() == 9);
-        let files = rig.files("a");
-        spoil([&files[6], &files[7], &files[0]]);
+        let keys = [blocks.keys[5], blocks.keys[6], foreign.keys[0]];
+        spoil(keys.map(|key| rig.file_of("a", key)).each_ref());
         assert_eq!(read(&client, &blocks), 5);
         assert_eq!(store.ranges(&prompt(1, 1, 8)), std::slice::from_ref(&(0..40)));
         assert!(store.holder().snapshot().1.is_empty());
@@ -59,11 +59,32 @@ fn a_restart_drops_runs_without_files_and_erases_files_without_runs() {
     write(&client, &blocks);
     drop(store);
     let files = rig.files("a");
-    fs::rename(&files[5], files[5].with_file_name("77")).unwrap();
-    fs::copy(&files[4], files[4].with_file_name("arriving-3")).unwrap();
+    fs::rename(&files[5], files[5].with_file_name("69")).unwrap();
     let _store = rig.store("a", 100);
     assert_eq!((client.held(&blocks, 0, 0, patiently()), read(&client, &blocks)), (5, 5));
     wait_until(|| rig.files("a") == files[..5]);
+}
+
+#[test]
+fn heads_that_a_crash_leaves_twice_or_brings_back_cost_no_later_block() {
+    let rig = Rig::new();
+    let (old, new) = (chain("t", 1, 1, 8), chain("t", 2, 2, 8));
+    let (store, client) = (rig.store("a", 8), rig.client());
+    write(&client, &old);
+    drop(store);
+    let segment = |number, kind| rig.data("a").join(format!("blocks-v2-0000000{number}.{kind}"));
+    let before = ["heads", "records"].map(|kind| (kind, fs::read(segment(0, kind)).unwrap()));
+    let store = rig.store("a", 8);
+    write(&client, &new);
+    drop(store);
+    for (kind, bytes) in before {
+        // The evictions were not yet noted, and the new heads were being moved.
+        fs::write(segment(0, kind), bytes).unwrap();
+        fs::copy(segment(1, kind), segment(2, kind)).unwrap();
+    }
+    let store = rig.store("a", 8);
+    wait_until(|| store.is_settled());
+    assert_eq!((client.held(&old, 0, 0, patiently()), read(&client, &new)), (0, 8));
 }
 
 #[test]

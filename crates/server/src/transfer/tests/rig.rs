@@ -144,13 +144,19 @@ impl Rig {
         self.stores.send_modify(|stores| stores.retain(|it| &*it.name != name));
     }
 
-    /// The files of a store's engine blocks, in the order in which they were written.
+    /// The files of a store's engine blocks, in the order in which they were made.
     pub fn files(&self, store: &str) -> Vec<PathBuf> {
-        let entries = std::fs::read_dir(self.data(store).join("blocks-v3")).into_iter().flatten();
-        let mut paths: Vec<_> = entries.map(|entry| entry.unwrap().path()).collect();
+        let list =
+            |path| std::fs::read_dir(path).into_iter().flatten().map(|it| it.unwrap().path());
+        let mut paths: Vec<_> = list(self.data(store).join("blocks-v3")).flat_map(list).collect();
         let number = |path: &Path| path.file_name()?.to_str()?.parse::<u64>().ok();
         paths.sort_by_key(|path| number(path));
         paths
+    }
+
+    pub fn file_of(&self, store: &str, key: BlockKey) -> PathBuf {
+        let (block, mut files) = (block(key), self.files(store).into_iter());
+        files.find(|path| std::fs::read(path).unwrap().starts_with(&block)).unwrap()
     }
 
     pub fn peer(&self, engine: Arc<Engine>) -> Member {
