@@ -16,6 +16,7 @@ PYTHON_PEERS = {
     # Its full dependencies include whole engines.
     "dynamo": [f"ai-dynamo-runtime==1.6.1 {DYNAMO_NEEDS}", "--no-deps ai-dynamo==1.6.1"],
     "hub": ["huggingface_hub"],
+    "uv": ["uv"],
 }
 DEBIAN_PEERS = {"nginx": ("nginx", "usr/sbin/nginx"), "etcd": ("etcd-server", "usr/bin/etcd")}
 

@@ -51,7 +51,9 @@ groups:
   - name: quillpath-verified-blocks
     rules:
       - alert: QuillpathBlocksFailingChecks
-        expr: sum(increase(quillpath_worker_failed_checks_total[10m])) > 0
+        expr: >-
+          sum(increase(quillpath_worker_failed_checks_total[10m])) > 0
+          or sum(increase(quillpath_bridge_damaged_reads_total[10m])) > 0
         labels: {severity: ticket}
         annotations:
           summary: Workers discarded damaged blocks. Answers stay right, but cost a recompute.

@@ -1,7 +1,8 @@
-"""Engines from the user's command, a bridge for each, and a router."""
+"""Engines from the user's command, a bridge for each, a router and any stores."""
 
 import contextlib
 import os
+import secrets
 import signal
 import socket
 import subprocess
@@ -11,11 +12,15 @@ from pathlib import Path
 from cluster import binary, eventually, request
 
 KEYS = {"acme": "sk-acme", "globex": "sk-globex"}
+RESERVED: list[socket.socket] = []
 
 
 def free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return int(listener.getsockname()[1])
+    """The port stays bound, so that only a program that is told of it can take it."""
+    RESERVED.append(holder := socket.socket())
+    holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    holder.bind(("127.0.0.1", 0))
+    return int(holder.getsockname()[1])
 
 
 def answers(url: str) -> bool:
@@ -56,35 +61,47 @@ class Program:
 
 class Fleet:
     def __init__(
-        self, command: list[str], count: int, logs: Path, stack: contextlib.ExitStack
+        self, commands: list[list[str]], logs: Path, stack: contextlib.ExitStack, stores: int = 0
     ) -> None:
         self.logs, self.stack = logs, stack
         self.listen = f"127.0.0.1:{free_port()}"
         self.url, self.admin = (f"http://127.0.0.1:{free_port()}" for _ in range(2))
         self.engines: dict[str, Program] = {}
         self.bridges: dict[str, Program] = {}
-        self.has_events = any("{events}" in word for word in command)
+        self.has_events = any("{events}" in word for word in commands[0])
+        self.secret = logs / "block-secret"
+        self.secret.write_text(secrets.token_hex())
+        self.stores = {f"store-{n}": self.add_store(f"store-{n}") for n in range(stores)}
         self.tenants = logs / "tenants.toml"
         self.tenants.write_text("".join(f'tenants.{n}.keys = ["{k}"]\n' for n, k in KEYS.items()))
-        for name in (f"engine-{number}" for number in range(count)):
-            self.add_engine(name, command)
+        for number, command in enumerate(commands):
+            self.add_engine(f"engine-{number}", command)
         for engine in self.engines.values():
             engine.await_ready()
         self.direct = [engine.ready.removesuffix("/health") for engine in self.engines.values()]
         self.model: str = request(f"{self.direct[0]}/v1/models").json()["data"][0]["id"]
 
+    def add_store(self, name: str) -> Program:
+        admin = f"127.0.0.1:{free_port()}"
+        flags = [f"--name={name}", f"--admin={admin}", f"--listen=127.0.0.1:{free_port()}"]
+        argv = [binary(), "store", f"--routers={self.listen}", f"--data={self.logs / name}", *flags]
+        return self.run(argv, name, f"http://{admin}/ready")
+
     def add_engine(self, name: str, command: list[str]) -> None:
         ports = {field: free_port() for field in ("{port}", "{events}", "{replay}")}
-        for field, port in ports.items():
-            command = [word.replace(field, str(port)) for word in command]
+        plugin = self.logs / f"{name}.sock" if "{socket}" in "".join(command) else None
+        for field, value in {**ports, "{socket}": plugin}.items():
+            command = [word.replace(field, str(value)) for word in command]
         url, admin = f"http://127.0.0.1:{ports['{port}']}", f"127.0.0.1:{free_port()}"
         self.engines[name] = self.run(command, name, f"{url}/health")
         flags = [f"--name={name}", f"--engine={url}", f"--admin={admin}"]
         if self.has_events:
             flags += [f"--engine-events=tcp://127.0.0.1:{ports['{events}']}", "--bind-events"]
             flags += [f"--engine-replay=tcp://127.0.0.1:{ports['{replay}']}"]
-        else:
+        elif not plugin:
             flags += ["--tenant=acme"]
+        if plugin:
+            flags += [f"--engine-socket={plugin}", f"--block-secret-file={self.secret}"]
         argv = [binary(), "bridge", f"--routers={self.listen}", *flags]
         self.bridges[name] = self.run(argv, f"{name}-bridge", f"http://{admin}/ready")
 
@@ -98,6 +115,7 @@ class Fleet:
         addresses = {"http": self.url, "admin": self.admin, "listen": self.listen}
         flags = [f"--{name}={it.removeprefix('http://')}" for name, it in addresses.items()]
         flags += [f"--tenants={self.tenants}", *([f"--tokenizer={tokenizer}"] if tokenizer else [])]
+        flags += [f"--request-log={self.logs / 'requests.jsonl'}"]
         argv = [binary(), "router", "--name=router", *flags]
         self.router = self.run(argv, "router", f"{self.url}/health")
         self.await_ready()
@@ -105,7 +123,8 @@ class Fleet:
         self.router.kill()
 
     def await_ready(self) -> None:
-        for program in [*self.engines.values(), self.router, *self.bridges.values()]:
+        nodes = [self.router, *self.stores.values(), *self.bridges.values()]
+        for program in [*self.engines.values(), *nodes]:
             program.await_ready()
 
     def await_credit(self, prompt: list[int], holds: Callable[[set[str]], bool]) -> None:

@@ -15,6 +15,8 @@ pub struct Catalog {
     pub adapters: BTreeSet<String>,
     /// The only tenants that are served, unless some engine serves all.
     pub tenants: Option<BTreeSet<String>>,
+    /// Whether any engine's blocks go to the store.
+    pub moves_blocks: bool,
     /// The versions that take a set share of sessions, and have an engine that takes requests.
     versions: BTreeMap<String, u8>,
     /// Whether an engine that sets no share takes requests.
@@ -55,6 +57,7 @@ impl Catalog {
             aliases: all.clone().flat_map(|offer| offer.aliases.clone()).collect(),
             adapters: all.clone().flat_map(|offer| offer.adapters.clone()).collect(),
             tenants: tenants.filter(|_| all.clone().count() == open.clone().count()),
+            moves_blocks: all.clone().any(|offer| offer.moves_blocks),
             versions,
             has_others: open.clone().any(|offer| offer.share().is_none()),
         }

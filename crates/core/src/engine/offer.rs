@@ -40,6 +40,8 @@ pub struct Offer {
     /// The percentage of sessions that engines of this version are to take. Those that name none
     /// take the rest.
     pub session_percent: Option<u8>,
+    /// Its bridge saves its blocks to the store, and loads them from there and from peers.
+    pub moves_blocks: bool,
 }
 
 impl Offer {

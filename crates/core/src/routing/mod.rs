@@ -246,8 +246,14 @@ impl Pool {
         let holders = query.lookup.deepest(SOURCES, spin, |slot| query.is_credited(slot));
         let usable = |slot, other| other < rank && query.is_credited(slot);
         let producers = self.in_flight.deepest(query.keys, SOURCES, spin, usable);
-        let shared = self.catalog().map(|_| self.history.lock().computed(query.now, query.keys));
-        Survey { shared_to: shared.unwrap_or(0), ..Survey::new(query, holders, producers) }
+        let survey = Survey::new(query, holders, producers);
+        let Some(catalog) = self.catalog() else { return survey };
+        // The store says what it holds, so nothing needs guessing.
+        let shared_to = match catalog.moves_blocks {
+            true => 0,
+            false => self.history.lock().computed(query.now, query.keys),
+        };
+        Survey { shared_to, is_of_engines: true, ..survey }
     }
 
     fn book_copy(&self, source: Slot, blocks: u32) {

@@ -23,7 +23,7 @@ impl Pool {
         plan: &mut Plan,
     ) -> u32 {
         let from = (chosen.tokens.fast / BLOCK_TOKENS as u32).max(plan.peer_to);
-        if plan.store_to > from && paces.peer > paces.store {
+        if plan.store_to > from && paces.peer > paces.store && self.catalog().is_none() {
             plan.relays = self.relays(query, chosen.slot);
         }
         from

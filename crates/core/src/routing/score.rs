@@ -15,12 +15,15 @@ const MOST_HELD_UP_S: f32 = 0.5;
 /// use, so a prefix is copied to an empty worker long before its holder is full.
 const FULL_S: f32 = 2.0;
 /// A second of computing costs so many of waiting. Only engines differ in what they would compute:
-/// they cannot copy a prefix, so a session that leaves one is computed again, which holds up the
-/// next engine's sessions until they leave too.
+/// a session that leaves one without its blocks is computed again, which holds up the next engine's
+/// sessions until they leave too.
 pub(super) const COMPUTE_WEIGHT: f32 = 3.0;
 /// A turn that moves is hidden from its session's next one until it has been computed and reported,
 /// and that turn then computes it again. So it moves only to a queue so many times shorter.
 const MOVING: f32 = 4.0;
+/// The price of a copy between engines, beyond its time. It holds up the lender's batch, and evicts
+/// another session. Idle engines' latencies differ by less, so chance moves nothing.
+const ENGINE_COPY_S: f32 = 0.15;
 
 /// One worker that a request could go to.
 #[derive(Clone, Copy, Debug)]
@@ -59,6 +62,7 @@ impl Candidate {
             + computing * load.paces.compute / load.priced_pace()
             // A copy takes the same time from the link's other users.
             + link.wait + 2.0 * copy.seconds
+            + if load.offer.is_some() && demand.tokens.peer > 0 { ENGINE_COPY_S } else { 0.0 }
             + load.crowding
             + FULL_S * load.memory.share().max(load.seats.share()).min(1.0).powi(2);
         let (tokens, pace) = (demand.tokens, load.paces.compute);

@@ -18,11 +18,14 @@ pub(super) struct Survey {
     pub store_to: u32,
     /// How far a cache behind the engines may reach.
     pub shared_to: u32,
+    /// Engines pass on only what they hold, and not what they are still computing.
+    pub is_of_engines: bool,
 }
 
 impl Survey {
     pub fn new(query: &Query<'_>, holders: Vec<(Slot, u32)>, producers: Vec<Producer>) -> Self {
-        let mut survey = Self { holders, producers, peer_to: 0, store_to: 0, shared_to: 0 };
+        let (peer_to, store_to, shared_to, is_of_engines) = Default::default();
+        let mut survey = Self { holders, producers, peer_to, store_to, shared_to, is_of_engines };
         survey.peer_to = survey.sources().map(|(_, to)| to).max().unwrap_or(0);
         survey.store_to = query.stored_to(survey.peer_to);
         survey
@@ -38,6 +41,11 @@ impl Survey {
         self.holders.iter().copied().chain(producers)
     }
 
+    /// The sources that others can copy from.
+    fn lenders(&self) -> impl Iterator<Item = (Slot, u32)> {
+        self.sources().take(if self.is_of_engines { self.holders.len() } else { usize::MAX })
+    }
+
     /// How far a worker that holds `held` blocks will get without this request.
     pub fn coming(&self, slot: Slot, held: u32) -> u32 {
         let producer = self.producers.iter().find(|producer| producer.slot == slot);
@@ -46,7 +54,9 @@ impl Survey {
 
     /// Where a worker with the first `own` blocks would get a prompt.
     pub fn tokens(&self, query: &Query<'_>, own: u32, paces: &Paces) -> TokenSources {
-        let peer_to = if paces.peer > 0.0 { self.peer_to.max(own) } else { own };
+        let held = self.holders.first().map_or(0, |&(_, held)| held);
+        let lent_to = if self.is_of_engines { held } else { self.peer_to };
+        let peer_to = if paces.peer > 0.0 { lent_to.max(own) } else { own };
         // A cache that takes only evicted blocks lacks those that another engine still holds.
         let shared_to =
             if self.peer_to < peer_to + CHUNK_BLOCKS as u32 { self.shared_to } else { 0 };
@@ -74,7 +84,7 @@ impl Survey {
                 + tokens(stored_to, self.store_to) as f32 / paces.compute
         };
         let mut best = (f32::INFINITY, None);
-        let others = self.sources().filter(|(slot, _)| *slot != to && !failed.contains(slot));
+        let others = self.lenders().filter(|(slot, _)| *slot != to && !failed.contains(slot));
         for (slot, reach) in others.filter(|&(_, reach)| reach > own) {
             let Some((outbound, source)) = endpoints.read(slot, |endpoint| {
                 endpoint

@@ -175,6 +175,10 @@ pub struct Relay {
     pub cached_anywhere: u32,
     /// No other engine holds much more than this one, so the rest of those can only have been evicted.
     pub is_evicted: bool,
+    /// Where a bridge that moves blocks may find them.
+    pub plan: Plan,
+    /// The prompt is only to be brought into the engine's memory.
+    pub is_notice: bool,
     /// One for each of the prompt's blocks.
     #[serde(with = "packed")]
     pub short_hashes: Vec<ShortHash>,
@@ -208,5 +212,14 @@ pub struct TokenSources {
 impl TokenSources {
     pub fn cached(&self) -> u32 {
         self.fast + self.peer + self.store
+    }
+
+    /// The sources of a prompt of which an engine says that it had `cached` tokens. It cannot tell
+    /// its own from those that its bridge loaded, which stay as they are here.
+    pub fn with_counts(self, prompt: u32, cached: u32) -> Self {
+        let cached = cached.min(prompt);
+        let peer = self.peer.min(cached);
+        let store = self.store.min(cached - peer);
+        Self { fast: cached - peer - store, peer, store, computed: prompt - cached }
     }
 }

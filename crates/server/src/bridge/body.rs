@@ -50,6 +50,10 @@ const WITHHELD: &[&str] = &[
     "custom_labels",
 ];
 
+/// Fields that would make a notice more than one unstreamed token.
+const OF_THE_ANSWER: [&str; 6] =
+    ["max_completion_tokens", "min_tokens", "n", "stream", "stream_options", "use_beam_search"];
+
 fn is_withheld(name: &str) -> bool {
     let name = format!("_{name}_");
     // Such a field only asks for more in the response.
@@ -114,15 +118,31 @@ pub struct Outgoing {
     pub wants_usage: bool,
 }
 
+/// What a bridge puts in a request.
+#[derive(Default)]
+pub struct Changes<'a> {
+    pub salt: Option<&'a str>,
+    pub model: Option<&'a str>,
+    pub transfer_params: Option<Value>,
+    /// Only the prompt matters, so the answer is cut to the least that engines allow.
+    pub is_notice: bool,
+}
+
 impl Outgoing {
     /// Keeps every field, known or not, but those that decide how the engine caches and reports.
-    pub fn new(body: &[u8], salt: Option<&str>, model: Option<&str>) -> serde_json::Result<Self> {
-        let given = allowed_fields(body)?;
+    pub fn new(body: &[u8], changes: Changes) -> serde_json::Result<Self> {
+        let Changes { salt, model, transfer_params, is_notice } = changes;
+        let mut given = allowed_fields(body)?;
+        if is_notice {
+            given.retain(|name, _| !OF_THE_ANSWER.contains(&name.as_str()));
+            set(&mut given, "max_tokens", &1)?;
+        }
         let inner = |name| given.get(name).map(|value| allowed_fields(value.get().as_bytes()));
         let mut fields = given.clone();
         for (name, value) in [("cache_salt", salt), ("model", model)] {
             value.map(|value| set(&mut fields, name, &value)).transpose()?;
         }
+        transfer_params.map(|it| set(&mut fields, "kv_transfer_params", &it)).transpose()?;
         if let Some(extras) = inner("vllm_xargs") {
             set(&mut fields, "vllm_xargs", &extras?)?;
         }
@@ -211,7 +231,8 @@ mod tests {
     use super::*;
 
     fn sent(body: &str, salt: Option<&str>) -> Value {
-        serde_json::from_slice(&Outgoing::new(body.as_bytes(), salt, None).unwrap().body).unwrap()
+        let changes = Changes { salt, ..Changes::default() };
+        serde_json::from_slice(&Outgoing::new(body.as_bytes(), changes).unwrap().body).unwrap()
     }
 
     #[test]
@@ -255,7 +276,7 @@ mod tests {
     fn a_value_that_only_the_engine_can_read_hides_nothing() {
         let body = br#"{"vllm_xargs":{"big":1e999,"kv_cache_report_mode":"full"}}"#;
         assert_eq!(
-            Outgoing::new(body, None, None).unwrap().body,
+            Outgoing::new(body, Changes::default()).unwrap().body,
             r#"{"vllm_xargs":{"big":1e999}}"#
         );
     }

@@ -209,6 +209,7 @@ impl Engine {
         model: &str,
         salt: Option<&str>,
         prompt: &[u32],
+        kv_transfer_params: Option<Value>,
     ) -> anyhow::Result<Option<u32>> {
         #[derive(serde::Serialize)]
         struct Prefill<'a> {
@@ -217,8 +218,11 @@ impl Engine {
             max_tokens: u32,
             #[serde(skip_serializing_if = "Option::is_none")]
             cache_salt: Option<&'a str>,
+            #[serde(skip_serializing_if = "Option::is_none")]
+            kv_transfer_params: Option<Value>,
         }
-        let body = serde_json::to_vec(&Prefill { model, prompt, max_tokens: 1, cache_salt: salt })?;
+        let body = Prefill { model, prompt, max_tokens: 1, cache_salt: salt, kv_transfer_params };
+        let body = serde_json::to_vec(&body)?;
         let reply = self.call(Method::POST, "/v1/completions", body.into()).await?;
         Ok(Usage::find(&reply).and_then(|usage| usage.counts.cached))
     }

@@ -165,7 +165,7 @@ impl Bridge {
             state.pulse.expect(state.queue.time_for(tokens), false);
             state.jobs.is_empty().then_some(state.admitted)
         });
-        let hit = self.engine.prefill(&self.model.name, salt, prompt).await?;
+        let hit = self.engine.prefill(&self.model.name, salt, prompt, None).await?;
         self.change(|state| {
             state.pulse.stepped(now());
             if admitted == Some(state.admitted) {

@@ -12,7 +12,8 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
 use super::Bridge;
-use super::body::Outgoing;
+use super::blocks::Permit;
+use super::body::{Changes, Outgoing};
 use super::health::TICK;
 use super::relay::Forecast;
 use crate::clock::now;
@@ -36,6 +37,7 @@ pub struct RelayJob {
     pub stamp: Stamp,
     /// When its prefix was last served, if its credit rests on that.
     pub relied_on: Option<Stamp>,
+    pub permit: Option<Arc<Permit>>,
     pub relay: Box<Relay>,
 }
 
@@ -73,7 +75,7 @@ impl Bridge {
         let time = async |prompt: &[u32], delay| {
             sleep(delay).await;
             let sent = now();
-            let reply = self.engine.prefill(&self.model.name, Some(salt), prompt);
+            let reply = self.engine.prefill(&self.model.name, Some(salt), prompt, None);
             timeout(TRIAL_PATIENCE, reply).await.ok()?.ok().map(|_| now() - sent)
         };
         if let (Some(cold), Some(tiny)) =
@@ -141,7 +143,7 @@ impl RelayJob {
 
     /// Returns the job's last update.
     async fn serve(&self, inbox: Inbox) -> anyhow::Result<Update> {
-        let Relay { namespace, path, headers, body, adapter, alias, .. } = &*self.relay;
+        let Relay { namespace, path, headers, body, adapter, alias, is_notice, .. } = &*self.relay;
         let (admitted, salt, model) = {
             let mut state = self.bridge.state.lock();
             let model = alias.as_ref().unwrap_or(&self.bridge.model.name);
@@ -151,7 +153,13 @@ impl RelayJob {
         if let Err(barred) = admitted {
             return Ok(self.reject(403, &barred.to_string()));
         }
-        let request = match Outgoing::new(body, salt.as_deref(), Some(&model)) {
+        let changes = Changes {
+            salt: salt.as_deref(),
+            model: Some(&model),
+            transfer_params: self.transfer_params(),
+            is_notice: *is_notice,
+        };
+        let request = match Outgoing::new(body, changes) {
             Ok(request) => request,
             Err(error) => return Ok(self.reject(400, &format!("the body is not valid: {error}"))),
         };
@@ -164,6 +172,10 @@ impl RelayJob {
         } else {
             self.relay_whole(response, forecast).await
         }
+    }
+
+    fn transfer_params(&self) -> Option<serde_json::Value> {
+        self.permit.as_deref().map(Permit::params)
     }
 
     /// Waits until the request itself may be sent, computing slices of its prompt on the way.
@@ -187,7 +199,10 @@ impl RelayJob {
             };
             let prefix = &tokens.as_deref().unwrap_or_default()[..to as usize];
             self.note_computed(sliced + to.saturating_sub(cached));
-            let reply = bridge.engine.prefill(&bridge.model.name, salt, prefix).await;
+            let reply = bridge
+                .engine
+                .prefill(&bridge.model.name, salt, prefix, self.transfer_params())
+                .await;
             bridge.metrics.slices.inc();
             bridge.change(|state| match reply {
                 Ok(hit) => {

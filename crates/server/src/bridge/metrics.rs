@@ -23,6 +23,7 @@ pub struct Metrics {
     pub slices: Counter,
     pub client_errors: Counter,
     pub engine_errors: Counter,
+    pub moves: BlockMetrics,
     output: Counter,
     requests: Family<Label, Counter>,
     predicted: Counter,
@@ -40,9 +41,52 @@ pub struct Metrics {
     memory: Gauge<f64, AtomicU64>,
 }
 
+/// These count the engine's own blocks, whatever their size.
+#[derive(Clone, Default)]
+pub struct BlockMetrics {
+    loaded: Family<Label, Counter>,
+    pub saved: Counter,
+    pub lent: Counter,
+    pub unsaved: Counter,
+    pub damaged: Counter,
+    pub slots_in_use: Gauge,
+    pub open_saves: Gauge,
+    pub declined: Gauge,
+    is_moving: Gauge,
+}
+
+impl BlockMetrics {
+    fn register(&self, registry: &mut Registry) {
+        registry.register("loaded_blocks", "Blocks that the engine loaded", self.loaded.clone());
+        for (name, help, counter) in [
+            ("saved_blocks", "Blocks that stores took", &self.saved),
+            ("lent_blocks", "Blocks that the engine gave out for peers", &self.lent),
+            ("unfinished_saves", "Prompts that stores did not get whole", &self.unsaved),
+            ("damaged_reads", "Reads in which a block failed its check", &self.damaged),
+        ] {
+            registry.register(name, help, counter.clone());
+        }
+        for (name, help, gauge) in [
+            ("moves_blocks", "1 while the engine's plug-in is in use", &self.is_moving),
+            ("plugin_declined", "1 while the engine's set-up is declined", &self.declined),
+            ("open_saves", "Prompts that are being saved or wait to be", &self.open_saves),
+            ("staged_blocks", "Blocks in the memory shared with the engine", &self.slots_in_use),
+        ] {
+            registry.register(name, help, gauge.clone());
+        }
+    }
+
+    pub fn loaded(&self, from_peers: usize, from_stores: usize) {
+        for (source, blocks) in [("peer", from_peers), ("store", from_stores)] {
+            self.loaded.get_or_create(&[("source", source)]).inc_by(blocks as u64);
+        }
+    }
+}
+
 impl Metrics {
     pub fn register(&self, registry: &mut Registry) {
         let registry = registry.sub_registry_with_prefix("bridge");
+        self.moves.register(registry);
         for (name, help, counter) in [
             ("live_batches", "Event batches that the engine published", &self.live_batches),
             ("replayed_batches", "Event batches that only replay brought", &self.replayed_batches),
@@ -114,6 +158,7 @@ impl Metrics {
         let gauges = |state: &State| state.queue.gauges().unwrap_or_default();
         let count = states.len() as f64;
         self.up.set(ranks.iter().all(|rank| *rank.is_up.borrow()).into());
+        self.moves.is_moving.set(any(&|it| it.queue.moves_blocks()).into());
         self.blocks.set(sum(&|it| it.mirror.credited_blocks() as f64) as i64);
         self.jobs.set(sum(&|it| it.jobs.len() as f64) as i64);
         self.running.set(sum(&|it| gauges(it).running.into()) as i64);

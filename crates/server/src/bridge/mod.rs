@@ -1,5 +1,6 @@
 //! `quillpath bridge`: joins an unmodified engine, such as vLLM or SGLang, to the cluster as a worker.
 
+mod blocks;
 mod body;
 mod engine;
 mod events;
@@ -29,6 +30,7 @@ use quillpath_core::wire::Role;
 use tokio::time::{sleep, timeout};
 use tower_service::Service;
 
+use self::blocks::{Mover, Socket};
 use self::engine::Engine;
 use self::metrics::Metrics;
 use self::state::Bridge;
@@ -56,6 +58,15 @@ pub struct Args {
     /// The engine's replay endpoint, such as tcp://127.0.0.1:5657
     #[arg(long, value_name = "ENDPOINT", value_parser = endpoint, requires = "engine_events")]
     pub engine_replay: Option<String>,
+
+    /// Listen here for the engine's Quillpath plug-in, and move its blocks to and from the store
+    /// and other engines
+    #[arg(long, value_name = "PATH", requires = "block_secret_file")]
+    pub engine_socket: Option<PathBuf>,
+
+    /// File with the lasting secret that seals blocks. All bridges share it; stores never get it
+    #[arg(long, value_name = "FILE")]
+    pub block_secret_file: Option<PathBuf>,
 
     /// File with the engine's API key, if it has one
     #[arg(long, value_name = "FILE")]
@@ -130,6 +141,10 @@ async fn serve(args: Args, stop: impl Future<Output = ()>) -> anyhow::Result<()>
     tokio::pin!(stop);
     let engine = Engine::new(&args.engine, args.engine_key_file.as_deref())?;
     let network = Network::new(&args.holder.node.link)?;
+    let mut socket = match args.engine_socket.as_ref().zip(args.block_secret_file.as_ref()) {
+        Some((path, secret_file)) => Some(Socket::bind(path, secret_file).await?),
+        None => None,
+    };
     let (metrics, joined) = (Arc::new(Metrics::default()), Arc::new(OnceLock::new()));
     serve_admin(&args, &metrics, &joined).await?;
     let (name, kind, numbers) = tokio::select! {
@@ -144,7 +159,10 @@ async fn serve(args: Args, stop: impl Future<Output = ()>) -> anyhow::Result<()>
             engine.rank = Some(index);
         }
         let uplink = args.holder.uplink(&network, Role::Worker(model.clone()));
-        Ok(Bridge::new(args, model.clone(), kind, engine, uplink, metrics.clone()))
+        // The plug-in declines an engine of several ranks, and the first one's bridge hears that.
+        let start = |socket| Mover::start(socket, &network, uplink.stores(), metrics.moves.clone());
+        let mover = socket.take().map(start);
+        Ok(Bridge::new(args, model.clone(), kind, engine, uplink, mover, metrics.clone()))
     };
     let ranks = (0..).zip(&numbers).map(join).collect::<anyhow::Result<Vec<_>>>()?;
     let explain = explain_route(&args, model, ranks.clone());
@@ -192,6 +210,7 @@ impl Bridge {
         self.uplink.start(self.clone());
         tokio::select! {
             result = self.follow_events() => return result,
+            result = self.move_blocks() => return result,
             () = self.check_health() => {}
             () = self.read_gauges() => {}
             () = self.check_salts() => {}

@@ -9,10 +9,11 @@ use hyper::Response;
 use hyper::body::Incoming;
 use hyper::header::CONTENT_TYPE;
 use quillpath_core::engine::Counts;
-use quillpath_core::wire::{EngineResponse, EngineUsage, TokenSources, Update};
+use quillpath_core::wire::{EngineResponse, EngineUsage, Update};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 
+use super::blocks::{Found, Permit};
 use super::body::{Usage, finish_reasons, is_aborted, streamed_error};
 use super::engine::{MAX_REPLY_BYTES, TooLong, read_whole};
 use super::job::RelayJob;
@@ -45,7 +46,7 @@ impl RelayJob {
         };
         ensure!(!is_aborted(&body), "the engine aborted the answer");
         let usage = Usage::find(&body);
-        let cached = self.review(usage.as_ref(), forecast).unwrap_or(forecast.cached);
+        let cached = self.review(usage.as_ref(), forecast).unwrap_or(self.cached(forecast));
         self.release_slot().await;
         self.send_head(200, content_type, cached.saturating_sub(forecast.sliced));
         if let Some(usage) = usage {
@@ -86,7 +87,8 @@ impl RelayJob {
                 return Ok(Update::RelayEnd([b"event: error\n", &event[..]].concat().into()));
             }
             if let Some(content_type) = head.take() {
-                self.send_head(200, content_type, forecast.cached.saturating_sub(forecast.sliced));
+                let cached = self.cached(forecast).saturating_sub(forecast.sliced);
+                self.send_head(200, content_type, cached);
                 self.bridge.change(|state| {
                     state.streaming.insert(self.ticket);
                     // Requests that share the prompt need not wait for the end of this answer.
@@ -177,6 +179,7 @@ impl RelayJob {
     /// Learns from a finished answer. Returns its hits, if the engine counts them.
     fn review(&self, usage: Option<&Usage>, forecast: Forecast) -> Option<u32> {
         let (relay, metrics) = (&self.relay, &self.bridge.metrics);
+        let loaded = self.found().loaded.cached();
         self.bridge.change(|state| {
             state.pulse.stepped(now());
             state.mirror.served(&relay.short_hashes, self.stamp);
@@ -193,7 +196,7 @@ impl RelayJob {
                 let agreement = state.agreements.entry(relay.path.clone()).or_default();
                 agreement.compared(ours.prompt == engine.prompt && !wasted_slices);
                 // A cache that engines share explains any hit that another engine would have had.
-                let most = forecast.cached.max(relay.cached_anywhere);
+                let most = relay.cached_anywhere.max(forecast.cached + loaded);
                 let cached = engine.cached.map(|hit| hit.clamp(forecast.cached, most));
                 let before = state.alarm.raised();
                 metrics.mismatched(state.alarm.compare(Counts { cached, ..ours }, engine));
@@ -207,10 +210,17 @@ impl RelayJob {
         })
     }
 
+    fn found(&self) -> Found {
+        self.permit.as_deref().map(Permit::found).unwrap_or_default()
+    }
+
+    /// The tokens that hit, before the engine has counted them. Its plug-in knows.
+    fn cached(&self, forecast: Forecast) -> u32 {
+        self.found().cached.unwrap_or(forecast.cached)
+    }
+
     fn send_head(&self, status: u16, content_type: String, cached: u32) {
-        let fast = cached.min(self.relay.prompt_tokens);
-        let sources =
-            TokenSources { fast, computed: self.relay.prompt_tokens - fast, ..Default::default() };
+        let sources = self.found().loaded.with_counts(self.relay.prompt_tokens, cached);
         self.router.send(self.id, Update::RelayHead { status, content_type, sources });
     }
 

@@ -9,11 +9,12 @@ use quillpath_core::engine::{
     SaltCheck, Ticket, Turn,
 };
 use quillpath_core::model::ModelSpec;
-use quillpath_core::wire::{Event, JobId, Load, Order, Relay, Update};
+use quillpath_core::wire::{Event, JobId, Load, Order, Plan, Relay, Update};
 use quillpath_core::{BLOCK_TOKENS, CHUNK_BLOCKS};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
 use super::Args;
+use super::blocks::Mover;
 use super::engine::{Engine, Listing};
 use super::job::{Inbox, RelayJob};
 use super::metrics::Metrics;
@@ -27,6 +28,7 @@ pub struct Bridge {
     pub model: ModelSpec,
     pub engine: Engine,
     pub uplink: Uplink,
+    pub mover: Option<Arc<Mover>>,
     pub state: Mutex<State>,
     pub is_up: watch::Sender<bool>,
     pub signals: Signals,
@@ -119,6 +121,7 @@ impl Bridge {
         kind: EngineKind,
         engine: Engine,
         uplink: Uplink,
+        mover: Option<Arc<Mover>>,
         metrics: Arc<Metrics>,
     ) -> Arc<Self> {
         Arc::new_cyclic(|this| Self {
@@ -130,6 +133,7 @@ impl Bridge {
             model,
             engine,
             uplink,
+            mover,
             metrics,
         })
     }
@@ -155,8 +159,11 @@ impl Bridge {
 
     /// Brings whatever depends on the time up to date.
     pub fn refresh(&self) {
+        let load_speeds = self.mover.as_ref().and_then(|mover| mover.speeds());
         let mut state = self.state.lock();
         let now = now();
+        let moved_blocks = state.queue.moves_blocks();
+        state.queue.set_load_speeds(load_speeds);
         let State { queue, pulse, mirror, .. } = &mut *state;
         let shows_decoding = queue.gauges().is_some_and(|gauges| gauges.progress.is_some());
         // Without events a hit is a guess.
@@ -172,7 +179,7 @@ impl Bridge {
             (true, false) => tracing::warn!("the engine has stopped answering"),
             (false, _) => {}
         }
-        if credit_changed || up_changed {
+        if credit_changed || up_changed || moved_blocks != load_speeds.is_some() {
             self.uplink.changed_urgently();
         }
     }
@@ -203,6 +210,7 @@ impl Bridge {
             only_tenant: state.isolation.only_tenant().map(str::to_owned),
             version: self.args.weights_version.clone(),
             session_percent: self.args.session_percent,
+            moves_blocks: state.queue.moves_blocks(),
         };
         Load {
             offer: Some(offer.into()),
@@ -218,12 +226,17 @@ impl Bridge {
         let (held, relied_on) = state.mirror.expect(&relay.short_hashes);
         // The queue has jobs wait for the blocks that another is computing.
         let shareable = if state.mirror.shares_blocks() { &relay.short_hashes[..] } else { &[] };
+        let Plan { peer, peer_to, store_to, .. } = &relay.plan;
+        let (cached_anywhere, is_evicted) = match state.queue.moves_blocks() {
+            true => (peer_to.max(store_to) * BLOCK_TOKENS as u32, peer.is_none()),
+            false => (relay.cached_anywhere, relay.is_evicted),
+        };
         let entry = Entry {
             tenant: relay.namespace.tenant.tag(),
             prompt_tokens: relay.prompt_tokens,
             cached: (held * BLOCK_TOKENS) as u32,
-            cached_anywhere: if relay.is_rendered { relay.cached_anywhere } else { 0 },
-            is_evicted: relay.is_evicted,
+            cached_anywhere: if relay.is_rendered { cached_anywhere } else { 0 },
+            is_evicted,
             chunk_hashes: shareable
                 .iter()
                 .skip(CHUNK_BLOCKS - 1)
@@ -255,7 +268,8 @@ impl Bridge {
             self.uplink.changed_urgently();
         }
         drop(state);
-        let job = RelayJob { bridge, router: router.clone(), id, ticket, stamp, relied_on, relay };
+        let (router, permit) = (router.clone(), self.issue_permit(ticket, &relay));
+        let job = RelayJob { bridge, router, id, ticket, stamp, relied_on, permit, relay };
         tokio::spawn(async move {
             tokio::select! {
                 () = job.run(Inbox { turns, tokens }) => {}

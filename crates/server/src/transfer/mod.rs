@@ -94,6 +94,12 @@ impl Transfer {
         leading(&found).iter().map(|it| it.held().len()).sum()
     }
 
+    /// Like [`held`](Self::held), for one who is about to write. It counts as a use of the blocks.
+    pub fn kept(&self, chain: &Chain, from: usize, deadline: Instant) -> usize {
+        let found = self.locate(chain, (from..usize::MAX, 0), Purpose::Write, deadline);
+        leading(&found).iter().map(|it| it.held().len()).sum()
+    }
+
     /// Gives the stores those of `blocks` that they lack. The first is block `from` of the chain.
     /// Returns how many of them the stores hold now.
     ///
@@ -243,7 +249,7 @@ fn record_bytes(chain: &Chain) -> u32 {
 }
 
 /// A store that is silent must leave time for the blocks on the others.
-fn halfway_to(deadline: Instant) -> Instant {
+pub fn halfway_to(deadline: Instant) -> Instant {
     deadline - deadline.saturating_duration_since(Instant::now()) / 2
 }
 

@@ -68,7 +68,7 @@ impl Queue {
             self.work(now, job, owed.saturating_sub(done))
         });
         let reads = self.jobs.values().map(|job| {
-            let whole = self.shared.seconds(job.to_read());
+            let whole = self.shared.seconds(job);
             let left = job.turn.map_or(whole, |turn| whole.min((turn.due - now).as_secs_f32()));
             Work::new(job.entry.tenant, job.entry.terms.standing, left, rate)
         });
@@ -96,6 +96,8 @@ impl Queue {
             },
             compute: Backlog::new(work, self.short_work.share(now)),
             inbound: Backlog::new(reads, 0.0),
+            // An engine gives blocks out between its steps.
+            outbound: self.shared.measured.map_or(0.0, |_| (self.busy_until - now).as_secs_f32()),
             memory: Occupancy::new(pinned + wanted.min(pinned), OVERBOOKING * capacity),
             seats: Occupancy::new(seated, seats),
             queue: Occupancy::new(self.jobs.len(), MAX_JOBS),
@@ -108,6 +110,11 @@ impl Queue {
             crowding: crowding_s(seated as f32),
             ..Load::default()
         }
+    }
+
+    /// What the engine computes in the time of a step that has little else to do.
+    pub fn tokens_per_step(&self) -> u32 {
+        (self.speed.rate() * self.speed.latency().min(MOST_LATENCY_S)) as u32
     }
 
     pub fn load(&self, now: Time) -> Load {

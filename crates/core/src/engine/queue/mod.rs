@@ -162,7 +162,7 @@ impl Queue {
         };
         let tokens = to.saturating_sub(job.start());
         self.busy_until = self.busy_until.max(now) + seconds(self.speed.seconds(tokens));
-        let reading = self.shared.seconds(job.to_read());
+        let reading = self.shared.seconds(job);
         self.read_until = self.read_until.max(now) + seconds(reading);
         let read = if reading > 0.0 { self.read_until } else { now };
         job.turn = Some(Running {
@@ -174,7 +174,7 @@ impl Queue {
             done_before,
             is_long: remaining >= SHORT_TOKENS,
             may_read: SharedTier::may_add(cached, job.entry.cached_anywhere)
-                && self.shared.hits[usize::from(job.entry.is_evicted)].verdict() != Some(false),
+                && self.shared.is_hitting(job.entry.is_evicted) != Some(false),
             is_timed: self.seats.limit().is_none_or(|limit| self.answers.len() < limit as usize),
         });
         Some((ticket, turn))
@@ -266,6 +266,21 @@ impl Queue {
         }
     }
 
+    /// The engine has begun on a job's turn with so many of its own tokens cached. A load that fell
+    /// short leaves more to compute, and the engine must not be taken for hung meanwhile.
+    pub fn starts_from(&mut self, now: Time, ticket: Ticket, cached: u32) {
+        let cached = (cached as f32 / self.speed.scale()) as u32;
+        let Some(job) = self.jobs.get_mut(&ticket) else { return };
+        let lacking = job.start().saturating_sub(cached);
+        let Some(turn) = job.turn.as_mut().filter(|_| lacking > ALIGNMENT) else { return };
+        let longer = seconds(self.speed.seconds(lacking));
+        self.busy_until = self.busy_until.max(now) + longer;
+        (turn.tokens, turn.due) = (turn.tokens + lacking, turn.due.max(now) + longer);
+        (turn.is_long, turn.is_timed) = (turn.is_long || turn.tokens >= SHORT_TOKENS, false);
+        (job.entry.cached, job.fetch_to) = (job.entry.cached.min(cached), cached);
+        job.size = (job.remaining(), self.speed.seconds(job.remaining()));
+    }
+
     /// Ends a slice, of which the engine says that `hit` tokens were cached.
     pub fn sliced(&mut self, now: Time, ticket: Ticket, hit: Option<u32>) {
         let timing = self.end_turn(now, ticket, true);
@@ -320,6 +335,16 @@ impl Queue {
     /// The engine's speed in uncached tokens a second, as measured so far.
     pub fn rate(&self) -> f32 {
         self.speed.rate()
+    }
+
+    /// Sets the tokens a second at which the bridge loads blocks from peers and from the store, if
+    /// it does.
+    pub fn set_load_speeds(&mut self, speeds: Option<[f32; 2]>) {
+        self.shared.measured = speeds;
+    }
+
+    pub fn moves_blocks(&self) -> bool {
+        self.shared.measured.is_some()
     }
 
     pub fn latency(&self) -> f32 {

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::job::CHUNK_TOKENS;
+use super::job::{CHUNK_TOKENS, QueuedJob};
 use crate::Time;
 use crate::scheduler::SHORT_TOKENS;
 
@@ -71,7 +71,7 @@ impl Speed {
         self.rate.get().unwrap_or(GUESSED_RATE) / self.scale()
     }
 
-    fn scale(&self) -> f32 {
+    pub fn scale(&self) -> f32 {
         self.scale.get().unwrap_or(1.0)
     }
 
@@ -164,16 +164,29 @@ pub struct SharedTier {
     pub rate: Median,
     /// For what another engine still holds, and for what is evicted. Some tiers take only that.
     pub hits: [Votes; 2],
+    /// The same two as speeds, if the bridge moves the blocks itself. Nothing is guessed then.
+    pub measured: Option<[f32; 2]>,
 }
 
 impl SharedTier {
     /// The speed at which the engine reads from it, while it can be relied on.
     pub fn tokens_per_s(&self, is_evicted: bool) -> Option<f32> {
-        self.rate.get().filter(|_| self.hits[usize::from(is_evicted)].verdict() == Some(true))
+        self.rate_of(is_evicted).filter(|_| self.is_hitting(is_evicted) == Some(true))
     }
 
-    pub fn seconds(&self, tokens: u32) -> f32 {
-        self.rate.get().map_or(0.0, |rate| tokens as f32 / rate)
+    pub fn is_hitting(&self, is_evicted: bool) -> Option<bool> {
+        let measured = self.measured.map(|_| self.rate_of(is_evicted).is_some());
+        measured.or(self.hits[usize::from(is_evicted)].verdict())
+    }
+
+    fn rate_of(&self, is_evicted: bool) -> Option<f32> {
+        let measured = self.measured.map(|speeds| speeds[usize::from(is_evicted)]);
+        measured.or(self.rate.get()).filter(|&rate| rate > 0.0)
+    }
+
+    /// The time that a job's read takes.
+    pub fn seconds(&self, job: &QueuedJob) -> f32 {
+        self.rate_of(job.entry.is_evicted).map_or(0.0, |rate| job.to_read() as f32 / rate)
     }
 
     /// Whether a prompt of which an engine holds `cached` tokens may gain from it. Blocks that come

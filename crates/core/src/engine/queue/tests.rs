@@ -334,3 +334,21 @@ fn a_read_from_a_shared_tier_is_not_taken_for_computing() {
     queue.finished(at(2200), ticket, Counts { prompt: 103_000, cached: Some(100_000) }, 1);
     assert_eq!(queue.rate(), 15_000.0);
 }
+
+#[test]
+fn a_load_is_priced_at_its_measured_speed_and_as_computing_once_it_has_failed() {
+    let mut queue = Queue::default();
+    queue.timed(at(0), 10_000, Duration::from_secs(1));
+    queue.set_load_speeds(Some([200_000.0, 100_000.0]));
+    let entry = Entry { cached_anywhere: 100_000, is_evicted: true, ..entry("acme", 101_000) };
+    let ticket = queue.admit(at(0), entry).unwrap();
+    queue.ready(ticket, false, true);
+    queue.next_turn(at(0), |_| false).unwrap();
+    let load = queue.load(at(0));
+    assert_eq!([load.paces.peer, load.paces.store, load.inbound.seconds()], [2e5, 1e5, 1.0]);
+    assert!(queue.given() < Duration::from_millis(101));
+
+    queue.starts_from(at(500), ticket, 21_000);
+    assert_eq!(queue.given(), Duration::from_secs(8));
+    assert!(queue.own_time(at(8000), ticket) >= Duration::from_secs(7));
+}

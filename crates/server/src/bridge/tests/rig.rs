@@ -302,6 +302,8 @@ impl Rig {
             alias: None,
             cached_anywhere: cached as u32,
             is_evicted: false,
+            plan: <_>::default(),
+            is_notice: false,
             short_hashes: root.chain(&vec![0; cached]).map(BlockKey::short_hash).collect(),
             terms: Terms { max_wait: patience, ..Terms::default() },
         };

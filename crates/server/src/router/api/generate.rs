@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use futures_util::FutureExt;
 use futures_util::future::{OptionFuture, try_join};
-use hyper::Response;
 use hyper::header::{HeaderName, HeaderValue};
+use hyper::{Response, StatusCode};
 use quillpath_core::Time;
 use quillpath_core::model::OutputToken;
 use quillpath_core::wire::{TokenSources, Update};
@@ -142,12 +142,20 @@ impl<B: Backend> Service<B> {
         let counts = |cached: u32| {
             body::json(json!({"prompt_tokens": prompt_tokens, "cached_tokens": cached}).to_string())
         };
-        // An engine has no slower tier that a bridge could fetch from.
         if request.model.is_engine() {
-            tally.end(Outcome::Answered);
-            return counts(0);
+            // Without a plug-in, an engine has no slower tier that a bridge could fetch from.
+            if !self.backend.catalog(&request.model).is_some_and(|it| it.moves_blocks) {
+                tally.end(Outcome::Answered);
+                return counts(0);
+            }
+            // The head of the engine's response is all that is wanted.
+            request.is_streamed = true;
         }
         match self.start(request, &mut tally).await {
+            Ok((answer, _)) if let Some((status @ 400.., _)) = answer.relay_head() => {
+                let status = StatusCode::from_u16(status).unwrap_or(StatusCode::BAD_GATEWAY);
+                tally.refuse(engine_error(status, b"the engine refused this prompt"))
+            }
             Ok((answer, usage)) => {
                 tally.end(Outcome::Answered);
                 let mut response = counts(usage.cached_tokens);

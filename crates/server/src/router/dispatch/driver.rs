@@ -226,6 +226,8 @@ impl Context {
                 alias: self.request.needs.alias.clone(),
                 cached_anywhere: route.held_anywhere.max(route.shared) * BLOCK_TOKENS as u32,
                 is_evicted: route.held_anywhere < route.held + quillpath_core::CHUNK_BLOCKS as u32,
+                plan: route.plan,
+                is_notice: output.is_empty(),
                 short_hashes: prompt.keys().iter().map(|key| key.short_hash()).collect(),
                 terms,
             }));

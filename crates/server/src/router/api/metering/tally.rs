@@ -192,8 +192,8 @@ impl Tally {
 
     /// An engine's own counts replace the router's estimates.
     pub fn correct(&mut self, usage: EngineUsage) {
-        let fast = usage.cached.unwrap_or(self.sources.cached()).min(usage.prompt);
-        self.count_prompt(TokenSources { fast, computed: usage.prompt - fast, peer: 0, store: 0 });
+        let cached = usage.cached.unwrap_or(self.sources.cached());
+        self.count_prompt(self.sources.with_counts(usage.prompt, cached));
         self.is_predicted = false;
         self.room.iter().for_each(|room| room.account.note_answer(usage.completion));
         self.count_output(usage.completion);

@@ -1,0 +1,74 @@
+"""How soon live vLLM gives a first token, by where a 4,000-token prefix comes from.
+
+Every time is a client's, through a router and a bridge. A load is right only if it has exactly the
+log-probabilities of a local hit on the engine that computed the prompt.
+"""
+
+import json
+from collections import defaultdict
+from statistics import median
+from typing import Any
+
+import engines
+from cluster import eventually
+from engines import Answer, ask, await_saves, holders, token_ids
+
+TOKENS, LOADED, ANSWER_TOKENS = 4000, 3968, 32
+# Each way of loading, and the source that the response must name.
+LOADS = {"a peer": "peer", "the store, another engine's": "store", "the store, restarted": "store"}
+
+
+def measure(quick: bool) -> dict[str, Any]:
+    trials = 3 if quick else 7
+    times: dict[str, list[float]] = defaultdict(list)
+    wrong = missed = 0
+    commands = engines.commands((3 * trials + 3) * TOKENS, engines.PLUGIN)
+    with engines.running(commands, 1, engines.model_folder(), max_wait_s=60) as fleet:
+
+        def timed(route: str, engine: str, prompt: list[int]) -> Answer:
+            answer = ask(fleet.url, engine, prompt, max_tokens=ANSWER_TOKENS)
+            if answer.ending != "whole":
+                raise RuntimeError(f"{route}: the answer ended as {answer.ending}")
+            times[route].append(answer.first_s)
+            await_saves(fleet, prompt)
+            return answer
+
+        def load(route: str, engine: str) -> None:
+            nonlocal wrong, missed
+            for prompt, hit in hits[route]:
+                answer = timed(route, engine, prompt)
+                is_loaded = answer.sources[LOADS[route]] == answer.cached == LOADED
+                missed += not is_loaded
+                wrong += is_loaded and (answer.text, answer.odds) != (hit.text, hit.odds)
+
+        engines.warm_up(fleet, TOKENS)
+        hits = defaultdict(list)
+        for route in [*LOADS] * trials:
+            prompt = token_ids(TOKENS)
+            timed("a recompute", "engine-0", prompt)
+            hits[route].append((prompt, timed("a local hit", "engine-0", prompt)))
+        load("a peer", "engine-1")
+        fleet.engines["engine-0"].kill()
+        eventually(lambda: "engine-0" not in holders(fleet, prompt), "its credit to end")
+        load("the store, another engine's", "engine-1")
+        fleet.engines["engine-0"].start()
+        fleet.await_ready()
+        engines.await_plugins(fleet)
+        engines.warm_up(fleet, TOKENS)
+        load("the store, restarted", "engine-0")
+    recompute = median(times["a recompute"])
+    print(f"{'First token from':<30}{'median':>8}{'least':>8}{'most':>8}{'sooner':>8}")
+    for route, seconds in times.items():
+        cells = "".join(f"{1000 * of(seconds):6.0f}ms" for of in (median, min, max))
+        print(f"{route:<30}{cells}{recompute / median(seconds):7.1f}x")
+    print(f"Of {3 * trials} loads, {wrong} were wrong and {missed} came from another source.")
+    return {
+        "first_token_ratio": round(min(recompute / median(times[it]) for it in LOADS), 2),
+        "first_token_s": {route: round(median(it), 3) for route, it in times.items()},
+        "missed_loads": missed,
+        "wrong": wrong,
+    }
+
+
+if __name__ == "__main__":
+    print(json.dumps(measure(quick=True)))

@@ -1,0 +1,87 @@
+//! The memory that a bridge shares with its engine, as slots of one block each.
+
+use std::fs::File;
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{Result, ensure};
+use memmap2::{MmapOptions, MmapRaw};
+use parking_lot::{Condvar, Mutex};
+use rustix::fs::{SealFlags, fcntl_get_seals};
+
+pub struct Staging {
+    memory: MmapRaw,
+    block_bytes: usize,
+    pub slots: usize,
+    free: Mutex<Free>,
+    freed: Condvar,
+}
+
+struct Free {
+    /// The last is the likeliest to be in the processor's cache.
+    slots: Vec<usize>,
+    is_closed: bool,
+}
+
+/// The sole right to one slot. The engine touches a slot only while its lease holds this.
+pub struct Slot {
+    staging: Arc<Staging>,
+    pub index: usize,
+}
+
+impl Staging {
+    pub fn map(file: &File, slots: usize, block_bytes: usize) -> Result<Arc<Self>> {
+        // Touching a page that was cut off would kill the bridge.
+        ensure!(fcntl_get_seals(file)?.contains(SealFlags::SHRINK), "its memory may shrink");
+        let memory = MmapOptions::new().populate().map_raw(file)?;
+        ensure!(slots.checked_mul(block_bytes) == Some(memory.len()), "its slots do not add up");
+        let free = Mutex::new(Free { slots: (0..slots).rev().collect(), is_closed: false });
+        Ok(Arc::new(Self { memory, block_bytes, slots, free, freed: Condvar::new() }))
+    }
+
+    /// Waits for `wanted` slots, and at the deadline takes as many of them as are free.
+    pub fn take(self: &Arc<Self>, wanted: usize, deadline: Instant) -> Vec<Slot> {
+        let mut free = self.free.lock();
+        let is_short = |free: &mut Free| free.slots.len() < wanted && !free.is_closed;
+        self.freed.wait_while_until(&mut free, is_short, deadline);
+        let from = free.slots.len().saturating_sub(if free.is_closed { 0 } else { wanted });
+        free.slots.drain(from..).rev().map(|index| Slot { staging: self.clone(), index }).collect()
+    }
+
+    /// Gives out no more slots.
+    pub fn close(&self) {
+        self.free.lock().is_closed = true;
+        self.freed.notify_all();
+    }
+
+    pub fn in_use(&self) -> usize {
+        self.slots - self.free.lock().slots.len()
+    }
+}
+
+#[expect(unsafe_code, reason = "memory that another process maps has no safe interface")]
+impl Slot {
+    fn place(&self) -> *mut [u8] {
+        let Staging { memory, block_bytes, .. } = &*self.staging;
+        let start = memory.as_mut_ptr().wrapping_add(self.index * block_bytes);
+        std::ptr::slice_from_raw_parts_mut(start, *block_bytes)
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        // SAFETY: The slot lies within a mapping that `self` keeps and that cannot shrink. No other
+        // `Slot` has its index, and one that is leased to the engine is out of everyone's reach.
+        unsafe { &*self.place() }
+    }
+
+    pub fn bytes_mut(&mut self) -> &mut [u8] {
+        // SAFETY: As above.
+        unsafe { &mut *self.place() }
+    }
+}
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        self.staging.free.lock().slots.push(self.index);
+        self.staging.freed.notify_all();
+    }
+}

@@ -1,0 +1,128 @@
+"""vLLM's side: one connector in the scheduler's process, and one in the worker's."""
+
+import logging
+from dataclasses import dataclass
+from typing import Any
+
+from vllm.distributed.kv_transfer.kv_connector.v1.base import (
+    KVConnectorBase_V1,
+    KVConnectorMetadata,
+    KVConnectorWorkerMetadata,
+    SupportsHMA,
+)
+
+from . import layout
+from .link import Link
+from .scheduler import Copies, Scheduler
+from .staging import Description, Staging
+from .weights import Weights
+
+# vLLM prints only the loggers below its own.
+log = logging.getLogger("vllm.quillpath")
+
+DEFAULT_STAGING_GIB = 4
+
+
+@dataclass
+class Step(KVConnectorMetadata):  # type: ignore[misc]
+    copies: Copies
+
+
+@dataclass
+class Copied(KVConnectorWorkerMetadata):  # type: ignore[misc]
+    leases: list[int]
+
+    def aggregate(self, other: "Copied") -> "Copied":
+        return self
+
+
+# Without `SupportsHMA`, vLLM would change how it runs a hybrid model, only to have it declined.
+class QuillpathConnector(KVConnectorBase_V1, SupportsHMA):  # type: ignore[misc]
+    def __init__(self, vllm_config: Any, role: Any, kv_cache_config: Any) -> None:
+        super().__init__(vllm_config, role, kv_cache_config)
+        self.config, self.cache_config = vllm_config, kv_cache_config
+        self.settings = vllm_config.kv_transfer_config.kv_connector_extra_config
+        self.staging: Staging | None = None
+        # Text is the reason for moving no blocks.
+        self.description: Description | str = "a model without a KV cache"
+        if not isinstance(self.settings.get("socket"), str):
+            raise ValueError('kv_connector_extra_config needs "socket", the --engine-socket path')
+
+    @property
+    def requires_kv_delivery(self) -> bool:
+        return False
+
+    # The worker.
+
+    def register_kv_caches(self, kv_caches: dict[str, Any]) -> None:
+        try:
+            blocks, tokens, identity = layout.describe(self.config, self.cache_config, kv_caches)
+        except layout.Untested as untested:
+            self.description = str(untested)
+        else:
+            gib = float(self.settings.get("staging_gib", DEFAULT_STAGING_GIB))
+            self.staging = Staging(blocks, int(gib * 2**30))
+            self.description = self.staging.describe(tokens, identity)
+
+    def get_handshake_metadata(self) -> Description | str:
+        return self.description
+
+    def start_load_kv(self, forward_context: Any, **_: Any) -> None:
+        if self.staging:
+            self.staging.load(self._get_connector_metadata().copies.loads)
+
+    def wait_for_save(self) -> None:
+        # This follows the step's forward pass, which may be the one that computes these blocks.
+        if self.staging:
+            self.staging.export(self._get_connector_metadata().copies.exports)
+
+    def get_finished(self, finished_req_ids: set[str]) -> tuple[set[str] | None, None]:
+        return set(self._get_connector_metadata().copies.released) or None, None
+
+    def build_connector_worker_meta(self) -> Copied | None:
+        leases = self._get_connector_metadata().copies.leases
+        return Copied(leases) if leases else None
+
+    def wait_for_layer_load(self, layer_name: str) -> None:
+        pass
+
+    def save_kv_layer(self, *_: Any, **__: Any) -> None:
+        pass
+
+    # The scheduler.
+
+    def bind_gpu_block_pool(self, gpu_block_pool: Any) -> None:
+        self.pool = gpu_block_pool
+
+    def set_xfer_handshake_metadata_pp_aware(self, metadata: dict[Any, Description | str]) -> None:
+        description, link = next(iter(metadata.values())), Link(self.settings["socket"])
+        if isinstance(description, str):
+            log.warning("No blocks will be moved, since this is untested: %s", description)
+        self.scheduler = Scheduler(link, self.pool, description, Weights(self.config))
+
+    def get_num_new_matched_tokens(self, request: Any, cached: int) -> tuple[int | None, bool]:
+        return self.scheduler.match(request, cached), False
+
+    def update_state_after_alloc(self, request: Any, blocks: Any, loaded: int) -> None:
+        self.scheduler.begin(request, blocks, loaded)
+
+    def build_connector_meta(self, scheduler_output: Any) -> Step:
+        return Step(self.scheduler.step(scheduler_output.num_scheduled_tokens))
+
+    def update_connector_output(self, connector_output: Any) -> None:
+        if copied := connector_output.kv_connector_worker_meta:
+            self.scheduler.copied(copied.leases)
+
+    def request_finished_all_groups(self, request: Any, block_ids: Any) -> tuple[bool, None]:
+        return self.scheduler.finish(request), None
+
+    def has_pending_block_frees(self) -> bool:
+        return self.scheduler.holds_blocks()
+
+    def has_pending_push_work(self) -> bool:
+        return self.scheduler.wants_steps()
+
+    def reset_cache(self) -> bool:
+        # vLLM asks for this when its weights may have been replaced in memory.
+        self.scheduler.decline("weights that may have changed since the engine started")
+        return True
