@@ -10,7 +10,7 @@ use crate::scheduler::SHORT_TOKENS;
 
 /// No more unanswered pings of one link speak for the network, or a frozen worker would look like
 /// congestion.
-const SAMPLES_A_LINK: usize = 3;
+pub(super) const SAMPLES_A_LINK: usize = 3;
 
 /// The queueing on one job link.
 #[derive(Default)]

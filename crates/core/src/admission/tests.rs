@@ -159,6 +159,20 @@ fn links_that_keep_going_down_are_told_from_congested_ones() {
 }
 
 #[test]
+fn a_few_silent_links_show_a_cut_and_a_single_one_does_not() {
+    for (links, is_cut_off) in [(1, false), (2, true)] {
+        let (door, mut delays) = (Door::default(), <[LinkDelay; 2]>::default());
+        for order in 0..6 {
+            let (now, ticket) =
+                (Time::ZERO + 20 * STEP * order, door.enter(Time::ZERO, TenantTag(0), 1.0));
+            let (_, network) = ticket.look(now, Priority::Interactive, 200);
+            ticket.sent(now, 200, 0.01, delays[order as usize % links].ping(now, 200, &network));
+        }
+        assert_eq!(door.is_cut_off(Time::ZERO + 600 * STEP), is_cut_off);
+    }
+}
+
+#[test]
 fn a_queue_behind_a_woken_routers_requests_is_an_overload_only_once_those_are_served() {
     let (door, mut now, mut held) = (Door::default(), Time::ZERO, Vec::new());
     let standing = Standing { is_belated: true, ..Standing::default() };

@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::FIXED_TOKENS;
-use super::link::{LinkDelay, Ping, Pong};
+use super::link::{LinkDelay, Ping, Pong, SAMPLES_A_LINK};
 use crate::Time;
 use crate::scheduler::Meter;
 use crate::wire::TokenSources;
@@ -66,8 +66,8 @@ pub(super) struct Window {
     next_sample: Time,
     /// The work whose pings are unanswered, by the round in which it was sent.
     in_flight: VecDeque<(Time, u32)>,
-    /// When the first ping left that no pong at all has followed, and when such a silence last ended.
-    silent_since: Option<Time>,
+    /// When the first ping left that no pong at all has followed, and the samples among such pings.
+    silence: Option<(Time, usize)>,
     silence_ended: Option<Time>,
     limit: Option<Limit>,
 }
@@ -86,7 +86,10 @@ impl Window {
 
     fn is_silent(&self, now: Time) -> bool {
         let most = self.least + Duration::from_secs_f32(2.0 * TARGET_S + self.distance_s);
-        self.is_limited() && self.silent_since.is_some_and(|since| now - since > most)
+        self.silence.is_some_and(|(since, samples)| {
+            // Either shows that it is more than one frozen worker.
+            now - since > most && (self.is_limited() || samples > SAMPLES_A_LINK)
+        })
     }
 
     /// Whether all the links are down, or keep going down. Congested ones would deliver something.
@@ -96,7 +99,7 @@ impl Window {
 
     pub fn observe(&mut self, now: Time, Pong { sent, work, least }: Pong) {
         self.silence_ended = self.is_silent(now).then_some(now).or(self.silence_ended);
-        self.silent_since = None;
+        self.silence = None;
         if let Some((_, left)) = self.in_flight.iter_mut().rfind(|(from, _)| *from <= sent) {
             *left = left.saturating_sub(work);
         }
@@ -141,7 +144,7 @@ impl Window {
     pub fn sent(&mut self, now: Time, work: u32, ping: Option<Ping>) {
         self.work_per_s.add(now, work as f32);
         let Some(ping) = ping else { return };
-        self.silent_since.get_or_insert(now);
+        self.silence.get_or_insert((now, 0)).1 += usize::from(ping.is_sample);
         match self.in_flight.back_mut() {
             Some((from, sum)) if now - *from < ROUND => *sum = sum.saturating_add(work),
             _ => self.in_flight.push_back((now, work)),

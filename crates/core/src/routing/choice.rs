@@ -26,7 +26,8 @@ pub(super) const QUEUE_S: f32 = 0.7;
 /// A worker hands a job back if it would wait this much longer than the router predicted.
 const SURPRISE_S: f32 = 0.4;
 /// A prompt that takes no longer than this to compute is due by its deadline with that included.
-const SMALL_PROMPT_S: f32 = 3.0;
+/// It is 45,000 tokens, at a measured pace that is a little below the nominal one.
+const SMALL_PROMPT_S: f32 = 3.3;
 
 /// Why a request is not placed now.
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -336,9 +336,6 @@ impl Request {
             let more = own.saturating_sub(attempt.own);
             attempt.own += more;
             self.allow(now, more);
-            if !more.is_zero() {
-                self.set_stranded(false);
-            }
         }
         if let Update::Began { .. } | Update::RelayHead { .. } = update {
             // A bridge waits only briefly for a prompt, and has gone on without it.

@@ -83,7 +83,10 @@ impl Request {
         Step { ended: Some(error), action }
     }
 
+    /// Its worker is lost, and so are those of many other jobs. They all look for a worker at once,
+    /// so each must be as choosy as a new one.
     fn displace(&mut self) {
+        self.refusals = 0;
         let priority = &mut self.demands.share.priority;
         if *priority == Priority::Interactive {
             *priority = Priority::Displaced;

@@ -232,6 +232,15 @@ fn a_request_goes_ahead_of_new_work_if_it_lost_its_worker_and_not_if_it_was_hand
 }
 
 #[test]
+fn a_job_that_was_handed_back_twice_is_choosy_again_once_it_has_lost_its_worker() {
+    let mut rig = Rig::new(4);
+    let first = rig.start(Input::Timer).terms.max_wait;
+    rig.start(Input::Update(Update::Refused(at_pace(1.0).into())));
+    assert!(rig.start(Input::Update(Update::Refused(at_pace(1.0).into()))).terms.max_wait > first);
+    assert_eq!(rig.start(Input::LinkLost).terms.max_wait, first);
+}
+
+#[test]
 fn a_silent_job_moves_if_there_is_another_worker_and_is_waited_for_if_not() {
     let mut rig = Rig::new(2);
     let first = rig.start(Input::Timer).slot;
