@@ -81,4 +81,4 @@ and 41% of what it was.
 |---|---|
 | Routine reports every 100 ms, and long jobs at once | None seen: 24 simulated workers sustained the same at 5, 25, 50 and 100 ms. Credit for a new block comes later |
 | Short hashes of 40 bits, and tokens packed to their width | More false matches, which the worker's own keys catch |
-| A short new tail is computed without asking the store | 0.4% more compute on steady traffic. Taken out again: see [the scheduler's record](scheduler.md#what-the-real-runs-then-showed) |
+| A short new tail is computed without asking the store | 0.4% more compute on steady traffic. Taken out again: see [the scheduler's record](scheduler.md#what-the-real-runs-then-showed). It is now done only [while the store is slow](door.md#why-recovery-was-slow) |

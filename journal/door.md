@@ -22,8 +22,8 @@ The waiting design is as it stood at 4a45bba. [The benchmark page](../docs/bench
 | Recovery from starved workers, and from a fivefold burst | 6 and 4 s | 2 and 3 s |
 | The time to a refusal in a lasting shortage, at p90 | 0 to 1.3 s | 1.3 to 3.0 s |
 
-Waiting wins where there is room, which is the common case and the contract's promise. It loses after a long shortage, because what waited
-must still be served. With slow stores the fleet answered nearly everything, 2 to 3 s late, and never saw a growing queue. I kept it.
+Waiting wins where there is room, which is the common case and the contract's promise. It seemed to lose after a long shortage, because what waited
+must still be served, and I accepted that as its price. That was a wrong guess: [three faults](#why-recovery-was-slow) caused the loss, and waiting did not.
 
 ## How long a worker's queue may be
 
@@ -37,7 +37,8 @@ deadline now come last, and a pause of over a second no longer counts as slownes
 ## Telling an overload from a burst
 
 CoDel's test, a queue that has not been empty, would refuse 14 prompts that two engines begin within 7 s. So the test is growth: more requests
-held than let go, in two periods of a second. Every part of that rule came from a failed run.
+held than let go, in two periods of a second. Every part of that rule came from a failed run. The three rows about a woken router
+were guesses, and [have been replaced](#why-recovery-was-slow).
 
 | Rule | What went wrong |
 |---|---|
@@ -88,9 +89,40 @@ New requests now wait until those streams go on or end.
 Two failures end a request, with a 502 that SDKs do not retry. My first version counted an engine's 429 and an engine that had already hung, and so gave that 502 to 98 harmless
 requests when all engines were paused. A bridge now hands back whatever cannot have caused the failure.
 
-## What the 6 s cost
+## Why recovery was slow
 
-A second reader expected mild overloads to be noticed later. In the simulator, on one seed, steady traffic at 147% and 200% of the ceiling was answered at 815 and 792 a second, against 794 and 793.
-A flash crowd and a noisy tenant did not change. A flood of long prompts adds few requests, so only a long hold proves it: the extra wait at p90 went from 0.55 s to 1.38 s, and one other
-tenant's request was refused. I kept the change, because a refusal with room breaks a promise. Two things are untried: comparing the queue's growth in work with the usual work, and having
-a router that wakes tell the others. The second would replace the guess. The allowance is also lost when a request moves from waiting for workers to the line for the window.
+At cfda1f4 most long shortages took 5 to 12 s or more to recover from. A table of each second's waits, sources and refusals showed three causes within minutes.
+The benchmark's single figure of recovery had shown none of them.
+
+1. **Every job waited for the store.** A job asks the store for its new tail, in case an earlier turn put it there, and waited four times the store's delay
+   for the miss. So with slow stores the median request was 2 s late while lanes idled. Routers took those waiting jobs for full queues. A job now waits that
+   long only for blocks that a router credits, and does not ask at all if the store is slower than computing. Slow stores no longer show in the waits.
+2. **A mild overload was never noticed.** It had to hold a request at the door for 6 s. But the wait that a request accepts grows as it is held, so it moves to a
+   worker's queue by 4.3 s at the latest. With workers at half their CPU the median wait reached 5.3 s, and nothing was shed. The simulator had hidden this, since its overloads were large enough to pass the other test.
+3. **Measuring distance erased the growth.** Holds were not counted while the window drained its queues, which it does every 2 s, but their releases were.
+
+The 6 s had been there to outlast the burst of a router that wakes from a pause. I weighed four ways to tell that burst from an overload, and built the last.
+
+| Way | Why not |
+|---|---|
+| More periods of growth | A mild overload's growth is noisy, so the count keeps starting again |
+| No overload while workers' queues shrink | They shrink by the spare capacity, which is less than the noise of one cold prompt on eight workers. They also shrink during shedding |
+| Routers exchange their queues' lengths | Small fleets have no such link, and the simulator would need it too |
+| **The woken router marks its jobs, and workers report that they have some** | It costs a bit in a job and a bit in a report. A router that stalls for a second again and again would put off every router's shedding, and leave only deadlines |
+
+That took out three rules and two constants. Then the order of the line showed. It went by usage, which counts always having a request waiting, so in a shortage all four tenants had the same level.
+The smallest, with 7% of the traffic, lost 29% of its requests after waits of up to 9 s, since it was never blamed and so never shed. These are three runs each, on 20 workers with links of 1.5 times their traffic.
+
+| In a dip of 20 s at the routers | Refusals at p90 | The smallest tenant's refusals, in one run | Carried |
+|---|--:|--:|--:|
+| As it was | 1.5 to 1.8 s | 18% | 0.91 to 0.99 |
+| A tenant in line need not be heavy to be blamed | 1.0 to 1.5 s | 14% | 0.93 to 1.01 |
+| **That, and blamed tenants go last** | 0.25 to 0.5 s | 0 | 0.91 to 0.98 |
+
+Small tenants have more cold prompts, so serving them first can carry less. Straight after two other shortages, nine such dips carried 0.76 to 0.87, against a limit of 0.8.
+Blame also jumped between the two largest tenants each second, because the one that was not blamed was served in full. Each tenant's part now keeps half of the last period's.
+
+A burst of five times the traffic leaves 1.5 s of cold prompts on each worker before it is noticed, and the spare 30% took 6 to 8 s to drain them. They used to be shed only after twice their own length.
+Shedding them after 0.7 s gave 3 to 5 s, and needed no estimate. Half their length gave the same.
+
+**Still missed.** In a dip at the workers, or with their CPUs starved, refusals take 1.1 to 2.7 s at p90 against 1 s. Some of those had been placed, and some belong to a tenant that is only blamed now and then.

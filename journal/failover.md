@@ -59,3 +59,27 @@ Three times now the router guessed what a worker knew, and each guess had a hole
 The independent check then found what waiting for room had cost. A router that was cut off used to answer 503 after 2 s, and its clients went to
 another. Now it held them for 9.3 s, and one long run through bridges failed its limit on service. I read that record as two faults that overlapped,
 and was wrong: the old code passed the same check. A request with no token yet now waits only while there are workers.
+
+## A cold prompt that is refused while the fleet has room
+
+The short fault run sometimes refused one cold prompt of 37,000 tokens, at the same place in its traffic. There the load is about 95% of what seven workers can compute, and one of them then freezes.
+It did not recur in ten runs on machines with enough CPU. So I traced every request that took over 4 s, on machines with too little, and found four ways to lose time. Which of them caused the first failure is not known.
+
+| The trace showed | Change |
+|---|---|
+| The largest tenant's cold prompt got a third of its worker for 8 s, and a hit of the same tenant got nothing. Every lighter tenant may pass a backlogged one, so routers sent the others' jobs there | A job that has aged past its own length is passed only by a tenant with half its usage, or by one that is backlogged too. A third was tried, and made a quiet tenant's long context wait 2.1 s |
+| A frozen router's jobs, which wait for their tokens, showed as 2 s of work for 7 s | They are left out of the worker's report |
+| A job that lost its worker began again as the newest and longest job in a queue, with half its time gone | It goes ahead of new work. It is not called accepted, since then its compute would not count against the ten seconds |
+| A long job saved its blocks once a second, so up to that much was lost | Four times a second |
+
+Long runs of mixed faults then found three more.
+
+- Two prompts of 45,000 tokens lost their workers at the same moment, chose the same new one, and both missed the deadline. One had been handed back twice when it first came, so it accepted any queue that kept its deadline. That limit also left out
+  its own 3 s, because the measured pace made them 3.0001 s. A job that loses its worker is now choosy again.
+- A stranded stream let new requests in as soon as its new worker reported progress, and missed its deadline before the next report. New requests now wait for its tokens.
+- A router took itself for cut off only while its window was closed, which needs twelve samples. One whose links flapped placed too few jobs for that, and answered 429. Silence on two links is now enough.
+
+## A stream whose first token is held back
+
+A token is held back while a stop string may begin in it. The 200 went out at once all the same, so four streams in 1.8 million ended in an error with no text, which no SDK retries.
+Restarting the deadline at the hidden token would have let the client wait 18 s for its first. The 200 now waits for a token that can be sent, and the check's excuse for such streams is gone.

@@ -121,7 +121,7 @@ and one on a starved harness. None of the 12 gave a wrong answer or a block acro
 ## The last check of 7a986ac
 
 A model that wrote none of the product or the harness ran eleven modes, once each, on machines of their own. The figures are on the pages for
-[faults](../docs/benchmarks/faults.md#results) and [congestion](../docs/benchmarks/congestion.md). Six runs held and five did not. The code was frozen, so **none of this is fixed**.
+[faults](../docs/benchmarks/faults.md#results) and [congestion](../docs/benchmarks/congestion.md). Six runs held and five did not. The records of [the door](door.md#why-recovery-was-slow) and of [failover](failover.md#a-cold-prompt-that-is-refused-while-the-fleet-has-room) say what was then changed.
 `--profile full` was not run. With a machine for each run, no wait passed 9.46 s, where 4998ff3's shared machine had given 15 over the limit.
 
 | Finding | How often | What the record shows |
@@ -210,6 +210,11 @@ the counting of a router's short pause, the checks of room and the longer run at
 The short run ended with its traffic off and its stores just restarted, so the last checks had no job to find and searched fresh metrics for secrets. And the test of `check_waking` had lost two cases.
 That commit is the reader's own, and has since had a second reader too. So has the change to `core/src/worker/torture.rs` in 74419b3, which the model that led the work read.
 From f47d342 to 7a986ac the harness gained only the flag `--routers` and a mutant's new target, and no check changed. `five-hogs` and `wait-longer` ask for more than the contract, which would allow a refusal once their load had lasted for 2 s.
+
+Twice more a test failed, and only once was it the test's fault.
+
+- A notice was lost when its HTTP/2 client closed before a write. I took that for a race in the test, and changed the test in ee3b686. A second reader showed that the product was wrong, and fe76ef5 restored the test and fixed the product.
+- The test of a router that restarts beside a hindered worker found no sample that was owed credit, in 1 run of 36. The record showed that every marker lay on the hindered worker or had been evicted. The step now keeps one on a healthy worker.
 
 The other changes up to 4998ff3 follow. Small made-up records in `tests/test_faults.py` lie on both sides of most excuses.
 
