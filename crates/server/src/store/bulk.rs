@@ -2,7 +2,9 @@
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
+use std::time::Duration;
 
+use parking_lot::Condvar;
 use quillpath_core::ShortHash;
 use quillpath_core::store::{Extract, Filed, Layout, Written};
 use quillpath_core::wire::{ChunkName, ChunkRead, ChunkWrite, ToBulk};
@@ -16,6 +18,8 @@ use crate::transfer::DIGEST_BYTES;
 
 /// The unused files that writers leave for each other. The writer's thread deletes them soon.
 const SPARE_FILES: usize = 16;
+/// By now the block before has been evicted, or its link has failed.
+const PARENT_WAIT: Duration = Duration::from_secs(2);
 
 impl Shard {
     pub(super) fn serve_bulk(&self, link: &mut Bulk, request: ToBulk) -> io::Result<()> {
@@ -109,7 +113,8 @@ impl Shard {
         let file = spare.map_or_else(|| self.folder.files.name(bytes), |spare| spare.file);
         let received = if spare.is_none() { self.make_disk(bytes, is_provisional) } else { Ok(()) }
             .and_then(|()| self.folder.files.open_to_write(file))
-            .and_then(|file| link.receive_file(&file, bytes as usize));
+            .and_then(|file| link.receive_file(&file, bytes as usize))
+            .and_then(|()| if is_provisional { Ok(()) } else { self.await_parent(block) });
         self.update(|state| {
             let at = state.arriving.iter().position(|it| *it == owner);
             state.arriving.swap_remove(at.expect("this write is among them"));
@@ -117,6 +122,7 @@ impl Shard {
                 state.pending.unused.push_back(Unused { file, owner });
             }
         });
+        self.arrivals_in(block).notify_all();
         if let Err(ErrorKind::StorageFull | ErrorKind::FileTooLarge) =
             received.as_ref().map_err(io::Error::kind)
         {
@@ -124,6 +130,25 @@ impl Shard {
         }
         // Each writer frees more disk than it takes, so deleting keeps up with any number of them.
         received.and(self.delete_files(2 * bytes as usize, SPARE_FILES)).map(drop)
+    }
+
+    fn arrivals_in(&self, chunk: &ChunkWrite) -> &Condvar {
+        &self.file_arrived[chunk.first.0 as usize % self.file_arrived.len()]
+    }
+
+    /// A chunk's blocks come on several links, and each hangs from the one before it.
+    fn await_parent(&self, block: &ChunkWrite) -> io::Result<()> {
+        let before = &block.keys[..block.keys.len().min(block.skip.into())];
+        let is_lacking = |state: &mut State| state.catalog.count(before) < before.len();
+        if self
+            .arrivals_in(block)
+            .wait_while_for(&mut self.state.lock(), is_lacking, PARENT_WAIT)
+            .timed_out()
+        {
+            self.metrics.dropped_detached.inc();
+            return Err(ErrorKind::TimedOut.into());
+        }
+        Ok(())
     }
 
     /// On a disk that others are filling, the store stops growing.

@@ -48,6 +48,8 @@ pub struct Shard {
     pub(super) settings: Settings,
     pub(super) state: Mutex<State>,
     pub(super) wake_writer: Condvar,
+    /// Chunks share these by their hashes. With only one, each block would wake every writer.
+    pub(super) file_arrived: [Condvar; 64],
     pub(super) folder: Arc<Folder>,
     pub(super) room: Room,
     pub(super) reads: (flume::Sender<Option<ReadTask>>, flume::Receiver<Option<ReadTask>>),
@@ -125,6 +127,7 @@ impl Shard {
                 stopping: false,
             }),
             wake_writer: Condvar::new(),
+            file_arrived: [const { Condvar::new() }; _],
             room,
             reads: flume::bounded(reader::MAX_QUEUED_JOBS),
             metrics: Metrics::new(registry),

@@ -105,7 +105,7 @@ impl Transfer {
         chunks.iter().enumerate().map(located).collect()
     }
 
-    pub(super) fn question(&self, chain: &Chain, chunks: &[Range<usize>], why: Purpose) -> ToBulk {
+    fn question(&self, chain: &Chain, chunks: &[Range<usize>], why: Purpose) -> ToBulk {
         let name = |it: &Range<usize>| ChunkName::Keys(chain.names(it.end - 1, self.sealer.id));
         let offer = |label| {
             ToBulk::Offer(chunks.iter().map(|it| ChunkOffer { name: name(it), label }).collect())
@@ -124,6 +124,6 @@ impl Transfer {
 }
 
 /// The block at which a store's count of a chunk's `keys` ends.
-pub(super) fn held_to(chain: &Chain, chunk: &Range<usize>, keys: u8) -> usize {
+fn held_to(chain: &Chain, chunk: &Range<usize>, keys: u8) -> usize {
     chain.layout.chunk_start(chunk.start) + usize::from(keys) / chain.layout.keys_per_block()
 }

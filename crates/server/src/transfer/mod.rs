@@ -12,21 +12,23 @@ mod speed;
 mod tests;
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
 
+use foldhash::HashMap;
 use quillpath_core::store::Chain;
 use quillpath_core::wire::{Member, ToBulk};
 use tokio::sync::watch;
 
-use self::locate::{Located, Purpose, held_to, leading};
+use self::locate::{Located, Purpose, leading};
 pub use self::seal::DIGEST_BYTES;
 use self::seal::Sealer;
 pub use self::serve::{Ask, Loan, Source};
 pub use self::speed::Path;
 use self::speed::Speeds;
-use crate::link::{Bulk, BulkPool, Network};
+use crate::link::{BulkPool, Network};
 
 /// The links that one call uses side by side, unless it needs more to reach every store.
 const STREAMS: usize = 8;
@@ -107,40 +109,35 @@ impl Transfer {
     pub fn write(&self, chain: &Chain, from: usize, blocks: &[&[u8]], deadline: Instant) -> usize {
         assert!(blocks.iter().all(|it| it.len() == chain.layout.block_bytes()));
         let (began, wanted) = (Instant::now(), from..from + blocks.len());
-        let found = self.locate(chain, (wanted, 0), Purpose::Write, halfway_to(deadline));
-        let held: usize = found.iter().map(|it| it.held().len()).sum();
+        let locate = |deadline| self.locate(chain, (wanted.clone(), 0), Purpose::Write, deadline);
+        let count = |found: &[Located]| found.iter().map(|it| it.held().len()).sum();
+        let (found, block_bytes) = (locate(halfway_to(deadline)), chain.layout.block_bytes());
+        // A store holds a block back until the one before it has come, which small ones are not worth.
+        let step = if block_bytes < STREAM_BYTES { usize::MAX } else { 1 };
         let lacks = |it: &&Located| it.held_to.is_some_and(|end| it.wanted.contains(&end));
-        let (due, next): (Vec<_>, _) = (found.iter().filter(lacks).collect(), AtomicUsize::new(0));
-        let write = |chunk: &Located| {
-            let send = |link: &mut Bulk| self.send_chunk(link, chain, chunk, (from, blocks));
-            self.links.with_link(&chunk.store.address, deadline, send).unwrap_or(0)
+        let parts = found.iter().filter(lacks).flat_map(|chunk| {
+            let Range { start, end } = chunk.held().end..chunk.wanted.end;
+            (start..end).step_by(step).map(move |at| (&chunk.store, at..at + step.min(end - at)))
+        });
+        let stream = |(store, parts): (&Member, Vec<Range<usize>>)| {
+            self.links.with_link(&store.address, deadline, |link| {
+                for at in parts.into_iter().flatten() {
+                    let (block, record_bytes) =
+                        (chain.write(at, self.sealer.id), record_bytes(chain));
+                    link.send(&ToBulk::Write { block, record_bytes, is_provisional: false })?;
+                    self.sealer.send(link, (chain, chain.keys[at]), blocks[at - from], || true)?;
+                }
+                link.flush()
+            })
         };
-        let stream = |_| -> usize {
-            std::iter::from_fn(|| due.get(next.fetch_add(1, Relaxed)).copied()).map(write).sum()
-        };
-        let added: usize = in_parallel(0..due.len().min(STREAMS), stream).into_iter().sum();
-        self.speeds.note(Path::StoreWrite, added * chain.layout.block_bytes(), began.elapsed());
-        held + added
-    }
-
-    /// One link takes a whole chunk, so that each block arrives after the one that it hangs from.
-    /// Returns how many blocks the store has gained.
-    fn send_chunk(
-        &self,
-        link: &mut Bulk,
-        chain: &Chain,
-        chunk: &Located,
-        (from, blocks): (usize, &[&[u8]]),
-    ) -> io::Result<usize> {
-        let (lacking, record_bytes) = (chunk.held().end..chunk.wanted.end, record_bytes(chain));
-        for at in lacking.clone() {
-            let block = chain.write(at, self.sealer.id);
-            link.send(&ToBulk::Write { block, record_bytes, is_provisional: false })?;
-            self.sealer.send(link, (chain, chain.keys[at]), blocks[at - from], || true)?;
+        let before = count(&found);
+        if in_parallel(streams(parts, |part| part.len() * block_bytes), stream).is_empty() {
+            return before;
         }
-        link.send(&self.question(chain, std::slice::from_ref(&lacking), Purpose::Write))?;
-        let keys = link.receive::<Vec<u8>>()?.first().copied().unwrap_or(0);
-        Ok(held_to(chain, &lacking, keys).clamp(lacking.start, lacking.end) - lacking.start)
+        let after = count(&locate(deadline));
+        let added = after.saturating_sub(before) * block_bytes;
+        self.speeds.note(Path::StoreWrite, added, began.elapsed());
+        after
     }
 
     /// Fills `into` with the chain's blocks from block `from` on, as far as it can.
@@ -155,30 +152,19 @@ impl Transfer {
         let (began, block_bytes) = (Instant::now(), chain.layout.block_bytes());
         assert!(into.iter().all(|it| it.len() == block_bytes));
         let wanted = from..chain.keys.len().min(from + into.len());
-        let mut slots = wanted.clone().zip(into.iter_mut().map(|it| &mut **it));
-        let mut shares: Vec<(Member, Vec<Slot>)> = Vec::new();
-        if let Holder::Peer(peer) = holder {
-            shares.push((peer.clone(), slots.collect()));
-        } else {
-            let found =
-                self.locate(chain, (wanted, usize::MAX), Purpose::Read, halfway_to(deadline));
-            for chunk in leading(&found) {
-                let slots = slots.by_ref().take(chunk.held().len());
-                match shares.iter_mut().find(|(store, _)| *store == chunk.store) {
-                    Some((_, share)) => share.extend(slots),
-                    None => shares.push((chunk.store.clone(), slots.collect())),
-                }
+        let slots = wanted.clone().zip(into.iter_mut().map(|it| &mut **it));
+        let found;
+        let nodes: Vec<&Member> = match holder {
+            Holder::Peer(peer) => vec![peer; wanted.len()],
+            Holder::Stores => {
+                found =
+                    self.locate(chain, (wanted, usize::MAX), Purpose::Read, halfway_to(deadline));
+                leading(&found).iter().flat_map(|it| it.held().map(|_| &it.store)).collect()
             }
-        }
-        let end = AtomicUsize::new(from + shares.iter().map(|it| it.1.len()).sum::<usize>());
-        let most = STREAMS.div_ceil(shares.len().max(1));
-        let streams = shares.into_iter().flat_map(|(node, slots)| {
-            let streams = (slots.len() * block_bytes).div_ceil(STREAM_BYTES).min(most);
-            deal(slots, streams).map(move |slots| (node.clone(), slots))
-        });
-        let stream = |(node, slots): (Member, Vec<Slot>)| {
-            self.read_stream(holder, &node, chain, slots, &end, deadline)
         };
+        let end = AtomicUsize::new(from + nodes.len());
+        let streams = streams(nodes.into_iter().zip(slots), |_| block_bytes);
+        let stream = |(node, slots)| self.read_stream(holder, node, chain, slots, &end, deadline);
         let is_damaged = in_parallel(streams, stream).contains(&true);
         let blocks = end.into_inner() - from;
         let path = if let Holder::Stores = holder { Path::StoreRead } else { Path::PeerRead };
@@ -253,13 +239,23 @@ pub fn halfway_to(deadline: Instant) -> Instant {
     deadline - deadline.saturating_duration_since(Instant::now()) / 2
 }
 
-/// Deals `items` out in turn, so that the leading ones arrive first. No hand is empty.
-fn deal<T>(items: Vec<T>, hands: usize) -> impl Iterator<Item = Vec<T>> {
-    let mut dealt: Vec<Vec<T>> = (0..hands.min(items.len())).map(|_| Vec::new()).collect();
-    for (at, item) in items.into_iter().enumerate() {
-        dealt[at % hands].push(item);
+/// Deals each node's items to its streams in turn, so that the leading ones arrive first.
+fn streams<'a, T>(
+    items: impl Iterator<Item = (&'a Member, T)>,
+    bytes: impl Fn(&T) -> usize,
+) -> Vec<(&'a Member, Vec<T>)> {
+    let mut by_node: HashMap<_, Vec<T>> = HashMap::default();
+    items.for_each(|(node, item)| by_node.entry(node).or_default().push(item));
+    let (most, mut streams) = (STREAMS.div_ceil(by_node.len().max(1)), Vec::new());
+    for (node, items) in by_node {
+        let worth = items.iter().map(&bytes).sum::<usize>().div_ceil(STREAM_BYTES);
+        let (first, count) = (streams.len(), worth.min(most).min(items.len()));
+        streams.resize_with(first + count, || (node, Vec::new()));
+        for (at, item) in items.into_iter().enumerate() {
+            streams[first + at % count].1.push(item);
+        }
     }
-    dealt.into_iter()
+    streams
 }
 
 /// The first item runs on this thread, and each of the others on its own.

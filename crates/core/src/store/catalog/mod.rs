@@ -450,8 +450,7 @@ impl Catalog {
         let mut ranges: Vec<Range<usize>> = Vec::new();
         for (chunk, keys) in prompt.chunks(CHUNK_BLOCKS).enumerate() {
             let start = chunk * CHUNK_BLOCKS;
-            let logged = blocks_in(&self.path_of_keys(&ShortKey::of(keys)));
-            let end = start + logged.max(self.count_filed(keys));
+            let end = start + self.count(&ShortKey::of(keys)).max(self.count_filed(keys));
             match ranges.last_mut() {
                 Some(last) if last.end == start => last.end = end,
                 _ if start < end => ranges.push(start..end),
@@ -478,7 +477,12 @@ impl Catalog {
         })
     }
 
-    /// The runs that hold a chunk's leading blocks.
+    /// How many leading blocks of a chunk are held.
+    pub fn count(&self, keys: &[ShortKey]) -> usize {
+        blocks_in(&self.path_of_keys(keys))
+    }
+
+    /// The runs that hold them.
     pub fn locate(&self, name: &ChunkName) -> Vec<Extract> {
         self.extracts(&self.path(name), 0)
     }

@@ -36,6 +36,21 @@ fn blocks_come_back_from_stores_and_peers_with_and_without_tls() {
 }
 
 #[test]
+fn large_blocks_of_one_chunk_may_come_on_many_links() {
+    let rig = Rig::new();
+    let (_store, client) = (rig.store("a", 200), rig.client());
+    let layout = Layout::new(b"", 16, STREAM_BYTES + 1).unwrap();
+    let blocks = Chain::of_prompt(layout, chain("t", 0, 0, 0).label, &prompt(1, 1, 5));
+    let sent: Vec<_> = (0..40).map(|at| vec![at; layout.block_bytes()]).collect();
+    let slices: Vec<_> = sent.iter().map(Vec::as_slice).collect();
+    assert_eq!(client.write(&blocks, 0, &slices, patiently()), 40);
+    let mut got = vec![vec![99; layout.block_bytes()]; 40];
+    let mut slots: Vec<_> = got.iter_mut().map(Vec::as_mut_slice).collect();
+    assert_eq!(client.read(Holder::Stores, &blocks, 0, &mut slots, patiently()).blocks(), 40);
+    assert!(got == sent);
+}
+
+#[test]
 fn routers_hear_of_the_same_chunks_as_for_stand_ins_also_after_a_restart() {
     let (rig, keys) = (Rig::new(), prompt(1, 1, 20));
     let mut store = rig.store("a", 100);
