@@ -109,12 +109,13 @@ def up(
     tenants: Mapping[str, str] | None = None,
     program: str | None = None,
     unpack: Path | None = None,
+    parent: str | None = None,
 ) -> Iterator[Cluster]:
     """Runs a cluster on free ports in a temporary folder, which starts as the archive `unpack`.
 
-    `tenants` maps names to keys.
+    `tenants` maps names to keys, and `parent` is where the folder is made.
     """
-    with tempfile.TemporaryDirectory(prefix="quillpath-") as name:
+    with tempfile.TemporaryDirectory(prefix="quillpath-", dir=parent) as name:
         folder = Path(name)
         if unpack:
             shutil.unpack_archive(unpack, folder)

@@ -1,4 +1,4 @@
-"""Installs other routers from their registries, under target/peers."""
+"""Installs other routers and caches from their registries, under target/peers."""
 
 import shutil
 import subprocess
@@ -15,10 +15,20 @@ PYTHON_PEERS = {
     "vllm-router-0.2": ["vllm-router==0.2.0"],
     # Its full dependencies include whole engines.
     "dynamo": [f"ai-dynamo-runtime==1.6.1 {DYNAMO_NEEDS}", "--no-deps ai-dynamo==1.6.1"],
+    "mooncake": ["mooncake-transfer-engine-non-cuda==0.3.13.post1"],
+    "lmcache": ["--no-deps lmcache==0.5.7.post1"],
     "hub": ["huggingface_hub"],
     "uv": ["uv"],
 }
-DEBIAN_PEERS = {"nginx": ("nginx", "usr/sbin/nginx"), "etcd": ("etcd-server", "usr/bin/etcd")}
+DEBIAN_PEERS = {
+    "nginx": ("nginx", "usr/sbin/nginx"),
+    "etcd": ("etcd-server", "usr/bin/etcd"),
+    "redis-server": ("redis-server redis-tools", "usr/bin/redis-server"),
+}
+DEBIAN_LIBRARIES = {
+    "mooncake": "libibverbs1 libnl-3-200 libnl-route-3-200",
+    "redis": "libatomic1 libjemalloc2 liblzf1",
+}
 
 
 def python(name: str) -> Path:
@@ -42,10 +52,23 @@ def program(name: str) -> Path:
     package, path = DEBIAN_PEERS[name]
     folder = FOLDER / name
     if not (folder / path).exists():
-        folder.mkdir(parents=True, exist_ok=True)
-        subprocess.run(["apt-get", "download", "-qq", package], cwd=folder, check=True)
-        subprocess.run(["dpkg", "--extract", next(folder.glob("*.deb")), folder], check=True)
+        unpack(package, folder)
     return folder / path
+
+
+def libraries(name: str) -> str:
+    """An LD_LIBRARY_PATH with one set of DEBIAN_LIBRARIES."""
+    folder = FOLDER / f"{name}-libraries"
+    if not (folder / "usr").exists():
+        unpack(DEBIAN_LIBRARIES[name], folder)
+    return ":".join(map(str, folder.glob("**/lib/*-linux-gnu")))
+
+
+def unpack(packages: str, folder: Path) -> None:
+    folder.mkdir(parents=True, exist_ok=True)
+    subprocess.run(["apt-get", "download", "-qq", *packages.split()], cwd=folder, check=True)
+    for package in folder.glob("*.deb"):
+        subprocess.run(["dpkg", "--extract", package, folder], check=True)
 
 
 def tokenizer(model: str) -> Path:
