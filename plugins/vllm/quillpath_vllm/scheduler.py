@@ -8,7 +8,7 @@ has verified, so vLLM hears of a hit only when the load can no longer fail. Or i
 import time
 from collections.abc import Mapping
 from dataclasses import asdict, dataclass, field
-from typing import Any
+from typing import Any, cast
 
 from .link import Link
 from .staging import Description
@@ -240,7 +240,7 @@ class Scheduler:
                         it.open_saves -= 1
                 case {"offer": {"request": name, **offer}}:
                     if (it := self.open.get(name)) and not it.has_begun:
-                        it.offer = Offer(**offer)
+                        it.offer = Offer(**cast(dict[str, Any], offer))
                     else:
                         self.link.send("done", lease=offer["lease"], blocks=0)
 
