@@ -13,6 +13,8 @@ from pathlib import Path
 
 import check_answers
 import cluster
+import engines
+import flood
 from client import Client
 from hogs import LONGEST_ANSWER, Hog
 from prompts import BLOCK, Segment, vocabulary
@@ -39,22 +41,29 @@ class Bench:
     """The tokens of each of the quiet tenant's openings."""
     quiet_rate: float
     """Its requests a second, for each worker."""
+    head_start: float
+    """The seconds for which the flood runs before the quiet tenant is timed."""
     blocks: int
+    is_bridged: bool
+    """Each worker is a bridge and a batching engine, which keeps its own paces."""
 
     @contextlib.asynccontextmanager
     async def fleet(self, workers: int, speed: float, decode: float) -> AsyncIterator[Client]:
         """`decode` is each answer's tokens a second, or 0 if decoding is free."""
-        flags = ["--routers=2", f"--workers={workers}", "--profile=light", f"--speed={speed}"]
+        flags = ["--workers=0", "--stores=0"] if self.is_bridged else [f"--workers={workers}"]
+        flags += ["--routers=2", "--profile=light", f"--speed={speed}"]
         flags += [f"--blocks-per-worker={self.blocks}", "--log=warn", *self.flags]
         flags += [f"--decode-tokens-per-s={decode / speed}"] if decode else []
         keys = {name: f"sk-{name}" for name in ["quiet", *(f"hog{n}" for n in range(self.busy))]}
-        with cluster.up(*flags, tenants=keys, program=self.program) as up:
+        with (
+            cluster.up(*flags, tenants=keys, program=self.program) as up,
+            engines.bridged(up, self.program, workers * self.is_bridged, self.blocks),
+        ):
             shared = {"model": "stand-in", **await vocabulary(up.routers[0].url, keys["quiet"])}
             recorder = Recorder(self.folder)
             facts = {"profile": "light", "speed": speed, "decode": decode / speed}
-            recorder.write(
-                "setup", at=time.time(), own_fleet=True, bridged=False, **facts, **shared
-            )
+            facts |= {"own_fleet": True, "bridged": self.is_bridged}
+            recorder.write("setup", at=time.time(), **facts, **shared)
             routers = {router.name: router.url for router in up.routers}
             shared |= {"routers": routers, "keys": keys, "folder": str(self.folder)}
             yield Client(recorder, shared)
@@ -62,6 +71,10 @@ class Bench:
     def judge(self) -> tuple[list[Row], list[str]]:
         """Every request, and the breaches of the promises on answers and waits."""
         record, verdict = Record([self.folder]), Verdict()
+        for attempt in (it for request in record.requests for it in request["attempts"]):
+            # An engine's event may hold several tokens, and all of them have to be recomputed.
+            if self.is_bridged and attempt["end"] == "left":
+                attempt["events"] = len(attempt["text"]) // check_answers.TOKEN_CHARACTERS
         check_answers.check(record, verdict)
         found = verdict.breaches
         return record.requests, [b for topic in found if topic != "service" for b in found[topic]]
@@ -98,6 +111,7 @@ WORST = {
     "long-prompts": Worst(30_000, overload=4, connections=8),
     "huge-prompts": Worst(200_000, overload=4, connections=3),
     "tiny-prompts": Worst(50, overload=1.5, connections=64),
+    "full-seats": Worst(100, 0.2, 3 * engines.SEATS, max_tokens=400),
     "long-answers": Worst(16_000, 2, 80, LONGEST_ANSWER, speed=5),
     "unread-streams": Worst(2_000, 1, 500, LONGEST_ANSWER, reads=False, speed=5, decode=0),
 }
@@ -106,6 +120,7 @@ HOG_PROCESSES = 2
 
 async def send_quietly(bench: Bench, client: Client, openings: list[list[Segment]]) -> None:
     """An editor's traffic: a known opening, now and then a new file, and a fresh question."""
+    await asyncio.sleep(bench.head_start)
     rng, due, end = random.Random(bench.seed), time.time(), time.time() + bench.seconds
     async with asyncio.TaskGroup() as tasks:
         while (due := due + rng.expovariate(bench.quiet_rate * bench.workers)) < end:
@@ -116,8 +131,8 @@ async def send_quietly(bench: Bench, client: Client, openings: list[list[Segment
 
 
 async def quiet_tenant(worst: Worst | None, is_open: bool, bench: Bench) -> Row:
-    speed, decode = (worst.speed, worst.decode) if worst else (1, 50)
-    pace = COMPUTE_PACE * speed
+    speed, decode = (worst.speed, worst.decode) if worst and not bench.is_bridged else (1, 50)
+    pace, seconds = COMPUTE_PACE * speed, bench.head_start + bench.seconds
     async with bench.fleet(bench.workers, speed, decode) as client:
         files = (bench.context - SYSTEM_TOKENS) // BLOCK * BLOCK
         openings = [[("system", SYSTEM_TOKENS), (f"repository/{n}", files)] for n in range(4)]
@@ -127,13 +142,15 @@ async def quiet_tenant(worst: Worst | None, is_open: bool, bench: Bench) -> Row:
         hogs = []
         if worst:
             parts = max(HOG_PROCESSES, bench.busy)
-            hog = Hog("", bench.seconds, worst.tokens, worst.max_tokens, worst.reads)
+            hog = Hog("", seconds, worst.tokens, worst.max_tokens, worst.reads)
             if is_open:
                 hog.rate = worst.overload * bench.workers * pace / worst.tokens / parts
             else:
                 hog.connections = math.ceil(worst.connections * bench.workers / parts)
             each = [replace(hog, tenant=f"hog{n % bench.busy}") for n in range(parts)]
-            hogs = [hog.run(client.settings) for hog in each]
+            hogs = [
+                flood.run(each[n::HOG_PROCESSES], client.settings) for n in range(HOG_PROCESSES)
+            ]
         await asyncio.gather(send_quietly(bench, client, openings), *hogs)
 
     requests, breaches = bench.judge()
@@ -147,7 +164,7 @@ async def quiet_tenant(worst: Worst | None, is_open: bool, bench: Bench) -> Row:
     ]
     statuses = Counter(r["attempts"][-1].get("status") for r in requests if "is_hog" in r)
     served = (r for r in requests[len(openings) :] if r["attempts"][-1].get("status") == 200)
-    used = sum(r["segments"][-1][1] for r in served) / bench.seconds / bench.workers / pace
+    used = sum(r["segments"][-1][1] for r in served) / seconds / bench.workers / pace
     row: Row = {"requests": len(quiet), "refused": waits.count(math.inf), "breaches": breaches}
     row |= {f"p{n}_ms": percentile(waits, n / 100) for n in (50, 90, 99)}
     row |= {"hog_accepted": statuses[200], "hog_refused": statuses[429] + statuses[503]}
