@@ -23,7 +23,7 @@ use slab::Slab;
 
 pub use self::link::{LinkDelay, Pong};
 pub use self::overload::Overload;
-use self::shares::Shares;
+use self::shares::{Shares, Since};
 pub use self::window::Network;
 use self::window::Window;
 use crate::scheduler::{Priority, SHORT_TOKENS, Standing};
@@ -63,6 +63,7 @@ type Place = (Priority, bool, u32, Reverse<Time>, usize);
 struct Entry {
     tenant: TenantTag,
     arrived: Time,
+    began: Option<Time>,
     /// Whether it is a long job, for as long as it has no first token.
     waits_as: Option<bool>,
     is_charged: bool,
@@ -120,6 +121,7 @@ impl Door {
             let entry = Entry {
                 tenant,
                 arrived,
+                began: None,
                 waits_as,
                 is_charged,
                 held,
@@ -330,6 +332,16 @@ impl Ticket {
         entry.is_called
     }
 
+    /// Notes that the request has a seat, and keeps it until it ends.
+    pub fn seated(&self, now: Time) {
+        self.door.at(now, |State { entries, shares, .. }| {
+            let Entry { tenant, began, .. } = &mut entries[self.key];
+            if began.is_none() {
+                shares.begin(*began.insert(now), *tenant, self.weight, Since::FirstToken);
+            }
+        });
+    }
+
     /// The request's first token has come. It would have needed `unavoidable` with no queue at all,
     /// and that says nothing of its tenant.
     pub fn served(&self, now: Time, unavoidable: Duration) {
@@ -341,6 +353,7 @@ impl Ticket {
             }
             state.end_wait(self.key);
         });
+        self.seated(now);
     }
 }
 
@@ -353,7 +366,9 @@ impl Drop for Ticket {
             state.call();
         }
         state.release(self.key);
-        let Entry { tenant, arrived, .. } = state.entries.remove(self.key);
-        state.shares.close(tenant, self.weight, arrived);
+        let Entry { tenant, arrived, began, .. } = state.entries.remove(self.key);
+        began
+            .inspect(|&it| state.shares.end(state.now, tenant, self.weight, Since::FirstToken, it));
+        state.shares.end(state.now, tenant, self.weight, Since::Arrival, arrived);
     }
 }

@@ -2,7 +2,7 @@
 
 use foldhash::HashMap;
 
-use crate::scheduler::Standing;
+use crate::scheduler::{Answers, Standing};
 use crate::{TenantTag, Time};
 
 /// The time constant with which a flood is noticed, and forgiven.
@@ -22,17 +22,33 @@ struct Class {
     in_service: f32,
 }
 
+/// The two times from which a request holds something until it ends.
+#[derive(Clone, Copy)]
+pub(super) enum Since {
+    /// Memory and a place in a queue.
+    Arrival,
+    /// A seat.
+    FirstToken,
+}
+
 /// The sum of some requests' ages, each over its tenant's weight.
 #[derive(Clone, Copy, Default)]
 struct Ages {
+    /// The requests of one tenant, or else the tenants that have any.
+    count: u32,
     rate: f64,
     offset: f64,
 }
 
 impl Ages {
-    fn add(&mut self, arrived: Time, rate: f32) {
+    fn add(&mut self, count: i32, since: Time, rate: f32) {
+        self.count = self.count.strict_add_signed(count);
         self.rate += f64::from(rate);
-        self.offset += f64::from(rate) * (arrived - Time::ZERO).as_secs_f64();
+        self.offset += f64::from(rate) * (since - Time::ZERO).as_secs_f64();
+        // Starting afresh keeps rounding errors from adding up.
+        if self.count == 0 {
+            *self = Self::default();
+        }
     }
 
     fn at(self, now: Time) -> f64 {
@@ -45,18 +61,17 @@ struct Account {
     weight: f32,
     at: Time,
     classes: [Class; 2],
-    open: u32,
     /// Its long jobs that are being held at the door.
     held_long: u32,
-    ages: Ages,
+    ages: [Ages; 2],
+    /// How long its answers last, so that it is not taken for a quiet tenant while it has no seat.
+    answer_s: Option<f32>,
 }
 
 #[derive(Default)]
 pub(super) struct Shares {
     accounts: HashMap<TenantTag, Account>,
-    /// The tenants that have a request open, and the ages of all those requests.
-    present: u32,
-    ages: Ages,
+    ages: [Ages; 2],
 }
 
 impl Shares {
@@ -77,25 +92,31 @@ impl Shares {
         // Without a tenants file there is no end to their number.
         if self.accounts.len() == self.accounts.capacity() {
             self.accounts.retain(|_, it| {
-                it.open > 0 || (now - it.at).as_secs_f32() < 5.0 * Standing::MEMORY_S
+                it.ages[0].count > 0 || (now - it.at).as_secs_f32() < 5.0 * Standing::MEMORY_S
             });
             self.accounts.reserve(self.accounts.len());
         }
-        let account = self.account(now, tenant);
-        (account.open, account.weight) = (account.open + 1, weight);
-        account.ages.add(now, 1.0 / weight);
-        self.present += u32::from(account.open == 1);
-        self.ages.add(now, 1.0 / weight);
+        self.account(now, tenant).weight = weight;
+        self.begin(now, tenant, weight, Since::Arrival);
     }
 
-    pub fn close(&mut self, tenant: TenantTag, weight: f32, arrived: Time) {
-        let account = self.accounts.get_mut(&tenant).expect("it is kept while a request is open");
-        account.open -= 1;
-        self.present -= u32::from(account.open == 0);
-        // Starting afresh keeps rounding errors from adding up.
-        for (ages, open) in [(&mut account.ages, account.open), (&mut self.ages, self.present)] {
-            if open == 0 { *ages = Ages::default() } else { ages.add(arrived, -1.0 / weight) }
+    pub fn begin(&mut self, now: Time, tenant: TenantTag, weight: f32, since: Since) {
+        let own = &mut self.account(now, tenant).ages[since as usize];
+        own.add(1, now, 1.0 / weight);
+        let is_first = own.count == 1;
+        self.ages[since as usize].add(is_first.into(), now, 1.0 / weight);
+    }
+
+    pub fn end(&mut self, now: Time, tenant: TenantTag, weight: f32, since: Since, began: Time) {
+        let account = self.account(now, tenant);
+        if let Since::FirstToken = since {
+            let seconds = (now - began).as_secs_f32();
+            account.answer_s = Some(seconds.midpoint(account.answer_s.unwrap_or(seconds)));
         }
+        let own = &mut account.ages[since as usize];
+        own.add(-1, began, -1.0 / weight);
+        let was_last = own.count == 0;
+        self.ages[since as usize].add(-i32::from(was_last), began, -1.0 / weight);
     }
 
     pub fn begin_wait(&mut self, now: Time, tenant: TenantTag, is_long: bool) {
@@ -126,21 +147,29 @@ impl Shares {
     /// The usage that counts against a short job or a long one, and whether the tenant is heavy.
     ///
     /// Heavy is half of the mean in open requests, weighed by their ages. So a lone tenant is
-    /// heavy, as are fifty that are alike, and one whose requests soon end is not.
+    /// heavy, as are fifty that are alike, and one whose requests soon end is not. Answers last by the
+    /// same measure, taken from their first tokens, if that comes to a second.
     pub fn standing(&mut self, now: Time, tenant: TenantTag, is_long: bool) -> Standing {
-        let mean = self.ages.at(now) / f64::from(self.present.max(1));
+        let half_mean = self.ages.map(|it| it.at(now) / f64::from(2 * it.count.max(1)) - 1e-6);
         let account = self.account(now, tenant);
         let classes = account.classes[..=usize::from(is_long)].iter();
-        let waiting = classes.clone().fold(0.0, |most, it| it.mean_waiting.max(most));
+        let queued = classes.clone().map(|it| it.mean_waiting - it.in_service).fold(0.0, f32::max);
         let served_s: f32 = classes.map(|it| it.served_s).sum();
         let own = account.classes[usize::from(is_long)];
         // The means take seconds to show a tenant that has just filled every worker.
         let overflows = is_long && account.held_long >= (own.waiting / 3).max(3);
+        let seated_s = |each: f32| account.ages[1].at(now) + f64::from(each / account.weight);
+        let answers = match account.answer_s {
+            Some(each) if seated_s(each) < half_mean[1].max(1.0) => Answers::Brief,
+            None if account.ages[0].count <= 1 => Answers::Unknown,
+            _ => Answers::Lasting,
+        };
         Standing {
-            usage: served_s / account.weight + Standing::ALWAYS_WAITING_S * waiting.min(1.0),
+            usage: served_s / account.weight + Standing::ALWAYS_WAITING_S * queued.min(1.0),
             is_backlogged: overflows
                 || own.mean_waiting > BACKLOGGED_SLOWDOWN[usize::from(is_long)] * own.in_service,
-            is_heavy: 2.0 * account.ages.at(now) >= mean - 1e-6,
+            is_heavy: account.ages[0].at(now) >= half_mean[0],
+            answers,
             ..Standing::default()
         }
     }

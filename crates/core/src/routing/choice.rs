@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::endpoints::{Endpoint, Unacknowledged};
+use super::score::JOINING_S;
 use super::survey::Survey;
 use super::{Candidate, Common, Pool, Query, Route};
 use crate::admission::{Network, Ticket};
@@ -16,10 +17,9 @@ use crate::wire::{InFlightPrefix, Load, Plan, Rank, Terms};
 use crate::{BLOCK_TOKENS, CHUNK_BLOCKS, TenantTag, Time};
 
 /// The other workers that are looked at for a short job and for a long one. Only long jobs are
-/// worth a wide search, and a sample keeps routers from all picking the same worker.
+/// worth a wide search, and a sample keeps routers from all picking the same worker. A wide sample
+/// is cut down to the size of a small one before it is weighed in full.
 const SAMPLES: [usize; 2] = [4, 96];
-/// Of that sample, so many of the least busy are weighed in full.
-const SHORTLIST: usize = 4;
 /// A new request is sent to wait at a worker for this long, beyond the time of its own service. What
 /// would wait longer stays at the door, so an overload leaves little at workers to drain.
 pub(super) const QUEUE_S: f32 = 0.7;
@@ -94,8 +94,6 @@ struct Choice<'a> {
     query: &'a Query<'a>,
     survey: Survey,
     search: Search<'a>,
-    /// Workers keep handing the job back, so even a short one is worth a wide search.
-    is_hard: bool,
     slots: Arc<Vec<Slot>>,
     rng: fastrand::Rng,
 }
@@ -107,7 +105,7 @@ impl Pool {
             (rng.fork(), Arc::clone(slots))
         };
         let survey = self.survey(query, search.rank, rng.u64(..));
-        Choice { pool: self, query, survey, search, is_hard: !search.is_choosy, slots, rng }
+        Choice { pool: self, query, survey, search, slots, rng }
     }
 
     /// Places a request on a worker that is wanted, and counts it there until that reports again.
@@ -208,11 +206,14 @@ impl Choice<'_> {
         }
         candidates.retain(|it| it.estimate.has_room && is_wanted(it));
         let memory = pool.common.lock().memory;
+        let first_new = query.keys.get(self.survey.store_to as usize).map(|key| key.short_hash());
         for it in &mut candidates {
             let penalty = |to: &Endpoint| {
+                let joins = first_new.is_some_and(|it| to.load.next_blocks.contains(&it));
                 Some(
                     network.penalty_s(query.now, &to.delay, it.tokens)
-                        + memory.penalty_s(it, &to.load),
+                        + memory.penalty_s(it, &to.load)
+                        - if joins { JOINING_S } else { 0.0 },
                 )
             };
             it.score += pool.endpoints.read(it.slot, penalty).unwrap_or(0.0);
@@ -242,8 +243,7 @@ impl Choice<'_> {
     /// The holders, the producers, and the least busy of a sample of the rest.
     fn candidates(&mut self) -> Vec<Candidate> {
         let own = self.survey.holders.first().map_or(0, |&(_, held)| held);
-        let is_thorough =
-            self.query.tokens as u32 - own * BLOCK_TOKENS as u32 >= SHORT_TOKENS || self.is_hard;
+        let is_thorough = self.query.tokens as u32 - own * BLOCK_TOKENS as u32 >= SHORT_TOKENS;
         let sample = shortlist(self.sample().take(SAMPLES[usize::from(is_thorough)]));
         let mut workers = self.survey.holders.clone();
         for other in self.survey.producers.iter().map(|producer| (producer.slot, 0)).chain(sample) {
@@ -366,5 +366,5 @@ impl Choice<'_> {
 fn shortlist<I: Iterator<Item = Candidate>>(sample: I) -> std::vec::IntoIter<(Slot, u32)> {
     let mut sample: Vec<_> = sample.map(|it| (it.is_suspect, it.score, it.slot)).collect();
     sample.sort_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
-    Vec::from_iter(sample.into_iter().take(SHORTLIST).map(|(.., slot)| (slot, 0))).into_iter()
+    Vec::from_iter(sample.into_iter().take(SAMPLES[0]).map(|(.., slot)| (slot, 0))).into_iter()
 }

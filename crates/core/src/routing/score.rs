@@ -18,9 +18,12 @@ const FULL_S: f32 = 2.0;
 /// a session that leaves one without its blocks is computed again, which holds up the next engine's
 /// sessions until they leave too.
 pub(super) const COMPUTE_WEIGHT: f32 = 3.0;
-/// A turn that moves is hidden from its session's next one until it has been computed and reported,
-/// and that turn then computes it again. So it moves only to a queue so many times shorter.
-const MOVING: f32 = 4.0;
+/// A job that has to copy pays for the copy and for the queue that it joins so many times. The link's
+/// other users lose that time too, and sessions that moved for small gains would keep moving.
+const MOVING: f32 = 2.4;
+/// What a job is credited for joining a queued one that begins with the same new block, as its
+/// session's last turn does. Elsewhere it would compute that turn again, just when compute is short.
+pub(super) const JOINING_S: f32 = 3.0;
 /// The price of a copy between engines, beyond its time. It holds up the lender's batch, and evicts
 /// another session. Idle engines' latencies differ by less, so chance moves nothing.
 const ENGINE_COPY_S: f32 = 0.15;
@@ -50,18 +53,21 @@ impl Candidate {
         // Making way for a long job pays only where a session can take its blocks along.
         let (making_way, weight) =
             if load.offer.is_none() { (1.0, 1.0) } else { (0.0, COMPUTE_WEIGHT) };
-        let mut computing = lane.wait + weight * compute.seconds + making_way * lane.overtaken;
+        // A job that is far shorter than those that it passes is not worth moving for them.
+        let overtaken = lane.overtaken.min(8.0 * compute.seconds);
+        let mut computing = lane.wait + weight * compute.seconds + making_way * overtaken;
         if !compute.is_long {
             // One short job delays others little, but the rest of its session follows it here. So
             // it answers for the delay that this worker's short jobs cause together.
             let [short, long] = lane.rivals;
-            computing += if copy.seconds > 0.0 { MOVING * short } else { short };
-            computing += making_way * 2.0 * load.compute.short_share * long.min(MOST_HELD_UP_S);
+            computing += short * if copy.seconds > 0.0 { MOVING } else { 1.0 + making_way / 2.0 };
+            computing += making_way * 1.75 * load.compute.short_share * long.min(MOST_HELD_UP_S);
         }
-        let score = load.latency + load.seat_wait
+        let score = estimate.latency
+            + estimate.seat_wait
             + computing * load.paces.compute / load.priced_pace()
-            // A copy takes the same time from the link's other users.
-            + link.wait + 2.0 * copy.seconds
+            + link.wait
+            + MOVING * copy.seconds
             + if load.offer.is_some() && demand.tokens.peer > 0 { ENGINE_COPY_S } else { 0.0 }
             + load.crowding
             + FULL_S * load.memory.share().max(load.seats.share()).min(1.0).powi(2);

@@ -2,13 +2,15 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::queue::{flows, patience};
-use super::{Priority, Work};
+use super::queue::flows;
+use super::{Priority, Standing, Work};
 use crate::TenantTag;
 
-/// Once a short job or a long one has waited this long, each further second counts as a second of
-/// its work done, so shorter jobs cannot hold it back for ever.
-const AGEING_AFTER_S: [f32; 2] = [2.0, 1.5];
+/// Once a short job or a long one has waited this long, it counts as ever shorter, so that others
+/// cannot hold it back for ever. The tiniest jobs, which delay it least, are the last to give way.
+const AGEING_AFTER_S: [f32; 2] = [2.0, 1.0];
+/// After so much longer it counts as nothing, and such jobs go in the order of their arrival.
+const AGEING_S: f32 = 2.0;
 
 /// One tenant's short jobs or its long ones.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -20,8 +22,9 @@ pub(super) struct Flow {
     /// As its newest job has it. Of the flows that are overdue, the lightest goes first.
     pub usage: f32,
     is_backlogged: bool,
-    /// How much longer its jobs give way to shorter ones.
-    pub slack: f32,
+    /// How much longer its jobs give way to shorter ones: for about their own length, or for
+    /// several times that if they are cold prompts.
+    slack: f32,
     /// Those by which its first job and its last are ordered.
     pub lengths: [f32; 2],
 }
@@ -30,7 +33,8 @@ impl Flow {
     pub fn of(work: &Work) -> Self {
         let Work { tenant, standing, seconds, is_long, waiters, waited } = *work;
         let (each, waited) = (seconds / waiters as f32, waited.as_secs_f32());
-        let length = each - (waited - AGEING_AFTER_S[usize::from(is_long)]).max(0.0);
+        let ageing_after = AGEING_AFTER_S[usize::from(is_long)].max(each / 2.0);
+        let youth = (1.0 - (waited - ageing_after) / AGEING_S).clamp(0.0, 1.0).powi(4);
         Self {
             tenant,
             priority: standing.priority,
@@ -38,8 +42,8 @@ impl Flow {
             seconds,
             usage: standing.usage_after(waited),
             is_backlogged: standing.is_backlogged,
-            slack: patience(each) - waited,
-            lengths: [length; 2],
+            slack: (0.03 + each + 2.0 * each * each).min(2.0) - waited,
+            lengths: [each * youth; 2],
         }
     }
 
@@ -54,19 +58,28 @@ impl Flow {
             [self.lengths[0].min(newer.lengths[0]), self.lengths[1].max(newer.lengths[1])];
     }
 
-    /// Whether it goes ahead of another that is shorter, or has aged, once it is overdue.
-    ///
-    /// A long job passes only a tenant that is backlogged. Otherwise a crowd's cache hits would wait
-    /// for everyone's cold prompts, where holding those back a little would have done.
-    pub fn may_pass(&self, other: &Self) -> bool {
-        let is_hit = !self.is_long && (!other.is_long || 2.0 * self.usage < other.usage);
-        // Otherwise a fleet's largest tenant can starve on one worker while others have time to spare.
-        let margin = if other.lengths[0] < 0.0 && !self.is_backlogged { 2.0 } else { 1.0 };
-        self.priority == other.priority
+    /// How soon it goes ahead of another that is shorter, or has aged, if it ever does.
+    pub fn passes_in(&self, other: &Self) -> Option<f32> {
+        // Any finer order than this would cost a healthy fleet the gain of serving the shortest first.
+        let is_far_below = |usage| 2.0 * self.usage + Standing::ALWAYS_WAITING_S / 4.0 < usage;
+        let may_pass = match other.is_backlogged {
+            // Otherwise a fleet's largest tenant can starve on one worker while others have time.
+            true if other.lengths[0] == 0.0 && !self.is_backlogged => {
+                2.0 * self.usage < other.usage
+            }
+            true => self.usage < other.usage,
+            // A flood's first jobs were labelled before their tenants had waited at all.
+            false if other.is_long => {
+                (!self.is_long || 4.0 * self.seconds < other.seconds)
+                    && is_far_below(other.usage.max(Standing::ALWAYS_WAITING_S))
+            }
+            false => is_far_below(other.usage),
+        };
+        let is_rival = self.priority == other.priority
             && self.priority != Priority::Accepted
-            && self.tenant != other.tenant
-            && margin * self.usage < other.usage
-            && (other.is_backlogged || is_hit)
+            && self.tenant != other.tenant;
+        let is_at_once = !self.is_long && (other.is_long || other.is_backlogged);
+        (is_rival && may_pass).then_some(if is_at_once { 0.0 } else { self.slack.max(0.0) })
     }
 
     /// The seconds of its work that are shorter than `length`, if they are spread evenly.
@@ -142,28 +155,24 @@ impl Backlog {
         let (mut ahead, mut heavier, mut outlook) = (0.0, 0.0, Outlook::default());
         for flow in self.flows.iter().filter(|flow| flow.priority <= new.priority) {
             let shorter = flow.shorter_than(new.seconds);
-            let (is_passed, passes) =
-                (new.may_pass(flow), flow.may_pass(&new) && flow.slack < new.seconds);
-            let before = match is_passed {
-                _ if flow.priority < new.priority || passes => flow.seconds,
-                true => 0.0,
+            let is_passed = flow.passes_in(&new).is_some_and(|soon| soon < new.seconds);
+            let (both_long, passes_in) = (flow.is_long && new.is_long, new.passes_in(flow));
+            let before = match passes_in {
+                _ if flow.priority < new.priority || is_passed => flow.seconds,
+                Some(_) => 0.0,
                 // Long jobs age while this one waits, so a little length does not let it pass them.
-                false if flow.is_long && new.is_long => {
-                    flow.shorter_than(new.seconds + AGEING_AFTER_S[0])
-                }
-                false => shorter,
+                None if both_long => flow.shorter_than(new.seconds + AGEING_S),
+                None => shorter,
             };
             ahead += before;
-            heavier += (shorter - before).max(0.0);
+            heavier += if passes_in > Some(0.0) { shorter } else { 0.0 };
             outlook.rivals[usize::from(flow.is_long)] += flow.seconds;
-            if flow.is_long && new.is_long {
-                outlook.overtaken += flow.seconds - before.max(shorter);
-            }
+            outlook.overtaken += if both_long { flow.seconds - before.max(shorter) } else { 0.0 };
         }
         // Short work that is yet to come goes first too. Routers move it away from long jobs, so
-        // only about half of it stays.
+        // under half of it stays.
         let is_passed = new.is_long && new.priority >= Priority::Interactive;
-        let passing = if is_passed { self.short_share / 2.0 } else { 0.0 };
+        let passing = if is_passed { self.short_share * 0.4 } else { 0.0 };
         let wait = (ahead + heavier.min(new.slack) + new.seconds) / (1.0 - passing) - new.seconds;
         Outlook { wait, ..outlook }
     }

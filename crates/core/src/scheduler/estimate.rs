@@ -29,14 +29,17 @@ pub struct Estimate {
     pub lane: Outlook,
     /// The worker's fixed time to a first token.
     pub latency: f32,
+    pub seat_wait: f32,
     /// There is memory, a seat and a place in the queue for it.
     pub has_room: bool,
 }
 
 impl Estimate {
-    /// The time that the job would spend in the worker's queues.
+    /// The time that the job would spend in the worker's queues. The wait for a seat is a guess,
+    /// so it steers a quiet tenant's job and does not hold it back.
     pub fn wait(&self) -> f32 {
-        self.latency + self.link.wait + self.lane.wait
+        let seat_wait = if self.compute.standing.keeps_seats() { self.seat_wait } else { 0.0 };
+        self.latency + seat_wait + self.link.wait + self.lane.wait
     }
 
     /// The time in which it would be served, which its tenant is charged for.
@@ -63,10 +66,13 @@ impl Load {
         let link =
             if copy.seconds > 0.0 { self.inbound.outlook(&copy) } else { Outlook::default() };
         let lane = self.compute.outlook(&compute);
-        let held = [(&self.memory, demand.blocks()), (&self.seats, 1), (&self.queue, 1)];
-        let has_room = held.iter().all(|(it, amount)| it.has_room(standing, *amount));
-        let latency = self.latency + if standing.is_heavy { self.seat_wait } else { 0.0 };
-        Estimate { copy, compute, link, lane, latency, has_room }
+        let Standing { priority, is_heavy, .. } = standing;
+        let keeps_seats = standing.keeps_seats();
+        let has_room = self.memory.has_room(priority, is_heavy, demand.blocks())
+            && self.queue.has_room(priority, is_heavy, 1)
+            && self.seats.has_room(priority, keeps_seats, 1);
+        let (latency, seat_wait) = (self.latency, self.seat_wait[usize::from(keeps_seats)]);
+        Estimate { copy, compute, link, lane, latency, seat_wait, has_room }
     }
 
     /// Counts a job that the worker has not reported yet.

@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 pub use self::backlog::Backlog;
 pub use self::estimate::{Demand, Estimate};
 pub use self::meter::{Efficiency, Meter};
-pub use self::occupancy::Occupancy;
+pub use self::occupancy::{Occupancy, RESERVE};
 pub use self::queue::next;
 use crate::TenantTag;
 
@@ -46,6 +46,17 @@ pub enum Priority {
     Batch,
 }
 
+/// How long a tenant's answers keep their seats, all told, compared with other tenants'. The time
+/// for which they wait for one is left out, or waiting would make a tenant wait longer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Answers {
+    #[default]
+    Brief,
+    /// It has had none yet, and has no other request open.
+    Unknown,
+    Lasting,
+}
+
 /// Where a job stands against other tenants' jobs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Standing {
@@ -58,6 +69,7 @@ pub struct Standing {
     pub is_heavy: bool,
     /// It came while its router stood still, and so reaches the workers with many others.
     pub is_belated: bool,
+    pub answers: Answers,
 }
 
 impl Standing {
@@ -67,6 +79,14 @@ impl Standing {
     /// A tenant that always has a request waiting counts as having had so much more. Beside fifty
     /// busy tenants, each gets less than a quiet one asks for, and only this tells them apart.
     pub const ALWAYS_WAITING_S: f32 = 16.0;
+
+    /// Whether the job has to leave the reserved seats to others.
+    pub fn keeps_seats(&self) -> bool {
+        match self.priority {
+            Priority::Displaced | Priority::Interactive => self.answers == Answers::Lasting,
+            other => other > Priority::Interactive,
+        }
+    }
 
     /// What its usage has come to while a job waited.
     fn usage_after(&self, waited_s: f32) -> f32 {

@@ -6,10 +6,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Priority, Standing};
+use super::Priority;
 
 /// Heavy tenants leave one part in so many free.
-const RESERVE: u64 = 13;
+pub const RESERVE: u64 = 13;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Occupancy {
@@ -29,13 +29,13 @@ impl Occupancy {
     }
 
     /// Whether a job may take so much more.
-    pub fn has_room(&self, standing: Standing, amount: u64) -> bool {
+    pub fn has_room(&self, priority: Priority, is_heavy: bool, amount: u64) -> bool {
         // What could never fit is served alone, rather than refused for ever.
         if self.limit == 0 || self.used == 0 {
             return true;
         }
-        let reserve = if standing.is_heavy { self.limit / RESERVE } else { 0 };
-        match standing.priority {
+        let reserve = if is_heavy { self.limit / RESERVE } else { 0 };
+        match priority {
             // This gets it whatever comes free before any new job can.
             Priority::Accepted => self.used < self.limit,
             _ => self.used.saturating_add(amount) <= self.limit - reserve,

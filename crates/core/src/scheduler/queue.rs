@@ -1,19 +1,14 @@
 //! The order of a resource that serves one job at a time.
 //!
 //! The job with the least left to do goes first, which gives the shortest waits while there is
-//! enough for all. A job that has waited for longer than its patience is overdue, and passes the jobs
-//! of tenants that have had more service than its own. So a busy tenant delays a quiet one by no
-//! more than that patience, whether its jobs are few and long or many and tiny.
+//! enough for all. A job that has waited for about its own length is overdue, and passes the jobs of
+//! tenants that have had much more service than its own. So a busy tenant delays a quiet one by no
+//! more than that, whether its jobs are few and long or many and tiny.
 
 use smallvec::SmallVec;
 
 use super::Work;
 use super::backlog::Flow;
-
-/// How long work of so many seconds gives way to shorter work: for about its own length.
-pub(super) fn patience(seconds: f32) -> f32 {
-    seconds.clamp(0.03, 2.0)
-}
 
 /// Each flow with the job of it that goes first. `jobs` are in the order of their arrival.
 pub(super) fn flows<T>(jobs: impl Iterator<Item = (T, Work)>) -> SmallVec<[(Flow, T); 4]> {
@@ -41,7 +36,7 @@ pub fn next<T>(ready: impl Iterator<Item = (T, Work)>) -> Option<T> {
         a.priority.cmp(&b.priority).then(a.lengths[0].total_cmp(&b.lengths[0]))
     })?;
     let first = flows[shortest].0;
-    let due = all().filter(|&(at, it)| at == shortest || it.slack <= 0.0 && it.may_pass(&first));
+    let due = all().filter(|&(at, it)| at == shortest || it.passes_in(&first) == Some(0.0));
     let (lightest, _) = due.min_by(|(_, a), (_, b)| a.usage.total_cmp(&b.usage))?;
     Some(flows.swap_remove(lightest).1)
 }

@@ -124,7 +124,7 @@ fn busy_tenants_are_served_in_proportion_to_their_weights_whatever_their_lengths
         }
         server.run_for(200.0);
         let ratio = server.served[2] / server.served[1];
-        assert!((2.4..3.4).contains(&ratio), "{lengths:?} {ratio}");
+        assert!((2.6..3.4).contains(&ratio), "{lengths:?} {ratio}");
     }
 }
 
@@ -137,6 +137,43 @@ fn a_job_that_has_waited_for_seconds_is_passed_only_by_a_far_lighter_tenant() {
         let cold = Work { waited: Duration::from_secs(waited_s), ..work(1, backlogged, 2.0) };
         assert_eq!(next([hit, cold].into_iter().enumerate()), Some(first));
     }
+}
+
+#[test]
+fn a_quiet_tenants_hit_does_not_wait_for_the_aged_first_prompts_of_fifty_newcomers() {
+    let mut server = Server::default();
+    (1..=50).for_each(|tenant| _ = server.add(tenant, 1.0, 2.0));
+    server.run_for(3.0);
+    assert_eq!(server.wait_of(0.025), (0.0, 0.0));
+}
+
+#[test]
+fn hits_go_shortest_first_between_tenants_that_are_not_far_apart() {
+    let of =
+        |tenant, usage, seconds| work(tenant, Standing { usage, ..Standing::default() }, seconds);
+    let overdue = Work { waited: Duration::from_millis(500), ..of(0, 1.0, 0.1) };
+    for (usage, first) in [(5.0, 1), (16.0, 0)] {
+        assert_eq!(next([overdue, of(1, usage, 0.01)].into_iter().enumerate()), Some(first));
+    }
+}
+
+#[test]
+fn waiting_for_a_seat_does_not_make_a_tenants_answers_count_as_lasting() {
+    let (door, at) = (Door::default(), |ms| Time::ZERO + Duration::from_millis(ms));
+    let ask = |tenant, ms| {
+        let ticket = door.enter(at(ms), TenantTag(tenant), 1.0);
+        (ticket.look(at(ms), Priority::Interactive, 0).0.answers, ticket)
+    };
+    let (first, quiet) = ask(0, 0);
+    quiet.seated(at(0));
+    let mut busy: Vec<_> = (1..=50).map(|tenant| ask(tenant, 200).1).collect();
+    busy.iter().for_each(|ticket| ticket.seated(at(200)));
+    drop(quiet);
+    let waiting: Vec<_> = (1..=16).map(|n| ask(0, 500 * n)).collect();
+    assert!(first == Answers::Unknown && waiting.iter().all(|it| it.0 == Answers::Brief));
+    // One holds a seat, and the other has just given its only one up.
+    busy.pop();
+    assert_eq!([1, 50].map(|tenant| ask(tenant, 8000).0), [Answers::Lasting; 2]);
 }
 
 #[test]
@@ -179,7 +216,8 @@ fn any_number_of_tenants_can_pin_nine_tenths_and_leave_room_for_a_long_context()
         let mut ask = |tenant, blocks, priority| {
             now += Duration::from_millis(20);
             let ticket = door.enter(now, TenantTag(tenant), 1.0);
-            let has_room = memory.has_room(ticket.look(now, priority, 0).0, blocks);
+            let has_room =
+                memory.has_room(priority, ticket.look(now, priority, 0).0.is_heavy, blocks);
             memory.used += if has_room { blocks } else { 0 };
             has_room.then_some(ticket)
         };

@@ -52,13 +52,16 @@ pub struct Load {
     pub queue: Occupancy,
     /// The seconds to a first token that no queue above accounts for, such as an engine's steps.
     pub latency: f32,
-    /// The seconds until a full engine has a seat for a heavy tenant. Others get the next one.
-    pub seat_wait: f32,
+    /// The seconds until a full engine has a seat for a quiet tenant, and for one that keeps seats.
+    pub seat_wait: [f32; 2],
     /// The seconds that one more answer would take from the others in its batch.
     pub crowding: f32,
     /// The seconds that peers have lately taken to reply.
     pub fetch_delay: f32,
     pub in_flight: Vec<InFlightPrefix>,
+    /// The first block that each short job has yet to compute.
+    #[serde(with = "packed")]
+    pub next_blocks: Vec<ShortHash>,
     /// The worker finishes its jobs and takes no more.
     pub draining: bool,
     /// The worker is a bridge whose engine is dead, hung or not yet tried.
@@ -85,7 +88,8 @@ impl Load {
             peer,
             store,
             self.latency,
-            self.seat_wait,
+            self.seat_wait[0],
+            self.seat_wait[1],
             self.crowding,
             self.fetch_delay,
             self.outbound,

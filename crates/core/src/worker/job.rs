@@ -216,10 +216,13 @@ impl PrefillJob {
         self.asked_for_tokens.is_some_and(|asked| asked + TOKENS_GRACE <= now)
     }
 
-    /// The time since the job arrived, less the compute at `pace` of blocks that were not stored.
-    pub fn waited(&self, now: Time, pace: f32) -> Duration {
+    /// The time since the job arrived, less its copying and the compute of blocks that were not stored.
+    pub fn waited(&self, now: Time, paces: &Paces) -> Duration {
         let unstored = self.position().saturating_sub(self.plan.store_to as usize) * BLOCK_TOKENS;
-        now - (self.arrived + time_for(unstored.min(self.got.computed as usize), pace))
+        let read = self.got.store as usize + self.staging.blocks() * BLOCK_TOKENS;
+        let copying = Duration::try_from_secs_f32(paces.copy_s(self.got.peer as usize, read));
+        let computing = time_for(unstored.min(self.got.computed as usize), paces.compute);
+        now - (self.arrived + computing + copying.unwrap_or_default())
     }
 
     pub fn is_complete(&self) -> bool {

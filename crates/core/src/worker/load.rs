@@ -2,9 +2,9 @@
 
 use super::job::PrefillJob;
 use super::{Kernel, Worker};
-use crate::scheduler::{Backlog, Demand, Occupancy, Standing, Work};
+use crate::scheduler::{Backlog, Demand, Occupancy, SHORT_TOKENS, Standing, Work};
 use crate::wire::{Load, Paces, TokenSources};
-use crate::{BLOCK_TOKENS, Time};
+use crate::{BLOCK_TOKENS, ShortHash, Time};
 
 /// The most jobs that may wait for their first token, and the most answers in progress.
 const MAX_JOBS: usize = 1024;
@@ -20,10 +20,17 @@ impl PrefillJob {
         Demand { tenant: self.owner.tag, standing: self.terms.standing, tokens }
     }
 
+    /// The first block that it has to compute, unless that is announced as work in flight.
+    fn next_computed(&self) -> Option<ShortHash> {
+        let (peer, store) = self.blocks_to_copy();
+        let is_short = (1..SHORT_TOKENS as usize).contains(&self.tokens_to_compute());
+        Some(self.key_at(self.position() + peer + store).filter(|_| is_short)?.short_hash())
+    }
+
     fn work(&self, now: Time, seconds: f32, paces: &Paces) -> Work {
         let standing = Standing { priority: self.priority, ..self.terms.standing };
         let work = Work::new(self.owner.tag, standing, seconds, paces.compute);
-        Work { waited: self.waited(now, paces.compute), ..work }
+        Work { waited: self.waited(now, paces), ..work }
     }
 
     pub(super) fn lane_work(&self, now: Time, paces: &Paces) -> Work {
@@ -62,10 +69,11 @@ impl<K: Kernel> Worker<K> {
             seats: Occupancy::new(self.jobs(), MAX_ANSWERS),
             queue: Occupancy::new(self.jobs.len(), MAX_JOBS),
             latency: 0.0,
-            seat_wait: 0.0,
+            seat_wait: [0.0; 2],
             crowding: 0.0,
             fetch_delay: self.delays.peer.get(now).as_secs_f32(),
             in_flight: jobs().filter_map(PrefillJob::in_flight).collect(),
+            next_blocks: jobs().filter_map(PrefillJob::next_computed).collect(),
             draining: self.is_draining,
             down: false,
             offer: None,

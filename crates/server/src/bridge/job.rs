@@ -117,7 +117,7 @@ impl RelayJob {
         self.router.send(self.id, last);
     }
 
-    /// Returns only if the engine is lost.
+    /// Returns only if the engine is lost, or the job has to make way.
     async fn show_progress(&self) -> anyhow::Result<Update> {
         let (mut is_up, mut own) = (self.bridge.is_up.subscribe(), Duration::ZERO);
         loop {
@@ -133,6 +133,10 @@ impl RelayJob {
                 Some(since) if now() - since > patience => bail!("the engine stopped answering"),
                 Some(_) if !is_streaming => {}
                 _ => own = state.queue.own_time(now(), self.ticket),
+            }
+            if state.queue.is_in_the_way(self.ticket) {
+                drop(state);
+                return Ok(Update::Refused(self.bridge.current_load().into()));
             }
             let lag = state.queue.lag(now(), self.ticket);
             drop(state);

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use crate::scheduler::{Answers, Priority};
 use crate::wire::Terms;
 use crate::{BLOCK_TOKENS, CHUNK_BLOCKS, ShortHash, TenantTag, Time};
 
@@ -88,6 +89,15 @@ impl QueuedJob {
     /// The tokens that are expected from the shared tier.
     pub fn to_read(&self) -> u32 {
         self.fetch_to.saturating_sub(self.entry.cached)
+    }
+
+    pub fn keeps_seats(&self) -> bool {
+        self.entry.terms.standing.keeps_seats()
+    }
+
+    /// The lowest gets the next seat.
+    pub fn claim(&self) -> (Priority, Answers) {
+        (self.entry.terms.standing.priority, self.entry.terms.standing.answers)
     }
 
     pub fn remaining(&self) -> u32 {

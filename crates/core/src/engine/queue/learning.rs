@@ -41,7 +41,9 @@ impl Queue {
 
     /// How long a job is expected to take yet, if it is waiting for a seat.
     pub fn lag(&self, now: Time, ticket: Ticket) -> Option<Duration> {
-        let job = self.jobs.get(&ticket).filter(|_| self.seats.is_full)?;
+        let is_barred =
+            |job: &QueuedJob| job.turn.is_none() && job.keeps_seats() && self.is_reserved(now);
+        let job = self.jobs.get(&ticket).filter(|job| self.seats.is_full || is_barred(job))?;
         let wait = self.seat_wait(now, self.jobs.range(..ticket).count());
         Some(seconds(wait + self.speed.seconds(job.remaining())).max(now - job.arrived))
     }
@@ -59,7 +61,7 @@ impl Queue {
             None => is_stuck && self.turns().all(|turn| turn.tokens < SHORT_TOKENS),
         };
         let seemed_full = std::mem::replace(&mut self.seats.seemed_full, seems_full);
-        let is_at_limit = |it: Gauges| it.waiting > 0 && it.max_running == Some(it.running);
+        let is_at_limit = |it: Gauges| it.waiting > 0 && self.seats.limit() == Some(it.running);
         let is_full = seems_full && seemed_full || gauges.is_some_and(is_at_limit);
         self.seats.observe(now, gauges.map_or(answers, |it| it.running), is_full);
         if !seems_full && !is_full {

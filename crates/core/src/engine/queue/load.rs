@@ -88,6 +88,8 @@ impl Queue {
             let turnover = self.answer_time.get().map_or(0.0, |time| MOST_SEAT_WAIT_S / time);
             OVERBOOKING * (limit as f32 * turnover.clamp(1.0, 100.0)).max(8.0) as usize
         });
+        let busy = self.jobs.values().filter(|job| job.keeps_seats()).count();
+        let quiet = self.jobs.len() - busy;
         Load {
             paces: Paces {
                 compute: rate,
@@ -99,14 +101,14 @@ impl Queue {
             // An engine gives blocks out between its steps.
             outbound: self.shared.measured.map_or(0.0, |_| (self.busy_until - now).as_secs_f32()),
             memory: Occupancy::new(pinned + wanted.min(pinned), OVERBOOKING * capacity),
-            seats: Occupancy::new(seated, seats),
+            seats: Occupancy::new(seated - quiet, seats),
             queue: Occupancy::new(self.jobs.len(), MAX_JOBS),
             engine_use: Some([
                 if capacity > 0 { (pinned + wanted) as f32 / capacity as f32 } else { 0.0 },
                 self.seats.limit().map_or(0.0, |limit| seated as f32 / limit.max(1) as f32),
             ]),
             latency: self.speed.latency().min(MOST_LATENCY_S) + blocked,
-            seat_wait: (self.seat_wait(now, self.jobs.len()) - blocked).max(0.0),
+            seat_wait: [quiet, busy].map(|ahead| (self.seat_wait(now, ahead) - blocked).max(0.0)),
             crowding: crowding_s(seated as f32),
             ..Load::default()
         }

@@ -104,6 +104,7 @@ impl Queue {
         self.accrue(now);
         self.short_work.add_short(now, &estimate.compute);
         self.slicing.arrived(now, computed);
+        self.seats.arrived(now, tenant, terms.standing);
         let remaining = entry.prompt_tokens.saturating_sub(entry.cached.max(fetch_to));
         let size = (remaining, self.speed.seconds(remaining));
         let (own, form, had_slice, turn) = Default::default();
@@ -211,12 +212,10 @@ impl Queue {
             }
         }
         let waiting = self.jobs.iter().filter(|(_, job)| job.turn.is_none() && job.form.is_some());
-        // Answers keep their seats for long, so the next one goes to a tenant that has few open.
-        let claim = |job: &QueuedJob| {
-            (job.entry.terms.standing.priority, job.entry.terms.standing.is_heavy)
-        };
-        let strongest = waiting.clone().map(|(_, job)| claim(job)).min()?;
-        let waiting = waiting.filter(|(_, job)| !self.seats.is_full || claim(job) == strongest);
+        let is_reserved = self.is_reserved(now);
+        let strongest = waiting.clone().map(|(_, job)| job.claim()).min()?;
+        let may_sit = |job: &QueuedJob| !job.keeps_seats() && job.claim() == strongest;
+        let waiting = waiting.filter(|(_, job)| !is_reserved || may_sit(job));
         let ready = waiting.filter_map(|(&ticket, job)| {
             let (first, waiters) = job.entry.ahead().first().map_or((ticket, 1), |it| crowds[it]);
             let work = Work { waiters, ..self.work(now, job, job.remaining()) };
@@ -236,6 +235,21 @@ impl Queue {
         // Short jobs may pass it while it waits for another long one, but not to keep it waiting.
         tokens(true).next()?;
         scheduler::next(ready.filter(|(_, work)| !work.is_long)).map(|(ticket, _)| ticket)
+    }
+
+    /// Whether the seats that are left are for quiet tenants. Their prompts may never need one.
+    fn is_reserved(&self, now: Time) -> bool {
+        let coming = self.jobs.values().filter(|job| job.turn.is_some() && job.keeps_seats());
+        let is_taken = |open| self.answers.len() + coming.count() >= open as usize;
+        self.seats.open_to_busy(now).is_some_and(is_taken)
+    }
+
+    /// Whether to take a request back from the engine, where it waits for a seat that a quiet
+    /// tenant should have. The bridge sends many before it learns that the engine is full.
+    pub fn is_in_the_way(&self, ticket: Ticket) -> bool {
+        let job = self.jobs.get(&ticket).filter(|job| job.turn.is_some_and(|it| !it.is_long));
+        let is_passed = |job: &QueuedJob| self.jobs.values().any(|it| it.claim() < job.claim());
+        self.seats.is_full && job.is_some_and(is_passed)
     }
 
     fn work(&self, now: Time, job: &QueuedJob, tokens: u32) -> Work {

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use crate::Time;
+use crate::scheduler::{RESERVE, Standing};
+use crate::{TenantTag, Time};
 
 /// A limit that was learnt is forgotten after this long. Memory sets it as often as a flag does.
 const MEMORY: Duration = Duration::from_secs(60);
@@ -20,11 +21,20 @@ pub struct Gauges {
     pub progress: Option<u64>,
 }
 
+/// The answers with which the engine is full, and when it was first and last found so.
+#[derive(Clone, Copy)]
+struct Learnt {
+    limit: u32,
+    first: Time,
+    last: Time,
+}
+
 #[derive(Default)]
 pub struct Seats {
     pub gauges: Option<Gauges>,
-    /// The answers in the engine when it was last found full, and when that was.
-    learnt: Option<(u32, Time)>,
+    learnt: Option<Learnt>,
+    /// The tenant that last sent a request which may take a reserved seat, and when.
+    quiet: Option<(TenantTag, Time)>,
     /// Requests are waiting in the engine for a seat or for memory.
     pub is_full: bool,
     /// The last reading suggested so. One alone may be older than the turns that it is set against.
@@ -33,16 +43,36 @@ pub struct Seats {
 
 impl Seats {
     pub fn limit(&self) -> Option<u32> {
-        self.learnt.map(|(limit, _)| limit).or(self.gauges.and_then(|it| it.max_running))
+        self.learnt.map(|it| it.limit).or(self.gauges.and_then(|it| it.max_running))
     }
 
     /// Notes that the engine is decoding so many answers, and whether it has room for more.
     pub fn observe(&mut self, now: Time, decoding: u32, is_full: bool) {
         self.is_full = is_full && decoding > 0;
-        self.learnt.take_if(|(limit, when)| now - *when > MEMORY || decoding > *limit);
+        self.learnt.take_if(|it| now - it.last > MEMORY || decoding > it.limit);
         if self.is_full {
-            self.learnt.get_or_insert((decoding, now)).1 = now;
+            self.learnt.get_or_insert(Learnt { limit: decoding, first: now, last: now }).last = now;
         }
+    }
+
+    pub fn arrived(&mut self, now: Time, tenant: TenantTag, standing: Standing) {
+        // A lone tenant must not be kept from seats for its own sake.
+        let other = self.quiet.filter(|&(quiet, _)| quiet != tenant);
+        self.quiet = (!standing.keeps_seats()).then_some((tenant, now)).or(other);
+    }
+
+    /// The most answers at which a busy tenant's may begin, if quiet tenants are about.
+    ///
+    /// A limit that is too low would never show behind a reserve. So it is trusted in proportion to
+    /// how long it has held, and then tried again with one request too many.
+    pub fn open_to_busy(&self, now: Time) -> Option<u32> {
+        let limit = self.limit().filter(|_| self.quiet.is_some_and(|(_, at)| now - at < MEMORY))?;
+        let is_told = self.gauges.is_some_and(|it| it.max_running == Some(limit));
+        let holds = |it: Learnt| now - it.last <= (8 * (it.last - it.first)).min(MEMORY / 2);
+        Some(match is_told || self.is_full || self.learnt.is_some_and(holds) {
+            true => limit - (limit as f32 / RESERVE as f32).round() as u32,
+            false => limit + 1,
+        })
     }
 
     /// Whether an engine with so many requests is to get another. A full one keeps a few waiting,

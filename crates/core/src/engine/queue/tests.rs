@@ -4,6 +4,7 @@ use super::job::CHUNK_TOKENS;
 use super::*;
 use crate::Tenant;
 use crate::engine::Counts;
+use crate::scheduler::Answers;
 use crate::wire::Terms;
 
 fn at(millis: u64) -> Time {
@@ -205,29 +206,77 @@ fn a_trial_settles_whether_to_slice_before_any_traffic() {
 fn a_full_engine_shows_its_seats_and_the_next_goes_to_the_tenant_that_has_none() {
     for has_gauges in [false, true] {
         let mut rig = Rig { seats: 8, has_gauges, ..Rig::new() };
-        let flood = || {
-            let mut entry = entry("flood", 100);
-            entry.terms.standing.is_heavy = true;
-            entry
-        };
+        let flood = || lasting("flood");
         (0..10).for_each(|n| _ = rig.send(flood(), 100 + 20 * n));
         rig.run(2000);
         let last = (0..4).map(|_| rig.send(flood(), 100)).last().unwrap();
         rig.send(entry("other", 101), 5);
         let load = rig.queue.load(at(rig.now));
-        assert!(load.seat_wait > 2.0 && load.seats.used == 15, "{load:?}");
-        let wait = |is_heavy| {
-            let standing = scheduler::Standing { is_heavy, ..Default::default() };
+        assert!(load.seat_wait[1] > 2.0 && load.seats.used == 14, "{load:?}");
+        let wait = |answers| {
+            let standing = scheduler::Standing { answers, ..Default::default() };
             let (tenant, tokens) = (Tenant::new("new").tag(), TokenSources::default());
             load.estimate(&Demand { tenant, standing, tokens }).wait()
         };
-        assert!(wait(false) < 0.5 && wait(true) > 2.0);
+        assert!(wait(Answers::Brief) < 0.5 && wait(Answers::Lasting) > 2.0);
         assert!(rig.queue.lag(at(rig.now), last).is_some());
         assert_eq!(rig.queue.own_time(at(rig.now), last), Duration::ZERO);
         rig.run(20_000);
         assert_eq!(rig.waits.iter().position(|it| it.0 == 101), Some(10));
         assert_eq!(rig.waits.len(), 15);
     }
+}
+
+fn lasting(tenant: &str) -> Entry {
+    let mut entry = entry(tenant, 100);
+    entry.terms.standing.answers = Answers::Lasting;
+    entry
+}
+
+/// Keeps an engine of 26 seats overfull for so long. Returns the fewest answers in its last second.
+fn fill_seats(rig: &mut Rig, seconds: u64, has_quiet_tenant: bool) -> usize {
+    let mut fewest = usize::MAX;
+    for step in (0..10 * seconds).rev() {
+        while rig.queue.jobs.len() < 4 {
+            rig.send(lasting("flood"), 100 + (rig.queue.tickets * 37 % 100) as u32);
+        }
+        if has_quiet_tenant && step % 10 == 0 {
+            rig.send(entry("quiet", 101), 5);
+        }
+        rig.run(100);
+        fewest = if step < 10 { fewest.min(rig.queue.answers()) } else { fewest };
+    }
+    fewest
+}
+
+#[test]
+fn seats_are_kept_free_only_while_a_quiet_tenant_is_about() {
+    let mut rig = Rig { seats: 26, has_gauges: true, ..Rig::new() };
+    assert!(fill_seats(&mut rig, 20, false) >= 25);
+    fill_seats(&mut rig, 4, true);
+    rig.waits.clear();
+    assert!(fill_seats(&mut rig, 20, true) >= 22);
+    assert!(rig.longest_wait(101) < 200, "{}", rig.longest_wait(101));
+    assert!(fill_seats(&mut rig, 70, false) >= 25);
+}
+
+#[test]
+fn a_reserve_does_not_hide_that_an_engine_has_more_seats_than_it_seemed_to() {
+    let mut rig = Rig { seats: 13, has_gauges: true, ..Rig::new() };
+    assert!(fill_seats(&mut rig, 5, true) <= 13);
+    rig.seats = 26;
+    assert!(fill_seats(&mut rig, 35, true) >= 22);
+}
+
+#[test]
+fn requests_that_wait_in_a_full_engine_are_taken_back_for_a_quiet_tenants() {
+    let mut rig = Rig { seats: 4, has_gauges: true, ..Rig::new() };
+    let flood: Vec<_> = (0..12).map(|_| rig.send(lasting("flood"), 1000)).collect();
+    rig.run(2000);
+    let in_the_way = |rig: &Rig| flood.iter().filter(|&&it| rig.queue.is_in_the_way(it)).count();
+    assert_eq!(in_the_way(&rig), 0);
+    let quiet = rig.send(entry("quiet", 101), 5);
+    assert_eq!((in_the_way(&rig), rig.queue.is_in_the_way(quiet)), (8, false));
 }
 
 #[test]

@@ -336,6 +336,10 @@ impl Request {
             let more = own.saturating_sub(attempt.own);
             attempt.own += more;
             self.allow(now, more);
+            if !more.is_zero() {
+                // An engine's unstreamed answer shows in no other way.
+                self.ticket.iter().for_each(|ticket| ticket.seated(now));
+            }
         }
         if let Update::Began { .. } | Update::RelayHead { .. } = update {
             // A bridge waits only briefly for a prompt, and has gone on without it.

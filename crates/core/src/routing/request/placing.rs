@@ -234,7 +234,8 @@ impl Request {
             router.query(|pool, _| (pool.pace(attempt.slot), pool.catalog().is_some()));
         self.leave(AttemptError::Slow, router, |it| {
             // An engine lags for want of a seat, so what counts is whether another has one.
-            let has_seat = is_engine && 4.0 * it.estimate.wait() < left.as_secs_f32();
+            let wait = it.estimate.wait().max(it.estimate.seat_wait);
+            let has_seat = is_engine && 4.0 * wait < left.as_secs_f32();
             (has_seat || it.pace >= FASTER * pace)
                 && !it.is_suspect
                 && it.estimate.first_token() < left.as_secs_f32()

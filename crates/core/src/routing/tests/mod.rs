@@ -62,3 +62,26 @@ fn requests_are_placed_and_no_prefix_is_left_in_flight_while_workers_report_come
         assert_eq!(pool.in_flight.deepest(keys, usize::MAX, 0, |_, _| true), []);
     }
 }
+
+#[test]
+fn a_turn_joins_the_busier_worker_at_which_its_sessions_last_turn_is_queued() {
+    let (pool, index, leases) = (Pool::new(1), Index::new(usize::MAX), &Leases::default());
+    let (now, tenant) = (Time::ZERO, &Tenant::new("tenant"));
+    let keys: &Vec<_> = &BlockKey([1; 16]).chain(&[0; 320]).collect();
+    let query = Query { now, tenant, keys, tokens: 320, lookup: &index.lookup(keys), leases };
+    for slot in [Slot(0), Slot(1)] {
+        leases.answered(slot, now);
+        pool.join(slot, member(slot));
+    }
+    for (queued, chosen) in [(keys[1], Slot(0)), (keys[0], Slot(1))] {
+        pool.report(now, Slot(0), idle());
+        pool.report(
+            now,
+            Slot(1),
+            Load { latency: 0.5, next_blocks: vec![queued.short_hash()], ..idle() },
+        );
+        let search = Search { left: DEADLINE, ..Search::default() };
+        let ticket = pool.door.enter(now, tenant.tag(), 1.0);
+        assert_eq!(pool.route(&query, search, &ticket, |_| true).unwrap().slot, chosen);
+    }
+}
