@@ -20,7 +20,8 @@ from .weights import Weights
 # vLLM prints only the loggers below its own.
 log = logging.getLogger("vllm.quillpath")
 
-DEFAULT_STAGING_GIB = 4
+# About as much as a fast link brings in the time that a load is given.
+DEFAULT_STAGING_GIB = 8
 
 
 @dataclass

@@ -19,8 +19,9 @@ PROTOCOL = 1
 PATIENCE_S = 3.0
 # The engine may evict the start of a prompt while its rest is fetched, and then asks again.
 MAX_ASKS = 2
-# A finished request keeps its blocks this long at most. A full engine would evict them unsaved.
-HOLD_S = 1.0
+# A full engine would evict a finished request's blocks unsaved, so they stay until both of these
+# have passed. A save needs several steps, which may be long prefills.
+HOLD_S, HOLD_STEPS = 1.0, 32
 # An idle engine takes no steps, so it is kept stepping for a while after it was last of use.
 LINGER_S = 0.05
 
@@ -72,8 +73,9 @@ class Scheduler:
         self.block_tokens = 1 if isinstance(found, str) else found.block_tokens
         self.open: dict[str, Open] = {}
         self.prefilling: dict[str, Open] = {}
-        # Finished requests that wait for their saves, and until when.
-        self.holding: dict[str, tuple[Open, float]] = {}
+        # Finished requests that wait for their saves, and until what time and step.
+        self.holding: dict[str, tuple[Open, float, int]] = {}
+        self.steps = 0
         self.exports: list[dict[str, Any]] = []
         self.next = Copies()
         # The leases that the worker has yet to finish, with the blocks exported under each.
@@ -138,8 +140,9 @@ class Scheduler:
                     break
                 self.next.exports.append((slot, cached[0].block_id))
             self._end_with_step(export["lease"], len(self.next.exports) - before)
-        for name, (it, until) in list(self.holding.items()):
-            if not it.open_saves or time.monotonic() > until:
+        self.steps += 1
+        for name, (it, until, last_step) in list(self.holding.items()):
+            if not it.open_saves or (time.monotonic() > until and self.steps > last_step):
                 self.next.released.append(name)
                 del self.holding[name]
         copies, self.next, self.exports = self.next, Copies(), []
@@ -162,7 +165,7 @@ class Scheduler:
             self._save(it)
         self.link.send("close", request=name)
         if it.open_saves:
-            self.holding[name] = it, time.monotonic() + HOLD_S
+            self.holding[name] = it, time.monotonic() + HOLD_S, self.steps + HOLD_STEPS
         return name in self.holding
 
     def holds_blocks(self) -> bool:
