@@ -58,12 +58,12 @@ impl Mover {
 
     /// Gives the stores the blocks that they lack, for as long as the engine still has them.
     pub(super) fn save(&self, plugin: &Plugin, chain: &Chain) {
-        // All savers together leave half of the slots to loads.
-        let batch = plugin.staging.slots / (2 * super::SAVERS);
-        let batch = batch.min(BATCH_BYTES / chain.layout.block_bytes()).max(1);
         let mut from = 0;
         while from < chain.keys.len() && self.has_stores() {
             from += self.transfer.kept(chain, from, Instant::now() + LOOKUP_TIME);
+            // A store that freezes keeps a batch's slots for long, so some are left for loads.
+            let batch = (plugin.staging.slots - plugin.staging.in_use()) / 3;
+            let batch = batch.min(BATCH_BYTES / chain.layout.block_bytes()).max(1);
             let (now, keys) = (Instant::now(), &chain.keys[from..]);
             let keys = &keys[..keys.len().min(batch)];
             let slots = plugin.export((chain.layout, keys), now + HOLD, now + SAVE_TIME);

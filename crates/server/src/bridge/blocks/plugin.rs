@@ -139,3 +139,56 @@ impl Plugin {
         self.leases.lock().take();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::fs::File;
+
+    use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
+    use serde_json::{from_value, json};
+
+    use super::*;
+
+    /// A plug-in with two slots, which holds the one block that is returned.
+    fn plugin() -> (Plugin, mpsc::UnboundedReceiver<ToEngine>, Layout, [BlockKey; 1]) {
+        let memory = File::from(memfd_create("test", MemfdFlags::ALLOW_SEALING).unwrap());
+        memory.set_len(200).unwrap();
+        assert!(Staging::map(&memory, 2, 100).is_err(), "it could still be cut short");
+        fcntl_add_seals(&memory, SealFlags::SHRINK).unwrap();
+        assert!(Staging::map(&memory, 3, 100).is_err());
+        let hello = json!({"protocol": 1, "identity": "", "block_tokens": 16, "block_bytes": 100,
+            "slots": 2, "engine_blocks": 8});
+        let (staging, (outbox, sent)) =
+            (Staging::map(&memory, 2, 100).unwrap(), mpsc::unbounded_channel());
+        let plugin = Plugin::new(from_value(hello).unwrap(), None, staging, outbox);
+        let (layout, key) = (plugin.layout("").unwrap(), BlockKey([1; 16]));
+        plugin.remember(layout, key, from_value(json!("ab")).unwrap());
+        (plugin, sent, layout, [key])
+    }
+
+    #[test]
+    fn a_slot_is_not_used_again_while_a_late_engine_may_yet_write_to_it() {
+        let ((plugin, mut sent, layout, keys), now) = (plugin(), Instant::now());
+        assert!(plugin.export((layout, &keys), now, now).is_empty());
+        let Ok(ToEngine::Export { lease, slots, .. }) = sent.try_recv() else { panic!() };
+        let others = plugin.staging.take(2, now);
+        assert!(matches!(&others[..], [other] if [other.index] != slots[..]));
+        plugin.end_lease(lease, 1);
+        assert_eq!(plugin.staging.take(2, now).len(), 1);
+    }
+
+    #[test]
+    fn no_slot_is_given_out_once_the_link_has_ended() {
+        let ((plugin, ..), now) = (plugin(), Instant::now());
+        plugin.offer("request".into(), 0, plugin.staging.take(2, now));
+        plugin.close();
+        assert_eq!((plugin.staging.in_use(), plugin.staging.take(1, now).len()), (0, 0));
+    }
+
+    #[test]
+    fn a_block_is_not_exported_for_another_adapter() {
+        let ((plugin, mut sent, _, keys), now) = (plugin(), Instant::now());
+        assert!(plugin.export((plugin.layout("tuned").unwrap(), &keys), now, now).is_empty());
+        assert!(sent.try_recv().is_err());
+    }
+}
