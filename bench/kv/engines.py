@@ -44,7 +44,8 @@ EVENTS = {
 def environment(*extras: str) -> Path:
     """The programs of a third party's build of vLLM for CPUs, with the plug-in and `extras`."""
     uv, folder = peers.python("uv").with_name("uv"), peers.FOLDER / "+".join(["vllm", *extras])
-    install = [str(uv), "pip", "install", "--quiet", "--system-certs", f"--python={folder}"]
+    install = [str(uv), "pip", "install", "-q", "--system-certs", f"--python={folder}"]
+    install += ["--compile-bytecode"]
     if not (overrides := folder / "overrides.txt").exists():
         print("Installing vLLM", file=sys.stderr)
         subprocess.run(
@@ -89,7 +90,8 @@ def model_folder() -> Path:
     folder = peers.tokenizer(MODEL)
     if not (folder / "model.safetensors").exists():
         download = [str(peers.python("hub").with_name("hf")), "download", "--quiet", MODEL]
-        subprocess.run([*download, "model.safetensors", "--local-dir", folder], check=True)
+        download += ["model.safetensors", f"--local-dir={folder}"]
+        subprocess.run(download, check=True, stdout=sys.stderr)
     return folder
 
 

@@ -3,7 +3,6 @@
 An answer is compared with the one that the engine gives without a bridge, where no block is moved.
 """
 
-import hashlib
 import json
 import random
 import signal
@@ -34,8 +33,9 @@ from engines import (
 )
 from live.fleet import Fleet, Program
 
-# The documents come to twice the engines' memory.
-ENGINE_TOKENS, DOCUMENTS, DOCUMENT_TOKENS, QUESTIONS = 4608, 8, 2048, 4
+# The documents exceed the engines' memory. Routers credit a store with whole chunks of 1,024 tokens
+# only, so at this length they choose a peer wherever there is one.
+ENGINE_TOKENS, DOCUMENTS, DOCUMENT_TOKENS, QUESTIONS = 4608, 10, 1920, 4
 CLIENTS, PROMISED_WAIT_S, VICTIM = 3, 10, "engine-0"
 
 
@@ -53,12 +53,20 @@ class Trial:
         self.longest_wait_s, self.is_victim_harmed = 0.0, False
 
     def stored_document(self, tenant: str = "acme") -> list[Question]:
-        document = token_ids(DOCUMENT_TOKENS)
-        prompts = [document + token_ids(4) for _ in range(QUESTIONS)]
+        # A model goes on with a refrain, so the last block matters much to its answer.
+        refrain = token_ids(8)
+        document = token_ids(DOCUMENT_TOKENS - 128) + 16 * refrain
+        prompts = [document + refrain[: 1 + n] for n in range(QUESTIONS)]
         questions = [Question(it, reference(self.fleet, 1, it)) for it in prompts]
-        ask(self.fleet.url, self.fleet.model, questions[0].prompt, tenant)
+        if (ending := ask(self.fleet.url, self.fleet.model, prompts[0], tenant).ending) != "whole":
+            raise RuntimeError(f"a new document's answer ended as {ending}")
         await_saves(self.fleet, questions[0].prompt, tenant)
         return questions
+
+    def drift_if_misled(self, question: Question) -> float:
+        prompt = question.prompt.copy()
+        prompt[DOCUMENT_TOKENS - 128 : DOCUMENT_TOKENS] = token_ids(128)
+        return drift(question.reference, reference(self.fleet, 0, prompt))
 
     def expect(self, holds: object, what: str) -> None:
         self.failures += [] if holds else [what]
@@ -119,23 +127,22 @@ class Trial:
     def total(self, name: str) -> float:
         return sum(metric(bridge, name) for bridge in self.fleet.bridges.values())
 
-    def records(self) -> list[Path]:
-        folders = (self.fleet.logs / name for name in self.fleet.stores)
-        return [file for folder in folders for file in folder.glob("*/**/*") if is_record(file)]
+    def records(self) -> dict[Path, bytes]:
+        """A store deletes a block that proves damaged, so a file may go at any moment."""
+        found: dict[Path, bytes] = {}
+        for file in self.fleet.logs.glob("store-*/*/*/*"):
+            with suppress(FileNotFoundError):
+                found |= {file: file.read_bytes()} if file.name.isdigit() else {}
+        return found
 
-    def contents(self) -> set[bytes]:
-        return {hashlib.sha256(file.read_bytes()).digest() for file in self.records()}
-
-
-def is_record(path: Path) -> bool:
-    return path.name.isdigit() and path.is_file()
+    def contents(self) -> set[int]:
+        return set(map(hash, self.records().values()))
 
 
 def spoil(trial: Trial, change: Callable[[list[bytes]], list[bytes]]) -> None:
     """Rewrites every stored block in place."""
     before, files = trial.total("bridge_damaged_reads"), trial.records()
-    for file, record in zip(files, change([it.read_bytes() for it in files]), strict=True):
-        # The store deletes a block as soon as it proves damaged, and with it the later ones.
+    for file, record in zip(files, change(list(files.values())), strict=True):
         with suppress(FileNotFoundError), file.open("r+b") as opened:
             opened.write(record)
     eventually(lambda: trial.total("bridge_damaged_reads") > before, "the damage to be met", 120)
@@ -153,7 +160,7 @@ def stranger(trial: Trial) -> None:
     question = trial.stored_document()[0]
     theirs = [trial.put(question, name, "globex") for name in trial.fleet.engines]
     trial.expect(theirs[0].cached == 0, "a stranger hit")
-    trial.expect(trial.put(question, "engine-1").cached >= 2048, "the owner missed")
+    trial.expect(trial.put(question, "engine-1").cached == DOCUMENT_TOKENS, "the owner missed")
 
 
 def purge(trial: Trial) -> None:
@@ -162,7 +169,9 @@ def purge(trial: Trial) -> None:
     theirs = trial.contents() - before
     admin = trial.fleet.admin.removeprefix("http://")
     subprocess.run([binary(), "purge", "globex", f"--admin={admin}"], check=True)
-    trial.expect(len(theirs - trial.contents()) >= 16, "purged blocks are still on disk")
+    trial.expect(
+        len(theirs - trial.contents()) >= DOCUMENT_TOKENS // 128, "purged blocks are still on disk"
+    )
     trial.expect(trial.put(question, "engine-1", "globex").cached == 0, "a purged tenant hit")
 
 
@@ -208,22 +217,14 @@ def main() -> None:
     with engines.running(commands, 2, engines.model_folder()) as fleet:
         engines.warm_up(fleet, DOCUMENT_TOKENS)
         trial, failed = Trial(fleet), 0
-        # What the engine would answer if it took each block for the one before it.
-        samples = trial.questions[::QUESTIONS]
-        shifted = [it.prompt[128:DOCUMENT_TOKENS] + it.prompt[:128] for it in samples]
-        shifted = [
-            start + it.prompt[DOCUMENT_TOKENS:] for start, it in zip(shifted, samples, strict=True)
-        ]
-        answers = [reference(fleet, 0, prompt) for prompt in shifted]
-        drifts = sorted(
-            round(drift(it.reference, got), 2) for it, got in zip(samples, answers, strict=True)
-        )
-        print(f"Blocks out of order would drift by {drifts}. The limit is {MOST_DRIFT}.")
+        least = min(map(trial.drift_if_misled, trial.questions[::QUESTIONS]))
+        print(f"A wrong last block would drift by {least:.1f} or more. The limit is {MOST_DRIFT}.")
         for hazard in HAZARDS:
             failures = trial.run(hazard)
             failed += bool(failures)
             seen = f"{dict(trial.endings)}, longest wait {trial.longest_wait_s:.1f} s"
             seen += f", most drift {max(trial.drifts):.2f}"
+            seen += f", {trial.total('bridge_unfinished_saves'):.0f} saves unfinished so far"
             print(f"{'FAILED' if failures else 'ok':<7}{hazard}: {seen}", *failures, flush=True)
     print(json.dumps({"failed": failed, "tokens": trial.sources}))
     sys.exit(bool(failed))
