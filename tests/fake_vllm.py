@@ -71,7 +71,8 @@ class FullAttentionSpec(Fields):
 
 
 def configuration(args):
-    ranks = dict.fromkeys(["pipeline", "data", "prefill_context"], 1) | {"tensor": args.ranks}
+    ranks = dict.fromkeys(["data", "prefill_context", "decode_context"], 1)
+    ranks |= {"tensor": args.ranks, "pipeline": args.stages}
     ranks = {f"{kind}_parallel_size": size for kind, size in ranks.items()}
     model = Fields(model=args.weights, dtype=args.dtype, hf_config=Fields(to_dict=dict))
     vars(model).update(dict.fromkeys(["use_mla", "model_impl", "quantization", "model_weights"]))
@@ -113,7 +114,7 @@ class Request:
         self.request_id, self.replies = str(next(self.names)), queue.Queue()
         self.all_token_ids, self.num_tokens = body["prompt"], len(body["prompt"])
         self.kv_transfer_params = body.get("kv_transfer_params")
-        path = adapters.get(body["model"])
+        path, adapter = adapters.get(body["model"], (None, None))
         self.lora_request = path and Fields(lora_path=path)
         # This stands for an image at that position, which the tokens do not show.
         at, image = body.get("image", (self.num_tokens, None))
@@ -121,7 +122,7 @@ class Request:
         seen = [*self.all_token_ids[:at], image, *self.all_token_ids[at + 1 :]]
         seen = seen[: self.num_tokens]
         self.block_hashes = list(chained((body.get("cache_salt"), path), seen))
-        self.contents = list(chained((weights, path and weights_in(path)), seen))
+        self.contents = list(chained((weights, adapter), seen))
         self.blocks, self.cached = [], 0
 
 
@@ -247,13 +248,16 @@ class Handler(BaseHTTPRequestHandler):
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser()
-    for flag in ["name", "socket", "weights", "adapter", "dtype"]:
+    for flag in ["name", "socket", "weights", "replace-weights", "adapter", "dtype"]:
         parser.add_argument(f"--{flag}")
-    for flag in ["port", "tokens", "ranks"]:
+    for flag in ["port", "tokens", "ranks", "stages"]:
         parser.add_argument(f"--{flag}", type=int, default=1)
     args = parser.parse_args()
     weights = (weights_in(args.weights), args.dtype)
-    adapters = {"tuned": args.adapter} if args.adapter else {}
+    adapters = {"tuned": (args.adapter, weights_in(args.adapter))} if args.adapter else {}
+    if args.replace_weights:
+        time.sleep(0.1)
+        Path(args.weights, "model.safetensors").write_text(args.replace_weights)
     engine = Engine(args)
     server = ThreadingHTTPServer(("127.0.0.1", args.port), Handler)
     threading.Thread(target=server.serve_forever, daemon=True).start()

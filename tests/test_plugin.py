@@ -144,6 +144,25 @@ def test_an_adapter_has_its_own_blocks_and_loses_them_when_its_files_change(star
         assert after_restart() == sources()
 
 
+def test_an_adapter_that_was_replaced_before_its_first_use_gives_no_blocks(start, tmp_path):
+    adapter = folder_of_weights(tmp_path / "adapter", "first")
+    with start(*2 * [[f"--adapter={adapter}"]]) as fleet:
+        folder_of_weights(adapter, "second")
+        old, new = (fleet.bridges[f"engine-{n}"] for n in range(2))
+        fleet.engines["engine-1"].kill()
+        prompts = [token_ids(TOKENS) for _ in range(3)]
+        assert {ask(fleet.url, "tuned", it).worker for it in prompts} == {"engine-0"}
+        eventually(lambda: not metric(old, "bridge_open_saves"), "the saves")
+        fleet.engines["engine-0"].kill()
+        fleet.engines["engine-1"].start()
+        eventually(lambda: ask(fleet.url, "tuned", token_ids(300)).odds, "the new engine")
+        eventually(
+            lambda: ask(fleet.url, "tuned", token_ids(300)) and metric(new, "bridge_saved_blocks"),
+            "the new adapter's blocks to move",
+        )
+        assert ask(fleet.url, "tuned", prompts[-1]).text == right(fleet, prompts[-1], 1, "tuned")
+
+
 def test_blocks_from_an_image_on_stay_in_their_engine(start):
     with start([], []) as fleet:
         prompt = stored(fleet, image=[1100, "a cat"])
@@ -152,7 +171,12 @@ def test_blocks_from_an_image_on_stay_in_their_engine(start):
 
 
 @pytest.mark.parametrize(
-    "flag, name", [("--ranks=2", "tensor parallelism"), ("--weights=/dev", "--weights-version")]
+    "flag, name",
+    [
+        ("--stages=2", "pipeline parallelism"),
+        ("--weights=/dev", "--weights-version"),
+        ("--replace-weights=second", "have changed since the engine started"),
+    ],
 )
 def test_an_untested_engine_is_declined_by_name_and_serves_as_before(start, flag, name):
     with start([flag]) as fleet:

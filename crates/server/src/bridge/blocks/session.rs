@@ -136,7 +136,8 @@ impl Bridge {
         ensure!(hello.protocol == VERSION, "a plug-in of another release");
         ensure!(
             hello.weights.is_some() || version.is_some(),
-            "weights whose files the plug-in cannot read, unless --weights-version names them"
+            "weights whose files cannot be read or have changed since the engine started, unless \
+             --weights-version names them"
         );
         let Hello { slots, block_bytes, .. } = hello;
         let staging = spawn_blocking(move || Staging::map(&memory, slots, block_bytes)).await??;
