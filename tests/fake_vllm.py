@@ -49,12 +49,24 @@ class Connector:
         return self.metadata
 
 
+class Group:
+    """The ranks take turns here, from the first."""
+
+    rank_in_group, world_size, sent = 0, 1, None
+
+    @classmethod
+    def broadcast_object(cls, value):
+        cls.sent = cls.sent if cls.rank_in_group else value
+        return cls.sent
+
+
 def import_plugin():
     base = {name: type(name, (), {}) for name in ["KVConnectorMetadata", "SupportsHMA"]}
     base |= {"KVConnectorWorkerMetadata": object, "KVConnectorBase_V1": Connector}
     for name, fields in {
         "torch": {"uint8": None, "frombuffer": lambda memory, dtype: Rows(memory)},
         "vllm": {"__version__": "0.32.0"},
+        "vllm.distributed": {"get_tp_group": Group},
         "vllm.distributed.kv_transfer.kv_connector.v1.base": base,
     }.items():
         sys.modules[name] = types.ModuleType(name)
@@ -80,7 +92,7 @@ def configuration(args):
     attention = Fields(attn_backend=Fields(get_name=str))
     config = Fields(
         kv_transfer_config=Fields(kv_connector_extra_config={"socket": args.socket}),
-        parallel_config=Fields(**ranks, rank=0, distributed_executor_backend="uni"),
+        parallel_config=Fields(**ranks, rank=0, nnodes=1, distributed_executor_backend="uni"),
         model_config=model,
         load_config=Fields(load_format="auto"),
         cache_config=Fields(cache_dtype="auto", enable_prefix_caching=True),
@@ -136,14 +148,19 @@ class Engine:
     def __init__(self, args):
         config, cache = configuration(args)
         self.inbox, self.waiting, self.pinned = queue.Queue(), [], {}
-        self.rows = Rows(bytearray(cache.num_blocks * BLOCK_BYTES))
+        self.shards = [Rows(bytearray(cache.num_blocks * BLOCK_BYTES)) for _ in range(args.ranks)]
         # Blocks by hash, the least recently used first. At the start, numbers stand for hashes.
         self.cached = OrderedDict((block, block) for block in range(cache.num_blocks))
-        self.scheduler, self.worker = (import_plugin()(config, role, cache) for role in range(2))
-        layer = Fields(rows=self.rows, dtype=args.dtype, shape=(), device=Fields(type="cpu"))
-        self.worker.register_kv_caches({"layer": layer})
+        connector, handshake = import_plugin(), {}
+        self.scheduler, *self.workers = (
+            connector(config, None, cache) for _ in range(1 + args.ranks)
+        )
+        for rank, (worker, rows) in enumerate(zip(self.workers, self.shards, strict=True)):
+            Group.rank_in_group, Group.world_size = rank, args.ranks
+            layer = Fields(rows=rows, dtype=args.dtype, shape=(), device=Fields(type="cpu"))
+            worker.register_kv_caches({"layer": layer})
+            handshake[0, rank] = worker.get_handshake_metadata()
         self.scheduler.bind_gpu_block_pool(self)
-        handshake = {(0, 0): self.worker.get_handshake_metadata()}
         self.scheduler.set_xfer_handshake_metadata_pp_aware(handshake)
 
     def get_cached_block(self, name, _):
@@ -163,7 +180,7 @@ class Engine:
         held = len(list(itertools.takewhile(self.cached.__contains__, usable))) * BLOCK_TOKENS
         loaded, _ = self.scheduler.get_num_new_matched_tokens(request, held)
         needed = set(request.block_hashes).union(*self.pinned.values())
-        if loaded is None or len(needed) > len(self.rows):
+        if loaded is None or len(needed) > len(self.cached):
             return False
         for name in request.block_hashes:
             if name not in self.cached:
@@ -181,13 +198,17 @@ class Engine:
         request = next(filter(self.schedule, self.waiting), None)
         tokens = {request.request_id: request.num_tokens - request.cached} if request else {}
         plan = Fields(num_scheduled_tokens=tokens)
-        self.worker.metadata = self.scheduler.build_connector_meta(plan)
-        self.worker.start_load_kv(None)
+        metadata, copied = self.scheduler.build_connector_meta(plan), None
+        for worker in self.workers:
+            worker.metadata = metadata
+            worker.start_load_kv(None)
         text = request and self.forward(request)
-        self.worker.wait_for_save()
-        copied = self.worker.build_connector_worker_meta()
+        for worker in self.workers:
+            worker.wait_for_save()
+            report = worker.build_connector_worker_meta()
+            copied = copied.aggregate(report) if copied else report
         self.scheduler.update_connector_output(Fields(kv_connector_worker_meta=copied))
-        for name in self.worker.get_finished(set())[0] or []:
+        for name in self.workers[0].get_finished(set())[0] or []:
             del self.pinned[name]
         if request:
             self.waiting.remove(request)
@@ -201,9 +222,10 @@ class Engine:
         for index, (block, content) in enumerate(
             zip(request.blocks, request.contents, strict=True)
         ):
-            if index * BLOCK_TOKENS >= request.cached:
-                self.rows[block] = content * (BLOCK_BYTES // len(content))
-            checksum = zlib.crc32(self.rows[block], checksum)
+            for rank, rows in enumerate(self.shards):
+                if index * BLOCK_TOKENS >= request.cached:
+                    rows[block] = (bytes([rank]) + content[1:]) * (BLOCK_BYTES // len(content))
+                checksum = zlib.crc32(rows[block], checksum)
         return f"{checksum:08x}"
 
 
@@ -214,7 +236,7 @@ class Handler(BaseHTTPRequestHandler):
         names = ("small", args.name)
         cards = [{"id": name, "owned_by": "vllm", "max_model_len": 4096} for name in names]
         cards += [{"id": name, "parent": "small"} for name in adapters]
-        sizes = f'num_gpu_blocks="{len(engine.rows)}",block_size="{BLOCK_TOKENS}"'
+        sizes = f'num_gpu_blocks="{len(engine.shards[0])}",block_size="{BLOCK_TOKENS}"'
         metrics = f"vllm:cache_config_info{{{sizes}}} 1\n"
         self.reply(metrics if self.path == "/metrics" else json.dumps({"data": cards}))
 

@@ -58,8 +58,9 @@ def sources(**loaded):
     return {"fast": 0, "peer": 0, "store": 0, "computed": TOKENS - sum(loaded.values())} | loaded
 
 
-def test_a_prefix_comes_from_a_peer_or_the_store_and_every_account_says_which(start):
-    with start([], []) as fleet:
+@pytest.mark.parametrize("ranks", [1, 3])
+def test_a_prefix_comes_from_a_peer_or_the_store_and_every_account_says_which(start, ranks):
+    with start(*2 * [[f"--ranks={ranks}"]]) as fleet:
         prompt = stored(fleet)
         copy = ask(fleet.url, "engine-1", prompt)
         fleet.engines["engine-1"].kill()
@@ -110,11 +111,11 @@ def test_a_session_stays_where_it_is_although_it_could_be_copied(start):
         assert workers == {"engine-0"}
 
 
-@pytest.mark.parametrize("difference", ["weights", "dtype", "version", "salt"])
+@pytest.mark.parametrize("difference", ["weights", "dtype", "ranks", "version", "salt"])
 def test_blocks_serve_only_what_would_have_computed_the_same(start, tmp_path, difference):
     weights = folder_of_weights(tmp_path / "other", "second")
-    flags = {"weights": [f"--weights={weights}"], "dtype": ["--dtype=half"]}.get(difference, [])
-    with start([], flags) as fleet:
+    flags = {"weights": [f"--weights={weights}"], "dtype": ["--dtype=half"], "ranks": ["--ranks=2"]}
+    with start([], flags.get(difference, [])) as fleet:
         if difference == "version":
             fleet.bridges["engine-1"].argv.append("--weights-version=2")
             restart(fleet, fleet.bridges["engine-1"])

@@ -63,7 +63,11 @@ def environment(*extras: str) -> Path:
 
 
 def commands(
-    tokens: int, connector: dict[str, Any] | None, *flags: str, extras: Sequence[str] = ()
+    tokens: int,
+    connector: dict[str, Any] | None,
+    *flags: str,
+    extras: Sequence[str] = (),
+    ranks: int = 1,
 ) -> list[list[str]]:
     """Two engines with room for so many tokens each. They leave one processor to the rest."""
     programs, folder = environment(*extras), model_folder()
@@ -71,16 +75,18 @@ def commands(
     each = min(3, max(1, (len(cores) - 1) // 2))
     serve = [f"{programs}/vllm", "serve", str(folder), "--disable-uvicorn-access-log"]
     serve += ["--host=127.0.0.1", "--port={port}", "--enforce-eager", "--max-model-len=8192"]
-    serve += [f"--kv-cache-memory-bytes={tokens * TOKEN_BYTES}", "--enable-prompt-tokens-details"]
+    serve += [f"--kv-cache-memory-bytes={tokens * TOKEN_BYTES // ranks}"]
+    serve += [f"--tensor-parallel-size={ranks}", "--enable-prompt-tokens-details"]
     serve += [f"--kv-events-config={json.dumps(EVENTS)}", *flags]
     serve += [f"--kv-transfer-config={json.dumps(connector)}"] if connector else []
     # vLLM asks for Intel's OpenMP and a faster allocator. The second setting stands in for that.
     settings = SETTINGS + [f"LD_PRELOAD={it}" for it in programs.parent.glob("lib/libiomp5.so")]
     settings += ["GLIBC_TUNABLES=glibc.malloc.mmap_max=0:glibc.malloc.trim_threshold=4000000000"]
-    shares = [",".join(map(str, cores[::-1][n * each :][:each] or cores)) for n in range(2)]
+    shares = [cores[::-1][n * each :][:each] or cores for n in range(2)]
+    parts = [[",".join(map(str, it[rank::ranks] or it)) for rank in range(ranks)] for it in shares]
     # A request for the second name goes to that engine alone, and shares the model's cache.
     names = [["--served-model-name", "small", f"engine-{n}"] for n in range(2)]
-    binds = [f"VLLM_CPU_OMP_THREADS_BIND={it}" for it in shares]
+    binds = [f"VLLM_CPU_OMP_THREADS_BIND={'|'.join(it)}" for it in parts]
     return [
         ["env", *settings, bind, *serve, *name] for bind, name in zip(binds, names, strict=True)
     ]

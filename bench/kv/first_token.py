@@ -4,6 +4,7 @@ Every time is a client's, through a router and a bridge. A load is right only if
 log-probabilities of a local hit on the engine that computed the prompt.
 """
 
+import argparse
 import json
 from collections import defaultdict
 from statistics import median
@@ -18,11 +19,11 @@ TOKENS, LOADED, ANSWER_TOKENS = 4000, 3968, 32
 LOADS = {"a peer": "peer", "the store, another engine's": "store", "the store, restarted": "store"}
 
 
-def measure(quick: bool) -> dict[str, Any]:
+def measure(quick: bool, ranks: int = 1) -> dict[str, Any]:
     trials = 3 if quick else 7
     times: dict[str, list[float]] = defaultdict(list)
     wrong = missed = 0
-    commands = engines.commands((3 * trials + 3) * TOKENS, engines.PLUGIN)
+    commands = engines.commands((3 * trials + 3) * TOKENS, engines.PLUGIN, ranks=ranks)
     with engines.running(commands, 1, engines.model_folder(), max_wait_s=60) as fleet:
 
         def timed(route: str, engine: str, prompt: list[int]) -> Answer:
@@ -71,4 +72,7 @@ def measure(quick: bool) -> dict[str, Any]:
 
 
 if __name__ == "__main__":
-    print(json.dumps(measure(quick=True)))
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--quick", action="store_true", help="three prompts a source, not seven")
+    parser.add_argument("--ranks", type=int, choices=[1, 3], default=1, help="tensor parallelism")
+    print(json.dumps(measure(**vars(parser.parse_args()))))

@@ -1,9 +1,11 @@
-"""vLLM's side: one connector in the scheduler's process, and one in the worker's."""
+"""vLLM's side: one connector in the scheduler's process, and one in each worker's."""
 
 import logging
+from collections import Counter
 from dataclasses import dataclass
 from typing import Any
 
+from vllm.distributed import get_tp_group
 from vllm.distributed.kv_transfer.kv_connector.v1.base import (
     KVConnectorBase_V1,
     KVConnectorMetadata,
@@ -14,7 +16,7 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import (
 from . import layout
 from .link import Link
 from .scheduler import Copies, Scheduler
-from .staging import Description, Staging
+from .staging import Description, Staging, allocate, joined
 from .weights import Weights
 
 # vLLM prints only the loggers below its own.
@@ -31,10 +33,12 @@ class Step(KVConnectorMetadata):  # type: ignore[misc]
 
 @dataclass
 class Copied(KVConnectorWorkerMetadata):  # type: ignore[misc]
+    """Every rank reports each lease."""
+
     leases: list[int]
 
     def aggregate(self, other: "Copied") -> "Copied":
-        return self
+        return Copied(self.leases + other.leases)
 
 
 # Without `SupportsHMA`, vLLM would change how it runs a hybrid model, only to have it declined.
@@ -56,13 +60,18 @@ class QuillpathConnector(KVConnectorBase_V1, SupportsHMA):  # type: ignore[misc]
     # The worker.
 
     def register_kv_caches(self, kv_caches: dict[str, Any]) -> None:
+        group, blocks, memory = get_tp_group(), None, None
         try:
             blocks, tokens, identity = layout.describe(self.config, self.cache_config, kv_caches)
         except layout.Untested as untested:
             self.description = str(untested)
-        else:
+        if blocks is not None and group.rank_in_group == 0:
             gib = float(self.settings.get("staging_gib", DEFAULT_STAGING_GIB))
-            self.staging = Staging(blocks, int(gib * 2**30))
+            memory = allocate(blocks, group.world_size, int(gib * 2**30))
+        # A rank that has declined takes part too, or the others would wait for it.
+        memory = group.broadcast_object(memory)
+        if blocks is not None and memory:
+            self.staging = Staging(blocks, memory, group.rank_in_group, group.world_size)
             self.description = self.staging.describe(tokens, identity)
 
     def get_handshake_metadata(self) -> Description | str:
@@ -96,10 +105,12 @@ class QuillpathConnector(KVConnectorBase_V1, SupportsHMA):  # type: ignore[misc]
         self.pool = gpu_block_pool
 
     def set_xfer_handshake_metadata_pp_aware(self, metadata: dict[Any, Description | str]) -> None:
-        description, link = next(iter(metadata.values())), Link(self.settings["socket"])
+        description = joined([metadata[rank] for rank in sorted(metadata)])
         if isinstance(description, str):
             log.warning("No blocks will be moved, since this is untested: %s", description)
-        self.scheduler = Scheduler(link, self.pool, description, Weights(self.config))
+        link, weights = Link(self.settings["socket"]), Weights(self.config)
+        self.scheduler = Scheduler(link, self.pool, description, weights)
+        self.ranks, self.reports = len(metadata), Counter[int]()
 
     def get_num_new_matched_tokens(self, request: Any, cached: int) -> tuple[int | None, bool]:
         return self.scheduler.match(request, cached), False
@@ -112,7 +123,11 @@ class QuillpathConnector(KVConnectorBase_V1, SupportsHMA):  # type: ignore[misc]
 
     def update_connector_output(self, connector_output: Any) -> None:
         if copied := connector_output.kv_connector_worker_meta:
-            self.scheduler.copied(copied.leases)
+            self.reports.update(copied.leases)
+            ended = [lease for lease, count in self.reports.items() if count == self.ranks]
+            for lease in ended:
+                del self.reports[lease]
+            self.scheduler.copied(ended)
 
     def request_finished_all_groups(self, request: Any, block_ids: Any) -> tuple[bool, None]:
         return self.scheduler.finish(request), None

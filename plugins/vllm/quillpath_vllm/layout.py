@@ -29,12 +29,13 @@ def describe(config: Any, cache: Any, layers: dict[str, Any]) -> tuple[Any, int,
 def _check(config: Any, cache: Any) -> None:
     parallel, model = config.parallel_config, config.model_config
     specs = [group.kv_cache_spec for group in cache.kv_cache_groups]
+    contexts = parallel.prefill_context_parallel_size, parallel.decode_context_parallel_size
+    is_local = parallel.distributed_executor_backend in ("uni", "mp") and parallel.nnodes == 1
     untested = {
-        "tensor parallelism": parallel.tensor_parallel_size > 1,
         "pipeline parallelism": parallel.pipeline_parallel_size > 1,
         "data parallelism": parallel.data_parallel_size > 1,
-        "context parallelism": parallel.prefill_context_parallel_size > 1,
-        "a worker on another host": parallel.distributed_executor_backend not in ("uni", "mp"),
+        "context parallelism": max(contexts) > 1,
+        "a worker on another host": not is_local,
         "a hybrid model": len(specs) > 1,
         "a model without a KV cache": not specs,
         "multi-head latent attention": model.use_mla,

@@ -1,9 +1,13 @@
-"""The memory that the worker shares with the bridge: a row of slots, each for one block."""
+"""The memory that the workers share with the bridge: a row of slots, each for one block.
+
+Under tensor parallelism a slot has one part for each rank, in their order. The bridge sees only
+whole slots, so a block is saved, checked and loaded for all ranks or for none.
+"""
 
 import fcntl
 import mmap
 import os
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 import torch
@@ -11,7 +15,7 @@ import torch
 
 @dataclass
 class Description:
-    """What the worker tells the scheduler, for the bridge."""
+    """What a worker tells the scheduler, for the bridge."""
 
     memory: str
     identity: str
@@ -21,29 +25,46 @@ class Description:
     engine_blocks: int
 
 
-class Staging:
-    """Its copies are synchronous, so on a GPU too they are ordered with the model's kernels."""
+def joined(ranks: list[Description | str]) -> Description | str:
+    """The engine's description, or any rank's reason for moving no blocks."""
+    described = [it for it in ranks if isinstance(it, Description)]
+    if reasons := [it for it in ranks if isinstance(it, str)]:
+        return reasons[0]
+    if len({(it.block_tokens, it.block_bytes, it.slots) for it in described}) > 1:
+        return "ranks whose caches differ in size"
+    return replace(described[0], identity="\n".join(it.identity for it in described))
 
-    def __init__(self, blocks: Any, most_bytes: int) -> None:
-        count, layers, page_bytes = blocks.shape
-        self.blocks, self.block_bytes = blocks, layers * page_bytes
-        size = max(1, min(count, most_bytes // self.block_bytes)) * self.block_bytes
-        # It has no name for another user to open, and goes away with its last process.
-        self.fd = os.memfd_create("quillpath", os.MFD_CLOEXEC | os.MFD_ALLOW_SEALING)
-        os.fchmod(self.fd, 0o600)
-        os.posix_fallocate(self.fd, 0, size)
-        fcntl.fcntl(self.fd, fcntl.F_ADD_SEALS, fcntl.F_SEAL_SHRINK)
-        memory = mmap.mmap(self.fd, size, mmap.MAP_SHARED | mmap.MAP_POPULATE)
-        self.slots = torch.frombuffer(memory, dtype=torch.uint8).reshape(-1, layers, page_bytes)
+
+def allocate(blocks: Any, ranks: int, most_bytes: int) -> str:
+    """Returns a path that only this user can open. The memory goes away with its last process."""
+    count, layers, page_bytes = blocks.shape
+    block_bytes = ranks * layers * page_bytes
+    fd = os.memfd_create("quillpath", os.MFD_CLOEXEC | os.MFD_ALLOW_SEALING)
+    os.fchmod(fd, 0o600)
+    os.posix_fallocate(fd, 0, max(1, min(count, most_bytes // block_bytes)) * block_bytes)
+    fcntl.fcntl(fd, fcntl.F_ADD_SEALS, fcntl.F_SEAL_SHRINK)
+    return f"/proc/{os.getpid()}/fd/{fd}"
+
+
+class Staging:
+    """One rank's view. Its copies are synchronous, so on a GPU too they are ordered with the
+    model's kernels."""
+
+    def __init__(self, blocks: Any, memory: str, rank: int, ranks: int) -> None:
+        self.blocks, self.memory, self.rank, self.ranks = blocks, memory, rank, ranks
+        with open(memory, "r+b") as file:
+            mapped = mmap.mmap(file.fileno(), 0, mmap.MAP_SHARED | mmap.MAP_POPULATE)
+        self.parts = torch.frombuffer(mapped, dtype=torch.uint8).reshape(-1, *blocks.shape[1:])
 
     def describe(self, block_tokens: int, identity: str) -> Description:
-        path, counts = f"/proc/{os.getpid()}/fd/{self.fd}", (len(self.slots), len(self.blocks))
-        return Description(path, identity, block_tokens, self.block_bytes, *counts)
+        count, layers, page_bytes = self.blocks.shape
+        block_bytes, slots = self.ranks * layers * page_bytes, len(self.parts) // self.ranks
+        return Description(self.memory, identity, block_tokens, block_bytes, slots, count)
 
     def load(self, copies: list[tuple[int, int]]) -> None:
         for slot, block in copies:
-            self.blocks[block] = self.slots[slot]
+            self.blocks[block] = self.parts[slot * self.ranks + self.rank]
 
     def export(self, copies: list[tuple[int, int]]) -> None:
         for slot, block in copies:
-            self.slots[slot] = self.blocks[block]
+            self.parts[slot * self.ranks + self.rank] = self.blocks[block]
