@@ -43,7 +43,9 @@ EVENTS = {
 
 def environment(*extras: str) -> Path:
     """The programs of a third party's build of vLLM for CPUs, with the plug-in and `extras`."""
-    uv, folder = peers.python("uv").with_name("uv"), peers.FOLDER / "+".join(["vllm", *extras])
+    # `env` would take a path with an equals sign for a setting.
+    folder = peers.FOLDER / "+".join(["vllm", *extras]).replace("==", "-")
+    uv = peers.python("uv").with_name("uv")
     install = [str(uv), "pip", "install", "-q", "--system-certs", f"--python={folder}"]
     install += ["--compile-bytecode"]
     if not (overrides := folder / "overrides.txt").exists():

@@ -20,23 +20,15 @@ from pathlib import Path
 
 import engines
 from cluster import binary, eventually
-from engines import (
-    MOST_DRIFT,
-    Answer,
-    ask,
-    await_saves,
-    drift,
-    holders,
-    metric,
-    reference,
-    token_ids,
-)
+from engines import Answer, ask, await_saves, drift, holders, metric, reference, token_ids
 from live.fleet import Fleet, Program
 
 # The documents exceed the engines' memory. Routers credit a store with whole chunks of 1,024 tokens
 # only, so at this length they choose a peer wherever there is one.
 ENGINE_TOKENS, DOCUMENTS, DOCUMENT_TOKENS, QUESTIONS = 4608, 10, 1920, 4
 CLIENTS, PROMISED_WAIT_S, VICTIM = 3, 10, "engine-0"
+# The engines compute in 32 bits. In 16, batching alone moves a log-probability by up to 0.5.
+MOST_DRIFT = 0.01
 
 
 @dataclass
@@ -213,7 +205,9 @@ for node in ["store", "bridge", "engine"]:
 
 
 def main() -> None:
-    commands = engines.commands(ENGINE_TOKENS, engines.PLUGIN, "--max-model-len=4096")
+    flags = ["--max-model-len=4096", "--dtype=float32"]
+    # Each token takes twice the memory.
+    commands = engines.commands(2 * ENGINE_TOKENS, engines.PLUGIN, *flags)
     with engines.running(commands, 2, engines.model_folder()) as fleet:
         engines.warm_up(fleet, DOCUMENT_TOKENS)
         trial, failed = Trial(fleet), 0
@@ -223,7 +217,7 @@ def main() -> None:
             failures = trial.run(hazard)
             failed += bool(failures)
             seen = f"{dict(trial.endings)}, longest wait {trial.longest_wait_s:.1f} s"
-            seen += f", most drift {max(trial.drifts):.2f}"
+            seen += f", most drift {max(trial.drifts):.4f}"
             seen += f", {trial.total('bridge_unfinished_saves'):.0f} saves unfinished so far"
             print(f"{'FAILED' if failures else 'ok':<7}{hazard}: {seen}", *failures, flush=True)
     print(json.dumps({"failed": failed, "tokens": trial.sources}))

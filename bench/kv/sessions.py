@@ -25,6 +25,8 @@ from live.fleet import Fleet, Program, free_port
 
 ENGINE_TOKENS, ANSWER_TOKENS, LONGEST = 12_288, 16, 7_800
 LMCACHE = "lmcache==0.5.7.post1"
+# Their clients go straight to the engines. Those of `ceiling` have room for every session.
+STICKY = ("lmcache", "ceiling")
 
 
 @dataclass
@@ -54,6 +56,7 @@ def lmcache_server() -> Iterator[dict[str, Any]]:
     argv += ["--host=127.0.0.1", f"--port={port}", f"--http-port={http}", "--l1-size-gb=6"]
     argv += ["--no-l1-use-lazy", "--eviction-policy=LRU", "--disable-observability"]
     argv += ["--chunk-size=128", "--max-workers=2", f"--shm-name=quillpath-bench-{port}"]
+    argv += ["--supported-transfer-mode=engine_driven"]
     with tempfile.NamedTemporaryFile() as log:
         server = Program(argv, Path(log.name), f"http://127.0.0.1:{http}/healthcheck")
         try:
@@ -80,10 +83,11 @@ def contestant(name: str) -> Iterator[Fleet]:
             connector = stack.enter_context(lmcache_server())
             commands = engines.commands(ENGINE_TOKENS, connector, extras=[LMCACHE])
         else:
-            commands = engines.commands(ENGINE_TOKENS, engines.PLUGIN if name == "plugin" else None)
+            tokens = ENGINE_TOKENS * (8 if name == "ceiling" else 1)
+            commands = engines.commands(tokens, engines.PLUGIN if name == "plugin" else None)
         stores, tokenizer = int(name == "plugin"), engines.model_folder()
         fleet = stack.enter_context(engines.running(commands, stores, tokenizer, max_wait_s=120))
-        if name == "lmcache":
+        if name in STICKY:
             for node in [*fleet.bridges.values(), fleet.router]:
                 node.kill()
         engines.warm_up(fleet, 4000)
@@ -134,7 +138,7 @@ def trial(fleet: Fleet, is_sticky: bool, seed: int, clients: int, seconds: int) 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("names", nargs="*", default=["plugin", "bridge", "lmcache"])
+    parser.add_argument("names", nargs="*", default=["plugin", "bridge", *STICKY])
     parser.add_argument("--clients", type=int, default=4)
     parser.add_argument("--seconds", type=int, default=60)
     parser.add_argument("--runs", type=int, default=1)
@@ -142,7 +146,7 @@ def main() -> None:
     for name in args.names:
         with contestant(name) as fleet:
             for seed in range(args.runs):
-                result = trial(fleet, name == "lmcache", seed, args.clients, args.seconds)
+                result = trial(fleet, name in STICKY, seed, args.clients, args.seconds)
                 results.setdefault(name, []).append(result)
                 print(name, json.dumps(result), flush=True)
     print(json.dumps(results))
