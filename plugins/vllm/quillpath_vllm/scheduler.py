@@ -15,8 +15,8 @@ from .staging import Description
 from .weights import Weights
 
 PROTOCOL = 1
-# A bridge answers within 2.5 s. One that has not by now is frozen, and the prompt is computed.
-PATIENCE_S = 3.0
+# A bridge answers within 6 s. One that has not by now is frozen, and the prompt is computed.
+PATIENCE_S = 6.5
 # The engine may evict the start of a prompt while its rest is fetched, and then asks again.
 MAX_ASKS = 2
 # A full engine would evict a finished request's blocks unsaved, so they stay until both of these

@@ -33,7 +33,7 @@ use crate::clock::now;
 const MAX_LINE_BYTES: usize = 64 << 20;
 /// A load gets the time that computing its blocks would take, within these bounds. The upper one
 /// leaves time to compute them after all, and is below the plug-in's own patience.
-const LOAD_TIME: [Duration; 2] = [Duration::from_millis(500), Duration::from_millis(2500)];
+const LOAD_TIME: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(6)];
 
 /// A plug-in reads the model's files before it connects.
 const USUAL_START: Duration = Duration::from_secs(120);
