@@ -140,12 +140,12 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", default=["plugin", "bridge", *STICKY])
     parser.add_argument("--clients", type=int, default=4)
-    parser.add_argument("--seconds", type=int, default=60)
-    parser.add_argument("--runs", type=int, default=1)
+    parser.add_argument("--seconds", type=int, default=45)
+    parser.add_argument("--seeds", type=int, nargs="+", default=[0], help="of the sessions' shapes")
     args, results = parser.parse_args(), dict[str, list[Any]]()
     for name in args.names:
         with contestant(name) as fleet:
-            for seed in range(args.runs):
+            for seed in args.seeds:
                 result = trial(fleet, name in STICKY, seed, args.clients, args.seconds)
                 results.setdefault(name, []).append(result)
                 print(name, json.dumps(result), flush=True)
