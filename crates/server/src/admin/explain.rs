@@ -118,6 +118,11 @@ pub fn explain_route(
     // Nothing else on these nodes needs a tokeniser, and a thousand of them may share a machine.
     let tokenizer = OnceLock::new();
     let answer = move |mut question: Question| {
+        // A store also holds the blocks of engines, whatever its own model.
+        let engine = question.body.model.as_deref().map(ModelSpec::engine);
+        let engine = engine.filter(|it| ledger.get().definition(&it.name) == Some(it.definition()));
+        let spec =
+            engine.map_or_else(|| spec.clone(), |it| ModelSpec { key_seed: spec.key_seed, ..it });
         let tokens = question.tokens(&spec, || {
             tokenizer
                 .get_or_init(|| Tokenizer::load(folder.as_deref()))

@@ -112,9 +112,12 @@ impl Transfer {
         let locate = |deadline| self.locate(chain, (wanted.clone(), 0), Purpose::Write, deadline);
         let count = |found: &[Located]| found.iter().map(|it| it.held().len()).sum();
         let (found, block_bytes) = (locate(halfway_to(deadline)), chain.layout.block_bytes());
-        // A store holds a block back until the one before it has come, which small ones are not worth.
-        let step = if block_bytes < STREAM_BYTES { usize::MAX } else { 1 };
         let lacks = |it: &&Located| it.held_to.is_some_and(|end| it.wanted.contains(&end));
+        // A store holds a block back until the one before it has come. So a chunk's blocks go on
+        // one link, unless they are large and the chunks are too few to fill the links.
+        let is_split =
+            block_bytes >= STREAM_BYTES && 2 * found.iter().filter(lacks).count() < STREAMS;
+        let step = if is_split { 1 } else { usize::MAX };
         let parts = found.iter().filter(lacks).flat_map(|chunk| {
             let Range { start, end } = chunk.held().end..chunk.wanted.end;
             (start..end).step_by(step).map(move |at| (&chunk.store, at..at + step.min(end - at)))
