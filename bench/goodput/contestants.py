@@ -27,6 +27,10 @@ BATCHING = {
 # they need twice the arithmetic, or even an idle one would break the limits.
 DOUBLED = ["--tokens-per-s=38600", "--attention-ns=0.485"]
 BATCHING |= {f"{form}-2x": flags + DOUBLED for form, flags in BATCHING.items()}
+# These move blocks at the contract's paces: through their bridges, or else to and from the stores.
+BATCHING |= {f"{form}-store": flags for form, flags in BATCHING.items()}
+# An engine's block takes a file of its own, and so far more of a store than these few bytes need.
+ENGINE_STORE_BYTES = 8 << 30
 
 
 def stock_binary() -> Path:
@@ -53,6 +57,7 @@ class Fleet:
         self.router_pids: list[int] = []
         self.is_improved = False
         self.is_bridged = False
+        self.moves_blocks = False
         self.engines = [f"http://{local(4000 + n)}" for n in range(workers)]
         self.events = [f"tcp://{local(5000 + n)}" for n in range(workers)]
         self.replays = [f"tcp://{local(6000 + n)}" for n in range(workers)]
@@ -85,8 +90,11 @@ class Fleet:
 
     def start_stores(self, router: int, binary: str = "") -> None:
         blocks = 4 * BLOCKS * self.workers // STORES
+        size = f"--store-blocks={blocks}"
+        if self.moves_blocks:
+            size = f"--store-bytes={ENGINE_STORE_BYTES}"
         for n in range(STORES):
-            flags = [f"--data={self.folder}/store-{n}", f"--store-blocks={blocks}"]
+            flags = [f"--data={self.folder}/store-{n}", size]
             flags += ["--profile=light", f"--routers={local(router)}"]
             self.node("store", f"store-{n}", 3000 + n, *flags, binary=binary)
         for n in range(STORES):
@@ -94,21 +102,30 @@ class Fleet:
 
     def start_engines(self, form: str, *more: str) -> None:
         self.is_improved = form == "improved"
-        flags = ["batching", *BATCHING[form]] if form in BATCHING else self.start_stock_stores()
-        for url, events, replay in zip(self.engines, self.events, self.replays, strict=True):
-            ports = ["--http", url.removeprefix("http://"), "--events", events, "--replay", replay]
+        self.moves_blocks = form.endswith("-store")
+        if form in BATCHING:
+            flags = ["batching", *BATCHING[form]]
+            flags += self.start_shared_stores() if self.moves_blocks and not self.is_bridged else []
+        else:
+            flags = ["engine", *self.start_shared_stores(), f"--block-secret-file={self.secret}"]
+            flags += ["--improved"] * self.is_improved
+        for n, url in enumerate(self.engines):
+            ports = ["--http", url.removeprefix("http://")]
+            ports += ["--events", self.events[n], "--replay", self.replays[n]]
+            if self.moves_blocks and self.is_bridged:
+                ports += [f"--bridge-socket={self.folder}/b{n}.sock"]
+                ports += [f"--bridge-speed=http://{local(12_000 + n)}/test/speed"]
             self.spawn(stock_binary(), *flags, *ports, "--profile=light", *more)
         for url in self.engines:
             self.await_ok(f"{url}/health")
 
-    def start_stock_stores(self) -> list[str]:
-        """Returns the command of an engine that uses them."""
+    def start_shared_stores(self) -> list[str]:
+        """Returns the flags of an engine that uses them."""
         # Stores expect a router to report to. This one gets no requests.
         self.node("router", "idle", 3100, f"--http={local(3101)}")
         self.start_stores(3100)
         stores = ",".join(local(3000 + n) for n in range(STORES))
-        flags = [f"--cluster-secret-file={self.secret}", f"--block-secret-file={self.secret}"]
-        return ["engine", *flags, f"--stores={stores}", *["--improved"] * self.is_improved]
+        return [f"--cluster-secret-file={self.secret}", f"--stores={stores}"]
 
     def start_quillpath_router(self, binary: str = "") -> None:
         router = self.node("router", "router", 7000, f"--http={local(8000)}", binary=binary)
@@ -137,14 +154,21 @@ def baseline(fleet: Fleet) -> None:
 
 
 def bridged(fleet: Fleet) -> None:
-    fleet.is_bridged = True
     fleet.start_quillpath_router()
+    if fleet.moves_blocks:
+        fleet.start_stores(7000)
     for n, url in enumerate(fleet.engines):
         sockets = ["--engine-events", fleet.events[n], "--engine-replay", fleet.replays[n]]
         flags = ["--engine", url, *sockets, f"--routers={local(7000)}"]
+        if fleet.moves_blocks:
+            flags += [f"--engine-socket={fleet.folder}/b{n}.sock", "--test-hooks"]
+            flags += [f"--block-secret-file={fleet.secret}"]
         fleet.node("bridge", f"b{n}", 2000 + n, *flags)
     for port in [*range(12_000, 12_000 + fleet.workers), 17_000]:
         fleet.await_ok(f"http://{local(port)}/ready")
+    for url in fleet.engines if fleet.moves_blocks else []:
+        if (paced := cluster.request(f"{url}/test/speed", {"speed": 1})).status != 200:
+            raise RuntimeError(f"a bridge is not held to the paces: {paced.text}")
 
 
 def dynamo(fleet: Fleet, **settings: object) -> None:

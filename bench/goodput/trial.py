@@ -16,13 +16,14 @@ from pathlib import Path
 from typing import Any
 
 import cluster
-from contestants import FRONT, ROUTER_ADMIN, Fleet, named
+from contestants import FRONT, ROUTER_ADMIN, Fleet, bridged, local, named
 
 TOKENS = re.compile(r'^quillpath_worker_tokens_total\{source="(\w+)"\} (\d+)', re.MULTILINE)
 GAPS = re.compile(r'^vllm:inter_token_latency_seconds_bucket.*le="(.+)"\} (\d+)', re.MULTILINE)
 SETBACKS = re.compile(
     r'^quillpath_\w*(?:setbacks|refusals)_total\{cause="(\w+)"\} (\d+)', re.MULTILINE
 )
+MOVES = re.compile(r"^quillpath_bridge_(\w*(?:blocks|saves|slices)_total\S*) (\d+)", re.MULTILINE)
 
 
 def cpu_seconds(pid: int) -> float:
@@ -42,6 +43,11 @@ def totals(fleet: Fleet) -> Counter[str]:
     if fleet.is_bridged:
         for cause, count in SETBACKS.findall(cluster.request(f"{ROUTER_ADMIN}/metrics").text):
             counts[f"setbacks_{cause}"] = int(count)
+    for n in range(fleet.workers if fleet.is_bridged and fleet.moves_blocks else 0):
+        for name, count in MOVES.findall(
+            cluster.request(f"http://{local(12_000 + n)}/metrics").text
+        ):
+            counts[name] += int(count)
     # The cores that the fleet may use, and how much of them anything on the machine took.
     cores = {f"cpu{core}" for core in os.sched_getaffinity(0)}
     for name, *ticks in map(str.split, Path("/proc/stat").read_text().splitlines()):
@@ -80,6 +86,7 @@ def main() -> None:
     contestant = named(name)
     folder = Path(tempfile.mkdtemp())
     fleet = Fleet(folder, int(workers), name.split("+")[1:])
+    fleet.is_bridged = contestant.start is bridged
     try:
         if not contestant.has_own_workers:
             fleet.start_engines(engines, *contestant.engine_flags)

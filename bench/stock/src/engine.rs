@@ -19,6 +19,7 @@ use quillpath_server::admin::{self, Failure, Holding};
 use quillpath_server::args::{ModelArgs, positive};
 use quillpath_server::link::{LinkArgs, Network};
 use quillpath_server::worker::{Host, Reply};
+use serde_json::Value;
 use tokio::sync::{Notify, mpsc};
 
 use crate::events::{Prompt, Publisher, Translator};
@@ -143,7 +144,7 @@ impl Drop for Job {
 impl Backend for Engine {
     type Job = Job;
 
-    fn start(self: &Arc<Self>, salt: &str, tokens: Vec<u32>, output: u32) -> Job {
+    fn start(self: &Arc<Self>, salt: &str, tokens: Vec<u32>, output: u32, _: Value) -> Job {
         let id = JobId(self.ids.fetch_add(1, Relaxed));
         if self.withholds.swap(false, Relaxed) {
             self.news.notify_one();

@@ -19,7 +19,7 @@ enum Command {
     /// A stand-in worker with vLLM's HTTP API and cache events
     Engine(Box<engine::Args>),
     /// An engine with continuous batching and limited KV memory, with the same interface
-    Batching(batching::Args),
+    Batching(Box<batching::Args>),
     /// A proxy that places requests by a simple rule, or as Dynamo's selection service says
     Front(front::Args),
 }
@@ -31,7 +31,7 @@ fn main() -> anyhow::Result<()> {
             runtime(&mut Builder::new_current_thread())?.block_on(engine::run(*args))
         }
         Command::Batching(args) => {
-            runtime(&mut Builder::new_current_thread())?.block_on(batching::run(args))
+            runtime(&mut Builder::new_current_thread())?.block_on(batching::run(*args))
         }
         Command::Front(args) => {
             runtime(Builder::new_multi_thread().worker_threads(4))?.block_on(front::run(args))

@@ -44,12 +44,26 @@ pub trait Backend: Send + Sync + 'static {
     type Job: Tokens;
 
     /// Like an engine, it takes every request however long the queue. Dropping the job cancels it.
-    fn start(self: &Arc<Self>, salt: &str, tokens: Vec<u32>, wanted: u32) -> Self::Job;
+    /// `transfer` is its `kv_transfer_params`.
+    fn start(
+        self: &Arc<Self>,
+        salt: &str,
+        tokens: Vec<u32>,
+        wanted: u32,
+        transfer: Value,
+    ) -> Self::Job;
 }
 
 pub trait Tokens: Send + 'static {
     /// The tokens that are ready, or `None` if the job has failed.
     fn next(&mut self, cached: &mut u32) -> impl Future<Output = Option<Vec<OutputToken>>> + Send;
+}
+
+/// What vLLM reads from a request, and stand-ins do not.
+#[derive(serde::Deserialize)]
+struct Extras {
+    #[serde(default)]
+    kv_transfer_params: Value,
 }
 
 struct Api<B> {
@@ -95,10 +109,11 @@ async fn complete<B: Backend>(
     kind: Kind,
     bytes: Bytes,
 ) -> Result<Response, Failure> {
-    let (body, tokens) = read(&api.tokenizer, kind, bytes)?;
+    let (body, tokens) = read(&api.tokenizer, kind, bytes.clone())?;
+    let extras: Extras = serde_json::from_slice(&bytes).map_err(Failure::bad_request)?;
     let (prompt, wanted) = (tokens.len(), body.max_tokens.unwrap_or(16));
     let mut answer = Answer {
-        job: api.backend.start(&body.cache_salt, tokens, wanted),
+        job: api.backend.start(&body.cache_salt, tokens, wanted, extras.kv_transfer_params),
         model: api.model.clone(),
         salt: body.cache_salt.clone(),
         is_chat: kind == Kind::Chat,

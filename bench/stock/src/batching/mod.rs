@@ -1,6 +1,7 @@
 //! An engine with continuous batching and limited KV memory, behind vLLM's interface. Its answers
 //! are the stand-in model's, and its steps take the time that a GPU's would.
 
+mod connector;
 mod pool;
 mod scheduler;
 
@@ -11,10 +12,14 @@ use std::time::{Duration, Instant};
 use axum::extract::State;
 use axum::routing::{get, post};
 use bytes::Bytes;
+use http_body_util::Full;
+use hyper_util::client::legacy::Client;
+use hyper_util::rt::TokioExecutor;
 use parking_lot::Mutex;
 use quillpath_core::model::{ModelSpec, OutputToken};
 use quillpath_server::admin::Failure;
 use quillpath_server::args::ModelArgs;
+use serde_json::Value;
 use tokio::sync::mpsc;
 
 use self::scheduler::{GAPS_S, Limits, Output, Request, Scheduler, Step};
@@ -23,6 +28,8 @@ use crate::openai::{self, Backend, Sockets, Tokens};
 
 /// A thread that wakes late may catch up by this much, so that a busy host does not slow the model.
 const CATCH_UP: Duration = Duration::from_millis(20);
+/// How often an engine with nothing to compute looks for blocks that have come, as vLLM does.
+const POLL: Duration = Duration::from_millis(1);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -34,6 +41,13 @@ pub struct Args {
 
     #[command(flatten)]
     model: ModelArgs,
+
+    #[command(flatten)]
+    connector: connector::Args,
+
+    /// The /test/speed of the bridge that moves this engine's blocks, which follows its own
+    #[arg(long, value_name = "URL")]
+    bridge_speed: Option<hyper::Uri>,
 }
 
 struct Engine {
@@ -46,17 +60,23 @@ struct Engine {
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let (arrivals, arrived) = std::sync::mpsc::channel();
+    let (connector, transfer) = args.connector.open(&args.model.spec(), args.limits.blocks)?;
     let engine = Arc::new(Engine {
         model: args.model.spec(),
         limits: args.limits.clone(),
-        scheduler: Scheduler::new(args.model.spec(), args.limits).into(),
+        scheduler: Scheduler::new(args.model.spec(), args.limits, connector).into(),
         arrivals,
         speed: 1.0.into(),
     });
     let (stepper, publisher) = (engine.clone(), args.sockets.publisher()?);
     std::thread::spawn(move || stepper.take_steps(&arrived, &publisher));
-    let set_speed = async |State(engine): State<Arc<Engine>>, body: Bytes| {
-        *engine.speed.lock() = openai::number(&body, "speed")?;
+    let set_speed = async move |State(engine): State<Arc<Engine>>, body: Bytes| {
+        let speed = openai::number(&body, "speed")?;
+        *engine.speed.lock() = speed;
+        transfer.inspect(|it| it.set_speed(speed as f32));
+        if let Some(url) = args.bridge_speed {
+            forward(url, body).await.map_err(Failure::bad_request)?;
+        }
         Ok::<_, Failure>(())
     };
     let routes = axum::Router::new()
@@ -64,6 +84,13 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         .route("/test/speed", post(set_speed))
         .with_state(engine.clone());
     crate::serve(args.sockets.http, routes.merge(openai::routes(engine, &args.model)?)).await
+}
+
+async fn forward(url: hyper::Uri, body: Bytes) -> anyhow::Result<()> {
+    let client = Client::builder(TokioExecutor::new()).build_http();
+    let status = client.request(hyper::Request::post(url).body(Full::new(body))?).await?.status();
+    anyhow::ensure!(status.is_success(), "the bridge answered {status}");
+    Ok(())
 }
 
 impl Engine {
@@ -74,14 +101,15 @@ impl Engine {
             let mut scheduler = self.scheduler.lock();
             scheduler.waiting.extend(arrived.try_iter());
             let next = scheduler.step();
+            let polls = scheduler.is_restless || !scheduler.waiting.is_empty();
             drop(scheduler);
             if let Some(step) = running.take() {
                 std::thread::sleep(ends.saturating_duration_since(Instant::now()));
                 step.events.into_iter().for_each(|events| publisher.publish(events));
                 step.outputs.into_iter().for_each(|(to, output)| _ = to.send(output));
             } else if next.is_none() {
-                let Ok(request) = arrived.recv() else { return };
-                self.scheduler.lock().waiting.push_back(request);
+                let request = arrived.recv_timeout(if polls { POLL } else { Duration::MAX });
+                self.scheduler.lock().waiting.extend(request);
                 ends = Instant::now();
             }
             if let Some(step) = &next {
@@ -119,7 +147,9 @@ impl Engine {
             let labels = format!("{labels},le=\"{bound}\"").replace("\"inf\"", "\"+Inf\"");
             _ = writeln!(text, "vllm:inter_token_latency_seconds_bucket{{{labels}}} {count}");
         }
-        for (source, tokens) in [("fast", counts.hit), ("computed", counts.computed)] {
+        for (source, tokens) in
+            [("fast", counts.hit), ("store", counts.loaded), ("computed", counts.computed)]
+        {
             _ = writeln!(text, "quillpath_worker_tokens_total{{source=\"{source}\"}} {tokens}");
         }
         text + &format!("quillpath_worker_blocks {}\n", pool.occupied())
@@ -129,9 +159,17 @@ impl Engine {
 impl Backend for Engine {
     type Job = mpsc::UnboundedReceiver<Output>;
 
-    fn start(self: &Arc<Self>, salt: &str, tokens: Vec<u32>, wanted: u32) -> Self::Job {
+    fn start(
+        self: &Arc<Self>,
+        salt: &str,
+        tokens: Vec<u32>,
+        wanted: u32,
+        transfer: Value,
+    ) -> Self::Job {
         let (outputs, job) = mpsc::unbounded_channel();
-        _ = self.arrivals.send(Request::new(&self.model, salt, tokens, wanted, outputs));
+        let mut request = Request::new(&self.model, salt, tokens, wanted, outputs);
+        request.transfer = transfer;
+        _ = self.arrivals.send(request);
         job
     }
 }

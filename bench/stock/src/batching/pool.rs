@@ -15,6 +15,9 @@ pub struct State {
     pub reader: Reader,
     /// `None` before the first block.
     pub hash: Option<Hash>,
+    /// The block before this one, and this one's own bytes.
+    pub parent: Option<ShortHash>,
+    pub bytes: Vec<u8>,
 }
 
 /// Blocks that running requests use are pinned. The rest stay cached until their room is needed,
@@ -46,6 +49,14 @@ impl Pool {
 
     pub fn state(&self, short_hash: ShortHash) -> Option<&State> {
         self.cached.get(&short_hash).map(|(state, _)| state)
+    }
+
+    /// The bytes of so many blocks up to `last`, if all are cached.
+    pub fn bytes(&self, last: ShortHash, blocks: usize) -> Option<Vec<u8>> {
+        let states = std::iter::successors(self.state(last), |it| self.state(it.parent?));
+        let mut bytes: Vec<_> = states.take(blocks).map(|it| &it.bytes[..]).collect();
+        bytes.reverse();
+        (bytes.len() == blocks).then(|| bytes.concat())
     }
 
     /// How many of these cached blocks `available` would lose if they were pinned.

@@ -2,13 +2,16 @@
 //! ones as they came, while the step's tokens, the seats and the memory last.
 
 use std::collections::VecDeque;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use quillpath_core::model::{ModelSpec, OutputToken, Reader, Seed};
+use quillpath_core::model::{Link, ModelSpec, OutputToken, Reader, Seed};
 use quillpath_core::{BLOCK_TOKENS, Namespace, ShortHash};
+use serde_json::Value;
 use tokio::sync::mpsc;
 
+use super::connector::{Connector, PAGE_BLOCKS, PAGE_TOKENS};
 use super::pool::{Pool, State};
 use crate::events::{EngineEvent, Hash, encode};
 
@@ -64,8 +67,13 @@ impl Limits {
 pub type Output = (OutputToken, u32);
 
 pub struct Request {
-    salt: String,
-    tokens: Vec<u32>,
+    pub id: u64,
+    pub salt: String,
+    pub tokens: Vec<u32>,
+    /// Its `kv_transfer_params`.
+    pub transfer: Value,
+    /// The bytes of the blocks that follow its cached ones, in the step that loads them.
+    loaded: Vec<u8>,
     short_hashes: Vec<ShortHash>,
     wanted: u32,
     pub outputs: mpsc::UnboundedSender<Output>,
@@ -90,8 +98,12 @@ impl Request {
         wanted: u32,
         outputs: mpsc::UnboundedSender<Output>,
     ) -> Self {
+        static IDS: AtomicU64 = AtomicU64::new(0);
         let namespace = Namespace::new("default", salt);
         Self {
+            id: IDS.fetch_add(1, Relaxed),
+            transfer: Value::Null,
+            loaded: Vec::new(),
             salt: salt.to_owned(),
             short_hashes: namespace
                 .root(model)
@@ -112,6 +124,16 @@ impl Request {
         }
     }
 
+    /// The last block of each whole page.
+    pub fn page_ends(&self) -> impl ExactSizeIterator<Item = ShortHash> {
+        self.short_hashes.chunks_exact(PAGE_BLOCKS).map(|page| page[PAGE_BLOCKS - 1])
+    }
+
+    /// The last token is always computed.
+    pub fn loadable_pages(&self) -> usize {
+        (self.tokens.len() - 1) / PAGE_TOKENS
+    }
+
     fn length(&self) -> usize {
         self.tokens.len() + self.answered as usize
     }
@@ -127,6 +149,7 @@ pub struct Step {
 #[derive(Default)]
 pub struct Counts {
     pub hit: u64,
+    pub loaded: u64,
     pub computed: u64,
     pub generated: u64,
     pub preemptions: u64,
@@ -143,14 +166,18 @@ pub struct Scheduler {
     pub waiting: VecDeque<Request>,
     pub running: Vec<Request>,
     pub counts: Counts,
+    connector: Option<Box<dyn Connector>>,
+    /// Whether the connector needs another step, even if no request runs.
+    pub is_restless: bool,
     /// The time of all steps so far.
     clock: Duration,
 }
 
 impl Scheduler {
-    pub fn new(model: ModelSpec, limits: Limits) -> Self {
-        let (waiting, running, counts, clock) = Default::default();
-        Self { model, pool: Pool::new(limits.blocks), limits, waiting, running, counts, clock }
+    pub fn new(model: ModelSpec, limits: Limits, connector: Option<Box<dyn Connector>>) -> Self {
+        let (waiting, running, counts, is_restless, clock) = Default::default();
+        let pool = Pool::new(limits.blocks);
+        Self { model, pool, limits, waiting, running, counts, connector, is_restless, clock }
     }
 
     /// Plans the next step and counts it as done, unless there is no work.
@@ -158,8 +185,14 @@ impl Scheduler {
         let is_over = |it: &mut Request| it.answered == it.wanted || it.outputs.is_closed();
         for request in self.running.extract_if(.., is_over) {
             self.pool.release(&request.short_hashes[..request.shared], request.private);
+            self.connector.iter_mut().for_each(|it| it.close(&request));
         }
-        self.waiting.retain(|request| !request.outputs.is_closed());
+        self.waiting.retain(|request| {
+            let is_open = !request.outputs.is_closed();
+            self.connector.iter_mut().filter(|_| !is_open).for_each(|it| it.close(request));
+            is_open
+        });
+        self.is_restless = self.connector.as_mut().is_some_and(|it| it.step(&self.pool));
         let (mut budget, mut stored) = (self.limits.max_num_batched_tokens, Vec::new());
         let (mut index, mut seconds, mut has_preempted) = (0, self.limits.step_ms / 1e3, false);
         while budget > 0 && (index < self.running.len() || !has_preempted && self.admit()) {
@@ -187,26 +220,43 @@ impl Scheduler {
         })
     }
 
-    /// Starts the first waiting request, if there is a seat and memory for all of its prompt.
+    /// The first waiting request that is not loading blocks, and how many of its blocks are cached.
+    fn next_waiting(&mut self) -> Option<(usize, usize)> {
+        self.waiting.iter().enumerate().find_map(|(at, request)| {
+            if self.connector.as_mut().is_some_and(|it| it.is_loading(request)) {
+                return None;
+            }
+            // The last token is always computed.
+            let usable = &request.short_hashes[..(request.tokens.len() - 1) / BLOCK_TOKENS];
+            let hit = usable.iter().take_while(|&&it| self.pool.state(it).is_some()).count();
+            let asks = self.connector.as_mut().is_some_and(|it| it.ask(request, hit / PAGE_BLOCKS));
+            (!asks).then_some((at, hit))
+        })
+    }
+
+    /// Starts the next waiting request, if there is a seat and memory for all of its prompt.
     fn admit(&mut self) -> bool {
         let has_seat = self.running.len() < self.limits.max_num_seqs;
-        let Some(request) = self.waiting.front().filter(|_| has_seat) else { return false };
-        // The last token is always computed.
-        let usable = &request.short_hashes[..(request.tokens.len() - 1) / BLOCK_TOKENS];
-        let hit =
-            usable.iter().take_while(|&&short_hash| self.pool.state(short_hash).is_some()).count();
+        let Some((at, hit)) = has_seat.then(|| self.next_waiting()).flatten() else { return false };
+        let request = &self.waiting[at];
         let lacks = request.length().div_ceil(BLOCK_TOKENS) - hit;
-        if lacks + self.pool.unpinned(&usable[..hit]) > self.pool.available() {
+        if lacks + self.pool.unpinned(&request.short_hashes[..hit]) > self.pool.available() {
             return false;
         }
-        let mut request = self.waiting.pop_front().expect("it was just seen");
+        let mut request = self.waiting.remove(at).expect("it was just seen");
         request.short_hashes[..hit].iter().for_each(|&short_hash| self.pool.pin(short_hash));
         let last =
             request.short_hashes[..hit].last().and_then(|&short_hash| self.pool.state(short_hash));
         request.state = last.cloned().unwrap_or_else(|| root(&self.model, &request.salt));
-        (request.shared, request.computed) = (hit, hit * BLOCK_TOKENS);
+        let block_bytes = self.model.block_bytes as usize;
+        let pages = self.connector.as_mut().map(|it| it.begin(&request, hit / PAGE_BLOCKS));
+        let unheld = pages.as_ref().and_then(|it| it.get(hit % PAGE_BLOCKS * block_bytes..));
+        request.loaded = unheld.unwrap_or_default().to_vec();
+        let loaded = request.loaded.len() / block_bytes;
+        (request.shared, request.computed) = (hit, (hit + loaded) * BLOCK_TOKENS);
         request.hit.get_or_insert(request.computed as u32);
-        self.counts.hit += request.computed as u64;
+        self.counts.hit += (hit * BLOCK_TOKENS) as u64;
+        self.counts.loaded += (loaded * BLOCK_TOKENS) as u64;
         self.running.push(request);
         true
     }
@@ -227,10 +277,12 @@ impl Scheduler {
         self.counts.computed += tokens.min(prompt_left) as u64;
         request.computed += tokens;
         let whole = (request.computed / BLOCK_TOKENS).min(request.short_hashes.len());
-        let mut first_new = None;
+        let (mut first_new, loaded) = (None, std::mem::take(&mut request.loaded));
+        let mut loaded = loaded.chunks(self.model.block_bytes as usize);
         for block in request.shared..whole {
             let tokens = &request.tokens[block * BLOCK_TOKENS..][..BLOCK_TOKENS];
-            advance(&self.model, &mut request.state, tokens);
+            advance(&self.model, &mut request.state, tokens, loaded.next());
+            request.state.parent = request.short_hashes[..block].last().copied();
             request.state.hash =
                 Some(match self.limits.portable_hashes && request.salt.is_empty() {
                     true => Hash::portable(request.state.hash, tokens),
@@ -240,6 +292,9 @@ impl Scheduler {
                 first_new.get_or_insert(block);
             }
             (request.shared, request.private) = (block + 1, request.private - 1);
+        }
+        if (1..=tokens).contains(&prompt_left) {
+            self.connector.iter_mut().for_each(|it| it.save(request, &self.pool));
         }
         first_new.map(|first| first..whole)
     }
@@ -251,7 +306,7 @@ impl Scheduler {
             let mut state = request.state.clone();
             let rest = &request.tokens[request.short_hashes.len() * BLOCK_TOKENS..];
             if !rest.is_empty() {
-                advance(&self.model, &mut state, rest);
+                advance(&self.model, &mut state, rest, None);
             }
             state.reader.seed()
         });
@@ -287,13 +342,16 @@ impl Scheduler {
 
 fn root(model: &ModelSpec, salt: &str) -> State {
     let link = model.first_link(&Namespace::new("default", salt));
-    State { link, reader: Reader::default(), hash: None }
+    State { link, reader: Reader::default(), hash: None, parent: None, bytes: Vec::new() }
 }
 
-fn advance(model: &ModelSpec, State { link, reader, .. }: &mut State, tokens: &[u32]) {
-    let mut block = Vec::new();
-    *link = model.block(*link, tokens, &mut block);
-    reader.read(&block);
+/// Computes the next block, unless its bytes were `loaded`.
+fn advance(model: &ModelSpec, state: &mut State, tokens: &[u32], loaded: Option<&[u8]>) {
+    state.bytes.clear();
+    state.bytes.extend_from_slice(loaded.unwrap_or_default());
+    state.link =
+        loaded.map_or_else(|| model.block(state.link, tokens, &mut state.bytes), Link::after);
+    state.reader.read(&state.bytes);
 }
 
 #[cfg(test)]
@@ -325,7 +383,7 @@ mod tests {
             ..defaults()
         };
         let model = ModelSpec::light("m");
-        let mut scheduler = Scheduler::new(model.clone(), limits);
+        let mut scheduler = Scheduler::new(model.clone(), limits, None);
         let send = |n: u32| {
             let prompt: Vec<u32> = (0..64).chain(1000 * n..1000 * n + 80 + n).collect();
             let expected = model.recompute(&Namespace::new("default", ""), &prompt);

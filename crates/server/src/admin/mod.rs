@@ -28,7 +28,7 @@ pub use explain::{Holding, Question, Tier, explain_route, explain_with};
 pub use guard::read_token;
 pub use scrape::{Scrape, on_scrape};
 
-use crate::args::NodeArgs;
+use crate::args::{NodeArgs, positive};
 use crate::host::OpenFiles;
 use crate::http::{self, Connection, Handler, Limits};
 use guard::Guard;
@@ -121,6 +121,16 @@ impl Handler for Routes {
         let body = body.collect().await.expect("admin replies are whole in memory");
         Response::from_parts(head, body.to_bytes().into())
     }
+}
+
+/// Reads the body of `/test/speed`.
+pub fn speed(body: &[u8]) -> Result<f32, Failure> {
+    #[derive(serde::Deserialize)]
+    struct Speed {
+        speed: f32,
+    }
+    let Speed { speed } = serde_json::from_slice(body).map_err(Failure::bad_request)?;
+    positive(&speed.to_string()).map_err(Failure::bad_request)
 }
 
 /// A registry that starts every metric's name with `quillpath_`.

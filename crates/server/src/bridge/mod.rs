@@ -103,6 +103,10 @@ pub struct Args {
     #[arg(long, value_name = "SECONDS", default_value_t = 300)]
     pub drain_s: u32,
 
+    /// Serve /test/speed, which holds the moving of blocks to a stand-in's paces
+    #[arg(long)]
+    pub test_hooks: bool,
+
     #[command(flatten)]
     pub holder: HolderArgs,
 }
@@ -243,6 +247,17 @@ fn explain_route(args: &Args, model: ModelSpec, ranks: Vec<Arc<Bridge>>) -> axum
     admin::explain_route(model, ledger, args.tokenizer.clone(), holds)
 }
 
+fn test_hooks(joined: Arc<OnceLock<Joined>>) -> axum::Router {
+    let speed = async move |body: bytes::Bytes| {
+        let speed = admin::speed(&body)?;
+        let mover = joined.get().and_then(|joined| joined.ranks[0].mover.as_ref());
+        let mover = mover.ok_or_else(|| Failure::bad_request("this bridge moves no blocks"))?;
+        mover.transfer.set_speed(speed);
+        Ok::<_, Failure>(())
+    };
+    axum::Router::new().route("/test/speed", axum::routing::post(speed))
+}
+
 /// The bridge is live from the start, so that a supervisor lets it wait for its engine.
 async fn serve_admin(
     args: &Args,
@@ -263,5 +278,6 @@ async fn serve_admin(
         watched.get().is_some_and(|joined| joined.ranks.iter().all(serves))
     };
     let routes = axum::Router::new().route("/explain", axum::routing::any(explain));
+    let routes = if args.test_hooks { routes.merge(test_hooks(joined.clone())) } else { routes };
     admin::serve(&args.holder.node, registry, is_ready, routes).await
 }

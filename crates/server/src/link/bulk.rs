@@ -71,6 +71,10 @@ struct Socket {
 }
 
 impl Socket {
+    fn uncork(&mut self) -> io::Result<()> {
+        if std::mem::take(&mut self.is_corked) { self.tcp.set_nodelay(true) } else { Ok(()) }
+    }
+
     fn attempt<T>(
         &self,
         ready: PollFlags,
@@ -92,9 +96,7 @@ impl Socket {
 
 impl Read for Socket {
     fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
-        if std::mem::take(&mut self.is_corked) {
-            self.tcp.set_nodelay(true)?;
-        }
+        self.uncork()?;
         self.attempt(PollFlags::IN, |mut tcp| tcp.read(bytes))
     }
 }
@@ -150,6 +152,13 @@ impl Bulk {
     /// Gives the other end [`STALL_LIMIT`] for what comes next.
     pub fn extend_deadline(&mut self) {
         self.socket.deadline = Instant::now() + STALL_LIMIT;
+    }
+
+    /// Sends what is held back, and sleeps until `end` or the deadline.
+    pub fn pause_until(&mut self, end: Instant) -> io::Result<()> {
+        self.socket.uncork()?;
+        std::thread::sleep(end.min(self.socket.deadline).saturating_duration_since(Instant::now()));
+        Ok(())
     }
 
     pub fn send_bytes(&mut self, bytes: &[u8]) -> io::Result<()> {

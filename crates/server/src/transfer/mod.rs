@@ -5,6 +5,7 @@
 //! fewer blocks than were asked for.
 
 mod locate;
+mod pace;
 mod seal;
 mod serve;
 mod speed;
@@ -23,6 +24,7 @@ use quillpath_core::wire::{Member, ToBulk};
 use tokio::sync::watch;
 
 use self::locate::{Located, Purpose, leading};
+use self::pace::{Direction, Pacer};
 pub use self::seal::DIGEST_BYTES;
 use self::seal::Sealer;
 pub use self::serve::{Ask, Loan, Source};
@@ -71,6 +73,7 @@ pub struct Transfer {
     stores: watch::Receiver<Vec<Member>>,
     sealer: Sealer,
     speeds: Speeds,
+    pacer: Pacer,
 }
 
 impl Transfer {
@@ -81,7 +84,13 @@ impl Transfer {
         block_secret: &[u8],
     ) -> Arc<Self> {
         let (links, sealer) = (BulkPool::new(network), Sealer::new(block_secret));
-        Arc::new(Self { network: network.clone(), links, stores, sealer, speeds: <_>::default() })
+        let (speeds, pacer) = Default::default();
+        Arc::new(Self { network: network.clone(), links, stores, sealer, speeds, pacer })
+    }
+
+    /// From now on, blocks move no faster than a stand-in's at this speed. It is for benchmarks.
+    pub fn set_speed(&self, speed: f32) {
+        self.pacer.set_speed(speed, Instant::now());
     }
 
     /// In bytes a second, once something has moved that way.
@@ -127,6 +136,7 @@ impl Transfer {
                 for at in parts.into_iter().flatten() {
                     let (block, record_bytes) =
                         (chain.write(at, self.sealer.id), record_bytes(chain));
+                    self.pacer.pay(link, Direction::ToStore, chain.layout.block_tokens())?;
                     link.send(&ToBulk::Write { block, record_bytes, is_provisional: false })?;
                     self.sealer.send(link, (chain, chain.keys[at]), blocks[at - from], || true)?;
                 }
@@ -197,6 +207,8 @@ impl Transfer {
                 blocks: Chain { keys: keys.collect(), ..*chain },
             },
         };
+        let direction =
+            if let Holder::Stores = holder { Direction::FromStore } else { Direction::FromPeer };
         let (mut verified, mut is_damaged) = (0, false);
         _ = self.links.with_link(&node.address, deadline, |link| {
             link.send(&request)?;
@@ -209,6 +221,7 @@ impl Transfer {
                 if *at > end.load(Relaxed) {
                     return Err(io::ErrorKind::Interrupted.into());
                 }
+                self.pacer.pay(link, direction, chain.layout.block_tokens())?;
                 // What was misfiled may be another tenant's.
                 let is_good = self.sealer.receive(link, (chain, chain.keys[*at]), block);
                 if !is_good.inspect_err(|_| block.fill(0))? {

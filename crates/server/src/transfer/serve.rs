@@ -7,7 +7,7 @@ use quillpath_core::store::Layout;
 use quillpath_core::wire::ToBulk;
 use quillpath_core::{BlockKey, Owner};
 
-use super::Transfer;
+use super::{Direction, Transfer};
 use crate::link::Bulk;
 
 /// What a peer wants. The keys are in a prompt's order, but need not be consecutive.
@@ -59,6 +59,7 @@ impl Transfer {
             else {
                 return link.send_bytes(&[0]);
             };
+            self.pacer.pay(link, Direction::ToPeer, layout.block_tokens())?;
             link.send_bytes(&[1])?;
             self.sealer.send(link, (&blocks, key), block, || loan.is_intact(index))?;
         }

@@ -12,17 +12,11 @@ use serde::de::DeserializeOwned;
 
 use super::{Args, Host};
 use crate::admin::{self, Failure, Holding};
-use crate::args::positive;
 use crate::uplink::Uplink;
 
 #[derive(Deserialize)]
 struct DropEvents {
     batches: u64,
-}
-
-#[derive(Deserialize)]
-struct Speed {
-    speed: f32,
 }
 
 fn parse<T: DeserializeOwned>(body: &Bytes) -> Result<T, Failure> {
@@ -51,8 +45,7 @@ fn test_hooks(host: &Arc<Host>, uplink: Uplink) -> Router {
         parse(&body).map(|DropEvents { batches }| uplink.drop_batches(batches))
     };
     let speed = async move |body: Bytes| {
-        let Speed { speed } = parse(&body)?;
-        let speed = positive(&speed.to_string()).map_err(Failure::bad_request)?;
+        let speed = admin::speed(&body)?;
         paced.change(|worker, _| worker.set_speed(speed));
         Ok::<_, Failure>(())
     };

@@ -50,7 +50,7 @@ pub struct Socket {
 
 pub struct Mover {
     listener: UnixListener,
-    transfer: Arc<Transfer>,
+    pub transfer: Arc<Transfer>,
     stores: watch::Receiver<Vec<Member>>,
     plugin: Mutex<Option<Arc<Plugin>>>,
     permits: Mutex<HashMap<u64, Weak<Permit>>>,

@@ -1,4 +1,5 @@
 mod faults;
+mod restarts;
 mod rig;
 
 use std::fs;

@@ -1,0 +1,96 @@
+//! Engines' blocks in stores that stop and start again.
+
+use std::fs;
+use std::process::Command;
+use std::time::Duration;
+
+use quillpath_core::ledger::Ledger;
+use quillpath_core::store::Chain;
+use quillpath_core::wire::Event;
+
+use super::rig::*;
+use crate::store::testing::Node;
+use crate::transfer::Transfer;
+
+fn prompts(tenant: &str, families: std::ops::Range<u32>) -> Vec<Chain> {
+    families.map(|family| chain(tenant, family, family, 4)).collect()
+}
+
+fn read_all(client: &Transfer, prompts: &[Chain]) -> Vec<usize> {
+    prompts.iter().map(|it| read(client, it)).collect()
+}
+
+#[test]
+fn a_larger_size_keeps_every_block_and_a_smaller_one_the_newest() {
+    let (rig, prompts) = (Rig::new(), prompts("t", 0..6));
+    let (store, client) = (rig.store("a", 12), rig.client());
+    prompts[..3].iter().for_each(|it| assert_eq!(write(&client, it), 4));
+    drop(store);
+    let store = rig.store("a", 24);
+    prompts[3..].iter().for_each(|it| assert_eq!(write(&client, it), 4));
+    assert_eq!(read_all(&client, &prompts), [4; 6]);
+    drop(store);
+    let _store = rig.store("a", 8);
+    wait_until(|| rig.files("a").len() <= 8);
+    assert_eq!(read_all(&client, &prompts), [0, 0, 0, 0, 4, 4]);
+}
+
+#[test]
+fn shares_and_purges_know_each_blocks_tenant_after_a_restart() {
+    let rig = Rig::new();
+    let (store, client) = (rig.store("a", 24), rig.client());
+    let (quiet, gone) = (prompts("quiet", 0..1), prompts("gone", 1..2));
+    write(&client, &gone[0]);
+    let opened: Vec<_> = rig.files("a").iter().map(|it| fs::File::open(it).unwrap()).collect();
+    write(&client, &quiet[0]);
+    drop(store);
+    let store = rig.store("a", 24);
+    prompts("flood", 10..30).iter().for_each(|it| assert_eq!(write(&client, it), 4));
+    assert_eq!((read_all(&client, &quiet), read_all(&client, &gone)), (vec![4], vec![4]));
+
+    let mut ledger = Ledger::default();
+    ledger.purge("gone", Duration::ZERO);
+    store.holder().retire(&ledger.retired());
+    wait_until(|| !store.holder().is_retiring());
+    let is_erased = |file| std::io::read_to_string(file).unwrap().bytes().all(|byte| byte == 0);
+    assert!(opened.len() == 4 && opened.iter().all(is_erased));
+    assert_eq!((read_all(&client, &quiet), read_all(&client, &gone)), (vec![4], vec![0]));
+}
+
+#[test]
+fn a_rolling_restart_of_full_stores_costs_no_block() {
+    let (rig, prompts) = (Rig::new(), prompts("t", 0..24));
+    let (stores, client) = (["a", "b"].map(|name| (name, rig.store(name, 20))), rig.client());
+    prompts.iter().for_each(|it| _ = write(&client, it));
+    let before = read_all(&client, &prompts);
+    assert!((36..=40).contains(&before.iter().sum::<usize>()));
+    let _restarted = stores.map(|(name, store)| {
+        rig.runtime.block_on(store.leave());
+        rig.store(name, 20)
+    });
+    assert_eq!(read_all(&client, &prompts), before);
+}
+
+#[test]
+fn an_earlier_releases_folder_takes_engines_blocks_and_keeps_its_own() {
+    let chunks = |store: &Node| match &store.holder().snapshot().1[..] {
+        [Event::ChunksStored(chunks)] => chunks.clone(),
+        _ => panic!("it holds no whole chunk"),
+    };
+    for release in ["0.1.0", "674b11b", "4998ff3"] {
+        let rig = Rig::new();
+        let archive =
+            format!("{}/../../tests/releases/{release}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+        let mut tar = Command::new("tar");
+        assert!(tar.args(["-xzf", &archive, "-C"]).arg(rig.data("")).status().unwrap().success());
+        fs::rename(rig.data("stores/store-0"), rig.data("a")).unwrap();
+        let (store, client, blocks) = (rig.store("a", 20), rig.client(), chain("t", 1, 1, 8));
+        let old = chunks(&store);
+        assert_eq!(write(&client, &blocks), 8);
+        drop(store);
+        let store = rig.store("a", 20);
+        let now = chunks(&store);
+        assert!(now.len() == old.len() + 1 && old.iter().all(|it| now.contains(it)));
+        assert_eq!(read(&client, &blocks), 8);
+    }
+}
