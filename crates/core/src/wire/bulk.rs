@@ -27,6 +27,9 @@ pub enum ToBulk {
     },
     /// Gives a store the record that follows. There is no reply.
     Write { block: ChunkWrite, record_bytes: u32, is_provisional: bool },
+    /// The same, but the store replies with one byte when it has read the block, and the digest
+    /// follows that.
+    Lend { block: ChunkWrite, record_bytes: u32 },
     /// Tells a store that a record failed its check. There is no reply.
     Damaged(#[serde(with = "short_hash")] ShortHash),
     /// Asks a peer for blocks, which need not be consecutive. The reply is as to a `Read`.

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use quillpath_core::wire::{ToBulk, frame};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::net::{SendFlags, send};
+use rustix::pipe::{IoSliceRaw, SpliceFlags, fcntl_setpipe_size, splice, vmsplice};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use socket2::SockRef;
@@ -163,6 +164,32 @@ impl Bulk {
 
     pub fn send_bytes(&mut self, bytes: &[u8]) -> io::Result<()> {
         self.with(|stream| stream.write_all(bytes).and_then(|()| stream.flush()))
+    }
+
+    /// Like [`send_bytes`](Self::send_bytes), but without TLS the socket gets the pages and no copy.
+    /// The other end sees whatever they hold when it reads them, even after the link is dropped.
+    pub fn lend_bytes(&mut self, mut bytes: &[u8]) -> io::Result<()> {
+        if self.tls.is_some() {
+            return self.send_bytes(bytes);
+        }
+        let (outlet, inlet) = io::pipe()?;
+        // A user may have only so much in pipes, and a smaller one merely takes more calls.
+        _ = fcntl_setpipe_size(&inlet, 2 * PIECE_BYTES);
+        self.socket.is_corked = true;
+        while !bytes.is_empty() {
+            let pages = [IoSliceRaw::from_slice(bytes)];
+            #[expect(unsafe_code, reason = "the same call writes memory if given the other end")]
+            // SAFETY: This is the end that is written to, so the memory is only read.
+            let mut piped = unsafe { vmsplice(&inlet, &pages, SpliceFlags::NONBLOCK) }?;
+            bytes = &bytes[piped..];
+            while piped > 0 {
+                let send = |tcp: &TcpStream| {
+                    Ok(splice(&outlet, None, tcp, None, piped, SpliceFlags::MORE)?)
+                };
+                piped -= self.socket.attempt(PollFlags::OUT, send)?;
+            }
+        }
+        Ok(())
     }
 
     pub fn receive_bytes(&mut self, bytes: &mut [u8]) -> io::Result<()> {

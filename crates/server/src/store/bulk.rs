@@ -17,7 +17,7 @@ use crate::link::Bulk;
 use crate::transfer::DIGEST_BYTES;
 
 /// The unused files that writers leave for each other. The writer's thread deletes them soon.
-const SPARE_FILES: usize = 16;
+const SPARE_FILES: usize = 64;
 /// By now the block before has been evicted, or its link has failed.
 const PARENT_WAIT: Duration = Duration::from_secs(2);
 
@@ -28,7 +28,15 @@ impl Shard {
             ToBulk::Look(chunks) => link.send(&self.look(&chunks)),
             ToBulk::Read { blocks, record_bytes } => self.send_files(link, &blocks, record_bytes),
             ToBulk::Write { block, record_bytes, is_provisional } => {
-                self.receive_file(link, &block, record_bytes, is_provisional)
+                let fill = |file: &File| link.receive_file(file, record_bytes as usize);
+                self.receive_file(&block, record_bytes, is_provisional, fill)
+            }
+            ToBulk::Lend { block, record_bytes } => {
+                self.receive_file(&block, record_bytes, false, |file| {
+                    link.receive_file(file, (record_bytes as usize).saturating_sub(DIGEST_BYTES))?;
+                    link.send_bytes(&[1])?;
+                    link.receive_file(file, DIGEST_BYTES.min(record_bytes as usize))
+                })
             }
             ToBulk::Damaged(last) => {
                 self.filed(last).inspect(|run| self.lose(run.run));
@@ -89,10 +97,10 @@ impl Shard {
     /// A write that is refused from the start closes its link, which stops the bytes that follow.
     fn receive_file(
         &self,
-        link: &mut Bulk,
         block: &ChunkWrite,
         bytes: u32,
         is_provisional: bool,
+        fill: impl FnOnce(&File) -> io::Result<()>,
     ) -> io::Result<()> {
         let (mut state, owner) = (self.state.lock(), block.label.owner);
         let is_too_large = bytes as usize > Layout::MAX_BYTES + DIGEST_BYTES;
@@ -104,7 +112,7 @@ impl Shard {
         // Writing over a file spares a third of the time. It is one of the same tenant's, so that
         // no late reader, crash or purge ever meets one tenant's bytes under another's name.
         let unused = &mut state.pending.unused;
-        let fits = |it: &Unused| (it.owner, it.file.bytes) == (owner, bytes);
+        let fits = |it: &Unused| (it.owner, it.file.bytes) == (owner, bytes) && owner.is_some();
         let spare = unused.iter().rev().take(SPARE_FILES).position(fits);
         let spare = spare.and_then(|back| unused.remove(unused.len() - 1 - back));
         state.arriving.push(owner);
@@ -113,12 +121,14 @@ impl Shard {
         let file = spare.map_or_else(|| self.folder.files.name(bytes), |spare| spare.file);
         let received = if spare.is_none() { self.make_disk(bytes, is_provisional) } else { Ok(()) }
             .and_then(|()| self.folder.files.open_to_write(file))
-            .and_then(|file| link.receive_file(&file, bytes as usize))
+            .and_then(|file| fill(&file))
             .and_then(|()| if is_provisional { Ok(()) } else { self.await_parent(block) });
         self.update(|state| {
             let at = state.arriving.iter().position(|it| *it == owner);
             state.arriving.swap_remove(at.expect("this write is among them"));
             if received.is_err() || !self.admit_file(state, block, file, is_provisional) {
+                // Lent memory that was read too late may have held any tenant's bytes.
+                let owner = owner.filter(|_| received.is_ok());
                 state.pending.unused.push_back(Unused { file, owner });
             }
         });

@@ -68,6 +68,23 @@ impl Sealer {
         link.send_bytes(&digest.sign().as_ref()[..DIGEST_BYTES])
     }
 
+    /// Sends a block's record with no copy. Its memory may hold another tenant's block once this has
+    /// failed, so the digest goes only when the store has said that it has read the rest.
+    pub fn lend(
+        &self,
+        link: &mut Bulk,
+        (chain, key): (&Chain, BlockKey),
+        block: &[u8],
+    ) -> io::Result<()> {
+        let mut digest = self.begin(chain, key);
+        for piece in block.chunks(PIECE_BYTES) {
+            link.lend_bytes(piece)?;
+            self.add(&mut digest, piece);
+        }
+        link.receive_bytes(&mut [0])?;
+        link.send_bytes(&digest.sign().as_ref()[..DIGEST_BYTES])
+    }
+
     /// Receives a record into `block`, and returns whether it is the one that was asked for.
     pub fn receive(
         &self,

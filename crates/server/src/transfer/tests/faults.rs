@@ -1,15 +1,18 @@
 //! Every fault must give fewer blocks, and never wrong ones. The reads here check all that they get.
 
-use std::fs;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
+use std::{fs, io};
 
 use quillpath_core::ledger::Ledger;
+use quillpath_core::store::{Chain, Layout};
+use quillpath_core::wire::{Member, ToBulk};
 
 use super::rig::*;
-use crate::link::STALL_LIMIT;
-use crate::transfer::Holder;
+use crate::link::{Bulk, STALL_LIMIT};
+use crate::transfer::{Holder, STREAM_BYTES};
 
 /// Ends the calls that meet a frozen node.
 const DEADLINE: Duration = Duration::from_millis(500);
@@ -138,6 +141,49 @@ fn a_write_that_fails_midway_ends_by_its_deadline_and_leaves_only_good_blocks_re
         // A damaged block may still be on its way, and then it takes one more read to find it.
         wait_until(|| write(&client, &blocks) == 8 && read(&client, &blocks) == 8);
     }
+}
+
+fn large_block() -> (Chain, Vec<u8>) {
+    let layout = Layout::new(b"", 128, STREAM_BYTES).unwrap();
+    (Chain { layout, ..chain("t", 1, 1, 1) }, vec![7; STREAM_BYTES])
+}
+
+#[test]
+fn a_store_that_reads_lent_memory_after_the_call_has_ended_gets_no_digest() {
+    let (rig, (blocks, bytes)) = (Rig::new(), large_block());
+    let (client, network) = (rig.client(), rig.client().network.clone());
+    let ((thaw, thawed), (tell, told)) = (flume::bounded(1), flume::bounded(1));
+    let frozen_store = move |link: &mut Bulk, request| match request {
+        ToBulk::Offer(chunks) => link.send(&vec![0_u8; chunks.len()]),
+        _ => {
+            link.receive_bytes(&mut vec![0; STREAM_BYTES - 1])?;
+            thawed.recv().unwrap();
+            let reads = [(); 2].map(|()| link.receive_bytes(&mut [0]).is_ok());
+            tell.send(reads).map_err(io::Error::other)
+        }
+    };
+    let mut listener = rig.runtime.block_on(network.listen::<(), ()>()).unwrap();
+    listener.serve_bulk_links_with(Arc::new(frozen_store));
+    rig.list(Member { name: "a".into(), address: network.advertised() });
+    rig.runtime.spawn(async move { listener.accept().await });
+    assert_eq!(client.write(&blocks, 0, &[&bytes], Instant::now() + 4 * DEADLINE), 0);
+    thaw.send(()).unwrap();
+    assert_eq!(told.recv_timeout(PATIENCE), Ok([true, false]));
+}
+
+#[test]
+fn what_came_of_an_unfinished_write_is_erased() {
+    let (rig, wires, (blocks, bytes)) = (Rig::new(), Rig::new(), large_block());
+    let (store, client) = (rig.store("a", 100), rig.client());
+    rig.list(wires.wire(&store.member, STREAM_BYTES - 1_000, Fault::Freeze));
+    wait_until(|| {
+        client.write(&blocks, 0, &[&bytes], Instant::now() + DEADLINE);
+        rig.files("a").first().is_some_and(|it| fs::read(it).unwrap().contains(&7))
+    });
+    let opened = fs::File::open(&rig.files("a")[0]).unwrap();
+    drop(wires);
+    wait_until(|| rig.files("a").is_empty());
+    assert!(io::read_to_string(opened).unwrap().bytes().all(|byte| byte == 0));
 }
 
 #[test]
