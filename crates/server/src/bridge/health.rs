@@ -93,8 +93,14 @@ impl Bridge {
             let reply = timeout(CALL_TIMEOUT, self.engine.gauges(kind)).await;
             if let Ok(Ok(ranks)) = reply {
                 let gauges = ranks.into_values().nth(self.engine.rank.unwrap_or(0).into());
+                // An engine counts a request whose blocks are on their way as waiting, but it
+                // lacks no seat.
+                let loading = self.mover.as_ref().map_or(0, |it| it.transfer.reads() as u32);
                 self.change(|state| {
                     let mut gauges = state.with_slots(gauges);
+                    gauges
+                        .iter_mut()
+                        .for_each(|it| it.waiting = it.waiting.saturating_sub(loading));
                     if state.isolation.check() == SaltCheck::Pending {
                         // Only the trial's own requests wait, which says nothing of seats.
                         gauges.iter_mut().for_each(|gauges| gauges.waiting = 0);

@@ -66,6 +66,8 @@ pub(super) async fn connect_unpaced(address: &str) -> io::Result<tokio::net::Tcp
 struct Socket {
     tcp: Arc<TcpStream>,
     deadline: Instant,
+    /// How long one wait may last, however far off the deadline is.
+    silence: Duration,
     /// Whether the kernel may be holding back the end of what was written. Both ends read before
     /// they expect anything of the other, so small writes can share packets until then.
     is_corked: bool,
@@ -83,11 +85,14 @@ impl Socket {
     ) -> io::Result<T> {
         loop {
             let left = self.deadline.checked_duration_since(Instant::now());
-            let left = left.ok_or(ErrorKind::TimedOut)?.try_into().map_err(io::Error::other)?;
+            let left = left.ok_or(ErrorKind::TimedOut)?.min(self.silence);
+            let left = left.try_into().map_err(io::Error::other)?;
             match call(&self.tcp) {
                 // The next call reports any error.
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
-                    _ = poll(&mut [PollFd::new(&self.tcp, ready)], Some(&left));
+                    if poll(&mut [PollFd::new(&self.tcp, ready)], Some(&left)) == Ok(0) {
+                        return Err(ErrorKind::TimedOut.into());
+                    }
                 }
                 outcome => return outcome,
             }
@@ -138,7 +143,7 @@ impl Bulk {
             },
         };
         let (tcp, deadline) = (tcp.into_std()?.into(), Instant::now());
-        Ok(Self { socket: Socket { tcp, deadline, is_corked: false }, tls })
+        Ok(Self { socket: Socket { tcp, deadline, silence: Duration::MAX, is_corked: false }, tls })
     }
 
     fn with<T>(&mut self, call: impl FnOnce(&mut dyn Duplex) -> T) -> T {
@@ -351,14 +356,26 @@ impl BulkPool {
         deadline: Instant,
         work: impl FnOnce(&mut Bulk) -> io::Result<T>,
     ) -> io::Result<T> {
+        self.with_lively_link(address, (deadline, Duration::MAX), work)
+    }
+
+    /// The same, but calls also end once the other end has been silent for so long.
+    pub fn with_lively_link<T>(
+        &self,
+        address: &Arc<str>,
+        (deadline, silence): (Instant, Duration),
+        work: impl FnOnce(&mut Bulk) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let dialled_by =
+            Instant::now().checked_add(silence).map_or(deadline, |it| it.min(deadline));
         let mut kept = std::iter::from_fn(|| {
             let mut idle = self.idle.lock();
             let at = idle.iter().rposition(|(to, _)| to == address)?;
             Some(idle.remove(at).1)
         });
         let mut link =
-            kept.find(Bulk::is_quiet).map_or_else(|| self.dial(address, deadline), Ok)?;
-        link.socket.deadline = deadline;
+            kept.find(Bulk::is_quiet).map_or_else(|| self.dial(address, dialled_by), Ok)?;
+        (link.socket.deadline, link.socket.silence) = (deadline, silence);
         let outcome = work(&mut link)?;
         let mut idle = self.idle.lock();
         if idle.len() == MAX_IDLE_LINKS {

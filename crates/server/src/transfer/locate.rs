@@ -6,7 +6,7 @@ use std::time::Instant;
 use quillpath_core::store::{Chain, Placement};
 use quillpath_core::wire::{ChunkName, ChunkOffer, ChunkRead, Label, Member, ToBulk};
 
-use super::{Transfer, in_parallel};
+use super::{SILENCE, Transfer, in_parallel};
 
 /// The stores that are asked at once for chunks that are not at home.
 const SEARCH_WIDTH: usize = 32;
@@ -92,7 +92,7 @@ impl Transfer {
             return Vec::new();
         }
         let request = self.question(chain, chunks, purpose);
-        let counts = self.links.with_link(&store.address, deadline, |link| {
+        let counts = self.links.with_lively_link(&store.address, (deadline, SILENCE), |link| {
             link.send(&request)?;
             link.receive::<Vec<u8>>()
         });

@@ -16,7 +16,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use quillpath_core::store::Chain;
@@ -38,6 +38,8 @@ static STREAMS: LazyLock<usize> =
     LazyLock::new(|| std::thread::available_parallelism().map_or(0, usize::from).clamp(8, 32));
 /// Less than this is not worth another link and thread, nor the round trip that lending it takes.
 const STREAM_BYTES: usize = 1 << 20;
+/// A long prompt may take seconds to load, so a holder that has frozen is known by its silence.
+const SILENCE: Duration = Duration::from_millis(1250);
 
 /// Where blocks are read from.
 #[derive(Clone, Copy, Debug)]
@@ -76,6 +78,7 @@ pub struct Transfer {
     sealer: Sealer,
     speeds: Speeds,
     pacer: Pacer,
+    reads: AtomicUsize,
 }
 
 impl Transfer {
@@ -86,13 +89,18 @@ impl Transfer {
         block_secret: &[u8],
     ) -> Arc<Self> {
         let (links, sealer) = (BulkPool::new(network), Sealer::new(block_secret));
-        let (speeds, pacer) = Default::default();
-        Arc::new(Self { network: network.clone(), links, stores, sealer, speeds, pacer })
+        let (speeds, pacer, reads) = Default::default();
+        Arc::new(Self { network: network.clone(), links, stores, sealer, speeds, pacer, reads })
     }
 
     /// From now on, blocks move no faster than a stand-in's at this speed. It is for benchmarks.
     pub fn set_speed(&self, speed: f32) {
         self.pacer.set_speed(speed, Instant::now());
+    }
+
+    /// The calls of [`read`](Self::read) that are moving blocks now.
+    pub fn reads(&self) -> usize {
+        self.reads.load(Relaxed)
     }
 
     /// In bytes a second, once something has moved that way.
@@ -186,7 +194,9 @@ impl Transfer {
         let end = AtomicUsize::new(from + nodes.len());
         let streams = streams(nodes.into_iter().zip(slots), |_| block_bytes);
         let stream = |(node, slots)| self.read_stream(holder, node, chain, slots, &end, deadline);
+        self.reads.fetch_add(1, Relaxed);
         let is_damaged = in_parallel(streams, stream).contains(&true);
+        self.reads.fetch_sub(1, Relaxed);
         let blocks = end.into_inner() - from;
         let path = if let Holder::Stores = holder { Path::StoreRead } else { Path::PeerRead };
         self.speeds.note(path, blocks * block_bytes, began.elapsed());
@@ -218,7 +228,7 @@ impl Transfer {
         let direction =
             if let Holder::Stores = holder { Direction::FromStore } else { Direction::FromPeer };
         let (mut verified, mut is_damaged) = (0, false);
-        _ = self.links.with_link(&node.address, deadline, |link| {
+        _ = self.links.with_lively_link(&node.address, (deadline, SILENCE), |link| {
             link.send(&request)?;
             for (at, block) in &mut slots {
                 let mut follows = [0];
@@ -244,7 +254,7 @@ impl Transfer {
         let Some(&(failed, _)) = slots.get(verified) else { return false };
         end.fetch_min(failed, Relaxed);
         if let (true, Holder::Stores) = (is_damaged, holder) {
-            _ = self.links.with_link(&node.address, deadline, |link| {
+            _ = self.links.with_lively_link(&node.address, (deadline, SILENCE), |link| {
                 link.send(&ToBulk::Damaged(chain.keys[failed].short_hash()))?;
                 // Once the block has gone, the next write replaces it.
                 link.flush()

@@ -114,6 +114,23 @@ fn a_read_ends_by_its_deadline_when_a_store_or_a_peer_fails_midway() {
 }
 
 #[test]
+fn a_read_outlasts_the_silence_only_while_blocks_keep_coming() {
+    let (rig, blocks) = (Rig::new(), chain("t", 1, 1, 8));
+    let (store, client, slow) = (rig.store("a", 100), rig.client(), rig.client());
+    write(&client, &blocks);
+    // The eight blocks then take over twice the silence.
+    slow.set_speed(0.005);
+    std::thread::scope(|scope| {
+        let reading = scope.spawn(|| read(&slow, &blocks));
+        wait_until(|| slow.reads() == 1);
+        assert_eq!((reading.join().unwrap(), slow.reads()), (8, 0));
+    });
+    rig.list(rig.wire(&store.member, 3 * BLOCK_BYTES, Fault::Freeze));
+    let began = Instant::now();
+    assert!(read(&client, &blocks) < 8 && began.elapsed() < PATIENCE / 4);
+}
+
+#[test]
 fn a_frozen_store_costs_only_the_blocks_from_its_first_chunk_on() {
     let (rig, blocks) = (Rig::new(), chain("t", 1, 1, 48));
     let stores = ["a", "b"].map(|name| rig.store(name, 100));
