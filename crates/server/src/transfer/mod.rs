@@ -14,8 +14,8 @@ mod tests;
 
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
@@ -32,10 +32,8 @@ pub use self::speed::Path;
 use self::speed::Speeds;
 use crate::link::{BulkPool, Network};
 
-/// The links that one call uses side by side, unless it needs more to reach every store. Each keeps
-/// about a core busy.
-static STREAMS: LazyLock<usize> =
-    LazyLock::new(|| std::thread::available_parallelism().map_or(0, usize::from).clamp(8, 32));
+/// The links that one call uses side by side, unless it needs more to reach every store.
+const STREAMS: usize = 8;
 /// Less than this is not worth another link and thread, nor the round trip that lending it takes.
 const STREAM_BYTES: usize = 1 << 20;
 /// A long prompt may take seconds to load, so a holder that has frozen is known by its silence.
@@ -135,7 +133,7 @@ impl Transfer {
         // A store holds a block back until the one before it has come. So a chunk's blocks go on
         // one link, unless they are large and the chunks are too few to fill the links.
         let is_large = block_bytes >= STREAM_BYTES;
-        let is_split = is_large && 2 * found.iter().filter(lacks).count() < *STREAMS;
+        let is_split = is_large && 2 * found.iter().filter(lacks).count() < STREAMS;
         let step = if is_split { 1 } else { usize::MAX };
         let parts = found.iter().filter(lacks).flat_map(|chunk| {
             let Range { start, end } = chunk.held().end..chunk.wanted.end;

@@ -22,7 +22,7 @@ use super::{Connector, PAGE_BLOCKS, PAGE_TOKENS, Pool, Request};
 
 /// A million tokens, which for the modelled engine would be 170 GB of its host's memory.
 const SLOTS: usize = 4096;
-const PATIENCE: Duration = Duration::from_secs(3);
+const PATIENCE: Duration = Duration::from_millis(6500);
 const MAX_ASKS: u32 = 2;
 const HOLD: Duration = Duration::from_secs(1);
 const LINGER: Duration = Duration::from_millis(50);
