@@ -27,6 +27,7 @@ use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::watch;
 
 use self::plugin::Plugin;
+use self::protocol::EngineHash;
 use super::Bridge;
 use super::metrics::BlockMetrics;
 use crate::link::Network;
@@ -40,7 +41,7 @@ const WAITING_SAVES: usize = 64;
 const GUESSED_SPEED: f64 = 1e9;
 
 /// The blocks of one of the engine's requests.
-type Save = (Weak<Plugin>, String, Chain);
+type Save = (Weak<Plugin>, String, Chain, Vec<EngineHash>);
 
 /// What is set up before the engine has loaded, so that a wrong flag shows at once.
 pub struct Socket {
@@ -117,10 +118,12 @@ impl Mover {
             let savers = std::array::from_fn(|_| {
                 let ((sender, saves), this) = (flume::bounded::<Save>(WAITING_SAVES), this.clone());
                 std::thread::spawn(move || {
-                    for (plugin, request, chain) in saves {
+                    for (plugin, request, chain, hashes) in saves {
                         let Some(this) = this.upgrade() else { return };
                         if let Some(plugin) = plugin.upgrade() {
-                            this.save(&plugin, &chain);
+                            this.save(&plugin, &chain, &hashes);
+                            // The engine has kept them in use until now.
+                            plugin.remember(&chain, &hashes);
                             plugin.saved(request);
                         }
                         this.metrics.open_saves.dec();

@@ -9,6 +9,7 @@ use quillpath_core::wire::Plan;
 
 use super::Mover;
 use super::plugin::Plugin;
+use super::protocol::EngineHash;
 use super::staging::Slot;
 use crate::transfer::{Ask, Holder, Loan, Source, halfway_to};
 
@@ -32,9 +33,9 @@ impl Mover {
         plan: &Plan,
         deadline: Instant,
     ) -> (Vec<Slot>, usize) {
-        let wanted = wanted.start..wanted.end.min(wanted.start + plugin.staging.slots);
+        let wanted = wanted.start..wanted.end.min(wanted.start + plugin.staging.longest_load());
         let read = |holder, from, count, deadline| {
-            let mut slots = plugin.staging.take(count, halfway_to(deadline));
+            let mut slots = plugin.staging.take_for_load(count, halfway_to(deadline));
             let mut into: Vec<_> = slots.iter_mut().map(Slot::bytes_mut).collect();
             let verified = self.transfer.read(holder, chain, from, &mut into, deadline);
             self.metrics.damaged.inc_by(verified.met_damage().into());
@@ -57,21 +58,20 @@ impl Mover {
     }
 
     /// Gives the stores the blocks that they lack, for as long as the engine still has them.
-    pub(super) fn save(&self, plugin: &Plugin, chain: &Chain) {
+    pub(super) fn save(&self, plugin: &Plugin, chain: &Chain, hashes: &[EngineHash]) {
         let mut from = 0;
         while from < chain.keys.len() && self.has_stores() {
             from += self.transfer.kept(chain, from, Instant::now() + LOOKUP_TIME);
             // A store that freezes keeps a batch's slots for long, so some are left for loads.
             let batch = (plugin.staging.slots - plugin.staging.in_use()) / 3;
             let batch = batch.min(BATCH_BYTES / chain.layout.block_bytes()).max(1);
-            let (now, keys) = (Instant::now(), &chain.keys[from..]);
-            let keys = &keys[..keys.len().min(batch)];
-            let slots = plugin.export((chain.layout, keys), now + HOLD, now + SAVE_TIME);
+            let (now, hashes) = (Instant::now(), &hashes[from..hashes.len().min(from + batch)]);
+            let slots = plugin.export(hashes, now + HOLD, now + SAVE_TIME);
             let blocks: Vec<_> = slots.iter().map(Slot::bytes).collect();
             let saved = self.transfer.write(chain, from, &blocks, Instant::now() + SAVE_TIME);
             self.metrics.saved.inc_by(saved as u64);
             from += saved;
-            if saved < keys.len() {
+            if saved < hashes.len() {
                 break;
             }
         }
@@ -83,7 +83,7 @@ impl Source for Mover {
     fn lend(&self, ask: &Ask) -> Option<Box<dyn Loan + '_>> {
         let (plugin, now) = (self.plugin()?, Instant::now());
         // A key covers its owner, and blocks are found only under the layout that they have.
-        let slots = plugin.export((ask.layout, ask.keys), now, now + LEND_TIME);
+        let slots = plugin.export(&plugin.hashes_of(ask.layout, ask.keys), now, now + LEND_TIME);
         self.metrics.lent.inc_by(slots.len() as u64);
         Some(Box::new(slots))
     }

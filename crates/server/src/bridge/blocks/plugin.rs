@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use quillpath_core::BlockKey;
-use quillpath_core::store::{Layout, UnsupportedLayout};
+use quillpath_core::store::{Chain, Layout, UnsupportedLayout};
 use tokio::sync::{Notify, mpsc};
 
 use super::protocol::{EngineHash, Hello, ToEngine};
@@ -58,13 +58,23 @@ impl Plugin {
         Layout::new(identity.to_string().as_bytes(), *block_tokens, *block_bytes)
     }
 
-    pub fn remember(&self, layout: Layout, key: BlockKey, hash: EngineHash) {
+    /// Lets peers ask for these blocks, which the engine has just used.
+    pub fn remember(&self, chain: &Chain, hashes: &[EngineHash]) {
         let [young, old] = &mut *self.hashes.lock();
-        // Engines evict in order of use, so one full generation covers all that they hold.
-        if young.len() >= self.hello.engine_blocks {
-            *old = std::mem::take(young);
+        for (&key, hash) in chain.keys.iter().zip(hashes) {
+            // Engines evict in order of use, so one full generation covers all that is not in use.
+            if young.len() >= self.hello.engine_blocks {
+                *old = std::mem::take(young);
+            }
+            young.entry((chain.layout, key)).or_insert_with(|| hash.clone());
         }
-        young.insert((layout, key), hash);
+    }
+
+    /// The engine's hashes of as many leading `keys` as are remembered.
+    pub fn hashes_of(&self, layout: Layout, keys: &[BlockKey]) -> Vec<EngineHash> {
+        let known = self.hashes.lock();
+        let hash = |&key| known.iter().find_map(|it| it.get(&(layout, key))).cloned();
+        keys.iter().map_while(hash).collect()
     }
 
     pub fn offer(&self, request: String, first: usize, slots: Vec<Slot>) {
@@ -80,24 +90,19 @@ impl Plugin {
         _ = self.outbox.send(ToEngine::Saved { request });
     }
 
-    /// Blocks until the engine has copied out as many leading blocks of `keys` as it holds. An idle
+    /// Blocks until the engine has copied out as many leading blocks of these as it holds. An idle
     /// engine is woken at `wake_at`.
     pub fn export(
         &self,
-        (layout, keys): (Layout, &[BlockKey]),
+        hashes: &[EngineHash],
         mut wake_at: Instant,
         deadline: Instant,
     ) -> Vec<Slot> {
-        let mut hashes: Vec<_> = {
-            let known = self.hashes.lock();
-            let hash = |&key| known.iter().find_map(|it| it.get(&(layout, key))).cloned();
-            keys.iter().map_while(hash).collect()
-        };
         let slots = self.staging.take(hashes.len(), halfway_to(deadline));
         if slots.is_empty() {
             return slots;
         }
-        hashes.truncate(slots.len());
+        let hashes = hashes[..slots.len()].to_vec();
         let (sender, exported) = flume::bounded(1);
         let lease = Lease { slots, exported: Some(sender) };
         self.lease(lease, |lease, slots| ToEngine::Export { lease, hashes, slots });
@@ -144,32 +149,33 @@ impl Plugin {
 mod tests {
     use std::fs::File;
 
+    use quillpath_core::wire::Label;
     use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
     use serde_json::{from_value, json};
 
     use super::*;
 
-    /// A plug-in with two slots, which holds the one block that is returned.
-    fn plugin() -> (Plugin, mpsc::UnboundedReceiver<ToEngine>, Layout, [BlockKey; 1]) {
+    fn plugin(slots: usize) -> (Plugin, mpsc::UnboundedReceiver<ToEngine>) {
         let memory = File::from(memfd_create("test", MemfdFlags::ALLOW_SEALING).unwrap());
-        memory.set_len(200).unwrap();
-        assert!(Staging::map(&memory, 2, 100).is_err(), "it could still be cut short");
+        memory.set_len(slots as u64 * 100).unwrap();
+        assert!(Staging::map(&memory, slots, 100).is_err(), "it could still be cut short");
         fcntl_add_seals(&memory, SealFlags::SHRINK).unwrap();
-        assert!(Staging::map(&memory, 3, 100).is_err());
+        assert!(Staging::map(&memory, slots + 1, 100).is_err());
         let hello = json!({"protocol": 1, "identity": "", "block_tokens": 16, "block_bytes": 100,
-            "slots": 2, "engine_blocks": 8});
+            "slots": slots, "engine_blocks": 8});
         let (staging, (outbox, sent)) =
-            (Staging::map(&memory, 2, 100).unwrap(), mpsc::unbounded_channel());
-        let plugin = Plugin::new(from_value(hello).unwrap(), None, staging, outbox);
-        let (layout, key) = (plugin.layout("").unwrap(), BlockKey([1; 16]));
-        plugin.remember(layout, key, from_value(json!("ab")).unwrap());
-        (plugin, sent, layout, [key])
+            (Staging::map(&memory, slots, 100).unwrap(), mpsc::unbounded_channel());
+        (Plugin::new(from_value(hello).unwrap(), None, staging, outbox), sent)
+    }
+
+    fn one_hash() -> [EngineHash; 1] {
+        [from_value(json!("ab")).unwrap()]
     }
 
     #[test]
     fn a_slot_is_not_used_again_while_a_late_engine_may_yet_write_to_it() {
-        let ((plugin, mut sent, layout, keys), now) = (plugin(), Instant::now());
-        assert!(plugin.export((layout, &keys), now, now).is_empty());
+        let ((plugin, mut sent), now) = (plugin(2), Instant::now());
+        assert!(plugin.export(&one_hash(), now, now).is_empty());
         let Ok(ToEngine::Export { lease, slots, .. }) = sent.try_recv() else { panic!() };
         let others = plugin.staging.take(2, now);
         assert!(matches!(&others[..], [other] if [other.index] != slots[..]));
@@ -179,16 +185,26 @@ mod tests {
 
     #[test]
     fn no_slot_is_given_out_once_the_link_has_ended() {
-        let ((plugin, ..), now) = (plugin(), Instant::now());
+        let ((plugin, _), now) = (plugin(2), Instant::now());
         plugin.offer("request".into(), 0, plugin.staging.take(2, now));
         plugin.close();
         assert_eq!((plugin.staging.in_use(), plugin.staging.take(1, now).len()), (0, 0));
     }
 
     #[test]
-    fn a_block_is_not_exported_for_another_adapter() {
-        let ((plugin, mut sent, _, keys), now) = (plugin(), Instant::now());
-        assert!(plugin.export((plugin.layout("tuned").unwrap(), &keys), now, now).is_empty());
-        assert!(sent.try_recv().is_err());
+    fn loads_leave_slots_for_the_save_that_they_may_be_waiting_for() {
+        let ((plugin, _), now) = (plugin(16), Instant::now());
+        let loads = [10, 10, 10].map(|blocks| plugin.staging.take_for_load(blocks, now));
+        assert_eq!(loads.each_ref().map(Vec::len), [10, 4, 0]);
+        assert_eq!(plugin.staging.take(10, now).len(), 2);
+    }
+
+    #[test]
+    fn a_block_is_not_lent_for_another_adapter() {
+        let (plugin, _) = plugin(2);
+        let [base, tuned] = ["", "tuned"].map(|adapter| plugin.layout(adapter).unwrap());
+        let (label, keys) = (Label { owner: None, reused: false }, vec![BlockKey([1; 16])]);
+        plugin.remember(&Chain { layout: base, label, keys: keys.clone() }, &one_hash());
+        assert_eq!([base, tuned].map(|layout| plugin.hashes_of(layout, &keys).len()), [1, 0]);
     }
 }

@@ -56,6 +56,8 @@ struct Session<'a> {
 struct Request {
     permit: Arc<Permit>,
     chain: Chain,
+    /// The engine's name for each block of the chain.
+    hashes: Vec<EngineHash>,
     /// Where the peer's blocks end in the latest offer.
     copied_to: Arc<AtomicUsize>,
 }
@@ -204,7 +206,7 @@ impl Session<'_> {
                 FromEngine::Ask { request, first, end } => self.load(request, first, end),
                 FromEngine::Began { request, held, loaded } => self.count(&request, held, loaded),
                 FromEngine::Computed { request } => self.save(request),
-                FromEngine::Close { request } => _ = self.requests.remove(&request),
+                FromEngine::Close { request } => self.close(&request),
                 FromEngine::Done { lease, blocks } => self.plugin.end_lease(lease, blocks),
                 FromEngine::Hello(_) | FromEngine::Declined { .. } => bail!("it greeted twice"),
             }
@@ -217,22 +219,29 @@ impl Session<'_> {
         let permit = self.mover.permits.lock().get(&permit.parse().ok()?)?.upgrade()?;
         let label = Label { owner: Some(permit.owner), reused: false };
         let chain = Chain { layout: self.plugin.layout(adapter).ok()?, label, keys: Vec::new() };
-        self.requests.insert(name, Request { permit, chain, copied_to: Arc::default() }).map(drop)
+        let (hashes, copied_to) = Default::default();
+        self.requests.insert(name, Request { permit, chain, hashes, copied_to }).map(drop)
     }
 
-    fn extend(&mut self, name: &str, tokens: &[u32], hashes: Vec<EngineHash>) -> Result<()> {
-        let Some(Request { permit, chain, .. }) = self.requests.get_mut(name) else {
+    fn extend(&mut self, name: &str, tokens: &[u32], more: Vec<EngineHash>) -> Result<()> {
+        let Some(Request { permit, chain, hashes, .. }) = self.requests.get_mut(name) else {
             return Ok(());
         };
         let size = chain.layout.block_tokens();
-        ensure!(tokens.len() == hashes.len() * size, "its tokens and hashes do not match");
+        ensure!(tokens.len() == more.len() * size, "its tokens and hashes do not match");
         let mut key = chain.keys.last().copied().unwrap_or(permit.root);
-        for (tokens, hash) in tokens.chunks(size).zip(hashes) {
+        for tokens in tokens.chunks(size) {
             key = key.chain(tokens).last().expect("a block has 16 tokens or more");
             chain.keys.push(key);
-            self.plugin.remember(chain.layout, key, hash);
         }
+        hashes.extend(more);
         Ok(())
+    }
+
+    fn close(&mut self, name: &str) {
+        if let Some(Request { chain, hashes, .. }) = self.requests.remove(name) {
+            self.plugin.remember(&chain, &hashes);
+        }
     }
 
     fn load(&self, name: String, first: usize, end: usize) {
@@ -259,6 +268,7 @@ impl Session<'_> {
 
     fn count(&self, name: &str, held: usize, loaded: usize) {
         let Some(request) = self.requests.get(name) else { return };
+        self.plugin.remember(&request.chain, &request.hashes);
         let tokens = |blocks: usize| (blocks * request.chain.layout.block_tokens()) as u32;
         let copied = request.copied_to.load(Relaxed).saturating_sub(held).min(loaded);
         let cached = tokens(held + loaded);
@@ -273,14 +283,15 @@ impl Session<'_> {
     }
 
     fn save(&self, name: String) {
-        let Some(Request { permit, chain, .. }) = self.requests.get(&name) else {
+        let Some(Request { permit, chain, hashes, .. }) = self.requests.get(&name) else {
             return self.plugin.saved(name);
         };
         // One job's saves go in order, so that none exports what an earlier one is writing.
         let saver = &self.mover.savers[permit.id as usize % SAVERS];
-        if saver.try_send((Arc::downgrade(self.plugin), name.clone(), chain.clone())).is_ok() {
-            self.mover.metrics.open_saves.inc();
-        } else {
+        let save = (Arc::downgrade(self.plugin), name.clone(), chain.clone(), hashes.clone());
+        self.mover.metrics.open_saves.inc();
+        if saver.try_send(save).is_err() {
+            self.mover.metrics.open_saves.dec();
             self.mover.metrics.unsaved.inc();
             self.plugin.saved(name);
         }

@@ -41,10 +41,25 @@ impl Staging {
 
     /// Waits for `wanted` slots, and at the deadline takes as many of them as are free.
     pub fn take(self: &Arc<Self>, wanted: usize, deadline: Instant) -> Vec<Slot> {
+        self.take_leaving(0, wanted, deadline)
+    }
+
+    /// Like [`take`](Self::take), but leaves an eighth. A load keeps its slots until the engine has
+    /// room for it, which may be only after a save, and that needs slots too.
+    pub fn take_for_load(self: &Arc<Self>, wanted: usize, deadline: Instant) -> Vec<Slot> {
+        self.take_leaving(self.slots - self.longest_load(), wanted, deadline)
+    }
+
+    pub fn longest_load(&self) -> usize {
+        self.slots - self.slots / 8
+    }
+
+    fn take_leaving(self: &Arc<Self>, spare: usize, wanted: usize, deadline: Instant) -> Vec<Slot> {
         let mut free = self.free.lock();
-        let is_short = |free: &mut Free| free.slots.len() < wanted && !free.is_closed;
+        let usable = |free: &Free| free.slots.len().saturating_sub(spare).min(wanted);
+        let is_short = |free: &mut Free| usable(free) < wanted && !free.is_closed;
         self.freed.wait_while_until(&mut free, is_short, deadline);
-        let from = free.slots.len().saturating_sub(if free.is_closed { 0 } else { wanted });
+        let from = free.slots.len() - if free.is_closed { 0 } else { usable(&free) };
         free.slots.drain(from..).rev().map(|index| Slot { staging: self.clone(), index }).collect()
     }
 
