@@ -13,6 +13,8 @@ const HUNG: Duration = Duration::from_secs(3);
 const HUNG_UNSEEN: Duration = Duration::from_secs(300);
 /// The work may take so many times as long as predicted, since a long context slows it.
 const SLACK: u32 = 4;
+/// An engine that has been killed may go on accepting connections for so long.
+const DYING: Duration = Duration::from_secs(1);
 
 /// An engine's signs of life.
 ///
@@ -30,12 +32,14 @@ pub struct Pulse {
     allowance: Duration,
     /// It has answers in hand, and no counters that would show their steps.
     may_decode_unseen: bool,
+    /// When its latest run of failed requests began.
+    failed: Option<Time>,
 }
 
 impl Pulse {
     pub fn new(now: Time, is_stirred: bool) -> Self {
-        let (answered, declines, allowance, may_decode_unseen) = Default::default();
-        Self { is_stirred, answered, stepped: now, declines, allowance, may_decode_unseen }
+        let (answered, declines, allowance, may_decode_unseen, failed) = Default::default();
+        Self { is_stirred, answered, stepped: now, declines, allowance, may_decode_unseen, failed }
     }
 
     pub fn checked(&mut self, now: Time, is_healthy: bool) {
@@ -72,6 +76,14 @@ impl Pulse {
         self.is_stirred && then - self.stepped > IDLE + IDLE / 2
     }
 
+    /// Notes that a request has failed. Returns whether an earlier one had just failed when it
+    /// `came`, so that both may be due to one death.
+    pub fn fails_again(&mut self, now: Time, came: Time) -> bool {
+        let first = self.failed.filter(|&first| now - first < DYING);
+        self.failed = first.or(Some(now));
+        first.is_some_and(|first| first <= came)
+    }
+
     pub fn is_idle(&self, now: Time) -> bool {
         now - self.stepped > IDLE
     }
@@ -96,5 +108,20 @@ impl Pulse {
     /// step that it will publish next.
     pub fn has_published(&self, now: Time) -> bool {
         !self.is_stirred || now - self.stepped < PROOF_LIFE.max(self.allowance)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_request_that_is_sent_again_to_a_dying_engine_is_not_its_cause() {
+        let at = |ms| Time::ZERO + Duration::from_millis(ms);
+        let mut pulse = Pulse::new(at(0), true);
+        assert!(!pulse.fails_again(at(500), at(10)));
+        assert!(!pulse.fails_again(at(502), at(20)), "it was there at the death");
+        assert!(pulse.fails_again(at(503), at(501)));
+        assert!(!pulse.fails_again(at(9000), at(8000)), "this is another death");
     }
 }

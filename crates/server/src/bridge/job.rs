@@ -102,10 +102,12 @@ impl RelayJob {
             tracing::debug!("a request failed: {error:#}");
             // Routers hold a failure against the request, so one that cannot have caused it is
             // handed back instead: it never reached the engine, or came when that had stopped.
-            let state = self.bridge.state.lock();
+            let mut state = self.bridge.state.lock();
+            let was_dying = state.pulse.fails_again(now(), came);
+            let unanswered = error.downcast_ref::<client::legacy::Error>();
             let is_blameless = state.turns.contains_key(&self.ticket)
                 || state.pulse.had_hung_by(came)
-                || error.downcast_ref::<client::legacy::Error>().is_some_and(|it| it.is_connect());
+                || unanswered.is_some_and(|it| it.is_connect() || was_dying);
             drop(state);
             if is_blameless {
                 Update::Refused(self.bridge.current_load().into())
