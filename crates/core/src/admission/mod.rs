@@ -146,7 +146,7 @@ impl Door {
     /// left out.
     pub fn observe(&self, now: Time, load: &Load) {
         let Some(mut state) = self.0.try_lock() else { return };
-        state.window.observe_fetches(load.fetch_delay);
+        state.window.observe_report(now, load.fetch_delay);
         if load.compute.is_belated {
             state.overload.excuse(now);
         }

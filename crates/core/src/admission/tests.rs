@@ -190,3 +190,14 @@ fn a_queue_behind_a_woken_routers_requests_is_an_overload_only_once_those_are_se
     }
     assert_eq!(now - Time::ZERO, 7000 * STEP);
 }
+
+#[test]
+fn a_cut_that_no_ping_met_is_remembered_from_the_gap_in_reports() {
+    for (gap_ms, is_cut_off) in [(800, false), (1600, true)] {
+        let (door, healed) = (Door::default(), Time::ZERO + gap_ms * STEP);
+        door.observe(Time::ZERO, &Load::default());
+        door.observe(healed, &Load::default());
+        assert_eq!(door.is_cut_off(healed + 3000 * STEP), is_cut_off);
+        assert!(!door.is_cut_off(healed + 5000 * STEP));
+    }
+}

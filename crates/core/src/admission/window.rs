@@ -16,6 +16,7 @@ use super::FIXED_TOKENS;
 use super::link::{LinkDelay, Ping, Pong, SAMPLES_A_LINK};
 use crate::Time;
 use crate::scheduler::Meter;
+use crate::stream::PROBE_INTERVAL;
 use crate::wire::TokenSources;
 
 /// The queueing delay that is aimed for. It is half of the limit on extra wait.
@@ -68,7 +69,9 @@ pub(super) struct Window {
     in_flight: VecDeque<(Time, u32)>,
     /// When the first ping left that no pong at all has followed, and the samples among such pings.
     silence: Option<(Time, usize)>,
+    /// When a silence of pongs or of reports last ended, and when any worker last reported.
     silence_ended: Option<Time>,
+    reported: Option<Time>,
     limit: Option<Limit>,
 }
 
@@ -136,8 +139,12 @@ impl Window {
         }
     }
 
-    pub fn observe_fetches(&mut self, delay_s: f32) {
-        self.fetch_delay_s += (delay_s - self.fetch_delay_s) / 256.0;
+    pub fn observe_report(&mut self, now: Time, fetch_delay_s: f32) {
+        // Once leases have lapsed no order leaves, and so no ping shows the cut.
+        if self.reported.replace(now).is_some_and(|last| now - last > 2 * PROBE_INTERVAL) {
+            self.silence_ended = Some(now);
+        }
+        self.fetch_delay_s += (fetch_delay_s - self.fetch_delay_s) / 256.0;
     }
 
     /// Counts an order, and the ping that follows it, if any.

@@ -118,7 +118,10 @@ impl Request {
             let enter = || pool.door.enter(now, query.tenant.tag(), share.weight);
             pool.route(query, search, self.ticket.get_or_insert_with(enter), is_wanted)
         });
-        if matches!(route, Err((Obstacle::NoWorker, _))) && self.head.is_some() {
+        // While links keep going down, a worker that looks reachable may not be.
+        if self.head.is_some()
+            && (matches!(route, Err((Obstacle::NoWorker, _))) || !is_in_reach(router))
+        {
             self.set_stranded(true);
         }
         let route = route?;
@@ -146,7 +149,7 @@ impl Request {
     /// The window may be shut because the router is short of CPU, so those in line must not use it
     /// up in searching. They only make sure that there are still workers to wait for.
     pub(super) fn stay_in_line(&mut self, router: &mut impl Surroundings) -> Action {
-        if !router.query(|pool, query| pool.is_in_reach(query.now, query.leases)) {
+        if !is_in_reach(router) {
             return self.place(router);
         }
         self.ticket.iter().for_each(|ticket| ticket.keep_line_moving(router.now()));
@@ -246,6 +249,9 @@ impl Request {
 /// A router that cannot reach its workers says so, whatever else that has led to. Its client can
 /// then go to another at once.
 fn refuse(refusal: Refusal, router: &mut impl Surroundings) -> Action {
-    let is_in_reach = router.query(|pool, query| pool.is_in_reach(query.now, query.leases));
-    Action::Refuse(if is_in_reach { refusal } else { Refusal::Held(Obstacle::NoWorker) })
+    Action::Refuse(if is_in_reach(router) { refusal } else { Refusal::Held(Obstacle::NoWorker) })
+}
+
+fn is_in_reach(router: &mut impl Surroundings) -> bool {
+    router.query(|pool, query| pool.is_in_reach(query.now, query.leases))
 }

@@ -309,6 +309,23 @@ fn after_a_router_was_cut_off_new_requests_wait_until_its_streams_go_on() {
 }
 
 #[test]
+fn new_requests_also_wait_for_a_stream_that_moves_while_links_keep_going_down() {
+    let mut rig = Rig::new(2);
+    rig.start(Input::Timer);
+    rig.step(Input::Update(began(Duration::ZERO)));
+    rig.request.delivered(Time::ZERO);
+    rig.report_all(&at_pace(1.0));
+    rig.router.now = Time::ZERO + 2 * SECOND;
+    rig.router.pool.report(rig.router.now, Slot(0), at_pace(1.0));
+    rig.start(Input::Timer);
+    let mut new = request(rig.router.now, Duration::ZERO);
+    assert!(matches!(new.step(Input::Timer, &mut rig.router).action, Action::Wait));
+    rig.step(Input::Update(began(Duration::ZERO)));
+    rig.router.now += SECOND / 4;
+    assert!(matches!(new.step(Input::Timer, &mut rig.router).action, Action::Start(_)));
+}
+
+#[test]
 fn a_worse_worker_is_taken_when_the_best_would_miss_the_deadline() {
     for (latency, chosen) in [(2.0, 0), (20.0, 1)] {
         let mut rig = Rig::new(2);
