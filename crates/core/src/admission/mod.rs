@@ -147,6 +147,7 @@ impl Door {
     pub fn observe(&self, now: Time, load: &Load) {
         let Some(mut state) = self.0.try_lock() else { return };
         state.window.observe_report(now, load.fetch_delay);
+        load.compute.blamed().for_each(|tenant| state.overload.hear_blame(now, tenant));
         if load.compute.is_belated {
             state.overload.excuse(now);
         }
@@ -233,7 +234,12 @@ impl Ticket {
             let is_blamed = priority != Priority::Accepted && state.blames(tenant);
             let is_excess = is_long && priority < Priority::Excess && is_blamed;
             let priority = if is_excess { Priority::Excess } else { priority };
-            let standing = Standing { priority, ..state.shares.standing(now, tenant, is_long) };
+            let standing = Standing {
+                priority,
+                // Routers that passed on what they had only heard would keep one another shedding.
+                is_blamed: is_blamed && state.overload.has_found(tenant),
+                ..state.shares.standing(now, tenant, is_long)
+            };
             let stranded = || state.stranded.values().any(|&deadline| now < deadline);
             let must_yield = priority != Priority::Accepted && stranded();
             (standing, Network { must_yield, is_blamed, ..state.window.network(now) })

@@ -12,10 +12,61 @@ const PERIODS: u32 = 2;
 /// It has to grow by so many requests, and by this part of the work that passed. A queue that grows
 /// more slowly is kept short enough by the deadline.
 const LEAST_GROWTH: (i32, f32) = (4, 0.1);
+/// Another router's blame counts while so many of this router's latest requests were held.
+const HELD_SHARE: f32 = 0.1;
+
+/// Routers share the workers, so the first to shed can stop the others' queues from growing, and
+/// leave them long. So each also goes by what the others have found.
+#[derive(Default)]
+pub struct Overload {
+    own: Growth,
+    /// When a worker last had a job of a tenant that some router blames.
+    reported: HashMap<TenantTag, Time>,
+    held_share: f32,
+}
+
+impl Overload {
+    /// How long a request of a tenant that is blamed may be held. The queue that is left keeps the
+    /// scarce resource busy, and is gone at once when the overload ends.
+    pub const PATIENCE: Duration = Duration::from_millis(250);
+
+    /// A request of so much work has begun to wait.
+    pub fn held(&mut self, now: Time, tenant: TenantTag, work: u32) {
+        self.held_share += (1.0 - self.held_share) / 64.0;
+        self.own.held(now, tenant, work);
+    }
+
+    pub fn passed(&mut self, now: Time, tenant: TenantTag, work: u32, was_held: bool) {
+        self.held_share -= if was_held { 0.0 } else { self.held_share / 64.0 };
+        self.own.passed(now, tenant, work, was_held);
+    }
+
+    pub fn excuse(&mut self, now: Time) {
+        self.own.excuse(now);
+    }
+
+    pub fn hear_blame(&mut self, now: Time, tenant: TenantTag) {
+        if self.reported.insert(tenant, now).is_none() {
+            self.reported.retain(|_, at| now - *at < PERIOD);
+        }
+    }
+
+    /// Whether there is an overload, and this tenant has a large part in it.
+    pub fn blames(&mut self, now: Time, tenant: TenantTag) -> bool {
+        self.own.advance(now);
+        let is_reported = || self.reported.get(&tenant).is_some_and(|&at| now - at < PERIOD);
+        self.has_found(tenant) || self.held_share > HELD_SHARE && is_reported()
+    }
+
+    /// Whether this router's own queue showed that, when it was last asked.
+    pub fn has_found(&self, tenant: TenantTag) -> bool {
+        self.own.periods_grown >= PERIODS && self.own.blamed.contains(&tenant)
+    }
+}
 
 /// Whether the requests that are held keep outnumbering those that are let go.
 #[derive(Default)]
-pub struct Overload {
+struct Growth {
     /// When the current period began. There is none until a request is held.
     since: Option<Time>,
     /// In this period: the requests and the work by which the queue grew, and all the work that passed.
@@ -30,11 +81,7 @@ pub struct Overload {
     blamed: HashSet<TenantTag>,
 }
 
-impl Overload {
-    /// How long a request of a tenant that is blamed may be held. The queue that is left keeps the
-    /// scarce resource busy, and is gone at once when the overload ends.
-    pub const PATIENCE: Duration = Duration::from_millis(250);
-
+impl Growth {
     fn advance(&mut self, now: Time) {
         let Some(since) = self.since.filter(|&since| now - since >= PERIOD) else { return };
         // Growth that falls off is the end of a flood. Otherwise an overload goes on through a
@@ -88,11 +135,5 @@ impl Overload {
                 self.growth = (self.growth.0 - 1, self.growth.1 - work as f32);
             }
         }
-    }
-
-    /// Whether there is an overload, and this tenant has a large part in it.
-    pub fn blames(&mut self, now: Time, tenant: TenantTag) -> bool {
-        self.advance(now);
-        self.periods_grown >= PERIODS && self.blamed.contains(&tenant)
     }
 }

@@ -22,6 +22,7 @@ pub(super) struct Flow {
     /// As its newest job has it. Of the flows that are overdue, the lightest goes first.
     pub usage: f32,
     is_backlogged: bool,
+    is_blamed: bool,
     /// How much longer its jobs give way to shorter ones: for about their own length, or for
     /// several times that if they are cold prompts.
     slack: f32,
@@ -42,6 +43,7 @@ impl Flow {
             seconds,
             usage: standing.usage_after(waited),
             is_backlogged: standing.is_backlogged,
+            is_blamed: standing.is_blamed,
             slack: (0.03 + each + 2.0 * each * each).min(2.0) - waited,
             lengths: [each * youth; 2],
         }
@@ -53,6 +55,7 @@ impl Flow {
 
     pub fn add(&mut self, newer: &Self) {
         (self.seconds, self.is_backlogged) = (self.seconds + newer.seconds, newer.is_backlogged);
+        self.is_blamed |= newer.is_blamed;
         (self.usage, self.slack) = (newer.usage, self.slack.min(newer.slack));
         self.lengths =
             [self.lengths[0].min(newer.lengths[0]), self.lengths[1].max(newer.lengths[1])];
@@ -127,6 +130,11 @@ impl Backlog {
     /// The same by tenant. A tenant may come more than once.
     pub fn by_tenant(&self) -> impl Iterator<Item = (TenantTag, f32)> {
         self.flows.iter().map(|flow| (flow.tenant, flow.seconds))
+    }
+
+    /// The tenants that some router has lately blamed for an overload.
+    pub fn blamed(&self) -> impl Iterator<Item = TenantTag> {
+        self.flows.iter().filter(|flow| flow.is_blamed).map(|flow| flow.tenant)
     }
 
     pub fn is_empty(&self) -> bool {

@@ -70,6 +70,8 @@ pub struct Standing {
     /// It came while its router stood still, and so reaches the workers with many others.
     pub is_belated: bool,
     pub answers: Answers,
+    /// Its router has found an overload, in which its tenant has a large part.
+    pub is_blamed: bool,
 }
 
 impl Standing {
