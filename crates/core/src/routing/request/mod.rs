@@ -257,6 +257,19 @@ impl Request {
     }
 
     pub fn step(&mut self, input: Input, router: &mut impl Surroundings) -> Step {
+        let mut step = self.react(input, router);
+        // A router that cannot reach its workers says so, whatever else that has led to. Its client
+        // can then go to another at once.
+        if let Action::Refuse(why @ (Refusal::Held(_) | Refusal::Shed(_) | Refusal::Late)) =
+            &mut step.action
+            && !placing::is_in_reach(router)
+        {
+            *why = Refusal::Held(Obstacle::NoWorker);
+        }
+        step
+    }
+
+    fn react(&mut self, input: Input, router: &mut impl Surroundings) -> Step {
         let now = router.now();
         self.note_stall(router.stall(now));
         let outcome = match input {

@@ -50,7 +50,7 @@ impl Request {
     pub(super) fn retry(&mut self, error: AttemptError, router: &mut impl Surroundings) -> Step {
         let Some(Attempt { slot, .. }) = self.attempt.take() else {
             let refusal = self.obstacle.map_or(Refusal::Late, Refusal::Held);
-            return Step { ended: None, action: refuse(refusal, router) };
+            return Step { ended: None, action: Action::Refuse(refusal) };
         };
         self.refusals += u32::from(error == AttemptError::Refused);
         match error {
@@ -67,7 +67,7 @@ impl Request {
         let is_engine = router.query(|pool, _| pool.catalog().is_some());
         self.faults.extend((is_engine && error == AttemptError::Failed).then_some(slot));
         let action = if router.now() >= self.deadline() {
-            refuse(Refusal::Late, router)
+            Action::Refuse(Refusal::Late)
         } else if self.is_bound_to_engine() {
             Action::Refuse(Refusal::Broken)
         } else if self.faults.len() >= MAX_FAULTS {
@@ -178,7 +178,7 @@ impl Request {
             }
             Obstacle::NoWorker | Obstacle::Stranded => 0.0,
             _ if ticket.hold(now, tokens) >= Overload::PATIENCE && self.is_blamed(now) => {
-                return refuse(Refusal::Shed(obstacle), router);
+                return Action::Refuse(Refusal::Shed(obstacle));
             }
             // The queue shortens as fast as the wait that the request will accept grows.
             Obstacle::Workers { excess_s } if excess_s > 0.0 => excess_s / 2.0,
@@ -246,12 +246,6 @@ impl Request {
     }
 }
 
-/// A router that cannot reach its workers says so, whatever else that has led to. Its client can
-/// then go to another at once.
-fn refuse(refusal: Refusal, router: &mut impl Surroundings) -> Action {
-    Action::Refuse(if is_in_reach(router) { refusal } else { Refusal::Held(Obstacle::NoWorker) })
-}
-
-fn is_in_reach(router: &mut impl Surroundings) -> bool {
+pub(super) fn is_in_reach(router: &mut impl Surroundings) -> bool {
     router.query(|pool, query| pool.is_in_reach(query.now, query.leases))
 }
