@@ -84,6 +84,10 @@ It must say 503, so that clients go elsewhere. Leases alone were too slow for li
 Its links then come back one at a time, and new requests won the race for them against stranded streams: 11 streams ended in an error behind new work in one run.
 New requests now wait until those streams go on or end.
 
+Sixty short cuts in a row found three more gaps. Once leases have lapsed no order leaves, so no ping met the cut and it was forgotten the moment it healed. A gap of 1.5 s in
+all workers' reports is now remembered too. A stream that moved to a worker whose link only looked alive did not count as stranded. And one of five ways to refuse a request
+skipped the test for being cut off, which is now made in one place. My first guess was that a cut had been taken for distance. Ignoring distance cured nothing, and gave 503s in plain congestion.
+
 ## Engines that fail at a request
 
 Two failures end a request, with a 502 that SDKs do not retry. My first version counted an engine's 429 and an engine that had already hung, and so gave that 502 to 98 harmless
@@ -125,4 +129,24 @@ Blame also jumped between the two largest tenants each second, because the one t
 A burst of five times the traffic leaves 1.5 s of cold prompts on each worker before it is noticed, and the spare 30% took 6 to 8 s to drain them. They used to be shed only after twice their own length.
 Shedding them after 0.7 s gave 3 to 5 s, and needed no estimate. Half their length gave the same.
 
-**Still missed.** In a dip at the workers, or with their CPUs starved, refusals take 1.1 to 2.7 s at p90 against 1 s. Some of those had been placed, and some belong to a tenant that is only blamed now and then.
+## Routers that share a shortage
+
+Recovery from a dip at the workers still took 4 to 6 s in most runs. A table of refusals by router and second showed why. In one run a single router of three did all the shedding. That stopped the others'
+queues from growing, so they saw no overload, and went on placing requests behind waits of 2 to 4 s. In other runs the routers took turns, and each needed two new seconds of growth after its lull.
+
+These are 20 workers on links of 1.5 times their traffic, two dips of 20 s in each run, on separate 8-core machines. A breach that came only from the next fault's first second is left out.
+The last two rows had 12 s more rest between faults, which may flatter them.
+
+| | Recovery from each dip | Refusals at p90, in each run's worse dip |
+|---|---|---|
+| Each router alone | 1, 4, 4, 5, 4 and up to 3 s | 1.8, 2.5 and 2.0 s |
+| An overload survives a lull of 2 s | 6, 5, and six of up to 3 s | 1.3, 1.0, 0.25 and 0.8 s |
+| **Workers pass on whom routers blame** | 0, 12, 1, 1, 2, 1, 2 and 2 s | 0.8, 0.25, 0.25 and 1.0 s |
+| Both | 1, 0, 0, 2, 8 and 1 s | 0.25 s in all three |
+
+The lull rule adds little once blame is shared, and with it alone two runs of four carried under 80% while workers were starved. So it was left out. Sharing costs a bit in a job and a bit in each flow of a report.
+It names tenants and not just the fact of an overload, or a router that sees only quiet tenants would blame the largest of them. It counts only while a tenth of the router's own requests are held, or
+one router's bad link would cause refusals at the others. I did not try workers' mean queue as the signal, since that is long at a healthy 98% of the ceiling too.
+
+**Still missed.** In the dip that took 12 s, the fleet carried nearly everything by computing what it could not copy. Its queues grew too slowly to count as an overload, so little was refused, and waits of 4 s had to drain.
+With workers' CPUs starved, refusals take 0.4 to 2.2 s at p90 against 1 s, because so mild an overload is found only after 3 to 7 s and what has waited by then is refused late.

@@ -201,3 +201,26 @@ fn a_cut_that_no_ping_met_is_remembered_from_the_gap_in_reports() {
         assert!(!door.is_cut_off(healed + 5000 * STEP));
     }
 }
+
+#[test]
+fn another_routers_blame_counts_while_many_requests_wait_and_is_not_passed_on() {
+    let (loud, quiet) = (TenantTag(0), TenantTag(1));
+    let standing = Standing { is_blamed: true, ..Standing::default() };
+    let compute = Backlog::new([Work::new(loud, standing, 1.0, 1.0)].into_iter(), 0.0);
+    let load = Load { compute, ..Load::default() };
+    for (held_of_20, is_blamed) in [(1, false), (5, true)] {
+        let door = Door::default();
+        let open = [loud, quiet].map(|tenant| door.enter(Time::ZERO, tenant, 1.0));
+        for request in 0..200 {
+            let ticket = door.enter(Time::ZERO, loud, 1.0);
+            if request % 20 < held_of_20 {
+                ticket.hold(Time::ZERO, 200);
+            }
+            ticket.sent(Time::ZERO, 200, 0.01, None);
+        }
+        door.observe(Time::ZERO, &load);
+        assert_eq!(open.each_ref().map(|it| it.is_blamed(Time::ZERO)), [is_blamed, false]);
+        assert!(!open[0].look(Time::ZERO, Priority::Interactive, 200).0.is_blamed);
+        assert!(!open[0].is_blamed(Time::ZERO + 1100 * STEP));
+    }
+}
