@@ -146,7 +146,8 @@ The last two rows had 12 s more rest between faults, which may flatter them.
 
 The lull rule adds little once blame is shared, and with it alone two runs of four carried under 80% while workers were starved. So it was left out. Sharing costs a bit in a job and a bit in each flow of a report.
 It names tenants and not just the fact of an overload, or a router that sees only quiet tenants would blame the largest of them. It counts only while a tenth of the router's own requests are held, or
-one router's bad link would cause refusals at the others. I did not try workers' mean queue as the signal, since that is long at a healthy 98% of the ceiling too.
+one router's bad link would cause refusals at the others. That was not enough: a router that came back from a cut blamed a tenant for its own backlog, and the one healthy router refused 227 requests.
+So a router that was cut off keeps its blame to itself. I did not try workers' mean queue as the signal, since that is long at a healthy 98% of the ceiling too.
 
 **Still missed.** In the dip that took 12 s, the fleet carried nearly everything by computing what it could not copy. Its queues grew too slowly to count as an overload, so little was refused, and waits of 4 s had to drain.
 With workers' CPUs starved, refusals take 0.4 to 2.2 s at p90 against 1 s, because so mild an overload is found only after 3 to 7 s and what has waited by then is refused late.

@@ -234,12 +234,12 @@ impl Ticket {
             let is_blamed = priority != Priority::Accepted && state.blames(tenant);
             let is_excess = is_long && priority < Priority::Excess && is_blamed;
             let priority = if is_excess { Priority::Excess } else { priority };
-            let standing = Standing {
-                priority,
-                // Routers that passed on what they had only heard would keep one another shedding.
-                is_blamed: is_blamed && state.overload.has_found(tenant),
-                ..state.shares.standing(now, tenant, is_long)
-            };
+            // Routers that passed on what they had only heard would keep one another shedding. And
+            // the backlog of one that was cut off is its own affair.
+            let is_told =
+                is_blamed && state.overload.has_found(tenant) && !state.window.is_cut_off(now);
+            let standing = state.shares.standing(now, tenant, is_long);
+            let standing = Standing { priority, is_blamed: is_told, ..standing };
             let stranded = || state.stranded.values().any(|&deadline| now < deadline);
             let must_yield = priority != Priority::Accepted && stranded();
             (standing, Network { must_yield, is_blamed, ..state.window.network(now) })
