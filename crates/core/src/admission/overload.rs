@@ -13,7 +13,7 @@ const PERIODS: u32 = 2;
 /// more slowly is kept short enough by the deadline.
 const LEAST_GROWTH: (i32, f32) = (4, 0.1);
 /// Another router's blame counts while so many of this router's latest requests were held.
-const HELD_SHARE: f32 = 0.1;
+const HELD_SHARE: f32 = 0.2;
 
 /// Routers share the workers, so the first to shed can stop the others' queues from growing, and
 /// leave them long. So each also goes by what the others have found.

@@ -208,7 +208,7 @@ fn another_routers_blame_counts_while_many_requests_wait_and_is_not_passed_on() 
     let standing = Standing { is_blamed: true, ..Standing::default() };
     let compute = Backlog::new([Work::new(loud, standing, 1.0, 1.0)].into_iter(), 0.0);
     let load = Load { compute, ..Load::default() };
-    for (held_of_20, is_blamed) in [(1, false), (5, true)] {
+    for (held_of_20, is_blamed) in [(2, false), (8, true)] {
         let door = Door::default();
         let open = [loud, quiet].map(|tenant| door.enter(Time::ZERO, tenant, 1.0));
         for request in 0..200 {

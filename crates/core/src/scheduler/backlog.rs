@@ -12,6 +12,9 @@ const AGEING_AFTER_S: [f32; 2] = [2.0, 1.0];
 /// After so much longer it counts as nothing, and such jobs go in the order of their arrival.
 const AGEING_S: f32 = 2.0;
 
+/// A router's blame of a job's tenant is reported for so long.
+const FRESH_BLAME_S: f32 = 0.25;
+
 /// One tenant's short jobs or its long ones.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Flow {
@@ -43,7 +46,8 @@ impl Flow {
             seconds,
             usage: standing.usage_after(waited),
             is_backlogged: standing.is_backlogged,
-            is_blamed: standing.is_blamed,
+            // An overload's long jobs outlast it by seconds.
+            is_blamed: standing.is_blamed && waited < FRESH_BLAME_S,
             slack: (0.03 + each + 2.0 * each * each).min(2.0) - waited,
             lengths: [each * youth; 2],
         }
