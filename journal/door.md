@@ -145,9 +145,25 @@ The last two rows had 12 s more rest between faults, which may flatter them.
 | Both | 1, 0, 0, 2, 8 and 1 s | 0.25 s in all three |
 
 The lull rule adds little once blame is shared, and with it alone two runs of four carried under 80% while workers were starved. So it was left out. Sharing costs a bit in a job and a bit in each flow of a report.
-It names tenants and not just the fact of an overload, or a router that sees only quiet tenants would blame the largest of them. It counts only while a tenth of the router's own requests are held, or
+It names tenants and not just the fact of an overload, or a router that sees only quiet tenants would blame the largest of them. It counts only while a fifth of the router's own requests are held, or
 one router's bad link would cause refusals at the others. That was not enough: a router that came back from a cut blamed a tenant for its own backlog, and the one healthy router refused 227 requests.
 So a router that was cut off keeps its blame to itself. I did not try workers' mean queue as the signal, since that is long at a healthy 98% of the ceiling too.
+
+At first a job carried its mark for as long as it queued, and a tenth of requests held was enough. Shedding then outlasted a flood by 7 s, and 92 to 98% were answered from 2 s after it, where 99.9% had been.
+A mark now lasts 0.25 s, which gave 99.7% in the worst of four floods. The table is from before that change.
+
+## A queue that stands without growing
+
+After all 20 bridges were paused for 12 s, a tenth of requests waited 6 s or more for the next 20 s, and 1 to 5% were refused at their deadlines. The engines computed 270,000 tokens a second for traffic that needs 170,000,
+because sessions that wait get moved, so almost nothing drained. The door saw no overload, since its queue was not growing.
+
+| Evidence of a standing queue | Result |
+|---|---|
+| Requests are held at all, as in CoDel | Not built again: it had refused bursts for which there was room |
+| Refusals at the deadline | Not built: the first comes 8 s after the pause |
+| **A wait of 5 s counts as growth, while its tenant still sends** | 927 requests were shed in the seventh second, and p90 was 1.4 s in the eighth. Without it about 400 were refused late, and p90 was 3.9 s in the twentieth |
+
+A burst does not trigger it, since its tenant has stopped sending by then. A closed loop that keeps a queue of 5 s does, and such a tenant should be given a `max_wait_s`.
 
 **Still missed.** In the dip that took 12 s, the fleet carried nearly everything by computing what it could not copy. Its queues grew too slowly to count as an overload, so little was refused, and waits of 4 s had to drain.
 With workers' CPUs starved, refusals take 0.4 to 2.2 s at p90 against 1 s, because so mild an overload is found only after 3 to 7 s and what has waited by then is refused late.

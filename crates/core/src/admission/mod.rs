@@ -26,6 +26,7 @@ pub use self::overload::Overload;
 use self::shares::{Shares, Since};
 pub use self::window::Network;
 use self::window::Window;
+use crate::routing::PROMISED_WAIT;
 use crate::scheduler::{Priority, SHORT_TOKENS, Standing};
 use crate::wire::Load;
 use crate::{TenantTag, Time};
@@ -276,6 +277,7 @@ impl Ticket {
         self.door.at(now, |state| {
             state.release(self.key);
             let (work, entry) = (FIXED_TOKENS + tokens, &mut state.entries[self.key]);
+            entry.work = work;
             if let Some(is_long) = entry.waits_as.filter(|_| !entry.is_charged) {
                 entry.is_charged = true;
                 state.shares.charge(now, entry.tenant, is_long, service_s);
@@ -360,6 +362,22 @@ impl Ticket {
             state.end_wait(self.key);
         });
         self.seated(now);
+    }
+
+    /// Notes for how long the request queued, at the door and at its worker together.
+    ///
+    /// A queue that has stopped growing may stay close to the deadline for minutes. So a very long
+    /// wait counts as growth, unless the tenant has stopped sending, as it does after a burst.
+    pub fn queued(&self, now: Time, wait: Duration) {
+        if wait >= PROMISED_WAIT / 2 {
+            self.door.at(now, |State { entries, shares, overload, .. }| {
+                let Entry { tenant, work, .. } = entries[self.key];
+                if now - shares.latest_arrival(tenant) < Overload::PATIENCE {
+                    // A few cold prompts wait this long in a healthy fleet that is nearly full.
+                    overload.held(now, tenant, work.min(SHORT_TOKENS));
+                }
+            });
+        }
     }
 }
 

@@ -60,6 +60,8 @@ impl Ages {
 struct Account {
     weight: f32,
     at: Time,
+    /// When its latest request came.
+    opened: Time,
     classes: [Class; 2],
     /// Its long jobs that are being held at the door.
     held_long: u32,
@@ -96,8 +98,13 @@ impl Shares {
             });
             self.accounts.reserve(self.accounts.len());
         }
-        self.account(now, tenant).weight = weight;
+        let account = self.account(now, tenant);
+        (account.weight, account.opened) = (weight, now);
         self.begin(now, tenant, weight, Since::Arrival);
+    }
+
+    pub fn latest_arrival(&self, tenant: TenantTag) -> Time {
+        self.accounts.get(&tenant).map_or(Time::ZERO, |account| account.opened)
     }
 
     pub fn begin(&mut self, now: Time, tenant: TenantTag, weight: f32, since: Since) {

@@ -224,3 +224,23 @@ fn another_routers_blame_counts_while_many_requests_wait_and_is_not_passed_on() 
         assert!(!open[0].is_blamed(Time::ZERO + 1100 * STEP));
     }
 }
+
+#[test]
+fn a_long_queue_that_does_not_grow_is_an_overload_only_while_its_tenant_keeps_sending() {
+    for (wait_s, keeps_sending, is_blamed) in [(6, true, true), (6, false, false), (3, true, false)]
+    {
+        let (door, mut now) = (Door::default(), Time::ZERO);
+        let send = |now| {
+            let ticket = door.enter(now, TenantTag(0), 1.0);
+            ticket.sent(now, 200, 0.01, None);
+            ticket
+        };
+        let mut queue = VecDeque::from_iter((0..400).map(|_| send(now)));
+        for _ in 0..300 {
+            now += 10 * STEP;
+            queue.extend(keeps_sending.then(|| send(now)));
+            queue.pop_front().unwrap().queued(now, Duration::from_secs(wait_s));
+        }
+        assert_eq!(queue[0].is_blamed(now), is_blamed);
+    }
+}

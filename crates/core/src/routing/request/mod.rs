@@ -363,6 +363,10 @@ impl Request {
             let is_engine = matches!(update, Update::RelayHead { .. });
             let steps = if is_engine { ENGINE_STEPS } else { Duration::ZERO };
             self.ticket.iter().for_each(|ticket| ticket.served(now, steps));
+            // After a failure, most of the wait was not in a queue.
+            if self.head.is_none() && self.failed.is_empty() {
+                self.ticket.iter().for_each(|it| it.queued(now, now - self.waiting_since));
+            }
         }
         let is_slow = is_sheddable && (now - self.waiting_since).as_secs_f32() > QUEUE_S;
         let is_relayed = self.head.as_ref().is_some_and(|head| head.relay.is_some());
