@@ -49,3 +49,25 @@ all the threads that a store gives out, and only ten cores were busy. One writer
 
 **What is left.** Small blocks pay for a file's opening and the catalog's lock each, about 0.1 ms with eight writers. Several blocks to a file would spare that, at the price of
 moving data to free space.
+
+## Agents' conversations on batching engines
+
+The aim was twice the sessions of the best tuned peer, when both have a shared store. [We are level](../docs/benchmarks/peers.md#on-batching-engines-with-a-shared-store).
+
+The simulated engine's blocks are tiny, so something had to pace them. Pacing in the engine would have hidden the speeds that bridges measure and routers price. Shaping the
+network cannot give one link two paces. So `Transfer` paces itself behind a test hook, and the peers' engines use the same code.
+
+The first runs, of 480 sessions, had Quillpath behind. In one of 60 s it computed 1.59 times the never-seen tokens and refused 3 requests of 197, where Dynamo computed 1.00 times and refused none.
+We found two causes, and changed both at once, so we do not know what each gains by itself.
+
+- **A load was cut off after 2.5 s**, which is 187,000 tokens from the store. The rest of a long context was then computed, ten times more slowly. The limit was there for
+  frozen holders. Those are now known by 1.25 s of silence, and a load may take 6 s.
+- **Engines count a request that is loading as waiting.** Its bridge could take that for a lack of seats, and the router then moved the request, which loaded again. That happened five
+  times in one run of 150 s, and in none after the change.
+
+The evidence for both is thin. Before them, another seed held 480 sessions with no such move, and failed 400 for two refusals. After them, 640 held on three seeds with none.
+Past that, requests that pass their ten seconds are tried again and refused, and we have not traced why.
+
+**Why routing cannot double it.** A turn is late if over 37,000 tokens come from the store, and an engine evicts whole sessions in order of use, whoever routes. Quillpath's own workers
+hold more than twice as many sessions, because they choose what to evict, pass store reads through idle peers at twice the pace, and compute a new tail while the rest loads. An engine does none of
+these. The plug-in can reach vLLM's list of free blocks, so the next thing to try is evicting long contexts' last 37,000 tokens before anyone's head.
