@@ -1,0 +1,73 @@
+# A plug-in for vLLM's blocks
+
+## The problem
+
+A real engine's blocks never reached the store or a peer, so sessions that outgrew the engines' memory were computed again at almost
+every turn: 2.5% of their tokens hit. vLLM's own file tier and its NIXL connector move blocks without checking them, and both answer
+wrongly, with status 200, from one that is swapped or stale. All runs below used vLLM 0.32.0 on a CPU, and none a GPU.
+Current figures are in docs/benchmarks/engine-blocks.md.
+
+## Connector or secondary tier
+
+vLLM loads outside code in two places. A *connector* is asked about each request, and copies to and from the cache itself. A *secondary tier*
+sits below vLLM's own tier in host memory, and sees only hashes and that memory. We expected the tier to win, since vLLM would then do the
+scheduling and the copies from the GPU. Both were built over the same bridge. The tier is at 1546a40, and 219bc77 takes it out.
+
+| | Connector | Secondary tier |
+|---|---|---|
+| First token of 4,000, both measured at 1546a40 | 0.18 s | 0.29 s |
+| Copies of a loaded block in the engine | One | Two, by way of vLLM's host memory |
+| Sees the tokens, from which our keys follow | Yes | Only through a subclass of the offloading connector |
+| Lends to a peer | All that the engine holds | Only what is in host memory |
+| On a CPU | Runs | Needs a copier of our own |
+| Between vLLM 0.32 and 0.36 | Additions only | Its constructor changed |
+
+The connector was kept. The tier's advantage is one that we could not measure: its copies are asynchronous on a GPU, and ours hold up a step.
+
+## Verify first, then report the hit
+
+The usual connector reports a hit, loads it, and tells vLLM of any block that failed. That has three faults. The default policy then fails the request,
+so a second setting is needed. `cached_tokens` still claims the failed blocks. And the engine's memory is taken while a slow store is read.
+Ours answers "not yet" until the bridge has the blocks verified in staging memory, so the load itself cannot fail. The price is one more copy, and
+that a load can be no longer than the staging memory.
+
+Keys come from the tokens that the plug-in sends, and not from the router's rendering. A wrong template so costs credit, and never a wrong block.
+
+## How near the limit it is
+
+A local hit is the floor, at 66 ms. Reading, checking and copying 91 MB adds 11 to 25 ms, which is 4 to 8 GB/s and about two passes of one
+core over that memory. A peer adds 42 ms, since the idle lender must be woken and copy the blocks out first. Overlapping these copies could save
+at most a third of a first token that is already 19 times sooner, so it was not tried.
+
+For sessions, the limit is engines with room for all of them. Those gave 3.56 turns a second, and engines with a third of the room that was needed gave 3.61
+with the plug-in. The difference is noise: the model's own steps take the time, and faster moves would gain nothing on this machine.
+Four fifths of the tokens came from the store and under 1% from a peer, so sessions do stay where they are.
+
+## What went wrong on the way
+
+| What we did | What happened | Now |
+|---|---|---|
+| Kept a finished request's blocks for 1 s, for its save | A save takes several steps, and behind long prefills the blocks were evicted unsaved. A test of purges failed on it | 1 s and 32 steps |
+| Gave each saver an eighth of the staging memory | With a small engine that was 4 blocks a step | A third of what is free |
+| Ended a load after 2.5 s | It cut long contexts that were arriving ten times faster than they can be computed | 6 s |
+| Hashed the weights' files once the engine was up | Files replaced in between would file the old weights' blocks under the new digest, for every other engine to use. For an adapter the gap lasted until its first request | Files that changed after the process began are not trusted |
+| Declined tensor parallelism | That left out most large models | One slot holds all ranks' parts. Keys for each rank would have needed the bridge to know of ranks, and to handle a block that only some have |
+| Tested with random documents | A wrong block hardly moved the answer | Documents end in a refrain, and the run prints what a wrong block would do |
+| Tested in 16 bits, with a limit of 0.5 on log-probabilities | The largest difference was 0.50, where a wrong block gave 1.2, so it could hardly tell them apart | 32 bits and a limit of 0.01. Nothing differs by 0.0001 |
+| Found a save's blocks in a table of those last used | The slower engines of that test lost saves. The hold above was not the whole cause: a held block is not the last used, and three more requests pushed it out of the table | A save carries its own hashes |
+| Let loads take all staging memory | They can wait for room that only a save frees, while the save waits for their slots. This was found by reading, and fixed together with the row above, so we do not know each one's part | Loads leave an eighth |
+| Kept a measured speed until the next transfer | After one slow copy, routers would plan no other, so it was never measured again | It is forgotten after a minute |
+| Counted each failed attempt at an engine | A killed engine accepts connections for a moment, so about one kill in 50 failed a request twice, with the 502 for two engines | A second failure within a second is handed back. None in 232 kills |
+
+## What SGLang would need
+
+This comes from notes on SGLang 1.0.1's source, and none of it has run. Its hook is a `HiCacheStorage` backend, which is like vLLM's secondary tier.
+
+- **A GPU.** We found no path for a CPU.
+- **Keys.** A backend is handed page hashes, which cover the salt. It needs the request's tokens and permit too. Failing that, the bridge
+  could map hashes to keys from the engine's events, which would cover saves and not the loads of prefixes that this engine never had.
+- **Ranks.** Each rank calls its own backend, or only one does for latent attention. They would have to fill one slot together, as here.
+- **Peers.** Only pages in host memory could be lent.
+- **Hybrid models** need the `batch_*_v2` calls.
+
+The socket's messages, the staging memory, the digests and the transfers name nothing of vLLM's, and would stay.
