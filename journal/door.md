@@ -50,6 +50,7 @@ were guesses, and [have been replaced](#why-recovery-was-slow).
 | Any growth in the second period | A router that woke from a pause let in a burst, and the other routers shed 79 requests. The second period must have half the first's growth |
 | Growth alone | That still shed after such a pause in 2 short fault runs of 14, since all of a router's usual traffic is held for a while. The queue must also grow by more than that traffic, or hold one request for 2 s |
 | 2 s for any held request | The short fault run then failed on a quiet machine: 16 refusals with room, at the router that had not paused. Workers need about 4 s for a woken router's 500 requests, so a wait for workers must last 6 s. With 6 s for the network too, the unit test of a shortage failed |
+| Four requests of growth in each period | Eight workers, with one paused and a store away, held a dozen by chance, and 19 were shed in one short fault run of about 25. The queue must now grow by 24 in all, which changes nothing from 20 workers up |
 | A short job counts only the shorter ones ahead of it | Each size of job filled the limit in turn, so workers held 3 to 4 s after a flood. Draining that looked like a second overload in 1 flood of 15. In an overload all short work now counts, and answers rose from 1.2 to 1.3 times the sustained rate |
 
 A blamed tenant's long jobs go behind everyone else's. Without that, a flood of unique prompts put the others' p90 at 1.6 s, against 0.2 s.

@@ -12,6 +12,8 @@ const PERIODS: u32 = 2;
 /// It has to grow by so many requests, and by this part of the work that passed. A queue that grows
 /// more slowly is kept short enough by the deadline.
 const LEAST_GROWTH: (i32, f32) = (4, 0.1);
+/// And by so many in all. In a small fleet that is nearly full, a dozen gather by chance.
+const LEAST_TOTAL: i32 = 24;
 /// Another router's blame counts while so many of this router's latest requests were held.
 const HELD_SHARE: f32 = 0.2;
 
@@ -60,7 +62,7 @@ impl Overload {
 
     /// Whether this router's own queue showed that, when it was last asked.
     pub fn has_found(&self, tenant: TenantTag) -> bool {
-        self.own.periods_grown >= PERIODS && self.own.blamed.contains(&tenant)
+        self.own.is_overload() && self.own.blamed.contains(&tenant)
     }
 }
 
@@ -72,7 +74,9 @@ struct Growth {
     /// In this period: the requests and the work by which the queue grew, and all the work that passed.
     growth: (i32, f32),
     passed: f32,
+    /// The periods in a row in which it has grown, and by how many requests.
     periods_grown: u32,
+    total: i32,
     /// The requests by which it has lately grown in a period.
     usual_growth: f32,
     /// The work by which each tenant's part of the queue has lately grown, and the tenants that
@@ -82,12 +86,16 @@ struct Growth {
 }
 
 impl Growth {
+    fn is_overload(&self) -> bool {
+        self.periods_grown >= PERIODS && self.total >= LEAST_TOTAL
+    }
+
     fn advance(&mut self, now: Time) {
         let Some(since) = self.since.filter(|&since| now - since >= PERIOD) else { return };
         // Growth that falls off is the end of a flood. Otherwise an overload goes on through a
         // lull, or each would let more backlog in.
         let (requests, work) = self.growth;
-        let is_enough = match self.periods_grown >= PERIODS {
+        let is_enough = match self.is_overload() {
             true => requests as f32 > self.usual_growth / 4.0,
             false => requests >= LEAST_GROWTH.0 && work >= LEAST_GROWTH.1 * self.passed,
         };
@@ -106,11 +114,12 @@ impl Growth {
         });
         self.usual_growth = (self.usual_growth + self.growth.0 as f32) / 2.0;
         (self.since, self.growth, self.passed) = (Some(now), (0, 0.0), 0.0);
-        self.periods_grown += 1;
+        (self.periods_grown, self.total) =
+            (self.periods_grown + 1, self.total.saturating_add(requests));
     }
 
     /// A request of so much work has begun to wait.
-    pub fn held(&mut self, now: Time, tenant: TenantTag, work: u32) {
+    fn held(&mut self, now: Time, tenant: TenantTag, work: u32) {
         self.advance(now);
         *self.parts.entry(tenant).or_default() += work as f32;
         self.since.get_or_insert(now);
@@ -119,14 +128,14 @@ impl Growth {
 
     /// The workers are busy with what a router let in when it woke. That holds up every router's
     /// usual traffic for seconds, but it will end, so no overload begins meanwhile.
-    pub fn excuse(&mut self, now: Time) {
+    fn excuse(&mut self, now: Time) {
         self.advance(now);
-        if self.periods_grown < PERIODS {
+        if !self.is_overload() {
             *self = Self::default();
         }
     }
 
-    pub fn passed(&mut self, now: Time, tenant: TenantTag, work: u32, was_held: bool) {
+    fn passed(&mut self, now: Time, tenant: TenantTag, work: u32, was_held: bool) {
         self.advance(now);
         if self.since.is_some() {
             self.passed += work as f32;
