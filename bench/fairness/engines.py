@@ -7,9 +7,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import cluster
-
-SEATS = 32
-"""Few, so that a flood can fill them early in a trial."""
+from traffic import COMPUTE_PACE
 
 
 def free_addresses(count: int) -> list[str]:
@@ -21,10 +19,14 @@ def free_addresses(count: int) -> list[str]:
 
 
 @contextlib.contextmanager
-def bridged(up: cluster.Cluster, program: str, count: int, blocks: int) -> Iterator[None]:
+def bridged(
+    up: cluster.Cluster, program: str, count: int, blocks: int, seats: int, more_flags: list[str]
+) -> Iterator[None]:
     """Joins them to a cluster's routers. The engine's program lies beside `program`."""
     stock = str(Path(program).with_name("quillpath-stock"))
-    limits = ["--profile=light", f"--blocks={blocks}", f"--max-num-seqs={SEATS}"]
+    limits = ["--profile=light", f"--blocks={blocks}", f"--max-num-seqs={seats}"]
+    # Extra wait is reckoned at one pace, whatever a prompt's length.
+    limits += [f"--tokens-per-s={COMPUTE_PACE}", "--attention-ns=0"]
     routers = ",".join(it.argv[it.argv.index("--listen") + 1] for it in up.routers)
     joining = [f"--routers={routers}", f"--cluster-secret-file={up.folder}/cluster.secret"]
     with contextlib.ExitStack() as stack:
@@ -45,6 +47,6 @@ def bridged(up: cluster.Cluster, program: str, count: int, blocks: int) -> Itera
             start([stock, "batching", *limits, *sockets], f"http://{http}/health")
             flags = [f"--name=bridge-{number}", f"--listen={listen}", f"--admin={admin}"]
             flags += [f"--engine=http://{http}", f"--engine-events=tcp://{events}"]
-            flags += [f"--engine-replay=tcp://{replay}", "--log=warn", *joining]
+            flags += [f"--engine-replay=tcp://{replay}", "--log=warn", *joining, *more_flags]
             start([program, "bridge", *flags], f"http://{admin}/ready")
         yield

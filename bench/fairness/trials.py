@@ -46,6 +46,8 @@ class Bench:
     blocks: int
     is_bridged: bool
     """Each worker is a bridge and a batching engine, which keeps its own paces."""
+    seats: int
+    bridge_flags: list[str]
 
     @contextlib.asynccontextmanager
     async def fleet(self, workers: int, speed: float, decode: float) -> AsyncIterator[Client]:
@@ -55,9 +57,10 @@ class Bench:
         flags += [f"--blocks-per-worker={self.blocks}", "--log=warn", *self.flags]
         flags += [f"--decode-tokens-per-s={decode / speed}"] if decode else []
         keys = {name: f"sk-{name}" for name in ["quiet", *(f"hog{n}" for n in range(self.busy))]}
+        bridges = workers if self.is_bridged else 0
         with (
             cluster.up(*flags, tenants=keys, program=self.program) as up,
-            engines.bridged(up, self.program, workers * self.is_bridged, self.blocks),
+            engines.bridged(up, self.program, bridges, self.blocks, self.seats, self.bridge_flags),
         ):
             shared = {"model": "stand-in", **await vocabulary(up.routers[0].url, keys["quiet"])}
             recorder = Recorder(self.folder)
@@ -111,7 +114,7 @@ WORST = {
     "long-prompts": Worst(30_000, overload=4, connections=8),
     "huge-prompts": Worst(200_000, overload=4, connections=3),
     "tiny-prompts": Worst(50, overload=1.5, connections=64),
-    "full-seats": Worst(100, 0.2, 3 * engines.SEATS, max_tokens=400),
+    "full-seats": Worst(100, 0.2, 96, max_tokens=400),
     "long-answers": Worst(16_000, 2, 80, LONGEST_ANSWER, speed=5),
     "unread-streams": Worst(2_000, 1, 500, LONGEST_ANSWER, reads=False, speed=5, decode=0),
 }
