@@ -63,6 +63,9 @@ impl Candidate {
             computing += short * if copy.seconds > 0.0 { MOVING } else { 1.0 + making_way / 2.0 };
             computing += making_way * 1.75 * load.compute.short_share * long.min(MOST_HELD_UP_S);
         }
+        // A full engine has seats in reserve, so a quiet tenant need not leave it.
+        let is_spared = load.offer.is_some() && !demand.standing.keeps_seats();
+        let seats = if is_spared { 0.0 } else { load.seats.share() };
         let score = estimate.latency
             + estimate.seat_wait
             + computing * load.paces.compute / load.priced_pace()
@@ -70,7 +73,7 @@ impl Candidate {
             + MOVING * copy.seconds
             + if load.offer.is_some() && demand.tokens.peer > 0 { ENGINE_COPY_S } else { 0.0 }
             + load.crowding
-            + FULL_S * load.memory.share().max(load.seats.share()).min(1.0).powi(2);
+            + FULL_S * load.memory.share().max(seats).min(1.0).powi(2);
         let (tokens, pace) = (demand.tokens, load.paces.compute);
         Self {
             slot,

@@ -98,9 +98,10 @@ impl Bridge {
                 let loading = self.mover.as_ref().map_or(0, |it| it.transfer.reads() as u32);
                 self.change(|state| {
                     let mut gauges = state.with_slots(gauges);
-                    gauges
-                        .iter_mut()
-                        .for_each(|it| it.waiting = it.waiting.saturating_sub(loading));
+                    if let Some(gauges) = &mut gauges {
+                        gauges.max_running = gauges.max_running.or(self.args.engine_seats);
+                        gauges.waiting = gauges.waiting.saturating_sub(loading);
+                    }
                     if state.isolation.check() == SaltCheck::Pending {
                         // Only the trial's own requests wait, which says nothing of seats.
                         gauges.iter_mut().for_each(|gauges| gauges.waiting = 0);

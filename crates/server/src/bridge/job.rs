@@ -136,7 +136,7 @@ impl RelayJob {
                 Some(_) if !is_streaming => {}
                 _ => own = state.queue.own_time(now(), self.ticket),
             }
-            if state.queue.is_in_the_way(self.ticket) {
+            if state.queue.is_in_the_way(now(), self.ticket) {
                 drop(state);
                 return Ok(Update::Refused(self.bridge.current_load().into()));
             }

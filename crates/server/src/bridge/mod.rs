@@ -85,6 +85,11 @@ pub struct Args {
     #[arg(value_parser = clap::value_parser!(u8).range(..=100))]
     pub session_percent: Option<u8>,
 
+    /// How many answers the engine decodes at once: vLLM's --max-num-seqs. The bridge otherwise
+    /// learns it when the seats first fill, and keeps none free for quiet tenants until then
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    pub engine_seats: Option<u32>,
+
     /// Serve only this tenant. An engine that ignores cache_salt otherwise serves only requests
     /// without a key
     #[arg(long, value_name = "NAME")]

@@ -91,8 +91,14 @@ impl QueuedJob {
         self.fetch_to.saturating_sub(self.entry.cached)
     }
 
-    pub fn keeps_seats(&self) -> bool {
-        self.entry.terms.standing.keeps_seats()
+    /// A batch job takes no reserved seat, however brief its tenant's answers are.
+    pub fn answers(&self) -> Answers {
+        let standing = self.entry.terms.standing;
+        if standing.keeps_seats() {
+            Answers::Lasting
+        } else {
+            standing.answers.min(Answers::Unknown)
+        }
     }
 
     /// The lowest gets the next seat.

@@ -41,10 +41,10 @@ impl Queue {
 
     /// How long a job is expected to take yet, if it is waiting for a seat.
     pub fn lag(&self, now: Time, ticket: Ticket) -> Option<Duration> {
-        let is_barred =
-            |job: &QueuedJob| job.turn.is_none() && job.keeps_seats() && self.is_reserved(now);
+        let is_barred = |job: &QueuedJob| job.turn.is_none() && self.is_barred(now, job.answers());
         let job = self.jobs.get(&ticket).filter(|job| self.seats.is_full || is_barred(job))?;
-        let wait = self.seat_wait(now, self.jobs.range(..ticket).count());
+        let ahead = self.jobs.range(..ticket).filter(|(_, it)| it.claim() <= job.claim());
+        let wait = self.seat_wait(now, ahead.count());
         Some(seconds(wait + self.speed.seconds(job.remaining())).max(now - job.arrived))
     }
 

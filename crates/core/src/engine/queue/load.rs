@@ -4,7 +4,7 @@ use foldhash::HashSet;
 
 use super::Queue;
 use super::job::{CHUNK_TOKENS, Entry, QueuedJob};
-use crate::scheduler::{Backlog, Occupancy, SHORT_TOKENS, Work};
+use crate::scheduler::{Answers, Backlog, Occupancy, RESERVE, SHORT_TOKENS, Work};
 use crate::wire::{InFlightPrefix, Load, Paces};
 use crate::{BLOCK_TOKENS, ShortHash, Time};
 
@@ -88,7 +88,7 @@ impl Queue {
             let turnover = self.answer_time.get().map_or(0.0, |time| MOST_SEAT_WAIT_S / time);
             OVERBOOKING * (limit as f32 * turnover.clamp(1.0, 100.0)).max(8.0) as usize
         });
-        let busy = self.jobs.values().filter(|job| job.keeps_seats()).count();
+        let busy = self.jobs.values().filter(|job| job.answers() != Answers::Brief).count();
         let quiet = self.jobs.len() - busy;
         Load {
             paces: Paces {
@@ -101,7 +101,8 @@ impl Queue {
             // An engine gives blocks out between its steps.
             outbound: self.shared.measured.map_or(0.0, |_| (self.busy_until - now).as_secs_f32()),
             memory: Occupancy::new(pinned + wanted.min(pinned), OVERBOOKING * capacity),
-            seats: Occupancy::new(seated - quiet, seats),
+            // The limit falls when answers prove long, and that must not shut quiet tenants out.
+            seats: Occupancy::new((seated - quiet).min(seats - seats / RESERVE as usize), seats),
             queue: Occupancy::new(self.jobs.len(), MAX_JOBS),
             engine_use: Some([
                 if capacity > 0 { (pinned + wanted) as f32 / capacity as f32 } else { 0.0 },

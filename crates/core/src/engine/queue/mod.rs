@@ -25,9 +25,9 @@ pub use self::seats::Gauges;
 use self::seats::Seats;
 use self::slicing::{ALIGNMENT, Slicing};
 use self::speed::{Median, SharedTier, Speed};
-use crate::scheduler::{self, Demand, Meter, SHORT_TOKENS, Work};
+use crate::scheduler::{self, Answers, Demand, Meter, SHORT_TOKENS, Work};
 use crate::wire::TokenSources;
-use crate::{ShortHash, Time};
+use crate::{ShortHash, TenantTag, Time};
 
 /// The seconds of short jobs that the engine is given, beyond those that its latency keeps in
 /// flight. It bounds how long one tenant's flood holds up another's request.
@@ -38,6 +38,11 @@ const MOST_BEHIND: u32 = 16_384;
 /// A long turn is sent once the engine has no more than its latency and this many seconds to
 /// compute behind the longest. More would lengthen its steps, and so the times between tokens.
 const SLACK_S: f32 = 0.03;
+/// A shared engine is given no more turns of tiny prompts than this. A window full of them would
+/// make steps of 0.1 s, and another tenant's request waits for three.
+const MOST_TINY_TURNS: usize = 20;
+/// An engine counts as shared for so long after it has had requests of two tenants.
+const SHARED_FOR: Duration = Duration::from_secs(3600);
 const MAX_WAITING_BYTES: usize = 256 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -60,6 +65,9 @@ pub struct Queue {
     jobs: BTreeMap<Ticket, QueuedJob>,
     answers: HashMap<Ticket, Answer>,
     tickets: u64,
+    last_tenant: Option<TenantTag>,
+    /// Until then it gives up a little throughput for quiet tenants' sake. A lone tenant loses none.
+    shared_until: Time,
     /// The compute that short jobs have lately asked for.
     short_work: Meter,
     speed: Speed,
@@ -104,7 +112,9 @@ impl Queue {
         self.accrue(now);
         self.short_work.add_short(now, &estimate.compute);
         self.slicing.arrived(now, computed);
-        self.seats.arrived(now, tenant, terms.standing);
+        if self.last_tenant.replace(tenant).is_some_and(|last| last != tenant) {
+            self.shared_until = now + SHARED_FOR;
+        }
         let remaining = entry.prompt_tokens.saturating_sub(entry.cached.max(fetch_to));
         let size = (remaining, self.speed.seconds(remaining));
         let (own, form, had_slice, turn) = Default::default();
@@ -116,8 +126,16 @@ impl Queue {
 
     /// Whether the job would be computed in slices if its tokens were at hand.
     pub fn would_slice(&self, now: Time, ticket: Ticket) -> bool {
-        let slice = |job: &QueuedJob| self.slicing.slice(now, job.remaining(), 1, &self.speed);
-        self.jobs.get(&ticket).and_then(slice).is_some()
+        self.slice(now, ticket, 1).is_some()
+    }
+
+    /// Slices leave no gaps while another cold prompt is there to fill them. So a shared engine then
+    /// has them short before any hit has come.
+    fn slice(&self, now: Time, ticket: Ticket, waiters: usize) -> Option<u32> {
+        let remaining = self.jobs.get(&ticket)?.remaining();
+        let cold = self.jobs.values().filter(|job| job.remaining() >= SHORT_TOKENS);
+        let expects_hits = now < self.shared_until && cold.count() > waiters;
+        self.slicing.slice(now, remaining, waiters, expects_hits, &self.speed)
     }
 
     /// Lets a job take turns, or take another after a slice that failed.
@@ -151,9 +169,9 @@ impl Queue {
         let waiters = waiters.count().max(1);
         let done = self.given().saturating_sub(self.busy_until - now).as_secs_f32();
         let done_before = (done * self.speed.rate()) as u32;
+        let slice = self.slice(now, ticket, waiters);
         let job = self.jobs.get_mut(&ticket)?;
         let (cached, remaining) = (job.entry.cached, job.remaining());
-        let slice = self.slicing.slice(now, remaining, waiters, &self.speed);
         let (to, turn) = match slice.filter(|_| job.form.is_some_and(|form| form.is_sliceable)) {
             Some(tokens) => {
                 let to = (job.start() + tokens) / ALIGNMENT * ALIGNMENT;
@@ -212,16 +230,19 @@ impl Queue {
             }
         }
         let waiting = self.jobs.iter().filter(|(_, job)| job.turn.is_none() && job.form.is_some());
-        let is_reserved = self.is_reserved(now);
-        let strongest = waiting.clone().map(|(_, job)| job.claim()).min()?;
-        let may_sit = |job: &QueuedJob| !job.keeps_seats() && job.claim() == strongest;
-        let waiting = waiting.filter(|(_, job)| !is_reserved || may_sit(job));
+        let is_barred =
+            [Answers::Brief, Answers::Unknown, Answers::Lasting].map(|it| self.is_barred(now, it));
+        let waiting = waiting.filter(|(_, job)| !is_barred[job.answers() as usize]);
         let ready = waiting.filter_map(|(&ticket, job)| {
             let (first, waiters) = job.entry.ahead().first().map_or((ticket, 1), |it| crowds[it]);
             let work = Work { waiters, ..self.work(now, job, job.remaining()) };
             (first == ticket).then_some(((ticket, work), work))
         });
         let (first, work) = scheduler::next(ready.clone())?;
+        let is_tiny = work.seconds * (MOST_TINY_TURNS as f32) < WINDOW_S;
+        if is_tiny && now < self.shared_until && tokens(false).count() >= MOST_TINY_TURNS {
+            return None;
+        }
         // The clock may run ahead of the engine, so the turns that it has yet to end count too.
         let behind =
             tokens(true).chain(tokens(false)).sum::<u32>() - tokens(true).max().unwrap_or(0);
@@ -237,19 +258,21 @@ impl Queue {
         scheduler::next(ready.filter(|(_, work)| !work.is_long)).map(|(ticket, _)| ticket)
     }
 
-    /// Whether the seats that are left are for quiet tenants. Their prompts may never need one.
-    fn is_reserved(&self, now: Time) -> bool {
-        let coming = self.jobs.values().filter(|job| job.turn.is_some() && job.keeps_seats());
+    /// Whether the seats that are left are kept for briefer answers than these.
+    fn is_barred(&self, now: Time, answers: Answers) -> bool {
+        let coming =
+            self.jobs.values().filter(|job| job.turn.is_some() && job.answers() != Answers::Brief);
         let is_taken = |open| self.answers.len() + coming.count() >= open as usize;
-        self.seats.open_to_busy(now).is_some_and(is_taken)
+        now < self.shared_until && self.seats.open_to(now, answers).is_some_and(is_taken)
     }
 
     /// Whether to take a request back from the engine, where it waits for a seat that a quiet
     /// tenant should have. The bridge sends many before it learns that the engine is full.
-    pub fn is_in_the_way(&self, ticket: Ticket) -> bool {
+    pub fn is_in_the_way(&self, now: Time, ticket: Ticket) -> bool {
         let job = self.jobs.get(&ticket).filter(|job| job.turn.is_some_and(|it| !it.is_long));
         let is_passed = |job: &QueuedJob| self.jobs.values().any(|it| it.claim() < job.claim());
-        self.seats.is_full && job.is_some_and(is_passed)
+        self.seats.is_full
+            && job.is_some_and(|job| self.is_barred(now, job.answers()) && is_passed(job))
     }
 
     fn work(&self, now: Time, job: &QueuedJob, tokens: u32) -> Work {

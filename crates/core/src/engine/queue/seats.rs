@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use crate::scheduler::{RESERVE, Standing};
-use crate::{TenantTag, Time};
+use crate::Time;
+use crate::scheduler::{Answers, RESERVE};
 
 /// A limit that was learnt is forgotten after this long. Memory sets it as often as a flag does.
 const MEMORY: Duration = Duration::from_secs(60);
@@ -33,8 +33,6 @@ struct Learnt {
 pub struct Seats {
     pub gauges: Option<Gauges>,
     learnt: Option<Learnt>,
-    /// The tenant that last sent a request which may take a reserved seat, and when.
-    quiet: Option<(TenantTag, Time)>,
     /// Requests are waiting in the engine for a seat or for memory.
     pub is_full: bool,
     /// The last reading suggested so. One alone may be older than the turns that it is set against.
@@ -55,22 +53,18 @@ impl Seats {
         }
     }
 
-    pub fn arrived(&mut self, now: Time, tenant: TenantTag, standing: Standing) {
-        // A lone tenant must not be kept from seats for its own sake.
-        let other = self.quiet.filter(|&(quiet, _)| quiet != tenant);
-        self.quiet = (!standing.keeps_seats()).then_some((tenant, now)).or(other);
-    }
-
-    /// The most answers at which a busy tenant's may begin, if quiet tenants are about.
+    /// The most answers at which one of this kind may begin. A newcomer may be a quiet tenant or the
+    /// first of many busy ones, so it gets half of the reserve.
     ///
     /// A limit that is too low would never show behind a reserve. So it is trusted in proportion to
     /// how long it has held, and then tried again with one request too many.
-    pub fn open_to_busy(&self, now: Time) -> Option<u32> {
-        let limit = self.limit().filter(|_| self.quiet.is_some_and(|(_, at)| now - at < MEMORY))?;
+    pub fn open_to(&self, now: Time, answers: Answers) -> Option<u32> {
+        let limit = self.limit().filter(|_| answers != Answers::Brief)?;
+        let reserve = (limit as f32 / RESERVE as f32).round() as u32;
         let is_told = self.gauges.is_some_and(|it| it.max_running == Some(limit));
         let holds = |it: Learnt| now - it.last <= (8 * (it.last - it.first)).min(MEMORY / 2);
         Some(match is_told || self.is_full || self.learnt.is_some_and(holds) {
-            true => limit - (limit as f32 / RESERVE as f32).round() as u32,
+            true => limit - if answers == Answers::Unknown { reserve / 2 } else { reserve },
             false => limit + 1,
         })
     }

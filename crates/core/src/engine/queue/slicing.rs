@@ -22,6 +22,8 @@ const FEWEST_TOKENS: u32 = 1024;
 /// These limit the harm of a rate that is no longer true. The second holds while hits are frequent.
 const MOST_TOKENS: u32 = 32_768;
 const BUSY_SLICE_TOKENS: u32 = 4096;
+/// The least rate of hits that slices are cut for, where some are expected.
+const EXPECTED_HITS_PER_S: f32 = 8.0;
 /// Engines' usual block sizes divide this, so that no part of a slice is computed twice.
 pub const ALIGNMENT: u32 = 256;
 
@@ -41,11 +43,22 @@ impl Slicing {
     }
 
     /// The tokens of the next slice, unless the `remaining` ones should go whole.
-    pub fn slice(&self, now: Time, remaining: u32, waiters: usize, speed: &Speed) -> Option<u32> {
+    pub fn slice(
+        &self,
+        now: Time,
+        remaining: u32,
+        waiters: usize,
+        expects_hits: bool,
+        speed: &Speed,
+    ) -> Option<u32> {
         if self.passes.verdict() == Some(true) {
             return None;
         }
-        let hits_per_s = self.hits_per_s(now, remaining);
+        let hits_per_s = self.hits_per_s(now, remaining).max(if expects_hits {
+            EXPECTED_HITS_PER_S
+        } else {
+            0.0
+        });
         let seconds =
             (2.0 * speed.latency().max(1e-3) * waiters as f32 / hits_per_s).sqrt().min(LONGEST_S);
         let most = if hits_per_s > 1.0 { BUSY_SLICE_TOKENS } else { u32::MAX };

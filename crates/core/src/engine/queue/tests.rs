@@ -45,6 +45,7 @@ struct Rig {
     /// The most that one prompt takes of a step's 8,192 tokens.
     threshold: u32,
     has_gauges: bool,
+    max_running: Option<u32>,
     waiting: VecDeque<Sequence>,
     running: Vec<Sequence>,
     /// When the current step began and ends, and the tokens that it computes of each sequence.
@@ -88,7 +89,8 @@ impl Rig {
             }
             if self.now.is_multiple_of(400) {
                 let (running, waiting) = (self.running.len() as u32, self.waiting.len() as u32);
-                let gauges = Gauges { running, waiting, ..Gauges::default() };
+                let gauges =
+                    Gauges { running, waiting, max_running: self.max_running, ..Gauges::default() };
                 self.queue.observe(at(self.now), self.has_gauges.then_some(gauges));
             }
             while let Some((ticket, turn)) = self.queue.next_turn(at(self.now), |_| false) {
@@ -250,14 +252,70 @@ fn fill_seats(rig: &mut Rig, seconds: u64, has_quiet_tenant: bool) -> usize {
 }
 
 #[test]
-fn seats_are_kept_free_only_while_a_quiet_tenant_is_about() {
+fn seats_are_kept_free_only_while_the_engine_is_shared() {
     let mut rig = Rig { seats: 26, has_gauges: true, ..Rig::new() };
     assert!(fill_seats(&mut rig, 20, false) >= 25);
     fill_seats(&mut rig, 4, true);
     rig.waits.clear();
     assert!(fill_seats(&mut rig, 20, true) >= 22);
     assert!(rig.longest_wait(101) < 200, "{}", rig.longest_wait(101));
-    assert!(fill_seats(&mut rig, 70, false) >= 25);
+    rig.now += SHARED_FOR.as_millis() as u64;
+    assert!(fill_seats(&mut rig, 20, false) >= 25);
+}
+
+/// An engine that tells its 26 seats, and has had a request of a quiet tenant.
+fn shared_engine() -> Rig {
+    let mut rig = Rig { seats: 26, has_gauges: true, max_running: Some(26), ..Rig::new() };
+    rig.send(entry("quiet", 101), 5);
+    rig
+}
+
+#[test]
+fn newcomers_leave_half_of_the_reserved_seats_to_tenants_that_are_known_to_be_quiet() {
+    for (answers, seated) in [(Answers::Lasting, 24), (Answers::Unknown, 25)] {
+        let mut rig = shared_engine();
+        for tenant in 0..30 {
+            let mut entry = entry(&format!("busy-{tenant}"), 100);
+            entry.terms.standing.answers = answers;
+            rig.send(entry, 1000);
+        }
+        rig.run(3000);
+        assert_eq!(rig.queue.answers(), seated);
+    }
+}
+
+#[test]
+fn a_quiet_tenant_has_room_when_answers_prove_longer_than_they_were_taken_for() {
+    let mut rig = shared_engine();
+    rig.run(1000);
+    (0..100).for_each(|_| _ = rig.send(lasting("flood"), 1000));
+    rig.run(1000);
+    (0..3).for_each(|_| rig.queue.answer_time.add(at(rig.now), 60.0, 1.0));
+    assert!(rig.queue.admit(at(rig.now), lasting("flood")).is_none());
+    rig.send(entry("quiet", 102), 5);
+    rig.run(1000);
+    assert!(rig.longest_wait(102) < 200, "{}", rig.longest_wait(102));
+}
+
+#[test]
+fn a_shared_engine_slices_a_flood_of_cold_prompts_before_any_hit_has_come() {
+    for (first, is_sliced) in [("flood", false), ("quiet", true)] {
+        let mut rig = Rig::new();
+        rig.send(entry(first, 30_000), 1);
+        let second = rig.send(entry("flood", 30_000), 1);
+        assert_eq!(rig.queue.would_slice(at(0), second), is_sliced);
+    }
+}
+
+#[test]
+fn only_a_shared_engine_limits_its_turns_of_tiny_prompts() {
+    for (first, turns) in [("flood", 61), ("quiet", MOST_TINY_TURNS)] {
+        let mut rig = Rig::new();
+        rig.send(entry(first, 50), 1);
+        (0..60).for_each(|_| _ = rig.send(entry("flood", 50), 1));
+        rig.run(1);
+        assert_eq!(rig.queue.turns().count(), turns);
+    }
 }
 
 #[test]
@@ -273,10 +331,11 @@ fn requests_that_wait_in_a_full_engine_are_taken_back_for_a_quiet_tenants() {
     let mut rig = Rig { seats: 4, has_gauges: true, ..Rig::new() };
     let flood: Vec<_> = (0..12).map(|_| rig.send(lasting("flood"), 1000)).collect();
     rig.run(2000);
-    let in_the_way = |rig: &Rig| flood.iter().filter(|&&it| rig.queue.is_in_the_way(it)).count();
+    let is_in_the_way = |rig: &Rig, ticket| rig.queue.is_in_the_way(at(rig.now), ticket);
+    let in_the_way = |rig: &Rig| flood.iter().filter(|&&it| is_in_the_way(rig, it)).count();
     assert_eq!(in_the_way(&rig), 0);
     let quiet = rig.send(entry("quiet", 101), 5);
-    assert_eq!((in_the_way(&rig), rig.queue.is_in_the_way(quiet)), (8, false));
+    assert_eq!((in_the_way(&rig), is_in_the_way(&rig, quiet)), (8, false));
 }
 
 #[test]
