@@ -1,5 +1,7 @@
 # Fairness by a label from the router
 
+[Seats for quiet tenants](seats.md) continues this, and has changed when a label counts.
+
 ## The problem
 
 [Debts at each worker](scheduler.md) protected a quiet tenant from one flood. Beside five busy tenants its hits waited 4 s, since none of them
