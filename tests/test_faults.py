@@ -376,3 +376,13 @@ def test_recovery_lasts_until_the_last_second_that_misses_the_limits(
     rows = [request_at(at, at + (0.6 if int(at) == slow_second else 0.4)) for at in times]
     dip = fault("dip", "slowed", 18, 20) | {"room": False, "recovery": 12}
     assert len(breaches(check_recovery.check, tmp_path, [dip, *rows])) == is_breach
+
+
+@pytest.mark.parametrize(
+    ("sent", "ended", "is_breach"), [(31.8, 36, False), (31.2, 36, True), (31.8, 31.9, True)]
+)
+def test_the_next_shortage_answers_only_for_the_rest_of_a_wait(tmp_path, sent, ended, is_breach):
+    dip = fault("dip", "slowed", 18, 20) | {"room": False, "recovery": 12}
+    following = fault("dip", "slowed", 32, 40) | {"room": False}
+    refused = request_at(sent, ended, status=429, end="refused")
+    assert len(breaches(check_recovery.check, tmp_path, [dip, following, refused])) == is_breach
