@@ -21,11 +21,12 @@ impl FleetSize {
         Self((nodes / NODES_PER_STEP).try_into().unwrap_or(u8::MAX))
     }
 
-    /// The mean time between a busy node's routine reports, of which a router then takes about
-    /// 10,000 a second. The longest leaves a late echo room in its lease, and a new block time to be
-    /// credited within a second.
-    fn interval(self) -> Duration {
-        Duration::from_millis(25) * self.0.clamp(4, 10).into()
+    /// The mean time between a node's routine reports, of which a router then takes about 10,000 a
+    /// second, or half as many from workers with time to spare. The longest leaves a late echo room
+    /// in its lease, and a new block time to be credited within a second.
+    fn interval(self, has_slack: bool) -> Duration {
+        let steps = u32::from(self.0.min(10)) * if has_slack { 2 } else { 1 };
+        Duration::from_millis(25) * steps.max(4)
     }
 
     /// The reports that a quiet node may send in quick succession, so that a client's next turn
@@ -66,8 +67,8 @@ impl Cadence {
         due <= now
     }
 
-    pub(super) fn reported(&mut self, now: Time) {
-        let interval = self.size.interval();
+    pub(super) fn reported(&mut self, now: Time, has_slack: bool) {
+        let interval = self.size.interval(has_slack);
         // Urgent reports run up no debt here, or they would hold echoes back.
         self.routine = (self.routine + interval).clamp(now - interval * self.size.burst(), now);
         self.next_report = (self.routine + interval).max(now + GAP);
@@ -79,13 +80,13 @@ mod tests {
     use super::*;
 
     /// What a router takes in each second, once every quiet node has news every 2 ms.
-    fn reports(nodes: usize, is_urgent: bool) -> [usize; 3] {
+    fn reports(nodes: usize, is_urgent: bool, has_slack: bool) -> [usize; 3] {
         let mut cadence = Cadence { size: FleetSize::of(nodes), ..Cadence::default() };
         let mut counts = [0; 3];
         for millis in (0..3000).step_by(2) {
             let now = Time::ZERO + Duration::from_millis(100_000 + millis);
             if cadence.next_report() <= now || is_urgent && cadence.hurry(now) {
-                cadence.reported(now);
+                cadence.reported(now, has_slack);
                 counts[millis as usize / 1000] += nodes;
             }
         }
@@ -95,7 +96,7 @@ mod tests {
     #[test]
     fn neither_a_step_from_idle_nor_urgent_news_floods_a_large_fleets_routers() {
         for nodes in [480, 1000, 2400] {
-            for counts in [false, true].map(|is_urgent| reports(nodes, is_urgent)) {
+            for counts in [false, true].map(|is_urgent| reports(nodes, is_urgent, false)) {
                 assert!(counts[0] < 40_000 && counts[2] < 20_000, "{nodes}: {counts:?}");
                 assert!(counts[2] >= 4 * nodes, "{nodes}: {counts:?}");
             }
@@ -104,6 +105,12 @@ mod tests {
 
     #[test]
     fn a_small_fleet_reports_all_urgent_news_at_once() {
-        assert_eq!(reports(100, true), [100 * 500; 3]);
+        assert_eq!(reports(100, true, true), [100 * 500; 3]);
+    }
+
+    #[test]
+    fn slack_halves_a_large_fleets_reports_and_leaves_a_small_ones() {
+        let each = |nodes| [false, true].map(|slack| reports(nodes, false, slack)[2] / nodes);
+        assert_eq!([400, 2400, 25_000].map(each), [[10, 10], [4, 2], [4, 2]]);
     }
 }

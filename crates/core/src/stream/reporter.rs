@@ -133,7 +133,7 @@ impl<R: Ord + Copy, L: Link> Reporter<R, L> {
     pub fn report(&mut self, now: Time, events: Vec<Event>, load: Option<Load>, has_changed: bool) {
         let is_new_load = has_changed && load != self.last_load;
         if is_new_load || !events.is_empty() {
-            self.cadence.reported(now);
+            self.cadence.reported(now, load.as_ref().is_some_and(Load::has_slack));
         }
         self.publish(events);
         for Feed { outlet, publisher, probe, .. } in self.feeds.values_mut() {

@@ -80,6 +80,15 @@ impl Load {
         self.paces.compute.min(if self.offer.is_some() { FASTEST_ENGINE } else { f32::INFINITY })
     }
 
+    /// Whether the worker is likely to begin a short job soon, whatever routers send it meanwhile.
+    /// An engine's figures say too little about that.
+    pub fn has_slack(&self) -> bool {
+        self.offer.is_none()
+            && self.compute.short_share < 0.5
+            && self.compute.seconds() + self.inbound.seconds() < 0.1
+            && self.memory.share() < 0.5
+    }
+
     /// Whether predictions can be made from these numbers.
     pub fn is_plausible(&self) -> bool {
         let Paces { compute, peer, store } = self.paces;
