@@ -1,6 +1,7 @@
 //! A client of the nodes' admin API, and what a warm-up asks of the workers.
 
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -18,8 +19,10 @@ use crate::target::Target;
 const TIMEOUT: Duration = Duration::from_secs(10);
 const LARGEST_REPLY: usize = 64 << 20;
 const AT_ONCE: usize = 64;
+const FILL_CHECK: Duration = Duration::from_millis(250);
 const BLOCKS_GAUGE: &str = "quillpath_worker_blocks ";
 
+#[derive(Clone)]
 pub struct AdminClient {
     http: Http<Full<Bytes>>,
     authorization: Option<HeaderValue>,
@@ -73,6 +76,7 @@ impl AdminClient {
     }
 }
 
+#[derive(Clone)]
 pub struct Workers {
     client: AdminClient,
     admins: Vec<String>,
@@ -86,26 +90,51 @@ impl Workers {
 
     /// Returns how many workers took it. Those without `--test-hooks` do not.
     pub async fn set_speed(&self, speed: f64) -> usize {
-        let body = serde_json::json!({ "speed": speed }).to_string();
-        self.ask_all(Method::POST, "/test/speed", &body).await.iter().flatten().count()
+        let calls = self.admins.iter().map(|admin| self.set_one_speed(admin, speed));
+        all(calls).await.into_iter().filter(|&took| took).count()
+    }
+
+    /// Takes each worker from the second of `speeds` to the first once it holds `full` blocks, so that
+    /// routers send what is left to the others. Once all are full, it takes them back.
+    pub async fn fill_evenly(&self, full: f64, speeds: [f64; 2], is_over: &AtomicBool) {
+        let mut filling: Vec<_> = self.admins.iter().map(String::as_str).collect();
+        while !filling.is_empty() {
+            if is_over.load(Relaxed) {
+                return;
+            }
+            tokio::time::sleep(FILL_CHECK).await;
+            let check = async |admin| {
+                let is_full = self.blocks(admin).await.is_none_or(|blocks| blocks >= full);
+                if is_full {
+                    self.set_one_speed(admin, speeds[0]).await;
+                }
+                (!is_full).then_some(admin)
+            };
+            filling = all(filling.into_iter().map(check)).await.into_iter().flatten().collect();
+        }
+        self.set_speed(speeds[1]).await;
     }
 
     /// The blocks in the emptiest fast tier, if every worker says how many it holds.
     pub async fn fewest_blocks(&self) -> Option<f64> {
-        let blocks = |metrics: anyhow::Result<Bytes>| {
-            let metrics = metrics.ok()?;
-            let mut lines = str::from_utf8(&metrics).ok()?.lines();
-            lines.find_map(|line| line.strip_prefix(BLOCKS_GAUGE)?.parse::<f64>().ok())
-        };
-        let replies = self.ask_all(Method::GET, "/metrics", "").await;
-        replies.into_iter().map(blocks).collect::<Option<Vec<_>>>()?.into_iter().reduce(f64::min)
+        let blocks = all(self.admins.iter().map(|admin| self.blocks(admin))).await;
+        blocks.into_iter().collect::<Option<Vec<_>>>()?.into_iter().reduce(f64::min)
     }
 
-    async fn ask_all(&self, method: Method, path: &str, body: &str) -> Vec<anyhow::Result<Bytes>> {
-        let calls =
-            self.admins.iter().map(|admin| self.client.call(method.clone(), admin, path, body));
-        stream::iter(calls).buffer_unordered(AT_ONCE).collect().await
+    async fn set_one_speed(&self, admin: &str, speed: f64) -> bool {
+        let body = serde_json::json!({ "speed": speed }).to_string();
+        self.client.post(admin, "/test/speed", &body).await.is_ok()
     }
+
+    async fn blocks(&self, admin: &str) -> Option<f64> {
+        let metrics = self.client.get(admin, "/metrics").await.ok()?;
+        let mut lines = str::from_utf8(&metrics).ok()?.lines();
+        lines.find_map(|line| line.strip_prefix(BLOCKS_GAUGE)?.parse().ok())
+    }
+}
+
+async fn all<T>(calls: impl Iterator<Item = impl Future<Output = T>>) -> Vec<T> {
+    stream::iter(calls).buffer_unordered(AT_ONCE).collect().await
 }
 
 #[cfg(test)]

@@ -44,9 +44,11 @@ pub struct Args {
     #[arg(long, value_delimiter = ',', value_parser = positive, help_heading = "Traffic")]
     pub rate: Vec<f64>,
 
-    /// Seconds in each step [default: 60, 300 with --sessions, or the whole trace]
-    #[arg(long, value_name = "SECONDS", value_parser = positive, help_heading = "Traffic")]
-    pub duration: Option<f64>,
+    /// Seconds in each step, or a list with one for each [default: 60, 300 with --sessions, or the
+    /// whole trace]
+    #[arg(long, value_name = "SECONDS", value_delimiter = ',', value_parser = positive)]
+    #[arg(help_heading = "Traffic")]
+    pub duration: Vec<f64>,
 
     /// Find the sustained rate: short steps, then whole ones. With --rate or --sessions, start whole
     /// ones there
@@ -97,6 +99,12 @@ pub struct Args {
     #[arg(help_heading = "Many generators")]
     pub only_step: Option<usize>,
 
+    /// Start each step at the time on the next line of this file or pipe, and stop at a blank line or
+    /// its end. An earlier run must have sent the warm-up, and any step whose line is "sent"
+    #[arg(long, value_name = "FILE", requires = "seed", help_heading = "Many generators")]
+    #[arg(conflicts_with_all = ["search", "start_at", "only_step", "trace", "sessions"])]
+    pub start_times: Option<PathBuf>,
+
     /// Save what became of every request, for --merge
     #[arg(long, value_name = "FILE", help_heading = "Many generators")]
     pub records: Option<PathBuf>,
@@ -118,6 +126,10 @@ pub struct TargetArgs {
     /// The routers, separated by commas. Any OpenAI-compatible router over stand-ins will do
     #[arg(long, value_delimiter = ',', value_parser = base_url)]
     pub url: Vec<String>,
+
+    /// More routers, which get requests only while every --url has just broken a connection
+    #[arg(long, value_name = "URL", value_delimiter = ',', value_parser = base_url)]
+    pub spare_url: Vec<String>,
 
     /// How many workers there are, which sets the populations and the ceiling
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=100_000))]

@@ -13,6 +13,7 @@ mod request;
 mod sender;
 mod session;
 mod spelling;
+mod start_times;
 mod target;
 mod trace;
 mod traffic;

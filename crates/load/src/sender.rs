@@ -151,7 +151,7 @@ impl Sender<'_> {
         self.carry_on()
     }
 
-    fn next<T>(&self, results: &mpsc::Receiver<T>) -> anyhow::Result<T> {
+    pub fn next<T>(&self, results: &mpsc::Receiver<T>) -> anyhow::Result<T> {
         loop {
             self.carry_on()?;
             if let Ok(result) = results.recv_timeout(TICK) {

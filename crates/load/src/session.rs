@@ -1,7 +1,9 @@
 //! One run of the client, in order: a first request, the warm-up, the timed steps, the check.
 
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
+use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, ensure};
@@ -12,10 +14,11 @@ use tokio::runtime::Handle;
 use crate::admin::Workers;
 use crate::args::{Args, Format, Profile, Shard};
 use crate::client::{Accounts, Client};
-use crate::measure::{Outcome, Search, Summary};
+use crate::measure::{Demand, Outcome, Search, Summary};
 use crate::report::{FastTiers, Run, Setup, step_line};
 use crate::sender::Sender;
 use crate::spelling::Spelling;
+use crate::start_times::{self, Start};
 use crate::target::Target;
 use crate::traffic::Traffic;
 use crate::{Request, Segment};
@@ -48,6 +51,8 @@ pub fn drive(args: &Args, runtime: Handle, interrupted: &AtomicBool) -> anyhow::
     session.greet()?;
     if args.search {
         session.search(rates[0])?;
+    } else if let Some(times) = &args.start_times {
+        session.run_steps_at(times, &rates)?;
     } else {
         session.run_steps(&rates)?;
     }
@@ -65,7 +70,7 @@ impl<'a> Session<'a> {
         let accounts = Accounts::new(target.tenants.as_deref(), args.target.one_tenant)?;
         let (stream, pace) = (!args.no_stream, target.fleet.compute_pace());
         let client = Arc::new(Client::new(
-            &target.urls,
+            [&target.urls, &target.spare_urls],
             &target.model.name,
             stream,
             pace,
@@ -122,11 +127,24 @@ impl<'a> Session<'a> {
         );
         let steps = rates.len();
         ensure!(args.only_step <= Some(steps), "--only-step must be 0 to {steps}, one a --rate");
-        for &rate in &rates {
-            let requests = rate * self.traffic.duration(rate).as_secs_f64();
+        ensure!(
+            args.duration.len() <= 1 || args.duration.len() == steps && !self.traffic.is_trace(),
+            "give one --duration, or with a workload one for each --rate"
+        );
+        for (rate, duration) in self.plan(&rates) {
+            let requests = rate * duration.as_secs_f64();
             ensure!(requests <= MOST_REQUESTS, "--rate times --duration is over {MOST_REQUESTS}");
         }
         Ok(rates)
+    }
+
+    /// Each step's rate and length.
+    fn plan(&self, rates: &[f64]) -> Vec<(f64, Duration)> {
+        let step = |(index, &rate)| match self.args.duration.get(index).filter(|_| index > 0) {
+            Some(&seconds) => (rate, Duration::from_secs_f64(seconds)),
+            None => (rate, self.traffic.duration(rate)),
+        };
+        rates.iter().enumerate().map(step).collect()
     }
 
     /// Finds a wrong address, key or profile at once, with a prompt too short to be cached.
@@ -149,17 +167,47 @@ impl<'a> Session<'a> {
 
     fn run_steps(&mut self, rates: &[f64]) -> anyhow::Result<()> {
         let only = self.args.only_step;
-        for (step, &rate) in (1..).zip(rates) {
+        for (step, (rate, duration)) in (1..).zip(self.plan(rates)) {
             if step == 1 || self.traffic.is_trace() {
                 let is_due = only.is_none_or(|only| only == if step == 1 { 0 } else { step });
                 self.warm_up(rate, is_due)?;
             }
-            let duration = self.traffic.duration(rate);
             match only {
                 Some(only) if step > only => break,
                 Some(only) if step < only => drop(self.traffic.step(rate, duration)),
                 _ => drop(self.step(rate, duration, step < rates.len())?),
             }
+        }
+        Ok(())
+    }
+
+    /// A large fleet's steps take minutes to make, so another thread makes them all from the start.
+    fn run_steps_at(&mut self, times: &Path, rates: &[f64]) -> anyhow::Result<()> {
+        let (mut traffic, plan) = (self.traffic.clone(), self.plan(rates));
+        let (times, (made, steps)) = (start_times::read(times), mpsc::channel());
+        thread::spawn(move || {
+            traffic.warm_up(plan[0].0);
+            plan.into_iter().zip(1..).try_for_each(|((rate, duration), number)| {
+                let requests = traffic.step(rate, duration);
+                eprintln!("step {number} is ready");
+                made.send((rate, duration, requests))
+            })
+        });
+        for index in 0..rates.len() {
+            let time = match self.sender.next(&times)?? {
+                Start::At(time) => time,
+                Start::Sent => {
+                    self.sender.next(&steps)?;
+                    continue;
+                }
+                Start::Never => break,
+            };
+            if self.run.steps.is_empty() {
+                self.run.fast_tiers = self.fast_tiers();
+            }
+            let (rate, duration, requests) = self.sender.next(&steps)?;
+            let has_next = index + 1 < rates.len();
+            self.send_step((rate, duration), requests, Some(time), has_next)?;
         }
         Ok(())
     }
@@ -202,35 +250,51 @@ impl<'a> Session<'a> {
         }
         if is_due {
             let began = Instant::now();
-            self.in_haste(|session| session.send_warm_up(requests))?;
+            self.in_haste(|session, is_hastened| session.send_warm_up(requests, is_hastened))?;
             eprintln!("warmed up in {:.1?}", began.elapsed());
         }
         self.run.fast_tiers = self.fast_tiers();
         Ok(())
     }
 
-    /// Does untimed work with the workers sped up, where they allow it.
+    /// Does untimed work with the workers sped up, where they allow it, and tells it whether they did.
     fn in_haste(
         &mut self,
-        work: impl FnOnce(&mut Self) -> anyhow::Result<()>,
+        work: impl FnOnce(&mut Self, bool) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         let speed = self.target.fleet.speed;
         // The full profile's compute is bound by the CPU, whatever its pace.
         let can_hasten = self.leads() && self.target.profile == Profile::Light;
+        // Other generators may start their next step meanwhile.
+        let can_hasten = can_hasten && self.args.start_times.is_none();
         let hastened = if can_hasten { self.set_speed(speed * HASTE) } else { 0 };
-        let done = work(self);
+        let done = work(self, hastened > 0);
         let restored = if can_hasten { self.set_speed(speed) } else { 0 };
         ensure!(restored >= hastened, "some workers did not go back to their own speed");
         done
     }
 
-    fn send_warm_up(&mut self, requests: Vec<Request>) -> anyhow::Result<()> {
+    fn send_warm_up(&mut self, requests: Vec<Request>, is_hastened: bool) -> anyhow::Result<()> {
         if !self.args.no_fill && self.traffic.fillers() > 0 {
-            let fillers = self.traffic.fill(self.run.shard.select(0..self.traffic.fillers()));
-            self.sender.closed_loop("filling", fillers, self.at_once())?;
-            self.top_up()?;
+            let (workers, runtime) = (self.workers.clone(), self.sender.runtime.clone());
+            let (full, speed) = (self.full_blocks(), self.target.fleet.speed);
+            let (speeds, is_over) = ([speed, speed * HASTE], AtomicBool::new(false));
+            thread::scope(|scope| {
+                if is_hastened {
+                    scope.spawn(|| runtime.block_on(workers.fill_evenly(full, speeds, &is_over)));
+                }
+                let filled = self.fill();
+                is_over.store(true, Relaxed);
+                filled
+            })?;
         }
         self.sender.closed_loop("warming up", requests, self.at_once())?;
+        self.top_up()
+    }
+
+    fn fill(&mut self) -> anyhow::Result<()> {
+        let fillers = self.traffic.fill(self.run.shard.select(0..self.traffic.fillers()));
+        self.sender.closed_loop("filling", fillers, self.at_once())?;
         self.top_up()
     }
 
@@ -253,12 +317,22 @@ impl<'a> Session<'a> {
 
     fn step(&mut self, rate: f64, duration: Duration, has_next: bool) -> anyhow::Result<Summary> {
         let requests = self.traffic.step(rate, duration);
-        let start = match self.args.start_at {
+        self.send_step((rate, duration), requests, self.args.start_at, has_next)
+    }
+
+    fn send_step(
+        &mut self,
+        (rate, duration): (f64, Duration),
+        requests: Vec<(Request, Demand)>,
+        start_at: Option<u32>,
+        has_next: bool,
+    ) -> anyhow::Result<Summary> {
+        let start = match start_at {
             Some(time) => {
                 let time = SystemTime::UNIX_EPOCH + Duration::from_secs(time.into());
                 let wait = time.duration_since(SystemTime::now()).map_err(|late| {
                     anyhow::anyhow!(
-                        "--start-at passed {:.0?} before all was ready",
+                        "the start time passed {:.0?} before all was ready",
                         late.duration()
                     )
                 })?;
@@ -268,20 +342,29 @@ impl<'a> Session<'a> {
         };
         let number = self.run.steps.len() as u32;
         let (mut step, unanswered) = self.sender.open_loop(number, requests, start, duration)?;
-        (step.base_rate, step.start_at) = (rate, self.args.start_at);
+        (step.base_rate, step.start_at) = (rate, start_at);
         step.sessions = (!self.args.sessions.is_empty()).then_some(rate.round() as u32);
         let summary = Summary::of(&step.records, duration, &self.target.fleet);
         if self.run.shard == Shard::WHOLE {
             let sessions =
                 step.sessions.map_or(String::new(), |each| format!("{each:>4} sessions a worker,"));
             eprintln!("{sessions}{}", step_line(&summary));
+        } else {
+            let Summary { answered, refused, failed, extra_wait, .. } = summary;
+            eprintln!(
+                "step {}: {answered} answered, {refused} refused and {failed} failed, with extra \
+                 wait {:.2} s at p90 and {:.2} s at p99",
+                number + 1,
+                extra_wait.p90,
+                extra_wait.p99
+            );
         }
         self.run.steps.push(step);
         if has_next && !self.traffic.is_trace() && !unanswered.is_empty() {
             // Their tokens now count as seen, so the next step must not be left to compute them.
             let again = unanswered.into_iter().map(|r| Request { output_tokens: 1, ..r }).collect();
             let at_once = self.at_once();
-            self.in_haste(|session| session.sender.closed_loop("catching up", again, at_once))?;
+            self.in_haste(|session, _| session.sender.closed_loop("catching up", again, at_once))?;
         }
         Ok(summary)
     }
@@ -310,13 +393,16 @@ impl<'a> Session<'a> {
         self.sender.runtime.block_on(self.workers.set_speed(speed))
     }
 
+    fn full_blocks(&self) -> f64 {
+        FULL_SHARE * f64::from(self.target.fleet.blocks_per_worker)
+    }
+
     fn fast_tiers(&self) -> FastTiers {
         if !self.leads() {
             return FastTiers::Unverified;
         }
-        let full = FULL_SHARE * f64::from(self.target.fleet.blocks_per_worker);
         match self.sender.runtime.block_on(self.workers.fewest_blocks()) {
-            Some(blocks) if blocks >= full => FastTiers::Full,
+            Some(blocks) if blocks >= self.full_blocks() => FastTiers::Full,
             None if !self.args.no_fill => FastTiers::Unverified,
             _ => FastTiers::NotFull,
         }

@@ -12,6 +12,7 @@ use crate::args::{Profile, TargetArgs};
 
 pub struct Target {
     pub urls: Vec<String>,
+    pub spare_urls: Vec<String>,
     pub worker_admins: Vec<String>,
     pub admin_token_file: Option<PathBuf>,
     pub fleet: Fleet,
@@ -62,6 +63,7 @@ impl Target {
         let path = |role, name| flag(role, name).map(PathBuf::from);
         Ok(Self {
             urls,
+            spare_urls: args.spare_url,
             worker_admins,
             admin_token_file: args.admin_token_file.or(path("worker", "--admin-token-file")),
             fleet: Fleet {

@@ -53,7 +53,7 @@ impl Traffic {
             ledger: Ledger::new(&fleet),
             fleet,
             shard: args.shard.unwrap_or(Shard::WHOLE),
-            duration: args.duration.map(Duration::from_secs_f64),
+            duration: args.duration.first().copied().map(Duration::from_secs_f64),
             notice: args.notice.map(Duration::from_secs_f64),
         })
     }

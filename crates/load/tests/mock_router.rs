@@ -2,9 +2,10 @@
 
 use std::future::pending;
 use std::io::Write;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use axum::body::Body;
 use axum::extract::State;
@@ -69,14 +70,18 @@ async fn answer(State(mock): State<Arc<Mock>>, headers: HeaderMap, body: Bytes) 
     Body::from_stream(paced).into_response()
 }
 
-/// Flags for a trace of 40 requests from three tenants, to a new mock.
-async fn flags(fault: Fault, folder: &tempfile::TempDir) -> String {
+async fn start_mock(fault: Fault) -> SocketAddr {
     let mock = Mock { fault, tokenizer: Tokenizer::load(None).unwrap(), requests: 0.into() };
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
     let routes = axum::Router::new().fallback(answer).with_state(Arc::new(mock));
     tokio::spawn(async { axum::serve(listener, routes).await });
-    let path = folder.path().join("trace.jsonl");
+    address
+}
+
+/// Flags for a trace of 40 requests from three tenants, to a new mock.
+async fn flags(fault: Fault, folder: &tempfile::TempDir) -> String {
+    let (address, path) = (start_mock(fault).await, folder.path().join("trace.jsonl"));
     let mut trace = std::fs::File::create(&path).unwrap();
     for i in 0..40 {
         let (tenant, segments) = (format!("t{}", i % 3), [[1, 500], [2, 20 * i], [100 + i, 30]]);
@@ -133,6 +138,36 @@ async fn requests_go_round_a_dead_router() {
     dead.bind(([127, 0, 0, 1], 0).into()).unwrap();
     let report = report(Fault::None, &format!("--url http://{}", dead.local_addr().unwrap())).await;
     assert_eq!(endings(&report), [40, 0, 0, 0]);
+}
+
+#[tokio::test]
+async fn a_spare_router_gets_requests_only_after_the_others_broke() {
+    let spare = format!("--spare-url http://{}", start_mock(Fault::Lie).await);
+    assert_eq!(endings(&report(Fault::None, &spare).await), [40, 0, 0, 0]);
+    let [_, _, failed, wrong] = endings(&report(Fault::BreakMidStream, &spare).await);
+    assert!(failed == 0 && wrong > 0);
+}
+
+#[tokio::test]
+async fn steps_begin_at_the_given_times_and_end_with_them() {
+    let (address, times) = (start_mock(Fault::None).await, tempfile::NamedTempFile::new().unwrap());
+    let flags = format!(
+        "--url http://{address} --workers 1 --blocks-per-worker 2000 --profile light --one-tenant \
+         --seed 1 --rate 10,20,30 --duration 0.5,0.25,1"
+    );
+    let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 5;
+    std::fs::write(&times, format!("sent\n{start}\n")).unwrap();
+    let timed = args(&format!("{flags} --start-times {}", times.path().display()));
+    let timed = quillpath_load::report(timed, pending()).await.unwrap();
+    assert!(SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() >= start);
+    let alone = args(&format!("{flags} --only-step 2"));
+    let alone = quillpath_load::report(alone, pending()).await.unwrap();
+    let offer = |report: &Report| {
+        let offer = &report.steps[0].summary.offer;
+        (offer.seconds, offer.mean_never_seen)
+    };
+    assert_eq!((timed.steps.len(), timed.wrong, offer(&timed).0), (1, 0, 0.25));
+    assert_eq!(offer(&timed), offer(&alone));
 }
 
 #[tokio::test]

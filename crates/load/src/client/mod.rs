@@ -49,6 +49,7 @@ pub type Http<B> = hyper_util::client::legacy::Client<HttpConnector, B>;
 pub struct Client {
     http: Http<Slices>,
     routers: Vec<Router>,
+    spares: Vec<Router>,
     sent: AtomicU64,
     /// The fields of a body that every request shares, up to the value of `max_tokens`.
     opening: String,
@@ -91,7 +92,7 @@ struct Progress {
 
 impl Client {
     pub fn new(
-        urls: &[String],
+        [urls, spare_urls]: [&[String]; 2],
         model: &str,
         stream: bool,
         compute_pace: f64,
@@ -113,12 +114,14 @@ impl Client {
             })
         };
         let routers = urls.iter().map(router).collect::<anyhow::Result<_>>()?;
+        let spares = spare_urls.iter().map(router).collect::<anyhow::Result<_>>()?;
         let streaming =
             if stream { r#""stream":true,"stream_options":{"include_usage":true},"# } else { "" };
         let opening = format!(r#"{{"model":{},{streaming}"max_tokens":"#, serde_json::json!(model));
         Ok(Self {
             http,
             routers,
+            spares,
             sent: 0.into(),
             opening,
             stream,
@@ -191,10 +194,13 @@ impl Client {
 
     /// At random, as a load balancer would, so that no user keeps to one router's memory.
     fn pick_router(&self) -> &Router {
-        let start = mix(self.sent.fetch_add(1, Relaxed), 0) as usize % self.routers.len();
-        let mut ring = self.routers[start..].iter().chain(&self.routers[..start]);
-        ring.find(|router| router.broke_at.lock().is_none_or(|at| at.elapsed() > SHUN))
-            .unwrap_or(&self.routers[start])
+        let spin = mix(self.sent.fetch_add(1, Relaxed), 0) as usize;
+        let mut rings = [&self.routers, &self.spares].into_iter().flat_map(|routers| {
+            let (before, after) = routers.split_at(spin % routers.len().max(1));
+            after.iter().chain(before)
+        });
+        (rings.find(|router| router.broke_at.lock().is_none_or(|at| at.elapsed() > SHUN)))
+            .unwrap_or(&self.routers[spin % self.routers.len()])
     }
 
     async fn attempt(
