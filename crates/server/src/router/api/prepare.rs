@@ -7,14 +7,14 @@ use bytes::Bytes;
 use hyper::StatusCode;
 use quillpath_core::engine::{Barred, Catalog, EngineKind, Needs};
 use quillpath_core::model::ModelSpec;
-use quillpath_core::routing::{DEADLINE, PROMISED_WAIT};
+use quillpath_core::routing::PROMISED_WAIT;
 use quillpath_core::{MAX_PROMPT_TOKENS, Namespace, Tenant, TenantTag, Time};
 use quillpath_prompt::{Body, Dialect, Kind, Pending, Prompt, Tokens, peak_bytes};
 use tokio::time::Instant;
 
 use super::admission::account::Reservation;
 use super::admission::intake::Upload;
-use super::admission::offload::Line;
+use super::admission::offload::{Line, Patience};
 use super::error::ApiError;
 use super::format::{Envelope, Shape};
 use super::head::Head;
@@ -73,9 +73,6 @@ impl<B: Backend> Service<B> {
     ) -> Result<Received, ApiError> {
         let bytes = body.read(room, self.api.body_time).await?;
         let (arrived, since) = (clock::now(), Instant::now());
-        if bytes.len() > TINY_BYTES {
-            room.account.turns.reading.give_way().await;
-        }
         hold(since, || self.backend.is_ready() || !self.backend.models().is_empty()).await?;
         Ok(Received { bytes, arrived, since })
     }
@@ -88,12 +85,15 @@ impl<B: Backend> Service<B> {
         Received { bytes, since, .. }: Received,
         room: &mut Reservation,
     ) -> Result<(Asked, Prompt), ApiError> {
-        let extra_wait = self.api.tenants.max_wait(&tenant).saturating_sub(PROMISED_WAIT);
-        if extra_wait.is_zero() && self.backend.turns_away(&tenant) {
+        let extra = self.api.tenants.max_wait(&tenant).saturating_sub(PROMISED_WAIT);
+        if extra.is_zero() && self.backend.turns_away(&tenant) {
             return Err(RefusalKind::Congestion.into());
         }
-        let deadline = since + DEADLINE + extra_wait;
+        let patience = Patience { since, extra };
         let (account, id) = (room.account.clone(), head.answer_id);
+        if bytes.len() > TINY_BYTES {
+            account.turns.enter(patience).await?;
+        }
         let (mut asked, mut pending) = match Body::parse_if_light(shape.kind(), &bytes)? {
             Some(body) => self.begin(tenant, id, body)?,
             None => {
@@ -101,18 +101,18 @@ impl<B: Backend> Service<B> {
                 let (service, bytes) = (self.clone(), bytes.clone());
                 // What is parsed is dropped on the same thread, where freeing it is cheapest.
                 let work = move || service.begin(tenant, id, Body::parse(shape.kind(), bytes)?);
-                account.turns.on_thread(Line::Parse, deadline, work).await?
+                account.turns.on_thread(Line::Parse, patience, work).await?
             }
         };
         let held = bytes.len() + asked.held_bytes();
         if pending.is_heavy() {
             room.hold(held + pending.held_bytes())?;
-            account.turns.in_steps(deadline, || pending.step()).await?;
+            account.turns.in_steps(patience, || pending.step()).await?;
         }
         let prompt = match pending.is_heavy() {
             true => {
                 room.hold(held + peak_bytes(&bytes))?;
-                account.turns.on_thread(Line::Tokenise, deadline, || Ok(pending.finish()?)).await?
+                account.turns.on_thread(Line::Tokenise, patience, || Ok(pending.finish()?)).await?
             }
             false => pending.finish()?,
         };
@@ -184,6 +184,10 @@ impl<B: Backend> Service<B> {
         room: &mut Reservation,
     ) -> Result<(Tokens, Option<u32>), ApiError> {
         let Received { bytes, since, .. } = self.receive(body, room).await?;
+        let patience = Patience { since, extra: Duration::ZERO };
+        if bytes.len() > TINY_BYTES {
+            room.account.turns.enter(patience).await?;
+        }
         room.hold(bytes.len() + peak_bytes(&bytes))?;
         let (service, is_heavy) = (self.clone(), bytes.len() > LIGHT_TOKENIZE_BYTES);
         let work = move || {
@@ -194,7 +198,7 @@ impl<B: Backend> Service<B> {
             Ok((tokens, service.window(&model)))
         };
         match is_heavy {
-            true => room.account.turns.on_thread(Line::Tokenise, since + DEADLINE, work).await,
+            true => room.account.turns.on_thread(Line::Tokenise, patience, work).await,
             false => work(),
         }
     }

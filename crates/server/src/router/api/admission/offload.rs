@@ -5,23 +5,26 @@
 //! pieces at a time go on to compete with other tenants'.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::FutureExt;
 use parking_lot::Mutex;
-use quillpath_core::TenantTag;
 use quillpath_core::admission::Overload;
+use quillpath_core::routing::DEADLINE;
+use quillpath_core::{TenantTag, Time};
 use quillpath_prompt::BadRequest;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::yield_now;
 use tokio::time::Instant;
 
-use crate::clock;
 use crate::router::api::RefusalKind;
 use crate::router::api::error::ApiError;
 
-/// Long computations. Each kind has a line of its own, so that new text never delays a hit.
+/// Work that waits for its turn. Each kind has a line of its own, so that new text never delays a hit.
 #[derive(Clone, Copy)]
 pub enum Line {
+    /// Beginning on a request that has been read.
+    Entry,
     /// Parsing and hashing a long body, which even a prompt that is remembered needs.
     Parse,
     /// Tokenising new text in steps.
@@ -30,18 +33,27 @@ pub enum Line {
     Tokenise,
 }
 
+/// How long a request may stand in lines.
+#[derive(Clone, Copy)]
+pub struct Patience {
+    pub since: Instant,
+    /// What its tenant allows beyond the usual deadline. With any, an overload does not refuse it.
+    pub extra: Duration,
+}
+
 /// The turns of all tenants together: twice what one may have, so that one never takes the last.
 pub struct Lines {
     cores: usize,
-    all: [Arc<Semaphore>; 3],
-    overload: Mutex<Overload>,
+    opened: Instant,
+    all: [Arc<Semaphore>; 4],
+    overloads: [Mutex<Overload>; 4],
 }
 
 /// One tenant's turns.
 pub struct Turns {
     lines: Arc<Lines>,
     tenant: TenantTag,
-    own: [Arc<Semaphore>; 3],
+    own: [Arc<Semaphore>; 4],
     pub reading: Throttle,
     pub writing: Throttle,
 }
@@ -59,14 +71,18 @@ impl Throttle {
 
 /// In the order of [`Line`]. Threads get half the cores, so that cold prompts cannot starve the
 /// streams in flight.
-fn one_tenants_turns(cores: usize) -> [usize; 3] {
-    [cores.div_ceil(2), 2 * cores, cores.div_ceil(2)]
+fn one_tenants_turns(cores: usize) -> [usize; 4] {
+    [8 * cores, cores.div_ceil(2), 2 * cores, cores.div_ceil(2)]
 }
 
 impl Lines {
     pub fn new(cores: usize) -> Arc<Self> {
         let all = one_tenants_turns(cores).map(|turns| Semaphore::new(2 * turns).into());
-        Arc::new(Self { cores, all, overload: Mutex::default() })
+        Arc::new(Self { cores, opened: Instant::now(), all, overloads: Default::default() })
+    }
+
+    fn now(&self) -> Time {
+        Time::ZERO + self.opened.elapsed()
     }
 
     pub fn turns(self: &Arc<Self>, tenant: TenantTag) -> Turns {
@@ -84,40 +100,49 @@ impl Turns {
     async fn take(
         &self,
         line: Line,
-        deadline: Instant,
+        patience: Patience,
     ) -> Result<[OwnedSemaphorePermit; 2], ApiError> {
         let mut turn = std::pin::pin!(async {
             let own = self.own[line as usize].clone().acquire_owned().await;
             let any = self.lines.all[line as usize].clone().acquire_owned().await;
             [own, any].map(|turn| turn.expect("no line is ever closed"))
         });
-        let overload = &self.lines.overload;
+        let overload = &self.lines.overloads[line as usize];
         if let Some(turn) = turn.as_mut().now_or_never() {
-            overload.lock().passed(clock::now(), self.tenant, 1, false);
+            overload.lock().passed(self.lines.now(), self.tenant, 1, false);
             return Ok(turn);
         }
         // It waits on the same terms as at the router's door.
-        overload.lock().held(clock::now(), self.tenant, 1);
+        overload.lock().held(self.lines.now(), self.tenant, 1);
         loop {
             if let Ok(turn) = tokio::time::timeout(Overload::PATIENCE, &mut turn).await {
-                overload.lock().passed(clock::now(), self.tenant, 1, true);
+                overload.lock().passed(self.lines.now(), self.tenant, 1, true);
                 return Ok(turn);
             }
-            let is_late = Instant::now() + Overload::PATIENCE >= deadline;
-            if is_late || overload.lock().blames(clock::now(), self.tenant) {
+            let Patience { since, extra } = patience;
+            let is_late = since.elapsed() + Overload::PATIENCE >= DEADLINE + extra;
+            if is_late || extra.is_zero() && overload.lock().blames(self.lines.now(), self.tenant) {
                 return Err(RefusalKind::Tokenising.into());
             }
         }
+    }
+
+    /// Lets only so many requests begin in each round of the run queue. A router that is short of
+    /// CPU then has its backlog in a line, where it can be refused, and not in front of every answer.
+    pub async fn enter(&self, patience: Patience) -> Result<(), ApiError> {
+        let _turn = self.take(Line::Entry, patience).await?;
+        self.reading.give_way().await;
+        Ok(())
     }
 
     /// Runs `work` on another thread.
     pub async fn on_thread<T: Send + 'static>(
         &self,
         line: Line,
-        deadline: Instant,
+        patience: Patience,
         work: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
     ) -> Result<T, ApiError> {
-        let turn = self.take(line, deadline).await?;
+        let turn = self.take(line, patience).await?;
         let done = tokio::task::spawn_blocking(move || {
             let _turn = turn;
             work()
@@ -131,10 +156,10 @@ impl Turns {
     /// it run for milliseconds at a time.
     pub async fn in_steps(
         &self,
-        deadline: Instant,
+        patience: Patience,
         mut step: impl FnMut() -> Result<bool, BadRequest>,
     ) -> Result<(), ApiError> {
-        let _turn = self.take(Line::Steps, deadline).await?;
+        let _turn = self.take(Line::Steps, patience).await?;
         while step()? {
             yield_now().await;
         }
@@ -144,16 +169,37 @@ impl Turns {
 
 #[cfg(test)]
 mod tests {
-    use quillpath_core::routing::DEADLINE;
-
     use super::*;
+
+    fn usual() -> Patience {
+        Patience { since: Instant::now(), extra: Duration::ZERO }
+    }
+
+    /// The refusals of 60 requests a second for 4 s, in a line that passes 40.
+    async fn refusals(extra: Duration) -> usize {
+        let turns = &Lines::new(1).turns(TenantTag(1));
+        let request = |number| async move {
+            tokio::time::sleep(Duration::from_secs(number) / 60).await;
+            let _turn = turns.take(Line::Entry, Patience { extra, ..usual() }).await?;
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            Ok::<_, ApiError>(())
+        };
+        let outcomes = futures_util::future::join_all((0..240).map(request)).await;
+        outcomes.iter().filter(|it| it.is_err()).count()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_line_that_keeps_growing_refuses_all_but_a_tenant_that_may_wait_longer() {
+        assert!((40..=80).contains(&refusals(Duration::ZERO).await));
+        assert_eq!(refusals(Duration::from_secs(1)).await, 0);
+    }
 
     #[tokio::test]
     async fn a_tenant_whose_work_never_ends_takes_no_turn_from_another() {
         let lines = Lines::new(2);
         let (noisy, quiet) = (lines.turns(TenantTag(1)), lines.turns(TenantTag(2)));
-        for line in [Line::Parse, Line::Steps, Line::Tokenise] {
-            let take = |turns: &Turns| turns.take(line, Instant::now() + DEADLINE).now_or_never();
+        for line in [Line::Entry, Line::Parse, Line::Steps, Line::Tokenise] {
+            let take = |turns: &Turns| turns.take(line, usual()).now_or_never();
             let taken: Vec<_> = std::iter::from_fn(|| take(&noisy)).collect();
             assert!(!taken.is_empty() && take(&quiet).is_some());
         }
@@ -161,9 +207,9 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_burst_waits_for_its_turns_until_its_deadline() {
-        let (turns, deadline) = (Lines::new(1).turns(TenantTag(1)), Instant::now() + DEADLINE);
+        let (turns, patience) = (Lines::new(1).turns(TenantTag(1)), usual());
         let work = |_| async {
-            let _turn = turns.take(Line::Tokenise, deadline).await?;
+            let _turn = turns.take(Line::Tokenise, patience).await?;
             tokio::time::sleep(DEADLINE / 10).await;
             Ok::<_, ApiError>(())
         };
