@@ -18,6 +18,7 @@ pub fn write(directory: &Directory, scrape: &mut Scrape) -> fmt::Result {
         ("stream_snapshots", "Snapshots taken in, one per join included", totals.snapshots),
         ("stream_abandoned", "Streams set aside for overload or a bad event", totals.abandoned),
         ("lookups_asked", "Lookups that went to another router", directory.peers.asked.get()),
+        ("lookups_repeated", "Those asked again in more detail", directory.peers.repeated.get()),
         ("lookups_unanswered", "Those that none answered", directory.peers.unanswered.get()),
     ] {
         scrape.counter(name, help, value)?;

@@ -46,6 +46,7 @@ pub struct Peers {
     /// By each prompt's last key, with the time of the question.
     answers: Mutex<HashMap<BlockKey, (Time, Arc<Holdings>)>>,
     pub asked: Counter,
+    pub repeated: Counter,
     pub unanswered: Counter,
 }
 
@@ -119,7 +120,10 @@ impl Peers {
             }
             match answer.await.ok()? {
                 Answer::Holdings(holders) => return Some(holders),
-                Answer::Knows(chunks) => known = chunks,
+                Answer::Knows(chunks) => {
+                    self.repeated.inc();
+                    known = chunks
+                }
                 Answer::Declined => return None,
             }
         }
