@@ -193,7 +193,7 @@ impl<'a> Session<'a> {
                 made.send((rate, duration, requests))
             })
         });
-        for index in 0..rates.len() {
+        for _ in rates {
             let time = match self.sender.next(&times)?? {
                 Start::At(time) => time,
                 Start::Sent => {
@@ -206,8 +206,8 @@ impl<'a> Session<'a> {
                 self.run.fast_tiers = self.fast_tiers();
             }
             let (rate, duration, requests) = self.sender.next(&steps)?;
-            let has_next = index + 1 < rates.len();
-            self.send_step((rate, duration), requests, Some(time), has_next)?;
+            // Catching up could run past the next start. Without it, later waits can only be longer.
+            self.send_step((rate, duration), requests, Some(time), false)?;
         }
         Ok(())
     }
@@ -250,7 +250,10 @@ impl<'a> Session<'a> {
         }
         if is_due {
             let began = Instant::now();
-            self.in_haste(|session, is_hastened| session.send_warm_up(requests, is_hastened))?;
+            self.in_haste(|session, is_hastened| match is_hastened && session.fills() {
+                true => session.evenly(|session| session.send_warm_up(requests)),
+                false => session.send_warm_up(requests),
+            })?;
             eprintln!("warmed up in {:.1?}", began.elapsed());
         }
         self.run.fast_tiers = self.fast_tiers();
@@ -265,8 +268,6 @@ impl<'a> Session<'a> {
         let speed = self.target.fleet.speed;
         // The full profile's compute is bound by the CPU, whatever its pace.
         let can_hasten = self.leads() && self.target.profile == Profile::Light;
-        // Other generators may start their next step meanwhile.
-        let can_hasten = can_hasten && self.args.start_times.is_none();
         let hastened = if can_hasten { self.set_speed(speed * HASTE) } else { 0 };
         let done = work(self, hastened > 0);
         let restored = if can_hasten { self.set_speed(speed) } else { 0 };
@@ -274,27 +275,33 @@ impl<'a> Session<'a> {
         done
     }
 
-    fn send_warm_up(&mut self, requests: Vec<Request>, is_hastened: bool) -> anyhow::Result<()> {
-        if !self.args.no_fill && self.traffic.fillers() > 0 {
-            let (workers, runtime) = (self.workers.clone(), self.sender.runtime.clone());
-            let (full, speed) = (self.full_blocks(), self.target.fleet.speed);
-            let (speeds, is_over) = ([speed, speed * HASTE], AtomicBool::new(false));
-            thread::scope(|scope| {
-                if is_hastened {
-                    scope.spawn(|| runtime.block_on(workers.fill_evenly(full, speeds, &is_over)));
-                }
-                let filled = self.fill();
-                is_over.store(true, Relaxed);
-                filled
-            })?;
-        }
-        self.sender.closed_loop("warming up", requests, self.at_once())?;
-        self.top_up()
+    /// Has the workers that are full wait for the others meanwhile.
+    fn evenly(&mut self, work: impl FnOnce(&mut Self) -> anyhow::Result<()>) -> anyhow::Result<()> {
+        let (workers, runtime) = (self.workers.clone(), self.sender.runtime.clone());
+        let (full, speed) = (self.full_blocks(), self.target.fleet.speed);
+        let (speeds, is_over) = ([speed, speed * HASTE], AtomicBool::new(false));
+        thread::scope(|scope| {
+            scope.spawn(|| runtime.block_on(workers.fill_evenly(full, speeds, &is_over)));
+            let done = work(self);
+            is_over.store(true, Relaxed);
+            done
+        })
     }
 
-    fn fill(&mut self) -> anyhow::Result<()> {
-        let fillers = self.traffic.fill(self.run.shard.select(0..self.traffic.fillers()));
-        self.sender.closed_loop("filling", fillers, self.at_once())?;
+    fn fills(&self) -> bool {
+        !self.args.no_fill && self.traffic.fillers() > 0
+    }
+
+    fn send_warm_up(&mut self, requests: Vec<Request>) -> anyhow::Result<()> {
+        if self.fills() {
+            let fillers = self.traffic.fill(self.run.shard.select(0..self.traffic.fillers()));
+            self.sender.closed_loop("filling", fillers, self.at_once())?;
+            // Other generators would go on meanwhile, and more fillers would evict their sessions.
+            if self.run.shard == Shard::WHOLE {
+                self.top_up()?;
+            }
+        }
+        self.sender.closed_loop("warming up", requests, self.at_once())?;
         self.top_up()
     }
 
