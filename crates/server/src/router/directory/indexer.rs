@@ -131,7 +131,7 @@ impl Indexer {
         while let Some(directory) = directory.upgrade() {
             let queue = &directory.queues[queue];
             if queue.inputs.lock().is_empty() {
-                directory.pace.nap();
+                directory.pace.long_nap();
             }
             queue.take(&mut round);
             for queued in round.drain(..) {

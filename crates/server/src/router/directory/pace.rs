@@ -38,8 +38,18 @@ impl Pace {
         *self.0.lock() = LONGEST_NAP.min(NAP_STEP * (nodes / 240) as u32);
     }
 
+    /// For a thread that urgent reports pass through.
     pub fn nap(&self) {
-        let period = *self.0.lock();
+        self.nap_for(1);
+    }
+
+    /// For one that writes the index. Events have already waited far longer for their report.
+    pub fn long_nap(&self) {
+        self.nap_for(4);
+    }
+
+    fn nap_for(&self, periods: u32) {
+        let period = *self.0.lock() * periods;
         std::thread::sleep(period.saturating_sub(LAST_ROUND.get().elapsed()));
         let now = Instant::now();
         LAST_ROUND.set(now);
