@@ -98,7 +98,7 @@ pub struct ApiArgs {
     pub request_log: Option<PathBuf>,
 
     /// Memory for remembering what prompts' openings tokenised to [default: an eighth of the
-    /// host's or cgroup's memory, up to 1900]
+    /// host's or cgroup's memory, up to 1280]
     #[arg(long, value_name = "MIB")]
     pub memo_mib: Option<u32>,
 
@@ -142,7 +142,7 @@ impl Sizes {
         let affordable = (memory / 8 / http::BUFFER_BYTES).min(100_000);
         let connections = args.max_connections.map_or(affordable, |count| count as usize);
         Self {
-            memo_bytes: bytes(args.memo_mib, (memory / 8).min(1900 << 20)),
+            memo_bytes: bytes(args.memo_mib, (memory / 8).min(1280 << 20)),
             // The most holds 50,000 streams with prompts of 140 KB.
             request_bytes: bytes(args.request_mib, (memory / 3).min(24 << 30)),
             // Fewer could not be divided between tenants.
