@@ -175,7 +175,7 @@ impl<B: Backend> Service<B> {
         tally: &mut Tally,
     ) -> Result<Admitted, ApiError> {
         let room = tally.room.insert(self.api.accounts.reserve(head.tenant()?, connection)?);
-        let received = self.receive(body, room).await?;
+        let received = self.receive(head.tenant()?, body, room).await?;
         // Again, since the key may have been revoked, or the tenant purged, while the body came.
         let (tenant, arrived) = (head.tenant_now(&self.api.tenants)?, received.arrived);
         tally.watch = Some(self.api.tenants.watch(&tenant));

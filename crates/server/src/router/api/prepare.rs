@@ -24,6 +24,8 @@ use crate::clock;
 
 /// A body this short costs no more to parse than it did to read.
 const TINY_BYTES: usize = 2048;
+/// A body that takes longer than this to come needs another turn.
+const ENTRY_TURN: Duration = Duration::from_millis(1);
 /// Tokenising more bytes than this would hold up the other requests of an I/O thread.
 const LIGHT_TOKENIZE_BYTES: usize = 16 * 1024;
 
@@ -62,19 +64,33 @@ impl Asked {
 pub struct Received {
     bytes: Bytes,
     pub arrived: Time,
-    since: Instant,
+    patience: Patience,
 }
 
 impl<B: Backend> Service<B> {
     pub async fn receive(
         &self,
+        tenant: &Tenant,
         body: &mut Upload,
         room: &mut Reservation,
     ) -> Result<Received, ApiError> {
+        let extra = self.api.tenants.max_wait(tenant).saturating_sub(PROMISED_WAIT);
+        let patience = Patience { since: Instant::now(), extra };
+        if !body.is_within(TINY_BYTES)
+            && let Err(refusal) = room.account.turns.enter(patience).await
+        {
+            body.discard(room, self.api.body_time).await;
+            return Err(refusal);
+        }
+        let (entered, in_line) = (Instant::now(), patience.since.elapsed());
         let bytes = body.read(room, self.api.body_time).await?;
-        let (arrived, since) = (clock::now(), Instant::now());
+        // The client may have sent its last byte before the wait in line.
+        let (arrived, since) = (clock::now() - in_line, Instant::now() - in_line);
+        if bytes.len() > TINY_BYTES && entered.elapsed() > ENTRY_TURN {
+            room.account.turns.reading.give_way().await;
+        }
         hold(since, || self.backend.is_ready() || !self.backend.models().is_empty()).await?;
-        Ok(Received { bytes, arrived, since })
+        Ok(Received { bytes, arrived, patience: Patience { since, extra } })
     }
 
     pub async fn prepare(
@@ -82,18 +98,13 @@ impl<B: Backend> Service<B> {
         shape: Shape,
         head: &Head,
         tenant: Tenant,
-        Received { bytes, since, .. }: Received,
+        Received { bytes, patience, .. }: Received,
         room: &mut Reservation,
     ) -> Result<(Asked, Prompt), ApiError> {
-        let extra = self.api.tenants.max_wait(&tenant).saturating_sub(PROMISED_WAIT);
-        if extra.is_zero() && self.backend.turns_away(&tenant) {
+        if patience.extra.is_zero() && self.backend.turns_away(&tenant) {
             return Err(RefusalKind::Congestion.into());
         }
-        let patience = Patience { since, extra };
         let (account, id) = (room.account.clone(), head.answer_id);
-        if bytes.len() > TINY_BYTES {
-            account.turns.enter(patience).await?;
-        }
         let (mut asked, mut pending) = match Body::parse_if_light(shape.kind(), &bytes)? {
             Some(body) => self.begin(tenant, id, body)?,
             None => {
@@ -127,7 +138,8 @@ impl<B: Backend> Service<B> {
         room.keep(asked.held_bytes() + prompt.held_bytes())?;
         // With part of the index, it would have workers compute again what others hold. The wait
         // comes after tokenising, so that the memo fills meanwhile.
-        hold(since, || self.backend.is_ready() || Instant::now() >= self.api.warm_by).await?;
+        hold(patience.since, || self.backend.is_ready() || Instant::now() >= self.api.warm_by)
+            .await?;
         Ok((asked, prompt))
     }
 
@@ -180,14 +192,11 @@ impl<B: Backend> Service<B> {
     pub async fn tokens(
         &self,
         kind: Kind,
+        tenant: &Tenant,
         body: &mut Upload,
         room: &mut Reservation,
     ) -> Result<(Tokens, Option<u32>), ApiError> {
-        let Received { bytes, since, .. } = self.receive(body, room).await?;
-        let patience = Patience { since, extra: Duration::ZERO };
-        if bytes.len() > TINY_BYTES {
-            room.account.turns.enter(patience).await?;
-        }
+        let Received { bytes, patience, .. } = self.receive(tenant, body, room).await?;
         room.hold(bytes.len() + peak_bytes(&bytes))?;
         let (service, is_heavy) = (self.clone(), bytes.len() > LIGHT_TOKENIZE_BYTES);
         let work = move || {

@@ -151,7 +151,8 @@ impl<B: Backend> Service<B> {
             Endpoint::Prefetch(shape) => Ok(self.prefetch(shape, head, body, connection).await),
             Endpoint::Tokenize => {
                 let mut room = reserve()?;
-                let (tokens, window) = self.tokens(Kind::Tokenize, body, &mut room).await?;
+                let (tokens, window) =
+                    self.tokens(Kind::Tokenize, head.tenant()?, body, &mut room).await?;
                 if !tokens.is_rendered {
                     let message = "only this model's engine can tell how it tokenises this request";
                     return Err(ApiError::bad_request(message));
@@ -161,7 +162,8 @@ impl<B: Backend> Service<B> {
                 Ok(body::long_json(list, room))
             }
             Endpoint::CountTokens => {
-                let (tokens, _) = self.tokens(Kind::CountTokens, body, &mut reserve()?).await?;
+                let (tokens, _) =
+                    self.tokens(Kind::CountTokens, head.tenant()?, body, &mut reserve()?).await?;
                 Ok(body::json(json!({"input_tokens": tokens.ids.len()}).to_string()))
             }
             Endpoint::Models(name) => self.models(head, name.as_deref()),

@@ -23,7 +23,7 @@ use crate::router::api::error::ApiError;
 /// Work that waits for its turn. Each kind has a line of its own, so that new text never delays a hit.
 #[derive(Clone, Copy)]
 pub enum Line {
-    /// Beginning on a request that has been read.
+    /// Beginning to read a body.
     Entry,
     /// Parsing and hashing a long body, which even a prompt that is remembered needs.
     Parse,
@@ -128,7 +128,8 @@ impl Turns {
     }
 
     /// Lets only so many requests begin in each round of the run queue. A router that is short of
-    /// CPU then has its backlog in a line, where it can be refused, and not in front of every answer.
+    /// CPU then has its backlog in a line, unread and ready to be refused, and not in front of every
+    /// answer.
     pub async fn enter(&self, patience: Patience) -> Result<(), ApiError> {
         let _turn = self.take(Line::Entry, patience).await?;
         self.reading.give_way().await;

@@ -56,6 +56,29 @@ impl Upload {
         self.is_read
     }
 
+    /// Whether it is known to come to no more than so many bytes.
+    pub fn is_within(&self, bytes: usize) -> bool {
+        let sent = self.body.size_hint().upper();
+        matches!(self.encoding, Ok(None)) && sent.is_some_and(|sent| sent <= bytes as u64)
+    }
+
+    /// Reads a refused body and keeps none of it, which costs less than a new connection.
+    pub async fn discard(&mut self, room: &Reservation, limit: Duration) {
+        let discard = async {
+            let mut length = 0;
+            while let Some(frame) = self.body.frame().await {
+                let Some(frame) = frame.ok().filter(|_| length <= MAX_BODY_BYTES) else { return };
+                let turns = length / TURN_BYTES;
+                length += frame.data_ref().map_or(0, Bytes::len);
+                if length / TURN_BYTES > turns {
+                    room.account.turns.reading.give_way().await;
+                }
+            }
+            self.is_read = true;
+        };
+        _ = tokio::time::timeout(limit, discard).await;
+    }
+
     pub async fn read(
         &mut self,
         room: &mut Reservation,
