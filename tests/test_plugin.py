@@ -1,14 +1,16 @@
 """The vLLM plug-in in fake engines, with real bridges, stores and a router."""
 
 import json
+import math
 import signal
 import stat
 import sys
 from pathlib import Path
 
+import first_token
 import pytest
 from cluster import eventually, request
-from engines import ask, await_plugins, await_saves, holders, metric, running, token_ids
+from engines import Answer, ask, await_plugins, await_saves, holders, metric, running, token_ids
 from hazards import ENGINE_TOKENS, HAZARDS, Trial
 
 TOKENS, LOADED = 3000, 2944
@@ -208,3 +210,14 @@ def test_a_request_that_no_bridge_sent_gets_no_blocks(start):
 def test_no_answer_is_wrong_or_late_under(start, hazard):
     with start([], []) as fleet:
         assert Trial(fleet).run(hazard) == []
+
+
+def test_the_first_tokens_benchmark_allows_no_difference_from_a_local_hit():
+    def differs(text, *odds):
+        hit = Answer(text="aa", odds=[{"a": -1.0}, {"a": -2.0}])
+        return first_token.difference(hit, Answer(text=text, odds=[{"a": it} for it in odds]))
+
+    assert differs("aa", -1.0, -2.0) is None
+    assert differs("aa", -1.0, math.nextafter(-2.0, 0)).startswith("token 1")
+    assert differs("aa", -1.0).startswith("token 1")
+    assert differs("ab", -1.0, -2.0).startswith("the text")

@@ -7,6 +7,7 @@ log-probabilities of a local hit on the engine that computed the prompt.
 import argparse
 import json
 from collections import defaultdict
+from itertools import zip_longest
 from statistics import median
 from typing import Any
 
@@ -17,13 +18,24 @@ from engines import Answer, ask, await_saves, holders, token_ids
 TOKENS, LOADED, ANSWER_TOKENS = 4000, 3968, 32
 # Each way of loading, and the source that the response must name.
 LOADS = {"a peer": "peer", "the store, another engine's": "store", "the store, restarted": "store"}
+# A bridge sends prompts of its own, and one that shares a step changes how the other's numbers are
+# rounded. Not even two local hits would then be sure to agree.
+UNBATCHED = "--max-num-seqs=1"
+
+
+def difference(hit: Answer, answer: Answer) -> str | None:
+    """Says how an answer departs from a local hit, by however little."""
+    for at, (expected, got) in enumerate(zip_longest(hit.odds, answer.odds)):
+        if expected != got:
+            return f"token {at} has {got} for {expected}"
+    return None if answer.text == hit.text else f"the text is {answer.text!r} for {hit.text!r}"
 
 
 def measure(quick: bool, ranks: int = 1) -> dict[str, Any]:
     trials = 3 if quick else 7
     times: dict[str, list[float]] = defaultdict(list)
     wrong = missed = 0
-    commands = engines.commands((3 * trials + 3) * TOKENS, engines.PLUGIN, ranks=ranks)
+    commands = engines.commands((3 * trials + 3) * TOKENS, engines.PLUGIN, UNBATCHED, ranks=ranks)
     with engines.running(commands, 1, engines.model_folder(), max_wait_s=60) as fleet:
 
         def timed(route: str, engine: str, prompt: list[int]) -> Answer:
@@ -40,7 +52,9 @@ def measure(quick: bool, ranks: int = 1) -> dict[str, Any]:
                 answer = timed(route, engine, prompt)
                 is_loaded = answer.sources[LOADS[route]] == answer.cached == LOADED
                 missed += not is_loaded
-                wrong += is_loaded and (answer.text, answer.odds) != (hit.text, hit.odds)
+                if is_loaded and (found := difference(hit, answer)):
+                    wrong += 1
+                    print(f"A load from {route} was wrong: {found}")
 
         engines.warm_up(fleet, TOKENS)
         hits = defaultdict(list)

@@ -66,6 +66,7 @@ class Trial:
     def put(self, question: Question, model: str, tenant: str = "acme") -> Answer:
         answer = ask(self.fleet.url, model, question.prompt, tenant, max_tokens=2)
         self.drifts += [drift(question.reference, answer)] if answer.odds else []
+        self.expect(answer.odds or answer.ending != "whole", "an answer that cannot be checked")
         self.sources.update(answer.sources)
         self.endings[answer.ending] += 1
         self.longest_wait_s = max(self.longest_wait_s, answer.longest_wait_s)
