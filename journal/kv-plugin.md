@@ -59,6 +59,26 @@ Four fifths of the tokens came from the store and under 1% from a peer, so sessi
 | Kept a measured speed until the next transfer | After one slow copy, routers would plan no other, so it was never measured again | It is forgotten after a minute |
 | Counted each failed attempt at an engine | A killed engine accepts connections for a moment, so about one kill in 50 failed a request twice, with the 502 for two engines | A second failure within a second is handed back. None in 232 kills |
 
+## A load that differed from a local hit
+
+One run of the first token's benchmark counted one load of nine as wrong, soon after writes had begun to use `vmsplice`. It kept no details, so we repeated
+its steps on six busy cores. A subclass of the connector noted each step's batch, and a CRC of each block as it was exported and as attention then read it.
+
+| The answer and its local hit | Equal | Different | Blocks that differed |
+|---|--:|--:|--:|
+| A load, where both had their steps alone | 66 | 0 | 0 |
+| A load, where the hit had shared a step with the bridge's trial of salts | 0 | 3, all of one prompt | 0 |
+| A second local hit, alone | 4 | 0 | 0 |
+| A second local hit, where one had shared a step with the trial or with a token that we sent | 4 | 8 | 0 |
+| With `--max-num-seqs 1`: 18 loads and 8 hits, five of them sent with such a token | 26 | 0 | 0 |
+
+Each difference began at a shared step. It was 0.005 to 0.21 there, and once it changed the text. So the fault was the benchmark's: it took its request for the
+engine's only one, but a bridge sends trials and probes of its own, and in 16 bits a batch's shape changes the rounding. Its engines now run one request at a time, and the
+comparison is still exact. A tolerance would have hidden small faults, and silencing the bridge would have measured a set-up that nobody runs.
+
+Our first suspect, `vmsplice`, cannot cause a wrong load. The digest is taken from the slot while the save still holds it, and the reader checks it against the bytes in
+its own slot. Whatever changes between the two fails that check.
+
 ## What SGLang would need
 
 This comes from notes on SGLang 1.0.1's source, and none of it has run. Its hook is a `HiCacheStorage` backend, which is like vLLM's secondary tier.
