@@ -114,6 +114,8 @@ user time, and looks like cache misses on a stream that last ran 50 ms ago.
 Tool calls cost the most for their size, since the template runs in full. A worker's cost for a hit grows with the prompt,
 because it verifies every block that it uses. A stream keeps its prompt, so that another worker can finish it.
 
+The 36,000-token chat may have become dearer between 674b11b and 4998ff3. In three alternating runs on a busy machine it took 0.16 to 0.23 ms before, and 0.22 to 0.27 ms after.
+
 A 144 KB chat of Rust source cost the router 0.30 ms plain, 0.67 ms as `gzip -6` (40 KB) and 0.53 ms as `zstd -3` (44 KB). The bytes
 saved take 8 ms at 100 Mbit/s, so compression pays over the internet and not within a data centre.
 

@@ -4,8 +4,11 @@
 
 Unit tests and the simulator share the product's idea of the world. The promises are about what clients and
 `/explain` show while real processes fail. So `bench/faults` shares no code with the nodes: it has its own
-model, HTTP client and traffic, writes down everything, and judges the record afterwards. Each of its authors, all
-models, wrote none of the product. A record can be judged again with other checks, which settled every dispute below.
+model, HTTP client and traffic, writes down everything, and judges the record afterwards. It was first written by
+models that wrote none of the product. A record can be judged again with other checks, which settled most of the disputes below.
+
+This page has the harness's design, the faults that it found, and the checks that proved wrong. The current results are on the pages for
+[faults](../docs/benchmarks/faults.md#results) and [congestion](../docs/benchmarks/congestion.md).
 
 ## Choices
 
@@ -26,9 +29,9 @@ is checked too, or a router that credited nothing would pass.
 **Refusals are checked.** A fleet that refuses everything keeps all five promises, and most bugs that the harness found were
 of this kind. The allowance was 0.1% of the requests that had room, and is now none. The record keeps each refusal's message.
 
-**Room is arranged, and not inferred.** The contract says that there is room if some live worker could keep the limit, and a record cannot show that.
+**Room is arranged, and not inferred.** By definition there is room if some live worker could keep the limit, and a record cannot show that.
 So the general check excuses a refusal within 10 s of a shortage or of a fault of its router, and overlooks a 503 that another router made good. Those excuses hid
-refusals after every kind of pause. Narrowing them everywhere would need the measure of work owed that was turned down below. Instead the `light` faults keep
+refusals after every kind of pause. Narrowing them everywhere would mean measuring room by the work still owed, which was [turned down](#other-changed-checks). Instead the `light` faults keep
 the load so low that room is certain, mark that time in the record, and excuse nothing in it. They judge statuses, and never a refusal's reason.
 
 **Precedence is judged by what else was accepted.** From outside, nobody can say whether a worker could have finished a stream.
@@ -66,46 +69,72 @@ does not settle it, the previous build runs beside the new one.
 
 ## What it found
 
+Most findings were refusals while the fleet had room, or waits just over the limit. The name of a step is given where one was written for the finding.
+
+### Wrong answers and crashes
+
+| Finding | Cause |
+|---|---|
+| About 60 wrong answers with status 200, and then 503s from every router for good (`odd-worker-alone`) | A restarted router kept no ledger by default and took a new odd worker's word. The dispute then stopped all routers |
+| One store's disk from another cluster turned every worker away (`foreign-disk`) | Its ledger redefined the model |
+| One valid prefetch aborted a router (`bring-contexts-back`) | A request for no tokens counted as finished before it began. The API's test had a fake backend |
+
+### Overload
+
 | Finding | Cause |
 |---|---|
 | At 5×, goodput fell to 0.48 of the sustained rate, a quiet tenant lost 24 to 55%, and service took 9 s to return | Costly misses were admitted before cheap hits. See [overload.md](overload.md) |
-| A refusal 10.7 s after a router woke, once in 321,000 requests | Buffered requests were dated from when they were read |
-| A woken router ended a stream that workers could have finished | Its own pause had used up the stream's patience |
+| At 5×, goodput was 0.81 to 0.87, and 52 to 66% were answered from 2 s afterwards (`overload`) | The fair scheduler admitted a queue of 9 s, which drained only at the spare 26% |
 | The largest tenant was refused at 90% load, 20 s after a burst | Its own deferrals kept fair shares in force |
-| A restarted router computed 17 to 28% of warm tokens again | It served as soon as one worker had linked, while `/ready` still said 503 |
-| An unstreamed request was refused after 12.9 s, and a stream with `stop` strings was silent for 12.4 s | Each token restarted the deadline, though the client saw none |
-| Through a bridge, a 37,000-token prompt waited 14.7 s | A low estimate of the engine's pace counted as its own compute |
 | Bridges refused 5% in a cold start, and 10% of a quiet tenant in a flood | They queued and deferred differently from workers |
-| Prompts of 120,000 and 262,144 tokens were refused after their worker was killed | See [failover.md](failover.md). The first fix made a cut-off router hold requests for 9.3 s and not 2 |
+| At 55% of the ceiling with no fault, bridges refused 21%, with an extra wait of 3 to 7 s at p90 against 0.1 s (`--bridged`) | The stand-in engine's gauges called decoding requests waiting, and routers had no score for engines yet |
+| One router shed load for 11 s after all workers woke, and the others for 5.6 and 6.3 s. It refused 742 requests, 112 of them a second tenant's | Not known. One worker had frozen again, and the load was about 77% of the ceiling |
+| After one router's pause of 13 s at 80% load, another shed requests for a second or two, in 3 runs of 8 | It took the woken router's burst for an overload. [Workers now report such a burst](door.md#why-recovery-was-slow) |
+
+### Waits over ten seconds
+
+| Finding | Cause |
+|---|---|
+| A refusal 10.7 s after a router woke, once in 321,000 requests | Buffered requests were dated from when they were read |
+| An unstreamed request was refused after 12.9 s, and a stream with `stop` strings was silent for 12.4 s | Each token restarted the deadline, though the client saw none |
 | On a throttled router, unstreamed requests were refused after 12.2 s | Tokens that trickled in counted as decoding |
+| Unstreamed prompts of 40,000 tokens were refused after 13 s (`heal-router-late`) | A first token that no client saw set the prompt's compute aside |
+| Through a bridge, a 37,000-token prompt waited 14.7 s | A low estimate of the engine's pace counted as its own compute |
+| A prompt of 36,505 tokens was refused after 10.9 s, once in 354,796 requests | Its engine froze |
+| Two streams through a bridge had a gap of 11.0 s, and then finished, in 99,762 requests | Not found. Their bridge had frozen and their router was cut off, and the deadline should have ended them |
+| A resumed Responses stream once waited 10.07 s on a cut-off router | Not found. It did not recur |
+
+The machine matters here. Runs of 4998ff3 that shared one machine had 15 waits over the limit. With a machine for each run, no wait of 7a986ac passed 9.46 s.
+
+### Accepted answers that did not go first
+
+| Finding | Cause |
+|---|---|
+| A woken router ended a stream that workers could have finished | Its own pause had used up the stream's patience |
+| Streams ended in an error while their router accepted up to 143 new requests (`heal-router-late`) | After a partition they slept on a suspect worker, or paused past their deadline |
+| Streams still ended in an error behind new work: one in each of three runs of 433,243 to 485,094 requests, 20 in 343,918 and 7 in 275,170 | Nothing held new requests back while accepted streams had no worker, and each stream looked for one on its own timer. One router had been cut off twice, with 1.3 s between |
+| A stream with `stop` strings got a 200 and, 0.09 to 0.98 s later, an error with no text. That happened 4 times in 1,796,965 requests. In the three cases that were counted, the router had accepted 216 to 1,029 later requests | The first token came just before the deadline and was held back, and only a delivered token restarts the deadline or gives priority. Two of the four routers had just been cut off. [The 200 now waits](failover.md#a-stream-whose-first-token-is-held-back) |
+
+**The check had a blind spot for the last of these.** It flagged only one of the four. `check_precedence` counts a stall from the 200 and allows 3 s, and
+`check_ending` excuses any error within 10 s of a shortage or a bad link. The others were found by listing every error that came within 3 s of a stream's last sign of life.
+A first attempt that gets a 200 and then an error with no event is now a breach, with or without `stop` strings. A later stall of under 3 s can still be missed.
+
+### Failover, restarts and partitions
+
+| Finding | Cause |
+|---|---|
+| Prompts of 120,000 and 262,144 tokens were refused after their worker was killed | See [failover.md](failover.md). The first fix made a cut-off router hold requests for 9.3 s and not 2 |
+| Two prompts of 36,000 tokens were refused with room, and two gaps took 10.1 and 10.3 s, in 433,243 requests | Four workers died beside a store's partition. The gaps may include computing such a prompt again |
+| One prompt of 45,000 tokens in six was refused after its worker's death (`long-prompts`) | The step came straight after `long-pause-router`, so the fleet was probably still draining 13 s of a router's traffic. The record cannot show whether a worker had room. See [failover.md](failover.md#a-cold-prompt-that-is-refused-while-the-fleet-has-room) |
+| A restarted router computed 17 to 28% of warm tokens again | It served as soon as one worker had linked, while `/ready` still said 503 |
 | A restarted router stayed unready, and after 10 s answered anyway | It waited for one node whose events were delayed. The first fix missed lost events |
+| 4 to 7 of 16 credited chunks were computed after a store joined (`resize-stores`) | Workers did not tell stores which chunks were credited |
+| Cut-off routers answered 429 and not 503, in 33 of their 52,723 refusals | 32 were shed in the first 0.5 s of a partition, before the router knew of it. One met its deadline 0.5 s into the fourth cut of a flapping link. See [the door](door.md#a-router-that-is-cut-off) |
+| A removed tenant's resume got a 400 and not a 401, once in 451,560 requests | Its router had heard of the removal before it read the file |
 
-These came after 674b11b, each within minutes of the change that caused it:
+### Recovery on tight links
 
-| Finding | Step | Cause |
-|---|---|---|
-| About 60 wrong answers with status 200, and then 503s from every router for good | `odd-worker-alone` | A restarted router kept no ledger by default and took a new odd worker's word. The dispute then stopped all routers |
-| One store's disk from another cluster turned every worker away | `foreign-disk` | Its ledger redefined the model |
-| One valid prefetch aborted a router | `bring-contexts-back` | A request for no tokens counted as finished before it began. The API's test had a fake backend |
-| At 5×, goodput was 0.81 to 0.87, and 52 to 66% were answered from 2 s afterwards | `overload` | The fair scheduler admitted a queue of 9 s, which drained only at the spare 26% |
-| At 55% of the ceiling with no fault, bridges refused 21%, with an extra wait of 3 to 7 s at p90 against 0.1 s | `--bridged` | The stand-in engine's gauges called decoding requests waiting, and routers had no score for engines yet |
-| 4 to 7 of 16 credited chunks were computed after a store joined | `resize-stores` | Workers did not tell stores which chunks were credited |
-| Streams ended in an error while their router accepted up to 143 new requests | `heal-router-late` | After a partition they slept on a suspect worker, or paused past their deadline |
-| Unstreamed prompts of 40,000 tokens were refused after 13 s | `heal-router-late` | A first token that no client saw set the prompt's compute aside |
-
-The last two came in one or two of a long run's 250 faults. Their step was written afterwards, and showed the late refusal six times in six. After the fixes it held twice, in 32,045 requests.
-
-Only long runs found these, shortly before 4998ff3:
-
-| Finding | How often | Cause |
-|---|---|---|
-| Streams ended in an error behind new work | 1 in each of three runs of 433,243 to 485,094 requests, 20 in 343,918 and 7 in 275,170 | Nothing held new requests back while accepted streams had no worker, and each stream looked for one on its own timer. One router had been cut off twice, with 1.3 s between |
-| Two streams through a bridge had a gap of 11.0 s, and then finished | In 99,762 | Not found. Their bridge had frozen and their router was cut off, and the deadline should have ended them |
-| A prompt of 36,505 tokens was refused after 10.9 s | 1 in 354,796 | Its engine froze |
-| Two prompts of 36,000 tokens were refused with room, and two gaps took 10.1 and 10.3 s | In 433,243 | Four workers died beside a store's partition. The gaps may include computing such a prompt again |
-| A removed tenant's resume got a 400 and not a 401 | 1 in 451,560 | Its router had heard of the removal before it read the file |
-
-The fair scheduler alone did not recover on tight links, just as 674b11b did not. Recovery then took this long, against a limit of 3 s, in runs of 87,000 to 124,000 requests:
+The fair scheduler alone did not recover on tight links, just as 674b11b did not. With each later design, recovery took this long, against a limit of 3 s, in runs of 87,000 to 124,000 requests:
 
 | Design | Links | Starved workers | A burst | Others |
 |---|---|---|---|---|
@@ -114,41 +143,35 @@ The fair scheduler alone did not recover on tight links, just as 674b11b did not
 | With store writes bounded | 1.5×, with SDK retries | 9 s | 8 s | |
 | 4998ff3's | 1.5× | 4 s, with slow refusals meanwhile | 3 s | 0 to 1 s |
 
-No long run passed between 674b11b and 4998ff3. Of 12 runs before 674b11b, with 360,000 to 530,000 requests each, four failed on faults of the product, three on wrong checks
+**Waiting at the door made recovery slower at first.** These are single runs with `--congested 1.5` on the same machines. [The door's record](door.md#why-recovery-was-slow) has the causes and what was done about them.
+
+| Recovery from | 4998ff3 | 7a986ac |
+|---|--:|--:|
+| A dip of 20 s at the routers, the stores and the workers | 1, 3 and 1 s | 0, 5 and 12 s or more |
+| Starved workers, and a burst | 6 and 4 s | 4 and 2 s |
+| With 48 workers, on another machine: dips | 0 to 2 s | 0 to 18 s |
+| The same: starved workers, and a burst | 6 to 9 s, and 8 to 11 s | 7 and 16 s |
+
+Single runs vary by as much: 4a45bba took 12 s after the stores' dip and 5 s after the workers'. 7a986ac missed the limit after 4 of 12 shortages at 1.5×, after 10 of 12 at 1.25×, and in 5 of the 10 recoveries of
+`bench/run congestion`. At 1.25×, waits never settled in the 209 s after the first long dip. Refusals were slow too, in all 7 shortages that had any: 2.3 to 9.3 s at p90, against a limit of 1 s. In the workers' dip at 1.5×,
+early refusals stopped after about 9 s, and the rest came at the deadline. With 48 workers, a request took 8,700 bytes, up from 6,600.
+
+### Why the long runs are needed
+
+The faults that a step aims at show within minutes of the change that causes them. Those that take two faults at once do not. The two findings of `heal-router-late` first came in one or two of a long run's 250 faults.
+The step was written afterwards, showed the late refusal six times in six, and held twice after the fixes, in 32,045 requests.
+
+No long run passed between 674b11b and 4998ff3, and five of eleven modes failed at 7a986ac. Of 12 runs before 674b11b, with 360,000 to 530,000 requests each, four failed on faults of the product, three on wrong checks
 and one on a starved harness. None of the 12 gave a wrong answer or a block across tenants. Their narrowest margins were service after a flood or a router's pause
 (95.0 to 95.3%, against 95%) and a wait of 9.75 s, since a token that a `stop` string holds back can add 0.65 s to the deadline.
 
-## The last check of 7a986ac
+## Showing that each step can fail
 
-A model that wrote none of the product or the harness ran eleven modes, once each, on machines of their own. The figures are on the pages for
-[faults](../docs/benchmarks/faults.md#results) and [congestion](../docs/benchmarks/congestion.md). Six runs held and five did not. The records of [the door](door.md#why-recovery-was-slow) and of [failover](failover.md#a-cold-prompt-that-is-refused-while-the-fleet-has-room) say what was then changed.
-`--profile full` was not run. With a machine for each run, no wait passed 9.46 s, where 4998ff3's shared machine had given 15 over the limit.
+A step that has never failed may be testing nothing. So new steps were also run on the release before them, most of whose faults were known.
 
-| Finding | How often | What the record shows |
-|---|---|---|
-| A stream with `stop` strings gets a 200 and then an error, with no text | 4 in 1,796,965 | The first token came just before the deadline and was held back. Only a delivered token restarts the deadline or gives the priority of an accepted answer, so the error came 0.09 to 0.98 s after the 200. In the three cases that were counted, the router had accepted 216 to 1,029 later requests. Two of the four routers had just been cut off, and two had not |
-| A router sheds for 11 s after all workers wake | After the only such pause in the mixed runs | The other routers stopped refusing after 5.6 and 6.3 s. This one refused 742 requests, 112 of them a second tenant's. One worker had frozen again, and the load was about 77% of the ceiling. Why it stayed in overload is not known |
-| A cut-off router answers 429 | 33 of 52,723 refusals by cut-off routers in the mixed runs | 32 were that router's shedding, in the first 0.5 s of a partition. One was a request's deadline, 0.5 s into the fourth cut of a flapping link. A router takes half a second to know that it is cut off, and the check allows it none while there is room |
-| A prompt of 45,000 tokens is refused after its worker's death | 1 of 6 in `long-prompts` | I had put that step straight after `long-pause-router`, so the fleet was probably still draining 13 s of a router's traffic. The record cannot show whether a worker had room. I did not run it again in another order |
-| Recovery on tight links is slow | 4 of 12 shortages at 1.5×, 10 of 12 at 1.25× | Little is refused afterwards, and waits fall slowly. At 1.25× they never settled in the 209 s after the first long dip, as further shortages came. `bench/run congestion` missed the limit in 5 of its 10 recoveries |
-| Refusals in a lasting shortage are slow | 7 of the 7 shortages that had any | 2.3 to 9.3 s at p90, against 1 s. In the workers' dip at 1.5×, early refusals stopped after about 9 s, and the rest came at the deadline |
+### Room and storage, on 4998ff3
 
-**The check has a blind spot for the first of these.** It flagged one of the four, as an error with no cause. `check_precedence` counts a stall from the 200 and allows 3 s, and
-`check_ending` excuses any error within 10 s of a shortage or a bad link. I found the others by listing every error that came within 3 s of a stream's last sign of life.
-A stream that has had no text should be dated from when it was sent.
-
-**Waiting at the door made recovery slower.** On the same machines with `--congested 1.5`, 4998ff3 recovered from dips of 20 s at the routers, stores and workers in 1, 3 and 1 s,
-from starved workers in 6 s and from the burst in 4 s. 7a986ac took 0, 5 and 12 s or more, and then 4 and 2 s. [The door's record](door.md) has the trade. Its runs of 4a45bba took 12 s at the stores and 5 s at the
-workers, so single runs vary by that much. With 48 workers, the earlier figures were 0 to 2 s after dips, 6 to 9 s after starved workers and 8 to 11 s after a burst. They are now 0 to 18, 7 and 16 s,
-though on another machine. A request there now takes 8,700 bytes and not 6,600.
-
-These come from earlier runs by the model that led the work, whose records I did not see. On 7a986ac, after a router's pause of 13 s at 80% load, another router shed requests for a second or two in 3 runs of 8.
-My one such pause did not show that. Once a stream on the woken router ended in an error with no cause, which may be the first finding above. On an earlier commit, one resumed Responses stream
-waited 10.07 s on a cut-off router. That did not recur.
-
-## What the faults of room and storage show on 4998ff3
-
-Each was run on 4998ff3 to see that it can fail, with 8 workers unless it says otherwise.
+These had 8 workers unless the row says otherwise.
 
 | Step | 4998ff3 |
 |---|---|
@@ -171,7 +194,7 @@ Two of these showed nothing at first. `start-short-of-files` stopped its store w
 In `burst-after-blackout` I blamed the pause's length, but 12 s did no more than 6. The clients had resumed their streams as the workers woke, which probably taught them their pace again.
 With clients that give up during the pause, it fails.
 
-## What the faults of shortage show on 674b11b
+### Shortage, on 674b11b
 
 | Step | 674b11b |
 |---|---|
@@ -195,8 +218,18 @@ The likeliest is that each router raised its overload alarm from its own traffic
 
 ## Checks that were wrong, and excuses that were
 
-A check that is wrong must be replaced by one as strict, which someone who did not write it then reads. Up to 4998ff3 that was not always done. Some replacements had a second reader,
-who tightened or turned down several, but others had none and no list says which. Two of them **weakened a check so that the product passed**, and stood in 4998ff3:
+The rule is that a wrong check is replaced by one as strict, which someone who did not write it then reads. **That has not always been done.**
+
+| Changes to the checks | Second reader |
+|---|---|
+| Up to 4998ff3 | Some had one, who tightened or turned down several. Others had none, and no list says which |
+| From 4998ff3 to f47d342 | All had one, a model that wrote none of them |
+| The worker's torture test in 74419b3, and the test of a notice in ee3b686 | Both had one |
+| a9037bc, 1e34334 and 4543e21 | None is recorded |
+
+### Checks that were weakened
+
+Two changes **weakened a check so that the product passed**, and stood in 4998ff3:
 
 | Commit | What it allowed | The wrong guess | In fact |
 |---|---|---|---|
@@ -205,18 +238,16 @@ who tightened or turned down several, but others had none and no list says which
 
 ac9299f restored both, and a cut-off router's status now has a check of its own. In both cases the check had passed until the product changed, which should have put the suspicion on the product.
 
-Every change to the harness and its tests from 4998ff3 to b4536cc has had a second reader, a model that wrote none of them. It found those two restorations, the wider check of precedence,
-the counting of a router's short pause, the checks of room and the longer run at least as strict as before. Two other changes were looser, and f47d342 undid them.
-The short run ended with its traffic off and its stores just restarted, so the last checks had no job to find and searched fresh metrics for secrets. And the test of `check_waking` had lost two cases.
-That commit is the reader's own, and has since had a second reader too. So has the change to `core/src/worker/torture.rs` in 74419b3, which the model that led the work read.
-From f47d342 to 7a986ac the harness gained only the flag `--routers` and a mutant's new target, and no check changed. `five-hogs` and `wait-longer` ask for more than the contract, which would allow a refusal once their load had lasted for 2 s.
+The second reader found those two restorations, the wider check of precedence, the counting of a router's short pause, the checks of room and the longer run at least as strict as before.
+Two other changes were looser, and f47d342 undid them. The short run had ended with its traffic off and its stores just restarted, so the last checks had no job to find and searched fresh metrics for secrets. And the test of `check_waking` had lost two cases.
 
-Twice more a test failed, and only once was it the test's fault.
+The same mistake was made once more. A notice was lost when its HTTP/2 client closed before a write. I took that for a race in the test, and changed the test in ee3b686. The second reader showed that the product was wrong, and fe76ef5 restored the test and fixed the product.
 
-- A notice was lost when its HTTP/2 client closed before a write. I took that for a race in the test, and changed the test in ee3b686. A second reader showed that the product was wrong, and fe76ef5 restored the test and fixed the product.
-- The test of a router that restarts beside a hindered worker found no sample that was owed credit, in 1 run of 36. The record showed that every marker lay on the hindered worker or had been evicted. The step now keeps one on a healthy worker.
+Two steps go the other way. `five-hogs` and `wait-longer` ask for more than the promises do, which would allow a refusal once their load had lasted for 2 s.
 
-The other changes up to 4998ff3 follow. Small made-up records in `tests/test_faults.py` lie on both sides of most excuses.
+### Other changed checks
+
+Small made-up records in `tests/test_faults.py` lie on both sides of most excuses. The last two rows are from after 4998ff3.
 
 | The check said | In fact | Outcome |
 |---|---|---|
@@ -235,6 +266,8 @@ The other changes up to 4998ff3 follow. Small made-up records in `tests/test_fau
 | A store might take over 8 s to stop | It may now hand its blocks over first | Raising the limit to 28 s was **turned down**. It takes about 1 s |
 | A limit was exceeded after two routers died in turn | Each one's own usage may be forgotten | One router dies |
 | A worker had ended by itself, with SIGHUP | The shell that began the run had exited while a node was frozen, and the kernel then hangs up on the whole group. It explains one router's earlier death too | Each node has a session of its own |
+| A restarted router beside a hindered worker owed no sample any credit, in 1 run of 36 | Every marker lay on the hindered worker or had been evicted, so there was nothing to judge | The step keeps one on a healthy worker (1e34334) |
+| The fleet had not recovered by the last second of a shortage's watch | Those requests were still waiting when the next shortage began | Only the part of a wait before the next shortage counts, also if it ends in a refusal (4543e21). This excuses more than before |
 
 The store's test of damaged heads was also changed after it failed. With a catalog of 200 blocks a run's own ancestors can fill it,
 and with 10,000 the old demand held for 30,000 cases. The test uses both sizes.
@@ -274,8 +307,8 @@ took a core and a half and fell below their pace. Built like the product, 16 of 
 ### Runs that shared a machine
 
 Three long runs had 204 waits of 10 to 24 s, and the bridged one 154 refusals, all in the same minute. They were large prompts at first, so I guessed
-at a wait for tokens outside the deadline. But the runs shared only the machine, whose kernel had logged "TCP: out of memory": I was running the unread streams of
-`bench/run fairness` against 674b11b, which buffers them without limit. Run that trial alone.
+at a wait for tokens outside the deadline. But the runs shared only the machine, whose kernel had logged "TCP: out of memory": the unread streams of
+`bench/run fairness` were running against 674b11b, which buffers them without limit. Run that trial alone.
 
 The long runs after 674b11b had a load average of 30 to 120 on 32 cores, and in the last four the clients fell up to 2 s behind. `bench/run fairness` in those minutes, with its own
 clients 65 to 754 ms late at p99, missed six of its thirteen trials and refused up to 75 of the quiet tenant's 805 requests. On a quiet machine all thirteen were met.

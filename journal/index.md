@@ -79,7 +79,7 @@ first block is never beyond a hole, and uses its whole short hash, so tenants ar
 half, `fleet-95` went from 1.52 to 0.97 GB.
 
 The 48 bits later became 40, which is all that events now carry, to make [reports smaller](congestion.md#bytes-and-packets). Where 100,000 prompts
-part ways, one new prompt in ten million gets a block of false credit. The index's benchmark has not been run since.
+part ways, one new prompt in ten million gets a block of false credit. The index also came to read ahead what each batch of events will touch (140f85f). Its benchmark has not been run since either change.
 
 ## Conversations
 

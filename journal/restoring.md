@@ -113,6 +113,63 @@ the two gains above.
 | Four relays of twelve named, not three of eight | 11.0% |
 | Sixteen named, however busy | 10.9% |
 
+## What the designs gave on real processes
+
+These are 24 workers on the recorded conversations, with [the benchmark's method](../docs/benchmarks/agents.md#method). 4998ff3 held 184 sessions a worker, which is 1.5 to 1.6 times
+as many as 674b11b, and about 1.55 times with answers paced at 50 tokens/s. 674b11b's late turns on three seeds were:
+
+| Answers | Sessions | Late turns, in bold where the run was sustained |
+|---|--:|---|
+| At once | 115 | **9.5%**, **9.8%**, **9.2%** |
+| | 123 | **9.7%**, 10.5%, 11.3% |
+| 50 tokens/s | 112 | **8.4%**, **8.5%**, 10.3% |
+| | 120 | 10.5%, **10.0%**, no result |
+
+With each version near its limit, the largest contexts waited no longer than before. Those of 32K to 64K tokens waited longer at p90, since they are evicted sooner.
+
+| | 674b11b, 115 sessions | 4998ff3, 184 sessions |
+|---|--:|--:|
+| Requests/s, and share of the ceiling | 21 to 22, 20% | 34 to 35, 33% |
+| First token at p50 | 59 to 61 ms | 84 to 87 ms |
+| First token at p99, which is mostly cold prompts' compute | 4.4 to 5.6 s | 5.6 to 6.1 s |
+| The worst tenant's p99 | 7.7 to 10.3 s | 7.8 to 9.2 s |
+| Extra wait at p99 | 1.9 s | 1.6 to 1.7 s |
+| Mean tokens from fast memory, peers and relays, the store, and compute | 84,500 / 1,300 / 9,000 / 3,400 | 73,400 / 13,400 / 6,300 / 4,700 |
+
+| Extra wait in seconds, by prompt size | 674b11b, p90 | p99 | 4998ff3, p90 | p99 |
+|---|--:|--:|--:|--:|
+| Up to 32K tokens | 0.12 to 0.18 | 0.38 to 0.44 | 0.17 to 0.18 | 0.37 to 0.65 |
+| 64K | 0.17 to 0.24 | 0.72 to 0.76 | 0.40 | 0.45 to 0.54 |
+| 96K | 0.22 to 0.46 | 1.14 to 1.18 | 0.44 | 0.94 to 1.00 |
+| 128K | 0.64 to 1.11 | 1.58 to 1.61 | 0.63 to 0.68 | 1.52 to 1.67 |
+| 160K | 1.64 to 1.68 | 2.02 to 2.03 | 0.94 to 1.00 | 1.98 to 2.08 |
+| 256K | 0.82 to 1.84 | 3.25 to 3.28 | 1.33 to 1.63 | 2.35 to 2.47 |
+
+One search on each working set gave 140/s against 162/s on `working-set`, and 65/s against 71/s on `returning`: gains of 1.16 and 1.09. At its higher rate, `working-set`'s extra wait at p99 was 2.4 s, against 0.8 s.
+
+Keeping to a real model's order then cost nothing. Each of three new seeds ran once with each design, in turn, alone on an 8-core virtual machine.
+
+| 184 sessions a worker | 4998ff3 | Onwards from the prefix |
+|---|--:|--:|
+| Runs sustained | 3 | 3 |
+| Requests/s, and share of the ceiling | 34, 34% | 34, 34% |
+| First token at p50 | 78 to 80 ms | 77 to 80 ms |
+| Extra wait at p90 | 470 to 489 ms | 470 to 480 ms |
+| Extra wait at p99 | 1.54 to 1.63 s | 1.37 s |
+| The worst tenant's p99 | 8.1 to 9.5 s | 7.7 to 9.3 s |
+| Mean tokens from fast memory, peers and relays, the store, and compute | 74,200 / 13,500 / 5,700 / 4,700 | 74,100 / 15,000 / 4,300 / 4,700 |
+
+The simulator agreed, on five new seeds. Its cells give the mean share of late turns, and the runs that were sustained.
+
+| Traffic | 4998ff3 | Onwards from the prefix |
+|---|--:|--:|
+| Agents, 192 sessions a worker | 10.1%, 2 | 9.9%, 3 |
+| Agents, 200 sessions | 10.8%, none | 10.6%, none |
+| `working-set` at 165/s | 7.4%, 4 | 6.8%, 5 |
+| `returning` at 77/s | 8.6%, 5 | 7.8%, 5 |
+
+The extra wait at p99 is 1.6 s against 1.8 s at 192 sessions, and 2.65 s against 2.4 s on `working-set`.
+
 ## Why not twice the sessions
 
 At 185 sessions, about 7 points of the 10 are turns that lack more than the link can carry in time. Most

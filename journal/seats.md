@@ -35,7 +35,7 @@ These are simulated on 24 workers, as medians of six seeds.
 | Hot prefix at 98%: minutes held, and tokens copied a request | 6; 225 | 6; 422 |
 
 The crowd's gain comes from sending a turn to the worker at which its session's last turn is queued. Without that, those refusals were 2,455 and 1,164.
-A weight of 3 gives at least 2.6 times the service again.
+A weight of 3 gives at least 2.6 times the service again. Endless answers on one prefix pin 91% of the fleet's memory before the first refusal, against 92% at 4998ff3, and just as evenly.
 
 ## Terms that seem to do nothing
 

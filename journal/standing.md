@@ -55,10 +55,10 @@ It costs about 15% more copying on agents' traffic.
 I assumed that engines could take every term of the stand-ins' score. With the two that make way for long jobs, sessions left engines that cannot copy, and 85% of requests were answered after a flood.
 Without them it was 99%, as at 4998ff3, so they apply to stand-ins only. The price of eviction changed nothing that I could measure, and is gone.
 
-## What the last runs showed
+## What was left open
 
-The gap on engines is still open: beside fifty tenants that fill the seats, the quiet one lost 47 to 58%. `is_heavy` weighs requests by their age, waiting included, so a tenant
-that waits becomes heavy and then waits longer. Counting age from the first token is the next thing to try.
+The gap on engines remained: beside fifty tenants that fill the seats, the quiet one lost 47 to 58%. `is_heavy` weighed requests by their age, waiting included, so a tenant
+that waited became heavy and then waited longer. [Seats](seats.md) have since been counted from the first token.
 
 Beside one flood, the quiet tenant's p90 went from 8 to 41 ms to 11 to 83 ms. With a context of 97,000 tokens its median is 41 to 46 ms beside most floods and 12 ms beside huge prompts.
 So round a figure suggests a timer rather than a queue, and I have not looked for it.

@@ -35,9 +35,9 @@ So we wrote the log, in about 350 lines beside its writer. SQLite stays in the b
 - **A purge overwrites in place.** Emptying every segment that held the tenant would need no new code, but tenants are mixed in all segments, so each removal would rewrite the whole store.
 - **Old folders are converted by copying.** Serving from the old database until it emptied would need the same free disk, and a second read path for good. A real folder of 1.8 million blocks took 0.7 s, and came through 32 kills at random moments with every block.
 
-It costs 15 to 20% more disk than SQLite did, and about 45 bytes more memory a run.
+The log takes 15 to 20% more disk than SQLite did, and at first took about 45 bytes more memory a run.
 
-These are single runs of `bench/run store --quick`, with 3 million blocks, on a busy machine. Each cell is the light / the full profile.
+These are single runs of `bench/run store --quick`, with 3 million blocks, on a busy machine, from when the log was new. Each cell is the light / the full profile. Memory [has since fallen](store-deletion.md#memory-with-short-prompts), and [the benchmark page](../docs/benchmarks/store.md) has the current figures.
 
 | | SQLite (674b11b) | The log |
 |---|---|---|
@@ -56,14 +56,16 @@ A worker's link carries at most 4,700 blocks a second from the store. So 200 wor
 
 - **Runs are found by their parent and first key, and by their last key.** Keys are chained, so the key after the last match names the child. 50,000 prompts that part at one block cost a lookup no more than two do.
 - **Four bytes for each later block.** Two would mismatch once in 65,536 partings, which is many times a minute in a fleet. A false match costs a failed check at the worker, never a wrong answer.
-- **A use touches the leaf and then its ancestors**, so the next victim is a leaf, with no counts to keep. A run is evicted whole.
+- **A use touches the leaf and then its ancestors**, so the next victim is a leaf, with no counts to keep. A run is evicted whole. [Tenants' shares and reuse](store-eviction.md) decide whose run goes.
 - **Uses are not written to disk**, as that would turn every read into a write.
 
 ## Fewer bytes on the wire
 
 Of 5,800 bytes a request, 3,580 were keys and framing: each chunk's keys went in a read, an offer, a write and another offer at eviction. Now keys are cut to eight bytes, a credited or evicted chunk is named by its last block alone, and a job's new blocks are written unasked. That leaves 1,020. Four-byte keys would mismatch once in 86,000 lookups where 50,000 prompts part.
 
-Packets fell only from 12.0 to 8.5. About half of the rest were the read that each request made for its uncredited tail, which nearly always misses. That read is how partial chunks are found, and how a router with no index loses no hits. Short tails skipped it for a while (33e9ee6). Computing them blindly [caused refusals near the fleet's limit](scheduler.md), so c291517 took that rule out, and every tail is asked for.
+Packets fell only from 12.0 to 8.5. About half of the rest were the read that each request made for its uncredited tail, which nearly always misses. That read is how partial chunks are found, and how a router with no index loses no hits.
+
+We tried computing short tails without asking (33e9ee6). That [caused refusals near the fleet's limit](scheduler.md), so c291517 took the rule out. Today a worker asks for every tail, whatever its length, unless the store has lately taken longer to answer than computing would. That exception came from [slow stores delaying every request](door.md#why-recovery-was-slow).
 
 ## Failure
 

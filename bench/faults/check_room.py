@@ -1,4 +1,4 @@
-"""Refusals that the contract rules out, whatever faults are near."""
+"""Refusals that the promises rule out, whatever faults are near."""
 
 from collections import Counter
 

@@ -27,7 +27,7 @@ BATCHING = {
 # they need twice the arithmetic, or even an idle one would break the limits.
 DOUBLED = ["--tokens-per-s=38600", "--attention-ns=0.485"]
 BATCHING |= {f"{form}-2x": flags + DOUBLED for form, flags in BATCHING.items()}
-# These move blocks at the contract's paces: through their bridges, or else to and from the stores.
+# These move blocks at a stand-in's paces: through their bridges, or else to and from the stores.
 BATCHING |= {f"{form}-store": flags for form, flags in BATCHING.items()}
 # An engine's block takes a file of its own, and so far more of a store than these few bytes need.
 ENGINE_STORE_BYTES = 8 << 30

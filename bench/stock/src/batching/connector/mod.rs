@@ -1,7 +1,7 @@
 //! Loading and saving blocks, where vLLM calls its KV connector.
 //!
 //! What moves is the stand-in model's own blocks, so a wrong byte gives a wrong answer. The
-//! contract's paces stand for the whole move, and copies within the machine take no time.
+//! stand-in's paces stand for the whole move, and copies within the machine take no time.
 
 mod bridge;
 mod store;
