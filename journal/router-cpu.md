@@ -61,3 +61,42 @@ reports and probes. Longer slices would delay the hits behind them, and were not
 
 New text is the largest part of a chat: a fifth goes to the tokeniser, on prompts that the router has not seen. Sending a tenant's requests to
 fewer routers would cut that, the key chain and the memo's inserts together.
+
+## The roofline at 2,400 workers
+
+Twelve cores at 40,000 requests a second are 300 µs for each, events included. A request took 660 to 760 µs on the request threads, and events 100 to 160 more.
+The floor below is worked out from this journal's timings of each step alone, and from about 10 µs for a system call that reaches a virtual network. The last column is one router's profile at 73,000 a second, scaled to 660 µs.
+
+| µs a request | Floor | Measured |
+|---|--:|--:|
+| The kernel: 180 KB in, four messages out, three in, wakings and interrupts | 110 | 165 |
+| Copying the body, and naming its pages | 25 | 35 |
+| The memo's look-ups, inserts and keys | 15 | 80 |
+| Reading ids and chaining keys, for the quarter or so that this router has not seen | 55 | 85 |
+| Answering other routers, and the index | 10 | 35 |
+| HTTP, routing, accounts, the runtime and the allocator | 30 | 260 |
+| All | 245 | 660 |
+
+**So the floor and the events together already pass the target**, while requests go to routers at random. The same request takes 260 to 320 µs on two cores of a quiet machine with 80 workers, and 510 with 8 routers and 2,400 small workers.
+No function has over 7%. We read the rest as cache and TLB misses: a request touches 400 KB of a 4 GB heap, on a core that was asleep.
+
+Each change below was switched on in turn for 2 s at a time, inside six running routers at 1,660 requests a second each, so all shared the machines' moods. Each row has 36 to 48 router-seconds.
+Rows that cannot affect a column show its noise, which is about 2% and 5%.
+
+| Thousandths of a core | Request threads | Event threads | Kept |
+|---|--:|--:|---|
+| As it was | 847 | 270 | |
+| No runner for a thread that is already awake | 840 | 255 | |
+| That, with five times the runners' patience and turn | 808 | 270 | No: 4% for longer waits |
+| A nap of 200 µs before a request thread sleeps | 866 | 269 | |
+| New ids dropped once they are keyed, so that no buffer grows | 836 | 258 | |
+| A read buffer of 256 KiB | 852 | 255 | |
+| No ping for a link that has had none for 2 s | 819 | 257 | No: routers would not see one slow link |
+| Event threads never give way | 841 | 229 | No: it protects requests' tail |
+| Event threads nap four times as long | 827 | 219 | For the index, which had 121 and now 92 |
+
+Side by side on one machine, no tidying of each thread's heap gained nothing either (508 against 495 µs), nor did one thread (261 and 273 against 255 and 304, in turn).
+We had expected wakings and the read buffer to be worth a fifth between them.
+
+Halving the routers took 40,000 a second from 36.7 cores to 30.8. What could reach the target is sending each tenant to the routers that follow its partition. That removes the question and most of the unseen ids,
+and divides the memo by eight. It needs a load balancer that hashes keys as routers do, and we did not build it.

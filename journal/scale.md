@@ -66,7 +66,8 @@ None of them is shown to be the cause of that collapse.
 
 ## 2,400 workers, with one door and a divided index
 
-The last series is on [the benchmark page](../docs/benchmarks/scale.md). These came before it on the same machines, with no link-time optimisation.
+7a986ac held 73,000 a second for 60 s on 30 workers' machines, with extra wait of 0.48 s at p90. It refused 90 requests in the freeze, and answered 74,000 a second in the overload, with a
+median first token of 4.3 s and 7.9 GB in a router. At 40,000 it took 38.3 cores, 14,600 bytes and 35.6 packets. These came before that last series on the same machines, with no link-time optimisation.
 Each is a single step of 60 s. Rows marked † are from the routers' counters, and their answers' checks were not collected.
 
 | Build | Offered | Result |
@@ -99,11 +100,36 @@ Thousands of retransmissions a second on the slow routers were tail-loss probes,
 - In the overload, 282,000 attempts reached their deadline at a worker, while the door shed only 32,000 requests. A router held about 1,200 requests of its 8,192.
   We think that the rest queued for the CPU of the slowest workers' machines, which no worker's load shows and the median ping does not see. The freeze's 90 refusals were late in the same way.
 - 236,000 were refused as too late to tokenise. A prompt with new text keeps one of a few turns while it yields between steps, so a long run queue makes each turn long.
-  Letting it work for a share of the time that it waited should help, and was not tried.
+  Letting it work for a share of the time that it waited [did not help](router-overload.md).
 - A request costs a router 0.7 CPU-ms here. The profile is flat, with a third of it in the kernel.
 
 **The warm-up** took 216 s when one generator had to top up the emptiest workers, and its fillers pushed the warmed sessions out to the stores.
-Slowing each worker once it was full sent the fillers to the others, and took 62 s. The last series did that from outside, and `quillpath load` does not do it yet.
+Slowing each worker once it was full sent the fillers to the others, and took 62 s. `quillpath load` now does that, and takes 46 s.
+It also no longer tops up before the sessions when there are many generators, since those fillers evict the others' sessions. In a smaller trial one generator had taken 218 s, and the others 45.
+
+## Three runs of 180 s
+
+The results are on [the benchmark page](../docs/benchmarks/scale.md). Extra wait at p90 fell from 0.48 s to 0.18. We had two more workers' machines, a fifth fewer packets and
+[a line for routers that lack CPU](router-overload.md), so we cannot say which did it. The two series also ran on different machines. This build had frame pointers.
+
+**Our own mistakes spoiled two steps.** The first began when the warm-up had been sent but not yet checked. And every generator was still making later steps during the first two, which took a core
+beside each router. Making 52 million requests takes from 4 to over 7 minutes, since each generator follows them all. We did not run the faults again.
+
+**What tips a router's machine.** In each spell of refusals the kernel's share went from under 3 cores to over 5, while the router's own fell. Most began with a rise in open requests, and 20,000 to 60,000 page faults a second in the
+router alone. These machines give free pages back to their host, so we think that fresh memory for bodies, sockets and the generator is what costs. Once the kernel's share rose for a second with no such faults, so that is not all of it.
+
+**The overload got worse**, from 74,000 answers a second to 60,000, and it was still at 48,000 when it ended. The door's rules, the line and the machines had all changed.
+
+| Refused as | Requests | What we saw |
+|---|--:|---|
+| `congestion` | 1,146,000 | From 15 s on. Routers answered between 29% and 90% of their share, as their windows shut or did not |
+| `tokenising` | 317,000 | Mostly in the first 20 s, on the slowest routers' machines |
+| `over_share` | 148,000 | The only kind that a fleet with spare CPU should show |
+
+The workers' machines were at their limit. 65,000 jobs fell silent, 140,000 were handed back, and some routers lacked credit for 17% of the workers. Copies from peers rose from 330 tokens a request to 820.
+A refused turn also leaves its tokens to the next, so an answer took 567 computed tokens and not 445, which alone lowers the ceiling to 63,500. The next thing to try is to shed whole sessions, or new ones first.
+
+**Left open.** A starting router reads and holds all that it is sent, 2 GB in 3 s here, and then has that backlog, its snapshots and an empty memo at once. It could keep its client port closed until it is ready.
 
 ## The plan for 10,000 and 25,000 workers
 

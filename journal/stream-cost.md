@@ -143,3 +143,22 @@ hand-backs rose from 1,488 to 16,546. These are single runs of 240 workers and 1
 | 400 | 4 | 2 | 9,033 | 334 | 1.021 |
 
 We took 150 ms. We had expected misses to multiply reports tenfold, but the links' paces already hold that to about twice.
+
+## Half the reports from workers with time to spare
+
+Reports and probes, with their acknowledgements, were by our estimate half of all packets at 40,000 requests a second. A stale load costs little when the worker is likely to begin a job at once whatever it is sent.
+So such a worker of a large fleet reports every 500 ms. An echo can then be 1.25 s old, which still leaves one late echo room in its lease.
+
+These are single simulated runs of 240 workers and 24 routers, told that they were 2,400. Nothing was refused.
+
+| Share of the ceiling | Interval | Extra wait p90, p99, s | Setbacks | Peer and store tokens | Computed over never seen |
+|---|---|---|--:|---|--:|
+| 49% | 250 ms | 0.01, 0.12 | 2 | 156, 3 | 1.002 |
+| | By slack | 0.01, 0.12 | 1 | 203, 11 | 1.004 |
+| 90% | 250 ms | 0.09, 0.61 | 33 | 405, 13 | 1.006 |
+| | By slack | 0.10, 0.60 | 54 | 423, 18 | 1.007 |
+
+Switched on and off every 2 s under 8 real routers, it saved 8% of their packets and 9% of the reading thread. With 24 routers, packets for a request went from 35.6 to 28.7, and a router's events from 0.38 of a core to 0.26,
+the latter with [longer naps](router-cpu.md#the-roofline-at-2400-workers). Bytes hardly fell, perhaps because the extra copies take back what the reports save.
+
+An idle fleet of this size still sends 265,000 packets a second for its probes. Passing loads on through one router would save most of the remaining reports. We did not build it, since leases need the direct link anyway.
