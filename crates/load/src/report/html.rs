@@ -7,17 +7,27 @@ use plotters::prelude::*;
 
 use super::text::{percent, time, verdict};
 use super::{Moment, Report, StepReport, Waits};
-use crate::measure::{MINIMUM_RUN, Quantiles};
+use crate::measure::{MINIMUM_RUN, Quantiles, Summary};
 
 const SIZE: (u32, u32) = (900, 320);
 /// The logarithmic axis of waits, in milliseconds.
 const WAITS: Range<f64> = 1.0..30_000.0;
 const COLOURS: [RGBColor; 3] =
     [RGBColor(0, 114, 178), RGBColor(230, 159, 0), RGBColor(204, 51, 17)];
-/// The colour of a plot of shares, and the least percentage that its axis reaches.
-const REFUSED: (RGBColor, f64) = (COLOURS[2], 1.0);
-const OFFERED: (RGBColor, f64) = (RGBColor(90, 90, 90), 100.0);
+const REFUSED: Look = Look { label: "Refused, %", colour: COLOURS[2], least_top: 1.0 };
+/// A count and not a share, since one failure among millions of requests spoils a run.
+const FAILED: Look =
+    Look { label: "Failed or wrong", colour: RGBColor(136, 34, 136), least_top: 4.0 };
+const OFFERED: Look = Look { label: "Offered, %", colour: RGBColor(90, 90, 90), least_top: 100.0 };
 const FONT: (&str, u32) = ("sans-serif", 16);
+
+/// How one of the small plots is drawn.
+struct Look {
+    label: &'static str,
+    colour: RGBColor,
+    /// The axis reaches at least this far.
+    least_top: f64,
+}
 
 struct Point {
     x: f64,
@@ -42,11 +52,10 @@ impl Report {
             let points: Vec<_> = by_rate.iter().filter_map(point).collect();
             plot_waits(&points, rates.clone(), "Requests a second", label)
         };
-        let refused_at = |step: &&StepReport| {
-            (
-                step.summary.offer.rate,
-                step.summary.refused as f64 / step.summary.offer.requests.max(1) as f64,
-            )
+        let area_against_load = |value: fn(&Summary) -> f64, look| {
+            let point = |step: &&StepReport| (step.summary.offer.rate, value(&step.summary));
+            let points: Vec<_> = by_rate.iter().map(point).collect();
+            plot_area(&points, rates.clone(), "Requests a second", look)
         };
         let steps = self.steps.iter().map(|step| {
             let StepReport { summary, timeline, answered_waits, .. } = step;
@@ -55,9 +64,9 @@ impl Report {
             };
             let waits: Vec<_> = timeline.iter().filter_map(point).collect();
             let seconds = 0.0..span(timeline.iter().map(|m| m.second as f64)).end;
-            let over_time = |share: fn(&Moment) -> f64, label, look| {
-                let shares = timeline.iter().map(|m| (m.second as f64, share(m))).collect();
-                plot_shares(shares, seconds.clone(), ["Seconds", label], look)
+            let over_time = |value: fn(&Moment) -> f64, look| {
+                let points: Vec<_> = timeline.iter().map(|m| (m.second as f64, value(m))).collect();
+                plot_area(&points, seconds.clone(), "Seconds", look)
             };
             Ok(context! {
                 rate => format!("{:.1}", summary.offer.rate),
@@ -67,11 +76,13 @@ impl Report {
                     [first_token.p50, first_token.p99, extra_wait.p90, extra_wait.p99].map(time).to_vec()
                 }),
                 refused => summary.refused,
+                failed => summary.failed + summary.wrong,
                 verdict => verdict(summary),
                 is_main => self.main_step().is_some_and(|main| std::ptr::eq(main, step)),
                 over_time => plot_waits(&waits, seconds.clone(), "Seconds", "Extra wait, ms")?,
-                refusals => over_time(|m| m.refused as f64 / m.requests as f64, "Refused, %", REFUSED)?,
-                offered => over_time(|m| m.compute_share, "Offered, %", OFFERED)?,
+                refusals => over_time(|m| 100.0 * m.refused as f64 / m.requests as f64, REFUSED)?,
+                failures => over_time(|m| (m.unanswered - m.refused) as f64, FAILED)?,
+                offered => over_time(|m| 100.0 * m.compute_share, OFFERED)?,
             })
         });
         let page = context! {
@@ -81,8 +92,9 @@ impl Report {
             steps => steps.collect::<anyhow::Result<Vec<_>>>()?,
             first_token => against_load(|waits| waits.first_token, "First token, ms")?,
             extra_wait => against_load(|waits| waits.extra_wait, "Extra wait, ms")?,
-            refusals => plot_shares(by_rate.iter().map(refused_at).collect(), rates.clone(),
-                ["Requests a second", "Refused, %"], REFUSED)?,
+            refusals => area_against_load(
+                |it| 100.0 * it.refused as f64 / it.offer.requests.max(1) as f64, REFUSED)?,
+            failures => area_against_load(|it| (it.failed + it.wrong) as f64, FAILED)?,
         };
         Ok(Environment::new().render_named_str("report.html", include_str!("report.html"), page)?)
     }
@@ -123,16 +135,16 @@ fn plot_waits(
     Ok(svg)
 }
 
-fn plot_shares(
-    shares: Vec<(f64, f64)>,
+fn plot_area(
+    values: &[(f64, f64)],
     xs: Range<f64>,
-    [x_label, y_label]: [&str; 2],
-    (colour, least_top): (RGBColor, f64),
+    x_label: &str,
+    Look { label: y_label, colour, least_top }: Look,
 ) -> anyhow::Result<String> {
     let mut svg = String::new();
     {
         let area = SVGBackend::with_string(&mut svg, (SIZE.0, 200)).into_drawing_area();
-        let points = shares.iter().map(|&(x, share)| (x, 100.0 * share));
+        let points = values.iter().copied();
         let top = points.clone().map(|(_, y)| y).fold(least_top, f64::max);
         let mut chart = frame(&area).build_cartesian_2d(xs, 0.0..1.05 * top)?;
         (chart.configure_mesh().x_desc(x_label).y_desc(y_label).label_style(FONT))
@@ -141,7 +153,7 @@ fn plot_shares(
             .y_labels(5)
             .max_light_lines(0)
             .draw()?;
-        let dots = points.clone().filter(|_| shares.len() < 30);
+        let dots = points.clone().filter(|_| values.len() < 30);
         chart.draw_series(dots.map(|point| Circle::new(point, 4, colour.filled())))?;
         chart.draw_series(AreaSeries::new(points, 0.0, colour.mix(0.15)).border_style(colour))?;
     }

@@ -8,14 +8,21 @@ use crate::measure::Demand;
 
 /// A minute of ten requests a second, of which the first so many in each second are refused.
 fn minute(fast_tiers: FastTiers, tenant: &str, refused: u64) -> Report {
+    minute_of(fast_tiers, tenant, |number| (number % 10 < refused).then_some(Outcome::Refused))
+}
+
+/// The same minute, with every request answered unless `mishap` gives its number another outcome.
+fn minute_of(
+    fast_tiers: FastTiers,
+    tenant: &str,
+    mishap: impl Fn(u64) -> Option<Outcome>,
+) -> Report {
+    let answered = Outcome::Answered { first_token: Duration::from_millis(40), sources: None };
     let record = |number: u64| Record {
         at: Duration::from_millis(100 * number),
         tenant: Tenant::new(tenant),
         demand: Demand { prompt_tokens: 1000, never_seen: 150, store_reads: 0 },
-        outcome: match number % 10 < refused {
-            true => Outcome::Refused,
-            false => Outcome::Answered { first_token: Duration::from_millis(40), sources: None },
-        },
+        outcome: mishap(number).unwrap_or(answered),
     };
     let setup = Setup {
         traffic: "steady".into(),
@@ -51,6 +58,23 @@ fn under_overload_it_shows_refusals_and_the_waits_of_the_answered() {
     assert!(text.contains("answered only   p50 40 ms"), "{text}");
     assert_eq!(report.html().unwrap().matches("Refused, %").count(), 2);
     assert!(minute(FastTiers::Full, "a", 10).html().is_ok());
+}
+
+#[test]
+fn failures_and_wrong_answers_are_plotted_and_refusals_are_not_among_them() {
+    // The plots of failures, against load and over time.
+    let plots = |outcome| -> Vec<String> {
+        let report = minute_of(FastTiers::Full, "a", |number| (number == 305).then_some(outcome?));
+        let html = report.html().unwrap();
+        let plots =
+            html.split("<svg").skip(1).filter_map(|rest| Some(rest.split_once("</svg>")?.0));
+        plots.filter(|svg| svg.contains("Failed or wrong")).map(str::to_owned).collect()
+    };
+    let (clean, failed) = (plots(None), plots(Some(Outcome::Failed)));
+    assert_eq!(clean.len(), 2);
+    assert!(clean.iter().zip(&failed).all(|(clean, failed)| clean != failed), "one failure shows");
+    assert!(plots(Some(Outcome::Wrong)) == failed);
+    assert!(plots(Some(Outcome::Refused)) == clean);
 }
 
 #[test]
