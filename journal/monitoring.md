@@ -30,6 +30,12 @@ A store with nothing to hand over closed its links before that message was writt
 A pod's replacement has another name, so a lost node cannot count against health until it returns. It counts
 for an hour, and is listed for a day.
 
+A restarted router used to call the cluster healthy while its neighbour called it degraded, since it had never met the lost node.
+Summaries now name lost nodes. Sending the whole list would add about 500 KB to each summary after the loss of 2,400 workers,
+and sending it once to a newcomer would need acknowledgements. So each summary names the next 64 in turn. A router adopts only nodes
+that it has never met, so one that is cut off cannot mark another's live workers as lost. Entries expire by the date of the loss,
+or two routers would remind each other of it for ever.
+
 ## Ranking tenants
 
 The rank is a tenant's largest share of any one resource, as in dominant resource fairness. The table has a bound,
@@ -38,6 +44,14 @@ and drops its lightest entries at each sample. Refusing new entries, as before, 
 The wrong guess was that use would name a flood. In a staged one, with 30 connections of cold prompts on 8 workers,
 the flood ranked third, at 15% of compute against 31% and 22%. Fair queueing served it last, so it got little done
 while every queue held 3 s or more. A tenant's share now includes its queued work, which workers already report.
+
+The shares were at first decaying averages, and the cached share counted from the router's start. Under the labels "10 s" and
+"last minute" both misled: a tenant whose cache had just gone still showed its old hit rate. Each tenant now has one record for each second of the last
+minute in which it was active, at most 4 KB. Requests update only the current second, and the windows are summed outside their lock.
+
+Refusals fall on the largest tenants whatever caused the overload, so the verdict blamed one of them after a loss of cache.
+It now looks at why tokens are computed. A fall in the hit rate would not do, because a flood of cold prompts lowers that too.
+The threshold is 30% of compute spent on prefixes that had been cached, which is what fills a fleet that ran at the advised 0.7.
 
 ## Why tokens are computed
 
@@ -54,6 +68,10 @@ Two mistakes showed only against an outside truth.
   first. Credit now decides only for chunks that were seen before. The same run then showed 99.9% never seen.
 - With an engine whose template broke every prefix, all its misses were `held_elsewhere`. The prediction was taken from the
   head of the answer, but an unstreamed answer's head already has the engine's own counts. It now comes from the route.
+
+A third came from assuming that a store which returns has all its blocks. It lacks those that it had not synced and those that were
+served while it was away, and it may have a new disk. Their misses were called evictions. A crash now explains the misses of all chunks that were
+last served before it. With several stores this overstates the loss, since a sample does not say which store had the chunk.
 
 Breaks are exact positions and not a histogram. A system prompt ends at one position, and in editor traffic token 6,000
 stands out with 26 to 42% of what is computed, against 0.5% for the next.

@@ -4,8 +4,10 @@ import contextlib
 import os
 import shutil
 import signal
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from clients import KEYS, bearer, complete, prompt_of, quillpath
 from cluster import ROOT, eventually, request, up
@@ -56,6 +58,76 @@ def test_lost_nodes_stay_listed_and_stopped_ones_are_no_problem():
         assert "2 workers are lost: worker-1, worker-2." in asked.stdout
 
 
+def kill(node):
+    os.kill(node.pid, signal.SIGKILL)
+    eventually(lambda: not Path(f"/proc/{node.pid}").exists(), f"{node.name} to end")
+
+
+@contextlib.contextmanager
+def started_again(node):
+    with subprocess.Popen(node.argv) as process:
+        try:
+            yield
+        finally:
+            process.kill()
+
+
+def test_a_restarted_router_learns_of_the_nodes_that_were_lost_before():
+    with up(*LIGHT, "--routers", 3, "--workers", 2) as cluster:
+        witness, restarted = cluster["router-0"], cluster["router-1"]
+        await_states(witness, router_2="live", worker_1="live")
+        for name in ["router-2", "worker-1", "router-1"]:
+            kill(cluster[name])
+        await_states(witness, router_2="lost", worker_1="lost")
+        problems = ["1 router is lost: router-2.", "1 worker is lost: worker-1."]
+
+        def agrees():
+            with contextlib.suppress(ConnectionError):
+                return status(restarted)["health"] == {"level": "degraded", "problems": problems}
+
+        with started_again(restarted):
+            eventually(agrees, "the restarted router to agree")
+            assert status(restarted)["gone"] == status(witness)["gone"]
+            assert " of 2 workers live" in quillpath("status", "--admin", restarted.admin).stdout
+
+
+def test_a_store_that_crashed_is_blamed_for_its_misses_after_it_is_back():
+    with up("--profile", "light", "--workers", 1, "--stores", 1, tenants=KEYS) as cluster:
+        router, worker, store = cluster.routers[0], cluster.workers[0], cluster.stores[0]
+        prompt = prompt_of("crashed store", 4096)
+
+        def causes():
+            return status(router)["traffic"]["since_start"]["computed_tokens"]
+
+        await_states(router, store_0="live")
+        assert complete(router, prompt).status == 200
+        eventually(lambda: causes()["never_seen"] == 4096, "the first request to be counted")
+        # A write that is still under way would be made again when the store is back.
+        whole = {"node": store.name, "tier": "store", "from_block": 0, "to_block": 256}
+        eventually(lambda: whole in router.holders("acme", prompt), "the store to have it")
+        kill(store)
+        await_states(router, store_0="lost")
+        worker.call("/reset_prefix_cache", {})
+        shutil.rmtree(store.data)
+        with started_again(store):
+            await_states(router, store_0="live")
+            eventually(lambda: not router.holders("acme", prompt), "credit to end")
+            assert complete(router, prompt).status == 200
+            eventually(lambda: sum(causes().values()) == 8192, "the second request to be counted")
+            assert causes()["lost_with_node"] == 4096
+
+
+def test_a_key_finds_its_tenants_cache_without_a_tenants_file():
+    with up(*LIGHT, "--workers", 1) as cluster:
+        router, prompt = cluster.routers[0], prompt_of("keyed", 160)
+        assert complete(router, prompt).status == 200
+        eventually(lambda: router.holders(KEYS["acme"], prompt), "credit by the key")
+        name = router.call("/explain", {"tenant": KEYS["acme"], "prompt": prompt}).json()["tenant"]
+        assert name != KEYS["acme"]
+        eventually(lambda: router.holders(name, prompt), "credit by the name")
+        assert not router.holders("default", prompt)
+
+
 def test_one_router_explains_the_misses_of_prompts_that_another_served():
     with up(*LIGHT, "--routers", 2, "--workers", 2, tenants=KEYS) as cluster:
         first, second = cluster.routers
@@ -102,6 +174,7 @@ def test_a_flood_shows_in_the_verdict_the_tenants_and_what_a_prompt_would_meet()
             question = {"tenant": "acme", "prompt": prompt_of("more", 600)}
             return (
                 report["health"]["level"] == "outage"
+                and report["cluster"]["held"] == report["cluster"]["routers"][0]["held"] > 0
                 and report["cluster"]["tenants"][0]["name"] == "acme"
                 and report["cluster"]["models"][0]["saturation"] > 1
                 and "too busy" in (router.call("/explain", question).json()["refusal"] or "")

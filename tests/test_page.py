@@ -7,8 +7,8 @@ import shutil
 import signal
 
 import pytest
-from clients import KEYS, complete, prompt_of
-from cluster import eventually, up
+from clients import KEYS, bearer, complete, prompt_of
+from cluster import eventually, request, up
 from playwright.sync_api import expect, sync_playwright
 
 CHROMIUM = shutil.which("chromium") or shutil.which("google-chrome")
@@ -59,6 +59,104 @@ def test_it_shows_traffic_and_who_would_win_a_prompt(page, router):
     expect(page.locator("#verdict")).to_contain_text("held by 0 nodes")
     explain(page, "acme", "[-1]")
     expect(page.locator("#verdict")).to_contain_text("token id -1")
+
+
+LONG = " ".join(map(str, range(300)))
+ASKED = f'"messages": [{{"role": "user", "content": "{LONG}"}}], "max_tokens": 1'
+# A browser that wrote this out again would put "1" first and drop the ".0".
+SCHEMA = '{"type": "object", "properties": {"z": {"default": 1.0}, "1": {}}}'
+
+
+@pytest.mark.parametrize(
+    ("path", "fields", "kind"),
+    [
+        ("chat/completions", ASKED, "chat"),
+        ("messages", f'"system": "Be brief.", {ASKED}', "Messages"),
+        ("messages", f'"tools": [{{"name": "f", "input_schema": {SCHEMA}}}], {ASKED}', "Messages"),
+        ("responses", f'"instructions": "Be kind.", "input": "{LONG}"', "Responses"),
+    ],
+    ids=["chat", "system", "tools", "responses"],
+)
+def test_the_prompt_box_finds_a_body_of_any_api_by_a_tenants_key(page, cluster, path, fields, kind):
+    router, body = cluster.routers[0], f'{{"model": "stand-in", {fields}}}'
+    response = request(f"{router.url}/v1/{path}", body.encode(), bearer())
+    assert response.status == 200, response
+    worker, usage = response.headers["x-quillpath-worker"], response.json()["usage"]
+    tokens = usage.get("prompt_tokens") or (
+        usage["input_tokens"] + usage.get("cache_read_input_tokens", 0)
+    )
+    question = json.loads(body) | {"tenant": "acme"}
+    held = {"node": worker, "tier": "fast", "from_block": 0, "to_block": tokens // 16}
+    for node in [cluster[worker], router]:
+        eventually(
+            lambda it=node: held in it.call("/explain", question).json()["holders"], "credit"
+        )
+
+    page.goto(router.admin)
+
+    def is_shown():
+        # The box is not refreshed, and a busy machine may cost a worker its credit for a moment.
+        with page.expect_response("**/explain"):
+            explain(page, KEYS["acme"], body)
+        return f"{worker}fast, {tokens // 16} blocks" in page.text_content("#holders")
+
+    eventually(is_shown, "the box to show the holder")
+    expect(page.locator("#asked")).to_contain_text(f"Read as a {kind} request of the tenant acme,")
+
+
+def incident(router):
+    """A real status, changed to show an overload that followed a loss of cache."""
+    complete(router, prompt_of("page", 100))
+
+    def sampled():
+        status = router.call("/status").json()
+        return status["cluster"]["tenants"] and status
+
+    status = eventually(sampled, "a sample")
+    cluster = status["cluster"]
+
+    def tokens(fast):
+        return {"fast": fast, "peer": 0, "store": 0, "computed": 100 - fast}
+
+    cluster["recent"] |= {"prompt_tokens": tokens(25), "refusals": {"over_share": 5}}
+    cluster["history"] = [cluster["recent"] | {"prompt_tokens": tokens(n)} for n in (100, 50, 0)]
+    cluster |= {"held": 37, "cache_loss": {"share": 0.8, "cause": "lost_with_node"}}
+    counts = {"prompt_tokens": tokens(99), "recent_prompt_tokens": tokens(12)}
+    cluster["tenants"] = [cluster["tenants"][0] | counts | {"name": "a-long-name" * 6}]
+    status["gone"] = [status["nodes"][0] | {"name": "a-long-name" * 6, "state": "lost"}]
+    return status
+
+
+def test_it_plots_the_hit_rate_and_names_lost_cache_and_not_a_tenant(page, router):
+    status = incident(router)
+    page.route("**/status", lambda route: route.fulfill(json=status))
+    page.goto(router.admin)
+    expect(page.locator("#hits-figures")).to_contain_text("25%")
+    path = page.locator("#hits-chart path").get_attribute("d")
+    assert re.findall(r" ([\d.]+)h0", path) == ["8", "60", "112"]
+    expect(page.locator("#door-figures")).to_contain_text("37of them held")
+    expect(page.locator("#refusals")).to_contain_text("Lost cache: lost with node, 80%")
+    expect(page.locator("#refusals")).not_to_contain_text("Heaviest")
+    expect(page.locator("#tenants td[data-label=Cached]")).to_have_text("12%")
+
+
+@pytest.mark.parametrize("width", [320, 390, 768, 1024, 1366])
+def test_no_column_of_any_table_is_out_of_view(page, router, width):
+    status = incident(router)
+    page.route("**/status", lambda route: route.fulfill(json=status))
+    page.set_viewport_size({"width": width, "height": 740})
+    page.goto(router.admin)
+    page.get_by_text("Event streams").click()
+    scored = {"node": "a-long-name" * 6, "first_token_seconds": 0.1, "score": 1, "admits": True}
+    answer = router.call("/explain", {"tenant": "acme", "prompt": "hello"}).json()
+    answer["candidates"] = [scored | {"tokens": status["cluster"]["recent"]["prompt_tokens"]}]
+    page.route("**/explain", lambda route: route.fulfill(json=answer))
+    explain(page, "acme", "hello")
+    for table in ["routers", "trouble", "streams", "models", "tenants", "candidates"]:
+        expect(page.locator(f"#{table} td").last).to_be_visible()
+    hidden = "all => all.filter(it => it.scrollWidth > it.clientWidth).map(it => it.firstChild.id)"
+    assert page.locator(".scroll").evaluate_all(hidden) == []
+    assert page.evaluate("document.documentElement.scrollWidth") == width
 
 
 def test_2400_workers_fit_one_screen_and_names_stay_text(page, router):

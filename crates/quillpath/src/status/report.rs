@@ -78,16 +78,16 @@ fn parts<'a>(counts: impl Iterator<Item = (&'a str, u64)>) -> String {
 
 fn write_traffic(
     f: &mut Formatter<'_>,
-    Cluster { recent, in_flight, .. }: &Cluster,
+    Cluster { recent, in_flight, held, .. }: &Cluster,
 ) -> fmt::Result {
     let requests = recent.requests;
     let [answered, refused, failed, rejected] =
         [requests.answered, requests.refused(), requests.failed, requests.invalid]
             .map(|n| rate(n, recent));
-    let text = format!(
-        "{answered} answered, {refused} refused, {failed} failed, {rejected} rejected; {in_flight} open"
-    );
+    let text =
+        format!("{answered} answered, {refused} refused, {failed} failed, {rejected} rejected");
     line(f, "Requests/s", text)?;
+    line(f, "Open now", format!("{in_flight}, of which {held} are held at routers' doors"))?;
     if !recent.refusals.is_empty() {
         line(f, "Refused for", parts(recent.refusals.iter().map(|(cause, n)| (&**cause, *n))))?;
     }
@@ -96,7 +96,8 @@ fn write_traffic(
         line(f, "First token", format!("p50 {p50}, p90 {p90}, p99 {p99}"))?;
     }
     if recent.prompt_tokens.total() > 0 {
-        line(f, "Tokens", parts(recent.prompt_tokens.labelled()))?;
+        let tokens = &recent.prompt_tokens;
+        line(f, "Hit rate", format!("{} ({})", cached(tokens), parts(tokens.labelled())))?;
     }
     Ok(())
 }
@@ -137,13 +138,14 @@ fn write_routers(f: &mut Formatter<'_>, status: &Status) -> fmt::Result {
             router.workers.to_string(),
             rate(recent.requests.answered, recent),
             rate(recent.requests.refused(), recent),
+            router.held.to_string(),
             recent.first_token_seconds.map_or("-".into(), |wait| time(wait.p99)),
             cached(&recent.prompt_tokens),
         ]
     });
     write_table(
         f,
-        ["Router", "State", "Since", "Workers", "Answered/s", "Refused/s", "p99", "Cached"],
+        ["Router", "State", "Since", "Workers", "Answered/s", "Refused/s", "Held", "p99", "Cached"],
         rows,
     )
 }
@@ -193,12 +195,21 @@ fn write_tenants(f: &mut Formatter<'_>, cluster: &Cluster) -> fmt::Result {
             format!("{:.1}", tenant.refused_per_second),
             tenant.open_requests.to_string(),
             time(tenant.queued_seconds),
-            cached(&tenant.prompt_tokens),
+            cached(&tenant.recent_prompt_tokens),
         ]
     });
     write_table(
         f,
-        ["Tenant", "Now", "Last minute", "Requests/s", "Refused/s", "Open", "Queued", "Cached"],
+        [
+            "Tenant",
+            "Share",
+            "Share (60 s)",
+            "Requests/s",
+            "Refused/s",
+            "Open now",
+            "Queued now",
+            "Cached",
+        ],
         rows,
     )
 }

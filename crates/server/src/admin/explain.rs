@@ -47,28 +47,90 @@ impl Holding {
     }
 }
 
-/// The body of a request to `/explain`: that of a completion or chat request, with a `tenant`.
+/// The API whose request a body is taken for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Format {
+    Completions,
+    Chat,
+    Messages,
+    Responses,
+}
+
+/// The fields of a question that say whose it is and how to read it.
+#[derive(Deserialize)]
+struct Fields<'a> {
+    tenant: String,
+    api: Option<Format>,
+    #[serde(borrow)]
+    prompt: Option<&'a RawValue>,
+    messages: Option<IgnoredAny>,
+    system: Option<IgnoredAny>,
+    max_tokens: Option<IgnoredAny>,
+    input: Option<IgnoredAny>,
+}
+
+impl Fields<'_> {
+    /// The APIs that the body may be meant for, the likeliest first.
+    fn formats(&self) -> Vec<Format> {
+        match self {
+            Self { api: Some(format), .. } => vec![*format],
+            Self { messages: Some(_), system: Some(_), .. } => vec![Format::Messages],
+            // Both APIs take such a body, and may render it differently.
+            Self { messages: Some(_), max_tokens: Some(_), .. } => {
+                vec![Format::Chat, Format::Messages]
+            }
+            Self { messages: Some(_), .. } => vec![Format::Chat],
+            Self { input: Some(_), .. } => vec![Format::Responses],
+            _ => vec![Format::Completions],
+        }
+    }
+}
+
+/// The body of a request to `/explain`: that of a request for an answer, with a `tenant`.
 pub struct Question {
     pub namespace: Namespace,
+    pub format: Format,
     pub body: Body,
     /// The prompt, if it needs no tokeniser.
     ids: Option<Vec<u32>>,
 }
 
+/// An answer to a [`Question`].
+pub trait Explained: Serialize + Send + 'static {
+    fn holders(&self) -> &[Holding];
+}
+
+/// Answers for the reading of the body of which most is held, or else for the likeliest.
+fn answer_best<A: Explained>(
+    bytes: &Bytes,
+    answer: &impl Fn(Question) -> Result<A, Failure>,
+) -> Result<A, Failure> {
+    let fields: Fields = serde_json::from_slice(bytes).map_err(|error| {
+        // The API's own parser words a fault of syntax as clients know it.
+        let fault = Body::parse(Kind::Tokenize, bytes.clone()).err();
+        fault.map_or_else(|| Failure::bad_request(error), Failure::bad_request)
+    })?;
+    let depth = |answer: &Result<A, Failure>| {
+        answer.as_ref().ok().map(|it| it.holders().iter().map(|held| held.to_block).max())
+    };
+    (fields.formats().into_iter())
+        .map(|format| answer(Question::read(bytes, &fields, format)?))
+        .reduce(|best, other| if depth(&other) > depth(&best) { other } else { best })
+        .expect("every body has a format")
+}
+
 impl Question {
-    fn parse(bytes: Bytes) -> Result<Self, Failure> {
-        #[derive(Deserialize)]
-        struct Fields<'a> {
-            tenant: String,
-            #[serde(borrow)]
-            prompt: Option<&'a RawValue>,
-            messages: Option<IgnoredAny>,
-        }
-        let body = Body::parse(Kind::Tokenize, bytes.clone()).map_err(Failure::bad_request)?;
-        let fields: Fields = serde_json::from_slice(&bytes).map_err(Failure::bad_request)?;
-        let prompt = fields.prompt.filter(|_| fields.messages.is_none());
+    fn read(bytes: &Bytes, fields: &Fields<'_>, format: Format) -> Result<Self, Failure> {
+        let kind = match format {
+            Format::Completions | Format::Chat => Kind::Tokenize,
+            Format::Messages => Kind::CountTokens,
+            Format::Responses => Kind::Responses,
+        };
+        let body = Body::parse(kind, bytes.clone()).map_err(Failure::bad_request)?;
+        let prompt = fields.prompt.filter(|_| format == Format::Completions);
         let ids = prompt.and_then(|prompt| serde_json::from_str(prompt.get()).ok());
-        Ok(Self { namespace: Namespace::new(&fields.tenant, &body.cache_salt), body, ids })
+        Ok(Self { namespace: Namespace::new(&fields.tenant, &body.cache_salt), format, body, ids })
     }
 
     /// The prompt's tokens. `tokenizer` is called only for text.
@@ -89,7 +151,7 @@ impl Question {
 }
 
 /// Serves `answer` off the I/O threads: tokenising a long prompt would delay heartbeats.
-pub fn explain_with<A: Serialize + Send + 'static>(
+pub fn explain_with<A: Explained>(
     answer: impl Fn(Question) -> Result<A, Failure> + Send + Sync + 'static,
 ) -> MethodRouter {
     let (answer, turns) = (Arc::new(answer), Arc::new(Semaphore::new(MAX_QUESTIONS)));
@@ -101,11 +163,22 @@ pub fn explain_with<A: Serialize + Send + 'static>(
         let turn = turns.acquire_owned().await;
         let work = tokio::task::spawn_blocking(move || {
             let _turn = turn;
-            answer(Question::parse(bytes)?).map(Json)
+            answer_best(&bytes, &*answer).map(Json)
         });
         work.await.map_err(|error| Failure(StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))?
     };
     post(explain).layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+}
+
+#[derive(Serialize)]
+struct Holdings {
+    holders: Vec<Holding>,
+}
+
+impl Explained for Holdings {
+    fn holders(&self) -> &[Holding] {
+        &self.holders
+    }
 }
 
 /// The `/explain` of a worker or store. `holds` says which of a prompt's blocks it really has.
@@ -134,7 +207,7 @@ pub fn explain_route(
             question.namespace.tenant = tenant;
             holders.extend(holds(&question.keys(&spec, &tokens)));
         }
-        Ok(serde_json::json!({"holders": holders}))
+        Ok(Holdings { holders })
     };
     Router::new().route("/explain", explain_with(answer))
 }

@@ -24,7 +24,7 @@ use quillpath_core::Tenant;
 use tokio::sync::Semaphore;
 use tower_service::Service;
 
-pub use explain::{Holding, Question, Tier, explain_route, explain_with};
+pub use explain::{Explained, Format, Holding, Question, Tier, explain_route, explain_with};
 pub use guard::read_token;
 pub use scrape::{Scrape, on_scrape};
 

@@ -28,6 +28,9 @@ use crate::ledger::{SharedLedger, unix_time};
 use crate::state::StateFile;
 
 const ROSTER_FILE: &str = "tenants.json";
+/// Without a file, a tenant is named after so much of its key's hash, or has this name if it has none.
+const NAME_BYTES: usize = 8;
+const KEYLESS: &str = "default";
 /// How long a purge waits for a disk that hangs.
 const PURGE_READING: Duration = Duration::from_secs(1);
 
@@ -120,8 +123,8 @@ impl Tenants {
                 let name = listing.keys.get(&hash?)?;
                 return Some(self.ledger.get().tenant(name.clone(), &listing.tenants[name].keys));
             }
-            (None, Some(hash)) => hex::encode(&hash[..8]).into(),
-            (None, None) => "default".into(),
+            (None, Some(hash)) => hex::encode(&hash[..NAME_BYTES]).into(),
+            (None, None) => KEYLESS.into(),
         };
         Some(self.ledger.get().tenant(name, &Keys::new()))
     }
@@ -133,6 +136,16 @@ impl Tenants {
         self.ledger
             .get()
             .tenant(name.into(), settings.map_or(&Keys::new(), |settings| &settings.keys))
+    }
+
+    /// The tenant that an operator means by `text`, which is taken for a key only if it is no name.
+    pub fn by_name_or_key(&self, text: &str) -> Tenant {
+        let is_name = match &self.file {
+            Some(_) => self.admits(text),
+            None => text == KEYLESS || hex::decode(text).is_ok_and(|it| it.len() == NAME_BYTES),
+        };
+        let by_key = (!is_name).then(|| self.identify(Some(text.as_bytes()))).flatten();
+        by_key.unwrap_or_else(|| self.named(text))
     }
 
     /// A tenant's weight and priority, as the file has them now.

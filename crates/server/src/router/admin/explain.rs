@@ -11,12 +11,15 @@ use serde::Serialize;
 use tokio::runtime::Handle;
 
 use super::{Candidate, Parts, Reasons};
-use crate::admin::{Failure, Holding, Question, Tier};
+use crate::admin::{Explained, Failure, Format, Holding, Question, Tier};
 use crate::clock;
 use crate::router::api::{RefusalKind, suit_engines};
 
 #[derive(Serialize)]
 pub(super) struct Explanation {
+    /// The tenant's name, even if it was asked for by a key.
+    tenant: String,
+    api: Format,
     tokens: usize,
     blocks: usize,
     holders: Vec<Holding>,
@@ -24,6 +27,12 @@ pub(super) struct Explanation {
     candidates: Vec<Scored>,
     /// Why the request would be turned away now.
     refusal: Option<String>,
+}
+
+impl Explained for Explanation {
+    fn holders(&self) -> &[Holding] {
+        &self.holders
+    }
 }
 
 #[derive(Serialize)]
@@ -44,7 +53,8 @@ struct Scored {
 
 impl Parts {
     pub(super) fn explain(&self, mut question: Question) -> Result<Explanation, Failure> {
-        question.namespace.tenant = self.api.tenants().named(question.namespace.tenant.as_str());
+        question.namespace.tenant =
+            self.api.tenants().by_name_or_key(question.namespace.tenant.as_str());
         let models = self.dispatcher.models();
         let asked = question.body.model.take();
         let catalog = |model: &ModelSpec| self.dispatcher.catalog(model);
@@ -80,6 +90,8 @@ impl Parts {
         };
         let candidates: Vec<_> = reasons.candidates.into_iter().filter_map(scored).collect();
         Ok(Explanation {
+            tenant: question.namespace.tenant.as_str().to_owned(),
+            api: question.format,
             refusal: self.refusal(
                 question.namespace.tenant.as_str(),
                 spec,

@@ -39,6 +39,9 @@ pub trait Inspect: Send + Sync + 'static {
 
     fn catalog(&self, model: &ModelSpec) -> Option<Arc<Catalog>>;
 
+    /// The requests that wait at the door.
+    fn held(&self) -> usize;
+
     /// Each worker's latest report.
     fn loads(&self) -> Vec<(Slot, Load)>;
 

@@ -49,6 +49,10 @@ impl Shared {
         ask(&Query { now: clock::now(), tenant: &namespace.tenant, keys, tokens, lookup, leases })
     }
 
+    fn held(&self) -> usize {
+        self.workers.models.all().iter().map(|it| it.pool.door.held()).sum()
+    }
+
     fn count(&self, error: AttemptError) {
         self.attempt_errors.get_or_create(&[("cause", error.name())]).inc();
     }
@@ -90,7 +94,7 @@ async fn keep_watch(shared: Arc<Shared>, held: Gauge) {
     loop {
         tokio::time::sleep(Stalls::TICK).await;
         shared.stalls.woke(clock::now());
-        held.set(shared.workers.models.all().iter().map(|it| it.pool.door.held() as i64).sum());
+        held.set(shared.held() as i64);
     }
 }
 
@@ -145,6 +149,10 @@ impl Inspect for Dispatcher {
 
     fn catalog(&self, model: &ModelSpec) -> Option<Arc<Catalog>> {
         Backend::catalog(self, model)
+    }
+
+    fn held(&self) -> usize {
+        self.0.held()
     }
 
     fn loads(&self) -> Vec<(Slot, Load)> {

@@ -46,7 +46,7 @@ pub struct Sighting(u32, NodeTag, bool);
 #[derive(Default)]
 pub struct Losses {
     pub workers: HashMap<NodeTag, Time>,
-    /// The latest time at which a store that is still missing was there.
+    /// Chunks that were served until then may have gone with a store, or have found none.
     pub store: Option<Time>,
 }
 

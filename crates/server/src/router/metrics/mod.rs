@@ -28,7 +28,7 @@ pub use waits::Quantiles;
 use super::api::{Dispatched, Observer, Outcome, RefusalKind, Served, Start};
 use counts::slot;
 use misses::{Explainer, Trace};
-use tenants::Accounts;
+use tenants::{Accounts, Records};
 
 /// How often [`Metrics::sample`] is called.
 pub const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -62,6 +62,7 @@ struct Past {
     totals: Counts,
     /// Oldest first.
     samples: VecDeque<Counts>,
+    tenants: Records,
 }
 
 impl Past {
@@ -98,8 +99,8 @@ pub struct Traffic {
 
 impl Metrics {
     pub fn new(now: Time) -> Arc<Self> {
-        let (live, sampling_mask, explainer, totals, samples) = Default::default();
-        let past = Mutex::new(Past { sampled_at: now, totals, samples });
+        let (live, sampling_mask, explainer, totals, samples, tenants) = Default::default();
+        let past = Mutex::new(Past { sampled_at: now, totals, samples, tenants });
         Arc::new(Self { live, sampling_mask, past, explainer })
     }
 
@@ -124,10 +125,12 @@ impl Metrics {
         let mut past = self.past.lock();
         let seconds = (now - past.sampled_at).as_secs_f32().max(f32::EPSILON);
         let mut live = self.live.lock();
-        live.tenants.sample(seconds, |model| fleets.get(model).copied().unwrap_or_default());
+        let activities =
+            live.tenants.sample(seconds, |model| fleets.get(model).copied().unwrap_or_default());
         let (mut latest, in_flight) =
             (Counts { seconds, ..std::mem::take(&mut live.counts) }, live.in_flight);
         drop(live);
+        past.tenants.extend(seconds, activities);
         latest.join(&explained);
         past.sampled_at = now;
         past.totals.extend(&latest);
@@ -166,7 +169,9 @@ impl Metrics {
     }
 
     pub fn tenants(&self) -> Vec<TenantTraffic> {
-        self.live.lock().tenants.all()
+        let past = self.past.lock();
+        let unsampled = self.live.lock().tenants.unsampled();
+        past.tenants.all(unsampled)
     }
 }
 
@@ -190,7 +195,7 @@ impl Observer for Metrics {
             let wait = start.at - job.arrived;
             counts.first_token.count(wait.as_secs_f64());
             counts.late += u64::from(job.prompt.token_count() <= PROMISE.0 && wait > PROMISE.1);
-            let slowest = &mut tenant.traffic.slowest_first_token_seconds;
+            let slowest = &mut tenant.totals.slowest_first_token_seconds;
             *slowest = slowest.max(wait.as_secs_f32());
         }
     }
@@ -200,7 +205,7 @@ impl Observer for Metrics {
         let (job, tokens) = (served.job, served.sources.into());
         let mut live = self.live.lock();
         slot(&mut live.counts.models, &job.model.name).prompt_tokens += tokens;
-        live.tenants.of(job.tenant.as_str()).traffic.prompt_tokens += tokens;
+        live.tenants.of(job.tenant.as_str()).totals.prompt_tokens += tokens;
         if live.traces.len() < MAX_TRACES {
             live.traces.push(trace);
         }
@@ -223,7 +228,7 @@ impl Observer for Metrics {
         counts.output_tokens += u64::from(output);
         let Some(tenant) = job.map(|job| &job.tenant).or(tenant) else { return };
         let tenant = tenants.of(tenant.as_str());
-        tenant.traffic.requests.count(outcome);
+        tenant.totals.requests.count(outcome);
         if let Some(job) = job {
             slot(&mut counts.models, &job.model.name).requests.count(outcome);
             let used = tenant.of(&job.model);

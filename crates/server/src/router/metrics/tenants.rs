@@ -1,5 +1,6 @@
 //! Each tenant's requests, and its share of the fleet.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use foldhash::HashMap;
@@ -7,15 +8,14 @@ use quillpath_core::model::ModelSpec;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::{Capacity, Requests, Shares, Tokens};
+use super::{Capacity, RECENT_SAMPLES, Requests, Shares, Tokens};
 
 /// Without a tenants file any key makes a tenant. Each sample keeps only so many, the heaviest.
 pub(super) const MAX_TENANTS: usize = 4096;
-/// The seconds over which a share is averaged: briefly, so that a newcomer shows at once, and for
-/// long, so that a tenant of rare and heavy requests shows between them.
-const MEMORIES_S: [f32; 2] = [5.0, 60.0];
+/// The longer window, in which a tenant of rare and heavy requests shows between them.
+const MINUTE_SAMPLES: usize = 60;
 
-/// What one tenant does. The counts are since the router started.
+/// What one tenant does. Rates are over the last ten seconds.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct TenantTraffic {
     pub name: String,
@@ -24,9 +24,13 @@ pub struct TenantTraffic {
     pub open_requests: u64,
     /// Compute time that waits at workers. It is known only for the cluster as a whole.
     pub queued_seconds: f32,
-    /// Of the fleets of the models that it uses, over the last few seconds.
+    /// Of the fleets of the models that it uses, over the last ten seconds.
     pub share: Shares,
     pub share_last_minute: Shares,
+    /// In the last ten seconds.
+    #[serde(default)]
+    pub recent_prompt_tokens: Tokens,
+    /// These three are since the router started.
     pub requests: Requests,
     pub prompt_tokens: Tokens,
     pub slowest_first_token_seconds: f32,
@@ -44,10 +48,19 @@ impl TenantTraffic {
         self.open_requests += other.open_requests;
         self.share += other.share;
         self.share_last_minute += other.share_last_minute;
-        self.requests += other.requests;
-        self.prompt_tokens += other.prompt_tokens;
+        self.recent_prompt_tokens += other.recent_prompt_tokens;
+        self.add(&Totals {
+            requests: other.requests,
+            prompt_tokens: other.prompt_tokens,
+            slowest_first_token_seconds: other.slowest_first_token_seconds,
+        });
+    }
+
+    fn add(&mut self, totals: &Totals) {
+        self.requests += totals.requests;
+        self.prompt_tokens += totals.prompt_tokens;
         self.slowest_first_token_seconds =
-            self.slowest_first_token_seconds.max(other.slowest_first_token_seconds);
+            self.slowest_first_token_seconds.max(totals.slowest_first_token_seconds);
     }
 }
 
@@ -56,7 +69,7 @@ impl TenantTraffic {
 pub fn notable(mut tenants: Vec<TenantTraffic>, count: usize) -> Vec<TenantTraffic> {
     tenants.sort_by(|a, b| b.weight().total_cmp(&a.weight()).then_with(|| a.name.cmp(&b.name)));
     let mut others = tenants.split_off(count.min(tenants.len()));
-    others.retain(|tenant| tenant.refused_per_second >= 0.05);
+    others.retain(|tenant| tenant.refused_per_second > 0.0);
     others.sort_by(|a, b| b.refused_per_second.total_cmp(&a.refused_per_second));
     tenants.extend(others.into_iter().take(count / 3));
     tenants
@@ -71,11 +84,17 @@ pub(super) struct Use {
     pub tokens: Tokens,
 }
 
+#[derive(Clone, Copy, Default)]
+pub(super) struct Totals {
+    pub requests: Requests,
+    pub prompt_tokens: Tokens,
+    pub slowest_first_token_seconds: f32,
+}
+
 #[derive(Default)]
 pub(super) struct Account {
-    /// Its name is left empty.
-    pub traffic: TenantTraffic,
-    sampled: Requests,
+    /// Since the last sample.
+    pub totals: Totals,
     uses: SmallVec<[Use; 1]>,
 }
 
@@ -88,63 +107,157 @@ impl Account {
         });
         &mut self.uses[at]
     }
-
-    fn sample(&mut self, seconds: f32, kept: [f32; 2], capacity: &impl Fn(&str) -> Capacity) {
-        let (traffic, mut share) = (&mut self.traffic, Shares::default());
-        for Use { model, open_requests, open_tokens, tokens } in &mut self.uses {
-            let capacity = capacity(&model.name);
-            share += capacity.of_work(&std::mem::take(tokens), seconds);
-            share += capacity.of_open(*open_requests, *open_tokens);
-        }
-        self.uses.retain(|it| it.open_requests > 0);
-        traffic.open_requests = self.uses.iter().map(|it| it.open_requests).sum();
-        for (mean, kept) in
-            [&mut traffic.share, &mut traffic.share_last_minute].into_iter().zip(kept)
-        {
-            *mean = mean.times(kept);
-            *mean += share.times(1.0 - kept);
-        }
-        let (now, before) =
-            (traffic.requests, std::mem::replace(&mut self.sampled, traffic.requests));
-        for (mean, count) in [
-            (&mut traffic.requests_per_second, now.total() - before.total()),
-            (&mut traffic.refused_per_second, now.refused() - before.refused()),
-        ] {
-            *mean = kept[0] * *mean + (1.0 - kept[0]) * count as f32 / seconds;
-        }
-    }
 }
 
-/// By name, since a name's generations would otherwise export the same series twice.
+/// What a tenant did between two samples.
+pub(super) struct Activity {
+    name: Arc<str>,
+    totals: Totals,
+    share: Shares,
+    open_requests: u64,
+}
+
+/// The active tenants, which requests update. They are by name, since a name's generations would
+/// otherwise export the same series twice.
 #[derive(Default)]
-pub(super) struct Accounts(HashMap<String, Account>);
+pub(super) struct Accounts(HashMap<Arc<str>, Account>);
 
 impl Accounts {
     pub fn of(&mut self, name: &str) -> &mut Account {
         if !self.0.contains_key(name) {
-            self.0.insert(name.to_owned(), Account::default());
+            self.0.insert(name.into(), Account::default());
         }
         self.0.get_mut(name).expect("it was just inserted")
     }
 
-    pub fn sample(&mut self, seconds: f32, capacity: impl Fn(&str) -> Capacity) {
-        let kept = MEMORIES_S.map(|memory| (-seconds / memory).exp());
-        self.0.values_mut().for_each(|account| account.sample(seconds, kept, &capacity));
-        if self.0.len() > MAX_TENANTS {
-            let mut weights: Vec<_> = self.0.values().map(|it| it.traffic.weight()).collect();
-            let mut excess = weights.len() - MAX_TENANTS;
-            let cut = *weights.select_nth_unstable_by(excess - 1, f32::total_cmp).1;
-            self.0.retain(|_, it| {
-                let is_dropped = excess > 0 && it.uses.is_empty() && it.traffic.weight() <= cut;
-                excess -= usize::from(is_dropped);
-                !is_dropped
-            });
-        }
+    /// Takes what has happened in the `seconds` since the last sample.
+    pub fn sample(&mut self, seconds: f32, capacity: impl Fn(&str) -> Capacity) -> Vec<Activity> {
+        let mut activities = Vec::with_capacity(self.0.len());
+        self.0.retain(|name, Account { totals, uses }| {
+            if uses.is_empty() && totals.requests.total() == 0 {
+                return false;
+            }
+            let mut share = Shares::default();
+            for Use { model, open_requests, open_tokens, tokens } in uses.iter_mut() {
+                let capacity = capacity(&model.name);
+                share += capacity.of_work(&std::mem::take(tokens), seconds);
+                share += capacity.of_open(*open_requests, *open_tokens);
+            }
+            uses.retain(|it| it.open_requests > 0);
+            let open_requests = uses.iter().map(|it| it.open_requests).sum();
+            let (name, totals) = (name.clone(), std::mem::take(totals));
+            activities.push(Activity { name, totals, share, open_requests });
+            true
+        });
+        activities
     }
 
-    pub fn all(&self) -> Vec<TenantTraffic> {
-        let named =
-            |(name, it): (&String, &Account)| TenantTraffic { name: name.clone(), ..it.traffic };
-        self.0.iter().map(named).collect()
+    pub fn unsampled(&self) -> HashMap<Arc<str>, Totals> {
+        self.0.iter().map(|(name, account)| (name.clone(), account.totals)).collect()
+    }
+}
+
+/// One sample in which a tenant was active.
+struct Second {
+    sample: usize,
+    /// Its shares, multiplied by the sample's length.
+    used: Shares,
+    ended: u32,
+    refused: u32,
+    prompt_tokens: Tokens,
+}
+
+#[derive(Default)]
+struct Record {
+    /// Its name is left empty.
+    traffic: TenantTraffic,
+    /// Of the last minute, oldest first.
+    seconds: VecDeque<Second>,
+}
+
+impl Record {
+    /// Sums the two windows that end with the sample `now`, and are so many seconds long.
+    fn sum(&mut self, now: usize, [recent_s, minute_s]: [f32; 2]) {
+        let expired = self.seconds.partition_point(|it| now - it.sample >= MINUTE_SAMPLES);
+        self.seconds.drain(..expired);
+        let (mut recent, mut minute) = (Shares::default(), Shares::default());
+        let (mut ended, mut refused, mut tokens) = (0, 0, Tokens::default());
+        for second in &self.seconds {
+            minute += second.used;
+            if now - second.sample < RECENT_SAMPLES {
+                recent += second.used;
+                ended += second.ended;
+                refused += second.refused;
+                tokens += second.prompt_tokens;
+            }
+        }
+        let traffic = &mut self.traffic;
+        traffic.share = recent.times(1.0 / recent_s);
+        traffic.share_last_minute = minute.times(1.0 / minute_s);
+        traffic.requests_per_second = ended as f32 / recent_s;
+        traffic.refused_per_second = refused as f32 / recent_s;
+        traffic.recent_prompt_tokens = tokens;
+    }
+}
+
+/// Every tenant's last minute. It is apart from [`Accounts`], so that no request waits for its sums.
+#[derive(Default)]
+pub(super) struct Records {
+    tenants: HashMap<Arc<str>, Record>,
+    samples: usize,
+    /// The lengths of the last minute's samples, newest first.
+    lengths: VecDeque<f32>,
+}
+
+impl Records {
+    pub fn extend(&mut self, seconds: f32, activities: Vec<Activity>) {
+        self.samples += 1;
+        self.lengths.truncate(MINUTE_SAMPLES - 1);
+        self.lengths.push_front(seconds);
+        for Activity { name, totals, share, open_requests } in activities {
+            let record = self.tenants.entry(name).or_default();
+            record.traffic.add(&totals);
+            record.traffic.open_requests = open_requests;
+            record.seconds.push_back(Second {
+                sample: self.samples,
+                used: share.times(seconds),
+                ended: totals.requests.total() as u32,
+                refused: totals.requests.refused() as u32,
+                prompt_tokens: totals.prompt_tokens,
+            });
+        }
+        let windows = [RECENT_SAMPLES, MINUTE_SAMPLES].map(|n| self.lengths.iter().take(n).sum());
+        self.tenants.values_mut().for_each(|record| record.sum(self.samples, windows));
+        self.drop_lightest();
+    }
+
+    fn drop_lightest(&mut self) {
+        let mut excess = self.tenants.len().saturating_sub(MAX_TENANTS);
+        if excess == 0 {
+            return;
+        }
+        let mut weights: Vec<_> = self.tenants.values().map(|it| it.traffic.weight()).collect();
+        let cut = *weights.select_nth_unstable_by(excess - 1, f32::total_cmp).1;
+        self.tenants.retain(|_, Record { traffic, .. }| {
+            let is_dropped = excess > 0 && traffic.open_requests == 0 && traffic.weight() <= cut;
+            excess -= usize::from(is_dropped);
+            !is_dropped
+        });
+    }
+
+    /// The windows end with the last sample, and the totals also have what is `unsampled`.
+    pub fn all(&self, mut unsampled: HashMap<Arc<str>, Totals>) -> Vec<TenantTraffic> {
+        let named = |name: &str, traffic: &TenantTraffic, totals: Totals| {
+            let mut traffic = TenantTraffic { name: name.to_owned(), ..*traffic };
+            traffic.add(&totals);
+            traffic
+        };
+        let mut all: Vec<_> = (self.tenants.iter())
+            .map(|(name, it)| named(name, &it.traffic, unsampled.remove(name).unwrap_or_default()))
+            .collect();
+        unsampled.retain(|_, totals| totals.requests.total() + totals.prompt_tokens.total() > 0);
+        let newcomers = unsampled.into_iter().take(MAX_TENANTS.saturating_sub(all.len()));
+        all.extend(newcomers.map(|(name, it)| named(&name, &TenantTraffic::default(), it)));
+        all
     }
 }

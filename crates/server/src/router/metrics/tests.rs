@@ -154,6 +154,26 @@ fn recent_figures_forget_what_the_totals_keep() {
 }
 
 #[test]
+fn a_tenants_figures_cover_exactly_their_windows() {
+    let mut router = Router::of(1);
+    (0..100).for_each(|_| _ = router.tick());
+    router.answer(&router.job("acme", 1, 15_000), "w", 0);
+    let mut after = |samples| {
+        (0..samples).for_each(|_| _ = router.tick());
+        let tenant = router.metrics.tenants().remove(0);
+        assert_eq!((tenant.prompt_tokens.computed, tenant.requests.answered), (15_000, 1));
+        let seconds = [tenant.share.compute * 10.0, tenant.share_last_minute.compute * 60.0];
+        let seconds = seconds.map(|it| (it * 1000.0).round() / 1000.0);
+        (tenant.recent_prompt_tokens.computed, tenant.requests_per_second, seconds)
+    };
+    assert_eq!(after(1), (15_000, 0.1, [1.0, 1.0]));
+    assert_eq!(after(9), (15_000, 0.1, [1.0, 1.0]));
+    assert_eq!(after(1), (0, 0.0, [0.0, 1.0]));
+    assert_eq!(after(49), (0, 0.0, [0.0, 1.0]));
+    assert_eq!(after(1), (0, 0.0, [0.0, 0.0]));
+}
+
+#[test]
 fn a_heavy_tenant_shows_however_late_and_rare_among_any_number() {
     let mut router = Router::of(8);
     let crowd = |router: &mut Router| {
@@ -169,7 +189,7 @@ fn a_heavy_tenant_shows_however_late_and_rare_among_any_number() {
     router.answer(&router.job("rare", 1, 100_000), "w", 0);
     crowd(&mut router);
     assert_eq!(router.heaviest(), "rare");
-    (0..60).for_each(|_| _ = router.tick());
+    (0..58).for_each(|_| _ = router.tick());
     crowd(&mut router);
     assert_eq!(router.heaviest(), "rare");
 

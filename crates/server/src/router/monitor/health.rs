@@ -118,9 +118,11 @@ fn unserved(cluster: &Cluster) -> Vec<(Level, String)> {
     let main = causes.iter().max_by_key(|(_, count)| **count);
     let kind =
         main.and_then(|(cause, _)| RefusalKind::ALL.into_iter().find(|it| it.name() == cause));
-    let why = kind.map_or(String::new(), |kind| {
-        format!(", mostly because {}", kind.message().replace("this tenant", "a tenant"))
+    let reason = kind.map(|kind| match (kind, &cluster.cache_loss) {
+        (RefusalKind::Queues | RefusalKind::OverShare, Some(loss)) => loss.reason(),
+        _ => kind.message().replace("this tenant", "a tenant"),
     });
+    let why = reason.map_or(String::new(), |reason| format!(", mostly because {reason}"));
     let percent = |count| (100.0 * share(count)).ceil();
     let texts = [
         (refused, format!("{}% of requests are refused{why}.", percent(refused))),

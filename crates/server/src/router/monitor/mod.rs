@@ -2,6 +2,7 @@
 //!
 //! Nothing here is used to route, and none of it runs on a request's path.
 
+mod cache_loss;
 mod health;
 mod models;
 mod peers;
@@ -22,6 +23,7 @@ use quillpath_core::{TenantTag, Time};
 use serde::{Deserialize, Serialize};
 use tokio::time::{MissedTickBehavior, interval};
 
+pub use self::cache_loss::CacheLoss;
 pub use self::health::{Health, Level};
 use self::models::CLEARING_S;
 pub use self::models::{Break, ModelStatus};
@@ -60,10 +62,14 @@ impl Moment {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Cluster {
     pub in_flight: u64,
+    /// Those of them that wait at routers' doors.
+    #[serde(default)]
+    pub held: usize,
     /// The last ten seconds.
     pub recent: Interval,
     /// Each second of the last two minutes, oldest first.
     pub history: VecDeque<Interval>,
+    pub cache_loss: Option<CacheLoss>,
     pub routers: Vec<RouterStatus>,
     pub models: Vec<ModelStatus>,
     /// Heaviest first.
@@ -173,7 +179,8 @@ impl Monitor {
             match serde_json::from_slice::<Summary>(&json) {
                 // A router may be listed under a second address.
                 Ok(summary) if summary.address == self.network.advertised() => {}
-                Ok(summary) => {
+                Ok(mut summary) => {
+                    roster.hear(now, std::mem::take(&mut summary.lost_nodes));
                     self.metrics.hear(now.time, &summary.sample.sightings);
                     peers.hear(now, summary);
                 }
@@ -190,6 +197,9 @@ impl Monitor {
             workers: fleets.values().map(|fleet| fleet.workers).sum(),
             sample: self.metrics.sample(now.time, &fleets, &roster.losses()),
             tenants: notable(self.metrics.tenants(), SHARED_TENANTS),
+            held: self.dispatcher.held(),
+            lost_nodes: roster.tell(),
+            lost_routers: peers.tell(now),
         };
         peers.hear(now, summary.clone());
 
@@ -223,11 +233,14 @@ impl Monitor {
             let counts = recent.models.get(&name).cloned().unwrap_or_default();
             ModelStatus::new(&name, (&counts, recent.seconds), capacity, &nodes)
         };
+        let interval = recent.interval();
         let cluster = Cluster {
             in_flight: peers.answering(now.time).map(|router| router.sample.in_flight).sum(),
-            recent: recent.interval(),
+            held: peers.answering(now.time).map(|router| router.held).sum(),
+            cache_loss: CacheLoss::of(&interval.computed_tokens),
+            recent: interval,
             history: history.clone(),
-            routers: peers.statuses(now.time),
+            routers: peers.statuses(now),
             models: fleets.into_iter().map(model).collect(),
             tenants: notable(tenants, LISTED_TENANTS),
         };

@@ -12,8 +12,8 @@ use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
-use super::roster::LISTED_FOR;
-use super::{Moment, State};
+use super::roster::{LISTED_FOR, TOLD_AT_ONCE};
+use super::{Moment, NodeStatus, State};
 use crate::link::{Frame, Network};
 use crate::router::metrics::{Interval, SAMPLE_INTERVAL, Sample, TenantTraffic};
 
@@ -34,6 +34,14 @@ pub(super) struct Summary {
     pub workers: usize,
     pub sample: Sample,
     pub tenants: Vec<TenantTraffic>,
+    /// The requests that wait at its door.
+    #[serde(default)]
+    pub held: usize,
+    /// Some of what it knows to be lost, for routers that have started since.
+    #[serde(default)]
+    pub lost_nodes: Vec<NodeStatus>,
+    #[serde(default)]
+    pub lost_routers: Vec<RouterStatus>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -46,6 +54,9 @@ pub struct RouterStatus {
     pub since: u64,
     pub workers: usize,
     pub in_flight: u64,
+    /// Those of them that wait at its door.
+    #[serde(default)]
+    pub held: usize,
     pub recent: Interval,
 }
 
@@ -73,7 +84,17 @@ impl Peers {
         fresh.map(|(_, summary)| summary)
     }
 
-    pub fn statuses(&self, now: Time) -> Vec<RouterStatus> {
+    /// The routers that were lost most recently.
+    pub fn tell(&self, now: Moment) -> Vec<RouterStatus> {
+        let mut lost = self.statuses(now);
+        lost.retain(|router| router.state == State::Lost);
+        lost.sort_by_key(|router| std::cmp::Reverse(router.since));
+        lost.truncate(TOLD_AT_ONCE);
+        lost
+    }
+
+    /// Those that only other routers remember are included.
+    pub fn statuses(&self, Moment { time: now, unix }: Moment) -> Vec<RouterStatus> {
         let status = |(heard, summary): &(Moment, Summary)| {
             let (age, sample) = (now - heard.time, &summary.sample);
             let is_heard = age < SILENT_AFTER;
@@ -94,10 +115,17 @@ impl Peers {
                 since: heard.unix.saturating_sub(up_seconds),
                 workers: if is_heard { summary.workers } else { 0 },
                 in_flight: if is_heard { sample.in_flight } else { 0 },
+                held: if is_heard { summary.held } else { 0 },
                 recent: if is_heard { sample.recent.interval() } else { Interval::default() },
             }
         };
         let mut statuses: Vec<_> = self.0.values().map(status).collect();
+        for lost in self.answering(now).flat_map(|summary| &summary.lost_routers) {
+            let is_known = statuses.iter().any(|it| it.name == lost.name);
+            if !is_known && unix.saturating_sub(lost.since) < LISTED_FOR.as_secs() {
+                statuses.push(lost.clone());
+            }
+        }
         statuses.sort_by(|a, b| a.name.cmp(&b.name));
         statuses
     }

@@ -17,6 +17,8 @@ use crate::router::metrics::{Losses, NodeTag};
 /// Nodes that are gone stay listed for this long, and the latest so many of them.
 pub(super) const LISTED_FOR: Duration = Duration::from_secs(24 * 3600);
 const MAX_GONE: usize = 4096;
+/// Each summary names so many of the lost nodes, in turn, so that its size has a bound.
+pub(super) const TOLD_AT_ONCE: usize = 64;
 /// Another router's news of what a node served may come this long after the node is lost.
 const NEWS_DELAY: Duration = Duration::from_secs(2);
 
@@ -115,14 +117,16 @@ impl WorkerLoad {
 struct Entry {
     status: NodeStatus,
     changed_at: Time,
-    /// When it last lost its fast memory, as far as a router can tell.
+    /// When it last lost blocks, as far as a router can tell.
     emptied_at: Option<Time>,
 }
 
 impl Entry {
     fn enter(&mut self, state: State, at: Moment) {
         let before = std::mem::replace(&mut self.status.state, state);
-        if state.is_gone() || state == State::Down && before != state {
+        // A store that leaves hands its blocks over. One that crashes may come back without them.
+        let is_handed_over = state == State::Left && self.status.model.is_none();
+        if state.is_gone() && !is_handed_over || state == State::Down && before != state {
             self.emptied_at = Some(at.time);
         }
         // A node that was frozen has been out of service since then.
@@ -133,7 +137,13 @@ impl Entry {
 }
 
 #[derive(Default)]
-pub(super) struct Roster(BTreeMap<Arc<str>, Entry>);
+pub(super) struct Roster {
+    entries: BTreeMap<Arc<str>, Entry>,
+    /// When a store was last broken with no other to take new blocks.
+    storeless_at: Option<Time>,
+    /// The lost nodes that other routers have been told of, counting repeats.
+    told: usize,
+}
 
 impl Roster {
     pub fn update(
@@ -144,7 +154,7 @@ impl Roster {
         loads: &HashMap<Slot, Load>,
     ) {
         for Departure { name, was_planned } in departures {
-            if let Some(entry) = self.0.get_mut(&name) {
+            if let Some(entry) = self.entries.get_mut(&name) {
                 entry.enter(if was_planned { State::Left } else { State::Lost }, now);
                 let status = &mut entry.status;
                 (status.credited, status.lag_seconds, status.load) = (false, None, None);
@@ -176,7 +186,7 @@ impl Roster {
                 resyncs: node.progress.gaps + node.progress.abandoned,
                 load: load.map(WorkerLoad::of),
             };
-            let entry = self.0.entry(status.name.clone()).or_insert_with(|| Entry {
+            let entry = self.entries.entry(status.name.clone()).or_insert_with(|| Entry {
                 status: status.clone(),
                 changed_at: now.time,
                 emptied_at: None,
@@ -184,30 +194,60 @@ impl Roster {
             entry.enter(state, now);
             entry.status = NodeStatus { since: entry.status.since, ..status };
         }
-        self.forget(now.time);
+        let stores = || self.statuses().filter(|it| it.model.is_none()).map(|it| it.state);
+        if stores().any(State::is_broken) && !stores().any(State::takes_requests) {
+            self.storeless_at = Some(now.time);
+        }
+        self.forget(now.unix);
     }
 
-    fn forget(&mut self, now: Time) {
-        let gone = self.0.values().filter(|entry| entry.status.state.is_gone());
-        let mut times: Vec<_> = gone.map(|entry| entry.changed_at).collect();
-        times.sort_unstable_by(|a, b| b.cmp(a));
-        let oldest = times.get(MAX_GONE).copied().unwrap_or_default().max(now - LISTED_FOR);
-        self.0.retain(|_, entry| !entry.status.state.is_gone() || entry.changed_at >= oldest);
+    /// It goes by the dates, so that routers do not keep reminding each other of a node for ever.
+    fn forget(&mut self, now: u64) {
+        let gone = self.statuses().filter(|status| status.state.is_gone());
+        let mut dates: Vec<_> = gone.map(|status| status.since).collect();
+        dates.sort_unstable_by(|a, b| b.cmp(a));
+        let expiry = now.saturating_sub(LISTED_FOR.as_secs());
+        let oldest = dates.get(MAX_GONE).copied().unwrap_or_default().max(expiry);
+        self.entries.retain(|_, it| !it.status.state.is_gone() || it.status.since >= oldest);
+    }
+
+    /// The next few lost nodes to tell other routers of.
+    pub fn tell(&mut self) -> Vec<NodeStatus> {
+        let lost: Vec<_> = self.statuses().filter(|it| it.state == State::Lost).collect();
+        let turn = lost.iter().cycle().skip(self.told % lost.len().max(1));
+        let news: Vec<_> = turn.take(TOLD_AT_ONCE.min(lost.len())).map(|&it| it.clone()).collect();
+        self.told += news.len();
+        news
+    }
+
+    /// Learns of nodes that were lost before this router could meet them. What it has seen of a node
+    /// itself always stands.
+    pub fn hear(&mut self, now: Moment, lost: Vec<NodeStatus>) {
+        for status in lost {
+            let at = now.time - Duration::from_secs(now.unix.saturating_sub(status.since));
+            let entry = self.entries.entry(status.name.clone());
+            entry.or_insert(Entry { status, changed_at: at, emptied_at: Some(at) });
+        }
+    }
+
+    fn statuses(&self) -> impl Iterator<Item = &NodeStatus> {
+        self.entries.values().map(|entry| &entry.status)
     }
 
     /// In order of name.
     pub fn nodes(&self) -> Vec<NodeStatus> {
-        self.0.values().map(|entry| entry.status.clone()).collect()
+        self.statuses().cloned().collect()
     }
 
     pub fn losses(&self) -> Losses {
-        let mut losses = Losses::default();
-        for Entry { status, changed_at, emptied_at } in self.0.values() {
-            let broke_at = status.state.is_broken().then_some(*changed_at + NEWS_DELAY);
-            // A store that returns has its disk, and one that leaves hands its blocks over.
+        let store = self.storeless_at.map(|at| at + NEWS_DELAY);
+        let mut losses = Losses { store, ..Losses::default() };
+        for Entry { status, changed_at, emptied_at } in self.entries.values() {
+            let broke_at = status.state.is_broken().then_some(*changed_at);
+            let Some(at) = broke_at.max(*emptied_at).map(|at| at + NEWS_DELAY) else { continue };
             if status.model.is_none() {
-                losses.store = losses.store.max(broke_at);
-            } else if let Some(at) = broke_at.max(emptied_at.map(|at| at + NEWS_DELAY)) {
+                losses.store = losses.store.max(Some(at));
+            } else {
                 losses.workers.insert(NodeTag::of(&status.name), at);
             }
         }

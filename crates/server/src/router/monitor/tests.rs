@@ -7,7 +7,7 @@ use quillpath_core::scheduler::{Standing, Work};
 
 use super::*;
 use crate::router::directory::{self, Departure};
-use crate::router::metrics::{ModelCounts, Requests, Tokens};
+use crate::router::metrics::{Misses, ModelCounts, Requests, Tokens};
 
 fn at(seconds: u64) -> Moment {
     Moment { time: Time::ZERO + Duration::from_secs(seconds), unix: seconds }
@@ -72,6 +72,87 @@ fn refusals_make_an_outage_unless_a_tenant_has_met_its_own_limit() {
     assert_eq!(level("queues", 1), Level::Healthy);
     assert_eq!(level("tenant_limit", 750), Level::Healthy);
     assert_eq!(Health::judge(0, &Cluster::default(), &[], &[]).level, Level::Outage);
+}
+
+#[test]
+fn refusals_after_a_loss_of_cache_are_not_put_down_to_a_tenant() {
+    let problem = |never_seen, lost_with_node| {
+        let mut cluster = serving();
+        cluster.recent.requests = Requests { answered: 80, busy: 20, ..Requests::default() };
+        cluster.recent.refusals.insert("over_share".into(), 20);
+        cluster.cache_loss =
+            CacheLoss::of(&Misses { never_seen, lost_with_node, evicted: 5, ..Misses::default() });
+        Health::judge(0, &cluster, &[], &[]).problems.remove(0)
+    };
+    assert_eq!(
+        problem(20, 75),
+        "20% of requests are refused, mostly because cache was lost: \
+         80% of what the workers compute had been cached (mainly lost with a node)."
+    );
+    assert!(problem(90, 5).ends_with("a tenant is over its share."));
+}
+
+#[test]
+fn a_store_that_crashed_still_explains_misses_once_it_is_back() {
+    let store = |name| directory::NodeStatus { role: Role::Store, ..worker(name, true) };
+    let lost_until = |names: &[&'static str], was_planned| {
+        let (mut roster, loads) = (Roster::default(), HashMap::default());
+        let stores = |from: usize| names[from..].iter().copied().map(store).collect();
+        roster.update(at(1), vec![], stores(0), &loads);
+        let departure = Departure { name: names[0].into(), was_planned };
+        roster.update(at(10), vec![departure], stores(1), &loads);
+        roster.update(at(20), vec![], stores(1), &loads);
+        roster.update(at(21), vec![], stores(0), &loads);
+        roster.update(at(90), vec![], stores(0), &loads);
+        roster.losses().store
+    };
+    assert_eq!(lost_until(&["a", "b"], false), Some(at(12).time));
+    // What was served while the only store was away was never stored.
+    assert_eq!(lost_until(&["a"], false), Some(at(22).time));
+    assert_eq!(lost_until(&["a", "b"], true), None);
+}
+
+#[test]
+fn a_new_router_learns_of_any_number_of_lost_nodes_in_bounded_steps_and_forgets_them() {
+    let (mut old, mut new, loads) = (Roster::default(), Roster::default(), HashMap::default());
+    let names: Vec<_> = (0..200).map(|n| format!("w{n}")).collect();
+    old.update(at(1), vec![], names.iter().map(|name| worker(name, true)).collect(), &loads);
+    let lost = names.iter().map(|name| Departure { name: (&**name).into(), was_planned: false });
+    old.update(at(5), lost.collect(), vec![], &loads);
+
+    new.update(at(50), vec![], vec![worker("w7", true)], &loads);
+    for _ in 0..4 {
+        let news = old.tell();
+        assert_eq!(news.len(), roster::TOLD_AT_ONCE);
+        new.hear(at(50), news);
+    }
+    let count = |state, since| {
+        new.nodes().iter().filter(|it| (it.state, it.since) == (state, since)).count()
+    };
+    assert_eq!((count(State::Lost, 5), count(State::Live, 50)), (199, 1));
+
+    new.hear(at(86_410), old.tell());
+    new.update(at(86_410), vec![], vec![], &loads);
+    assert_eq!(new.nodes().len(), 1);
+}
+
+#[test]
+fn a_new_router_lists_a_lost_router_until_it_hears_from_that_one() {
+    let named = |name: &str| Summary {
+        name: name.into(),
+        address: name.into(),
+        is_ready: true,
+        ..Summary::default()
+    };
+    let (mut old, mut new) = (Peers::default(), Peers::default());
+    old.hear(at(1), named("dead"));
+    new.hear(at(30), Summary { lost_routers: old.tell(at(30)), ..named("old") });
+    let states = |peers: &Peers| {
+        Vec::from_iter(peers.statuses(at(31)).into_iter().map(|it| (it.state, it.since)))
+    };
+    assert_eq!(states(&new), [(State::Lost, 1), (State::Live, 30)]);
+    new.hear(at(31), named("dead"));
+    assert_eq!(states(&new), [(State::Live, 31), (State::Live, 30)]);
 }
 
 #[test]

@@ -88,7 +88,12 @@ export function figures(id, list) {
 }
 
 export function table(id, heads, rows, whenEmpty = "") {
-  const row = (tag, cells) => element("tr", "", ...cells.map((cell) => element(tag, "", cell)));
+  const cell = (tag, content, column) => {
+    const node = element(tag, "", content);
+    node.dataset.label = heads[column];
+    return node;
+  };
+  const row = (tag, cells) => element("tr", "", ...cells.map((content, column) => cell(tag, content, column)));
   const body = rows.map((cells) => row("td", cells));
   fill(id, ...(rows.length ? [row("th", heads), ...body] : [element("caption", "quiet", whenEmpty)]));
 }
@@ -99,6 +104,8 @@ export function linearAxis(highest) {
   const top = decade * [2, 3, 4, 6, 8, 10].find((step) => step * decade >= highest);
   return { ticks: [0, top / 2, top], place: (value) => value / top, format: short };
 }
+
+export const shareAxis = () => ({ ticks: [0, 0.5, 1], place: (share) => share, format: (share) => percent(share, 1) });
 
 /** Logarithmic, because a hit and a recompute are a thousand times apart. */
 export const waitAxis = () => ({

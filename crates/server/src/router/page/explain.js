@@ -2,19 +2,34 @@
 
 import { $, SOURCES, bar, clock, element, fill, percent, plural, sum, table, time, whole } from "./draw.js";
 
-function question() {
+const APIS = { completions: "a completion", chat: "a chat request", messages: "a Messages request", responses: "a Responses request" };
+
+/** The box's content as the text of a request's body. */
+function request() {
   const text = $("prompt").value;
-  let body = { prompt: text };
   try {
     const json = JSON.parse(text);
-    if (Array.isArray(json)) body = typeof json[0] === "object" ? { messages: json } : { prompt: json };
-    else if (json.prompt || json.messages) body = json;
+    if (Array.isArray(json)) return `{"${typeof json[0] === "object" ? "messages" : "prompt"}": ${text}}`;
+    if (json.prompt || json.messages || json.input) return text;
   } catch {
     // It is plain text.
   }
-  const tenant = $("tenant").value || body.tenant || "default";
-  const model = $("model").value || undefined;
-  return { model, ...body, tenant, cache_salt: $("salt").value || body.cache_salt };
+  return JSON.stringify({ prompt: text });
+}
+
+function question() {
+  const text = request();
+  const body = JSON.parse(text);
+  const fields = {
+    tenant: $("tenant").value.trim().replace(/^Bearer\s+/i, "") || body.tenant || "default",
+    cache_salt: $("salt").value || body.cache_salt,
+    model: body.model ?? ($("model").value || undefined),
+  };
+  const changed = Object.entries(fields).filter(([name, value]) => value !== body[name]);
+  if (changed.some(([name]) => name in body)) return JSON.stringify({ ...body, ...fields });
+  // Writing the body out again could respell a tool's numbers or reorder its keys, which changes the prompt.
+  const added = changed.map(([name, value]) => `"${name}": ${JSON.stringify(value)}, `);
+  return text.replace("{", () => `{${added.join("")}`);
 }
 
 function verdict({ tokens, blocks, holders, candidates, refusal }) {
@@ -54,13 +69,15 @@ function showExplanation(answer) {
 
 export async function explain(call) {
   getSelection().removeAllRanges();
-  const asked = question();
+  let subject = "Asked";
   try {
-    showExplanation(await call("explain", asked));
+    const answer = await call("explain", question());
+    showExplanation(answer);
+    subject = `Read as ${APIS[answer.api]} of the tenant ${answer.tenant},`;
   } catch (error) {
     fill("verdict", element("span", "bad", error.message));
     fill("holders");
     fill("candidates");
   }
-  fill("asked", `For the tenant ${asked.tenant}, as of ${clock(Date.now() / 1000)}. It is not refreshed.`);
+  fill("asked", `${subject} as of ${clock(Date.now() / 1000)}. It is not refreshed.`);
 }

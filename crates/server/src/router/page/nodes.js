@@ -11,7 +11,7 @@ const MEASURES = {
   "queued copies": seconds((n) => n.load?.copying_seconds),
   "memory in use": fraction((n) => n.load?.memory_share),
   "seats in use": fraction((n) => n.load?.seat_share),
-  "time on short jobs": fraction((n) => n.load?.short_share),
+  "short jobs, lately": fraction((n) => n.load?.short_share),
   "stream lag": { of: (n) => n.lag_seconds, steps: [0.5, 1, 1.5, 2], format: time },
 };
 /** The worst first. */
@@ -78,6 +78,7 @@ function showRouters({ cluster, address, time: now }) {
       whole(router.workers),
       short(rate(recent.requests.answered, recent)),
       short(rate(refused(recent.requests), recent)),
+      whole(router.held),
       time(recent.first_token_seconds?.p99),
       cached(recent.prompt_tokens),
     ];
@@ -85,7 +86,7 @@ function showRouters({ cluster, address, time: now }) {
     return [name, stateOf(router), when, ...(recent.seconds ? traffic : traffic.map(() => "–"))];
   };
   const routers = cluster.routers.toSorted((a, b) => (a.state === "live") - (b.state === "live") || byName(a.name, b.name));
-  table("routers", ["Router", "State", "", "Workers", "Answered/s", "Refused/s", "p99", "Cached"], routers.map(row));
+  table("routers", ["Router", "State", "", "Workers", "Answered/s", "Refused/s", "Held", "p99", "Cached"], routers.map(row));
 }
 
 function showTrouble({ nodes, gone, misconfigured, time: now }) {

@@ -11,7 +11,7 @@ async function call(path, body) {
   const token = sessionStorage.getItem("token");
   const response = await fetch(path, {
     method: body ? "POST" : "GET",
-    body: body && JSON.stringify(body),
+    body,
     headers: token ? { authorization: `Bearer ${token}` } : {},
     signal: AbortSignal.timeout(5000),
   });

@@ -1,8 +1,8 @@
 // The panels about requests: how many, how quick, why refused or computed, and whose.
 
 import {
-  SOURCES, bar, chart, element, figures, fill, linearAxis, percent, plural, short, suggest, table, time,
-  total, waitAxis, whole, words,
+  SOURCES, bar, chart, element, figures, fill, linearAxis, percent, plural, shareAxis, short, suggest,
+  table, time, total, waitAxis, whole, words,
 } from "./draw.js";
 
 export const refused = (requests) => requests.busy + requests.no_worker;
@@ -13,7 +13,7 @@ const OUTCOMES = { answered: (it) => it.answered, refused, failed: (it) => it.fa
 const MISSES = ["never_seen", "evicted", "lost_with_node", "rendered_differently", "held_elsewhere"];
 const REFUSALS = {
   queues: "The workers' queues are full. See Saturation.",
-  over_share: "A tenant is over its share of a busy fleet.",
+  over_share: "The fleet is overloaded, so its largest tenants are refused first.",
   setbacks: "The workers that were tried did not answer in time.",
   congestion: "Messages to workers are queueing. Look at the network.",
   tenant_limit: "A tenant has reached a limit of the tenants file.",
@@ -28,22 +28,23 @@ const REFUSALS = {
 /** Above this, waits grow quickly. */
 const BUSY = 0.8;
 
-function showRates({ recent, history, in_flight }) {
+function showRates({ recent, history }) {
   const over = (names, value) =>
     Object.fromEntries(names.map((name) => [name, history.map((second) => value(second, name))]));
 
   const outcomes = Object.keys(OUTCOMES);
   const requests = (interval, name) => rate(OUTCOMES[name](interval.requests), interval);
-  figures("requests-figures", [
-    ...outcomes.map((name) => [short(requests(recent, name)), name, name]),
-    [short(in_flight), "open"],
-  ]);
+  figures("requests-figures", outcomes.map((name) => [short(requests(recent, name)), name, name]));
   chart("requests-chart", over(outcomes, requests), linearAxis, { stacked: true });
 
   const quantiles = ["p50", "p90", "p99"];
   const wait = (interval, name) => interval.first_token_seconds?.[name];
   figures("wait-figures", quantiles.map((name) => [time(wait(recent, name)), name, name]));
   chart("wait-chart", over(quantiles, wait), waitAxis, { stacked: false });
+
+  const hits = ({ prompt_tokens: tokens }) => (total(tokens) ? 1 - tokens.computed / total(tokens) : null);
+  figures("hits-figures", [[cached(recent.prompt_tokens), "of prompt tokens were cached", "cached"]]);
+  chart("hits-chart", over(["cached"], hits), shareAxis, { stacked: false });
 
   for (const [id, field, names] of [["tokens", "prompt_tokens", SOURCES], ["misses", "computed_tokens", MISSES]]) {
     const figure = (name) => [percent(recent[field][name], total(recent[field])), words(name), name];
@@ -78,21 +79,23 @@ function showModels({ models, recent }) {
   fill("saturation", ...models.flatMap(gauges), element("p", "quiet", advice));
 }
 
-function showRefusals({ recent, tenants }) {
+function showRefusals({ recent, tenants, in_flight, held, cache_loss: loss }) {
+  figures("door-figures", [[short(in_flight), "open now"], [short(held), "of them held at routers' doors"]]);
   const causes = Object.entries(recent.refusals).sort((a, b) => b[1] - a[1]);
   const all = total(recent.refusals);
   const lines = causes.flatMap(([cause, count]) => [
-    bar(cause, "refused", [[0, count / all]], `${short(rate(count, recent))}/s`),
+    bar(words(cause), "refused", [[0, count / all]], `${short(rate(count, recent))}/s`),
     element("p", "quiet note", REFUSALS[cause] ?? ""),
   ]);
   if (!all) return fill("refusals", element("p", "quiet", "None in the last 10 s."));
   const [most] = tenants.toSorted((a, b) => b.refused_per_second - a.refused_per_second);
   const [heaviest] = tenants.toSorted((a, b) => dominant(b.share)[1] - dominant(a.share)[1]);
-  const whose = most && [
-    element("p", "", "Refused most: ", element("b", "", most.name), `, ${short(most.refused_per_second)}/s.`),
-    element("p", "", "Heaviest: ", element("b", "", heaviest.name), `, ${describe(heaviest.share)}.`),
-  ];
-  fill("refusals", ...lines, ...(whose ?? []));
+  const fact = (label, name, text) => element("p", "", `${label}: `, element("b", "", name), `, ${text}.`);
+  if (most?.refused_per_second) lines.push(fact("Refused most", most.name, `${short(most.refused_per_second)}/s`));
+  // After a loss of cache the largest tenant is the heaviest, though it sends what it always did.
+  if (loss) lines.push(fact("Lost cache", words(loss.cause), `${percent(loss.share, 1)} of compute is spent again`));
+  else if (heaviest) lines.push(fact("Heaviest", heaviest.name, describe(heaviest.share)));
+  fill("refusals", ...lines);
 }
 
 const dominant = (share) => Object.entries(share).reduce((a, b) => (b[1] > a[1] ? b : a));
@@ -104,12 +107,12 @@ function showTenants({ tenants }) {
     describe(tenant.share),
     describe(tenant.share_last_minute),
     tenant.requests_per_second.toFixed(1),
-    element("span", tenant.refused_per_second >= 0.05 ? "bad" : "", tenant.refused_per_second.toFixed(1)),
+    element("span", tenant.refused_per_second ? "bad" : "", tenant.refused_per_second.toFixed(1)),
     whole(tenant.open_requests),
     time(tenant.queued_seconds),
-    cached(tenant.prompt_tokens),
+    cached(tenant.recent_prompt_tokens),
   ];
-  const heads = ["Tenant", "Now", "Last minute", "Requests/s", "Refused/s", "Open", "Queued", "Cached"];
+  const heads = ["Tenant", "Share", "Share (60 s)", "Requests/s", "Refused/s", "Open now", "Queued now", "Cached"];
   table("tenants", heads, tenants.map(row), "None yet.");
   suggest("tenant-names", tenants.map(({ name }) => name).sort());
 }

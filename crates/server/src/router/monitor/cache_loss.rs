@@ -1,0 +1,38 @@
+//! Whether the workers are busy with prefixes that a cache once held.
+
+use serde::{Deserialize, Serialize};
+
+use crate::router::metrics::Misses;
+
+/// With this share of its compute spent again, a fleet at the advised saturation of 0.7 is full.
+const NOTABLE_SHARE: f32 = 0.3;
+
+/// Much of what is computed had been cached. That overloads a fleet with no change in its traffic,
+/// and the refusals then fall on the largest tenants, who did not cause it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CacheLoss {
+    /// Of the computed tokens.
+    pub share: f32,
+    /// The commonest of `lost_with_node`, `evicted` and `rendered_differently`.
+    pub cause: String,
+}
+
+impl CacheLoss {
+    pub(super) fn of(misses: &Misses) -> Option<Self> {
+        let causes = || {
+            misses.labelled().filter(|(cause, _)| !["never_seen", "held_elsewhere"].contains(cause))
+        };
+        let share = causes().map(|it| it.1).sum::<u64>() as f32 / misses.total().max(1) as f32;
+        let (cause, _) = causes().max_by_key(|it| it.1)?;
+        (share >= NOTABLE_SHARE).then(|| Self { share, cause: cause.into() })
+    }
+
+    /// It completes "Requests are refused, mostly because".
+    pub(super) fn reason(&self) -> String {
+        format!(
+            "cache was lost: {:.0}% of what the workers compute had been cached (mainly {})",
+            100.0 * self.share,
+            self.cause.replace("with_node", "with a node").replace('_', " ")
+        )
+    }
+}
