@@ -98,5 +98,8 @@ Rows that cannot affect a column show its noise, which is about 2% and 5%.
 Side by side on one machine, no tidying of each thread's heap gained nothing either (508 against 495 µs), nor did one thread (261 and 273 against 255 and 304, in turn).
 We had expected wakings and the read buffer to be worth a fifth between them.
 
+The memo's default went from 1,900 MiB to 1,280, which keeps a router under 5 GB at 73,000 a second. On `bench/run router`'s 50,000 repositories that took 0.92 and 0.94 CPU-ms against 0.92 and 0.90, in turn
+on a very busy machine. Those runs only just fill the smaller memo, so a longer one would show more. 900 MiB had cost 8% at full size.
+
 Halving the routers took 40,000 a second from 36.7 cores to 30.8. What could reach the target is sending each tenant to the routers that follow its partition. That removes the question and most of the unseen ids,
 and divides the memo by eight. It needs a load balancer that hashes keys as routers do, and we did not build it.
