@@ -44,8 +44,9 @@ impl Stalls {
     pub fn arrival(&self, now: Time, read: Time) -> Time {
         let Range { start: began, end: woke } = self.woke(now);
         let stall = (woke - began).min(MOST_AGEING);
-        // Requests that waited in socket buffers are read in less time than they took to come.
-        if read < woke || read - woke > stall { read } else { read - stall }
+        // The first may be read before the stall is noticed. Those that waited in socket buffers are
+        // all read in less time than they took to come.
+        if read - began <= GAP || read - woke > stall { read } else { read - stall }
     }
 }
 
@@ -63,6 +64,8 @@ mod tests {
         assert_eq!(stalls.arrival(ms(10_200), ms(10_200)), ms(10_200));
         assert_eq!(stalls.woke(ms(13_200)), ms(10_200)..ms(13_200));
         assert_eq!(stalls.arrival(ms(13_300), ms(13_300)), ms(10_300));
+        assert_eq!(stalls.arrival(ms(13_300), ms(13_199)), ms(10_199));
+        assert_eq!(stalls.arrival(ms(13_300), ms(10_250)), ms(10_250));
         for tick in 67..90 {
             assert_eq!(stalls.woke(ms(tick * 200)).end, ms(13_200));
         }
