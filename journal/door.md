@@ -22,7 +22,7 @@ The waiting design is as it stood at 4a45bba. [The benchmark page](../docs/bench
 | Recovery from starved workers, and from a fivefold burst | 6 and 4 s | 2 and 3 s |
 | The time to a refusal in a lasting shortage, at p90 | 0 to 1.3 s | 1.3 to 3.0 s |
 
-Waiting wins where there is room, which is the common case and the contract's promise. It seemed to lose after a long shortage, because what waited
+Waiting wins where there is room, which is the common case and promise 5. It seemed to lose after a long shortage, because what waited
 must still be served, and I accepted that as its price. That was a wrong guess: [three faults](#why-recovery-was-slow) caused the loss, and waiting did not.
 
 ## How long a worker's queue may be

@@ -41,4 +41,17 @@ A weight of 3 gives at least 2.6 times the service again. Endless answers on one
 
 Taken out one at a time, these moved nothing beyond the noise on five seeds: the cap on overtaken work, later ageing for the longest jobs, the square in a job's slack, the constant in
 `is_far_below`, and leaving copying out of a job's wait. I took all five out, rounded two factors of the score, and let a light tenant's cold prompt pass one of twice its length.
-That build's one short fault run refused 19 requests while there was room, with a store and a worker paused and the other store draining. I did not find the cause, so the terms stay.
+That build's one short fault run refused 19 requests while there was room, with a store and a worker paused and the other store draining. The cause turned out to be [the door's rule](door.md#telling-an-overload-from-a-burst), but the terms stayed, since the product had been checked with them.
+
+## How soon a cold prompt ages
+
+On real processes `invalidation` missed the limit of 3 s on cold prompts by 0.03 and 0.08 s, in minutes that 4998ff3 held. Ageing them sooner only moves the wait to the hits.
+These are ten simulated seeds at 620 requests a second. The first row was kept.
+
+| Ageing begins after, and takes | Minutes held | Cold prompts' p90, mean | Everyone's p99, median |
+|---|--:|--:|--:|
+| **1 s or half the job's length, and 2 s** | 8 | 2.73 s | 1.22 s |
+| 0.5 s or a quarter of it, and 2 s | 8 | 2.71 s | 1.60 s |
+| 1 s, and 1 s | 7 | 2.53 s | 1.94 s |
+| 0.5 s, and 1 s | 6 | 2.57 s | 2.44 s |
+| 2 s or half the job's length, and 3 s | 6 | 3.13 s | 0.73 s |
