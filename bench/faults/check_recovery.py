@@ -27,9 +27,10 @@ def check(record: Record, verdict: Verdict) -> None:
         until = min(shortages, default=math.inf)
         for due, wait, settled in waits:
             if start <= due < start + fault.recovery:
-                # The next shortage answers for the rest of a wait that lasts into it.
-                own = wait if settled < until else min(wait, until - due)
-                seconds[int(due - start)].append(own)
+                # The next shortage answers for the rest of a wait that lasts into it, unless that
+                # was already too long. Refusals at the deadline would otherwise never count.
+                is_cut = settled >= until and until - due <= max(EXTRA_WAIT_LIMITS.values())
+                seconds[int(due - start)].append(min(wait, until - due) if is_cut else wait)
         bad = [second for second in sorted(seconds) if not keeps_limits(seconds[second])]
         recovery = bad[-1] + 1 if bad else 0
         verdict.worst(f"recovery_{name}_s", recovery)
