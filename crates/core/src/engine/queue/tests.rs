@@ -263,6 +263,17 @@ fn seats_are_kept_free_only_while_the_engine_is_shared() {
     assert!(fill_seats(&mut rig, 20, false) >= 25);
 }
 
+/// The engine tells its seats, since a limit that was learnt is forgotten in the same hour, and all
+/// seats fill while it is learnt again.
+#[test]
+fn seats_are_kept_free_for_an_hour_after_a_second_tenants_last_request() {
+    let mut rig = shared_engine();
+    assert!(fill_seats(&mut rig, 70, false) <= 24);
+    rig.now += 3_500_000;
+    assert!(fill_seats(&mut rig, 20, false) <= 24);
+    assert!(fill_seats(&mut rig, 20, false) >= 25);
+}
+
 /// An engine that tells its 26 seats, and has had a request of a quiet tenant.
 fn shared_engine() -> Rig {
     let mut rig = Rig { seats: 26, has_gauges: true, max_running: Some(26), ..Rig::new() };
