@@ -221,3 +221,4 @@ def test_the_first_tokens_benchmark_allows_no_difference_from_a_local_hit():
     assert differs("aa", -1.0, math.nextafter(-2.0, 0)).startswith("token 1")
     assert differs("aa", -1.0).startswith("token 1")
     assert differs("ab", -1.0, -2.0).startswith("the text")
+    assert first_token.difference(Answer(text="aa"), Answer(text="aa"))

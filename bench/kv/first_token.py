@@ -25,6 +25,8 @@ UNBATCHED = "--max-num-seqs=1"
 
 def difference(hit: Answer, answer: Answer) -> str | None:
     """Says how an answer departs from a local hit, by however little."""
+    if not hit.odds:
+        return "the local hit has no log-probabilities to compare"
     for at, (expected, got) in enumerate(zip_longest(hit.odds, answer.odds)):
         if expected != got:
             return f"token {at} has {got} for {expected}"
