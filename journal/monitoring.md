@@ -48,6 +48,7 @@ while every queue held 3 s or more. A tenant's share now includes its queued wor
 The shares were at first decaying averages, and the cached share counted from the router's start. Under the labels "10 s" and
 "last minute" both misled: a tenant whose cache had just gone still showed its old hit rate. Each tenant now has one record for each second of the last
 minute in which it was active, at most 4 KB. Requests update only the current second, and the windows are summed outside their lock.
+With 2,000 tenants active in every second, two samples took 3.9 ms each, and held that lock for 0.11 and 0.27 ms.
 
 Refusals fall on the largest tenants whatever caused the overload, so the verdict blamed one of them after a loss of cache.
 It now looks at why tokens are computed. A fall in the hit rate would not do, because a flood of cold prompts lowers that too.
