@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use hyper::Method;
 use hyper_util::client;
+use quillpath_core::Time;
 use quillpath_core::engine::{Stamp, Ticket, Turn};
 use quillpath_core::wire::{JobId, PROGRESS_INTERVAL, Relay, Update};
 use tokio::sync::{mpsc, oneshot};
@@ -16,13 +17,14 @@ use super::blocks::Permit;
 use super::body::{Changes, Outgoing};
 use super::health::TICK;
 use super::relay::Forecast;
+use super::state::State;
 use crate::clock::now;
 use crate::uplink::RouterLink;
 
 /// How long a router may take to send a prompt's tokens before the prompt goes whole.
 const TOKENS_WAIT: Duration = Duration::from_millis(500);
-/// How long a stream waits for an engine that shows no life. No other engine can finish it.
-const STREAM_PATIENCE: Duration = Duration::from_secs(9);
+/// How long a request waits for an engine that shows no life, if no other can take it over.
+const PATIENCE: Duration = Duration::from_secs(9);
 /// An unstreamed answer can begin again elsewhere, so it waits only as long as that would cost,
 /// and leaves time for it.
 const WHOLE_PATIENCE: Duration = Duration::from_secs(6);
@@ -96,7 +98,7 @@ impl RelayJob {
         let outcome = tokio::select! {
             biased;
             outcome = self.serve(inbox) => outcome,
-            lost = self.show_progress() => lost,
+            lost = self.show_progress(came) => lost,
         };
         let last = outcome.unwrap_or_else(|error| {
             tracing::debug!("a request failed: {error:#}");
@@ -105,8 +107,7 @@ impl RelayJob {
             let mut state = self.bridge.state.lock();
             let was_dying = state.pulse.fails_again(now(), came);
             let unanswered = error.downcast_ref::<client::legacy::Error>();
-            let is_blameless = state.turns.contains_key(&self.ticket)
-                || state.pulse.had_hung_by(came)
+            let is_blameless = self.came_too_late(&state, came)
                 || unanswered.is_some_and(|it| it.is_connect() || was_dying);
             drop(state);
             if is_blameless {
@@ -119,8 +120,13 @@ impl RelayJob {
         self.router.send(self.id, last);
     }
 
+    /// Whether the engine had stopped before the request could reach it.
+    fn came_too_late(&self, state: &State, came: Time) -> bool {
+        state.turns.contains_key(&self.ticket) || state.pulse.had_hung_by(came)
+    }
+
     /// Returns only if the engine is lost, or the job has to make way.
-    async fn show_progress(&self) -> anyhow::Result<Update> {
+    async fn show_progress(&self, came: Time) -> anyhow::Result<Update> {
         let (mut is_up, mut own) = (self.bridge.is_up.subscribe(), Duration::ZERO);
         loop {
             if *is_up.borrow() {
@@ -129,12 +135,19 @@ impl RelayJob {
                 sleep(TICK).await;
             }
             let mut state = self.bridge.state.lock();
+            if state.pulse.silent_since(now()).is_some_and(|since| now() - since > PATIENCE) {
+                bail!("the engine stopped answering");
+            }
             let is_streaming = state.streaming.contains(&self.ticket);
-            let patience = if is_streaming { STREAM_PATIENCE } else { own.min(WHOLE_PATIENCE) };
-            match state.pulse.silent_since(now()) {
-                Some(since) if now() - since > patience => bail!("the engine stopped answering"),
-                Some(_) if !is_streaming => {}
-                _ => own = state.queue.own_time(now(), self.ticket),
+            match state.pulse.stalled_since(now()).filter(|_| !is_streaming) {
+                Some(since) if now() - since > own.min(WHOLE_PATIENCE) => {
+                    ensure!(!self.came_too_late(&state, came), "the engine has stalled");
+                    drop(state);
+                    self.router.send(self.id, Update::Stalled);
+                    continue;
+                }
+                Some(_) => {}
+                None => own = state.queue.own_time(now(), self.ticket),
             }
             if state.queue.is_in_the_way(now(), self.ticket) {
                 drop(state);

@@ -396,3 +396,21 @@ fn a_request_in_line_notices_that_the_workers_are_gone() {
     assert!(matches!(rig.wake(), Action::Refuse(Refusal::Held(Obstacle::NoWorker))));
     assert!(rig.router.now - since < 2 * SECOND);
 }
+
+#[test]
+fn a_request_that_stalls_its_engine_tries_one_other_and_waits_there() {
+    let mut rig = Rig::new(3);
+    let first = rig.start(Input::Timer).slot;
+    assert_ne!(rig.start(Input::Update(Update::Stalled)).slot, first);
+    assert!(matches!(rig.step(Input::Update(Update::Stalled)), Action::Wait));
+    assert!((DEADLINE..PROMISED_WAIT).contains(&rig.refused_at(|_| Update::Stalled)));
+}
+
+#[test]
+fn a_request_waits_for_the_only_engine_while_that_is_down() {
+    let mut rig = Rig::new(1);
+    rig.start(Input::Timer);
+    rig.report_all(&Load { down: true, ..at_pace(1.0) });
+    let step = rig.request.step(Input::Update(Update::Stalled), &mut rig.router);
+    assert!(step.ended.is_none() && matches!(step.action, Action::Wait));
+}
