@@ -24,9 +24,15 @@ const MOVING: f32 = 2.4;
 /// What a job is credited for joining a queued one that begins with the same new block, as its
 /// session's last turn does. Elsewhere it would compute that turn again, just when compute is short.
 pub(super) const JOINING_S: f32 = 3.0;
-/// The price of a copy between engines, beyond its time. It holds up the lender's batch, and evicts
-/// another session. Idle engines' latencies differ by less, so chance moves nothing.
-const ENGINE_COPY_S: f32 = 0.15;
+/// A prompt with no more than this to compute runs beside a long one for only a few of an engine's steps.
+const SLIGHT_TOKENS: u32 = 8192;
+
+/// The price of a copy between engines, beyond its time. It holds up the lender's batch, and idle
+/// engines' latencies differ by less than the fixed part, so chance moves nothing. It also evicts as
+/// many tokens of other sessions, which have to be read back.
+fn engine_copy_s(tokens: u32) -> f32 {
+    if tokens == 0 { 0.0 } else { 0.15 + tokens as f32 / 75_000.0 }
+}
 
 /// One worker that a request could go to.
 #[derive(Clone, Copy, Debug)]
@@ -54,8 +60,9 @@ impl Candidate {
         let (making_way, weight) =
             if load.offer.is_none() { (1.0, 1.0) } else { (0.0, COMPUTE_WEIGHT) };
         // A job that is far shorter than those that it passes is not worth moving for them.
-        let overtaken = lane.overtaken.min(8.0 * compute.seconds);
-        let mut computing = lane.wait + weight * compute.seconds + making_way * overtaken;
+        let is_slight = load.offer.is_some() && demand.tokens.computed <= SLIGHT_TOKENS;
+        let overtaken = if is_slight { 0.0 } else { lane.overtaken.min(8.0 * compute.seconds) };
+        let mut computing = lane.wait + weight * compute.seconds + overtaken;
         if !compute.is_long {
             // One short job delays others little, but the rest of its session follows it here. So
             // it answers for the delay that this worker's short jobs cause together.
@@ -71,7 +78,7 @@ impl Candidate {
             + computing * load.paces.compute / load.priced_pace()
             + link.wait
             + MOVING * copy.seconds
-            + if load.offer.is_some() && demand.tokens.peer > 0 { ENGINE_COPY_S } else { 0.0 }
+            + if load.offer.is_some() { engine_copy_s(demand.tokens.peer) } else { 0.0 }
             + load.crowding
             + FULL_S * load.memory.share().max(seats).min(1.0).powi(2);
         let (tokens, pace) = (demand.tokens, load.paces.compute);

@@ -25,10 +25,11 @@ pub struct Entry {
 }
 
 impl Entry {
-    /// Counts the blocks that other jobs have brought meanwhile.
-    pub(super) fn catch_up(&mut self, holds: impl Fn(ShortHash) -> bool) {
-        let more = self.ahead().iter().take_while(|&&chunk_hash| holds(chunk_hash)).count() as u32;
-        self.cached = self.cached.max((self.cached / CHUNK_TOKENS + more) * CHUNK_TOKENS);
+    /// The tokens that the engine holds, given that it has the first `known`.
+    pub(super) fn held_from(&self, known: u32, holds: impl Fn(ShortHash) -> bool) -> u32 {
+        let ahead = self.chunk_hashes.iter().skip((known / CHUNK_TOKENS) as usize);
+        let more = ahead.take_while(|&&chunk_hash| holds(chunk_hash)).count() as u32;
+        known.max((known / CHUNK_TOKENS + more) * CHUNK_TOKENS)
     }
 
     /// The hashes of the chunks that are not yet cached.
@@ -45,6 +46,8 @@ pub struct QueuedJob {
     pub size: (u32, f32),
     /// The time in which the engine was computing its prompt, for it or for another job.
     pub own: Duration,
+    /// The part of that for which the engine has shown blocks.
+    pub proven: Duration,
     /// It takes no turn until this is known.
     pub form: Option<Form>,
     pub had_slice: bool,
@@ -67,6 +70,12 @@ pub struct Running {
     pub sent: Time,
     pub due: Time,
     pub to: u32,
+    /// How far the engine's cache has been seen to reach into it.
+    pub reached: u32,
+    /// When it was first seen to advance, and to where.
+    pub first_seen: Option<(Time, u32)>,
+    /// When it will end at the pace that it has kept since.
+    pub ends: Time,
     /// The tokens to compute.
     pub tokens: u32,
     /// Those of all the turns that had ended when it was sent.
@@ -74,6 +83,8 @@ pub struct Running {
     /// Of the turns then in the engine, the tokens that were thought to be computed already.
     pub done_before: u32,
     pub is_long: bool,
+    /// The long turns that were in the engine when it was sent. Two may leave it no share of a step.
+    pub longs: usize,
     /// It may be reading from a shared tier, which takes time that is not computing.
     pub may_read: bool,
     /// Nothing but computing has held it up, so its time shows the engine's speed.

@@ -7,12 +7,15 @@ use super::job::{CHUNK_TOKENS, QueuedJob, Running, Timing};
 use super::slicing::ALIGNMENT;
 use super::speed::{SharedTier, Votes};
 use super::{Entry, Gauges, Queue, Ticket, seconds};
-use crate::Time;
 use crate::engine::Counts;
 use crate::scheduler::SHORT_TOKENS;
+use crate::{ShortHash, Time};
 
 /// A turn is overdue once it has taken twice its predicted time and this much more.
 const OVERDUE: Duration = Duration::from_millis(300);
+/// A job that has waited this long is taken to have as long again to go. Moving it any sooner would
+/// set off recomputes over every cold prompt.
+const HELD_UP: Duration = Duration::from_secs(3);
 /// A first token is due within the deadline, its compute included, unless the prompt has more
 /// tokens to compute than this or the engine was known to need longer for them.
 const LARGE: (u32, f32) = (45_000, 4.0);
@@ -25,7 +28,7 @@ const TRIAL_TOKENS: Range<u32> = 4096..131_072;
 /// The part of a job's time so far that does not count against its deadline.
 pub fn allowance(job: &QueuedJob) -> Duration {
     let ((tokens, predicted), own) = (job.size, job.own.as_secs_f32());
-    let own = own.min(MOST_OVERRUN * predicted);
+    let own = own.min(job.proven.as_secs_f32() + MOST_OVERRUN * predicted);
     if tokens > LARGE.0 || predicted > LARGE.1 { seconds(own) } else { Duration::ZERO }
 }
 
@@ -39,8 +42,25 @@ impl Queue {
         answering.or(self.jobs.get(&ticket).map(allowance)).unwrap_or_default()
     }
 
-    /// How long a job is expected to take yet, if it is waiting for a seat.
+    /// How long a job is expected to take yet, if it is waiting for a seat or behind long prompts.
     pub fn lag(&self, now: Time, ticket: Ticket) -> Option<Duration> {
+        let held_up = self.jobs.get(&ticket).map(|job| self.held_up(now, job));
+        self.seat_lag(now, ticket).or(held_up.filter(|&time| time > HELD_UP))
+    }
+
+    /// The time for which others' long prompts have kept a job from being computed.
+    fn held_up(&self, now: Time, job: &QueuedJob) -> Duration {
+        let is_behind = |sent| self.turns().any(|it| it.is_long && it.sent < sent);
+        match job.turn {
+            None if is_behind(now) => (now - job.arrived).saturating_sub(job.own),
+            Some(turn) if !turn.is_long && !turn.may_read && is_behind(turn.sent) => {
+                now - turn.sent
+            }
+            _ => Duration::ZERO,
+        }
+    }
+
+    fn seat_lag(&self, now: Time, ticket: Ticket) -> Option<Duration> {
         let is_barred = |job: &QueuedJob| job.turn.is_none() && self.is_barred(now, job.answers());
         let job = self.jobs.get(&ticket).filter(|job| self.seats.is_full || is_barred(job))?;
         let ahead = self.jobs.range(..ticket).filter(|(_, it)| it.claim() <= job.claim());
@@ -79,6 +99,31 @@ impl Queue {
         }
     }
 
+    /// Follows the blocks that the engine caches as it computes them. Predictions fall far short
+    /// deep in a context, and these show that a prompt is advancing, and how fast.
+    pub(super) fn follow(&mut self, now: Time, holds: impl Fn(ShortHash) -> bool) {
+        for job in self.jobs.values_mut() {
+            let before = job.turn.map_or(job.entry.cached, |turn| turn.reached);
+            let reached = job.entry.held_from(before, &holds);
+            if reached == before {
+                continue;
+            }
+            job.proven = job.own;
+            let Some(turn) = &mut job.turn else {
+                job.entry.cached = reached;
+                continue;
+            };
+            turn.reached = reached;
+            let (since, from) = *turn.first_seen.get_or_insert((now, reached));
+            // A few chunks may be announced together, however long each took.
+            if turn.is_long && reached - from >= SHORT_TOKENS {
+                let left = turn.to.saturating_sub(reached) as f32 / (reached - from) as f32;
+                turn.ends = now + (now - since).mul_f32(left);
+                turn.due = turn.due.max(turn.ends);
+            }
+        }
+    }
+
     /// An engine that has slowed down may end no turn for a long time. But it cannot have computed
     /// more than it was given.
     fn bound_rate(&mut self, now: Time) {
@@ -87,7 +132,7 @@ impl Queue {
             return;
         };
         // Later turns share its steps only if the engine lets them pass.
-        let passes = self.slicing.passes.verdict() == Some(true);
+        let passes = self.slicing.lets_hits_pass();
         let given = self.turns().filter(|it| passes || it.sent <= oldest.sent).map(|it| it.tokens);
         let ended = (self.computed - oldest.ended_before) as u32;
         self.speed.bound_rate(now, ended + given.sum::<u32>(), now - oldest.sent);
@@ -149,7 +194,10 @@ impl Queue {
             let margin = seconds(4.0 * self.speed.latency()).max(now - turn.sent);
             match earlier.map(|long| long.due).max() {
                 Some(due) if due > now + margin => self.slicing.passes.add(true),
-                None if others >= 4 * SHORT_TOKENS && now - turn.sent > OVERDUE => {
+                None if others >= 4 * SHORT_TOKENS
+                    && now - turn.sent > OVERDUE
+                    && turn.longs <= 1 =>
+                {
                     self.slicing.passes.add(false);
                 }
                 _ => {}

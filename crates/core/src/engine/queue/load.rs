@@ -73,9 +73,9 @@ impl Queue {
             Work::new(job.entry.tenant, job.entry.terms.standing, left, rate)
         });
         // Nothing passes a turn that the engine has begun, unless the engine itself sees to that.
-        let is_blocking = self.slicing.passes.verdict() != Some(true)
+        let is_blocking = !self.slicing.lets_hits_pass()
             && self.turns().any(|turn| turn.tokens >= 4 * SHORT_TOKENS);
-        let blocked = if is_blocking { (self.busy_until - now).as_secs_f32() } else { 0.0 };
+        let blocked = if is_blocking { (self.free_at() - now).as_secs_f32() } else { 0.0 };
 
         // The engine may have clients that do not come through the bridge.
         let seated =

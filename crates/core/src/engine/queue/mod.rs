@@ -23,7 +23,7 @@ pub use self::job::Entry;
 use self::job::{Answer, Form, QueuedJob, Running};
 pub use self::seats::Gauges;
 use self::seats::Seats;
-use self::slicing::{ALIGNMENT, Slicing};
+use self::slicing::{ALIGNMENT, BRIEF_TOKENS, Slicing};
 use self::speed::{Median, SharedTier, Speed};
 use crate::scheduler::{self, Answers, Demand, Meter, SHORT_TOKENS, Work};
 use crate::wire::TokenSources;
@@ -43,6 +43,8 @@ const SLACK_S: f32 = 0.03;
 const MOST_TINY_TURNS: usize = 20;
 /// An engine counts as shared for so long after it has had requests of two tenants.
 const SHARED_FOR: Duration = Duration::from_secs(3600);
+/// Two long prompts may run side by side for so long.
+const LASTING: Duration = Duration::from_millis(1200);
 const MAX_WAITING_BYTES: usize = 256 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -76,7 +78,7 @@ pub struct Queue {
     shared: SharedTier,
     /// The seconds that an answer keeps its seat.
     answer_time: Median,
-    /// When the engine should have computed all that it was given, its latency aside.
+    /// When the engine is predicted to have computed all that it was given, its latency aside.
     busy_until: Time,
     /// When it should have read all that it needs from the shared tier.
     read_until: Time,
@@ -117,8 +119,9 @@ impl Queue {
         }
         let remaining = entry.prompt_tokens.saturating_sub(entry.cached.max(fetch_to));
         let size = (remaining, self.speed.seconds(remaining));
-        let (own, form, had_slice, turn) = Default::default();
-        let job = QueuedJob { entry, arrived: now, size, own, form, had_slice, fetch_to, turn };
+        let (own, proven, form, had_slice, turn) = Default::default();
+        let job =
+            QueuedJob { entry, arrived: now, size, own, proven, form, had_slice, fetch_to, turn };
         self.tickets += 1;
         self.jobs.insert(Ticket(self.tickets), job);
         Some(Ticket(self.tickets))
@@ -126,16 +129,28 @@ impl Queue {
 
     /// Whether the job would be computed in slices if its tokens were at hand.
     pub fn would_slice(&self, now: Time, ticket: Ticket) -> bool {
-        self.slice(now, ticket, 1).is_some()
+        let is_long = |job: &QueuedJob| Slicing::second_slice(job.remaining()).is_some();
+        match self.slicing.lets_hits_pass() {
+            // Whether it will run beside the other is not known yet.
+            true => {
+                self.jobs.get(&ticket).is_some_and(is_long)
+                    && self.jobs.values().filter(|job| is_long(job)).count() > 1
+            }
+            false => self.slice(now, ticket, 1).is_some(),
+        }
     }
 
     /// Slices leave no gaps while another cold prompt is there to fill them. So a shared engine then
     /// has them short before any hit has come.
     fn slice(&self, now: Time, ticket: Ticket, waiters: usize) -> Option<u32> {
-        let remaining = self.jobs.get(&ticket)?.remaining();
+        let job = self.jobs.get(&ticket)?;
+        if self.slicing.lets_hits_pass() {
+            let is_second = self.free_at() - now > LASTING && self.turns().any(|it| it.is_long);
+            return Slicing::second_slice(job.remaining()).filter(|_| is_second);
+        }
         let cold = self.jobs.values().filter(|job| job.remaining() >= SHORT_TOKENS);
         let expects_hits = now < self.shared_until && cold.count() > waiters;
-        self.slicing.slice(now, remaining, waiters, expects_hits, &self.speed)
+        self.slicing.slice(now, job.remaining(), waiters, expects_hits, &self.speed)
     }
 
     /// Lets a job take turns, or take another after a slice that failed.
@@ -155,9 +170,7 @@ impl Queue {
         while let Some((&ticket, _)) = self.jobs.iter().find(|(_, job)| is_due(job)) {
             self.begin_answer(now, ticket, false);
         }
-        for job in self.jobs.values_mut().filter(|job| job.turn.is_none()) {
-            job.entry.catch_up(&holds);
-        }
+        self.follow(now, holds);
         let ticket = self.choose(now)?;
         self.accrue(now);
         let next_chunk_hash = |job: &QueuedJob| job.entry.ahead().first().copied();
@@ -168,6 +181,7 @@ impl Queue {
             .filter(|job| chunk_hash.is_some() && next_chunk_hash(job) == chunk_hash);
         let waiters = waiters.count().max(1);
         let done = self.given().saturating_sub(self.busy_until - now).as_secs_f32();
+        let longs = self.turns().filter(|turn| turn.is_long).count();
         let done_before = (done * self.speed.rate()) as u32;
         let slice = self.slice(now, ticket, waiters);
         let job = self.jobs.get_mut(&ticket)?;
@@ -192,6 +206,10 @@ impl Queue {
             ended_before: self.computed,
             done_before,
             is_long: remaining >= SHORT_TOKENS,
+            longs,
+            reached: cached,
+            first_seen: None,
+            ends: Time::ZERO,
             may_read: SharedTier::may_add(cached, job.entry.cached_anywhere)
                 && self.shared.is_hitting(job.entry.is_evicted) != Some(false),
             is_timed: self.seats.limit().is_none_or(|limit| self.answers.len() < limit as usize),
@@ -206,9 +224,14 @@ impl Queue {
         hidden.chain(is_held.then(|| self.dry_at())).filter(|&time| time > now).min()
     }
 
+    /// When the engine should have computed all that it was given, by prediction or by its pace.
+    fn free_at(&self) -> Time {
+        self.turns().map(|turn| turn.ends).fold(self.busy_until, Time::max)
+    }
+
     /// When a long turn must be sent for the engine not to run dry.
     fn dry_at(&self) -> Time {
-        Time::ZERO + (self.busy_until - (Time::ZERO + seconds(self.speed.latency() * 0.5)))
+        Time::ZERO + (self.free_at() - (Time::ZERO + seconds(self.speed.latency() * 0.5)))
     }
 
     fn choose(&self, now: Time) -> Option<Ticket> {
@@ -248,8 +271,10 @@ impl Queue {
             tokens(true).chain(tokens(false)).sum::<u32>() - tokens(true).max().unwrap_or(0);
         let has_room =
             self.speed.seconds(behind) <= SLACK_S + self.speed.latency() && behind < MOST_BEHIND;
-        let overtakes = self.slicing.passes.verdict() == Some(true)
-            && 2.0 * work.seconds < (self.busy_until - now).as_secs_f32();
+        let passes = self.slicing.lets_hits_pass();
+        let is_brief = self.jobs[&first].remaining() <= BRIEF_TOKENS;
+        let overtakes =
+            passes && (is_brief || 2.0 * work.seconds < (self.free_at() - now).as_secs_f32());
         if !work.is_long || has_room && (now >= self.dry_at() || overtakes) {
             return Some(first);
         }
@@ -278,7 +303,9 @@ impl Queue {
     fn work(&self, now: Time, job: &QueuedJob, tokens: u32) -> Work {
         let Entry { tenant, terms, .. } = job.entry;
         let work = Work::new(tenant, terms.standing, self.speed.seconds(tokens), self.speed.rate());
-        Work { waited: (now - job.arrived).saturating_sub(job.own), ..work }
+        // A hit that has waited for another job's blocks must not then be passed by newer ones.
+        let served = if work.is_long || job.turn.is_some() { job.own } else { Duration::ZERO };
+        Work { waited: (now - job.arrived).saturating_sub(served), ..work }
     }
 
     fn turns(&self) -> impl Iterator<Item = Running> + Clone {
@@ -292,7 +319,7 @@ impl Queue {
         let running = self.jobs.iter().filter_map(|(&ticket, job)| Some((job.turn?.sent, ticket)));
         let Some((_, oldest)) = running.min().filter(|_| !self.seats.is_full) else { return };
         let chunk_hashes = self.jobs[&oldest].entry.ahead().to_vec();
-        let passes = self.slicing.passes.verdict() == Some(true);
+        let passes = self.slicing.lets_hits_pass();
         for (&ticket, job) in &mut self.jobs {
             if ticket == oldest
                 || passes && job.turn.is_some()
@@ -329,7 +356,7 @@ impl Queue {
             job.entry.cached = hit;
             job.form.iter_mut().for_each(|form| form.is_sliceable = false);
         }
-        (job.had_slice, job.entry.cached_anywhere) = (true, 0);
+        (job.had_slice, job.proven, job.entry.cached_anywhere) = (true, job.own, 0);
         timing.into_iter().for_each(|timing| self.learn(now, timing, hit));
     }
 

@@ -5,6 +5,10 @@
 //! keeps, and let hits pass in between. Each slice costs the `w` requests that wait for the prompt
 //! the engine's latency `L`, and costs each hit half a slice. With `n` hits a second, the sum is
 //! least at slices of `sqrt(2 w L / n)` seconds.
+//!
+//! An engine that lets hits pass does so by giving one prompt only a part of each step, and two long
+//! prompts may take all of it. So there only a prompt that runs beside a longer one is sliced, and
+//! hits get in between its slices.
 
 use std::collections::VecDeque;
 
@@ -24,6 +28,8 @@ const MOST_TOKENS: u32 = 32_768;
 const BUSY_SLICE_TOKENS: u32 = 4096;
 /// The least rate of hits that slices are cut for, where some are expected.
 const EXPECTED_HITS_PER_S: f32 = 8.0;
+/// Where hits pass, a second long turn has no more tokens than this, and a slice two thirds of them.
+pub const BRIEF_TOKENS: u32 = 6144;
 /// Engines' usual block sizes divide this, so that no part of a slice is computed twice.
 pub const ALIGNMENT: u32 = 256;
 
@@ -37,6 +43,10 @@ pub struct Slicing {
 }
 
 impl Slicing {
+    pub fn lets_hits_pass(&self) -> bool {
+        self.passes.verdict() == Some(true)
+    }
+
     pub fn arrived(&mut self, now: Time, tokens: u32) {
         self.arrivals.truncate(ARRIVALS - 1);
         self.arrivals.push_front((now, tokens));
@@ -51,9 +61,6 @@ impl Slicing {
         expects_hits: bool,
         speed: &Speed,
     ) -> Option<u32> {
-        if self.passes.verdict() == Some(true) {
-            return None;
-        }
         let hits_per_s = self.hits_per_s(now, remaining).max(if expects_hits {
             EXPECTED_HITS_PER_S
         } else {
@@ -64,6 +71,11 @@ impl Slicing {
         let most = if hits_per_s > 1.0 { BUSY_SLICE_TOKENS } else { u32::MAX };
         let tokens = ((seconds * speed.rate()) as u32).clamp(FEWEST_TOKENS, most.min(MOST_TOKENS));
         (remaining > tokens + tokens / 2).then_some(tokens.next_multiple_of(ALIGNMENT))
+    }
+
+    /// The same for a prompt that is to run beside another, in an engine that lets hits pass.
+    pub fn second_slice(remaining: u32) -> Option<u32> {
+        (remaining > BRIEF_TOKENS).then_some(BRIEF_TOKENS / 3 * 2)
     }
 
     fn hits_per_s(&self, now: Time, remaining: u32) -> f32 {

@@ -471,3 +471,51 @@ fn a_load_is_priced_at_its_measured_speed_and_as_computing_once_it_has_failed() 
     assert_eq!(queue.given(), Duration::from_secs(8));
     assert!(queue.own_time(at(8000), ticket) >= Duration::from_secs(7));
 }
+
+#[test]
+fn a_prompt_that_is_seen_to_advance_is_not_waiting_however_wrong_the_prediction() {
+    let mut queue = Queue::default();
+    queue.timed(at(0), 1_000_000, Duration::from_secs(1));
+    let chunk_hashes = (0..200).map(ShortHash).collect();
+    let ticket = queue.admit(at(0), Entry { chunk_hashes, ..entry("acme", 200 * CHUNK_TOKENS) });
+    let ticket = ticket.inspect(|&it| queue.ready(it, false, true)).unwrap();
+    for second in 0..=30 {
+        queue.next_turn(at(1000 * second), |chunk_hash| chunk_hash.0 < second);
+        assert_eq!(queue.own_time(at(1000 * second), ticket).as_secs(), second);
+    }
+    assert!(queue.own_time(at(60_000), ticket).as_secs() < 33);
+}
+
+#[test]
+fn a_second_long_prompt_leaves_hits_a_share_of_the_engines_steps() {
+    let mut rig = Rig { threshold: 4096, ..Rig::new() };
+    rig.queue.tried(Duration::from_millis(850), Duration::from_millis(200));
+    rig.send(entry("acme", 200_000), 5);
+    rig.run(500);
+    rig.send(entry("acme", 40_000), 5);
+    rig.offer(20_000, 500, 200);
+    assert!(rig.longest_wait(200) < 1500, "{}", rig.longest_wait(200));
+    assert!(rig.longest_wait(40_000) < rig.longest_wait(200_000));
+}
+
+#[test]
+fn jobs_that_a_long_prompt_holds_up_may_move_unless_they_wait_for_its_blocks() {
+    let mut queue = Queue::default();
+    let chunk_hashes: Vec<_> = (0..200).map(ShortHash).collect();
+    let giant =
+        || Entry { chunk_hashes: chunk_hashes.clone(), ..entry("acme", 200 * CHUNK_TOKENS) };
+    let entries = [giant(), giant(), entry("acme", 100), entry("acme", 30_000)];
+    let tickets = entries.into_iter().zip(0..).map(|(mut entry, now)| {
+        entry.terms.max_wait = Duration::from_secs(60);
+        let ticket = queue.admit(at(now), entry).unwrap();
+        queue.ready(ticket, false, true);
+        queue.next_turn(at(now), |_| false);
+        ticket
+    });
+    let tickets: Vec<_> = tickets.collect();
+    let mut lags = |now| {
+        queue.observe(at(now), None);
+        Vec::from_iter(tickets.iter().map(|&it| queue.lag(at(now), it).is_some()))
+    };
+    assert_eq!([lags(2000), lags(4000)], [[false; 4], [false, false, true, true]]);
+}
