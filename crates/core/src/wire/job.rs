@@ -88,7 +88,8 @@ pub enum Update {
         computed: u32,
     },
     /// The engine has stopped with the job in it, which may be the cause. It may yet go on.
-    Stalled,
+    /// So much of the time last reported as the job's own had passed since it stopped.
+    Stalled(Duration),
 }
 
 impl Update {

@@ -28,6 +28,8 @@ const PATIENCE: Duration = Duration::from_secs(9);
 /// An unstreamed answer can begin again elsewhere, so it waits only as long as that would cost,
 /// and leaves time for it.
 const WHOLE_PATIENCE: Duration = Duration::from_secs(6);
+/// A stall takes this long to notice. Any time before that was allowed for a prompt's own step.
+const MOST_TAKEN_BACK: Duration = Duration::from_secs(3);
 const TRIAL_PATIENCE: Duration = Duration::from_secs(5);
 
 /// An admitted request. Dropping it frees its place in the queue.
@@ -128,6 +130,7 @@ impl RelayJob {
     /// Returns only if the engine is lost, or the job has to make way.
     async fn show_progress(&self, came: Time) -> anyhow::Result<Update> {
         let (mut is_up, mut own) = (self.bridge.is_up.subscribe(), Duration::ZERO);
+        let mut counted_to = came;
         loop {
             if *is_up.borrow() {
                 let _ = timeout(PROGRESS_INTERVAL, is_up.wait_for(|is_up| !is_up)).await;
@@ -143,11 +146,13 @@ impl RelayJob {
                 Some(since) if now() - since > own.min(WHOLE_PATIENCE) => {
                     ensure!(!self.came_too_late(&state, came), "the engine has stalled");
                     drop(state);
-                    self.router.send(self.id, Update::Stalled);
+                    let lost = (counted_to - since).min(MOST_TAKEN_BACK).min(own);
+                    (own, counted_to) = (own - lost, Time::ZERO);
+                    self.router.send(self.id, Update::Stalled(lost));
                     continue;
                 }
                 Some(_) => {}
-                None => own = state.queue.own_time(now(), self.ticket),
+                None => (own, counted_to) = (state.queue.own_time(now(), self.ticket), now()),
             }
             if state.queue.is_in_the_way(now(), self.ticket) {
                 drop(state);

@@ -52,7 +52,8 @@ impl Queue {
     fn held_up(&self, now: Time, job: &QueuedJob) -> Duration {
         let is_behind = |sent| self.turns().any(|it| it.is_long && it.sent < sent);
         match job.turn {
-            None if is_behind(now) => (now - job.arrived).saturating_sub(job.own),
+            // Between slices its turn may come at any moment, and it would lose its place by moving.
+            None if self.free_at() - now > HELD_UP => (now - job.arrived).saturating_sub(job.own),
             Some(turn) if !turn.is_long && !turn.may_read && is_behind(turn.sent) => {
                 now - turn.sent
             }
@@ -102,6 +103,7 @@ impl Queue {
     /// Follows the blocks that the engine caches as it computes them. Predictions fall far short
     /// deep in a context, and these show that a prompt is advancing, and how fast.
     pub(super) fn follow(&mut self, now: Time, holds: impl Fn(ShortHash) -> bool) {
+        let given: u32 = self.turns().map(|turn| turn.tokens).sum();
         for job in self.jobs.values_mut() {
             let before = job.turn.map_or(job.entry.cached, |turn| turn.reached);
             let reached = job.entry.held_from(before, &holds);
@@ -120,6 +122,9 @@ impl Queue {
                 let left = turn.to.saturating_sub(reached) as f32 / (reached - from) as f32;
                 turn.ends = now + (now - since).mul_f32(left);
                 turn.due = turn.due.max(turn.ends);
+                // Turns that begin with a load teach the rate in no other way. Their depth may halve it.
+                let others = (self.computed - turn.ended_before) as u32 + given - turn.tokens;
+                self.speed.bound_rate(now, 2 * (reached - from + others), now - since);
             }
         }
     }

@@ -484,6 +484,7 @@ fn a_prompt_that_is_seen_to_advance_is_not_waiting_however_wrong_the_prediction(
         assert_eq!(queue.own_time(at(1000 * second), ticket).as_secs(), second);
     }
     assert!(queue.own_time(at(60_000), ticket).as_secs() < 33);
+    assert!(queue.rate() <= 4.0 * CHUNK_TOKENS as f32, "{}", queue.rate());
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::time::Duration;
 use super::{
     Action, Attempt, AttemptError, Demands, Head, Refusal, Request, SILENCE, Step, Surroundings,
 };
+use crate::Time;
 use crate::admission::Overload;
 use crate::routing::{Candidate, Obstacle, Route, Search};
 use crate::scheduler::{Priority, Standing};
@@ -229,11 +230,13 @@ impl Request {
 
     /// The engine may only be slow over this request, and any other might be too. So the request
     /// tries one other, and waits there.
-    pub(super) fn leave_stalled(&mut self, router: &mut impl Surroundings) -> Step {
+    pub(super) fn leave_stalled(&mut self, lost: Duration, router: &mut impl Surroundings) -> Step {
         let stay = Step { ended: None, action: Action::Wait };
         let Some(attempt) = &mut self.attempt else { return stay };
         attempt.heard = router.now();
-        let slot = attempt.slot;
+        let (slot, lost) = (attempt.slot, lost.min(attempt.own));
+        attempt.own -= lost;
+        self.waiting_since = Time::ZERO + (self.waiting_since - (Time::ZERO + lost));
         if self.is_bound_to_engine() || self.faults.len() + 1 >= MAX_FAULTS {
             return stay;
         }
