@@ -119,6 +119,9 @@ build with four threads on a busy machine, one run each, with 300 connections (7
 We first blamed prompts that wait for a worker, and counting those twice changed nothing. Collecting did little either, probably because freed memory
 is soon part of a new page that is mostly empty. The price of the chosen way is page faults, paid only by a router that is over half full.
 
+With 16 or 32 cores the same flood of text still grew a router by 330 to 370 MiB against a limit of 341, and by 218 against 170. We blamed each thread's heap, but counting brief memory three times changed nothing,
+and giving memory back sooner saved only 25 MiB. This time it was the waiting prompts, which a fast router makes more of. Counting them one and a half times saved about 100 MiB.
+
 ## What `h2` keeps, and what it takes for an attack
 
 It reads everything that has come before it hands over one request, and ends the connection if 20 were cancelled meanwhile.

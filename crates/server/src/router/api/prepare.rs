@@ -135,7 +135,8 @@ impl<B: Backend> Service<B> {
             let session = || known.or_else(|| Some(opening()?.short_hash().0)).unwrap_or(0);
             catalog.refine(&mut asked.needs, prompt.token_count(), session);
         }
-        room.keep(asked.held_bytes() + prompt.held_bytes())?;
+        // Buffers that grew while it was tokenised leave holes that nothing else fits.
+        room.keep(asked.held_bytes() + prompt.held_bytes() * 3 / 2)?;
         // With part of the index, it would have workers compute again what others hold. The wait
         // comes after tokenising, so that the memo fills meanwhile.
         hold(patience.since, || self.backend.is_ready() || Instant::now() >= self.api.warm_by)
