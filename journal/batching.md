@@ -124,7 +124,7 @@ moved. The bridge now reports its rate in the routers' tokens.
 
 - llama.cpp fails the live check's 14 streams: 13 were refused where round robin answered all, slowly. Each slot computes a shared
   prefix again, and served credit does not know that. A step's allowance now assumes a miss there, but routing does not.
-- The bridge learns one rate, though prefill slows with the context. Its predictions for long contexts are too short.
+- The bridge learns one rate, though prefill slows with the context. It corrects a prediction only once [the prompt is under way](long-prompts.md).
 - No GPU was run, so the cost of a slice in a real front end is unknown.
 - An unstreamed answer hides its first token, so the queue moves on by its estimate, or when the engine reports none waiting.
 - Copying a prefix between engines through `NixlConnector` was not tried. It is the only way left to gain on agents'

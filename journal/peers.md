@@ -1,6 +1,6 @@
 # Giving other routers a fair chance
 
-The figures are in [docs/benchmarks/peers.md](../docs/benchmarks/peers.md). This is what went wrong on the
+The figures are in [docs/benchmarks/peers.md](../docs/benchmarks/peers.md), and their steps in [peers-runs.md](peers-runs.md). This is what went wrong on the
 way to them. Nearly every mistake flattered us. Tuning used eight workers, steady traffic and steps of 20 s,
 on a shared machine.
 
@@ -179,3 +179,22 @@ Holding is not monotonic. A run of sessions has 200 to 1,200 requests, so a hand
 hold 320. In a flash crowd on `chunked` engines, the crowd's first prompt alone takes nearly the 3 s that p99 allows. Reporting the highest load that
 held favours whoever is luckier, so the page lists every step. We failed the first step of that crowd on all three seeds. We suspect the rate that
 bridges learn in the accelerated warm-up, and did not prove it.
+
+## Is twice possible?
+
+Hardly. A router whose requests never queued would hold 1.6 times the best peer on steady traffic, 3.5 times in a flash crowd and 1.6 times on sessions, which is 2.1 as a
+geometric mean. Over a store it would hold 1.7 times. A mean of 2 would so need 97% of every ceiling, and we hold 70 to 80%.
+
+A steady request costs an engine 23 ms for its new tokens, 12 ms as its share of cold prompts and 9 ms of decoding, by the engine's constants and the request log. For sessions,
+`bench/goodput/ceiling.py` gives these shares of turns on seeds 201 to 203:
+
+| Sessions | Over 3 s, without a store (limit 1%) | Over 0.5 s, with one (limit 10%) |
+|--:|---|---|
+| 400 | 0.1, 0.5, 0.5% | 0.8, 1.2, 1.0% |
+| 480 | 0.7, 0.7, 0.7% | 1.2, 1.3, 1.3% |
+| 560 | 1.5, 1.4, 1.0% | 2.9, 2.9, 1.9% |
+| 800 | 3.4, 3.5, 3.7% | 5.2, 4.5, 5.4% |
+| 960 | 5.2, 6.6, 5.0% | 6.6, 8.1, 6.3% |
+| 1,120 | 8.8, 7.7, 8.9% | 10.7, 9.7, 10.7% |
+
+That holds while engines evict in order of use and nobody knows when a session will return. [long-prompts.md](long-prompts.md) has what we tried for sessions.
