@@ -169,3 +169,18 @@ These cells are small, and larger ones should even out better. Still, a plain ha
   and needs bounded loads, so that new prefixes go to another cell when theirs is full.
 
 We did not build cells, since no target at 2,400 workers needs them.
+
+## Is the overload worse than it was?
+
+At 120% of the ceiling, 7a986ac answered 74,000 requests a second at full size, and ad1a929 only 60,000 on other machines. To tell the code from the machines, 7a986ac and e95599b ran in turn on one
+quiet machine, three times each: 96 workers offered 3,900 requests a second for 40 s, with the whole cluster and its generator held to a few cores. The ceiling is 3,200 to 3,250.
+
+| Cores | Answered, over the 40 s: 7a986ac | Median first token | Answered: e95599b | Median first token |
+|--:|--:|--:|--:|--:|
+| 13 | 3,213 to 3,264 | 0.2 to 1.3 s | 3,063 to 3,152 | 0.3 to 0.4 s |
+| 8 | 3,104 to 3,327 | 2.4 to 9.4 s | 2,756 to 2,954 | 0.8 to 0.9 s |
+| 6 | 2,994 to 3,188 | 9.5 to 18 s | 1,844 to 2,127 | 2.2 s or more |
+| 5 | 2,855 to 3,125 | 15 to 25 s | 1,431 to 1,621 | Over half were refused |
+
+With CPU to spare, the new code answers 3 to 5% fewer. Without it, the old code answers far more, but long after the step has ended and the ten seconds have passed: its runs took 28 to 46 s longer.
+So the old figure was partly a backlog, and the new code refuses that. How much of the gap at full size this explains is not known.
