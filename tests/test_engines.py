@@ -5,7 +5,6 @@ import json
 import os
 import signal
 import threading
-import time
 from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from os.path import commonprefix
@@ -25,7 +24,7 @@ class Engine(ThreadingHTTPServer):
         super().__init__(("127.0.0.1", 0), Handler)
         self.cards, self.heeds_salts, self.ranks = cards, heeds_salts, ranks
         self.cache, self.chats, self.settings, self.running = [], [], settings, 0
-        self.paths, self.counters, self.scheduler = [], "", threading.Lock()
+        self.paths = []
         self.is_loaded, self.may_answer = True, threading.Event()
         self.may_answer.set()
         threading.Thread(target=self.serve_forever, args=[0.05], daemon=True).start()
@@ -46,10 +45,7 @@ class Handler(BaseHTTPRequestHandler):
         gauges = (
             f'vllm:num_requests_running{{engine="{n}"}} {engine.running}' for n in engine.ranks
         )
-        pages = {
-            "/metrics": "\n".join([*gauges, engine.counters]),
-            "/v1/models": {"data": engine.cards},
-        }
+        pages = {"/metrics": "\n".join(gauges), "/v1/models": {"data": engine.cards}}
         self.reply(200 if engine.is_loaded else 503, pages.get(self.path, engine.settings))
 
     def do_POST(self):
@@ -60,8 +56,6 @@ class Handler(BaseHTTPRequestHandler):
             engine.may_answer.wait()
             if body.get("user") == "fails":
                 return self.reply(500, {"error": {"message": "no grammar"}})
-        with engine.scheduler:
-            time.sleep(body.get("step_s", 0))
         owner = (self.path, rank, engine.heeds_salts and body.get("cache_salt"))
         tokens = body.get("prompt") or json.dumps(body["messages"])
         held = (len(commonprefix([it, tokens])) for who, it in engine.cache if who == owner)
@@ -204,18 +198,6 @@ def test_a_dead_engines_requests_are_no_longer_shown(fleet):
     engine.shutdown()
     engine.server_close()
     eventually(lambda: shows(0), "the count to go")
-
-
-def test_a_request_outlives_a_step_that_is_far_longer_than_predicted(fleet):
-    engine = Engine()
-    engine.counters = 'vllm:generation_tokens_total{engine="0"} 0'
-    fleet.join("slow", engine)
-    fleet.await_ready()
-    with ThreadPoolExecutor() as pool:
-        first = pool.submit(fleet.chat, "Compile this", step_s=8)
-        time.sleep(5)
-        assert worker(fleet.chat("And then this")) == worker(first.result()) == "slow"
-    assert sum("step_s" in chat for chat in engine.chats) == 1
 
 
 def test_a_new_version_takes_whole_sessions_and_shares_no_cache(fleet):

@@ -7,12 +7,9 @@ use crate::Time;
 
 /// An engine whose scheduler has not run for this long is sent a request that makes it.
 const IDLE: Duration = Duration::from_secs(1);
-/// A scheduler has stalled if it is silent for this long, beyond the work that it was given.
-const STALLED: Duration = Duration::from_secs(3);
-/// If it stalled with a prompt in hand, it has hung only after this long. A step can take many times
-/// the prediction, as when it compiles a kernel or first uses an adapter.
-const HUNG: Duration = Duration::from_secs(60);
-/// Both limits for one that may be decoding unseen.
+/// A scheduler has hung if it is silent for this long, beyond the work that it was given.
+const HUNG: Duration = Duration::from_secs(3);
+/// The same for one that may be decoding unseen.
 const HUNG_UNSEEN: Duration = Duration::from_secs(300);
 /// The work may take so many times as long as predicted, since a long context slows it.
 const SLACK: u32 = 4;
@@ -33,8 +30,6 @@ pub struct Pulse {
     declines: bool,
     /// How long the next step may take.
     allowance: Duration,
-    /// A client's prompt was in it when its current step began.
-    has_prompt: bool,
     /// It has answers in hand, and no counters that would show their steps.
     may_decode_unseen: bool,
     /// When its latest run of failed requests began.
@@ -43,19 +38,8 @@ pub struct Pulse {
 
 impl Pulse {
     pub fn new(now: Time, is_stirred: bool) -> Self {
-        let (answered, declines, allowance, has_prompt, may_decode_unseen, failed) =
-            Default::default();
-        let stepped = now;
-        Self {
-            is_stirred,
-            answered,
-            stepped,
-            declines,
-            allowance,
-            has_prompt,
-            may_decode_unseen,
-            failed,
-        }
+        let (answered, declines, allowance, may_decode_unseen, failed) = Default::default();
+        Self { is_stirred, answered, stepped: now, declines, allowance, may_decode_unseen, failed }
     }
 
     pub fn checked(&mut self, now: Time, is_healthy: bool) {
@@ -76,12 +60,7 @@ impl Pulse {
 
     pub fn stepped(&mut self, now: Time) {
         (self.answered, self.stepped) = (self.answered.and(Some(now)), now);
-        (self.allowance, self.has_prompt) = (Duration::ZERO, false);
-    }
-
-    /// Notes that a client's prompt is in the engine.
-    pub fn holds_prompt(&mut self, now: Time) {
-        self.has_prompt |= !self.had_hung_by(now);
+        self.allowance = Duration::ZERO;
     }
 
     /// Notes the time that the engine should need for the prompts that it was `given`. A prompt
@@ -111,22 +90,14 @@ impl Pulse {
 
     /// When a dead, frozen or hung engine last showed life.
     pub fn silent_since(&self, now: Time) -> Option<Time> {
-        let limit = if self.has_prompt { HUNG } else { STALLED };
+        let limit = if self.may_decode_unseen { HUNG_UNSEEN } else { HUNG };
         match self.answered {
             None => Some(Time::ZERO),
-            Some(_) if self.is_still_for(now, limit) => Some(self.stepped),
+            Some(_) if self.is_stirred && now - self.stepped > limit + self.allowance => {
+                Some(self.stepped)
+            }
             Some(answered) => (now - answered >= PROOF_LIFE).then_some(answered),
         }
-    }
-
-    /// The same, and also for one whose step is overdue but may yet end.
-    pub fn stalled_since(&self, now: Time) -> Option<Time> {
-        self.silent_since(now).or(self.is_still_for(now, STALLED).then_some(self.stepped))
-    }
-
-    fn is_still_for(&self, now: Time, limit: Duration) -> bool {
-        let limit = if self.may_decode_unseen { HUNG_UNSEEN } else { limit };
-        self.is_stirred && now - self.stepped > limit + self.allowance
     }
 
     pub fn declines(&self) -> bool {
@@ -143,21 +114,6 @@ impl Pulse {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_long_step_over_a_prompt_is_a_stall_well_before_it_is_a_hang() {
-        let at = |s| Time::ZERO + Duration::from_secs(s);
-        for (prompt_at, hangs_after) in [(1, 60), (2, 3)] {
-            let mut pulse = Pulse::new(at(0), true);
-            pulse.checked(at(0), true);
-            pulse.holds_prompt(at(prompt_at));
-            for second in 2..70 {
-                pulse.responded(at(second));
-                assert_eq!(pulse.stalled_since(at(second)).is_some(), second > 3);
-                assert_eq!(pulse.silent_since(at(second)).is_some(), second > hangs_after);
-            }
-        }
-    }
 
     #[test]
     fn a_request_that_is_sent_again_to_a_dying_engine_is_not_its_cause() {

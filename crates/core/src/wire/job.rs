@@ -54,7 +54,7 @@ pub enum Update {
     /// job needs were really computed, or in which an engine that shows life was answering it. A
     /// small prompt's first token is due regardless, so until then it carries zero.
     Progress(Duration),
-    /// The worker is short of CPU or its engine is taken up, and it expects the job to lose this much more time if it stays.
+    /// The worker is short of CPU, and expects the job to lose this much more time if it stays.
     Lagging(Duration),
     /// The answer's first tokens. The job is over once all that were asked for are sent.
     Began {
@@ -87,9 +87,6 @@ pub enum Update {
     Cancelled {
         computed: u32,
     },
-    /// The engine has stopped with the job in it, which may be the cause. It may yet go on.
-    /// So much of the time last reported as the job's own had passed since it stopped.
-    Stalled(Duration),
 }
 
 impl Update {

@@ -3,10 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, bail};
 use hyper::Method;
 use hyper_util::client;
-use quillpath_core::Time;
 use quillpath_core::engine::{Stamp, Ticket, Turn};
 use quillpath_core::wire::{JobId, PROGRESS_INTERVAL, Relay, Update};
 use tokio::sync::{mpsc, oneshot};
@@ -17,19 +16,16 @@ use super::blocks::Permit;
 use super::body::{Changes, Outgoing};
 use super::health::TICK;
 use super::relay::Forecast;
-use super::state::State;
 use crate::clock::now;
 use crate::uplink::RouterLink;
 
 /// How long a router may take to send a prompt's tokens before the prompt goes whole.
 const TOKENS_WAIT: Duration = Duration::from_millis(500);
-/// How long a request waits for an engine that shows no life, if no other can take it over.
-const PATIENCE: Duration = Duration::from_secs(9);
+/// How long a stream waits for an engine that shows no life. No other engine can finish it.
+const STREAM_PATIENCE: Duration = Duration::from_secs(9);
 /// An unstreamed answer can begin again elsewhere, so it waits only as long as that would cost,
 /// and leaves time for it.
 const WHOLE_PATIENCE: Duration = Duration::from_secs(6);
-/// A stall takes this long to notice. Any time before that was allowed for a prompt's own step.
-const MOST_TAKEN_BACK: Duration = Duration::from_secs(3);
 const TRIAL_PATIENCE: Duration = Duration::from_secs(5);
 
 /// An admitted request. Dropping it frees its place in the queue.
@@ -100,7 +96,7 @@ impl RelayJob {
         let outcome = tokio::select! {
             biased;
             outcome = self.serve(inbox) => outcome,
-            lost = self.show_progress(came) => lost,
+            lost = self.show_progress() => lost,
         };
         let last = outcome.unwrap_or_else(|error| {
             tracing::debug!("a request failed: {error:#}");
@@ -109,7 +105,8 @@ impl RelayJob {
             let mut state = self.bridge.state.lock();
             let was_dying = state.pulse.fails_again(now(), came);
             let unanswered = error.downcast_ref::<client::legacy::Error>();
-            let is_blameless = self.came_too_late(&state, came)
+            let is_blameless = state.turns.contains_key(&self.ticket)
+                || state.pulse.had_hung_by(came)
                 || unanswered.is_some_and(|it| it.is_connect() || was_dying);
             drop(state);
             if is_blameless {
@@ -122,15 +119,9 @@ impl RelayJob {
         self.router.send(self.id, last);
     }
 
-    /// Whether the engine had stopped before the request could reach it.
-    fn came_too_late(&self, state: &State, came: Time) -> bool {
-        state.turns.contains_key(&self.ticket) || state.pulse.had_hung_by(came)
-    }
-
     /// Returns only if the engine is lost, or the job has to make way.
-    async fn show_progress(&self, came: Time) -> anyhow::Result<Update> {
+    async fn show_progress(&self) -> anyhow::Result<Update> {
         let (mut is_up, mut own) = (self.bridge.is_up.subscribe(), Duration::ZERO);
-        let mut counted_to = came;
         loop {
             if *is_up.borrow() {
                 let _ = timeout(PROGRESS_INTERVAL, is_up.wait_for(|is_up| !is_up)).await;
@@ -138,21 +129,12 @@ impl RelayJob {
                 sleep(TICK).await;
             }
             let mut state = self.bridge.state.lock();
-            if state.pulse.silent_since(now()).is_some_and(|since| now() - since > PATIENCE) {
-                bail!("the engine stopped answering");
-            }
             let is_streaming = state.streaming.contains(&self.ticket);
-            match state.pulse.stalled_since(now()).filter(|_| !is_streaming) {
-                Some(since) if now() - since > own.min(WHOLE_PATIENCE) => {
-                    ensure!(!self.came_too_late(&state, came), "the engine has stalled");
-                    drop(state);
-                    let lost = (counted_to - since).min(MOST_TAKEN_BACK).min(own);
-                    (own, counted_to) = (own - lost, Time::ZERO);
-                    self.router.send(self.id, Update::Stalled(lost));
-                    continue;
-                }
-                Some(_) => {}
-                None => (own, counted_to) = (state.queue.own_time(now(), self.ticket), now()),
+            let patience = if is_streaming { STREAM_PATIENCE } else { own.min(WHOLE_PATIENCE) };
+            match state.pulse.silent_since(now()) {
+                Some(since) if now() - since > patience => bail!("the engine stopped answering"),
+                Some(_) if !is_streaming => {}
+                _ => own = state.queue.own_time(now(), self.ticket),
             }
             if state.queue.is_in_the_way(now(), self.ticket) {
                 drop(state);

@@ -164,16 +164,11 @@ impl Bridge {
         let now = now();
         let moved_blocks = state.queue.moves_blocks();
         state.queue.set_load_speeds(load_speeds);
-        // An unstreamed request may be in its prompt for all that can be seen.
-        let has_prompt = state.jobs.len() > state.streaming.len();
         let State { queue, pulse, mirror, .. } = &mut *state;
         let shows_decoding = queue.gauges().is_some_and(|gauges| gauges.progress.is_some());
         // Without events a hit is a guess.
         let given = if mirror.has_events() { queue.given() } else { queue.given_uncached() };
         pulse.expect(given, queue.answers() > 0 && !shows_decoding);
-        if has_prompt {
-            pulse.holds_prompt(now);
-        }
         let is_up = state.has_probed && state.pulse.silent_since(now).is_none();
         let is_vouched = is_up && !state.pulse.declines() && state.pulse.has_published(now);
         let credit_changed = state.mirror.expire(now, is_vouched);
@@ -217,15 +212,11 @@ impl Bridge {
             session_percent: self.args.session_percent,
             moves_blocks: state.queue.moves_blocks(),
         };
-        let load = state.queue.load(now());
-        // A step that is overdue is likely to last as long again. Routers hold requests meanwhile.
-        let stall = state.pulse.stalled_since(now()).map(|since| (now() - since).as_secs_f32());
         Load {
-            latency: load.latency + stall.unwrap_or(0.0),
             offer: Some(offer.into()),
             down: !self.is_serving(&state),
             draining: state.is_stopping,
-            ..load
+            ..state.queue.load(now())
         }
     }
 
@@ -257,8 +248,7 @@ impl Bridge {
         };
         let has_weights =
             relay.adapter.as_ref().is_none_or(|it| state.listing.adapters.contains(it));
-        let is_stepping = state.pulse.stalled_since(now()).is_none();
-        let is_open = self.takes_jobs(&state) && has_weights && is_stepping;
+        let is_open = self.takes_jobs(&state) && has_weights;
         let Some(ticket) = is_open.then(|| state.queue.admit(now(), entry)).flatten() else {
             drop(state);
             let refusal = Update::Refused(Box::new(self.current_load()));

@@ -284,7 +284,6 @@ impl Request {
                 None => Ok(self.place(router)),
             },
             Input::Update(Update::Lagging(left)) => return self.leave_slow(left, router),
-            Input::Update(Update::Stalled(lost)) => return self.leave_stalled(lost, router),
             Input::Update(Update::EngineError(response)) => return self.erred(response, router),
             Input::Update(update) => self.take(update, router),
             Input::LinkLost => Err(AttemptError::LinkLost),

@@ -5,7 +5,6 @@ use std::time::Duration;
 use super::{
     Action, Attempt, AttemptError, Demands, Head, Refusal, Request, SILENCE, Step, Surroundings,
 };
-use crate::Time;
 use crate::admission::Overload;
 use crate::routing::{Candidate, Obstacle, Route, Search};
 use crate::scheduler::{Priority, Standing};
@@ -208,8 +207,7 @@ impl Request {
             }
             Err((obstacle, _)) => {
                 self.failed.pop();
-                let is_unheard = error == AttemptError::Silent;
-                if is_unheard && obstacle == Obstacle::NoWorker && self.head.is_none() {
+                if obstacle == Obstacle::NoWorker && self.head.is_none() {
                     return self.retry(error, router);
                 }
                 self.ticket.iter().for_each(|ticket| ticket.step_aside(router.now()));
@@ -228,24 +226,6 @@ impl Request {
         self.leave(AttemptError::Silent, router, |it| !it.is_suspect || now - heard >= 2 * SILENCE)
     }
 
-    /// The engine may only be slow over this request, and any other might be too. So the request
-    /// tries one other, and waits there.
-    pub(super) fn leave_stalled(&mut self, lost: Duration, router: &mut impl Surroundings) -> Step {
-        let stay = Step { ended: None, action: Action::Wait };
-        let Some(attempt) = &mut self.attempt else { return stay };
-        attempt.heard = router.now();
-        let (slot, lost) = (attempt.slot, lost.min(attempt.own));
-        attempt.own -= lost;
-        self.waiting_since = Time::ZERO + (self.waiting_since - (Time::ZERO + lost));
-        if self.is_bound_to_engine() || self.faults.len() + 1 >= MAX_FAULTS {
-            return stay;
-        }
-        self.displace();
-        let step = self.leave(AttemptError::Slow, router, |it| !it.is_suspect);
-        self.faults.extend(step.ended.map(|_| slot));
-        step
-    }
-
     /// `left` is the delay that the worker expects, if the job stays.
     pub(super) fn leave_slow(&mut self, left: Duration, router: &mut impl Surroundings) -> Step {
         let (now, is_bound) = (router.now(), self.is_bound_to_engine());
@@ -256,7 +236,7 @@ impl Request {
         let (pace, is_engine) =
             router.query(|pool, _| (pool.pace(attempt.slot), pool.catalog().is_some()));
         self.leave(AttemptError::Slow, router, |it| {
-            // An engine lags for want of a seat or a turn, so what counts is whether another has one.
+            // An engine lags for want of a seat, so what counts is whether another has one.
             let wait = it.estimate.wait().max(it.estimate.seat_wait);
             let has_seat = is_engine && 4.0 * wait < left.as_secs_f32();
             (has_seat || it.pace >= FASTER * pace)

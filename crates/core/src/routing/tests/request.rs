@@ -396,33 +396,3 @@ fn a_request_in_line_notices_that_the_workers_are_gone() {
     assert!(matches!(rig.wake(), Action::Refuse(Refusal::Held(Obstacle::NoWorker))));
     assert!(rig.router.now - since < 2 * SECOND);
 }
-
-#[test]
-fn a_request_that_stalls_its_engine_tries_one_other_and_waits_there() {
-    let mut rig = Rig::new(3);
-    let first = rig.start(Input::Timer).slot;
-    assert_ne!(rig.start(Input::Update(Update::Stalled(Duration::ZERO))).slot, first);
-    assert!(matches!(rig.step(Input::Update(Update::Stalled(Duration::ZERO))), Action::Wait));
-    assert!(
-        (DEADLINE..PROMISED_WAIT).contains(&rig.refused_at(|_| Update::Stalled(Duration::ZERO)))
-    );
-}
-
-#[test]
-fn a_request_waits_for_the_only_engine_while_that_is_down() {
-    let mut rig = Rig::new(1);
-    rig.start(Input::Timer);
-    rig.report_all(&Load { down: true, ..at_pace(1.0) });
-    let step = rig.request.step(Input::Update(Update::Stalled(Duration::ZERO)), &mut rig.router);
-    assert!(step.ended.is_none() && matches!(step.action, Action::Wait));
-}
-
-#[test]
-fn time_that_was_set_aside_before_a_stall_came_to_light_counts_as_waiting() {
-    let mut rig = Rig::new(1);
-    rig.start(Input::Timer);
-    rig.router.now += 3 * SECOND / 2;
-    rig.step(Input::Update(Update::Progress(3 * SECOND / 2)));
-    rig.step(Input::Update(Update::Stalled(SECOND)));
-    assert_eq!(rig.request.deadline(), Time::ZERO + DEADLINE + SECOND / 2);
-}
