@@ -71,26 +71,26 @@ after `/pause`. Credit at first also lapsed during any step of over 2 s, which o
 is now allowed four times the predicted time of the prompts in hand. An engine that is paused and reset just then keeps its
 credit for that long.
 
-## A slow step is not a hang
+## A slow step or a hang
 
 That allowance still failed healthy work. vLLM on a CPU compiles a kernel for its first log-probabilities, and one adapter ran 15 times slower than its model. Both
 times the bridge failed the request. In a benchmark's warm-up, two engines that were short of CPU made a 502 of a harmless one.
 
-From outside, a long step and a hung scheduler look alike: the server answers and nothing else happens. So the bridge no longer decides between them early.
+From outside, a long step and a hung scheduler look alike: the server answers and nothing else happens. We tried not deciding between them early.
 
 | Option | Verdict |
 |---|---|
 | A longer allowance | A request on a hung engine would miss its ten seconds while others have room |
 | The scheduler's CPU time | vLLM's metrics cover only its server, and a GPU's work shows in none |
-| Tell the router, which moves the request once if it can and otherwise waits | **Chosen.** Once, because the request may be the cause |
+| Tell the router, which moves the request once if it can and otherwise waits | Built in debec9a and 378cf15, and taken out. Once, because the request may be the cause |
 
-The engine stays up for a minute meanwhile, and reports the stall as latency, so routers hold new requests and do not answer 503. The price is that a stream on a
-scheduler that has really hung waits for that minute.
+The engine stayed up for a minute meanwhile, and reported the stall as latency, so routers held new requests and did not answer 503. On live vLLM, streams then survived a compile of 15 s.
+The price was that a stream on a scheduler that had really hung waited for that minute, and the tests of a hung and of a dead engine failed. That breaks the ten seconds, so it lost.
 
 The fault check then caught a refusal after 10.2 s. An unstreamed answer's time is set aside while its engine shows life, and so were the 2 s that it takes to notice that it does not.
-The old quick failure had hidden that. The news of a stall now takes that time back.
+The old quick failure had hidden that. The news of a stall had to take that time back.
 
-A small prompt whose one step takes over ten seconds is still refused, since we cannot show that it is being computed.
+So a step that is far slower than predicted still fails its requests. A next try could move requests at the first sign of a stall, as this did, and still end streams after 9 s.
 
 ## What the engines' sources showed
 
