@@ -225,10 +225,10 @@ The rule is that a wrong check is replaced by one as strict, which someone who d
 | Up to 4998ff3 | Some had one, who tightened or turned down several. Others had none, and no list says which |
 | From 4998ff3 to f47d342 | All had one, a model that wrote none of them |
 | The worker's torture test in 74419b3, and the test of a notice in ee3b686 | Both had one |
-| a9037bc, 1e34334, 4543e21, 3f65de5 and the test of seats in f2c50bd | [All had one](#five-later-changes-read-again), a model that wrote none of them |
+| a9037bc, 1e34334, 4543e21, 3f65de5, and the tests in f2c50bd and 7a80a28 | [All had one](#six-later-changes-read-again), a model that wrote none of them |
 | That reader's own three additions | None is recorded. Each only adds a way to fail |
 
-### Five later changes, read again
+### Six later changes, read again
 
 | Change | As strict as before? | What was done |
 |---|---|---|
@@ -237,6 +237,7 @@ The rule is that a wrong check is replaced by one as strict, which someone who d
 | 4543e21: a wait that lasts into the next shortage is cut at its start | **Looser than it needed to be.** A recovery is watched for 12 s and the deadline is 9.3 s, so every refusal at the deadline of a request sent after the 3 s limit ends in the next shortage. It became a finite wait, of which 1% are allowed, where one refusal had been a breach | A request that has already waited 3 s when the next shortage begins is judged by how it ends. A made-up record with one such refusal in 301 passes 4543e21 and now fails |
 | 3f65de5: the first token's benchmark runs vLLM with `--max-num-seqs 1` | The comparison is as exact, and [the evidence](kv-plugin.md#a-load-that-differed-from-a-local-hit) shows that the old one failed two local hits too. It is narrower: a load that shares a step is now checked only by the hazards and the sessions, within a tolerance | Kept. Before and after, two answers without log-probabilities were equal if their texts were. That now counts as wrong |
 | f2c50bd: `seats_are_kept_free_only_while_a_quiet_tenant_is_about` became `..._while_the_engine_is_shared` | **Looser.** The product's rule changed on purpose, from about a minute to an hour. But the test's jump of an hour also makes the bridge forget the limit that it had learnt, so all seats fill for a while in any case. A bridge that never gave the reserve back passed it | A second test has an engine that tells its seats. The reserve must hold at 59 minutes 50 seconds and be gone 20 s later, and that bridge fails it |
+| 7a80a28: `a_heavy_tenant_shows_however_late_and_rare_among_any_number` idles for 58 samples and not 60 | Two samples looser, and as strict as the rule allows. With the test's own two, the tenant must now show in the 60th sample, the last of the documented minute. The 62nd had passed only because a decaying average never ends. A new test fixes both edges of the window | Kept |
 
 The check of recovery is still looser than before 4543e21, and has to be unless shortages are further apart. The last 0.5 s of a watch cannot fail for a request that is still waiting, and
 in its last 3 s such a request counts as slow and not as refused.
