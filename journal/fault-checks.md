@@ -156,6 +156,17 @@ Single runs vary by as much: 4a45bba took 12 s after the stores' dip and 5 s aft
 `bench/run congestion`. At 1.25×, waits never settled in the 209 s after the first long dip. Refusals were slow too, in all 7 shortages that had any: 2.3 to 9.3 s at p90, against a limit of 1 s. In the workers' dip at 1.5×,
 early refusals stopped after about 9 s, and the rest came at the deadline. With 48 workers, a request took 8,700 bytes, up from 6,600.
 
+### The check of 0bad6c5
+
+[Its breaches](../docs/benchmarks/faults.md#results) came after the last fix, and stand. It also showed three faults of the harness, which stand too.
+
+- `long-prompts` stops the run with an exception if its prompt is refused, since it then has no worker to kill. A record that ends so lacks its open requests, and raises false alarms about tenants.
+- The check of tenants does not excuse a request that finds its own first try unless its router counted a lost attempt. Once in 440,115 bridged requests it had not.
+- The short run's flood is too much for two slow cores. I suspected the newest changes, so a build from before them ran `--quick --only overload` on the same six machines. It failed on all six, and 0bad6c5 on five, with much the same CPU in each role.
+  In the flood the one client took 0.7 of a core, the routers and the workers 0.4 each, and the rest of the harness 0.15. A cheaper client would cure that without changing the load.
+
+The three forms of the check of recovery were compared on the three congested records. They differed in one of 39 figures: with no cut at all, starved routers once took 12 s and not 0, because of the burst that followed.
+
 ### Why the long runs are needed
 
 The faults that a step aims at show within minutes of the change that causes them. Those that take two faults at once do not. The two findings of `heal-router-late` first came in one or two of a long run's 250 faults.
