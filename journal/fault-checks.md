@@ -237,7 +237,7 @@ The rule is that a wrong check is replaced by one as strict, which someone who d
 | From 4998ff3 to f47d342 | All had one, a model that wrote none of them |
 | The worker's torture test in 74419b3, and the test of a notice in ee3b686 | Both had one |
 | a9037bc, 1e34334, 4543e21, 3f65de5, and the tests in f2c50bd and 7a80a28 | [All had one](#six-later-changes-read-again), a model that wrote none of them |
-| That reader's own three additions | None is recorded. Each only adds a way to fail |
+| That reader's own three additions | Read by the model that wrote 4543e21. Each only adds a way to fail |
 
 ### Six later changes, read again
 
