@@ -50,7 +50,7 @@ were guesses, and [have been replaced](#why-recovery-was-slow).
 | Any growth in the second period | A router that woke from a pause let in a burst, and the other routers shed 79 requests. The second period must have half the first's growth |
 | Growth alone | That still shed after such a pause in 2 short fault runs of 14, since all of a router's usual traffic is held for a while. The queue must also grow by more than that traffic, or hold one request for 2 s |
 | 2 s for any held request | The short fault run then failed on a quiet machine: 16 refusals with room, at the router that had not paused. Workers need about 4 s for a woken router's 500 requests, so a wait for workers must last 6 s. With 6 s for the network too, the unit test of a shortage failed |
-| Four requests of growth in each period | Eight workers, with one paused and a store away, held a dozen by chance, and 19 were shed in one short fault run of about 25. The queue must now grow by 24 in all, which changes nothing from 20 workers up |
+| Four requests of growth in each period | Eight workers, with one paused and a store away, held a dozen by chance, and 19 were shed in one short fault run of about 25. The queue must now grow by 24 in all, which larger fleets should pass within the same two seconds. That was not measured by itself |
 | A short job counts only the shorter ones ahead of it | Each size of job filled the limit in turn, so workers held 3 to 4 s after a flood. Draining that looked like a second overload in 1 flood of 15. In an overload all short work now counts, and answers rose from 1.2 to 1.3 times the sustained rate |
 
 A blamed tenant's long jobs go behind everyone else's. Without that, a flood of unique prompts put the others' p90 at 1.6 s, against 0.2 s.
@@ -148,7 +148,7 @@ The last two rows had 12 s more rest between faults, which may flatter them.
 The lull rule adds little once blame is shared, and with it alone two runs of four carried under 80% while workers were starved. So it was left out. Sharing costs a bit in a job and a bit in each flow of a report.
 It names tenants and not just the fact of an overload, or a router that sees only quiet tenants would blame the largest of them. It counts only while a fifth of the router's own requests are held, or
 one router's bad link would cause refusals at the others. That was not enough: a router that came back from a cut blamed a tenant for its own backlog, and the one healthy router refused 227 requests.
-So a router that was cut off keeps its blame to itself. I did not try workers' mean queue as the signal, since that is long at a healthy 98% of the ceiling too.
+So a router that was cut off keeps its blame to itself. A router that is starved of CPU still does not, and is the likely cause of [87 refusals with room](../docs/benchmarks/faults.md#results) in one mixed run. I did not try workers' mean queue as the signal, since that is long at a healthy 98% of the ceiling too.
 
 At first a job carried its mark for as long as it queued, and a tenth of requests held was enough. Shedding then outlasted a flood by 7 s, and 92 to 98% were answered from 2 s after it, where 99.9% had been.
 A mark now lasts 0.25 s, which gave 99.7% in the worst of four floods. The table is from before that change.

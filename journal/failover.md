@@ -83,3 +83,10 @@ Long runs of mixed faults then found three more.
 
 A token is held back while a stop string may begin in it. The 200 went out at once all the same, so four streams in 1.8 million ended in an error with no text, which no SDK retries.
 Restarting the deadline at the hidden token would have let the client wait 18 s for its first. The 200 now waits for a token that can be sent, and the check's excuse for such streams is gone.
+
+## A request that is read before the stall is noticed
+
+In one short fault run of eight, refusals took 10.08 s: the deadline of 9.3 s and the whole of the router's stall of 0.78 s. Only requests read after the router had noticed its stall were aged,
+and the first can be read before that. Any request read after the stall began is now aged. This cause comes from reading the code and has a unit test; the race was not reproduced.
+
+Ageing still errs the other way. For 5 s after a long pause it also takes 5 s from new requests, and the fault check found 20 of those refused while there was room.
