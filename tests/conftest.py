@@ -1,6 +1,7 @@
 import pytest
 from clients import KEYS
 from cluster import up
+from fleet import Fleet
 
 
 @pytest.fixture(scope="session")
@@ -14,3 +15,10 @@ def cluster():
 @pytest.fixture
 def router(cluster):
     return cluster.routers[0]
+
+
+@pytest.fixture
+def nodes(tmp_path):
+    """A fleet with no node yet."""
+    with Fleet(tmp_path) as fleet:
+        yield fleet
