@@ -4,79 +4,33 @@
 //! merges in what it hears. Merging only moves forward, and in any order gives the same result, so
 //! no consensus is needed, and a node that was down learns what it missed from any other.
 
+mod models;
 mod roster;
+mod table;
 mod tenure;
 mod vetting;
 
-use std::cmp::Reverse;
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
+pub use self::models::Models;
 pub use self::roster::{
     Movement, READING_INTERVAL, READINGS_TO_END_REQUESTS, READINGS_TO_REMOVE, Roster,
 };
+use self::table::{Entry, Table, merge, news};
 use self::tenure::Tenure;
 pub use self::tenure::{KeyId, Keys};
 pub use self::vetting::{Applicant, Verdict, Vetting};
-use crate::model::{Definition, ModelSpec};
 use crate::{Generation, Owner, Tenant, TenantTag};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ledger {
     /// Only the names that have vanished from a tenants file, or have been purged.
-    tenants: BTreeMap<Arc<str>, Tenure>,
-    models: BTreeMap<Arc<str>, Meaning>,
-}
-
-/// The greater one wins.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct Meaning {
-    origin: Origin,
-    definition: Definition,
-}
-
-/// With the time, in milliseconds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-enum Origin {
-    /// Taken from the name's first workers. A later one is from a router that was cut off.
-    Proposed(Reverse<u64>),
-    Defined(u64),
-}
-
-trait Entry: Clone + PartialEq {
-    fn merge(&mut self, other: &Self);
-}
-
-impl Entry for Meaning {
-    fn merge(&mut self, other: &Self) {
-        *self = *other.max(self);
-    }
-}
-
-type Table<E> = BTreeMap<Arc<str>, E>;
-
-fn merge<E: Entry>(ours: &mut Table<E>, theirs: &Table<E>) {
-    for (name, entry) in theirs {
-        ours.entry(name.clone())
-            .and_modify(|old| old.merge(entry))
-            .or_insert_with(|| entry.clone());
-    }
-}
-
-fn news<E: Entry>(ours: &Table<E>, known: &Table<E>) -> Table<E> {
-    let adds_to = |old: &E, entry: &E| {
-        let mut merged = old.clone();
-        merged.merge(entry);
-        merged != *old
-    };
-    let is_news =
-        |name, entry| known.get(name).is_none_or(|old| old != entry && adds_to(old, entry));
-    let news = ours.iter().filter(|(name, entry)| is_news(*name, *entry));
-    news.map(|(name, entry)| (name.clone(), entry.clone())).collect()
+    tenants: Table<Tenure>,
+    models: Models,
 }
 
 /// A number above `last`. The time makes it win over changes that this copy has not yet heard of.
@@ -91,18 +45,18 @@ impl Ledger {
 
     pub fn merge(&mut self, other: &Self) {
         merge(&mut self.tenants, &other.tenants);
-        merge(&mut self.models, &other.models);
+        self.models.merge(&other.models);
     }
 
     pub fn without_models(self) -> Self {
-        Self { models: Table::new(), ..self }
+        Self { models: Models::default(), ..self }
     }
 
     /// The part of this ledger that would change `known`.
     pub fn news_for(&self, known: &Self) -> Self {
         Self {
             tenants: news(&self.tenants, &known.tenants),
-            models: news(&self.models, &known.models),
+            models: self.models.news_for(&known.models),
         }
     }
 
@@ -143,32 +97,6 @@ impl Ledger {
     fn tenure(&mut self, name: &str) -> &mut Tenure {
         self.tenants.entry(name.into()).or_default()
     }
-
-    pub fn definition(&self, model: &str) -> Option<Definition> {
-        self.models.get(model).map(|meaning| meaning.definition)
-    }
-
-    /// Whether workers of `spec` may answer under its name.
-    pub fn serves(&self, spec: &ModelSpec) -> bool {
-        self.definition(&spec.name) == Some(spec.definition())
-    }
-
-    /// Defines a new name by what its workers offer. It loses to any earlier definition.
-    pub fn propose(&mut self, spec: &ModelSpec, unix_time: Duration) {
-        let origin = Origin::Proposed(Reverse(unix_time.as_millis() as u64));
-        let proposal = Meaning { origin, definition: spec.definition() };
-        self.models.entry(spec.name.as_str().into()).or_insert(proposal);
-    }
-
-    /// An operator's word on what a name means, which overrules all that came before.
-    pub fn define(&mut self, spec: &ModelSpec, unix_time: Duration) {
-        let last = match self.models.get(spec.name.as_str()) {
-            Some(&Meaning { origin: Origin::Defined(time), .. }) => time,
-            _ => 0,
-        };
-        let (origin, definition) = (Origin::Defined(after(last, unix_time)), spec.definition());
-        self.models.insert(spec.name.as_str().into(), Meaning { origin, definition });
-    }
 }
 
 /// Whose blocks a cache must drop, and never take again.
@@ -197,6 +125,7 @@ mod tests {
 
     use super::*;
     use crate::Namespace;
+    use crate::model::ModelSpec;
 
     const NOW: Duration = Duration::from_secs(1_800_000_000);
 
@@ -228,22 +157,6 @@ mod tests {
         let before = ledger.tenants("acme");
         ledger.purge("acme", Duration::ZERO);
         assert!(before.len() == 2 && before.iter().all(|tenant| ledger.is_retired(tenant)));
-    }
-
-    #[test]
-    fn the_earlier_proposal_stands_until_an_operator_overrules_it() {
-        let (light, full) = (ModelSpec::light("m"), ModelSpec::full("m"));
-        for (first, second) in [(&light, &full), (&full, &light)] {
-            let [mut cluster, mut cut_off] = [Ledger::default(), Ledger::default()];
-            cluster.propose(first, NOW);
-            cut_off.propose(second, NOW + Duration::from_secs(1));
-            cluster.merge(&cut_off);
-            cut_off.merge(&cluster);
-            assert!(cluster.serves(first) && cut_off.serves(first) && !cut_off.serves(second));
-            cut_off.define(second, Duration::ZERO);
-            cluster.merge(&cut_off);
-            assert!(cluster.serves(second));
-        }
     }
 
     fn ledgers() -> impl Strategy<Value = Ledger> {
