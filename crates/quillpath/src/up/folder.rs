@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
 const MANIFEST: &str = "cluster.json";
+const LOCK: &str = "up.lock";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -63,6 +64,13 @@ pub fn routers_in(dir: &Path) -> anyhow::Result<Vec<Node>> {
     let read = || -> anyhow::Result<Manifest> { Ok(serde_json::from_slice(&fs::read(&path)?)?) };
     let Manifest { mut nodes } = read()
         .with_context(|| format!("cannot read {}; is `quillpath up` running?", path.display()))?;
+    // An `up` that was killed leaves the file, and another cluster may have its ports by now.
+    let lock = File::open(dir.join(LOCK)).map(|lock| lock.try_lock_shared());
+    ensure!(
+        matches!(lock, Ok(Err(TryLockError::WouldBlock))),
+        "the `quillpath up` that wrote {} is not running",
+        path.display()
+    );
     nodes.retain(|node| node.role == Role::Router);
     ensure!(!nodes.is_empty(), "{} lists no router; pass one with --admin", path.display());
     Ok(nodes)
@@ -78,7 +86,7 @@ impl Folder {
     pub fn open(path: &Path) -> anyhow::Result<Self> {
         let path = std::path::absolute(path).context("--dir is not a usable path")?;
         let lock = fs::create_dir_all(path.join("logs"))
-            .and_then(|()| File::create(path.join("up.lock")))
+            .and_then(|()| File::create(path.join(LOCK)))
             .with_context(|| format!("cannot write to --dir {}", path.display()))?;
         match lock.try_lock() {
             Ok(()) => {}
@@ -106,6 +114,31 @@ impl Folder {
 
     pub fn stores(&self) -> PathBuf {
         self.path.join("stores")
+    }
+
+    /// Fails if nodes whose names have another prefix have kept data here. No node would open it,
+    /// so their blocks would outlast a purge, and their ledgers would not hear of it.
+    pub fn check_prefix(&self, prefix: &str) -> anyhow::Result<()> {
+        let mut orphans = Vec::new();
+        for (role, parent) in [(Role::Router, self.router("")), (Role::Store, self.stores())] {
+            for entry in fs::read_dir(parent).into_iter().flatten().flatten() {
+                let name = entry.file_name().to_string_lossy().into_owned();
+                let unnumbered = name.trim_end_matches(|it: char| it.is_ascii_digit());
+                let theirs = unnumbered.strip_suffix(&format!("{}-", role.as_str()));
+                let has_data = fs::read_dir(entry.path()).is_ok_and(|mut it| it.next().is_some());
+                if has_data && theirs.is_some_and(|theirs| theirs != prefix) {
+                    orphans.push(entry.path().display().to_string());
+                }
+            }
+        }
+        orphans.sort();
+        ensure!(
+            orphans.is_empty(),
+            "--dir holds the data of nodes with other names, which no purge would reach: {}. \
+             Keep their --advertise or --name-prefix, use another --dir, or delete those folders",
+            orphans.join(", ")
+        );
+        Ok(())
     }
 
     /// The file of a lasting secret, which is made on first use.

@@ -31,6 +31,7 @@ pub fn plan(args: &Args, folder: &Folder) -> anyhow::Result<(Vec<Node>, Ports)> 
     let program = std::env::current_exe().context("cannot find this program's own file")?;
     let prefix = args.hosts.name_prefix.as_ref().or(args.hosts.advertise.as_ref());
     let prefix = prefix.map_or(String::new(), |prefix| prefix.replace(':', "_") + "-");
+    folder.check_prefix(&prefix)?;
     let mut nodes = Vec::new();
 
     let counts =

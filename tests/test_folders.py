@@ -1,0 +1,29 @@
+"""A command that is given a cluster's folder reaches that cluster, and all of its data."""
+
+import shutil
+
+from clients import KEYS, complete, prompt_of, quillpath, sources
+from cluster import up
+
+SMALL = ["--workers", 1, "--store-blocks", 10_000, "--profile", "light"]
+
+
+def test_the_folder_of_an_up_that_was_killed_does_not_lead_to_another_cluster(tmp_path):
+    with up(*SMALL, tenants=KEYS) as other:
+        # What a killed `up` leaves, once another has taken its ports.
+        for name in ["cluster.json", "up.lock"]:
+            shutil.copy(other.folder / name, tmp_path)
+        prompt = prompt_of(1, 1024)
+        complete(other.routers[0], prompt)
+        for command in [["purge", "acme"], ["status"]]:
+            refused = quillpath(*command, "--dir", tmp_path)
+            assert refused.returncode == 1 and "is not running" in refused.stderr, refused
+        assert sources(complete(other.routers[0], prompt))["computed"] == 0
+
+
+def test_up_refuses_a_folder_whose_data_it_would_leave_behind(tmp_path):
+    with up(*SMALL, tenants=KEYS) as cluster:
+        shutil.copytree(cluster.folder / "stores", tmp_path / "stores")
+    flags = ["--dir", tmp_path, "--port", 0, "--ready-timeout", 5, "--advertise", "127.0.0.1"]
+    refused = quillpath("up", *SMALL, *flags, "--worker-arg=--no-such-flag")
+    assert refused.returncode == 1 and "stores/store-0" in refused.stderr, refused
