@@ -41,6 +41,12 @@ pub struct Definition {
     block_bytes: u32,
 }
 
+impl Definition {
+    pub fn spec(self, name: &str) -> ModelSpec {
+        ModelSpec::new(name, self.work_per_token, self.block_bytes)
+    }
+}
+
 impl fmt::Display for Definition {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { work_per_token, block_bytes } = self;

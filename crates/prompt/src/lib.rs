@@ -14,6 +14,7 @@ mod encoder;
 mod error;
 mod fit;
 mod formats;
+mod identity;
 mod ids;
 mod json;
 mod memo;

@@ -6,12 +6,14 @@ use std::{fs, io};
 
 use anyhow::{Context, anyhow, ensure};
 use quillpath_core::MAX_PROMPT_TOKENS;
+use quillpath_core::ledger::TokenizerId;
 use quillpath_core::model::ModelSpec;
 use serde_json::Value;
 use tokenizers::{EncodeOptions, Override};
 
 use crate::cost::Effort;
 use crate::cuts::Cuts;
+use crate::identity::identify;
 use crate::rendering::{Reader, Rendering};
 use crate::template::Template;
 use crate::text::utf8;
@@ -29,6 +31,7 @@ const OTHER_VOCABULARIES: [&str; 6] = [
 ];
 
 pub struct Tokenizer {
+    pub id: TokenizerId,
     vocabulary: tokenizers::Tokenizer,
     pub(crate) origin: Origin,
     /// By name. Most models have only `default`, and some `tool_use` too. One that is not valid
@@ -89,11 +92,11 @@ impl Tokenizer {
 
     fn new(
         origin: Origin,
-        vocabulary: &str,
+        vocabulary_json: &str,
         config: &Value,
         template: Option<&str>,
     ) -> anyhow::Result<Self> {
-        let vocabulary = tokenizers::from_str(vocabulary)
+        let vocabulary = tokenizers::from_str(vocabulary_json)
             .map_err(|error| anyhow!("tokenizer.json is not valid: {error}"))?;
         let special_tokens = special_tokens(config);
         let sources =
@@ -104,6 +107,7 @@ impl Tokenizer {
                     .collect(),
                 (None, _) => Vec::new(),
             };
+        let id = identify(vocabulary_json, &sources, &special_tokens)?;
         let compile = |source| {
             let template =
                 Template::new(source, &special_tokens).map_err(|error| format!("{error:#}"));
@@ -111,7 +115,7 @@ impl Tokenizer {
         };
         let templates =
             sources.into_iter().map(|(name, source)| (name.to_owned(), compile(source))).collect();
-        Ok(Self { cuts: Cuts::of(&vocabulary), vocabulary, origin, templates })
+        Ok(Self { id, cuts: Cuts::of(&vocabulary), vocabulary, origin, templates })
     }
 
     /// The tokens of a request's prompt on a stand-in, with no memo and no cuts. There may be none,

@@ -4,6 +4,7 @@
 //! merges in what it hears. Merging only moves forward, and in any order gives the same result, so
 //! no consensus is needed, and a node that was down learns what it missed from any other.
 
+mod listing;
 mod models;
 mod roster;
 mod table;
@@ -16,7 +17,8 @@ use std::time::Duration;
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
-pub use self::models::Models;
+pub use self::listing::{Listing, Presence, Sense, Sighting, Traits};
+pub use self::models::{Models, TokenizerId};
 pub use self::roster::{
     Movement, READING_INTERVAL, READINGS_TO_END_REQUESTS, READINGS_TO_REMOVE, Roster,
 };

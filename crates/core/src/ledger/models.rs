@@ -1,23 +1,28 @@
-//! What the ledger says of models.
+//! What the ledger says of models: what each name stands for, and which other names it has.
 
 use std::cmp::Reverse;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use super::table::{Entry, Table, merge, news};
-use super::{Ledger, after};
+use super::{Ledger, Listing, after};
 use crate::model::{Definition, ModelSpec};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(transparent)]
-pub struct Models(Table<Meaning>);
+pub struct Models(Table<Model>);
 
-/// The greater one wins.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct Meaning {
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Model {
     origin: Origin,
     definition: Definition,
+    /// A stand-in's answers to text depend on the router's tokeniser. The first to be noted counts.
+    #[serde(default)]
+    tokenizer: Option<(Reverse<u64>, TokenizerId)>,
+    #[serde(default)]
+    names: Table<Listing>,
 }
 
 /// With the time, in milliseconds.
@@ -28,9 +33,31 @@ enum Origin {
     Defined(u64),
 }
 
-impl Entry for Meaning {
+/// A digest of a vocabulary and its chat templates.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TokenizerId(pub u64);
+
+impl Model {
+    fn new(origin: Origin, spec: &ModelSpec) -> Self {
+        Self { origin, definition: spec.definition(), tokenizer: None, names: Table::new() }
+    }
+
+    /// The greater one wins.
+    fn meaning(&self) -> (Origin, Definition, Option<(Reverse<u64>, TokenizerId)>) {
+        (self.origin, self.definition, self.tokenizer)
+    }
+
+    /// An engine may have thousands of adapters, so only the names that have changed are passed on.
+    fn news_for(&self, known: &Self) -> Option<Self> {
+        let names = news(&self.names, &known.names);
+        (self.meaning() > known.meaning() || !names.is_empty()).then_some(Self { names, ..*self })
+    }
+}
+
+impl Entry for Model {
     fn merge(&mut self, other: &Self) {
-        *self = *other.max(self);
+        (self.origin, self.definition, self.tokenizer) = self.meaning().max(other.meaning());
+        merge(&mut self.names, &other.names);
     }
 }
 
@@ -45,13 +72,26 @@ impl Models {
 
     /// The part that would change `known`.
     pub fn news_for(&self, known: &Self) -> Self {
-        Self(news(&self.0, &known.0))
+        let news = self.0.iter().filter_map(|(name, model)| match known.0.get(name) {
+            Some(old) => Some((name.clone(), model.news_for(old)?)),
+            None => Some((name.clone(), model.clone())),
+        });
+        Self(news.collect())
     }
 }
 
 impl Ledger {
+    pub fn has_models(&self) -> bool {
+        !self.models.is_empty()
+    }
+
     pub fn definition(&self, model: &str) -> Option<Definition> {
-        self.models.0.get(model).map(|meaning| meaning.definition)
+        self.models.0.get(model).map(|it| it.definition)
+    }
+
+    /// Every model that has been defined, without the cluster's block keys.
+    pub fn specs(&self) -> impl Iterator<Item = ModelSpec> {
+        self.models.0.iter().map(|(name, it)| it.definition.spec(name))
     }
 
     /// Whether workers of `spec` may answer under its name.
@@ -62,18 +102,43 @@ impl Ledger {
     /// Defines a new name by what its workers offer. It loses to any earlier definition.
     pub fn propose(&mut self, spec: &ModelSpec, unix_time: Duration) {
         let origin = Origin::Proposed(Reverse(unix_time.as_millis() as u64));
-        let proposal = Meaning { origin, definition: spec.definition() };
-        self.models.0.entry(spec.name.as_str().into()).or_insert(proposal);
+        self.models.0.entry(spec.name.as_str().into()).or_insert(Model::new(origin, spec));
     }
 
     /// An operator's word on what a name means, which overrules all that came before.
     pub fn define(&mut self, spec: &ModelSpec, unix_time: Duration) {
         let last = match self.models.0.get(spec.name.as_str()) {
-            Some(&Meaning { origin: Origin::Defined(time), .. }) => time,
+            Some(&Model { origin: Origin::Defined(time), .. }) => time,
             _ => 0,
         };
-        let (origin, definition) = (Origin::Defined(after(last, unix_time)), spec.definition());
-        self.models.0.insert(spec.name.as_str().into(), Meaning { origin, definition });
+        let defined = Model::new(Origin::Defined(after(last, unix_time)), spec);
+        merge(&mut self.models.0, &[(spec.name.as_str().into(), defined)].into());
+    }
+
+    /// Engines have none, since they tokenise for themselves.
+    pub fn tokenizer(&self, model: &str) -> Option<TokenizerId> {
+        self.models.0.get(model)?.tokenizer.map(|(_, id)| id)
+    }
+
+    /// Completes a stand-in's definition, unless it has a tokeniser.
+    pub fn note_tokenizer(&mut self, spec: &ModelSpec, id: TokenizerId, unix_time: Duration) {
+        let is_due = self.serves(spec) && !spec.is_engine();
+        if let Some(model) = self.models.0.get_mut(spec.name.as_str()).filter(|_| is_due) {
+            model.tokenizer.get_or_insert((Reverse(unix_time.as_millis() as u64), id));
+        }
+    }
+
+    /// Each comes with its model's name and its own.
+    pub fn listings(&self) -> impl Iterator<Item = ((&str, &str), &Listing)> {
+        let models = self.models.0.iter();
+        models.flat_map(|(model, it)| it.names.iter().map(|(name, it)| ((&**model, &**name), it)))
+    }
+
+    /// Only a model that has been defined has listings.
+    pub fn list(&mut self, model: &str, name: Arc<str>, listing: Listing) {
+        if let Some(model) = self.models.0.get_mut(model) {
+            merge(&mut model.names, &[(name, listing)].into());
+        }
     }
 }
 
@@ -97,5 +162,37 @@ mod tests {
             cluster.merge(&cut_off);
             assert!(cluster.serves(second));
         }
+    }
+
+    #[test]
+    fn a_released_definition_loads_and_takes_the_first_tokeniser_until_it_is_redefined() {
+        let saved = r#"{"m":{"origin":{"Defined":7},
+            "definition":{"work_per_token":1,"block_bytes":64}}}"#;
+        let mut first = Ledger::default();
+        first.models.merge(&serde_json::from_str(saved).unwrap());
+        let (mut second, spec) = (first.clone(), ModelSpec::light("m"));
+        assert!(first.serves(&spec) && first.tokenizer("m").is_none());
+        first.note_tokenizer(&spec, TokenizerId(1), NOW);
+        second.note_tokenizer(&spec, TokenizerId(2), NOW + Duration::from_secs(1));
+        second.merge(&first.news_for(&second));
+        assert_eq!(second.tokenizer("m"), Some(TokenizerId(1)));
+
+        second.define(&spec, NOW);
+        second.note_tokenizer(&spec, TokenizerId(2), 2 * NOW);
+        first.merge(&second.news_for(&first));
+        assert_eq!(first.tokenizer("m"), Some(TokenizerId(2)));
+    }
+
+    #[test]
+    fn news_holds_only_the_listings_that_changed() {
+        let mut known = Ledger::default();
+        known.propose(&ModelSpec::engine("m"), NOW);
+        ["a", "b"].into_iter().for_each(|name| known.list("m", name.into(), Listing::default()));
+        let mut ours = known.clone();
+        ours.list("m", "b".into(), Listing { edition: 1, ..Listing::default() });
+        let news = ours.news_for(&known);
+        assert_eq!(Vec::from_iter(news.listings().map(|(key, _)| key)), [("m", "b")]);
+        known.merge(&news);
+        assert_eq!(known, ours);
     }
 }

@@ -30,7 +30,7 @@ pub struct Applicant {
 /// Something that a router must do, after a review.
 #[derive(Debug, PartialEq)]
 pub enum Verdict {
-    /// Put this definition in the ledger.
+    /// Put this definition in the ledger, with a tokeniser if it lacks one.
     Propose(ModelSpec),
     /// The worker's model has been defined otherwise since it joined.
     TurnAway(Slot, String),
@@ -40,6 +40,8 @@ pub enum Verdict {
 
 #[derive(Default)]
 pub struct Vetting {
+    /// What a name is meant to stand for, until the ledger says.
+    expected: Option<ModelSpec>,
     /// With the time at which each joined.
     linked: BTreeMap<Slot, (Applicant, Time)>,
     /// With the time at which each last tried.
@@ -49,10 +51,14 @@ pub struct Vetting {
 }
 
 impl Vetting {
+    pub fn expect(&mut self, spec: Option<ModelSpec>) {
+        self.expected = spec;
+    }
+
     /// An error turns the worker away with that reason.
     pub fn check(&mut self, worker: &Applicant, ledger: &Ledger, now: Time) -> Result<(), String> {
         self.review_by(now + HEARING);
-        let Some(reason) = misfit(&worker.spec, ledger) else {
+        let Some(reason) = self.misfit(&worker.spec, ledger) else {
             self.refused.remove(&worker.name);
             return Ok(());
         };
@@ -95,14 +101,17 @@ impl Vetting {
         let mut again = (!self.refused.is_empty()).then_some(now + HEARING);
         let (mut verdicts, mut problems) = (Vec::new(), BTreeMap::new());
         for (worker, _) in self.refused.values() {
-            let problem = misfit(&worker.spec, ledger);
+            let problem = self.misfit(&worker.spec, ledger);
             problems.extend(problem.map(|problem| (worker.name.clone(), (None, problem))));
         }
 
         let mut models: BTreeMap<&str, Vec<_>> = BTreeMap::new();
         for (&slot, (worker, joined)) in &self.linked {
-            match misfit(&worker.spec, ledger) {
-                Some(reason) => verdicts.push(Verdict::TurnAway(slot, reason)),
+            match self.misfit(&worker.spec, ledger) {
+                Some(reason) => {
+                    problems.insert(worker.name.clone(), (Some(slot), reason.clone()));
+                    verdicts.push(Verdict::TurnAway(slot, reason));
+                }
                 None => models.entry(&worker.spec.name).or_default().push((slot, worker, *joined)),
             }
         }
@@ -125,7 +134,9 @@ impl Vetting {
             let rivals = minority(workers.iter().map(|(_, worker, _)| worker.spec.definition()));
             let (_, first, _) = workers[0];
             let heard_by = workers.iter().map(|(.., joined)| *joined + HEARING).min();
-            if ledger.definition(model).is_some() {
+            if ledger.definition(model).is_some()
+                && (first.spec.is_engine() || ledger.tokenizer(model).is_some())
+            {
                 continue;
             }
             if !rivals.is_empty() {
@@ -159,12 +170,12 @@ impl Vetting {
         }
         verdicts
     }
-}
 
-/// Why `spec` cannot be served, if its name stands for something else.
-fn misfit(spec: &ModelSpec, ledger: &Ledger) -> Option<String> {
-    let defined = ledger.definition(&spec.name)?;
-    (defined != spec.definition()).then(|| {
+    /// Why `spec` cannot be served, if its name stands for something else.
+    fn misfit(&self, spec: &ModelSpec, ledger: &Ledger) -> Option<String> {
+        let expected = self.expected.as_ref().filter(|it| it.name == spec.name);
+        let defined = ledger.definition(&spec.name).or(expected.map(ModelSpec::definition))?;
+        (defined != spec.definition()).then(|| {
         format!(
             "it offers `{}` as {}, but that name stands for {defined}, which gives other answers. \
              Correct the worker, or run `quillpath redefine`",
@@ -172,6 +183,7 @@ fn misfit(spec: &ModelSpec, ledger: &Ledger) -> Option<String> {
             spec.definition()
         )
     })
+    }
 }
 
 /// The places of the values that are not the one most common, each with how many others differ
@@ -258,7 +270,20 @@ mod tests {
         router.vetting.review_by(router.now);
         router.wait(50);
         assert_eq!(router.turned_away, [Slot(0)]);
-        assert!(router.arrive(1, &full, 0).is_ok() && router.blamed().is_empty());
+        assert!(router.arrive(1, &full, 0).is_ok());
+        assert_eq!(router.blamed(), ["w0"]);
+    }
+
+    #[test]
+    fn only_what_is_expected_defines_a_name() {
+        let (mut router, light) = (Router::default(), ModelSpec::light("m"));
+        router.vetting.expect(Some(light.clone()));
+        assert!(router.arrive(0, &ModelSpec::full("m"), 0).is_err());
+        router.wait(2000);
+        assert!(router.ledger.is_empty() && router.blamed() == ["w0"]);
+        router.arrive(1, &light, 0).unwrap();
+        router.wait(1000);
+        assert!(router.ledger.serves(&light));
     }
 
     #[test]
