@@ -93,6 +93,12 @@ impl Replica {
     pub fn aged(self, age: Duration) -> Self {
         Self { clock: self.clock + age, ..self }
     }
+
+    /// One for each tenant, since those of all tenants may be too long for one message.
+    pub fn parts(self) -> impl Iterator<Item = Self> {
+        let Self { router, clock, tenants } = self;
+        tenants.into_iter().map(move |usage| Self { router, clock, tenants: [usage].into() })
+    }
 }
 
 /// A change to a [`Usage`].

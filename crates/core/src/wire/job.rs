@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::frame::MAX_FRAME_BYTES;
 use super::{Load, Member, packed};
 use crate::model::OutputToken;
 use crate::scheduler::Standing;
@@ -34,6 +35,21 @@ pub enum Order {
     Plan(Plan),
     Cancel,
 }
+
+impl Order {
+    /// About how many bytes it takes on a link, of those that a client decides.
+    pub fn weight(&self) -> usize {
+        match self {
+            Self::Run(job) => size_of_val(&job.prompt.tokens[..]),
+            Self::Relay(relay) => Relay::weight(relay.body.len(), relay.short_hashes.len()),
+            Self::Tokens(tokens) => size_of_val(&tokens[..]),
+            Self::Plan(_) | Self::Cancel => 0,
+        }
+    }
+}
+
+/// The most that an order may [weigh](Order::weight). The rest of a frame is for names and headers.
+pub const MAX_ORDER_WEIGHT: usize = MAX_FRAME_BYTES - (1 << 20);
 
 /// From a worker to a router.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -90,6 +106,16 @@ pub enum Update {
 }
 
 impl Update {
+    /// The bytes of an engine's response that it carries.
+    pub fn weight(&self) -> usize {
+        match self {
+            Self::RelayBody(body)
+            | Self::RelayEnd(body)
+            | Self::EngineError(EngineResponse { body, .. }) => body.len(),
+            _ => 0,
+        }
+    }
+
     /// The prompt tokens that were computed for the job, if this update tells.
     pub fn computed(&self) -> Option<u32> {
         match self {
@@ -183,6 +209,12 @@ pub struct Relay {
     #[serde(with = "packed")]
     pub short_hashes: Vec<ShortHash>,
     pub terms: Terms,
+}
+
+impl Relay {
+    pub fn weight(body_bytes: usize, blocks: usize) -> usize {
+        body_bytes + blocks * size_of::<ShortHash>()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -10,8 +10,6 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 use serde_json::value::{RawValue, to_raw_value};
 
-use crate::router::api::Finish;
-
 /// Fields that would let a client reach past its own tenant, its share or its account, at the top
 /// level or in `vllm_xargs`. A name is withheld if it has any of these as whole words, so that
 /// engines' variants (`routed_dp_rank`, `disagg_prefill_dp_rank`) and later additions are too.
@@ -204,24 +202,6 @@ pub fn streamed_error(json: &[u8]) -> Option<u16> {
     json.strip_prefix(b"{")?.trim_ascii_start().strip_prefix(b"\"error\"")?;
     let message: Value = serde_json::from_slice(json).unwrap_or_default();
     Some(message["error"]["code"].as_u64().and_then(|code| code.try_into().ok()).unwrap_or(500))
-}
-
-/// The finish reasons in a response or an event, which are empty for an answer that goes on. A quote
-/// in an answer's text is escaped, so the text cannot match.
-pub fn finish_reasons(json: &[u8]) -> impl Iterator<Item = &str> {
-    str::from_utf8(json).unwrap_or_default().split(r#""finish_reason""#).skip(1).filter_map(
-        |rest| {
-            let value = rest.trim_start().strip_prefix(':')?.trim_start();
-            value.strip_prefix('"').unwrap_or_default().split('"').next()
-        },
-    )
-}
-
-/// Whether the engine cut an answer short for reasons of its own, as when it shuts down. vLLM's
-/// `repetition` is a stop that the request asked for.
-pub fn is_aborted(json: &[u8]) -> bool {
-    finish_reasons(json)
-        .any(|it| !matches!(it, "" | "repetition") && Finish::of(it, None).is_none())
 }
 
 #[cfg(test)]

@@ -1,14 +1,17 @@
 //! One request's way through the queue to the engine.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
+use bytes::Bytes;
 use hyper::Method;
 use hyper_util::client;
 use quillpath_core::engine::{Stamp, Ticket, Turn};
 use quillpath_core::wire::{JobId, PROGRESS_INTERVAL, Relay, Update};
 use tokio::sync::{mpsc, oneshot};
+use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use super::Bridge;
@@ -27,6 +30,18 @@ const STREAM_PATIENCE: Duration = Duration::from_secs(9);
 /// and leaves time for it.
 const WHOLE_PATIENCE: Duration = Duration::from_secs(6);
 const TRIAL_PATIENCE: Duration = Duration::from_secs(5);
+/// Work on more bytes than this would hold up the bridge's one thread, and every answer with it.
+const LIGHT_BYTES: usize = 32 << 10;
+
+pub async fn work_on<T: Send + 'static>(
+    bytes: Bytes,
+    work: impl FnOnce(Bytes) -> T + Send + 'static,
+) -> anyhow::Result<T> {
+    match bytes.len() {
+        ..=LIGHT_BYTES => Ok(work(bytes)),
+        _ => Ok(spawn_blocking(|| work(bytes)).await?),
+    }
+}
 
 /// An admitted request. Dropping it frees its place in the queue.
 pub struct RelayJob {
@@ -116,7 +131,11 @@ impl RelayJob {
             }
         });
         self.bridge.metrics.ended(&last);
-        self.router.send(self.id, last);
+        // The wait for the link is no silence.
+        let mut sending = pin!(self.router.send_in_turn(self.id, last));
+        while timeout(PROGRESS_INTERVAL, &mut sending).await.is_err() {
+            self.router.send(self.id, Update::Progress(Duration::ZERO));
+        }
     }
 
     /// Returns only if the engine is lost, or the job has to make way.
@@ -159,13 +178,13 @@ impl RelayJob {
         if let Err(barred) = admitted {
             return Ok(self.reject(403, &barred.to_string()));
         }
-        let changes = Changes {
-            salt: salt.as_deref(),
-            model: Some(&model),
-            transfer_params: self.transfer_params(),
-            is_notice: *is_notice,
-        };
-        let request = match Outgoing::new(body, changes) {
+        let (own_salt, transfer_params, is_notice) =
+            (salt.clone(), self.transfer_params(), *is_notice);
+        let rewriting = work_on(body.clone(), move |body| {
+            let (salt, model) = (own_salt.as_deref(), Some(&*model));
+            Outgoing::new(&body, Changes { salt, model, transfer_params, is_notice })
+        });
+        let request = match rewriting.await? {
             Ok(request) => request,
             Err(error) => return Ok(self.reject(400, &format!("the body is not valid: {error}"))),
         };

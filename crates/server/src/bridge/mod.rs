@@ -2,6 +2,7 @@
 
 mod blocks;
 mod body;
+mod ending;
 mod engine;
 mod events;
 mod gauges;

@@ -14,9 +14,10 @@ use serde_json::json;
 use tokio::time::{sleep, timeout};
 
 use super::blocks::{Found, Permit};
-use super::body::{Usage, finish_reasons, is_aborted, streamed_error};
+use super::body::{Usage, streamed_error};
+use super::ending::Choices;
 use super::engine::{MAX_REPLY_BYTES, TooLong, read_whole};
-use super::job::RelayJob;
+use super::job::{RelayJob, work_on};
 use crate::clock::now;
 
 const JSON: &str = "application/json";
@@ -31,6 +32,18 @@ pub struct Forecast {
     pub sliced: u32,
 }
 
+/// What is kept of an engine's usage, without the message that held it.
+struct Counted {
+    counts: Counts,
+    completion_tokens: u32,
+}
+
+impl Counted {
+    fn of(usage: &Usage) -> Self {
+        Self { counts: usage.counts, completion_tokens: usage.completion_tokens }
+    }
+}
+
 /// Each `relay_` method returns the job's last update, which it has not sent.
 impl RelayJob {
     pub(super) async fn relay_whole(
@@ -39,22 +52,22 @@ impl RelayJob {
         forecast: Forecast,
     ) -> anyhow::Result<Update> {
         let content_type = content_type(&response);
-        let mut body = match read_whole(response.into_body()).await {
+        let body = match read_whole(response.into_body()).await {
             // Every other engine would spend as long on it, to the same end.
             Err(error) if error.is::<TooLong>() => return Ok(self.reject(400, &error.to_string())),
             body => body?,
         };
-        ensure!(!is_aborted(&body), "the engine aborted the answer");
-        let usage = Usage::find(&body);
+        let reading = work_on(body, move |body| {
+            Choices::default().read(&body)?;
+            let Some(usage) = Usage::find(&body) else { return Ok((None, body)) };
+            let corrected = (forecast.sliced > 0).then(|| usage.without_slices(forecast.sliced));
+            anyhow::Ok((Some(Counted::of(&usage)), corrected.map_or(body, Bytes::from)))
+        });
+        let (usage, body) = reading.await??;
         let cached = self.review(usage.as_ref(), forecast).unwrap_or(self.cached(forecast));
         self.release_slot().await;
         self.send_head(200, content_type, cached.saturating_sub(forecast.sliced));
-        if let Some(usage) = usage {
-            self.send_usage(&usage, forecast);
-            if forecast.sliced > 0 {
-                body = usage.without_slices(forecast.sliced).into();
-            }
-        }
+        usage.inspect(|usage| self.send_usage(usage, forecast));
         Ok(Update::RelayEnd(body))
     }
 
@@ -66,19 +79,17 @@ impl RelayJob {
     ) -> anyhow::Result<Update> {
         let mut head = Some(content_type(&response));
         let mut events = Events { body: response.into_body(), buffer: BytesMut::new() };
-        let (mut last_usage, mut has_finished) = (None, None);
+        let (mut last_usage, mut choices) = (None, Choices::default());
         loop {
             let mut event = events.next().await?;
             let Some(data) = event.strip_prefix(b"data:").map(<[u8]>::trim_ascii) else {
                 // A keep-alive comes from the engine's server, and shows nothing of its scheduler.
                 if head.is_none() {
-                    self.router.send(self.id, Update::RelayBody(event));
+                    self.router.send_in_turn(self.id, Update::RelayBody(event)).await;
                 }
                 continue;
             };
-            has_finished = has_finished.max(finish_reasons(data).map(|it| !it.is_empty()).max());
-            let ends_early = data == b"[DONE]" && has_finished == Some(false);
-            ensure!(!is_aborted(data) && !ends_early, "the engine aborted the answer");
+            choices.read(data)?;
             if let Some(status) = streamed_error(data) {
                 if head.is_some() {
                     return Ok(self.judge_error(status, JSON.into(), event.slice_ref(data)));
@@ -99,7 +110,7 @@ impl RelayJob {
                 });
             }
             self.bridge.state.lock().pulse.stepped(now());
-            if has_finished == Some(true) || data == b"[DONE]" {
+            if choices.have_finished() || data == b"[DONE]" {
                 self.release_slot().await;
             }
             if data == b"[DONE]" {
@@ -110,7 +121,7 @@ impl RelayJob {
                 return Ok(Update::RelayEnd(event));
             }
             if let Some(usage) = Usage::find(data) {
-                let usage = last_usage.insert(usage);
+                last_usage = Some(Counted::of(&usage));
                 if usage.stands_alone() && !wants_usage {
                     continue;
                 } else if forecast.sliced > 0 {
@@ -118,7 +129,7 @@ impl RelayJob {
                     event = [b"data: ", &data[..], b"\n\n"].concat().into();
                 }
             }
-            self.router.send(self.id, Update::RelayBody(event));
+            self.router.send_in_turn(self.id, Update::RelayBody(event)).await;
         }
     }
 
@@ -177,7 +188,7 @@ impl RelayJob {
     }
 
     /// Learns from a finished answer. Returns its hits, if the engine counts them.
-    fn review(&self, usage: Option<&Usage>, forecast: Forecast) -> Option<u32> {
+    fn review(&self, usage: Option<&Counted>, forecast: Forecast) -> Option<u32> {
         let (relay, metrics) = (&self.relay, &self.bridge.metrics);
         let loaded = self.found().loaded.cached();
         self.bridge.change(|state| {
@@ -224,7 +235,7 @@ impl RelayJob {
         self.router.send(self.id, Update::RelayHead { status, content_type, sources });
     }
 
-    fn send_usage(&self, usage: &Usage, forecast: Forecast) {
+    fn send_usage(&self, usage: &Counted, forecast: Forecast) {
         let (prompt, completion) = (usage.counts.prompt, usage.completion_tokens);
         let cached = usage.counts.cached.map(|cached| cached.saturating_sub(forecast.sliced));
         self.router.send(self.id, Update::RelayUsage(EngineUsage { prompt, cached, completion }));

@@ -11,18 +11,23 @@ use std::{fmt, io};
 
 use futures_util::task::AtomicWaker;
 use parking_lot::Mutex;
+use quillpath_core::Time;
 use quillpath_core::wire::frame::{self, MAX_FRAME_BYTES};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWriteExt, ReadBuf, ReadHalf, WriteHalf};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, oneshot};
 use tokio::time::timeout;
 use tracing::warn;
 
 use super::Urgency;
 use super::handshake::{Proved, Stream};
+use super::line::{Leaving, Line, Place, Waiting};
+use crate::clock;
 
-/// A link closes rather than hold more unwritten bytes than this.
+/// A message that is sent in turn waits in the line if it would take the backlog past this.
+const ROOM_BYTES: usize = 1 << 20;
+/// A link closes rather than hold more unwritten bytes than this. Its line does not count.
 pub const MAX_BACKLOG_BYTES: usize = 4 * MAX_FRAME_BYTES;
 /// A link closes if the other end takes none of its bytes for this long.
 pub const STALL_LIMIT: Duration = Duration::from_secs(10);
@@ -35,6 +40,9 @@ pub struct Closed;
 #[derive(Default)]
 struct Outbox {
     queued: Vec<u8>,
+    line: Line,
+    /// When a part of the line last left.
+    line_moved: Time,
     /// Bytes that the writer has taken, and not yet given to the kernel.
     writing: usize,
     /// Every sender is gone.
@@ -42,6 +50,12 @@ struct Outbox {
     closed: bool,
     /// The receiver still hands over what has arrived, though the link is closed.
     readable: bool,
+}
+
+impl Outbox {
+    fn backlog(&self) -> usize {
+        self.queued.len() + self.writing
+    }
 }
 
 #[derive(Default)]
@@ -88,24 +102,37 @@ pub fn open<Out, In>(Proved { stream, urgency, runtime }: Proved) -> (Sender<Out
         let _ = timeout(STALL_LIMIT, write.shutdown()).await;
     });
     let sender = Sender { handle: Arc::new(Handle(shared.clone())), messages: PhantomData };
-    (
-        sender,
-        Receiver { shared, urgency, read, buffer: Vec::new(), consumed: 0, messages: PhantomData },
-    )
+    let (frames, buffer, consumed, messages) = Default::default();
+    (sender, Receiver { shared, urgency, read, frames, buffer, consumed, messages })
 }
 
 async fn write_until_finished(shared: &Shared, write: &mut WriteHalf<Stream>) -> io::Result<()> {
+    let mut leaving: Option<Leaving> = None;
     loop {
-        let bytes = shared.wait(|outbox| {
+        let next = shared.wait(|outbox| {
             outbox.writing = outbox.queued.len();
-            (outbox.writing > 0 || outbox.finished).then(|| take(&mut outbox.queued))
+            let has_line = leaving.is_some() || !outbox.line.is_empty();
+            (outbox.writing > 0 || has_line || outbox.finished)
+                .then(|| (take(&mut outbox.queued), has_line, outbox.line.call(leaving.is_none())))
         });
-        let bytes = bytes.await;
-        if bytes.is_empty() {
+        let (mut bytes, has_line, (light, heavy)) = next.await;
+        if bytes.is_empty() && !has_line {
             break;
         }
+        let unfit = |error| {
+            warn!("closing a link: {error}");
+            io::ErrorKind::InvalidData
+        };
+        for Waiting { encode, .. } in light {
+            encode(&mut bytes).map_err(unfit)?;
+        }
+        let begun = heavy.map(Leaving::new).transpose().map_err(unfit)?;
+        leaving = leaving.or(begun).and_then(|it| it.write_piece(&mut bytes));
         for piece in bytes.chunks(256 << 10) {
             timeout(STALL_LIMIT, write.write_all(piece)).await??;
+            if has_line {
+                shared.outbox.lock().line_moved = clock::now();
+            }
         }
         timeout(STALL_LIMIT, write.flush()).await??;
         shared.outbox.lock().writing = 0;
@@ -175,6 +202,57 @@ impl<T: Serialize> Sender<T> {
     }
 }
 
+impl<T: Serialize + Send + 'static> Sender<T> {
+    /// Sends a message whose size, about `weight` bytes, or whose frequency a client decides. If
+    /// the link has no room it waits in line, and later messages pass it until it has left.
+    pub fn send_in_turn(&self, message: T, weight: usize) -> Option<InLine> {
+        let shared = &self.handle.0;
+        let mut outbox = shared.outbox.lock();
+        if outbox.closed || outbox.backlog() + weight <= ROOM_BYTES {
+            drop(outbox);
+            _ = self.send(&message);
+            return None;
+        }
+        let (gone, left) = oneshot::channel();
+        let encode = Box::new(move |bytes: &mut Vec<u8>| frame::encode(&message, bytes));
+        let place = outbox.line.join(weight, Waiting { encode, gone });
+        drop(outbox);
+        shared.writer.wake();
+        Some(InLine { link: self.handle.clone(), place, left })
+    }
+}
+
+/// A message that waits for its link. Dropping this withdraws it: it then arrives before whatever
+/// is sent next, or not at all.
+#[must_use]
+pub struct InLine {
+    link: Arc<Handle>,
+    place: Place,
+    left: oneshot::Receiver<()>,
+}
+
+impl InLine {
+    /// Waits until the message has left, or the link has closed.
+    pub async fn left(mut self) {
+        _ = (&mut self.left).await;
+    }
+
+    pub fn has_left(&mut self) -> bool {
+        self.left.try_recv() != Err(oneshot::error::TryRecvError::Empty)
+    }
+
+    /// When the other end last took a part of the line.
+    pub fn moved_at(&self) -> Time {
+        self.link.0.outbox.lock().line_moved
+    }
+}
+
+impl Drop for InLine {
+    fn drop(&mut self) {
+        let _freed_outside_the_lock = self.link.0.outbox.lock().line.leave(self.place);
+    }
+}
+
 impl<T> Sender<T> {
     pub fn send_frame(&self, frame: &Frame<T>) -> Result<(), Closed> {
         self.queue(|bytes| {
@@ -193,7 +271,7 @@ impl<T> Sender<T> {
             return Err(Closed);
         }
         let appended = append(&mut outbox.queued);
-        let backlog = outbox.queued.len() + outbox.writing;
+        let backlog = outbox.backlog();
         drop(outbox);
         match appended {
             Ok(()) if backlog <= MAX_BACKLOG_BYTES => {
@@ -209,8 +287,7 @@ impl<T> Sender<T> {
 
     /// The bytes that are queued and not yet with the kernel.
     pub fn backlog(&self) -> usize {
-        let outbox = self.handle.0.outbox.lock();
-        outbox.queued.len() + outbox.writing
+        self.handle.0.outbox.lock().backlog()
     }
 
     /// Waits until the backlog is at most `bytes`, as it is once the link has closed.
@@ -238,6 +315,7 @@ pub struct Receiver<T> {
     shared: Arc<Shared>,
     urgency: Urgency,
     read: ReadHalf<Stream>,
+    frames: frame::Reader,
     buffer: Vec<u8>,
     consumed: usize,
     messages: PhantomData<fn() -> T>,
@@ -264,13 +342,15 @@ impl<T: DeserializeOwned> Receiver<T> {
             return Poll::Ready(None);
         }
         loop {
-            match frame::decode(&self.buffer[self.consumed..]) {
+            match self.frames.read(&self.buffer[self.consumed..]) {
                 Ok(Some((message, length))) => {
                     self.consumed += length;
                     if self.consumed == self.buffer.len() {
                         (self.buffer, self.consumed) = (Vec::new(), 0);
                     }
-                    return Poll::Ready(Some(message));
+                    if message.is_some() {
+                        return Poll::Ready(message);
+                    }
                 }
                 Ok(None) if ready!(self.poll_fill(cx)) => {}
                 Ok(None) => return Poll::Ready(None),

@@ -4,6 +4,7 @@ mod bulk;
 mod channel;
 mod dialler;
 mod handshake;
+mod line;
 mod tls;
 
 #[cfg(test)]
@@ -28,7 +29,7 @@ use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
 pub use self::bulk::{Bulk, BulkHandler, BulkPool};
-pub use self::channel::{Closed, Frame, MAX_BACKLOG_BYTES, Receiver, STALL_LIMIT, Sender};
+pub use self::channel::{Closed, Frame, InLine, MAX_BACKLOG_BYTES, Receiver, STALL_LIMIT, Sender};
 pub use self::dialler::Dialler;
 use self::handshake::{Credentials, Proved, Side};
 

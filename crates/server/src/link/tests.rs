@@ -93,6 +93,39 @@ async fn a_link_closes_rather_than_queue_without_bound() {
 }
 
 #[tokio::test]
+async fn large_messages_wait_their_turn_while_small_ones_pass() {
+    let ((sender, _receiver), (_sender, mut receiver)) = pair(network(None, None)).await;
+    let large = Bytes::from(vec![7; 12 << 20]);
+    let count = 2 * MAX_BACKLOG_BYTES / large.len();
+    let send = |message: &Bytes| sender.send_in_turn(message.clone(), message.len());
+    let _waiting = Vec::from_iter((0..count).map(|_| send(&large).unwrap()));
+    assert!(receiver.recv().await.unwrap() == large);
+    let _lighter = send(&large.slice(..2 << 20)).unwrap();
+    sender.send(&Bytes::from("token")).unwrap();
+    let mut lengths = Vec::new();
+    while lengths.len() <= count {
+        lengths.push(receiver.recv().await.unwrap().len());
+    }
+    assert!(lengths[..2].contains(&5) && lengths[..4].contains(&(2 << 20)), "{lengths:?}");
+    assert!(lengths[4..].iter().all(|&length| length == large.len()));
+}
+
+#[tokio::test]
+async fn a_withdrawn_message_never_follows_a_later_one() {
+    let ((sender, _receiver), (_sender, mut receiver)) = pair(network(None, None)).await;
+    let send = |byte| sender.send_in_turn(Bytes::from(vec![byte; 30 << 20]), 30 << 20).unwrap();
+    let (begun, not_begun) = (send(1), send(2));
+    while begun.moved_at() == quillpath_core::Time::ZERO {
+        tokio::task::yield_now().await;
+    }
+    drop((begun, not_begun));
+    sender.send(&Bytes::from("cancel")).unwrap();
+    let _next = send(3);
+    assert_eq!(receiver.recv().await.unwrap(), "cancel");
+    assert!(receiver.recv().await.unwrap() == vec![3; 30 << 20]);
+}
+
+#[tokio::test]
 async fn a_link_to_a_peer_that_never_reads_ends() {
     let ((sender, mut receiver), _unread) = pair(network(None, None)).await;
     sender.send(&Bytes::from(vec![0; 30 << 20])).unwrap();

@@ -70,6 +70,15 @@ impl RouterLink {
     pub fn send(&self, id: JobId, update: Update) {
         let _ = self.sender.send(&ToRouter::Job(id, update));
     }
+
+    /// Like [`send`](Self::send), but waits until the link has room. Dropping the future withdraws
+    /// the update.
+    pub async fn send_in_turn(&self, id: JobId, update: Update) {
+        let weight = size_of::<Update>() + update.weight();
+        if let Some(waiting) = self.sender.send_in_turn(ToRouter::Job(id, update), weight) {
+            waiting.left().await;
+        }
+    }
 }
 
 /// What the holder and the uplink's tasks share. No lock here is held while the holder is called.

@@ -230,6 +230,11 @@ impl Request {
         (self.waiting_since, self.demands.share.priority) = (now, Priority::Accepted);
     }
 
+    /// The worker could not have answered before this time, since an order was on its way to it.
+    pub fn order_was_moving(&mut self, at: Time) {
+        self.attempt.iter_mut().for_each(|it| it.heard = it.heard.max(at));
+    }
+
     pub fn wake_at(&self) -> Time {
         let next = match &self.attempt {
             Some(_) if self.is_bound_to_engine() => self.deadline(),

@@ -9,7 +9,7 @@ use hyper::header::{HeaderName, HeaderValue};
 use hyper::{Response, StatusCode};
 use quillpath_core::Time;
 use quillpath_core::model::OutputToken;
-use quillpath_core::wire::{TokenSources, Update};
+use quillpath_core::wire::{MAX_ORDER_WEIGHT, Relay, TokenSources, Update};
 use quillpath_prompt::Prompt;
 use serde_json::json;
 
@@ -36,8 +36,11 @@ use crate::http::Connection;
 const DEFAULT_MAX_TOKENS: u32 = 16;
 /// What an engine's answer is expected to have at most, if the request sets no limit.
 const LONG_ANSWER_TOKENS: u32 = 8192;
-/// The updates that the dispatcher keeps for a client that does not read.
-const UNREAD_UPDATES: usize = 4096;
+/// A stand-in's job whose client lets this many updates go unread is cancelled, and begun again if
+/// the client reads on. An engine's stream sets as much memory aside, and takes more if it must.
+pub const UNREAD_UPDATES: usize = 4096;
+/// An engine's events are longer than a stand-in's updates, and even a short answer has some.
+const FEW_EVENTS_BYTES: usize = 16 << 10;
 const WORKER: HeaderName = HeaderName::from_static("x-quillpath-worker");
 const TOKENS: HeaderName = HeaderName::from_static("x-quillpath-tokens");
 
@@ -180,12 +183,21 @@ impl<B: Backend> Service<B> {
         let (tenant, arrived) = (head.tenant_now(&self.api.tenants)?, received.arrived);
         tally.watch = Some(self.api.tenants.watch(&tenant));
         let (mut asked, prompt) = self.prepare(shape, head, tenant, received, room).await?;
+        let weight = Relay::weight(asked.engine_body.len(), prompt.keys().len());
+        if weight > MAX_ORDER_WEIGHT {
+            return Err(ApiError::too_large(format!(
+                "written out for the engine, the request comes to {weight} bytes, which is over the \
+                 limit of {} MiB",
+                MAX_ORDER_WEIGHT >> 20
+            )));
+        }
         let account = room.account.clone();
         tally.prepared(arrived, &asked.model, asked.session.take());
         Ok(Admitted { shape, asked, prompt: prompt.into(), arrived, account })
     }
 
     fn request(&self, admitted: &mut Admitted, head: &Head, output: Range<u32>) -> Request {
+        let reserved = admitted.unread_bytes();
         let Admitted { shape, asked, prompt, arrived, account } = admitted;
         Request {
             model: asked.model.clone(),
@@ -202,7 +214,7 @@ impl<B: Backend> Service<B> {
             path: shape.at_engine().path(),
             headers: if asked.model.is_engine() { head.engine_headers() } else { Vec::new() },
             body: std::mem::take(&mut asked.engine_body),
-            unread: Unread(account.memory.clone()),
+            unread: Unread { share: account.memory.clone(), reserved },
             meter: None,
         }
     }
@@ -315,14 +327,26 @@ impl Admitted {
             true => (max_tokens.unwrap_or(LONG_ANSWER_TOKENS) as usize, 0),
             false => (self.max_tokens() as usize, size_of::<OutputToken>()),
         };
-        let (updates, texts) = match is_streamed {
+        let texts = match is_streamed {
             // The text, and the four last events that repeat it.
-            true if self.shape.repeats_text() => (tokens.min(UNREAD_UPDATES), 5),
-            true => (tokens.min(UNREAD_UPDATES), 0),
+            true if self.shape.repeats_text() => 5,
+            true => 0,
             // The text, and the response that it is copied into.
-            false => (0, 2),
+            false => 2,
         };
-        updates * size_of::<Update>() + tokens * (token_bytes + texts * TOKEN_BYTES)
+        self.unread_bytes() + tokens * (token_bytes + texts * TOKEN_BYTES)
+    }
+
+    /// The part of that which is for a stream's unread updates.
+    fn unread_bytes(&self) -> usize {
+        let Asked { model, max_tokens, is_streamed, answers, .. } = &self.asked;
+        let updates = match model.is_engine() {
+            _ if !is_streamed => 0,
+            true => max_tokens.unwrap_or(LONG_ANSWER_TOKENS).saturating_mul(*answers),
+            false => self.max_tokens(),
+        };
+        let events = if *is_streamed && model.is_engine() { FEW_EVENTS_BYTES } else { 0 };
+        UNREAD_UPDATES.min(updates as usize) * size_of::<Update>() + events
     }
 }
 

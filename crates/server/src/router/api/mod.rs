@@ -36,10 +36,11 @@ use tokio::time::Instant;
 use tokio_rustls::TlsAcceptor;
 
 pub use admission::refusal::{Refusal, RefusalKind};
-pub use admission::share::Unread;
+pub use admission::share::{Backlog, Unread};
 pub use alias::Alias;
 pub use backend::{Answer, Backend, Credit, Piece, Request};
 pub use format::Finish;
+pub use generate::UNREAD_UPDATES;
 pub use metering::meter::Meter;
 pub use metering::observer::{Dispatched, Observer, Outcome, Served, Start};
 pub use prepare::suit_engines;

@@ -45,7 +45,7 @@ use super::quota::Quotas;
 use crate::admin::on_scrape;
 use crate::clock;
 use crate::ledger::SharedLedger;
-use crate::link::{Closed, Network, STALL_LIMIT, Sender};
+use crate::link::{Closed, InLine, Network, STALL_LIMIT, Sender};
 
 const ANNOUNCE_INTERVAL: Duration = Duration::from_secs(2);
 const UNREAD_SUMMARIES: usize = 2048;
@@ -111,6 +111,11 @@ pub struct WorkerLink(Sender<FromRouter>);
 impl WorkerLink {
     pub fn send(&self, id: JobId, order: Order) -> Result<(), Closed> {
         self.0.send(&FromRouter::Job(id, order))
+    }
+
+    pub fn send_in_turn(&self, id: JobId, order: Order) -> Option<InLine> {
+        let weight = size_of::<Order>() + order.weight();
+        self.0.send_in_turn(FromRouter::Job(id, order), weight)
     }
 
     pub fn ping(&self, now: Time) -> Result<(), Closed> {

@@ -7,10 +7,12 @@ use std::task::Poll;
 use std::time::{Duration, SystemTime};
 
 use quillpath_core::routing::{
-    self, Action, Demands, Head, Input, Obstacle, PROMISED_WAIT, Pool, Query, Route, Step,
-    Surroundings,
+    self, Action, AttemptError, Demands, Head, Input, Obstacle, PROMISED_WAIT, Pool, Query, Route,
+    Step, Surroundings,
 };
-use quillpath_core::wire::{EngineUsage, Job, Order, Rank, Relay, TokenSources, Update};
+use quillpath_core::wire::{
+    EngineUsage, Job, MAX_ORDER_WEIGHT, Order, Rank, Relay, TokenSources, Update,
+};
 use quillpath_core::{BLOCK_TOKENS, Time};
 
 use super::Shared;
@@ -116,13 +118,20 @@ impl Driver {
                 }
                 Action::SendPrompt(from, ping) => {
                     self.context.shared.prompts_resent.inc();
-                    self.send(Order::Tokens(self.context.tokens_from(from).await));
+                    let order = Order::Tokens(self.context.tokens_from(from).await);
+                    // Only an engine's prompt can be longer, and its bridge goes on without it.
+                    if order.weight() <= MAX_ORDER_WEIGHT {
+                        self.send(order);
+                    }
                     self.ping(ping);
                     continue;
                 }
                 Action::SendPlan(plan) => {
                     self.send(Order::Plan(plan));
                     continue;
+                }
+                Action::Refuse(routing::Refusal::Broken) if ended == Some(AttemptError::Unread) => {
+                    return Err(RefusalKind::Memory.into());
                 }
                 Action::Refuse(cause) => return Err(refusal(cause)),
                 Action::Begin => None,
@@ -146,7 +155,7 @@ impl Driver {
         }
         let input = poll_fn(|task| {
             if let Some(attempt) = &mut self.attempt
-                && let Poll::Ready(update) = attempt.updates.poll_recv(task)
+                && let Poll::Ready(update) = attempt.updates.poll_next(task)
             {
                 let lost =
                     || if attempt.worker.is_linked() { Input::Overrun } else { Input::LinkLost };
@@ -158,11 +167,15 @@ impl Driver {
                 Poll::Pending
             }
         });
-        tokio::time::timeout(pause, input).await.unwrap_or(Input::Timer)
+        let input = tokio::time::timeout(pause, input).await.unwrap_or(Input::Timer);
+        if let Some(at) = self.attempt.as_mut().and_then(Attempt::order_moved_at) {
+            self.state.order_was_moving(at);
+        }
+        input
     }
 
-    fn send(&self, order: Order) {
-        if let Some(attempt) = &self.attempt {
+    fn send(&mut self, order: Order) {
+        if let Some(attempt) = &mut self.attempt {
             attempt.send(order);
         }
     }

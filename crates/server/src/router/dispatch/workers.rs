@@ -9,18 +9,13 @@ use quillpath_core::Time;
 use quillpath_core::index::Slot;
 use quillpath_core::model::ModelSpec;
 use quillpath_core::wire::{JobId, Load, Member, Order, Update};
-use tokio::sync::mpsc;
 
+use super::inbox::{self, Inbox, Updates};
 use super::models::{Model, Models};
 use crate::clock;
-use crate::router::api::{Meter, Request, Unread};
+use crate::link::InLine;
+use crate::router::api::{Meter, Request};
 use crate::router::directory::{Watcher, WorkerLink};
-
-/// A job whose client lets this many updates go unread is dropped, and begun again if it reads on.
-const UNREAD_UPDATES: usize = 4096;
-/// Past this many, an engine's unread events count against their tenant's memory. A stand-in's are
-/// counted from the start.
-const FREE_UPDATES: usize = 64;
 
 pub struct Worker {
     pub name: Arc<str>,
@@ -30,23 +25,6 @@ pub struct Worker {
     jobs: Mutex<Option<HashMap<JobId, Inbox>>>,
     /// Of the jobs whose computed tokens it has yet to report. These outlast a cancellation.
     meters: Mutex<HashMap<JobId, Meter>>,
-}
-
-/// Where a job's updates wait for its client.
-struct Inbox {
-    sender: mpsc::Sender<Update>,
-    memory: Unread,
-}
-
-impl Inbox {
-    fn put(&self, update: Update) -> Option<()> {
-        let is_behind = UNREAD_UPDATES - self.sender.capacity() > FREE_UPDATES;
-        let update = match update {
-            Update::RelayBody(bytes) if is_behind => Update::RelayBody(self.memory.charge(bytes)?),
-            update => update,
-        };
-        self.sender.try_send(update).ok()
-    }
 }
 
 impl Worker {
@@ -76,10 +54,10 @@ impl Workers {
     ) -> Option<Attempt> {
         let worker = self.get(slot).filter(|worker| Arc::ptr_eq(&worker.model, model))?;
         let id = JobId(self.jobs_begun.fetch_add(1, Ordering::Relaxed));
-        let (sender, updates) = mpsc::channel(UNREAD_UPDATES);
-        worker.jobs.lock().as_mut()?.insert(id, Inbox { sender, memory: request.unread.clone() });
+        let (inbox, updates) = inbox::open(request);
+        worker.jobs.lock().as_mut()?.insert(id, inbox);
         worker.meters.lock().extend(request.meter.clone().map(|meter| (id, meter)));
-        let attempt = Attempt { worker, id, updates, is_over: false };
+        let mut attempt = Attempt { worker, id, updates, in_line: Vec::new(), is_over: false };
         attempt.send(order);
         Some(attempt)
     }
@@ -122,9 +100,10 @@ impl Watcher for Workers {
             meter.inspect(|meter| meter.add(computed));
         }
         if let Some(jobs) = &mut *worker.jobs.lock()
-            && jobs.get(&id).is_some_and(|job| job.put(update).is_none())
+            && jobs.get(&id).is_some_and(|job| !job.put(update))
         {
             jobs.remove(&id);
+            _ = worker.link.send(id, Order::Cancel);
         }
     }
 
@@ -146,8 +125,10 @@ impl Watcher for Workers {
 pub struct Attempt {
     pub worker: Arc<Worker>,
     id: JobId,
-    /// Ends when the worker is lost.
-    pub updates: mpsc::Receiver<Update>,
+    /// They end when the worker is lost, or too many are unread.
+    pub updates: Updates,
+    /// Its orders that wait for the link.
+    in_line: Vec<InLine>,
     /// The worker has already forgotten the job.
     pub is_over: bool,
 }
@@ -158,20 +139,28 @@ impl Attempt {
     }
 
     /// If the link has closed, the updates end.
-    pub fn send(&self, order: Order) {
-        _ = self.worker.link.send(self.id, order);
+    pub fn send(&mut self, order: Order) {
+        self.in_line.extend(self.worker.link.send_in_turn(self.id, order));
+    }
+
+    /// When the worker last took bytes from its link, if an order has been waiting for that since
+    /// the last call.
+    pub fn order_moved_at(&mut self) -> Option<Time> {
+        let moved_at = self.in_line.first()?.moved_at();
+        self.in_line.retain_mut(|order| !order.has_left());
+        Some(moved_at)
     }
 }
 
 impl Drop for Attempt {
     fn drop(&mut self) {
-        if let Some(jobs) = &mut *self.worker.jobs.lock() {
-            jobs.remove(&self.id);
-        }
+        // First, so that the cancellation does not overtake its job.
+        self.in_line.clear();
+        let was_open = self.worker.jobs.lock().as_mut().and_then(|it| it.remove(&self.id));
         if self.is_over {
             self.worker.meters.lock().remove(&self.id);
-        } else {
-            self.send(Order::Cancel);
+        } else if was_open.is_some() {
+            _ = self.worker.link.send(self.id, Order::Cancel);
         }
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use quillpath_core::quota::{Call, Reply};
+use quillpath_core::quota::{Call, Replica, Reply};
 use quillpath_core::wire::{FromRouter, Incarnation, ToRouter};
 use tokio::time::{Instant, interval, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -70,7 +70,8 @@ impl Quotas {
                 Some(FromRouter::Quota(Reply::Hello(router))) if !sender.is_closed() => {
                     let mut state = self.state.lock();
                     if state.peers.insert(link, (router, sender.clone())).is_none() {
-                        for replica in state.arbiter.replicas(clock::now()) {
+                        let replicas = state.arbiter.replicas(clock::now());
+                        for replica in replicas.into_iter().flat_map(Replica::parts) {
                             state.call(link, Call::Replica(replica));
                         }
                         state.call(link, Call::Informed);
@@ -107,7 +108,8 @@ impl Quotas {
             state.informants.remove(&from);
             state.arbiter.left(from);
             // It can no longer tell whichever routers become its tenants' arbiters.
-            if let Some(replica) = state.arbiter.replica(clock::now(), from) {
+            let replica = state.arbiter.replica(clock::now(), from);
+            for replica in replica.into_iter().flat_map(Replica::parts) {
                 for peer in Vec::from_iter(state.peers.keys().copied()) {
                     state.call(peer, Call::Replica(replica.clone()));
                 }

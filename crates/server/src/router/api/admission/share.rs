@@ -4,8 +4,6 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use bytes::Bytes;
-
 /// A tenant may hold this many times what it leaves free. Alone, it gets seven eighths. As others
 /// take the rest, it is the first to be refused.
 const GREED: usize = 7;
@@ -55,21 +53,41 @@ impl Share {
 
 /// The memory for those parts of an answer whose size cannot be known before they come.
 #[derive(Clone)]
-pub struct Unread(pub(in crate::router::api) Arc<Share>);
+pub struct Unread {
+    pub(in crate::router::api) share: Arc<Share>,
+    /// Its request has set this much aside already.
+    pub(in crate::router::api) reserved: usize,
+}
 
-struct Charged(Bytes, #[expect(dead_code, reason = "it is held to be dropped")] Room);
-
-impl AsRef<[u8]> for Charged {
-    fn as_ref(&self) -> &[u8] {
-        &self.0
-    }
+/// The bytes of an answer that wait for its client.
+pub struct Backlog {
+    bytes: usize,
+    reserved: usize,
+    room: Room,
 }
 
 impl Unread {
-    /// The same bytes, counted for as long as they exist, unless the tenant has no room for them.
-    pub fn charge(&self, bytes: Bytes) -> Option<Bytes> {
-        let room = self.0.take(bytes.len() + size_of::<Charged>()).ok()?;
-        Some(Bytes::from_owner(Charged(bytes, room)))
+    pub fn backlog(&self) -> Backlog {
+        let room = Room { share: self.share.clone(), amount: 0 };
+        Backlog { bytes: 0, reserved: self.reserved, room }
+    }
+}
+
+impl Backlog {
+    /// Returns false, and counts nothing, if the tenant has no room for them.
+    pub fn add(&mut self, bytes: usize) -> bool {
+        self.set(self.bytes + bytes)
+    }
+
+    pub fn remove(&mut self, bytes: usize) {
+        self.set(self.bytes - bytes);
+    }
+
+    fn set(&mut self, bytes: usize) -> bool {
+        let beyond = bytes.saturating_sub(self.reserved);
+        let fits = beyond == self.room.amount || self.room.resize(beyond).is_ok();
+        self.bytes = if fits { bytes } else { self.bytes };
+        fits
     }
 }
 
@@ -117,13 +135,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn unread_bytes_count_until_they_are_dropped() {
-        let unread = Unread(Budget::new(8000).share());
-        let charge = || unread.charge(Bytes::from_static(&[7; 4000]));
-        let first = charge().unwrap();
-        assert_eq!((first.len(), charge()), (4000, None));
+    fn unread_bytes_beyond_the_reserve_count_until_they_are_read_or_dropped() {
+        let unread = Unread { share: Budget::new(8000).share(), reserved: 1000 };
+        let (mut first, mut second) = (unread.backlog(), unread.backlog());
+        assert_eq!([first.add(8000), first.add(1)], [true, false]);
+        assert_eq!([second.add(1000), second.add(1)], [true, false]);
+        first.remove(4000);
+        assert_eq!([second.add(4000), second.add(1)], [true, false]);
         drop(first);
-        assert!(charge().is_some());
+        assert!(second.add(3000));
     }
 
     #[test]

@@ -1,0 +1,98 @@
+//! Whether an engine has really finished an answer.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Deserializer};
+use serde_json::Value;
+
+use crate::router::api::Finish;
+
+/// SGLang gives this as the stop string of an answer whose model produced no valid token.
+const BROKEN_MODEL: &str = "NaN happened";
+
+#[derive(Deserialize)]
+struct Message<'a> {
+    #[serde(borrow)]
+    choices: Vec<Choice<'a>>,
+}
+
+#[derive(Deserialize)]
+struct Choice<'a> {
+    index: Option<i64>,
+    /// Empty for an answer that goes on, and none if the engine does not say.
+    #[serde(default, borrow, deserialize_with = "present")]
+    finish_reason: Option<Cow<'a, str>>,
+    #[serde(default)]
+    matched_stop: Value,
+}
+
+fn present<'de, D: Deserializer<'de>>(field: D) -> Result<Option<Cow<'de, str>>, D::Error> {
+    Option::deserialize(field).map(|reason| Some(reason.unwrap_or_default()))
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the engine aborted the answer")]
+pub struct Aborted;
+
+#[derive(Default)]
+pub struct Choices {
+    has_finished: BTreeMap<i64, bool>,
+    gives_reasons: bool,
+}
+
+impl Choices {
+    /// Reads a response, or the next event's data. It fails if the engine cut an answer short for
+    /// reasons of its own, as when it shuts down.
+    pub fn read(&mut self, json: &[u8]) -> Result<(), Aborted> {
+        if json == b"[DONE]" && self.gives_reasons && !self.have_finished() {
+            return Err(Aborted);
+        }
+        let Ok(Message { choices }) = serde_json::from_slice(json) else { return Ok(()) };
+        for Choice { index, finish_reason, matched_stop } in choices {
+            self.gives_reasons |= finish_reason.is_some();
+            let reason = finish_reason.unwrap_or_default();
+            // vLLM's `repetition` is a stop that the request asked for.
+            let is_known =
+                matches!(&*reason, "" | "repetition") || Finish::of(&reason, None).is_some();
+            if !is_known || matched_stop == BROKEN_MODEL {
+                return Err(Aborted);
+            }
+            *self.has_finished.entry(index.unwrap_or(0)).or_default() |= !reason.is_empty();
+        }
+        Ok(())
+    }
+
+    pub fn have_finished(&self) -> bool {
+        !self.has_finished.is_empty() && self.has_finished.values().all(|&has| has)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn outcome(choices: &[&str]) -> Result<(), Aborted> {
+        let mut read = Choices::default();
+        choices
+            .iter()
+            .try_for_each(|it| read.read(format!(r#"{{"choices":[{it}]}}"#).as_bytes()))?;
+        read.read(b"[DONE]")
+    }
+
+    #[test]
+    fn every_choice_must_finish_for_a_known_reason() {
+        let (going, done) = (r#"{"index":1,"finish_reason":null}"#, r#"{"finish_reason":"stop"}"#);
+        assert_eq!(outcome(&[going, done]), Err(Aborted));
+        assert_eq!(outcome(&[going, done, r#"{"index":1,"finish_reason":"length"}"#, ""]), Ok(()));
+        assert_eq!(outcome(&[r#"{"finish_reason":"abort"}"#]), Err(Aborted));
+        assert_eq!(outcome(&[r#"{"text":"an engine that gives no reasons"}"#]), Ok(()));
+    }
+
+    #[test]
+    fn a_model_that_broke_down_has_not_met_a_stop_string() {
+        let ending = |stop| format!(r#"{{"finish_reason":"stop","matched_stop":{stop}}}"#);
+        assert_eq!(outcome(&[&ending(r#""NaN happened""#)]), Err(Aborted));
+        assert_eq!(outcome(&[&ending(r#""END""#), &ending("2")]), Ok(()));
+    }
+}
