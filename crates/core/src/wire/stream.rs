@@ -182,7 +182,7 @@ pub enum ToRouter {
     /// The node has acted on one [`FromRouter::Ledger`], and a store has it on disk.
     Noted,
     /// These addresses are live routers'. A router that joins sends only this, about itself, and
-    /// gets a [`Fleet`] with the other's address in return.
+    /// gets [`FromRouter::Met`] in return.
     Routers(Vec<Arc<str>>),
     Report(Report),
     Load(Load),
@@ -229,4 +229,10 @@ pub enum FromRouter {
     /// What the router can be asked about. It is sent several times a second.
     Coverage(Coverage),
     Answer(Answer),
+    /// To a router that joins this one. If this one has yet to reach those that it joins, its ledger
+    /// may lack their models.
+    Met {
+        address: Arc<str>,
+        has_reached_all: bool,
+    },
 }

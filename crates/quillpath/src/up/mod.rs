@@ -14,8 +14,9 @@ use std::time::{Duration, Instant};
 use anyhow::{anyhow, bail, ensure};
 use quillpath_load::AdminClient;
 use quillpath_prompt::Tokenizer;
+use quillpath_server::args::ModelArgs;
 use quillpath_server::tenants::Tenants;
-use quillpath_server::{admin, ledger, shutdown};
+use quillpath_server::{admin, shutdown};
 
 pub use args::{Args, EXAMPLES};
 pub use folder::{Node, Role, routers_in};
@@ -88,8 +89,9 @@ impl Cluster {
                 }
             }
         }
-        if args.hosts.join.is_empty() {
-            define_model(&nodes)?;
+        let defines = args.hosts.join.is_empty();
+        if defines {
+            found(&mut nodes)?;
         }
 
         let mut cluster = Self { nodes, children: Children::new()?, folder, _ports: ports };
@@ -102,7 +104,7 @@ impl Cluster {
             (node, status) = cluster.children.next_exit() => {
                 bail!("{} ended while starting ({status})\n{}", node.name, log_excerpt(&node.log))
             }
-            ready = ready::wait(&cluster.nodes, &client, limit) => ready?,
+            ready = ready::wait(&cluster.nodes, &client, limit, defines) => ready?,
         }
         cluster.folder.publish(&cluster.nodes)?;
         Ok(cluster)
@@ -154,20 +156,17 @@ fn check(args: &Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Tells the routers what the workers' model is, so that it does not depend on who arrives first.
-///
-/// An `up` that joins a cluster has no such say.
-fn define_model(nodes: &[Node]) -> anyhow::Result<()> {
+/// Tells the routers that they are a new cluster's, and what its workers' model is, so that this
+/// does not depend on who arrives first. An `up` that joins a cluster has no such say.
+fn found(nodes: &mut [Node]) -> anyhow::Result<()> {
+    let mut flags = vec!["--founder".to_owned()];
     let worker = nodes.iter().find(|node| node.role == Role::Worker);
-    let Some(Command::Worker(worker)) = worker.map(parse_command_line).transpose()? else {
-        return Ok(());
-    };
-    for node in nodes.iter().filter(|node| node.role == Role::Router) {
-        if let Command::Router(router) = parse_command_line(node)?
-            && let Some(folder) = &router.data
-        {
-            ledger::define_in(folder, &worker.model.spec())?;
-        }
+    if let Some(Command::Worker(worker)) = worker.map(parse_command_line).transpose()? {
+        let ModelArgs { model, profile, .. } = worker.model;
+        flags.push(format!("--expect-model={model}={}", profile.as_str()));
+    }
+    for router in nodes.iter_mut().filter(|node| node.role == Role::Router) {
+        router.argv.extend_from_slice(&flags);
     }
     Ok(())
 }

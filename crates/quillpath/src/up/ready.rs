@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::bail;
 use quillpath_load::AdminClient;
+use quillpath_server::router::admin::Redefine;
 use tokio::time::{Instant, sleep};
 
 use super::children::log_excerpt;
@@ -15,25 +16,60 @@ const POLL_INTERVAL: Duration = Duration::from_millis(25);
 const WARNING_INTERVAL: Duration = Duration::from_secs(15);
 
 /// Returns once every node says that it is ready, and every router credits every other node.
-pub async fn wait(nodes: &[Node], client: &AdminClient, limit: Duration) -> anyhow::Result<()> {
-    let deadline = Instant::now() + limit;
-    let mut next_warning = Instant::now() + WARNING_INTERVAL;
-    // Routers come last: they can only know of nodes that are up.
+///
+/// With `defines`, the workers' model becomes what its name stands for. That outlasts this run and
+/// reaches other hosts, so it is done only once every node has shown that it can start.
+pub async fn wait(
+    nodes: &[Node],
+    client: &AdminClient,
+    limit: Duration,
+    defines: bool,
+) -> anyhow::Result<()> {
+    let began = Instant::now();
+    let mut watch = Watch { began, limit, next_warning: began + WARNING_INTERVAL };
     let (routers, holders): (Vec<_>, Vec<_>) = nodes.iter().partition(|n| n.role == Role::Router);
+    let worker = holders.iter().find(|node| node.role == Role::Worker);
+    if let Some((router, worker)) = routers.first().zip(worker).filter(|_| defines) {
+        for node in nodes {
+            // A worker cannot be ready while its name stands for something else.
+            let path = if node.role == Role::Worker { "/live" } else { "/ready" };
+            watch.until(node, || client.get(&node.admin, path)).await?;
+        }
+        let order = serde_json::to_string(&Redefine { like: worker.name.clone() })?;
+        watch.until(worker, || client.post(&router.admin, "/redefine", &order)).await?;
+    }
+    // Routers come last: they can only know of nodes that are up.
     for node in holders.iter().chain(&routers) {
-        while let Err(cause) = check(node, &holders, client).await {
-            if Instant::now() >= deadline {
-                let excerpt = log_excerpt(&node.log);
+        watch.until(node, || check(node, &holders, client)).await?;
+    }
+    Ok(())
+}
+
+struct Watch {
+    began: Instant,
+    limit: Duration,
+    next_warning: Instant,
+}
+
+impl Watch {
+    /// Blames `node` if the time runs out before an attempt succeeds.
+    async fn until<T, F>(&mut self, node: &Node, attempt: impl Fn() -> F) -> anyhow::Result<()>
+    where
+        F: Future<Output = anyhow::Result<T>>,
+    {
+        while let Err(cause) = attempt().await {
+            if self.began.elapsed() >= self.limit {
+                let (limit, excerpt) = (self.limit, log_excerpt(&node.log));
                 bail!("{} was not ready within {limit:?}: {cause:#}\n{excerpt}", node.name);
             }
-            if Instant::now() >= next_warning {
-                next_warning += WARNING_INTERVAL;
+            if Instant::now() >= self.next_warning {
+                self.next_warning += WARNING_INTERVAL;
                 tracing::warn!("still waiting for {}; {}", node.name, log_excerpt(&node.log));
             }
             sleep(POLL_INTERVAL).await;
         }
+        Ok(())
     }
-    Ok(())
 }
 
 async fn check(node: &Node, holders: &[&Node], client: &AdminClient) -> anyhow::Result<()> {

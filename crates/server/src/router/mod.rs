@@ -4,6 +4,7 @@ pub mod admin;
 pub mod api;
 pub mod directory;
 mod dispatch;
+mod founding;
 pub mod metrics;
 pub mod monitor;
 mod page;
@@ -55,11 +56,14 @@ pub async fn run(args: Args) -> Result<()> {
         let warn = |error: &_| tracing::warn!("give this router a --data folder: {error:#}");
         default_folder(&args.node.name, &network).inspect_err(warn).ok()
     });
-    data.as_deref().map(|folder| ledger.keep_in(folder)).transpose()?;
+    if let Some(folder) = &data {
+        founding::keep_ledger(&ledger, folder, args.directory.is_founder())?;
+    }
     let tenants = Tenants::open(args.api.tenants.as_deref())?;
     let tenants = tenants.in_cluster(&args.node.name, ledger.clone(), data.as_deref())?;
     let api = Api::new(&args.api, tenants, directory.quotas.clone())?;
-    let memos = api.clone();
+    let (memos, encoders) = (api.clone(), api.clone());
+    directory.set_tokenizers(Box::new(move |model| encoders.encoder(model).tokenizer().id));
     tokio::spawn(ledger.follow_retirements(move |retired| {
         let memos = memos.clone();
         tokio::task::spawn_blocking(move || memos.retire(&retired));

@@ -6,6 +6,7 @@
 
 mod courier;
 mod indexer;
+mod joining;
 mod members;
 mod metrics;
 mod names;
@@ -15,11 +16,11 @@ mod peers;
 mod reader;
 mod session;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -29,27 +30,25 @@ use quillpath_core::index::partition::Ownership;
 use quillpath_core::index::{Index, Slot};
 use quillpath_core::model::ModelSpec;
 use quillpath_core::stream::{Leases, Progress};
-use quillpath_core::wire::{
-    FromRouter, Incarnation, JobId, Load, Member, Order, Role, ToRouter, Update,
-};
-use tracing::warn;
+use quillpath_core::wire::{FromRouter, Incarnation, JobId, Load, Member, Order, Role, Update};
 
 use self::indexer::{QUEUES, Queue};
+use self::joining::Joining;
 use self::members::Members;
 pub use self::names::Receipt;
+use self::names::Tokenizers;
 use self::pace::Pace;
 use self::partitions::Followed;
 use self::peers::Peers;
 use self::session::Reception;
 use super::quota::Quotas;
 use crate::admin::on_scrape;
+use crate::args::Profile;
 use crate::clock;
 use crate::ledger::SharedLedger;
-use crate::link::{Closed, InLine, Network, STALL_LIMIT, Sender};
+use crate::link::{Closed, InLine, Network, Sender};
 
-const ANNOUNCE_INTERVAL: Duration = Duration::from_secs(2);
 const UNREAD_SUMMARIES: usize = 2048;
-const QUIET_FAILURES: u32 = 8;
 const CHORE_INTERVAL: Duration = Ownership::TICK;
 /// Nodes redial twice a second or more, so by now all that are alive have dialled.
 const SHORTEST_START: Duration = Duration::from_secs(1);
@@ -70,6 +69,23 @@ pub struct DirectoryArgs {
     /// Running routers' --listen addresses. The nodes of either router then find both
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = crate::args::host_and_port)]
     pub join: Vec<String>,
+    /// This router and those of --join are a cluster's first, as with `up`. So is any without --join
+    #[arg(long)]
+    pub founder: bool,
+    /// What a stand-in's name is to stand for, as in stand-in=light, unless the cluster knows better
+    #[arg(long, value_name = "MODEL=PROFILE", value_parser = expected_model)]
+    pub expect_model: Option<ModelSpec>,
+}
+
+fn expected_model(text: &str) -> Result<ModelSpec, String> {
+    let (model, profile) = text.rsplit_once('=').ok_or("expected MODEL=PROFILE")?;
+    Ok(<Profile as clap::ValueEnum>::from_str(profile, false)?.spec(model))
+}
+
+impl DirectoryArgs {
+    pub fn is_founder(&self) -> bool {
+        self.founder || self.join.is_empty()
+    }
 }
 
 impl Default for DirectoryArgs {
@@ -78,6 +94,8 @@ impl Default for DirectoryArgs {
             index_memory_mib: (crate::host::memory_bytes() / 5).min(8 << 30) >> 20,
             partition_from_workers: 960,
             join: Vec::new(),
+            founder: false,
+            expect_model: None,
         }
     }
 }
@@ -100,6 +118,14 @@ pub trait Watcher: Send + Sync + 'static {
 
     /// The worker has answered [`WorkerLink::ping`].
     fn pong(&self, _slot: Slot, _sent: Time) {}
+
+    /// The worker has said that it is stopping.
+    fn leaving(&self, _slot: Slot) {}
+
+    /// Whether any request is under way that this worker, or one like it, may have to finish.
+    fn is_needed(&self, _slot: Slot) -> bool {
+        false
+    }
 
     /// The worker's link has closed, or has been silent for long. The slot may be used again.
     fn left(&self, slot: Slot);
@@ -145,7 +171,7 @@ pub struct Departure {
 
 pub struct Directory {
     incarnation: Incarnation,
-    join: Vec<String>,
+    joining: Joining,
     index: Arc<Index>,
     leases: Arc<Leases>,
     partition_from_workers: usize,
@@ -154,8 +180,7 @@ pub struct Directory {
     ledger: SharedLedger,
     /// Other routers reach it on the same port as nodes do.
     pub quotas: Arc<Quotas>,
-    /// It has traded ledgers with one of the routers of `join`.
-    has_met: AtomicBool,
+    tokenizers: OnceLock<Tokenizers>,
     members: Mutex<Members>,
     /// What other routers have sent for operators, and has yet to be read.
     summaries: Mutex<Vec<Bytes>>,
@@ -171,9 +196,11 @@ pub struct Directory {
 
 impl Directory {
     pub fn new(args: &DirectoryArgs) -> Arc<Self> {
+        let mut members = Members::default();
+        members.vetting.expect(args.expect_model.clone());
         Arc::new(Self {
             incarnation: Incarnation(fastrand::u64(..)),
-            join: args.join.clone(),
+            joining: Joining::new(args),
             index: Arc::new(Index::with_pause(
                 args.index_memory_mib.saturating_mul(1 << 20),
                 pace::give_way,
@@ -184,8 +211,8 @@ impl Directory {
             peers: Arc::default(),
             ledger: SharedLedger::default(),
             quotas: Quotas::new(),
-            has_met: AtomicBool::new(false),
-            members: Mutex::default(),
+            tokenizers: OnceLock::new(),
+            members: Mutex::new(members),
             summaries: Mutex::default(),
             queues: Default::default(),
             joined: Default::default(),
@@ -204,12 +231,11 @@ impl Directory {
         let mut listener = network.listen().await?;
         let (reader, reading) = reader::spawn(self.pace.clone())?;
         listener.serve_patient_links_on(reader.clone());
-        let reception = Reception::new(self.clone(), watcher, network.advertised(), reader)?;
+        let reception =
+            Reception::new(self.clone(), watcher.clone(), network.advertised(), reader)?;
         self.spawn_indexers()?;
-        tokio::spawn(self.clone().keep_house(network.clone()));
-        for router in &self.join {
-            tokio::spawn(self.clone().announce(network.clone(), router.clone()));
-        }
+        tokio::spawn(self.clone().keep_house(network.clone(), watcher));
+        self.join_others(&network);
         tokio::spawn(async move {
             let _reading = reading;
             loop {
@@ -219,14 +245,14 @@ impl Directory {
         Ok(())
     }
 
-    async fn keep_house(self: Arc<Self>, network: Network) {
+    async fn keep_house(self: Arc<Self>, network: Network, watcher: Arc<dyn Watcher>) {
         let (started, mut has_caught_up, mut is_large) = (clock::now(), false, false);
         loop {
             tokio::time::sleep(CHORE_INTERVAL).await;
             let (mut members, now) = (self.members.lock(), clock::now());
             // In this order, workers have been told of a store by the time that it is ready.
             members.tell(now);
-            self.vet(&mut members, now);
+            self.vet(&mut members, &*watcher, now);
             self.spread(&mut members, now);
             members.welcome_credited(&self.leases, now);
             self.pace.suit(members.count());
@@ -311,44 +337,5 @@ impl Directory {
     pub fn register_metrics(self: &Arc<Self>, registry: &mut Registry) {
         let directory = self.clone();
         on_scrape(registry, move |scrape| metrics::write(&directory, scrape));
-    }
-
-    /// Makes this router and another known to each other, so that the nodes of either find both.
-    async fn announce(self: Arc<Self>, network: Network, router: String) {
-        let mut failures = 0;
-        loop {
-            let pause = match self.meet(&network, &router).await {
-                Ok(()) => {
-                    failures = 0;
-                    ANNOUNCE_INTERVAL
-                }
-                Err(error) => {
-                    failures += 1;
-                    // Routers that start together miss each other at first.
-                    if failures == QUIET_FAILURES {
-                        warn!(
-                            "--join: {error:#}. A new router defines no model until it reaches one"
-                        );
-                    }
-                    ANNOUNCE_INTERVAL / QUIET_FAILURES
-                }
-            };
-            tokio::time::sleep(pause).await;
-        }
-    }
-
-    async fn meet(&self, network: &Network, router: &str) -> Result<()> {
-        if !self.has_met.load(Ordering::Acquire) {
-            self.trade_ledgers(network, router).await?;
-        }
-        let (sender, mut receiver) = network.dial(router).await?;
-        let _ = sender.send(&ToRouter::Routers(vec![network.advertised()]));
-        let Ok(Some(FromRouter::Fleet(fleet))) =
-            tokio::time::timeout(STALL_LIMIT, receiver.recv()).await
-        else {
-            bail!("{router} did not answer: is it a router's --listen address?");
-        };
-        self.members.lock().vouch(fleet.routers, clock::now());
-        Ok(())
     }
 }

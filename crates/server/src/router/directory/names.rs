@@ -2,26 +2,29 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
 use quillpath_core::Time;
-use quillpath_core::ledger::{Ledger, Verdict};
+use quillpath_core::ledger::{Ledger, TokenizerId, Verdict};
 use quillpath_core::model::ModelSpec;
 use quillpath_core::wire::{FromRouter, ToRouter};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
+use super::joining::RETRY_INTERVAL;
 use super::members::Members;
-use super::{ANNOUNCE_INTERVAL, CHORE_INTERVAL, Directory, QUIET_FAILURES};
+use super::{CHORE_INTERVAL, Directory, Watcher};
 use crate::clock;
 use crate::ledger::{SharedLedger, unix_time};
 use crate::link::{Network, STALL_LIMIT};
 
 /// How long an operator's command waits for the nodes to confirm it.
 const CONFIRMATION_TIME: Duration = Duration::from_secs(5);
+
+/// The tokeniser that this router has for each model.
+pub type Tokenizers = Box<dyn Fn(&str) -> TokenizerId + Send + Sync>;
 
 /// How far a change to the ledger has got.
 #[derive(Debug, Serialize, Deserialize)]
@@ -37,6 +40,27 @@ pub struct Receipt {
 impl Directory {
     pub fn ledger(&self) -> &SharedLedger {
         &self.ledger
+    }
+
+    /// Call it before [`start`](Self::start).
+    pub fn set_tokenizers(&self, tokenizers: Tokenizers) {
+        self.tokenizers.get_or_init(|| tokenizers);
+    }
+
+    /// Whether this router would turn text into other tokens than the model is defined with.
+    pub fn has_odd_tokenizer(&self, model: &str) -> bool {
+        let both = self.ledger.get().tokenizer(model).zip(self.tokenizers.get());
+        both.is_some_and(|(defined, ours)| defined != ours(model))
+    }
+
+    /// A stand-in's new definition takes this router's tokeniser.
+    fn set_meaning(&self, spec: &ModelSpec, set: fn(&mut Ledger, &ModelSpec, Duration)) {
+        self.ledger.change(|ledger| {
+            set(ledger, spec, unix_time());
+            if let Some(ours) = self.tokenizers.get() {
+                ledger.note_tokenizer(spec, ours(&spec.name), unix_time());
+            }
+        });
     }
 
     /// What is wrong with each misconfigured worker, by its name.
@@ -59,7 +83,7 @@ impl Directory {
     pub async fn redefine(&self, worker: &str) -> Option<(ModelSpec, Receipt)> {
         let spec = self.members.lock().vetting.offer_of(worker)?.clone();
         info!("`{}` now stands for {}", spec.name, spec.definition());
-        self.ledger.change(|ledger| ledger.define(&spec, unix_time()));
+        self.set_meaning(&spec, Ledger::define);
         Some((spec, self.receipt().await))
     }
 
@@ -85,13 +109,6 @@ impl Directory {
         }
     }
 
-    /// Whether the router was told to join a cluster, and has yet to hear anything of its ledger.
-    fn is_stranger(&self) -> bool {
-        !self.join.is_empty()
-            && !self.has_met.load(Ordering::Acquire)
-            && self.ledger.get().is_empty()
-    }
-
     /// Gives another router this one's ledger, and takes what that has beyond it.
     pub(super) async fn trade_ledgers(&self, network: &Network, router: &str) -> Result<()> {
         let (sender, mut receiver) = network.dial(router).await?;
@@ -100,19 +117,20 @@ impl Directory {
             bail!("{router} did not answer: is it a router's --listen address?");
         };
         self.ledger.merge(&news);
-        self.has_met.store(true, Ordering::Release);
         Ok(())
     }
 
-    pub(super) fn vet(&self, members: &mut Members, now: Time) {
+    pub(super) fn vet(&self, members: &mut Members, watcher: &dyn Watcher, now: Time) {
         for verdict in members.vetting.review(&self.ledger.get(), now) {
             match verdict {
                 // It may be cut off from a cluster in which the name means something else.
                 Verdict::Propose(_) if self.is_stranger() => {
-                    members.vetting.review_by(now + ANNOUNCE_INTERVAL / QUIET_FAILURES);
+                    members.vetting.review_by(now + RETRY_INTERVAL);
                 }
-                Verdict::Propose(spec) => {
-                    self.ledger.change(|ledger| ledger.propose(&spec, unix_time()));
+                Verdict::Propose(spec) => self.set_meaning(&spec, Ledger::propose),
+                // It gets no new request, but only workers like it can finish the earlier ones.
+                Verdict::TurnAway(slot, _) if watcher.is_needed(slot) => {
+                    members.vetting.review_by(now + RETRY_INTERVAL);
                 }
                 Verdict::TurnAway(slot, reason) => {
                     if let Some(node) = members.get(slot) {

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use quillpath_core::index::Slot;
 use quillpath_core::ledger::Ledger;
 use quillpath_core::stream::{PROBE_INTERVAL, Prober, Turn};
-use quillpath_core::wire::{Fleet, FromRouter, Report, ReportBody, Role, Ticket, ToRouter};
+use quillpath_core::wire::{FromRouter, Report, ReportBody, Role, Ticket, ToRouter};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
@@ -93,8 +93,10 @@ impl Reception {
             },
             Ok(Some(ToRouter::Routers(routers))) => {
                 self.directory.members.lock().vouch(routers, clock::now());
-                let routers = vec![self.address.clone()];
-                let _ = link.0.send(&FromRouter::Fleet(Fleet { routers, ..Fleet::default() }));
+                let has_reached_all = self.directory.joining.has_reached_all();
+                let _ = link
+                    .0
+                    .send(&FromRouter::Met { address: self.address.clone(), has_reached_all });
             }
             Ok(Some(ToRouter::Ledger(theirs))) => {
                 let ledger = &self.directory.ledger;
@@ -213,7 +215,10 @@ async fn pass_updates(
         match (message, &watcher) {
             (ToRouter::Job(id, update), Some(watcher)) => watcher.update(slot, id, update),
             (ToRouter::Pong(sent), Some(watcher)) => watcher.pong(slot, sent),
-            (ToRouter::Leaving, _) => directory.members.lock().note_leaving(slot),
+            (ToRouter::Leaving, _) => {
+                directory.members.lock().note_leaving(slot);
+                watcher.iter().for_each(|watcher| watcher.leaving(slot));
+            }
             _ => break,
         }
     }
@@ -230,9 +235,9 @@ async fn admit(directory: &Directory, node: Node, ledger: Box<Ledger>) -> Result
                 directory.spread(&mut members, clock::now());
                 return members.insert(node, &ledger, clock::now());
             };
-            // Two live nodes of one name would otherwise replace each other without end.
+            // Two live nodes of one name would otherwise replace each other without end. One that
+            // has restarted dials again once its old link has closed, or has lost its lease.
             if old.incarnation != node.incarnation
-                && old.member.address != node.member.address
                 && directory.leases.is_responsive(slot, clock::now())
             {
                 return Err(format!("the node at {} has the same --name", old.member.address));

@@ -1,0 +1,36 @@
+//! Keeps what a router defined in a cluster of its own out of one that it joins later.
+
+use std::path::Path;
+
+use anyhow::Result;
+
+use crate::ledger::SharedLedger;
+use crate::state::StateFile;
+
+/// Whether the folder's ledger was last that of a router which joined no other cluster.
+const FILE: &str = "founder.json";
+
+/// As [`SharedLedger::keep_in`], but a router that was a founder, and now joins, brings no models.
+pub fn keep_ledger(ledger: &SharedLedger, folder: &Path, is_founder: bool) -> Result<()> {
+    let file = StateFile::new(folder, FILE);
+    let was_founder: bool = file.load()?;
+    if is_founder || !was_founder {
+        ledger.keep_in(folder)?;
+    } else {
+        ledger.keep_tenants_in(folder)?;
+    }
+    if is_founder != was_founder {
+        let ledger = ledger.clone();
+        tokio::spawn(async move {
+            // Until the cluster's models have replaced them, the file still holds the router's own.
+            if !is_founder {
+                _ = ledger.subscribe().wait_for(|it| it.has_models()).await;
+                ledger.saved().await;
+            }
+            if let Err(error) = file.save_in_background(is_founder).await {
+                tracing::error!("{error:#}");
+            }
+        });
+    }
+    Ok(())
+}

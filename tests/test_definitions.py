@@ -1,0 +1,171 @@
+"""Who may say what a model's name stands for, and what a new definition does to open answers."""
+
+import contextlib
+import json
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from clients import expected
+from cluster import binary, eventually, up
+from fleet import ask, known_bug, live_at, promise
+
+PROMPT = list(range(1, 40))
+RIGHT = expected(PROMPT, tenant="default")
+#: Longer than a new model's first worker must wait.
+HEARING = 2.5
+VOCABULARY = Path(__file__).parents[1] / "crates/prompt/vocabulary"
+
+
+def outcomes(router, seconds=HEARING):
+    """The texts and the refusals that a router gives in that time."""
+    seen, end = set(), time.monotonic() + seconds
+    while time.monotonic() < end:
+        answer = ask(router, PROMPT, model="stand-in")
+        seen.add(answer.text if answer.status == 200 else answer.status)
+        time.sleep(0.05)
+    return seen
+
+
+def has_linked(router, node):
+    eventually(lambda: node.name in live_at(router), f"{node.name} to link to {router.name}")
+
+
+def answers_rightly(router):
+    eventually(lambda: ask(router, PROMPT).text == RIGHT, f"{router.name} to answer")
+
+
+@pytest.mark.parametrize("company", ["itself", "a peer", "a peer's peer", "a purged store"])
+def test_a_joining_router_defines_nothing_while_its_cluster_is_out_of_reach(nodes, company):
+    head, worker = nodes.router(), nodes.worker()
+    store = nodes.store()
+    nodes.ready()
+    assert head.call("/purge", {"tenant": "other"}).status == 200
+    for node in head, worker, store:
+        node.kill()
+
+    own, peer = nodes.address(), nodes.address()
+    joins = {"itself": [own, head.listen], "a peer": [peer, head.listen], "a peer's peer": [peer]}
+    router = nodes.router("--join", ",".join(joins.get(company, [head.listen])), listen=own)
+    if "peer" in company:
+        nodes.router("--join", f"{own},{head.listen}", listen=peer)
+    if "store" in company:
+        store.argv[store.argv.index("--routers") + 1] = own
+        has_linked(router.answers("/live"), store.start())
+    has_linked(router.answers("/live"), nodes.worker("--routers", own, "--profile", "full"))
+    assert outcomes(router) == {503}
+    head.start()
+    worker.start()
+    answers_rightly(router)
+
+
+def test_new_routers_that_join_each_other_define_a_model(nodes):
+    addresses = [nodes.address() for _ in range(3)]
+    routers = [nodes.router("--join", ",".join(addresses), listen=it) for it in addresses]
+    nodes.worker("--routers", addresses[0])
+    for router in routers:
+        answers_rightly(router)
+
+
+def test_a_router_of_up_knows_its_model_without_its_folder_or_its_peers(nodes):
+    with up("--workers", 1, "--stores", 0, "--profile", "light") as cluster:
+        flags = [it for it in cluster.routers[0].argv if it.startswith("--expect-model")]
+    router, odd = nodes.router(*flags), nodes.worker("--profile", "full")
+    router.answers("/ready")
+    eventually(lambda: "turned" in odd.log() or odd.name in live_at(router), "the worker to dial")
+    assert outcomes(router) == {503}
+    nodes.worker()
+    answers_rightly(router)
+
+
+@known_bug("lone_router_takes_wrong_worker")
+def test_a_router_that_was_told_nothing_does_not_take_an_odd_workers_word(nodes):
+    nodes.router()
+    nodes.worker()
+    nodes.ready()
+    lone = nodes.router().answers("/live")
+    has_linked(lone, nodes.worker("--routers", lone.listen, "--profile", "full"))
+    seen = outcomes(lone)
+    promise(seen <= {503, RIGHT}, seen)
+
+
+def test_a_router_that_once_ran_alone_brings_no_definition_when_it_joins(nodes):
+    trial, odd = nodes.router(), nodes.worker("--profile", "full")
+    nodes.ready()
+    assert trial.call("/redefine", {"like": odd.name}).status == 200
+    trial.stop()
+    odd.stop()
+    head = nodes.router()
+    nodes.worker("--routers", head.listen)
+    answers_rightly(head)
+    for _ in range(2):
+        trial.start("--join", head.listen).answers("/ready")
+        answers_rightly(trial)
+        assert outcomes(head, 0.5) == {RIGHT}
+        trial.stop()
+
+    # Now that it has joined, its folder is the cluster's, and needs no other router.
+    head.kill()
+    nodes.of("worker")[-1].kill()
+    trial.start("--join", head.listen)
+    nodes.worker("--routers", trial.listen)
+    answers_rightly(trial)
+
+
+@contextlib.contextmanager
+def up_in(folder, *flags):
+    argv = [binary(), "up", "--dir", folder, "--port", 0, "--stores", 0, *flags]
+    with subprocess.Popen([*map(str, argv)], stdout=subprocess.DEVNULL) as process:
+        try:
+            yield process
+        finally:
+            process.terminate()
+
+
+def router_in(folder):
+    manifest = folder / "cluster.json"
+    eventually(manifest.exists, "up", 60)
+    return json.loads(manifest.read_text())["nodes"][0]
+
+
+def test_an_up_that_joins_brings_no_definition_from_its_own_trial(tmp_path):
+    own = ["--workers", 1, "--advertise", "127.0.0.1", "--name-prefix", "b"]
+    with up("--workers", 1, "--stores", 0, "--profile", "light") as cluster:
+        (head,) = cluster.routers
+        for name in ["cluster", "block"]:
+            own += [f"--{name}-secret-file", cluster.folder / f"{name}.secret"]
+        with up_in(tmp_path, *own, "--profile", "full"):
+            router_in(tmp_path)
+        join = ["--join", head.argv[head.argv.index("--listen") + 1]]
+        with up_in(tmp_path, *own, "--profile", "light", *join):
+            assert outcomes(head) == {RIGHT}
+            router_in(tmp_path)
+
+
+@pytest.mark.parametrize("role", ["router", "worker"])
+def test_an_up_that_fails_redefines_nothing(tmp_path, role):
+    def definitions():
+        saved = json.loads((tmp_path / "routers/router-0/ledger.json").read_text())
+        return {name: it["definition"] for name, it in saved["contents"]["models"].items()}
+
+    with up_in(tmp_path, "--workers", 1, "--profile", "light"):
+        router_in(tmp_path)
+    before = definitions()
+    mistake = f"--{role}-arg=--admin-token-file={tmp_path}/missing"
+    with up_in(tmp_path, "--workers", 1, "--profile", "full", mistake) as process:
+        assert process.wait(60) != 0
+    assert definitions() == before
+    with up_in(tmp_path, "--workers", 1, "--profile", "full"):
+        router_in(tmp_path)
+    assert definitions() != before
+
+
+def test_of_two_live_workers_with_one_name_and_address_the_first_stays(nodes):
+    router, first = nodes.router(), nodes.worker()
+    nodes.ready()
+    twin = nodes.worker("--name", first.name, "--advertise", first.listen)
+    eventually(lambda: "same --name" in twin.log() or "has left" in router.log(), "a verdict")
+    assert outcomes(router, 1) == {RIGHT} and "has left" not in router.log()
+    first.kill()
+    twin.answers("/ready")
