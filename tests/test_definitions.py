@@ -4,12 +4,13 @@ import contextlib
 import json
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from clients import expected
+from clients import expected, quillpath
 from cluster import binary, eventually, up
-from fleet import ask, known_bug, live_at, promise
+from fleet import Fleet, ask, known_bug, live_at, promise, status_of
 
 PROMPT = list(range(1, 40))
 RIGHT = expected(PROMPT, tenant="default")
@@ -26,6 +27,10 @@ def outcomes(router, seconds=HEARING):
         seen.add(answer.text if answer.status == 200 else answer.status)
         time.sleep(0.05)
     return seen
+
+
+def misconfigured(router):
+    return router.call("/status").json()["misconfigured"]
 
 
 def has_linked(router, node):
@@ -161,6 +166,66 @@ def test_an_up_that_fails_redefines_nothing(tmp_path, role):
     assert definitions() != before
 
 
+def test_a_router_with_another_tokeniser_refuses_text_until_the_model_is_redefined(nodes, tmp_path):
+    for name in ["same", "other"]:
+        (tmp_path / name).mkdir()
+    vocabulary = json.loads((VOCABULARY / "tokenizer.json").read_text())
+    (tmp_path / "same/tokenizer.json").write_text(json.dumps(vocabulary, indent=1), newline="\r\n")
+    (tmp_path / "other/tokenizer.json").write_text(json.dumps(vocabulary))
+    for name, more in [("same", ""), ("other", "Answer in French. ")]:
+        template = more + (VOCABULARY / "chat_template.jinja").read_text()
+        (tmp_path / name / "chat_template.jinja").write_text(template)
+    head, worker = nodes.router("--tokenizer", tmp_path / "same"), nodes.worker()
+    nodes.ready()
+    (tmp_path / "same/tokenizer.json").write_text(json.dumps(vocabulary))
+    same, other = (
+        nodes.router("--join", head.listen, "--tokenizer", tmp_path / name)
+        for name in ["same", "other"]
+    )
+    nodes.ready()
+
+    def chats():
+        return [ask(it, messages=[{"role": "user", "content": "Hi"}]) for it in (head, same, other)]
+
+    first, second, odd = chats()
+    assert (first.status, second.text, odd.status) == (200, first.text, 503)
+    assert "--tokenizer" in odd.body and ask(other, PROMPT).text == RIGHT
+    eventually(lambda: other.name in str(head.call("/status").json()["health"]), "its name")
+
+    assert quillpath("redefine", "--like", worker.name, "--admin", other.admin).returncode == 0
+    eventually(lambda: [it.status for it in chats()] == [503, 503, 200], "the new tokeniser")
+
+
+@pytest.mark.parametrize("then", ["nothing", "its worker dies", "it is undone"])
+def test_a_new_definition_lets_accepted_streams_finish(nodes, then):
+    router = nodes.router()
+    old = [nodes.worker("--decode-tokens-per-s", 20) for _ in range(2)]
+    nodes.ready()
+    new = nodes.worker("--profile", "full")
+    eventually(lambda: misconfigured(router), "the new worker to dial")
+    begun = []
+    with ThreadPoolExecutor() as pool:
+        stream = pool.submit(ask, router, PROMPT, max_tokens=80, stream=True, on_event=begun.append)
+        eventually(lambda: begun, "the stream to begin")
+        assert router.call("/redefine", {"like": new.name}).status == 200
+        eventually(lambda: ask(router, PROMPT).worker == new.name, "the new worker to answer")
+        if then == "its worker dies":
+            nodes[begun[0].worker].kill()
+        if then == "it is undone":
+            for worker in old:
+                worker.kill()
+            eventually(lambda: not misconfigured(router), "the old workers to be forgotten")
+            new.restart()
+            has_linked(router, new)
+            old[0].start()
+            eventually(lambda: old[0].name in misconfigured(router), "an old worker to dial")
+            router.call("/redefine", {"like": old[0].name})
+        answer = stream.result()
+    assert answer.is_whole and answer.text == expected(PROMPT, 80, tenant="default")
+    if then == "nothing":
+        eventually(lambda: status_of(f"{old[0].admin}/ready") == 503, "the old worker to go")
+
+
 def test_of_two_live_workers_with_one_name_and_address_the_first_stays(nodes):
     router, first = nodes.router(), nodes.worker()
     nodes.ready()
@@ -169,3 +234,20 @@ def test_of_two_live_workers_with_one_name_and_address_the_first_stays(nodes):
     assert outcomes(router, 1) == {RIGHT} and "has left" not in router.log()
     first.kill()
     twin.answers("/ready")
+
+
+def test_a_router_joins_every_address_of_a_name(nodes, tmp_path):
+    """The name leads to the new router first, as resolvers sort a host's own address."""
+    if subprocess.run(["unshare", "-rm", "true"]).returncode:
+        pytest.skip("a hosts file of the router's own needs a mount namespace")
+    head = nodes.router()
+    nodes.worker()
+    nodes.ready()
+    (host, port), own = head.listen.split(":"), Fleet(tmp_path).host
+    (tmp_path / "hosts").write_text(f"{own} routers\n{host} routers\n")
+    script = f'mount --bind {tmp_path}/hosts /etc/hosts && exec {binary()} "$@"'
+    program = tmp_path / "router"
+    program.write_text(f"#!/bin/sh\nexec unshare -rm sh -c '{script}' sh \"$@\"\n")
+    program.chmod(0o755)
+    new = nodes.router("--join", f"routers:{port}", listen=f"{own}:{port}", program=program)
+    assert ask(new.answers("/ready"), PROMPT).text == RIGHT

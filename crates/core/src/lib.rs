@@ -9,6 +9,7 @@ pub mod index;
 mod key;
 pub mod ledger;
 pub mod model;
+pub mod names;
 pub mod quota;
 pub mod routing;
 pub mod scheduler;

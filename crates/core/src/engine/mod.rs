@@ -11,7 +11,7 @@ mod queue;
 mod tests;
 
 pub use self::alarm::{Agreement, Alarm, Cause, Counts};
-pub use self::catalog::{Catalog, Needs};
+pub use self::catalog::Catalog;
 pub use self::isolation::{Barred, Isolation, SaltCheck};
 pub use self::mirror::{BadBatch, Batch, Evidence, Mirror, PROOF_LIFE, Stamp, Verdict, trial_salt};
 pub use self::offer::{EngineKind, Offer};

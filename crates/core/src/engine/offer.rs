@@ -1,5 +1,7 @@
 //! What an engine serves, as its bridge finds it. It can change while the bridge runs.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::Tenant;
@@ -24,15 +26,15 @@ impl EngineKind {
     }
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Offer {
     pub kind: EngineKind,
     /// The most tokens of a prompt and its answer, if the engine says.
     pub window: Option<u32>,
     /// The model's other names.
-    pub aliases: Vec<String>,
+    pub aliases: BTreeSet<String>,
     /// LoRA adapters, which clients name in place of the model.
-    pub adapters: Vec<String>,
+    pub adapters: BTreeSet<String>,
     /// The name of the one tenant that it serves, if it does not serve all.
     pub only_tenant: Option<String>,
     /// The operator's name for its weights.
@@ -45,7 +47,7 @@ pub struct Offer {
 }
 
 impl Offer {
-    pub(super) fn share(&self) -> Option<(&str, u8)> {
+    pub(crate) fn share(&self) -> Option<(&str, u8)> {
         self.version.as_deref().zip(self.session_percent)
     }
 

@@ -5,14 +5,13 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use parking_lot::RwLock;
 
-use crate::engine::{Catalog, Offer};
+use crate::engine::Catalog;
 use crate::index::Slot;
 use crate::wire::Load;
 
 #[derive(Default)]
 pub(super) struct Offers {
-    /// Each with whether its engine takes requests.
-    by_slot: RwLock<HashMap<Slot, (Arc<Offer>, bool)>>,
+    by_slot: RwLock<HashMap<Slot, Catalog>>,
     catalog: RwLock<Option<Arc<Catalog>>>,
 }
 
@@ -22,8 +21,7 @@ impl Offers {
     }
 
     pub fn report(&self, slot: Slot, load: &Load) {
-        let Some(offer) = load.offer.clone() else { return };
-        let entry = (offer, !load.down && !load.draining);
+        let Some(entry) = load.offer.as_deref().map(Catalog::of) else { return };
         if self.by_slot.read().get(&slot) != Some(&entry) {
             let mut offers = self.by_slot.write();
             offers.insert(slot, entry);
@@ -31,7 +29,7 @@ impl Offers {
         }
     }
 
-    /// The last engine's names stay, so that their clients hear 503 and not 404.
+    /// The last engine's stays, for the requests that wait for its return.
     pub fn leave(&self, slot: Slot) {
         let mut offers = self.by_slot.write();
         if offers.remove(&slot).is_some() && !offers.is_empty() {
@@ -39,8 +37,7 @@ impl Offers {
         }
     }
 
-    fn add_up(&self, offers: &HashMap<Slot, (Arc<Offer>, bool)>) {
-        let catalog = Catalog::new(offers.values().map(|(offer, is_open)| (&**offer, *is_open)));
-        *self.catalog.write() = Some(catalog.into());
+    fn add_up(&self, offers: &HashMap<Slot, Catalog>) {
+        *self.catalog.write() = Some(Catalog::sum(offers.values()).into());
     }
 }

@@ -9,6 +9,7 @@ use axum::http::StatusCode;
 use axum::routing::{MethodRouter, post};
 use axum::{Json, Router};
 use quillpath_core::model::ModelSpec;
+use quillpath_core::names::Census;
 use quillpath_core::{BlockKey, MAX_PROMPT_TOKENS, Namespace};
 use quillpath_prompt::{Body, Kind, Tokenizer};
 use serde::de::IgnoredAny;
@@ -191,11 +192,13 @@ pub fn explain_route(
     // Nothing else on these nodes needs a tokeniser, and a thousand of them may share a machine.
     let tokenizer = OnceLock::new();
     let answer = move |mut question: Question| {
-        // A store also holds the blocks of engines, whatever its own model.
-        let engine = question.body.model.as_deref().map(ModelSpec::engine);
-        let engine = engine.filter(|it| ledger.get().definition(&it.name) == Some(it.definition()));
-        let spec =
-            engine.map_or_else(|| spec.clone(), |it| ModelSpec { key_seed: spec.key_seed, ..it });
+        // A store holds the blocks of every model, whatever its own flags say.
+        let names = Census::default().names(&ledger.get());
+        let name = question.body.model.as_deref().unwrap_or(&spec.name);
+        let served = names.get(name);
+        served.iter().for_each(|it| it.divide(&mut question.namespace));
+        let keyed = |it: &ModelSpec| ModelSpec { key_seed: spec.key_seed, ..it.clone() };
+        let spec = keyed(served.map_or(&spec, |it| &it.model));
         let tokens = question.tokens(&spec, || {
             tokenizer
                 .get_or_init(|| Tokenizer::load(folder.as_deref()))

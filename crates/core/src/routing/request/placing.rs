@@ -6,6 +6,7 @@ use super::{
     Action, Attempt, AttemptError, Demands, Head, Refusal, Request, SILENCE, Step, Surroundings,
 };
 use crate::admission::Overload;
+use crate::names::Needs;
 use crate::routing::{Candidate, Obstacle, Route, Search};
 use crate::scheduler::{Priority, Standing};
 use crate::wire::{EngineResponse, TokenSources};
@@ -25,6 +26,11 @@ const WORKER_GRACE: Duration = Duration::from_secs(1);
 const PAUSE_S: [f32; 2] = [0.05, 0.25];
 
 impl Request {
+    /// What it next looks for may be changed at any time.
+    pub fn needs_mut(&mut self) -> Option<&mut Needs> {
+        self.demands.needs.as_mut()
+    }
+
     /// The fault may be the engine's or the request's, so one other engine is asked. After that the
     /// client gets the error as it is.
     pub(super) fn erred(

@@ -3,10 +3,11 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use quillpath_core::BlockKey;
 use quillpath_core::index::Slot;
 use quillpath_core::model::{DEFAULT_NAME, ModelSpec};
+use quillpath_core::names::{Names, Served, Standing};
 use quillpath_core::wire::TokenSources;
+use quillpath_core::{BlockKey, Tenant};
 use serde::Serialize;
 use tokio::runtime::Handle;
 
@@ -55,16 +56,14 @@ impl Parts {
     pub(super) fn explain(&self, mut question: Question) -> Result<Explanation, Failure> {
         question.namespace.tenant =
             self.api.tenants().by_name_or_key(question.namespace.tenant.as_str());
-        let models = self.dispatcher.models();
-        let asked = question.body.model.take();
-        let catalog = |model: &ModelSpec| self.dispatcher.catalog(model);
-        let found = asked.as_deref().and_then(|name| self.api.find_model(&models, catalog, name));
-        question.body.model = found.as_ref().map(|(_, name)| (*name).to_owned());
-        let model = choose(&models, found.as_ref().map(|it| &it.0.name[..]).or(asked.as_deref()))?;
-        let unnamed = ModelSpec::full(DEFAULT_NAME);
+        let served = self.choose(&self.dispatcher.names(), question.body.model.as_deref())?;
+        question.body.model = served.as_ref().map(|it| it.name.to_string());
+        let (model, unnamed) =
+            (served.as_ref().map(|it| &*it.model), ModelSpec::full(DEFAULT_NAME));
         let spec = model.unwrap_or(&unnamed);
-        if let Some(catalog) = self.dispatcher.catalog(spec) {
-            suit_engines(&catalog, spec, &mut question.body, &mut question.namespace);
+        if let Some(served) = &served {
+            let catalog = self.dispatcher.catalog(spec);
+            suit_engines(served, catalog, &mut question.body, &mut question.namespace);
         }
         let tokens = question.tokens(spec, || Ok(self.api.encoder(&spec.name).tokenizer()))?;
         let (holders, reasons) = match model {
@@ -93,8 +92,8 @@ impl Parts {
             tenant: question.namespace.tenant.as_str().to_owned(),
             api: question.format,
             refusal: self.refusal(
-                question.namespace.tenant.as_str(),
-                spec,
+                &question.namespace.tenant,
+                served.as_deref(),
                 tokens.len(),
                 &candidates,
             ),
@@ -108,17 +107,17 @@ impl Parts {
 
     fn refusal(
         &self,
-        tenant: &str,
-        model: &ModelSpec,
+        tenant: &Tenant,
+        served: Option<&Served>,
         tokens: usize,
         candidates: &[Scored],
     ) -> Option<String> {
-        let catalog = self.dispatcher.catalog(model).unwrap_or_default();
-        Some(if !self.api.tenants().admits(tenant) {
+        let window = served.and_then(Served::window);
+        Some(if !self.api.tenants().admits(tenant.as_str()) {
             "that tenant is not in the tenants file".into()
-        } else if catalog.tenants.as_ref().is_some_and(|served| !served.contains(tenant)) {
+        } else if served.is_some_and(|it| it.bars(tenant)) {
             "no engine of this model serves that tenant".into()
-        } else if let Some(window) = catalog.window.filter(|&window| tokens > window as usize) {
+        } else if let Some(window) = window.filter(|&window| tokens > window as usize) {
             format!("the model's window is {window} tokens")
         } else if candidates.is_empty() {
             RefusalKind::NoWorker.message().into()
@@ -149,20 +148,18 @@ impl Parts {
     fn name(&self, slot: Slot) -> Option<Arc<str>> {
         self.directory.member(slot).map(|member| member.name)
     }
-}
 
-/// The model that a question is about. It need not name the only one, or the stand-in.
-fn choose<'a>(
-    models: &'a [Arc<ModelSpec>],
-    asked: Option<&str>,
-) -> Result<Option<&'a ModelSpec>, Failure> {
-    let name = match (models, asked) {
-        ([], _) => return Ok(None),
-        ([only], None) => return Ok(Some(only)),
-        (_, asked) => asked.unwrap_or(DEFAULT_NAME),
-    };
-    models.iter().find(|model| model.name == name).map(|model| Some(&**model)).ok_or_else(|| {
-        let names: Vec<&str> = models.iter().map(|model| model.name.as_str()).collect();
-        Failure::bad_request(format!("`model` must be one of: {}", names.join(", ")))
-    })
+    /// What a question is about. It need not name the only model, or the stand-in.
+    fn choose(&self, names: &Names, asked: Option<&str>) -> Result<Option<Arc<Served>>, Failure> {
+        let only = names.only_model().filter(|_| asked.is_none()).cloned();
+        let found = only.or_else(|| self.api.find(names, asked.unwrap_or(DEFAULT_NAME)).ok());
+        let models = Vec::from_iter(names.models(Standing::Lost).map(|it| &*it.name));
+        if found.is_none() && !models.is_empty() {
+            return Err(Failure::bad_request(format!(
+                "`model` must be one of: {}",
+                models.join(", ")
+            )));
+        }
+        Ok(found)
+    }
 }

@@ -17,6 +17,7 @@ use prometheus_client::registry::Registry;
 use quillpath_core::engine::Catalog;
 use quillpath_core::index::Slot;
 use quillpath_core::model::ModelSpec;
+use quillpath_core::names::Names;
 use quillpath_core::wire::{Load, TokenSources};
 use quillpath_core::{BlockKey, Namespace};
 
@@ -35,7 +36,7 @@ use crate::args::NodeArgs;
 pub trait Inspect: Send + Sync + 'static {
     fn is_ready(&self) -> bool;
 
-    fn models(&self) -> Vec<Arc<ModelSpec>>;
+    fn names(&self) -> Arc<Names>;
 
     fn catalog(&self, model: &ModelSpec) -> Option<Arc<Catalog>>;
 

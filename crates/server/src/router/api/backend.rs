@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quillpath_core::admission::Share;
-use quillpath_core::engine::{Catalog, Needs};
+use quillpath_core::engine::Catalog;
 use quillpath_core::model::{ModelSpec, OutputToken};
+use quillpath_core::names::{Names, Needs};
 use quillpath_core::wire::{EngineUsage, TokenSources};
 use quillpath_core::{Namespace, Tenant, Time};
 use quillpath_prompt::Prompt;
@@ -18,17 +19,18 @@ use super::{Meter, Refusal, Unread};
 pub trait Backend: Send + Sync + 'static {
     type Answer: Answer;
 
-    fn models(&self) -> Vec<Arc<ModelSpec>>;
+    fn names(&self) -> Arc<Names>;
 
-    /// What the model's engines offer. `None` for a stand-in.
+    /// What the model's engines have in common. `None` for a stand-in.
     fn catalog(&self, _model: &ModelSpec) -> Option<Arc<Catalog>> {
         None
     }
 
     fn is_ready(&self) -> bool;
 
-    fn has_workers(&self) -> bool {
-        true
+    /// Whether this router would turn text into other tokens than the model is defined with.
+    fn has_odd_tokenizer(&self, _model: &ModelSpec) -> bool {
+        false
     }
 
     /// Whether any request of this tenant would be shed, so that none is worth tokenising.

@@ -15,6 +15,7 @@ mod format;
 mod generate;
 mod head;
 mod metering;
+mod naming;
 mod prepare;
 mod service;
 #[cfg(test)]
@@ -27,9 +28,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use parking_lot::Mutex;
-use quillpath_core::engine::Catalog;
 use quillpath_core::ledger::Retired;
-use quillpath_core::model::ModelSpec;
 use quillpath_prompt::{Encoder, Tokenizer};
 use tokio::net::TcpListener;
 use tokio::time::Instant;
@@ -226,26 +225,6 @@ impl Api {
     pub fn encoder(&self, model: &str) -> &Encoder {
         let own = self.model_encoders.iter().find(|(name, _)| name == model);
         own.map_or(&self.default_encoder, |(_, encoder)| encoder)
-    }
-
-    /// The model that a client's `name` stands for, and that model's or its engines' name for what
-    /// is asked. A name that is served is never taken for an alias.
-    pub fn find_model<'a>(
-        &'a self,
-        models: &[Arc<ModelSpec>],
-        catalog: impl Fn(&ModelSpec) -> Option<Arc<Catalog>>,
-        name: &'a str,
-    ) -> Option<(Arc<ModelSpec>, &'a str)> {
-        let served = |name: &'a str| {
-            let lists = |model| catalog(model).is_some_and(|it| it.lists(name));
-            let model = models.iter().find(|model| model.name == name);
-            Some((model.or_else(|| models.iter().find(|model| lists(model)))?.clone(), name))
-        };
-        served(name).or_else(|| served(&self.alias(name)?.model))
-    }
-
-    fn alias(&self, name: &str) -> Option<&Alias> {
-        self.aliases.iter().find(|alias| alias.matches(name))
     }
 
     pub fn tenants(&self) -> &Tenants {

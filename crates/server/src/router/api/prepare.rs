@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hyper::StatusCode;
-use quillpath_core::engine::{Barred, Catalog, EngineKind, Needs};
+use quillpath_core::engine::{Barred, Catalog, EngineKind};
 use quillpath_core::model::ModelSpec;
+use quillpath_core::names::{Needs, Served, Wish};
 use quillpath_core::routing::PROMISED_WAIT;
 use quillpath_core::{MAX_PROMPT_TOKENS, Namespace, Tenant, TenantTag, Time};
 use quillpath_prompt::{Body, Dialect, Kind, Pending, Prompt, Tokens, peak_bytes};
@@ -33,12 +34,15 @@ const LIGHT_TOKENIZE_BYTES: usize = 16 * 1024;
 const READY_WAIT: Duration = Duration::from_secs(3);
 /// A prompt that is not a chat is told from other sessions' by so many blocks.
 const OPENING_BLOCKS: usize = 512;
+/// What engines give a completion that sets no limit. A chat may fill the window.
+const COMPLETION_TOKENS: u32 = 16;
 
 /// What is kept of a request's body, besides its prompt.
 pub struct Asked {
     pub model: Arc<ModelSpec>,
     pub namespace: Namespace,
     pub needs: Needs,
+    served: Arc<Served>,
     /// A hash of what its conversation's requests have in common, if it is for an engine.
     conversation: Option<u64>,
     pub max_tokens: Option<u32>,
@@ -89,7 +93,9 @@ impl<B: Backend> Service<B> {
         if bytes.len() > TINY_BYTES && entered.elapsed() > ENTRY_TURN {
             room.account.turns.reading.give_way().await;
         }
-        hold(since, || self.backend.is_ready() || !self.backend.models().is_empty()).await?;
+        // With part of the workers, it would misjudge names, windows and versions. With part of the
+        // index, it would have workers compute again what others hold.
+        hold(since, || self.backend.is_ready() || Instant::now() >= self.api.warm_by).await?;
         Ok(Received { bytes, arrived, patience: Patience { since, extra } })
     }
 
@@ -128,27 +134,34 @@ impl<B: Backend> Service<B> {
             false => pending.finish()?,
         };
         drop(bytes);
-        if let Some(catalog) = self.backend.catalog(&asked.model) {
+        if asked.model.is_engine() {
             let opening = || prompt.keys().iter().take(OPENING_BLOCKS).next_back();
             let named = head.session.as_deref().map(|name| TenantTag::of(name).0);
             let known = named.or(asked.conversation);
-            let session = || known.or_else(|| Some(opening()?.short_hash().0)).unwrap_or(0);
-            catalog.refine(&mut asked.needs, prompt.token_count(), session);
+            let usual_tokens = (shape.kind() == Kind::Completion).then_some(COMPLETION_TOKENS);
+            let wish = Wish {
+                prompt_tokens: prompt.token_count() as u32,
+                answer_tokens: asked.max_tokens.or(usual_tokens),
+                session: known.or_else(|| Some(opening()?.short_hash().0)).unwrap_or(0),
+            };
+            asked.needs = asked.served.needs(wish, &asked.namespace.tenant);
         }
         // Buffers that grew while it was tokenised leave holes that nothing else fits.
         room.keep(asked.held_bytes() + prompt.held_bytes() * 3 / 2)?;
-        // With part of the index, it would have workers compute again what others hold. The wait
-        // comes after tokenising, so that the memo fills meanwhile.
-        hold(patience.since, || self.backend.is_ready() || Instant::now() >= self.api.warm_by)
-            .await?;
         Ok((asked, prompt))
     }
 
     fn begin(&self, tenant: Tenant, id: u64, mut body: Body) -> Result<(Asked, Pending), ApiError> {
-        let (model, served_name) = self.model(body.model.as_deref())?;
-        let name = body.model.replace(served_name).unwrap_or_else(|| model.name.clone());
+        let served = self.resolve_for(&body)?;
+        if served.bars(&tenant) {
+            let message = Barred::Tenant(tenant).to_string();
+            return Err(ApiError::new(StatusCode::FORBIDDEN, "permission_denied", message));
+        }
+        let model = served.model.clone();
+        let name =
+            body.model.replace(served.name.to_string()).unwrap_or_else(|| model.name.clone());
         let mut namespace = Namespace { tenant, salt: body.cache_salt.clone() };
-        let needs = self.needs(&model, &mut body, &mut namespace)?;
+        suit_engines(&served, self.backend.catalog(&model), &mut body, &mut namespace);
         let conversation = model.is_engine().then(|| body.conversation()).flatten();
         let encoder = self.api.encoder(&model.name);
         let pending = encoder.begin(&body, &model, &namespace)?;
@@ -162,7 +175,8 @@ impl<B: Backend> Service<B> {
             answers,
             model,
             namespace,
-            needs,
+            needs: Needs::default(),
+            served,
             conversation,
             max_tokens,
             stop,
@@ -172,21 +186,6 @@ impl<B: Backend> Service<B> {
             engine_body,
         };
         Ok((asked, pending))
-    }
-
-    /// Sets a request up for the engines of its model, if it has any.
-    fn needs(
-        &self,
-        model: &ModelSpec,
-        body: &mut Body,
-        namespace: &mut Namespace,
-    ) -> Result<Needs, ApiError> {
-        let Some(catalog) = self.backend.catalog(model) else { return Ok(Needs::default()) };
-        if catalog.tenants.as_ref().is_some_and(|it| !it.contains(namespace.tenant.as_str())) {
-            let message = Barred::Tenant(namespace.tenant.clone()).to_string();
-            return Err(ApiError::new(StatusCode::FORBIDDEN, "permission_denied", message));
-        }
-        Ok(suit_engines(&catalog, model, body, namespace))
     }
 
     /// A body's tokens, by way of no memo, and its model's window.
@@ -202,65 +201,37 @@ impl<B: Backend> Service<B> {
         let (service, is_heavy) = (self.clone(), bytes.len() > LIGHT_TOKENIZE_BYTES);
         let work = move || {
             let mut body = Body::parse(kind, bytes)?;
-            let (model, _) = service.model(body.model.as_deref())?;
-            body.dialect = dialect(&service.backend.catalog(&model).unwrap_or_default());
-            let tokens = service.api.encoder(&model.name).tokenizer().encode_for(&body, &model)?;
-            Ok((tokens, service.window(&model)))
+            let served = service.resolve_for(&body)?;
+            let model = &served.model;
+            body.dialect = dialect(service.backend.catalog(model));
+            let tokens = service.api.encoder(&model.name).tokenizer().encode_for(&body, model)?;
+            Ok((tokens, window(&served)))
         };
         match is_heavy {
             true => room.account.turns.on_thread(Line::Tokenise, patience, work).await,
             false => work(),
         }
     }
-
-    /// It is unknown for engines that do not say.
-    pub fn window(&self, model: &ModelSpec) -> Option<u32> {
-        match model.is_engine() {
-            true => self.backend.catalog(model)?.window,
-            false => Some(MAX_PROMPT_TOKENS as u32),
-        }
-    }
-
-    /// As [`Api::find_model`](super::Api::find_model). The only model need not be named.
-    pub fn model(&self, name: Option<&str>) -> Result<(Arc<ModelSpec>, String), ApiError> {
-        let models = self.backend.models();
-        let only = models.first().filter(|_| models.len() == 1).map(|model| &model.name[..]);
-        let catalog = |model: &ModelSpec| self.backend.catalog(model);
-        let found = name.or(only).and_then(|name| self.api.find_model(&models, catalog, name));
-        found.map(|(model, name)| (model, name.to_owned())).ok_or_else(|| {
-            // Its workers may be yet to connect, and a 404 would tell the client not to retry.
-            if models.is_empty() || !self.backend.is_ready() {
-                return ApiError::unavailable("no worker for this model has joined the router");
-            }
-            let served = models.iter().map(|model| &model.name[..]).collect::<Vec<_>>().join(", ");
-            match name {
-                None => {
-                    ApiError::bad_request(format!("`model` is required; choose from: {served}"))
-                }
-                Some(name) => {
-                    let name = self.api.alias(name).map_or(name, |alias| &alias.model);
-                    let message =
-                        format!("the model `{name:.200}` does not exist; choose from: {served}");
-                    ApiError::new(StatusCode::NOT_FOUND, "model_not_found", message)
-                }
-            }
-        })
-    }
 }
 
-/// Has a request rendered and keyed as its model's engines would, and says which can serve it.
+/// It is unknown for engines that do not say.
+pub fn window(served: &Served) -> Option<u32> {
+    if served.model.is_engine() { served.window() } else { Some(MAX_PROMPT_TOKENS as u32) }
+}
+
+/// Has a request rendered and keyed as its model's engines would, if it has any.
 pub fn suit_engines(
-    catalog: &Catalog,
-    model: &ModelSpec,
+    served: &Served,
+    catalog: Option<Arc<Catalog>>,
     body: &mut Body,
     namespace: &mut Namespace,
-) -> Needs {
+) {
     body.dialect = dialect(catalog);
-    catalog.needs(body.model.as_deref().filter(|&name| name != model.name), namespace)
+    served.divide(namespace);
 }
 
-fn dialect(catalog: &Catalog) -> Dialect {
-    match catalog.kind {
+fn dialect(catalog: Option<Arc<Catalog>>) -> Dialect {
+    match catalog.map(|it| it.kind).unwrap_or_default() {
         EngineKind::Sglang => Dialect::Sglang,
         EngineKind::OldSglang => Dialect::OldSglang,
         EngineKind::LlamaCpp => Dialect::LlamaCpp,

@@ -7,6 +7,7 @@ use hyper::body::Incoming;
 use hyper::header::{ALLOW, CONNECTION, HeaderValue};
 use hyper::{Method, Response, StatusCode, Version};
 use percent_encoding::percent_decode_str;
+use quillpath_core::ledger::Sense;
 use quillpath_prompt::{Kind, write_ids};
 use serde_json::json;
 
@@ -15,6 +16,7 @@ use super::body::{self, Reply};
 use super::error::{ApiError, Dialect};
 use super::format::Shape;
 use super::head::{Head, header_value};
+use super::prepare::window;
 use super::{Alias, Api, Backend, Observer, RefusalKind};
 use crate::http::{self, Connection};
 
@@ -167,7 +169,7 @@ impl<B: Backend> Service<B> {
                 Ok(body::json(json!({"input_tokens": tokens.ids.len()}).to_string()))
             }
             Endpoint::Models(name) => self.models(head, name.as_deref()),
-            Endpoint::Health if self.backend.is_ready() && self.backend.has_workers() => {
+            Endpoint::Health if self.backend.is_ready() && self.backend.names().has_workers() => {
                 Ok(body::json(r#"{"status":"ok"}"#))
             }
             Endpoint::Health => Err(RefusalKind::NotReady.into()),
@@ -177,10 +179,9 @@ impl<B: Backend> Service<B> {
     fn models(&self, head: &Head, only: Option<&str>) -> Result<Response<Reply>, ApiError> {
         head.tenant()?;
         let describe = |name: &str| {
-            let (model, served_name) = self.model(Some(name))?;
-            let (catalog, window) = (self.backend.catalog(&model), self.window(&model));
-            let parent =
-                catalog.and_then(|it| it.adapters.contains(&served_name).then_some(&model.name));
+            let served = self.resolve(Some(name))?;
+            let parent = (served.sense == Sense::Adapter).then_some(&served.model.name);
+            let window = window(&served);
             Ok::<_, ApiError>(match head.dialect {
                 Dialect::OpenAi => json!({"id": name, "object": "model", "created": 0,
                     "owned_by": "quillpath", "max_model_len": window, "parent": parent}),
@@ -191,13 +192,8 @@ impl<B: Backend> Service<B> {
         if let Some(name) = only {
             return Ok(body::json(describe(name)?.to_string()));
         }
-        let mut names = Vec::new();
-        for model in self.backend.models() {
-            let catalog = self.backend.catalog(&model).unwrap_or_default();
-            names.extend(
-                [&model.name].into_iter().chain(&catalog.aliases).chain(&catalog.adapters).cloned(),
-            );
-        }
+        let served = self.backend.names();
+        let mut names = Vec::from_iter(served.listed().iter().map(|it| it.name.to_string()));
         for name in self.api.aliases.iter().filter_map(Alias::name).map(str::to_owned) {
             names.extend((!names.contains(&name)).then_some(name));
         }

@@ -16,7 +16,7 @@ use quillpath_core::wire::{
 use quillpath_core::{BLOCK_TOKENS, Time};
 
 use super::Shared;
-use super::models::Model;
+use super::models::{InUse, Model};
 use super::workers::Attempt;
 use crate::clock;
 use crate::router::api::{Answer, Credit, Piece, Refusal, RefusalKind, Request};
@@ -35,7 +35,7 @@ pub struct Driver {
 
 struct Context {
     shared: Arc<Shared>,
-    model: Arc<Model>,
+    model: InUse,
     request: Request,
 }
 
@@ -75,7 +75,7 @@ impl Driver {
         };
         let state = routing::Request::new(arrived, demands);
         let (attempt, worker, credit, first, was_delivered) = Default::default();
-        let context = Context { shared, model, request };
+        let context = Context { shared, model: InUse::new(model), request };
         let mut driver = Self { state, context, attempt, worker, credit, first, was_delivered };
         driver.first = driver.advance().await?;
         Ok(driver)
@@ -93,6 +93,14 @@ impl Driver {
                 let Context { shared, request, .. } = &self.context;
                 let locating = shared.directory.locate(request.prompt.keys(), request.arrived);
                 _ = tokio::time::timeout(self.state.deadline() - clock::now(), locating).await;
+            }
+            let Context { shared, model, request } = &self.context;
+            if model.spec.is_engine()
+                && may_route(&input)
+                && let Some(needs) = self.state.needs_mut()
+            {
+                let names = shared.workers.naming.names();
+                names.renew(needs, &model.spec.name, &request.namespace.tenant);
             }
             let Step { ended, action } = self.state.step(input, &mut self.context);
             if let Some(error) = ended {

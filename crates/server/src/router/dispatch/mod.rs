@@ -3,6 +3,7 @@
 mod driver;
 mod inbox;
 mod models;
+mod naming;
 mod workers;
 
 use std::sync::Arc;
@@ -15,13 +16,13 @@ use prometheus_client::registry::Registry;
 use quillpath_core::engine::Catalog;
 use quillpath_core::index::Slot;
 use quillpath_core::model::ModelSpec;
+use quillpath_core::names::Names;
 use quillpath_core::routing::{AttemptError, DEADLINE, Query, Stalls};
 use quillpath_core::wire::Load;
 use quillpath_core::{BlockKey, Namespace, Tenant};
 use tokio::runtime::Handle;
 
 use self::driver::Driver;
-use self::models::Models;
 use self::workers::Workers;
 use super::admin::{Candidate, Inspect, Reasons};
 use super::api::{Backend, Refusal, RefusalKind, Request};
@@ -62,7 +63,7 @@ impl Shared {
 impl Dispatcher {
     pub fn new(directory: Arc<Directory>, registry: &mut Registry) -> Self {
         let (attempt_errors, prompts_resent) = Default::default();
-        let workers = Arc::new(Workers::new(Models::new(directory.ledger().clone())));
+        let workers = Arc::new(Workers::new(directory.ledger()));
         let shared = Shared {
             directory,
             workers,
@@ -83,6 +84,10 @@ impl Dispatcher {
         registry.register("requests_held", "Requests that are waiting at the door", held.clone());
         // In the queue of the requests, so that it is late when they are.
         runners::spawn(&Handle::current(), keep_watch(shared.clone(), held));
+        let watched = shared.clone();
+        tokio::spawn(
+            async move { watched.workers.naming.keep_watch(watched.directory.leases()).await },
+        );
         Self(shared)
     }
 
@@ -102,8 +107,8 @@ async fn keep_watch(shared: Arc<Shared>, held: Gauge) {
 impl Backend for Dispatcher {
     type Answer = Driver;
 
-    fn models(&self) -> Vec<Arc<ModelSpec>> {
-        self.0.workers.models.specs()
+    fn names(&self) -> Arc<Names> {
+        self.0.workers.naming.names()
     }
 
     fn is_ready(&self) -> bool {
@@ -114,8 +119,8 @@ impl Backend for Dispatcher {
         model.is_engine().then(|| self.0.workers.models.served(model)?.pool.catalog())?
     }
 
-    fn has_workers(&self) -> bool {
-        self.0.workers.models.has_workers()
+    fn has_odd_tokenizer(&self, model: &ModelSpec) -> bool {
+        self.0.directory.has_odd_tokenizer(&model.name)
     }
 
     fn turns_away(&self, tenant: &Tenant) -> bool {
@@ -144,8 +149,8 @@ impl Inspect for Dispatcher {
         Backend::is_ready(self)
     }
 
-    fn models(&self) -> Vec<Arc<ModelSpec>> {
-        Backend::models(self)
+    fn names(&self) -> Arc<Names> {
+        Backend::names(self)
     }
 
     fn catalog(&self, model: &ModelSpec) -> Option<Arc<Catalog>> {

@@ -1,6 +1,8 @@
 //! The models that workers have offered to this router, each with its pool of workers.
 
+use std::ops::Deref;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::RwLock;
 use quillpath_core::model::ModelSpec;
@@ -13,6 +15,37 @@ const MAX_MODELS: usize = 256;
 pub struct Model {
     pub spec: Arc<ModelSpec>,
     pub pool: Pool,
+    requests: AtomicUsize,
+}
+
+impl Model {
+    pub fn is_in_use(&self) -> bool {
+        self.requests.load(Ordering::Acquire) > 0
+    }
+}
+
+/// A request's hold on its model, whose pool and workers then outlast a new definition of its name.
+pub struct InUse(Arc<Model>);
+
+impl InUse {
+    pub fn new(model: Arc<Model>) -> Self {
+        model.requests.fetch_add(1, Ordering::AcqRel);
+        Self(model)
+    }
+}
+
+impl Deref for InUse {
+    type Target = Arc<Model>;
+
+    fn deref(&self) -> &Arc<Model> {
+        &self.0
+    }
+}
+
+impl Drop for InUse {
+    fn drop(&mut self) {
+        self.0.requests.fetch_sub(1, Ordering::AcqRel);
+    }
 }
 
 /// Until the ledger settles what a name means, rival models of that name lie side by side.
@@ -30,30 +63,10 @@ impl Models {
         self.offered.read().clone()
     }
 
-    /// One spec for each name. A name is listed even if its workers disagree, or are gone,
-    /// so that its clients hear 503 and not 404.
-    pub fn specs(&self) -> Vec<Arc<ModelSpec>> {
-        let mut specs: Vec<Arc<ModelSpec>> = Vec::new();
-        for Model { spec, .. } in self.offered.read().iter().map(|model| &**model) {
-            match specs.iter_mut().find(|listed| listed.name == spec.name) {
-                Some(rival) if self.ledger.get().serves(spec) => *rival = spec.clone(),
-                Some(_) => {}
-                None => specs.push(spec.clone()),
-            }
-        }
-        specs
-    }
-
     /// The model to answer with, if `spec` is what its name stands for.
     pub fn served(&self, spec: &ModelSpec) -> Option<Arc<Model>> {
         let model = self.offered.read().iter().find(|model| *model.spec == *spec).cloned();
         model.filter(|_| self.ledger.get().serves(spec))
-    }
-
-    /// Whether any model could be answered with.
-    pub fn has_workers(&self) -> bool {
-        let ledger = self.ledger.get();
-        self.offered.read().iter().any(|model| !model.pool.is_empty() && ledger.serves(&model.spec))
     }
 
     /// Finds or makes the model of a new worker. `join` must put the worker in its pool, which keeps
@@ -62,7 +75,8 @@ impl Models {
         let mut models = self.offered.write();
         let is_full = models.len() >= MAX_MODELS;
         let is_rival = |model: &Model| model.spec.name == spec.name && *model.spec != spec;
-        models.retain(|model| !((is_full || is_rival(model)) && model.pool.is_empty()));
+        let is_unused = |model: &Model| model.pool.is_empty() && !model.is_in_use();
+        models.retain(|model| !((is_full || is_rival(model)) && is_unused(model)));
         let model = match models.iter().find(|model| *model.spec == spec) {
             Some(model) => model.clone(),
             None if models.len() >= MAX_MODELS => {
@@ -70,7 +84,9 @@ impl Models {
             }
             None => {
                 let pool = Pool::new(fastrand::u64(..));
-                models.push_mut(Arc::new(Model { spec: spec.into(), pool })).clone()
+                models
+                    .push_mut(Arc::new(Model { spec: spec.into(), pool, requests: 0.into() }))
+                    .clone()
             }
         };
         join(&model.pool);

@@ -8,11 +8,14 @@ use parking_lot::{Mutex, RwLock};
 use quillpath_core::Time;
 use quillpath_core::index::Slot;
 use quillpath_core::model::ModelSpec;
+use quillpath_core::names::Report;
 use quillpath_core::wire::{JobId, Load, Member, Order, Update};
 
 use super::inbox::{self, Inbox, Updates};
 use super::models::{Model, Models};
+use super::naming::Naming;
 use crate::clock;
+use crate::ledger::SharedLedger;
 use crate::link::InLine;
 use crate::router::api::{Meter, Request};
 use crate::router::directory::{Watcher, WorkerLink};
@@ -21,6 +24,8 @@ pub struct Worker {
     pub name: Arc<str>,
     model: Arc<Model>,
     link: WorkerLink,
+    /// What the census was last told.
+    report: Mutex<Report>,
     /// `None` once the worker has left.
     jobs: Mutex<Option<HashMap<JobId, Inbox>>>,
     /// Of the jobs whose computed tokens it has yet to report. These outlast a cancellation.
@@ -35,13 +40,15 @@ impl Worker {
 
 pub struct Workers {
     pub models: Models,
+    pub naming: Naming,
     by_slot: RwLock<HashMap<Slot, Arc<Worker>>>,
     jobs_begun: AtomicU64,
 }
 
 impl Workers {
-    pub fn new(models: Models) -> Self {
-        Self { models, by_slot: RwLock::default(), jobs_begun: AtomicU64::new(0) }
+    pub fn new(ledger: &SharedLedger) -> Self {
+        let (models, naming) = (Models::new(ledger.clone()), Naming::new(ledger.clone()));
+        Self { models, naming, by_slot: RwLock::default(), jobs_begun: AtomicU64::new(0) }
     }
 
     /// Sends the order that starts a job, unless the slot no longer holds a worker of `model`.
@@ -78,15 +85,28 @@ impl Watcher for Workers {
         let name = member.name.clone();
         let model = self.models.enrol(spec, |pool| pool.join(slot, member))?;
         let (jobs, meters) = (Mutex::new(Some(HashMap::default())), Mutex::default());
-        let worker = Worker { name, model, link, jobs, meters };
+        self.naming.change(|census| census.join(slot, name.clone(), model.spec.clone()));
+        let worker = Worker { name, model, link, report: Mutex::default(), jobs, meters };
         self.by_slot.write().insert(slot, worker.into());
         Ok(())
     }
 
     fn load(&self, slot: Slot, load: Load) {
-        if let Some(worker) = self.get(slot) {
-            worker.model.pool.report(clock::now(), slot, load);
+        let Some(worker) = self.get(slot) else { return };
+        let (report, mut last) = (Report::of(&load), worker.report.lock());
+        if report != *last {
+            last.clone_from(&report);
+            self.naming.change(|census| census.report(slot, report));
         }
+        worker.model.pool.report(clock::now(), slot, load);
+    }
+
+    fn leaving(&self, slot: Slot) {
+        self.naming.change(|census| census.note_leaving(slot));
+    }
+
+    fn is_needed(&self, slot: Slot) -> bool {
+        self.get(slot).is_some_and(|worker| worker.model.is_in_use())
     }
 
     fn update(&self, slot: Slot, id: JobId, update: Update) {
@@ -115,6 +135,7 @@ impl Watcher for Workers {
         if let Some(worker) = self.get(slot) {
             // First, so that a request which finds the worker gone is not routed to it again.
             worker.model.pool.leave(slot);
+            self.naming.change(|census| census.leave(slot));
             self.by_slot.write().remove(&slot);
             *worker.jobs.lock() = None;
         }

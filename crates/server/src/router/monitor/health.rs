@@ -63,7 +63,7 @@ impl Health {
         for model in cluster.models.iter().filter(|model| has_workers && model.workers == 0) {
             // Otherwise it was retired on purpose.
             let is_missed = troubled.iter().any(|it| it.model.as_ref() == Some(&model.name));
-            if is_missed || model.requests.refused() > 0 {
+            if is_missed || model.is_lost || model.requests.refused() > 0 {
                 problems.push((Level::Outage, format!("No worker serves {}.", model.name)));
             }
         }
@@ -90,6 +90,8 @@ impl Health {
         let cut_off: Vec<_> =
             live().filter(|it| 2 * it.workers < most).map(|it| &*it.name).collect();
         lists.push(listing("router", "cut off from most workers", &cut_off));
+        let odd = Vec::from_iter(live().filter(|it| it.has_odd_tokenizer).map(|it| &*it.name));
+        lists.push(listing("router", "refusing text, for want of a model's tokeniser", &odd));
         lists.push(listing("worker", "misconfigured", misconfigured));
         problems.extend(lists.into_iter().flatten().map(|text| (Level::Degraded, text)));
 

@@ -18,6 +18,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use quillpath_core::index::Slot;
+use quillpath_core::names::Standing;
 use quillpath_core::wire::{Load, Role};
 use quillpath_core::{TenantTag, Time};
 use serde::{Deserialize, Serialize};
@@ -157,8 +158,9 @@ impl Monitor {
         let (departures, linked) = (self.directory.take_departures(), self.directory.nodes());
         let (mut fleets, ledger) =
             (HashMap::<_, Capacity>::default(), self.directory.ledger().get());
+        let names = self.dispatcher.names();
         fleets.extend(
-            self.dispatcher.models().iter().map(|it| (it.name.clone(), Capacity::default())),
+            names.models(Standing::Away).map(|it| (it.name.to_string(), Capacity::default())),
         );
         for node in linked.iter().filter(|node| node.responsive) {
             if let (Role::Worker(model), Some(load)) = (&node.role, loads.get(&node.slot))
@@ -198,6 +200,7 @@ impl Monitor {
             sample: self.metrics.sample(now.time, &fleets, &roster.losses()),
             tenants: notable(self.metrics.tenants(), SHARED_TENANTS),
             held: self.dispatcher.held(),
+            has_odd_tokenizer: fleets.keys().any(|model| self.directory.has_odd_tokenizer(model)),
             lost_nodes: roster.tell(),
             lost_routers: peers.tell(now),
         };
@@ -229,9 +232,14 @@ impl Monitor {
         add_queued_work(&mut tenants, loads.values());
         let (mut nodes, misconfigured) = (roster.nodes(), self.directory.problems());
         nodes.retain(|node| !(node.state.is_gone() && misconfigured.contains_key(&node.name)));
+        let served = self.dispatcher.names();
         let model = |(name, capacity): (String, Capacity)| {
             let counts = recent.models.get(&name).cloned().unwrap_or_default();
-            ModelStatus::new(&name, (&counts, recent.seconds), capacity, &nodes)
+            let is_lost = served.get(&name).is_some_and(|it| it.standing == Standing::Lost);
+            ModelStatus {
+                is_lost,
+                ..ModelStatus::new(&name, (&counts, recent.seconds), capacity, &nodes)
+            }
         };
         let interval = recent.interval();
         let cluster = Cluster {

@@ -17,6 +17,9 @@ pub struct ModelStatus {
     pub name: String,
     /// Those that take requests.
     pub workers: usize,
+    /// Its last worker went without saying that it was stopping.
+    #[serde(default)]
+    pub is_lost: bool,
     pub requests: Requests,
     pub prompt_tokens: Tokens,
     pub computed_tokens: Misses,
@@ -62,6 +65,7 @@ impl ModelStatus {
         Self {
             name: name.to_owned(),
             workers: capacity.workers,
+            is_lost: false,
             requests,
             prompt_tokens: counts.prompt_tokens,
             computed_tokens: counts.computed_tokens,

@@ -37,6 +37,8 @@ pub(super) struct Summary {
     /// The requests that wait at its door.
     #[serde(default)]
     pub held: usize,
+    #[serde(default)]
+    pub has_odd_tokenizer: bool,
     /// Some of what it knows to be lost, for routers that have started since.
     #[serde(default)]
     pub lost_nodes: Vec<NodeStatus>,
@@ -58,6 +60,9 @@ pub struct RouterStatus {
     #[serde(default)]
     pub held: usize,
     pub recent: Interval,
+    /// It refuses text for some model, whose tokeniser is not its own.
+    #[serde(default)]
+    pub has_odd_tokenizer: bool,
 }
 
 /// The latest summary of every router, this one included, by address. Names may be alike.
@@ -112,6 +117,7 @@ impl Peers {
                 address: summary.address.clone(),
                 version: summary.version.clone(),
                 state,
+                has_odd_tokenizer: summary.has_odd_tokenizer,
                 since: heard.unix.saturating_sub(up_seconds),
                 workers: if is_heard { summary.workers } else { 0 },
                 in_flight: if is_heard { sample.in_flight } else { 0 },

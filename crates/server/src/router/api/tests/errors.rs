@@ -7,7 +7,7 @@ async fn a_bad_request_is_told_its_cause() {
     let router = Router::start(Script::Whole);
     router.post(COMPLETIONS, &[], "{\"prompt\":").await.assert_error(400, "not valid JSON");
     router.complete(json!({"model": "gpt"})).await.assert_error(404, "`gpt` does not exist");
-    router.complete(json!({"model": null})).await.assert_error(400, "stand-in, engine");
+    router.complete(json!({"model": null})).await.assert_error(400, "engine, stand-in");
     router.complete(json!({"prompt": []})).await.assert_error(400, "empty");
     router.complete(json!({"n": 2})).await.assert_error(400, "`n`");
     router.complete(json!({"max_tokens": 0})).await.assert_error(400, "`max_tokens`");
@@ -43,7 +43,7 @@ async fn a_refusal_says_when_to_retry_with_jitter() {
 async fn a_router_without_workers_is_unavailable_and_denies_no_model() {
     let router = Router::start(Script::Whole);
     assert_eq!(router.get("/health").await.status, 200);
-    assert_eq!(router.get("/v1/models").await.json()["data"][0]["id"], "stand-in");
+    assert_eq!(router.get("/v1/models").await.json()["data"][1]["id"], "stand-in");
     assert_eq!(router.get("/v1/models/stand%2Din").await.json()["id"], "stand-in");
     router.get("/v1/models/other").await.assert_error(404, "does not exist");
     *router.fleet.is_empty.lock() = true;

@@ -18,6 +18,7 @@ use http_body_util::{BodyExt, Full};
 use hyper::{HeaderMap, StatusCode};
 use hyper_util::rt::TokioIo;
 use quillpath_core::model::{ModelSpec, Seed};
+use quillpath_core::names::Names;
 use quillpath_core::wire::TokenSources;
 use quillpath_core::{Namespace, Tenant};
 use serde_json::{Value, json};
@@ -74,9 +75,9 @@ struct Scripted {
 impl Backend for Fleet {
     type Answer = Scripted;
 
-    fn models(&self) -> Vec<Arc<ModelSpec>> {
+    fn names(&self) -> Arc<Names> {
         let models = [ModelSpec::light("stand-in"), ModelSpec::engine("engine")];
-        if *self.is_empty.lock() { Vec::new() } else { models.map(Arc::new).into() }
+        if *self.is_empty.lock() { Arc::default() } else { Names::of(models).into() }
     }
 
     fn is_ready(&self) -> bool {

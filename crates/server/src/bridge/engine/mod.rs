@@ -1,5 +1,7 @@
 //! An engine's HTTP API.
 
+mod listing;
+
 use std::collections::BTreeMap;
 use std::path::Path;
 
@@ -16,60 +18,16 @@ use quillpath_core::engine::EngineKind;
 use quillpath_core::engine::Gauges;
 use serde_json::Value;
 
+pub use self::listing::Listing;
 use super::body::Usage;
 use super::gauges;
 
 /// The longest unstreamed response, or event of a stream, that is relayed.
 pub const MAX_REPLY_BYTES: usize = 16 << 20;
 
-/// The most aliases, and the most adapters, that are offered. Every report of load names them.
-const MAX_NAMES: usize = 256;
-/// Where servers put a model's window in `/v1/models`.
-const WINDOW_FIELDS: [&str; 5] =
-    ["/max_model_len", "/meta/n_ctx", "/context_length", "/context_window", "/max_context_length"];
-
 #[derive(Debug, thiserror::Error)]
 #[error("the engine's response is over the limit of {} MiB; ask for a stream", MAX_REPLY_BYTES >> 20)]
 pub struct TooLong;
-
-/// What the engine says that it serves.
-#[derive(Clone, Default, PartialEq)]
-pub struct Listing {
-    pub name: String,
-    pub kind: EngineKind,
-    pub window: Option<u32>,
-    pub aliases: Vec<String>,
-    pub adapters: Vec<String>,
-    /// How many requests llama.cpp runs at once.
-    pub slots: Option<u32>,
-}
-
-impl Listing {
-    /// What to ask the engine for. The client's own word may be an alias that only routers know.
-    pub fn name_for(&self, model: &str, adapter: Option<&str>) -> String {
-        match adapter {
-            // SGLang answers with the base model unless an adapter is spelt in this way.
-            Some(adapter) if self.kind.is_sglang() => format!("{}:{adapter}", self.name),
-            _ => adapter.unwrap_or(model).to_owned(),
-        }
-    }
-
-    /// Adds what the engine's [settings](Engine::settings) say.
-    pub fn refined(mut self, settings: &Value) -> Self {
-        let number = |path| settings.pointer(path)?.as_u64()?.try_into().ok();
-        // llama.cpp divides its context between its slots, and SGLang's memory may hold less than
-        // the model's context.
-        let limits = ["/default_generation_settings/n_ctx", "/max_total_num_tokens"].map(number);
-        self.window = limits.into_iter().chain([self.window]).flatten().filter(|&it| it > 0).min();
-        self.slots = number("/total_slots");
-        if self.kind.is_sglang()
-            && settings["version"].as_str().is_some_and(|it| it.starts_with("0."))
-        {
-            self.kind = EngineKind::OldSglang;
-        }
-        self
-    }
-}
 
 #[derive(Clone)]
 pub struct Engine {
@@ -142,42 +100,7 @@ impl Engine {
 
     /// The model of that name if the engine lists it, or else its first, and their other names.
     pub async fn listing(&self, name: Option<&str>) -> anyhow::Result<Listing> {
-        #[derive(serde::Deserialize)]
-        struct List {
-            data: Vec<Card>,
-        }
-        #[derive(serde::Deserialize)]
-        struct Card {
-            id: String,
-            owned_by: Option<String>,
-            /// An adapter's model.
-            parent: Option<String>,
-            /// llama.cpp lists its other names here.
-            aliases: Option<Vec<String>>,
-            #[serde(flatten)]
-            rest: Value,
-        }
-        let reply = self.call(Method::GET, "/v1/models", Bytes::new()).await?;
-        let mut cards = serde_json::from_slice::<List>(&reply)?.data;
-        ensure!(!cards.is_empty(), "/v1/models lists no model");
-        let model = cards.remove(cards.iter().position(|it| Some(&*it.id) == name).unwrap_or(0));
-        let kind = match model.owned_by.as_deref() {
-            Some("vllm") => EngineKind::Vllm,
-            Some("sglang") => EngineKind::Sglang,
-            Some("llamacpp") => EngineKind::LlamaCpp,
-            _ => EngineKind::Other,
-        };
-        // If the model is itself an adapter, the other names stand for other weights.
-        let others = cards.iter().filter(|_| model.parent.is_none());
-        let names = |is_adapter: bool| {
-            let cards = others.clone().filter(|card| card.parent.is_some() == is_adapter);
-            let own = model.aliases.iter().flatten().filter(|it| !is_adapter && **it != model.id);
-            cards.map(|card| &card.id).chain(own).take(MAX_NAMES).cloned().collect()
-        };
-        let (aliases, adapters) = (names(false), names(true));
-        let window =
-            WINDOW_FIELDS.iter().find_map(|it| model.rest.pointer(it)?.as_u64()?.try_into().ok());
-        Ok(Listing { name: model.id.clone(), kind, window, aliases, adapters, slots: None })
+        Listing::parse(&self.call(Method::GET, "/v1/models", Bytes::new()).await?, name)
     }
 
     /// How the engine was started, or null if it does not say. SGLang asks its scheduler for this,

@@ -1,0 +1,325 @@
+//! What one router's workers offer, and what follows from that for the ledger and for clients.
+
+use std::cmp::{Reverse, min_by_key};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::{HashMap, HashSet};
+
+use super::{Names, Reach, Served, Standing};
+use crate::Time;
+use crate::engine::Offer;
+use crate::index::Slot;
+use crate::ledger::{Ledger, Listing, Presence, Sense, Sighting, Traits};
+use crate::model::ModelSpec;
+use crate::wire::Load;
+
+/// How long workers are waited for that were stopped on purpose, and others that are missing. Until
+/// then a request that only they could serve is told to retry. A large engine loads for minutes.
+const LEFT_PATIENCE: Duration = Duration::from_secs(15 * 60);
+const LOST_PATIENCE: Duration = Duration::from_secs(60 * 60);
+/// Both are counted in ticks that really ran, so a router that wakes from a pause blames nobody.
+/// A worker is closed once it has had no lease for the first. The second outlasts the time in which
+/// nodes redial, so that whoever links first does not take every session.
+const SILENT_TICKS: u32 = 4;
+const OPENING_TICKS: u32 = 7;
+/// Names are kept for good, and every node has a copy. Further ones are known only while offered.
+const MAX_LISTINGS: usize = 100_000;
+
+/// The part of a worker's load that says what it serves.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Report {
+    offer: Option<Arc<Offer>>,
+    is_up: bool,
+    is_draining: bool,
+}
+
+impl Report {
+    pub fn of(load: &Load) -> Self {
+        Self { offer: load.offer.clone(), is_up: !load.down, is_draining: load.draining }
+    }
+}
+
+#[derive(Clone)]
+struct Worker {
+    name: Arc<str>,
+    spec: Arc<ModelSpec>,
+    report: Report,
+    is_leaving: bool,
+    silent_ticks: u32,
+    open_ticks: u32,
+}
+
+impl Worker {
+    fn is_stopping(&self) -> bool {
+        self.is_leaving || self.report.is_draining
+    }
+
+    fn reach(&self) -> Reach {
+        if !self.report.is_up || self.is_stopping() || self.silent_ticks >= SILENT_TICKS {
+            return Reach::Closed;
+        }
+        if self.open_ticks < OPENING_TICKS { Reach::Opening } else { Reach::Open }
+    }
+
+    fn offers(&self) -> impl Iterator<Item = (Key<'_>, Traits)> {
+        let (model, offer) = (&*self.spec.name, self.report.offer.as_deref());
+        let others = offer.into_iter().flat_map(|it| {
+            let aliases = it.aliases.iter().map(|name| (&**name, Sense::Alias));
+            aliases.chain(it.adapters.iter().map(|name| (&**name, Sense::Adapter)))
+        });
+        let names = [(model, Sense::Own)].into_iter().chain(others);
+        names.map(move |(name, sense)| ((model, name), Traits::of(sense, offer)))
+    }
+}
+
+impl Traits {
+    pub(super) fn of(sense: Sense, offer: Option<&Offer>) -> Self {
+        Self {
+            sense,
+            window: offer.and_then(|it| it.window),
+            share: offer.and_then(Offer::share).map(|(version, percent)| (version.into(), percent)),
+            only_tenant: offer.and_then(|it| it.only_tenant.clone()),
+        }
+    }
+}
+
+/// A model's name, and one by which clients ask for it.
+type Key<'a> = (&'a str, &'a str);
+
+/// What the linked workers offer, each with the best placed of those that do.
+type Claims<'a> = BTreeMap<Key<'a>, BTreeMap<Traits, (Reach, &'a Worker)>>;
+
+/// Of two that are as easily reached, every router takes the same.
+fn keep_best<'a>(best: &mut (Reach, &'a Worker), other: (Reach, &'a Worker)) {
+    *best = min_by_key(*best, other, |&(reach, worker)| (Reverse(reach), &worker.name));
+}
+
+/// A change for the ledger.
+pub struct Relisting {
+    pub model: String,
+    pub name: Arc<str>,
+    pub listing: Listing,
+}
+
+#[derive(Default)]
+pub struct Census {
+    workers: HashMap<Slot, Worker>,
+    /// Each as it was before it closed or changed its offer, since the last review.
+    gone: Vec<(Worker, Presence)>,
+    /// The models of which a worker has ever been linked.
+    met: BTreeSet<String>,
+    /// Since when each sighting has had no open worker at this router.
+    missed: HashMap<(String, String, Traits), Time>,
+}
+
+impl Census {
+    pub const TICK: Duration = Duration::from_millis(100);
+
+    pub fn join(&mut self, slot: Slot, name: Arc<str>, spec: Arc<ModelSpec>) {
+        self.met.insert(spec.name.clone());
+        let (report, is_leaving, silent_ticks, open_ticks) = Default::default();
+        let worker = Worker { name, spec, report, is_leaving, silent_ticks, open_ticks };
+        self.workers.insert(slot, worker);
+    }
+
+    pub fn report(&mut self, slot: Slot, report: Report) {
+        self.change(slot, |worker| worker.report = report);
+    }
+
+    /// The worker has said that it is stopping.
+    pub fn note_leaving(&mut self, slot: Slot) {
+        self.change(slot, |worker| worker.is_leaving = true);
+    }
+
+    pub fn leave(&mut self, slot: Slot) {
+        self.change(slot, |worker| worker.report.is_up = false);
+        self.workers.remove(&slot);
+    }
+
+    /// Call it every [`TICK`](Self::TICK). It says whether anything has changed.
+    pub fn tick(&mut self, has_lease: impl Fn(Slot) -> bool) -> bool {
+        let mut has_changed = false;
+        for (&slot, worker) in &mut self.workers {
+            let before = worker.reach();
+            let silent_ticks = worker.silent_ticks.saturating_add(1);
+            worker.silent_ticks = if has_lease(slot) { 0 } else { silent_ticks };
+            let is_open = worker.reach() > Reach::Closed;
+            worker.open_ticks = if is_open { worker.open_ticks.saturating_add(1) } else { 0 };
+            has_changed |= worker.reach() != before;
+            if before > Reach::Closed && !is_open {
+                self.gone.push((worker.clone(), Presence::Lost));
+            }
+        }
+        has_changed
+    }
+
+    fn change(&mut self, slot: Slot, change: impl FnOnce(&mut Worker)) {
+        let Some(worker) = self.workers.get_mut(&slot) else { return };
+        let before = worker.clone();
+        change(worker);
+        let was_open = before.reach() > Reach::Closed;
+        if worker.reach() == Reach::Closed {
+            worker.open_ticks = 0;
+            if was_open || worker.is_stopping() && !before.is_stopping() {
+                let presence = if worker.is_stopping() { Presence::Left } else { Presence::Lost };
+                self.gone.push((before, presence));
+            }
+        } else if was_open {
+            self.gone.push((before, Presence::Left));
+        }
+    }
+
+    /// Until a name is defined its workers count as closed. Then only those that fit it count.
+    fn claims(&self, ledger: &Ledger) -> Claims<'_> {
+        let mut alike = HashMap::default();
+        for worker in self.workers.values() {
+            let reach = match ledger.definition(&worker.spec.name) {
+                Some(it) if it == worker.spec.definition() => worker.reach(),
+                Some(_) => continue,
+                None => Reach::Closed,
+            };
+            let kind = alike.entry((&worker.spec.name, &worker.report.offer, reach));
+            keep_best(kind.or_insert((reach, worker)), (reach, worker));
+        }
+        let mut claims = Claims::new();
+        for (reach, worker) in alike.into_values() {
+            for (key, mut traits) in worker.offers() {
+                // An engine that is down has not shown whom it serves.
+                traits.only_tenant.take_if(|_| reach == Reach::Closed && !worker.report.is_up);
+                let best = claims.entry(key).or_default().entry(traits).or_insert((reach, worker));
+                keep_best(best, (reach, worker));
+            }
+        }
+        claims
+    }
+
+    /// The changes that the ledger needs.
+    ///
+    /// A router writes that workers have gone once, when it sees them go, and that they are here
+    /// whenever the ledger says otherwise. So routers that reach different workers soon fall quiet.
+    pub fn review(&mut self, ledger: &Ledger, now: Time) -> Vec<Relisting> {
+        let (gone, mut missed) = (std::mem::take(&mut self.gone), HashMap::default());
+        let departures = gone.iter().flat_map(|(worker, presence)| {
+            worker.offers().map(move |offered| (offered, (worker.name.clone(), *presence)))
+        });
+        let departures: HashMap<_, _> = departures.collect();
+        let is_open = |it: &&Worker| it.reach() > Reach::Closed && ledger.serves(&it.spec);
+        let open: HashSet<_> = self.workers.values().filter(is_open).map(|it| &it.name).collect();
+        let (mut claims, unlisted) = (self.claims(ledger), Listing::default());
+        claims.values_mut().for_each(|it| it.retain(|_, (reach, _)| *reach > Reach::Closed));
+
+        let mut listings: BTreeMap<_, _> = ledger.listings().collect();
+        let mut last_places = HashMap::<&str, u32>::default();
+        for (&(_, name), listing) in listings.iter().filter(|(_, it)| !it.sightings.is_empty()) {
+            let last = last_places.entry(name).or_default();
+            *last = listing.place.max(*last);
+        }
+        for &key in claims.keys() {
+            if listings.len() < MAX_LISTINGS {
+                listings.entry(key).or_insert(&unlisted);
+            }
+        }
+
+        let mut changes = Vec::new();
+        for (key @ (model, name), old) in listings {
+            let mut claimed = claims.remove(&key).unwrap_or_default();
+            let mut sightings = BTreeSet::new();
+            for mut it in old.sightings.iter().cloned() {
+                if claimed.contains_key(&it.traits) {
+                    if it.presence == Presence::Here {
+                        claimed.remove(&it.traits);
+                        sightings.insert(it);
+                    }
+                    continue;
+                }
+                if let Some((worker, presence)) = departures.get(&(key, it.traits.clone()))
+                    && *presence > it.presence
+                {
+                    (it.worker, it.presence) = (worker.clone(), *presence);
+                }
+                let id = (model.to_owned(), name.to_owned(), it.traits.clone());
+                let since = self.missed.get(&id).copied().unwrap_or(now);
+                let has_left = it.presence == Presence::Left;
+                let patience = if has_left { LEFT_PATIENCE } else { LOST_PATIENCE };
+                // A worker that is back without them has given them up.
+                if now - since < patience && !open.contains(&it.worker) {
+                    missed.insert(id, since);
+                    sightings.insert(it);
+                }
+            }
+            sightings.extend(claimed.into_iter().map(|(traits, (_, worker))| Sighting {
+                traits,
+                presence: Presence::Here,
+                worker: worker.name.clone(),
+            }));
+            if sightings != old.sightings {
+                let next_place = || last_places.get(name).map_or(0, |last| last + 1);
+                let place = if old.sightings.is_empty() { next_place() } else { old.place };
+                let listing = Listing { edition: old.edition + 1, place, sightings };
+                changes.push(Relisting { model: model.into(), name: name.into(), listing });
+            }
+        }
+        self.missed = missed;
+        changes
+    }
+
+    pub fn names(&self, ledger: &Ledger) -> Names {
+        let (mut claims, mut listings) = (self.claims(ledger), BTreeMap::new());
+        // A worker's own spec has the cluster's block keys.
+        let mut specs = HashMap::from_iter(ledger.specs().map(|it| (it.name.clone(), it.into())));
+        for (_, worker) in claims.values().flat_map(BTreeMap::values) {
+            if let Some(spec) = specs.get_mut(&worker.spec.name) {
+                *spec = Arc::clone(&worker.spec);
+            } else {
+                specs.insert(worker.spec.name.clone(), worker.spec.clone());
+            }
+        }
+        let own_names = specs.keys().map(|name| (&**name, &**name));
+        listings.extend(own_names.chain(claims.keys().copied()).map(|key| (key, None)));
+        listings.extend(ledger.listings().map(|(key, listing)| (key, Some(listing))));
+
+        let served = listings.into_iter().map(|(key @ (model, name), listing)| {
+            let listing = listing.filter(|it| !it.sightings.is_empty());
+            let claimed = claims.remove(&key).unwrap_or_default();
+            let served = self.served(name, specs[model].clone(), listing, claimed);
+            let (place, is_own) = (listing.map_or(u32::MAX, |it| it.place), model == name);
+            let right = (served.standing == Standing::Withdrawn, !is_own, place, model);
+            (Reverse(right), served)
+        });
+        Names::new(
+            BTreeMap::from_iter(served.map(|(right, it)| ((right, it.name.clone()), it)))
+                .into_values(),
+        )
+    }
+
+    fn served(
+        &self,
+        name: &str,
+        model: Arc<ModelSpec>,
+        listing: Option<&Listing>,
+        claimed: BTreeMap<Traits, (Reach, &Worker)>,
+    ) -> Served {
+        let is_own = name == model.name;
+        // A model that has been redefined as a stand-in must not answer for its engines' adapters.
+        let listing = listing.filter(|_| is_own || model.is_engine());
+        let sightings = || listing.into_iter().flat_map(|it| &it.sightings);
+        let standing = |it: &Sighting| match it.presence {
+            Presence::Here if self.met.contains(&model.name) => Standing::Present,
+            Presence::Lost => Standing::Lost,
+            Presence::Here | Presence::Left => Standing::Away,
+        };
+        let standing = match claimed.is_empty() {
+            true => sightings().map(standing).max().unwrap_or(Standing::Withdrawn),
+            false => Standing::Present,
+        };
+        let mut workers =
+            BTreeMap::from_iter(sightings().map(|it| (it.traits.clone(), Reach::Closed)));
+        workers.extend(claimed.into_iter().map(|(traits, (reach, _))| (traits, reach)));
+        let first = workers.keys().next().map_or(Sense::Adapter, |it| it.sense);
+        let sense = if is_own { Sense::Own } else { first };
+        let workers = workers.into_iter().filter(|(it, _)| it.sense == sense).collect();
+        Served { name: name.into(), model, sense, standing, workers }
+    }
+}

@@ -1,0 +1,121 @@
+//! What each name that clients may ask for stands for, and which engines may answer a request.
+//!
+//! A [`Census`] keeps the ledger's listings in step with a router's workers, and makes [`Names`]
+//! from both. A request is resolved against one of those, once.
+
+mod census;
+mod needs;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+pub use self::census::{Census, Relisting, Report};
+pub use self::needs::{Needs, Wish};
+use crate::Tenant;
+use crate::ledger::{Sense, Traits};
+use crate::model::ModelSpec;
+
+/// Every name that the cluster has ever served, at one moment.
+#[derive(Debug, Default)]
+pub struct Names {
+    served: BTreeMap<Arc<str>, Arc<Served>>,
+    /// Under their own names.
+    models: Vec<Arc<Served>>,
+}
+
+#[derive(Debug)]
+pub struct Served {
+    pub name: Arc<str>,
+    pub model: Arc<ModelSpec>,
+    pub sense: Sense,
+    pub standing: Standing,
+    workers: Vec<(Traits, Reach)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Standing {
+    /// Its engines have unlisted it, or have been gone for long.
+    Withdrawn,
+    /// Its workers were stopped on purpose, or while no router was running. They may be back soon.
+    Away,
+    Lost,
+    /// A worker offers it to this router, or did and still does to others.
+    Present,
+}
+
+/// How the best of some workers can be reached from this router.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Reach {
+    Closed,
+    /// It has only just begun to take requests, so others may be about to.
+    Opening,
+    Open,
+}
+
+impl Names {
+    /// Models that have no other names, and whose workers are all alike.
+    pub fn of(models: impl IntoIterator<Item = ModelSpec>) -> Self {
+        Self::new(models.into_iter().map(|model| Served {
+            name: model.name.as_str().into(),
+            model: model.into(),
+            sense: Sense::Own,
+            standing: Standing::Present,
+            workers: vec![(Traits::of(Sense::Own, None), Reach::Open)],
+        }))
+    }
+
+    /// Of two with one name, the later counts.
+    fn new(served: impl Iterator<Item = Served>) -> Self {
+        let mut names = Self::default();
+        served.for_each(|it| _ = names.served.insert(it.name.clone(), it.into()));
+        names.models.extend(names.served.values().filter(|it| it.sense == Sense::Own).cloned());
+        names
+    }
+
+    pub fn get(&self, name: &str) -> Option<&Arc<Served>> {
+        self.served.get(name)
+    }
+
+    /// The names that clients are told of: each model's own, and then its others.
+    pub fn listed(&self) -> Vec<&Served> {
+        let mut listed = Vec::from_iter(self.served.values().map(|it| &**it));
+        listed.retain(|it| it.standing > Standing::Away);
+        listed.sort_by_key(|it| (&it.model.name, it.sense != Sense::Own, it.sense != Sense::Alias));
+        listed
+    }
+
+    /// The models whose standing is at least this.
+    pub fn models(&self, least: Standing) -> impl Iterator<Item = &Arc<Served>> {
+        self.models.iter().filter(move |it| it.standing >= least)
+    }
+
+    /// The model that need not be named, because the cluster has no other.
+    pub fn only_model(&self) -> Option<&Arc<Served>> {
+        let mut models = self.models(Standing::Lost);
+        models.next().filter(|_| models.next().is_none())
+    }
+
+    /// Whether any worker takes requests.
+    pub fn has_workers(&self) -> bool {
+        self.models.iter().flat_map(|it| &it.workers).any(|(_, reach)| *reach > Reach::Closed)
+    }
+}
+
+impl Served {
+    /// The largest, if any engine says.
+    pub fn window(&self) -> Option<u32> {
+        self.workers.iter().filter_map(|(traits, _)| traits.window).max()
+    }
+
+    /// Whether it has engines, and each is reserved for another tenant.
+    pub fn bars(&self, tenant: &Tenant) -> bool {
+        !self.workers.is_empty() && self.workers_for(tenant).next().is_none()
+    }
+
+    fn workers_for(&self, tenant: &Tenant) -> impl Iterator<Item = &(Traits, Reach)> + Clone {
+        let serves = |it: &Traits| it.only_tenant.as_ref().is_none_or(|it| it == tenant.as_str());
+        self.workers.iter().filter(move |(traits, _)| serves(traits))
+    }
+}

@@ -1,0 +1,271 @@
+use std::time::Duration;
+
+use super::*;
+use crate::Time;
+use crate::engine::Offer;
+use crate::index::Slot;
+use crate::ledger::Ledger;
+use crate::wire::Load;
+
+const HOUR: Duration = Duration::from_secs(3600);
+
+#[derive(Default)]
+struct Router {
+    census: Census,
+    ledger: Ledger,
+    now: Time,
+    silent: Vec<u32>,
+}
+
+impl Router {
+    fn with(offers: &[Offer]) -> Self {
+        let mut router = Self::default();
+        (0..).zip(offers).for_each(|(number, offer)| router.join(number, "m", offer));
+        router.tick(10);
+        router
+    }
+
+    /// Only the ledger outlasts a restart.
+    fn restarted(&self) -> Self {
+        Self { ledger: self.ledger.clone(), ..Self::default() }
+    }
+
+    fn join(&mut self, number: u32, model: &str, offer: &Offer) {
+        let spec = ModelSpec::engine(model);
+        self.ledger.propose(&spec, Duration::ZERO);
+        self.census.join(Slot(number), format!("w{number}").into(), spec.into());
+        self.report(number, offer);
+    }
+
+    fn report(&mut self, number: u32, offer: &Offer) {
+        let load = Load { offer: Some(offer.clone().into()), ..Load::default() };
+        self.census.report(Slot(number), Report::of(&load));
+    }
+
+    fn stop(&mut self, number: u32) {
+        self.census.note_leaving(Slot(number));
+        self.census.leave(Slot(number));
+    }
+
+    fn tick(&mut self, ticks: u32) {
+        (0..ticks).for_each(|_| _ = self.census.tick(|slot| !self.silent.contains(&slot.0)));
+        self.review();
+    }
+
+    /// Says whether the ledger changed.
+    fn review(&mut self) -> bool {
+        let changes = self.census.review(&self.ledger, self.now);
+        let has_changes = !changes.is_empty();
+        changes.into_iter().for_each(|it| self.ledger.list(&it.model, it.name, it.listing));
+        has_changes
+    }
+
+    fn names(&mut self) -> Names {
+        self.review();
+        self.census.names(&self.ledger)
+    }
+
+    fn get(&mut self, name: &str) -> Arc<Served> {
+        self.names().get(name).unwrap().clone()
+    }
+
+    /// The places in `offers` of the engines that may answer.
+    fn takers(&mut self, name: &str, wish: Wish, offers: &[Offer]) -> Vec<usize> {
+        let needs = self.get(name).needs(wish, &Tenant::new("acme"));
+        (0..offers.len()).filter(|&at| needs.are_met_by(&offers[at])).collect()
+    }
+
+    fn sessions(&mut self, offers: &[Offer]) -> Vec<Vec<usize>> {
+        let wishes = (0..100).map(|session| Wish { session, ..Wish::default() });
+        wishes.map(|wish| self.takers("m", wish, offers)).collect()
+    }
+}
+
+fn window(tokens: u32) -> Offer {
+    Offer { window: Some(tokens), ..Offer::default() }
+}
+
+fn tuned(offer: Offer) -> Offer {
+    Offer { adapters: ["sql".into()].into(), ..offer }
+}
+
+fn version(name: &str, session_percent: Option<u8>) -> Offer {
+    Offer { version: Some(name.into()), session_percent, ..Offer::default() }
+}
+
+fn sized(prompt_tokens: u32, answer_tokens: Option<u32>) -> Wish {
+    Wish { prompt_tokens, answer_tokens, session: 0 }
+}
+
+#[test]
+fn a_name_or_a_long_prompt_goes_only_to_engines_that_can_serve_it() {
+    let offers =
+        [tuned(window(10_000)), Offer { aliases: ["new".into()].into(), ..window(90_000) }];
+    let mut router = Router::with(&offers);
+    for (name, wish, expected) in [
+        ("m", sized(9999, Some(1)), &[0, 1][..]),
+        ("m", sized(10_000, Some(1)), &[1]),
+        ("m", sized(500_000, Some(1)), &[1]),
+        ("m", sized(8000, Some(4000)), &[1]),
+        ("m", sized(9, Some(100_000)), &[1]),
+        ("m", sized(9, None), &[0, 1]),
+        ("m", sized(9000, None), &[1]),
+        ("new", sized(9, Some(1)), &[1]),
+        ("sql", sized(9, Some(1)), &[0]),
+        ("sql", sized(50_000, Some(1)), &[0]),
+    ] {
+        assert_eq!(router.takers(name, wish, &offers), expected, "{name} {wish:?}");
+        let mut namespace = crate::Namespace::new("acme", "");
+        router.get(name).divide(&mut namespace);
+        assert_eq!(namespace.salt.is_empty(), name != "sql");
+    }
+}
+
+#[test]
+fn an_adapter_and_a_window_outlast_their_engine_and_the_router_but_not_for_ever() {
+    let offers = [window(100), tuned(window(900))];
+    for (is_planned, standing) in [(true, Standing::Away), (false, Standing::Lost)] {
+        let mut first = Router::with(&offers);
+        if is_planned {
+            first.stop(1)
+        } else {
+            first.census.leave(Slot(1))
+        }
+        first.review();
+        let mut router = first.restarted();
+        router.join(0, "m", &offers[0]);
+        assert_eq!(router.get("sql").standing, standing);
+        assert_eq!(router.takers("sql", sized(9, None), &offers), [1]);
+        assert_eq!(router.takers("m", sized(500, None), &offers), [1]);
+        assert_eq!(router.takers("m", sized(9, None), &offers), [0, 1]);
+
+        router.now += HOUR;
+        assert_eq!(router.get("sql").standing, Standing::Withdrawn);
+        assert_eq!(router.get("m").window(), Some(100));
+    }
+}
+
+#[test]
+fn what_an_engine_gives_up_is_withdrawn_at_once() {
+    for is_restarted in [false, true] {
+        let mut router = Router::with(&[tuned(window(900)), tuned(window(900))]);
+        router.report(0, &window(100));
+        assert_eq!(router.get("sql").standing, Standing::Present);
+        if is_restarted {
+            router.stop(1);
+            router.review();
+            router.join(1, "m", &window(100));
+        } else {
+            router.report(1, &window(100));
+        }
+        assert_eq!(router.get("sql").standing, Standing::Withdrawn);
+        assert_eq!(router.get("m").window(), Some(100));
+    }
+}
+
+#[test]
+fn routers_that_reach_different_engines_fall_quiet_and_know_of_both() {
+    let offers = [window(100), tuned(window(900))];
+    let [mut cut_off, mut sound] = [Router::with(&offers), Router::with(&offers)];
+    cut_off.census.leave(Slot(1));
+    let mut writes = 0;
+    for _ in 0..10 {
+        writes += usize::from(cut_off.review());
+        sound.ledger.merge(&cut_off.ledger);
+        writes += usize::from(sound.review());
+        cut_off.ledger.merge(&sound.ledger);
+    }
+    assert_eq!((writes, cut_off.get("m").window()), (2, Some(900)));
+    assert_eq!(cut_off.get("sql").standing, Standing::Present);
+}
+
+#[test]
+fn a_name_that_two_models_list_stays_with_the_first() {
+    for (first, second) in [("a", "b"), ("b", "a")] {
+        let mut router = Router::default();
+        for (number, model) in [(0, first), (1, second)] {
+            router.join(number, model, &tuned(Offer::default()));
+            router.review();
+        }
+        let mut router = router.restarted();
+        router.join(1, second, &tuned(Offer::default()));
+        assert_eq!(router.get("sql").model.name, first);
+        router.join(0, first, &Offer::default());
+        assert_eq!(router.get("sql").model.name, second);
+    }
+}
+
+#[test]
+fn a_stand_in_does_not_take_over_an_engines_adapter() {
+    let mut router = Router::with(&[tuned(Offer::default())]);
+    router.ledger.define(&ModelSpec::light("m"), Duration::ZERO);
+    assert_eq!(router.get("sql").standing, Standing::Withdrawn);
+}
+
+#[test]
+fn only_a_planned_departure_leaves_one_model_that_need_not_be_named() {
+    for is_planned in [true, false] {
+        let mut router = Router::with(&[Offer::default()]);
+        router.join(1, "trial", &Offer::default());
+        assert!(router.names().only_model().is_none());
+        if is_planned {
+            router.stop(1)
+        } else {
+            router.census.leave(Slot(1))
+        }
+        assert_eq!(router.names().only_model().is_some(), is_planned);
+    }
+}
+
+#[test]
+fn a_tenant_is_barred_only_if_no_engine_was_ever_seen_for_it() {
+    let reserved = |name: &str| Offer { only_tenant: Some(name.into()), ..Offer::default() };
+    let mut router = Router::with(&[reserved("acme"), reserved("globex")]).restarted();
+    router.join(1, "m", &reserved("globex"));
+    let barred = ["acme", "globex", "other"].map(|it| router.get("m").bars(&Tenant::new(it)));
+    assert_eq!(barred, [false, false, true]);
+}
+
+#[test]
+fn a_version_takes_its_share_of_sessions_and_gives_up_only_those_while_it_is_down() {
+    let offers = [version("v1", None), version("v2", Some(10)), version("v3", Some(20))];
+    let usual = Router::with(&offers).sessions(&offers);
+    let count = |at| usual.iter().filter(|it| **it == [at]).count();
+    assert_eq!([0, 1, 2].map(count), [70, 10, 20]);
+    for down in 0..3 {
+        let mut router = Router::with(&offers);
+        router.silent.push(down as u32);
+        router.tick(1);
+        assert_eq!(router.sessions(&offers), usual);
+        router.tick(5);
+        for (before, now) in usual.iter().zip(router.sessions(&offers)) {
+            assert!(if *before == [down] {
+                now.len() == 1 && now != [down]
+            } else {
+                now == *before
+            });
+        }
+    }
+}
+
+#[test]
+fn the_version_that_links_first_does_not_take_the_others_sessions() {
+    let offers = [version("v1", None), version("v2", Some(10))];
+    let mut router = Router::with(&offers);
+    let usual = router.sessions(&offers);
+    (0..2).for_each(|number| router.census.leave(Slot(number)));
+    router.join(1, "m", &offers[1]);
+    router.tick(5);
+    assert_eq!(router.sessions(&offers), usual);
+    router.tick(5);
+    assert!(router.sessions(&offers).iter().all(|it| *it == [1]));
+}
+
+#[test]
+fn a_session_leaves_its_version_for_an_adapter_or_a_window_that_only_another_has() {
+    let offers = [Offer { window: Some(100), ..version("v2", Some(100)) }, tuned(window(900))];
+    let mut router = Router::with(&offers);
+    assert_eq!(router.takers("m", sized(9, None), &offers), [0]);
+    assert_eq!(router.takers("m", sized(500, None), &offers), [1]);
+    assert_eq!(router.takers("sql", sized(9, None), &offers), [1]);
+}

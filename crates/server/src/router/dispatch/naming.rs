@@ -1,0 +1,70 @@
+//! Keeps the ledger and the router's [`Names`] in step with its workers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use quillpath_core::ledger::Ledger;
+use quillpath_core::names::{Census, Names};
+use quillpath_core::stream::Leases;
+
+use crate::clock;
+use crate::ledger::SharedLedger;
+
+/// Workers that are missing are given up on after a time, though nothing else changes.
+const REVIEW_INTERVAL: Duration = Duration::from_secs(10);
+
+pub struct Naming {
+    ledger: SharedLedger,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    census: Census,
+    /// With the ledger that they were made from. None if the census has changed since.
+    names: Option<(Arc<Ledger>, Arc<Names>)>,
+}
+
+impl Naming {
+    pub fn new(ledger: SharedLedger) -> Self {
+        Self { ledger, state: Mutex::default() }
+    }
+
+    pub fn change(&self, change: impl FnOnce(&mut Census)) {
+        let mut state = self.state.lock();
+        change(&mut state.census);
+        state.names = None;
+    }
+
+    /// They take in every change so far. However many those are, they are made only once.
+    pub fn names(&self) -> Arc<Names> {
+        let State { census, names } = &mut *self.state.lock();
+        let ledger = self.ledger.get();
+        if let Some((_, names)) = names.as_ref().filter(|(old, _)| Arc::ptr_eq(old, &ledger)) {
+            return names.clone();
+        }
+        let changes = census.review(&ledger, clock::now());
+        if !changes.is_empty() {
+            self.ledger.change(|ledger| {
+                changes.into_iter().for_each(|it| ledger.list(&it.model, it.name, it.listing));
+            });
+        }
+        // If the ledger is not the one that was reviewed, the next call reviews it again.
+        names.insert((ledger, census.names(&self.ledger.get()).into())).1.clone()
+    }
+
+    pub async fn keep_watch(&self, leases: &Leases) {
+        let mut reviewed = clock::now();
+        loop {
+            tokio::time::sleep(Census::TICK).await;
+            let (mut state, now) = (self.state.lock(), clock::now());
+            let has_changed = state.census.tick(|slot| leases.is_responsive(slot, now));
+            if has_changed || now - reviewed >= REVIEW_INTERVAL {
+                (state.names, reviewed) = (None, now);
+            }
+            drop(state);
+            self.names();
+        }
+    }
+}

@@ -1,0 +1,161 @@
+"""A request is answered by the model, adapter, version and window that it needs, or not at all."""
+
+import json
+import signal
+
+import pytest
+from clients import prompt_of, quillpath
+from cluster import eventually, request
+from engine import MODEL
+from fleet import ask, live_at, status_of
+
+PROMPT = list(range(1, 40))
+STOPS = pytest.mark.parametrize("how", [signal.SIGTERM, signal.SIGKILL])
+
+
+def gone(router, node):
+    eventually(lambda: node.name not in live_at(router), f"{node.name} to go")
+
+
+def saved(router, text):
+    ledger = router.argv[router.argv.index("--data") + 1] + "/ledger.json"
+
+    def has_it():
+        with open(ledger) as file:
+            return text in file.read()
+
+    eventually(has_it, f"{text} in the ledger")
+
+
+def listed(router):
+    return [card["id"] for card in request(f"{router.url}/v1/models").json()["data"]]
+
+
+@STOPS
+def test_an_adapter_and_a_window_wait_for_their_bridge_even_at_a_restarted_router(nodes, how):
+    router = nodes.router("--model-alias", f"*={MODEL}")
+    small = nodes.engine(window=2048)
+    nodes.bridge(small)
+    large = nodes.bridge(nodes.engine(adapters=["sql"]))
+    nodes.ready()
+
+    def statuses():
+        asked = [(PROMPT, "sql"), (prompt_of(1, 3000), MODEL), (PROMPT, "other")]
+        return [ask(router, prompt, model=name, max_tokens=1).status for prompt, name in asked]
+
+    assert statuses() == [200, 200, 200]
+    large.stop(how)
+    gone(router, large)
+    assert statuses() == [503, 503, 200]
+    router.restart()
+    assert statuses() == [503, 503, 200]
+    assert {(it["model"], len(it["prompt"])) for it in small.seen} == {(MODEL, len(PROMPT))}
+    large.start()
+    eventually(lambda: statuses() == [200, 200, 200], "the bridge to return")
+
+
+def test_an_adapter_that_is_unloaded_falls_only_to_an_alias_that_spells_it_out(nodes):
+    router = nodes.router("--model-alias", f"*={MODEL}", "--model-alias", f"old={MODEL}")
+    engine = nodes.engine(adapters=["sql", "old"])
+    nodes.bridge(engine)
+    nodes.ready()
+    assert ask(router, PROMPT, model="old").status == 200 and engine.seen[-1]["model"] == "old"
+    engine.adapters = []
+    eventually(lambda: "sql" not in listed(router), "the adapter to go")
+    assert [ask(router, PROMPT, model=name).status for name in ["sql", "old"]] == [404, 200]
+    assert engine.seen[-1]["model"] == MODEL
+
+
+def test_every_adapter_is_offered_however_many(nodes):
+    router = nodes.router("--model-alias", f"*={MODEL}")
+    engine = nodes.engine(adapters=[f"tuned-{number:04}" for number in range(2000)])
+    nodes.bridge(engine)
+    nodes.ready()
+    assert ask(router, PROMPT, model="tuned-1999").status == 200
+    assert engine.seen[-1]["model"] == "tuned-1999"
+
+
+def test_sglang_is_asked_for_the_adapter_that_its_bridge_offers_as_the_model(nodes):
+    router, engine = nodes.router(), nodes.engine(owner="sglang", adapters=["sql"])
+    bridge = nodes.bridge(engine, "--model", "sql")
+    nodes.ready()
+    assert ask(router, PROMPT, model="sql").status == 200
+    assert engine.seen[-1]["model"] == f"{MODEL}:sql"
+    engine.adapters = []
+    gone(router, bridge)
+    assert ask(router, PROMPT, model="sql").status == 503
+
+
+def test_llama_cpps_other_models_are_not_aliases_of_its_first(nodes):
+    cards = [{"id": name, "owned_by": "llamacpp"} for name in ["first", "second"]]
+    router, engine = nodes.router(), nodes.engine(owner="llamacpp", cards=lambda: cards)
+    nodes.bridge(engine)
+    nodes.ready()
+    assert listed(router) == ["first"]
+    second = nodes.bridge(engine, "--model", "second")
+    nodes.ready()
+    assert ask(router, PROMPT, model="second").worker == second.name
+
+
+def test_an_answer_goes_where_it_has_room_though_a_small_engine_holds_its_prompt(nodes):
+    router, small = nodes.router(), nodes.bridge(nodes.engine(window=4096, token_time=0))
+    nodes.ready()
+    prompt = prompt_of(1, 4000)
+    assert ask(router, prompt, max_tokens=1).worker == small.name
+    eventually(lambda: router.holders("default", prompt), "credit")
+    large = nodes.bridge(nodes.engine(token_time=0))
+    nodes.ready()
+    assert ask(router, prompt, max_tokens=96).worker == small.name
+    assert ask(router, prompt, max_tokens=97).worker == large.name
+
+
+def test_a_silent_versions_sessions_go_to_the_other(nodes):
+    router = nodes.router()
+    old = nodes.bridge(nodes.engine(), "--weights-version", "old")
+    new = nodes.bridge(nodes.engine(), "--weights-version", "new", "--session-percent", 100)
+    nodes.ready()
+    assert ask(router, PROMPT).worker == new.name
+    with new.paused():
+        gone(router, new)
+        assert ask(router, PROMPT).worker == old.name
+
+
+def test_a_router_whose_engines_are_all_dead_is_not_healthy(nodes):
+    router, engine = nodes.router(), nodes.engine()
+    bridge = nodes.bridge(engine)
+    nodes.ready()
+    assert status_of(f"{router.url}/health") == 200
+    engine.stop()
+    gone(router, bridge)
+    assert status_of(f"{router.url}/health") == 503
+
+
+@STOPS
+def test_a_model_without_workers_is_an_outage_unless_they_were_stopped(nodes, how):
+    router = nodes.router()
+    nodes.worker()
+    other = nodes.worker("--model", "other")
+    nodes.ready()
+    assert ask(router, PROMPT).status == 400
+    other.stop(how)
+    gone(router, other)
+    is_lost = how == signal.SIGKILL
+    assert ask(router, PROMPT).status == (400 if is_lost else 200)
+    saved(router, '"Lost"' if is_lost else '"Left"')
+    router.restart()
+    nodes.ready()
+    assert quillpath("status", "--admin", router.admin).returncode == is_lost
+    assert ask(router, PROMPT).status == (400 if is_lost else 200)
+    assert listed(router) == (["other", "stand-in"] if is_lost else ["stand-in"])
+    assert ask(router, PROMPT, model="other").status == 503
+
+
+def test_workers_and_stores_explain_the_model_that_is_asked_about(nodes):
+    router, usual, store = nodes.router(), nodes.worker(), nodes.store()
+    nodes.worker("--model", "other", "--profile", "full")
+    nodes.ready()
+    prompt = prompt_of(1, 2048)
+    assert ask(router, prompt, model="other").status == 200
+    eventually(lambda: store.holders("default", prompt, model="other"), "the store to say", 10)
+    assert json.loads(ask(router, prompt, model="stand-in").body)["model"] == "stand-in"
+    assert usual.holders("default", prompt) and not usual.holders("default", prompt, model="other")
