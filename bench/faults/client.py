@@ -153,7 +153,9 @@ async def main() -> None:
     await asyncio.get_running_loop().connect_read_pipe(lambda: protocol, sys.stdin)
     settings = json.loads(await lines.readline())
     client = Client(Recorder(Path(settings["folder"])), settings)
+    # By default the collector searches thousands of open requests again and again in a flood.
     gc.freeze()
+    gc.set_threshold(200_000)
     async with asyncio.TaskGroup() as requests:
         async for line in lines:
             requests.create_task(client.send(json.loads(line)))

@@ -36,7 +36,12 @@ class Spelling:
     """Writes segments in one form, given each of 256 words and each frame in that form."""
 
     def __init__(self, words: Sequence[bytes], frames: Mapping[str, bytes], setup: Row) -> None:
-        self.words, self.frames = words, frames
+        # Joining a prompt word by word is too slow for a flood. So all words are padded to one
+        # width, and each column of their letters is a table for `bytes.translate`.
+        self.filler = bytes([min(set(range(256)).difference(*words))])
+        padded = [word.ljust(max(map(len, words)), self.filler) for word in words]
+        self.columns = [bytes(column) for column in zip(*padded, strict=True)]
+        self.frames = frames
         self.sizes = {name: len(ids) for name, ids in setup["frames"].items()}
 
     @classmethod
@@ -57,8 +62,12 @@ class Spelling:
         head, _, rest = segment[0].rpartition("<")
         name, _, tail = rest.partition(">")
         count = segment[1] - self.sizes.get(head, 0) - self.sizes.get(tail, 0)
-        words = map(self.words.__getitem__, hashlib.shake_128(name.encode()).digest(count))
-        return self.frames.get(head, b"") + b"".join(words) + self.frames.get(tail, b"")
+        choices, width = hashlib.shake_128(name.encode()).digest(count), len(self.columns)
+        padded = bytearray(count * width)
+        for place, column in enumerate(self.columns):
+            padded[place::width] = choices.translate(column)
+        words = padded.translate(None, self.filler)
+        return self.frames.get(head, b"") + words + self.frames.get(tail, b"")
 
 
 async def vocabulary(url: str, key: str) -> Row:

@@ -11,6 +11,7 @@ import sys
 import time
 from collections import Counter
 from collections.abc import Sequence
+from functools import partial
 from pathlib import Path
 
 from prompts import FRAMED_TOKENS, Segment
@@ -128,7 +129,8 @@ class Traffic:
 
     async def run(self, settings: Row, processes: int, stop: asyncio.Event) -> None:
         program, pipe = str(Path(__file__).with_name("client.py")), asyncio.subprocess.PIPE
-        start = asyncio.create_subprocess_exec
+        # Linux divides busy cores between sessions. Each node has one, and so must each client.
+        start = partial(asyncio.create_subprocess_exec, start_new_session=True)
         children = [await start(sys.executable, program, stdin=pipe) for _ in range(processes)]
         pipes = [child.stdin for child in children if child.stdin]
         for client in pipes:

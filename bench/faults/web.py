@@ -40,7 +40,13 @@ class Response:
         return b"".join([chunk async for chunk in self.chunks()])
 
 
-_trust = functools.cache(ssl.create_default_context)
+@functools.cache
+def _trust() -> ssl.SSLContext:
+    context = ssl.create_default_context()
+    # A flood opens hundreds of connections at once, and with its default curve OpenSSL 3.0 can
+    # take five times as long over each. The router still makes a full handshake.
+    context.set_ecdh_curve("prime256v1")
+    return context
 
 
 async def _connect(url: SplitResult) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
