@@ -163,7 +163,7 @@ early refusals stopped after about 9 s, and the rest came at the deadline. With 
 - `long-prompts` stops the run with an exception if its prompt is refused, since it then has no worker to kill. A record that ends so lacks its open requests, and raises false alarms about tenants.
 - The check of tenants does not excuse a request that finds its own first try unless its router counted a lost attempt. Once in 440,115 bridged requests it had not.
 - The short run's flood is too much for two slow cores. I suspected the newest changes, so a build from before them ran `--quick --only overload` on the same six machines. It failed on all six, and 0bad6c5 on five, with much the same CPU in each role.
-  In the flood the one client took 0.7 of a core, the routers and the workers 0.4 each, and the rest of the harness 0.15. A cheaper client would cure that without changing the load.
+  In the flood the one client took 0.7 of a core, the routers and the workers 0.4 each, and the rest of the harness 0.15. [A cheaper client](bugs/short_fault_run_falls_behind.md) has since cured that without changing the load.
 
 The three forms of the check of recovery were compared on the three congested records. They differed in one of 39 figures: with no cut at all, starved routers once took 12 s and not 0, because of the burst that followed.
 
@@ -250,8 +250,7 @@ The rule is that a wrong check is replaced by one as strict, which someone who d
 | f2c50bd: `seats_are_kept_free_only_while_a_quiet_tenant_is_about` became `..._while_the_engine_is_shared` | **Looser.** The product's rule changed on purpose, from about a minute to an hour. But the test's jump of an hour also makes the bridge forget the limit that it had learnt, so all seats fill for a while in any case. A bridge that never gave the reserve back passed it | A second test has an engine that tells its seats. The reserve must hold at 59 minutes 50 seconds and be gone 20 s later, and that bridge fails it |
 | 7a80a28: `a_heavy_tenant_shows_however_late_and_rare_among_any_number` idles for 58 samples and not 60 | Two samples looser, and as strict as the rule allows. With the test's own two, the tenant must now show in the 60th sample, the last of the documented minute. The 62nd had passed only because a decaying average never ends. A new test fixes both edges of the window | Kept |
 
-The check of recovery is still looser than before 4543e21, and has to be unless shortages are further apart. The last 0.5 s of a watch cannot fail for a request that is still waiting, and
-in its last 3 s such a request counts as slow and not as refused.
+Both 4543e21 and 3f65de5 have [since been undone](bugs/checks_loosened_after_failing.md).
 
 ### Checks that were weakened
 

@@ -378,20 +378,10 @@ def test_recovery_lasts_until_the_last_second_that_misses_the_limits(
     assert len(breaches(check_recovery.check, tmp_path, [dip, *rows])) == is_breach
 
 
-@pytest.mark.parametrize(
-    ("sent", "ended", "is_breach"), [(31.8, 36, False), (31.2, 36, True), (31.8, 31.9, True)]
-)
-def test_the_next_shortage_answers_only_for_the_rest_of_a_wait(tmp_path, sent, ended, is_breach):
+@pytest.mark.parametrize(("sent", "ended"), [(25, 34.3), (29.5, 38.8), (31.8, 36), (31.8, 31.9)])
+def test_the_next_shortage_excuses_no_refusal_of_a_recovery(tmp_path, sent, ended):
     dip = fault("dip", "slowed", 18, 20) | {"room": False, "recovery": 12}
     following = fault("dip", "slowed", 32, 40) | {"room": False}
     refused = request_at(sent, ended, status=429, end="refused")
-    assert len(breaches(check_recovery.check, tmp_path, [dip, following, refused])) == is_breach
-
-
-@pytest.mark.parametrize(("sent", "is_breach"), [(25, True), (29.5, False)])
-def test_the_next_shortage_excuses_no_refusal_that_was_already_late(tmp_path, sent, is_breach):
-    dip = fault("dip", "slowed", 18, 20) | {"room": False, "recovery": 12}
-    following = fault("dip", "slowed", 32, 40) | {"room": False}
-    refused = request_at(sent, sent + 9.3, status=429, end="refused")
     rows = [dip, following, refused, *[request_at(sent, sent + 0.1)] * 300]
-    assert len(breaches(check_recovery.check, tmp_path, rows)) == is_breach
+    assert len(breaches(check_recovery.check, tmp_path, rows)) == 1

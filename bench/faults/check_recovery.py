@@ -23,14 +23,9 @@ def check(record: Record, verdict: Verdict) -> None:
         name = fault.name.replace(" ", "_")
         start = fault.start if fault.room else fault.end
         seconds: dict[int, list[float]] = defaultdict(list)
-        shortages = (f.start for f in record.faults if not f.room and f.start > start)
-        until = min(shortages, default=math.inf)
-        for due, wait, settled in waits:
+        for due, wait in waits:
             if start <= due < start + fault.recovery:
-                # The next shortage answers for the rest of a wait that lasts into it, unless that
-                # was already too long. Refusals at the deadline would otherwise never count.
-                is_cut = settled >= until and until - due <= max(EXTRA_WAIT_LIMITS.values())
-                seconds[int(due - start)].append(min(wait, until - due) if is_cut else wait)
+                seconds[int(due - start)].append(wait)
         bad = [second for second in sorted(seconds) if not keeps_limits(seconds[second])]
         recovery = bad[-1] + 1 if bad else 0
         verdict.worst(f"recovery_{name}_s", recovery)
@@ -42,9 +37,9 @@ def check(record: Record, verdict: Verdict) -> None:
             check_shortage(record, fault, name, verdict)
 
 
-def extra_waits(record: Record) -> list[tuple[float, float, float]]:
-    """When each request was due, its wait less its never-seen tokens' compute, and when that ended.
-    The wait is endless unless its first attempt was accepted."""
+def extra_waits(record: Record) -> list[tuple[float, float]]:
+    """When each request was due, and its wait less its never-seen tokens' compute. That is endless
+    unless its first attempt was accepted."""
     seen, waits = set[tuple[str, str, str]](), []
     for request in (request for request in record.requests if "invalid" not in request):
         keys = {(request["tenant"], request["salt"], id): n for id, n in request["segments"]}
@@ -57,7 +52,7 @@ def extra_waits(record: Record) -> list[tuple[float, float, float]]:
         if attempt.get("status") == 200:
             own += 0 if request["stream"] else decoding(record, request, attempt)
             wait = attempt["head"] - request["due"] - own
-        waits.append((request["due"], wait, attempt.get("head", attempt["ended"])))
+        waits.append((request["due"], wait))
     return waits
 
 

@@ -121,7 +121,11 @@ def running(
 def metric(node: Program, name: str) -> float:
     """The sum of a node's series that begin with `name`."""
     text = request(node.ready.removesuffix("ready") + "metrics").text
-    return sum(map(float, re.findall(rf"^quillpath_{re.escape(name)}\S* (\S+)$", text, re.M)))
+    return total(text, f"quillpath_{name}")
+
+
+def total(metrics: str, start: str) -> float:
+    return sum(map(float, re.findall(rf"^{re.escape(start)}\S* (\S+)$", metrics, re.M)))
 
 
 def await_plugins(fleet: Fleet) -> None:
@@ -149,6 +153,8 @@ class Answer:
     odds: list[dict[str, float]] = field(default_factory=list)
     first_s: float = 0
     longest_wait_s: float = 0
+    # Whether its engine is known to have had no other request meanwhile.
+    was_alone: bool = False
 
 
 def ask(url: str, model: str, prompt: list[int], tenant: str = "acme", **fields: Any) -> Answer:

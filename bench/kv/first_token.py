@@ -12,15 +12,13 @@ from statistics import median
 from typing import Any
 
 import engines
-from cluster import eventually
+from cluster import eventually, request
 from engines import Answer, ask, await_saves, holders, token_ids
 
 TOKENS, LOADED, ANSWER_TOKENS = 4000, 3968, 32
 # Each way of loading, and the source that the response must name.
 LOADS = {"a peer": "peer", "the store, another engine's": "store", "the store, restarted": "store"}
-# A bridge sends prompts of its own, and one that shares a step changes how the other's numbers are
-# rounded. Not even two local hits would then be sure to agree.
-UNBATCHED = "--max-num-seqs=1"
+TRIES_TO_BE_ALONE = 20
 
 
 def difference(hit: Answer, answer: Answer) -> str | None:
@@ -33,28 +31,60 @@ def difference(hit: Answer, answer: Answer) -> str | None:
     return None if answer.text == hit.text else f"the text is {answer.text!r} for {hit.text!r}"
 
 
+def fault_of_load(hit: Answer, load: Answer, hit_on_loaded: Answer) -> str | None:
+    """A prompt of the bridge's own that shares a step changes how the other's numbers are rounded,
+    so such a load can only be close. The blocks that it left must give the exact answer anyway."""
+    if load.was_alone and (found := difference(hit, load)):
+        return found
+    if not load.odds or engines.drift(hit, load) > engines.MOST_DRIFT:
+        return f"in a shared step it began with {load.odds[:1]} for {hit.odds[:1]}"
+    return difference(hit, hit_on_loaded)
+
+
+def requests_finished(engine: str) -> int:
+    """Waits until the engine is idle."""
+
+    def if_idle() -> list[float] | None:
+        text = request(f"{engine}/metrics").text
+        names = ["request_success_total", "num_requests_running", "num_requests_waiting"]
+        finished, *unfinished = (engines.total(text, f"vllm:{name}{{") for name in names)
+        return None if any(unfinished) else [finished]
+
+    return round(eventually(if_idle, "the engine to be idle")[0])
+
+
 def measure(quick: bool, ranks: int = 1) -> dict[str, Any]:
     trials = 3 if quick else 7
     times: dict[str, list[float]] = defaultdict(list)
-    wrong = missed = 0
-    commands = engines.commands((3 * trials + 3) * TOKENS, engines.PLUGIN, UNBATCHED, ranks=ranks)
+    wrong = missed = shared = 0
+    commands = engines.commands((3 * trials + 3) * TOKENS, engines.PLUGIN, ranks=ranks)
     with engines.running(commands, 1, engines.model_folder(), max_wait_s=60) as fleet:
 
         def timed(route: str, engine: str, prompt: list[int]) -> Answer:
+            direct = fleet.direct[list(fleet.engines).index(engine)]
+            before = requests_finished(direct)
             answer = ask(fleet.url, engine, prompt, max_tokens=ANSWER_TOKENS)
             if answer.ending != "whole":
                 raise RuntimeError(f"{route}: the answer ended as {answer.ending}")
+            answer.was_alone = requests_finished(direct) == before + 1
             times[route].append(answer.first_s)
             await_saves(fleet, prompt)
             return answer
 
+        def lone_hit(engine: str, prompt: list[int]) -> Answer:
+            for _ in range(TRIES_TO_BE_ALONE):
+                if (answer := timed("a local hit", engine, prompt)).was_alone:
+                    return answer
+            raise RuntimeError(f"{engine} had other requests at every try")
+
         def load(route: str, engine: str) -> None:
-            nonlocal wrong, missed
+            nonlocal wrong, missed, shared
             for prompt, hit in hits[route]:
                 answer = timed(route, engine, prompt)
                 is_loaded = answer.sources[LOADS[route]] == answer.cached == LOADED
                 missed += not is_loaded
-                if is_loaded and (found := difference(hit, answer)):
+                shared += not answer.was_alone
+                if is_loaded and (found := fault_of_load(hit, answer, lone_hit(engine, prompt))):
                     wrong += 1
                     print(f"A load from {route} was wrong: {found}")
 
@@ -63,7 +93,7 @@ def measure(quick: bool, ranks: int = 1) -> dict[str, Any]:
         for route in [*LOADS] * trials:
             prompt = token_ids(TOKENS)
             timed("a recompute", "engine-0", prompt)
-            hits[route].append((prompt, timed("a local hit", "engine-0", prompt)))
+            hits[route].append((prompt, lone_hit("engine-0", prompt)))
         load("a peer", "engine-1")
         fleet.engines["engine-0"].kill()
         eventually(lambda: "engine-0" not in holders(fleet, prompt), "its credit to end")
@@ -79,10 +109,12 @@ def measure(quick: bool, ranks: int = 1) -> dict[str, Any]:
         cells = "".join(f"{1000 * of(seconds):6.0f}ms" for of in (median, min, max))
         print(f"{route:<30}{cells}{recompute / median(seconds):7.1f}x")
     print(f"Of {3 * trials} loads, {wrong} were wrong and {missed} came from another source.")
+    print(f"{shared} may have shared a step with another request.")
     return {
         "first_token_ratio": round(min(recompute / median(times[it]) for it in LOADS), 2),
         "first_token_s": {route: round(median(it), 3) for route, it in times.items()},
         "missed_loads": missed,
+        "shared_loads": shared,
         "wrong": wrong,
     }
 
