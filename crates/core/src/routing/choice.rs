@@ -303,7 +303,7 @@ impl Choice<'_> {
             // Workers tend to fail together.
             let has_failed = search.failed.contains(&slot)
                 || !search.failed.is_empty() && !query.leases.is_fresh(slot, query.now);
-            let is_suspect = has_failed || query.now < endpoint.suspect_until;
+            let is_suspect = has_failed || load.stalled || query.now < endpoint.suspect_until;
             Some(Candidate::new(slot, held, &demand(load), load, is_suspect))
         })
     }

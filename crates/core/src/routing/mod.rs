@@ -23,8 +23,8 @@ use parking_lot::Mutex;
 
 pub use choice::{Obstacle, Search};
 pub use request::{
-    Action, AttemptError, DEADLINE, Demands, Head, Input, PROMISED_WAIT, Refusal, Request, Step,
-    Surroundings,
+    Action, AttemptError, DEADLINE, Demands, Head, Input, PROMISED_WAIT, Refusal, Request, Spare,
+    Step, Surroundings,
 };
 pub use score::Candidate;
 pub use stalls::Stalls;
@@ -185,6 +185,38 @@ impl Pool {
                 Some(std::mem::replace(&mut endpoint.load, load))
             });
         }
+    }
+
+    /// Takes the load with which a worker handed a job back. It came by another link than the
+    /// worker's reports, and may be far older than the last, so it can only say how busy that is.
+    pub fn handed_back(&self, now: Time, slot: Slot, load: Load) {
+        if load.is_plausible() {
+            self.door.observe(now, &load);
+            self.endpoints.write(slot, |endpoint| {
+                let mut old = std::mem::replace(&mut endpoint.load, load);
+                let new = &mut endpoint.load;
+                endpoint.unacknowledged.iter().for_each(|job| {
+                    if new.in_flight.iter().all(|it| it.rank != job.prefix.rank) {
+                        new.add(&job.demand);
+                    }
+                });
+                std::mem::swap(&mut new.in_flight, &mut old.in_flight);
+                std::mem::swap(&mut new.next_blocks, &mut old.next_blocks);
+                std::mem::swap(&mut new.offer, &mut old.offer);
+                new.down |= old.down;
+                new.stalled |= old.stalled;
+                new.draining |= old.draining;
+                Some(old)
+            });
+        }
+    }
+
+    /// These workers, and the other ranks of their engines.
+    fn ranks_beside(&self, workers: &[Slot]) -> Vec<Slot> {
+        let address = |slot| self.endpoints.read(slot, |it| Some(it.member.address.clone()));
+        let addresses = Vec::from_iter(workers.iter().map(|&slot| address(slot)));
+        let slots = Arc::clone(&self.common.lock().slots);
+        slots.iter().copied().filter(|&slot| addresses.contains(&address(slot))).collect()
     }
 
     /// A worker has answered the ping that was `sent` then, so it has every order before that.

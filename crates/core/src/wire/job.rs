@@ -96,6 +96,10 @@ pub enum Update {
     RelayEnd(Bytes),
     /// The engine answered with an error that is not the client's. The job is over.
     EngineError(EngineResponse),
+    /// The engine turned the job down or aborted it, perhaps only for now. It is over.
+    Declined(EngineResponse),
+    /// The job's engine has taken no step for longer than expected. It may yet go on.
+    Stalled,
     /// The worker cannot finish the job, or its engine failed with it. It is over.
     Failed,
     /// Answers every [`Order::Cancel`], with the prompt tokens that were computed for the job if its
@@ -111,6 +115,7 @@ impl Update {
         match self {
             Self::RelayBody(body)
             | Self::RelayEnd(body)
+            | Self::Declined(EngineResponse { body, .. })
             | Self::EngineError(EngineResponse { body, .. }) => body.len(),
             _ => 0,
         }

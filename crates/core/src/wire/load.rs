@@ -66,6 +66,8 @@ pub struct Load {
     pub draining: bool,
     /// The worker is a bridge whose engine is dead, hung or not yet tried.
     pub down: bool,
+    /// Its engine answers health checks but takes no step. It gets only what no other would take.
+    pub stalled: bool,
     /// The shares of an engine's memory and seats that requests use or wait for. They may pass 1.
     pub engine_use: Option<[f32; 2]>,
     /// What a bridge's engine serves.

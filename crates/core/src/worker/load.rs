@@ -76,6 +76,7 @@ impl<K: Kernel> Worker<K> {
             next_blocks: jobs().filter_map(PrefillJob::next_computed).collect(),
             draining: self.is_draining,
             down: false,
+            stalled: false,
             offer: None,
             engine_use: None,
         }

@@ -184,7 +184,7 @@ impl Requests {
         }
         match (&input, open.attempt) {
             (Input::Update(Update::Refused(load)), Some((_, slot))) => {
-                pool.report(post.now, slot, *load.clone())
+                pool.handed_back(post.now, slot, *load.clone())
             }
             (&Input::Update(Update::Began { sources, .. }), _) => {
                 post.send(client, Message::Began { ask, sources, attempts: open.attempts });

@@ -4,6 +4,7 @@
 //! worker sends, at [`Request::wake_at`], and once it [is called](Request::is_called). Carry out each [`Step`] before the next call. The
 //! request is over after [`Action::Refuse`], or once [`Request::is_finished`].
 
+mod engine;
 mod placing;
 
 use std::ops::Range;
@@ -12,6 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+pub use self::engine::Spare;
 use super::choice::QUEUE_S;
 use super::{Obstacle, Pool, Query, Route};
 use crate::admission::{Share, Ticket};
@@ -19,7 +21,9 @@ use crate::index::Slot;
 use crate::model::OutputToken;
 use crate::names::Needs;
 use crate::scheduler::Priority;
-use crate::wire::{EngineUsage, PROGRESS_INTERVAL, Plan, Rank, TokenSources, Update};
+use crate::wire::{
+    EngineResponse, EngineUsage, PROGRESS_INTERVAL, Plan, Rank, TokenSources, Update,
+};
 use crate::{BLOCK_TOKENS, Time};
 
 /// The longest wait for a token, its own compute aside.
@@ -29,6 +33,8 @@ pub const DEADLINE: Duration = PROMISED_WAIT.saturating_sub(Duration::from_milli
 /// A job that shows no sign of life for this long moves to a healthy worker, and after twice as
 /// long to any.
 const SILENCE: Duration = PROGRESS_INTERVAL.saturating_mul(4);
+/// A request that so many workers have failed at may be what breaks them, and reaches no other.
+const MAX_FAULTS: usize = 2;
 /// A batching engine that is kept busy takes a few steps of this length in all over any request.
 const ENGINE_STEPS: Duration = Duration::from_millis(400);
 
@@ -142,6 +148,7 @@ pub struct Head {
     pub relay: Option<(u16, String)>,
 }
 
+#[derive(Clone, Copy)]
 struct Attempt {
     slot: Slot,
     heard: Time,
@@ -162,6 +169,11 @@ pub struct Request {
     ticket: Option<Ticket>,
     head: Option<Head>,
     attempt: Option<Attempt>,
+    /// An earlier attempt, whose engine has stalled and may yet answer.
+    spare: Option<Attempt>,
+    /// The engines that have turned it down, and what the last one said.
+    declined_by: Vec<Slot>,
+    excuse: Option<EngineResponse>,
     /// The request's arrival or the client's latest token, moved on by the request's own work. The
     /// one deadline follows from it.
     waiting_since: Time,
@@ -193,6 +205,9 @@ impl Request {
             ticket,
             head,
             attempt,
+            spare: None,
+            declined_by: Vec::new(),
+            excuse: None,
             waiting_since,
             woke,
             is_belated,
@@ -271,6 +286,7 @@ impl Request {
         {
             *why = Refusal::Held(Obstacle::NoWorker);
         }
+        self.explain_refusal(&mut step.action);
         step
     }
 
@@ -290,6 +306,8 @@ impl Request {
             },
             Input::Update(Update::Lagging(left)) => return self.leave_slow(left, router),
             Input::Update(Update::EngineError(response)) => return self.erred(response, router),
+            Input::Update(Update::Declined(response)) => return self.declined(response, router),
+            Input::Update(Update::Stalled) => return self.stalled(router),
             Input::Update(update) => self.take(update, router),
             Input::LinkLost => Err(AttemptError::LinkLost),
             Input::Overrun => Err(AttemptError::Unread),

@@ -3,19 +3,17 @@
 use std::time::Duration;
 
 use super::{
-    Action, Attempt, AttemptError, Demands, Head, Refusal, Request, SILENCE, Step, Surroundings,
+    Action, Attempt, AttemptError, Demands, MAX_FAULTS, Refusal, Request, SILENCE, Step,
+    Surroundings,
 };
 use crate::admission::Overload;
 use crate::names::Needs;
 use crate::routing::{Candidate, Obstacle, Route, Search};
 use crate::scheduler::{Priority, Standing};
-use crate::wire::{EngineResponse, TokenSources};
 
 /// A job leaves a worker that has fallen behind only for one that is this much faster, so a fleet
 /// that is slow all over does not multiply its own work.
 const FASTER: f32 = 1.25;
-/// A request that so many workers have failed at may be what breaks them, and reaches no other.
-const MAX_FAULTS: usize = 2;
 /// So many hand-backs are tried again at once, and only for the wait that was predicted.
 const CHOOSY_REFUSALS: u32 = 2;
 /// How long a new request waits for a worker to appear. It covers a router that wakes from a
@@ -29,27 +27,6 @@ impl Request {
     /// What it next looks for may be changed at any time.
     pub fn needs_mut(&mut self) -> Option<&mut Needs> {
         self.demands.needs.as_mut()
-    }
-
-    /// The fault may be the engine's or the request's, so one other engine is asked. After that the
-    /// client gets the error as it is.
-    pub(super) fn erred(
-        &mut self,
-        response: EngineResponse,
-        router: &mut impl Surroundings,
-    ) -> Step {
-        self.faults.extend(self.attempt.as_ref().map(|attempt| attempt.slot));
-        let faults = self.faults.clone();
-        if faults.len() < MAX_FAULTS
-            && let Ok(route) = self.route(router, |it| !faults.contains(&it.slot))
-        {
-            return Step { ended: Some(AttemptError::Failed), action: Action::Start(route) };
-        }
-        let EngineResponse { status, content_type, body } = response;
-        let relay = Some((status, content_type));
-        self.head = Some(Head { sources: TokenSources::default(), relay });
-        self.demands.output = 0..0;
-        Step { ended: None, action: Action::Relayed(body) }
     }
 
     /// Ends the attempt, and makes another if there is hope.
@@ -91,7 +68,7 @@ impl Request {
 
     /// Its worker is lost, and so are those of many other jobs. They all look for a worker at once,
     /// so each must be as choosy as a new one.
-    fn displace(&mut self) {
+    pub(super) fn displace(&mut self) {
         self.refusals = 0;
         let priority = &mut self.demands.share.priority;
         if *priority == Priority::Interactive {
@@ -99,7 +76,7 @@ impl Request {
         }
     }
 
-    fn route(
+    pub(super) fn route(
         &mut self,
         router: &mut impl Surroundings,
         is_wanted: impl Fn(&Candidate) -> bool,
@@ -198,7 +175,7 @@ impl Request {
 
     /// Moves the job if another worker is `better`. If none is, the attempt goes on: it may only be
     /// held up, and starting again would add to whatever holds it up.
-    fn leave(
+    pub(super) fn leave(
         &mut self,
         error: AttemptError,
         router: &mut impl Surroundings,
@@ -213,7 +190,11 @@ impl Request {
             }
             Err((obstacle, _)) => {
                 self.failed.pop();
-                if obstacle == Obstacle::NoWorker && self.head.is_none() {
+                // An engine's unstreamed answer has begun long before it has a head.
+                let is_answering = self.attempt.is_some_and(|it| !it.own.is_zero())
+                    && router.query(|pool, _| pool.catalog().is_some());
+                let is_new = self.head.is_none() && !is_answering;
+                if obstacle == Obstacle::NoWorker && error == AttemptError::Silent && is_new {
                     return self.retry(error, router);
                 }
                 self.ticket.iter().for_each(|ticket| ticket.step_aside(router.now()));

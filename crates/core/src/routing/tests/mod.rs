@@ -1,5 +1,6 @@
 //! The pool under threads. The simulator tests its decisions.
 
+mod engine;
 mod request;
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};

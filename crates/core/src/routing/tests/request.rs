@@ -7,15 +7,15 @@ use crate::model::Seed;
 use crate::scheduler::{Occupancy, Priority};
 use crate::wire::{TokenSources, Update};
 
-const SECOND: Duration = Duration::from_secs(1);
+pub(super) const SECOND: Duration = Duration::from_secs(1);
 
-struct Router {
-    now: Time,
-    pool: Pool,
+pub(super) struct Router {
+    pub now: Time,
+    pub pool: Pool,
     index: Index,
     leases: Leases,
     /// Those that answer probes.
-    workers: Range<u32>,
+    pub workers: Range<u32>,
 }
 
 impl Surroundings for Router {
@@ -35,9 +35,9 @@ impl Surroundings for Router {
     }
 }
 
-struct Rig {
-    router: Router,
-    request: Request,
+pub(super) struct Rig {
+    pub router: Router,
+    pub request: Request,
 }
 
 fn request(arrived: Time, extra_wait: Duration) -> Request {
@@ -48,7 +48,7 @@ fn request(arrived: Time, extra_wait: Duration) -> Request {
     )
 }
 
-fn at_pace(share: f32) -> Load {
+pub(super) fn at_pace(share: f32) -> Load {
     Load { paces: Paces::stand_in(share), ..Load::default() }
 }
 
@@ -62,7 +62,7 @@ fn began(token_time: Duration) -> Update {
 }
 
 impl Rig {
-    fn new(workers: u32) -> Self {
+    pub fn new(workers: u32) -> Self {
         let (pool, index, leases) = (Pool::new(1), Index::new(usize::MAX), Leases::default());
         for slot in (0..workers).map(Slot) {
             pool.join(slot, member(slot));
@@ -75,18 +75,18 @@ impl Rig {
         }
     }
 
-    fn report_all(&self, load: &Load) {
+    pub fn report_all(&self, load: &Load) {
         self.router
             .workers
             .clone()
             .for_each(|slot| self.router.pool.report(Time::ZERO, Slot(slot), load.clone()));
     }
 
-    fn step(&mut self, input: Input) -> Action {
+    pub fn step(&mut self, input: Input) -> Action {
         self.request.step(input, &mut self.router).action
     }
 
-    fn start(&mut self, input: Input) -> Route {
+    pub fn start(&mut self, input: Input) -> Route {
         let Action::Start(route) = self.step(input) else { panic!("not placed") };
         route
     }
@@ -104,7 +104,7 @@ impl Rig {
     }
 
     /// Runs timers until the request does more than wait.
-    fn wake(&mut self) -> Action {
+    pub fn wake(&mut self) -> Action {
         loop {
             self.router.now = self.request.wake_at();
             match self.step(Input::Timer) {

@@ -1,7 +1,7 @@
 //! A router's part of a [partitioned](quillpath_core::index::partition) index: what it follows, and
 //! its answers to other routers.
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use parking_lot::{Mutex, RwLock};
 use quillpath_core::Time;
 use quillpath_core::index::partition::{Coverage, Openings, Partition, Partitions};
@@ -11,6 +11,7 @@ use quillpath_core::wire::{Answer, FromRouter, Incarnation, Question, Role, ToRo
 use tokio::sync::watch;
 use tokio::time::{MissedTickBehavior, interval};
 
+use super::peers::ENGINE_LEASE_LEFT;
 use super::{CHORE_INTERVAL, Directory};
 use crate::clock;
 use crate::link::{Receiver, Sender};
@@ -32,6 +33,7 @@ pub struct Followed {
 struct Nodes {
     by_slot: HashMap<Slot, (Incarnation, Sender<FromRouter>)>,
     slots: HashMap<Incarnation, Slot>,
+    engines: HashSet<Slot>,
 }
 
 impl Followed {
@@ -45,11 +47,15 @@ impl Followed {
         let mut nodes = self.nodes.write();
         nodes.by_slot.insert(slot, (name, sender));
         nodes.slots.insert(name, slot);
+        if matches!(role, Role::Worker(model) if model.is_engine()) {
+            nodes.engines.insert(slot);
+        }
     }
 
     pub fn leave(&self, slot: Slot) {
         self.scopes.lock().0.leave(slot);
         let mut nodes = self.nodes.write();
+        nodes.engines.remove(&slot);
         if let Some((incarnation, _)) = nodes.by_slot.remove(&slot) {
             nodes.slots.remove(&incarnation);
         }
@@ -119,7 +125,10 @@ impl Directory {
         // Taken first, so that no slot changes hands between the lookup and its name.
         let (nodes, now) = (self.followed.nodes.read(), clock::now());
         let (lookup, wanted) = (self.index.lookup(&keys), question.wanted);
-        let credited = |slot| self.leases.is_credited(slot, now);
+        let credited = |slot| {
+            let until = if nodes.engines.contains(&slot) { now + ENGINE_LEASE_LEFT } else { now };
+            self.leases.is_credited(slot, until)
+        };
         let holdings = Holdings {
             workers: lookup.deepest(wanted.most_workers as usize, fastrand::u64(..), credited),
             stores: wanted.stores.then(|| lookup.store_ranges(credited)),

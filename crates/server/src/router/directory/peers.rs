@@ -9,8 +9,10 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
+use quillpath_core::engine::PROOF_LIFE;
 use quillpath_core::index::partition::{Coverage, Ownership, Partitions};
 use quillpath_core::index::{Holdings, Lookup};
+use quillpath_core::stream::LEASE;
 use quillpath_core::wire::{Answer, FromRouter, Incarnation, Question, ToRouter, Wanted};
 use quillpath_core::{BlockKey, Time};
 use tokio::sync::oneshot;
@@ -31,6 +33,13 @@ const PATIENCE: Duration = Duration::from_millis(1200);
 const FRESH: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(1)];
 /// It is believed for this long from the question. With the peer's lease, that is under 5 s.
 const BELIEVED: Duration = Duration::from_millis(1500);
+/// A bridge's own proof of its engine's cache comes on top of both. So an answer names an engine
+/// only if so much of its lease is left.
+pub(super) const ENGINE_LEASE_LEFT: Duration = Duration::from_millis(1100);
+const _: () = {
+    let longest = PROOF_LIFE.saturating_add(LEASE).saturating_add(BELIEVED);
+    assert!(longest.saturating_sub(ENGINE_LEASE_LEFT).as_millis() < 5000);
+};
 const MAX_UNANSWERED: usize = 4096;
 const REDIAL_PAUSE: Duration = Duration::from_millis(200);
 

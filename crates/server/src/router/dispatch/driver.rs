@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use quillpath_core::routing::{
     self, Action, AttemptError, Demands, Head, Input, Obstacle, PROMISED_WAIT, Pool, Query, Route,
-    Step, Surroundings,
+    Spare, Step, Surroundings,
 };
 use quillpath_core::wire::{
     EngineUsage, Job, MAX_ORDER_WEIGHT, Order, Rank, Relay, TokenSources, Update,
@@ -25,6 +25,7 @@ pub struct Driver {
     state: routing::Request,
     context: Context,
     attempt: Option<Attempt>,
+    spare: Option<Attempt>,
     /// The worker that began the answer.
     worker: Option<Arc<str>>,
     credit: Credit,
@@ -74,9 +75,10 @@ impl Driver {
             needs: Some(request.needs.clone()),
         };
         let state = routing::Request::new(arrived, demands);
-        let (attempt, worker, credit, first, was_delivered) = Default::default();
+        let (attempt, spare, worker, credit, first, was_delivered) = Default::default();
         let context = Context { shared, model: InUse::new(model), request };
-        let mut driver = Self { state, context, attempt, worker, credit, first, was_delivered };
+        let mut driver =
+            Self { state, context, attempt, spare, worker, credit, first, was_delivered };
         driver.first = driver.advance().await?;
         Ok(driver)
     }
@@ -89,6 +91,11 @@ impl Driver {
                 Some(input) => input,
                 None => self.input().await,
             };
+            if self.state.falls_back(clock::now(), &input) {
+                self.context.shared.count(AttemptError::Failed);
+                self.attempt = self.spare.take();
+                continue;
+            }
             if may_route(&input) && !self.state.is_in_line() {
                 let Context { shared, request, .. } = &self.context;
                 let locating = shared.directory.locate(request.prompt.keys(), request.arrived);
@@ -107,8 +114,10 @@ impl Driver {
                 self.context.shared.count(error);
                 if let Some(mut attempt) = self.attempt.take() {
                     attempt.is_over = !error.needs_cancel();
+                    self.spare.get_or_insert(attempt);
                 }
             }
+            self.spare.take_if(|_| !self.state.has_spare());
             let piece = match action {
                 Action::Wait => continue,
                 Action::Start(route) => {
@@ -162,6 +171,18 @@ impl Driver {
             return Input::Timer;
         }
         let input = poll_fn(|task| {
+            while let Some(spare) = &mut self.spare
+                && let Poll::Ready(update) = spare.updates.poll_next(task)
+            {
+                match (self.state.hear_spare(clock::now(), update.as_ref()), update) {
+                    (Spare::Kept, _) => {}
+                    (Spare::Promoted, Some(head)) => {
+                        self.attempt = self.spare.take();
+                        return Poll::Ready(Input::Update(head));
+                    }
+                    _ => self.spare = None,
+                }
+            }
             if let Some(attempt) = &mut self.attempt
                 && let Poll::Ready(update) = attempt.updates.poll_next(task)
             {

@@ -113,7 +113,7 @@ impl Watcher for Workers {
         let Some(worker) = self.get(slot) else { return };
         worker.model.pool.heard(slot);
         if let Update::Refused(load) = &update {
-            worker.model.pool.report(clock::now(), slot, Load::clone(load));
+            worker.model.pool.handed_back(clock::now(), slot, Load::clone(load));
         }
         if let Some(computed) = update.computed() {
             let meter = worker.meters.lock().remove(&id);

@@ -1,0 +1,160 @@
+//! What a request does when a real engine stalls with it, turns it down or answers with an error.
+//!
+//! A slow step cannot be told from a hang until it ends. So a request whose engine has stalled asks
+//! one other engine and keeps the first as a *spare*. Whichever begins first gives the answer.
+
+use std::time::Duration;
+
+use super::{
+    Action, AttemptError, Head, Input, MAX_FAULTS, Obstacle, Refusal, Request, Step, Surroundings,
+};
+use crate::Time;
+use crate::index::Slot;
+use crate::routing::Route;
+use crate::wire::{EngineResponse, TokenSources, Update};
+
+/// After each time that a request is turned down, the pause before an engine that has done so is
+/// asked again. The client gets the next refusal as it is.
+const PAUSES: [Duration; 3] =
+    [Duration::from_millis(500), Duration::from_secs(2), Duration::from_secs(4)];
+
+/// What becomes of the spare attempt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Spare {
+    Kept,
+    Dropped,
+    /// It replaces the current attempt, and its update is the input of the next step.
+    Promoted,
+}
+
+impl Request {
+    /// Whether an attempt that a step has ended is to be kept open as the spare, or still is.
+    pub fn has_spare(&self) -> bool {
+        self.spare.is_some() && self.head.is_none()
+    }
+
+    /// Takes the spare's next update, or the end of its updates.
+    pub fn hear_spare(&mut self, now: Time, update: Option<&Update>) -> Spare {
+        match (update, &mut self.spare) {
+            (Some(Update::Progress(own)), Some(spare)) => {
+                let more = own.saturating_sub(spare.own);
+                spare.own += more;
+                self.allow(now, more);
+                Spare::Kept
+            }
+            (Some(Update::Stalled | Update::Lagging(_) | Update::NeedTokens), Some(_)) => {
+                Spare::Kept
+            }
+            (Some(Update::RelayHead { .. }), Some(_)) => {
+                self.promote_spare(now);
+                Spare::Promoted
+            }
+            _ => {
+                self.spare = None;
+                Spare::Dropped
+            }
+        }
+    }
+
+    /// Whether the spare replaces the current attempt, which this input ends. There is then no step
+    /// to take.
+    pub fn falls_back(&mut self, now: Time, input: &Input) -> bool {
+        let has_failed = matches!(input, Input::Update(Update::Failed | Update::EngineError(_)));
+        let falls_back = has_failed && self.has_spare();
+        if falls_back {
+            self.faults.extend(self.attempt.as_ref().map(|attempt| attempt.slot));
+            self.promote_spare(now);
+        }
+        falls_back
+    }
+
+    fn promote_spare(&mut self, now: Time) {
+        (self.attempt, self.obstacle) = (self.spare.take(), None);
+        self.attempt.iter_mut().for_each(|it| it.heard = now);
+        self.ticket.iter().for_each(|ticket| ticket.step_aside(now));
+    }
+
+    /// The request may be what stalled its engine, so that counts as one of its faults.
+    pub(super) fn stalled(&mut self, router: &mut impl Surroundings) -> Step {
+        let stay = Step { ended: None, action: Action::Wait };
+        let Some(attempt) = &mut self.attempt else { return stay };
+        attempt.heard = router.now();
+        let attempt = *attempt;
+        if self.head.is_some() || self.faults.len() + 1 >= MAX_FAULTS {
+            return stay;
+        }
+        self.displace();
+        let step = self.leave(AttemptError::Slow, router, |it| !it.is_suspect);
+        if step.ended.is_some() {
+            self.faults.push(attempt.slot);
+            self.spare = Some(attempt);
+        }
+        step
+    }
+
+    /// The fault may be the engine's or the request's, so one other engine is asked. After that the
+    /// client gets the error as it is.
+    pub(super) fn erred(
+        &mut self,
+        response: EngineResponse,
+        router: &mut impl Surroundings,
+    ) -> Step {
+        self.faults.extend(self.attempt.as_ref().map(|attempt| attempt.slot));
+        let faults = self.faults.clone();
+        if faults.len() < MAX_FAULTS
+            && let Some(route) = self.route_past(&faults, router)
+        {
+            return Step { ended: Some(AttemptError::Failed), action: Action::Start(route) };
+        }
+        Step { ended: None, action: self.pass_on(response) }
+    }
+
+    /// Engines say the same when they are paused or full, and when they will never serve a request.
+    pub(super) fn declined(
+        &mut self,
+        response: EngineResponse,
+        router: &mut impl Surroundings,
+    ) -> Step {
+        let Some(&pause) = PAUSES.get(self.declined_by.len()) else {
+            return Step { ended: None, action: self.pass_on(response) };
+        };
+        self.declined_by.extend(self.attempt.take().map(|attempt| attempt.slot));
+        self.excuse = Some(response);
+        self.retry_at = router.now() + pause;
+        let route = self.route_past(&self.declined_by.clone(), router);
+        if route.is_some() {
+            self.retry_at = Time::ZERO;
+        }
+        Step {
+            ended: Some(AttemptError::Refused),
+            action: route.map_or(Action::Wait, Action::Start),
+        }
+    }
+
+    /// A request that ran out of time after engines turned it down gets their reason.
+    pub(super) fn explain_refusal(&mut self, action: &mut Action) {
+        let is_late = matches!(
+            action,
+            Action::Refuse(Refusal::Late | Refusal::Held(Obstacle::Workers { .. }))
+        );
+        if let Some(response) = self.excuse.take_if(|_| is_late && self.head.is_none()) {
+            *action = self.pass_on(response);
+        }
+    }
+
+    /// Finds a worker other than these, and in another engine if there is one, since the ranks of
+    /// one engine tend to fail together.
+    fn route_past(&mut self, past: &[Slot], router: &mut impl Surroundings) -> Option<Route> {
+        let ranks = router.query(|pool, _| pool.ranks_beside(past));
+        let elsewhere = self.route(router, |it| !ranks.contains(&it.slot));
+        elsewhere.or_else(|_| self.route(router, |it| !past.contains(&it.slot))).ok()
+    }
+
+    fn pass_on(&mut self, response: EngineResponse) -> Action {
+        let EngineResponse { status, content_type, body } = response;
+        let relay = Some((status, content_type));
+        self.head = Some(Head { sources: TokenSources::default(), relay });
+        self.demands.output = 0..0;
+        Action::Relayed(body)
+    }
+}

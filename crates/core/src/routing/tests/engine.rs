@@ -1,0 +1,97 @@
+//! One request against engines that stall, turn it down or fail.
+
+use bytes::Bytes;
+
+use super::request::{Rig, SECOND, at_pace};
+use super::*;
+use crate::wire::{EngineResponse, InFlightPrefix, TokenSources, Update};
+
+fn error(status: u16) -> EngineResponse {
+    EngineResponse { status, content_type: String::new(), body: Bytes::from_static(b"why") }
+}
+
+fn stalled() -> Input {
+    Input::Update(Update::Stalled)
+}
+
+#[test]
+fn a_request_whose_engine_stalls_asks_one_other_and_takes_the_first_answer() {
+    let mut rig = Rig::new(4);
+    let first = rig.start(Input::Timer).slot;
+    assert_ne!(rig.start(stalled()).slot, first);
+    assert!(matches!(rig.step(stalled()), Action::Wait) && rig.request.has_spare());
+    let sources = TokenSources::default();
+    let head = Update::RelayHead { status: 200, content_type: String::new(), sources };
+    assert_eq!(rig.request.hear_spare(rig.router.now, Some(&head)), Spare::Promoted);
+    rig.step(Input::Update(head));
+    assert!(matches!(rig.step(Input::Update(Update::RelayEnd(Bytes::new()))), Action::Relayed(_)));
+}
+
+#[test]
+fn a_request_goes_back_to_its_stalled_engine_if_the_other_fails() {
+    let mut rig = Rig::new(4);
+    rig.start(Input::Timer);
+    rig.start(stalled());
+    assert!(rig.request.falls_back(rig.router.now, &Input::Update(Update::Failed)));
+    assert!(matches!(rig.step(stalled()), Action::Wait) && !rig.request.has_spare());
+}
+
+#[test]
+fn a_stalled_engine_is_the_last_resort() {
+    let mut rig = Rig::new(2);
+    rig.report_all(&Load { stalled: true, ..at_pace(1.0) });
+    rig.start(Input::Timer);
+    assert!(matches!(rig.step(stalled()), Action::Wait));
+    rig.router.pool.report(Time::ZERO, Slot(1), at_pace(0.01));
+    rig.request = Rig::new(0).request;
+    assert_eq!(rig.start(Input::Timer).slot, Slot(1));
+}
+
+#[test]
+fn a_request_that_every_engine_turns_down_gets_the_reason_after_four_tries() {
+    for workers in [1, 2, 6] {
+        let (mut rig, mut tries) = (Rig::new(workers), 0);
+        let mut action = rig.step(Input::Timer);
+        while let Action::Start(_) = action {
+            tries += 1;
+            action = match rig.step(Input::Update(Update::Declined(error(503)))) {
+                Action::Wait => rig.wake(),
+                action => action,
+            };
+        }
+        assert!(matches!(action, Action::Relayed(body) if body == "why"));
+        assert_eq!(tries, 4);
+    }
+}
+
+#[test]
+fn after_an_error_another_engine_is_asked_and_not_another_rank() {
+    let mut rig = Rig::new(8);
+    let pool = &rig.router.pool;
+    pool.join(Slot(7), Member { address: "elsewhere".into(), ..member(Slot(7)) });
+    pool.report(Time::ZERO, Slot(7), Load { crowding: 1.0, ..at_pace(1.0) });
+    assert_ne!(rig.start(Input::Timer).slot, Slot(7));
+    assert_eq!(rig.start(Input::Update(Update::EngineError(error(500)))).slot, Slot(7));
+}
+
+#[test]
+fn an_unstreamed_answer_that_has_begun_waits_for_the_only_bridge() {
+    let mut rig = Rig::new(1);
+    rig.report_all(&Load { offer: Some(Arc::default()), ..at_pace(1.0) });
+    rig.start(Input::Timer);
+    rig.router.now += SECOND;
+    rig.step(Input::Update(Update::Progress(SECOND)));
+    rig.router.workers = 0..0;
+    rig.wake();
+    assert_eq!(rig.router.now, Time::ZERO + SECOND + DEADLINE);
+}
+
+#[test]
+fn an_old_load_that_comes_with_a_job_brings_back_no_work_in_flight() {
+    let pool = Rig::new(1).router.pool;
+    pool.report(Time::ZERO, Slot(0), Load { down: true, ..at_pace(1.0) });
+    let keys = Vec::from_iter(BlockKey([1; 16]).chain(&[0; 4096]));
+    let in_flight = Vec::from_iter(InFlightPrefix::of(Rank(0), &keys));
+    pool.handed_back(Time::ZERO, Slot(0), Load { in_flight, ..at_pace(1.0) });
+    assert!(pool.loads().all(|(_, load)| load.down && load.in_flight.is_empty()));
+}
