@@ -12,7 +12,7 @@ pub mod router;
 mod runners;
 mod secret;
 pub mod shutdown;
-mod state;
+pub mod state;
 pub mod store;
 pub mod tenants;
 pub mod transfer;

@@ -30,7 +30,7 @@ impl StateFile {
     /// A file that is missing or damaged gives the default. Other nodes have what it held.
     pub fn load<T: DeserializeOwned + Default>(&self) -> Result<T> {
         let shown = self.path.display();
-        let bytes = match fs::create_dir_all(&self.folder).and_then(|()| fs::read(&self.path)) {
+        let bytes = match create_folder(&self.folder).and_then(|()| fs::read(&self.path)) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(T::default()),
             read => read.with_context(|| format!("cannot read {shown}"))?,
         };
@@ -48,7 +48,7 @@ impl StateFile {
             let contents = serde_json::value::to_raw_value(value)?;
             let checked = Checked { crc32: crc32fast::hash(contents.get().as_bytes()), contents };
             let draft = self.path.with_extension("draft");
-            fs::create_dir_all(&self.folder)?;
+            create_folder(&self.folder)?;
             let mut file = File::create(&draft)?;
             file.write_all(&serde_json::to_vec(&checked)?)?;
             file.sync_all()?;
@@ -62,6 +62,14 @@ impl StateFile {
         let file = self.clone();
         on_own_thread(move || file.save(&value)).await?
     }
+}
+
+/// Makes a folder and the missing ones above it, so that their names outlast a power cut.
+pub fn create_folder(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
+    fs::create_dir_all(&path)?;
+    path.ancestors().skip(1).take(missing).try_for_each(|parent| File::open(parent)?.sync_all())
 }
 
 /// Not `spawn_blocking`: a node that stops would wait for that on a disk that hangs.

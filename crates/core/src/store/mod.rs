@@ -4,6 +4,9 @@
 //! part, so a chunk is a small trie of *runs*: the blocks that one write added. A run never changes
 //! its extent. It hangs from any block of its parent and is found by its first key, so a lookup
 //! costs the same however many prompts part at one block.
+//!
+//! A restart can bring back a run whose blocks were written again meanwhile. Both then stay, each
+//! with its own children, until they are evicted. A lookup follows the one that goes furthest.
 
 mod catalog;
 mod chain;

@@ -117,8 +117,8 @@ impl Tables {
         (hash >> 40) as usize % TABLES
     }
 
-    fn find(&self, hash: u64, is_wanted: impl Fn(u32) -> bool) -> Option<u32> {
-        self.0[Self::index(hash)].find(hash, |&slot| is_wanted(slot)).copied()
+    fn candidates(&self, hash: u64) -> impl Iterator<Item = u32> + '_ {
+        self.0[Self::index(hash)].iter_hash(hash).copied()
     }
 
     fn insert(&mut self, slot: u32, hash: impl Fn(&u32) -> u64) {
@@ -188,16 +188,26 @@ impl Runs {
         self.at(run.slot).filter(|held| held.id == run.id)
     }
 
-    /// The run that hangs from `parent` and begins with `first` at position `start`.
-    pub fn starting_with(&self, parent: Option<u32>, start: usize, first: ShortKey) -> Option<u32> {
-        self.by_first.find(first_hash(parent, first), |slot| {
+    /// The runs that hang from `parent` and begin with `first` at position `start`.
+    pub fn starting_with(
+        &self,
+        parent: Option<u32>,
+        start: usize,
+        first: ShortKey,
+    ) -> impl Iterator<Item = u32> + '_ {
+        self.by_first.candidates(first_hash(parent, first)).filter(move |&slot| {
             let run = &self[slot];
             run.parent() == parent && usize::from(run.start()) == start && agree(run.first, first)
         })
     }
 
+    pub fn all_ending_with(&self, last: ShortHash) -> impl Iterator<Item = u32> + '_ {
+        self.by_last.candidates(last_hash(last)).filter(move |&slot| self[slot].last == last)
+    }
+
+    /// The newest, if there are several.
     pub fn ending_with(&self, last: ShortHash) -> Option<u32> {
-        self.by_last.find(last_hash(last), |slot| self[slot].last == last)
+        self.all_ending_with(last).max_by_key(|&slot| self[slot].id)
     }
 
     /// A run and then its ancestors.
@@ -252,7 +262,7 @@ impl Runs {
         (self.by_first, self.by_last) = (tables(), tables());
     }
 
-    /// The run's first and last keys must be new. A branch must have a parent.
+    /// A branch must have a parent.
     pub fn link(&mut self, slot: u32, parent: Option<u32>) {
         if let Some(parent) = parent {
             let (start, next) =

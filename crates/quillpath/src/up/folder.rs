@@ -5,6 +5,7 @@ use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
+use quillpath_server::state::create_folder;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
@@ -85,7 +86,7 @@ pub struct Folder {
 impl Folder {
     pub fn open(path: &Path) -> anyhow::Result<Self> {
         let path = std::path::absolute(path).context("--dir is not a usable path")?;
-        let lock = fs::create_dir_all(path.join("logs"))
+        let lock = create_folder(&path.join("logs"))
             .and_then(|()| File::create(path.join(LOCK)))
             .with_context(|| format!("cannot write to --dir {}", path.display()))?;
         match lock.try_lock() {
@@ -168,13 +169,14 @@ impl Folder {
 
     /// Writes a file whole or not at all, readable by its owner alone.
     fn write(&self, path: &Path, bytes: &[u8]) -> anyhow::Result<()> {
-        let write = || -> std::io::Result<File> {
+        let write = || -> std::io::Result<()> {
             let mut file = NamedTempFile::new_in(&self.path)?;
             file.write_all(bytes)?;
             file.as_file().sync_all()?;
-            Ok(file.persist(path)?)
+            file.persist(path)?;
+            File::open(&self.path)?.sync_all()
         };
-        write().map(drop).with_context(|| format!("cannot write {}", path.display()))
+        write().with_context(|| format!("cannot write {}", path.display()))
     }
 }
 

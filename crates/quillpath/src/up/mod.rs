@@ -26,13 +26,7 @@ use children::{Children, log_excerpt};
 use folder::Folder;
 use ports::Ports;
 
-/// Routers finish their answers while the workers still run, and workers their writes while the
-/// stores do. A router keeps to its own `--drain-s`, which may be of any length.
-const DRAIN_ORDER: [(Role, Duration); 3] = [
-    (Role::Router, Duration::MAX),
-    (Role::Worker, Duration::from_secs(25)),
-    (Role::Store, Duration::from_secs(32)),
-];
+const WORKER_GRACE: Duration = Duration::from_secs(25);
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let mut stop = std::pin::pin!(shutdown::requested());
@@ -116,8 +110,17 @@ impl Cluster {
     }
 
     /// Drains the nodes, and kills those that take too long.
+    ///
+    /// Routers finish their answers while the workers still run, and workers their writes while the
+    /// stores do. A router keeps to its own `--drain-s`, which may be of any length.
     pub async fn stop(mut self) {
-        for (role, grace) in DRAIN_ORDER {
+        let store = self.nodes.iter().find(|node| node.role == Role::Store);
+        let store_grace = match store.map(parse_command_line) {
+            Some(Ok(Command::Store(store))) => store.stop_limit(),
+            _ => Duration::ZERO,
+        };
+        let graces = [Duration::MAX, WORKER_GRACE, store_grace];
+        for (role, grace) in [Role::Router, Role::Worker, Role::Store].into_iter().zip(graces) {
             self.children.drain(role, grace).await;
         }
     }

@@ -11,6 +11,7 @@ use quillpath_core::wire::{ChunkName, ChunkRead, ChunkWrite, ToBulk};
 use rustix::io::Errno;
 
 use super::files::Unused;
+use super::folder::Free;
 use super::pending::Change;
 use super::shard::{Shard, State};
 use crate::link::Bulk;
@@ -18,6 +19,8 @@ use crate::transfer::DIGEST_BYTES;
 
 /// The unused files that writers leave for each other. The writer's thread deletes them soon.
 const SPARE_FILES: usize = 64;
+/// Left for the files' folders, the log's segments and the ledger.
+const SPARE_INODES: u64 = 80;
 /// By now the block before has been evicted, or its link has failed.
 const PARENT_WAIT: Duration = Duration::from_secs(2);
 
@@ -58,7 +61,7 @@ impl Shard {
         run.filter(|run| run.file.is_some())
     }
 
-    /// A run's file and its size. If that is missing or has another size, the run is given up.
+    /// A run's file and its size. If that was deleted or has another size, the run is given up.
     pub(super) fn open_file(&self, run: &Extract) -> Option<(File, u32)> {
         let filed = run.file?;
         let opened = File::open(self.folder.files.path(filed))
@@ -68,7 +71,12 @@ impl Shard {
                 return Some((file, filed.bytes));
             }
             Err(error)
-                if error.kind() != ErrorKind::NotFound && !self.stays_unreadable(run.run) => {}
+                if error.kind() == ErrorKind::NotFound
+                    && self.folder.files.has_folder_of(filed) =>
+            {
+                self.lose(run.run);
+            }
+            Err(error) if !self.stays_unreadable(run.run, &error) => {}
             _ => self.lose(run.run),
         }
         None
@@ -83,7 +91,8 @@ impl Shard {
             };
             link.send_bytes(&[1])?;
             link.send_file(&file, bytes as usize).inspect_err(|error| {
-                if Errno::from_io_error(error) == Some(Errno::IO) && self.stays_unreadable(run.run)
+                if Errno::from_io_error(error) == Some(Errno::IO)
+                    && self.stays_unreadable(run.run, error)
                 {
                     self.lose(run.run);
                 }
@@ -115,16 +124,23 @@ impl Shard {
         let fits = |it: &Unused| (it.owner, it.file.bytes) == (owner, bytes) && owner.is_some();
         let spare = unused.iter().rev().take(SPARE_FILES).position(fits);
         let spare = spare.and_then(|back| unused.remove(unused.len() - 1 - back));
-        state.arriving.push(owner);
+        state.arriving.push((owner, bytes));
+        let arriving = Free {
+            bytes: state.arriving.iter().map(|&(_, bytes)| u64::from(bytes)).sum(),
+            inodes: state.arriving.len() as u64,
+        };
         drop(state);
 
         let file = spare.map_or_else(|| self.folder.files.name(bytes), |spare| spare.file);
-        let received = if spare.is_none() { self.make_disk(bytes, is_provisional) } else { Ok(()) }
-            .and_then(|()| self.folder.files.open_to_write(file))
-            .and_then(|file| fill(&file))
-            .and_then(|()| if is_provisional { Ok(()) } else { self.await_parent(block) });
+        let received = (spare.map_or_else(
+            || self.make_disk(bytes, arriving, self.folder.free()?, is_provisional),
+            |_| Ok(()),
+        ))
+        .and_then(|()| self.folder.files.open_to_write(file))
+        .and_then(|file| fill(&file))
+        .and_then(|()| if is_provisional { Ok(()) } else { self.await_parent(block) });
         self.update(|state| {
-            let at = state.arriving.iter().position(|it| *it == owner);
+            let at = state.arriving.iter().position(|it| *it == (owner, bytes));
             state.arriving.swap_remove(at.expect("this write is among them"));
             if received.is_err() || !self.admit_file(state, block, file, is_provisional) {
                 // Lent memory that was read too late may have held any tenant's bytes.
@@ -139,7 +155,9 @@ impl Shard {
             self.metrics.dropped_no_disk.inc();
         }
         // Each writer frees more disk than it takes, so deleting keeps up with any number of them.
-        received.and(self.delete_files(2 * bytes as usize, SPARE_FILES)).map(drop)
+        // The writer's thread reports what cannot be deleted.
+        _ = self.delete_files(2 * bytes as usize, SPARE_FILES);
+        received
     }
 
     fn arrivals_in(&self, chunk: &ChunkWrite) -> &Condvar {
@@ -161,16 +179,45 @@ impl Shard {
         Ok(())
     }
 
-    /// On a disk that others are filling, the store stops growing.
-    fn make_disk(&self, bytes: u32, is_provisional: bool) -> io::Result<()> {
-        if self.folder.free_bytes()? >= self.room.spare() + u64::from(bytes) {
+    /// On a disk that is short, the store stops growing: a new file takes the place of as much.
+    /// `arriving` is what all files on their way will take, this one's `bytes` too.
+    pub(super) fn make_disk(
+        &self,
+        bytes: u32,
+        arriving: Free,
+        free: Free,
+        is_provisional: bool,
+    ) -> io::Result<()> {
+        let full = || io::Error::from(ErrorKind::StorageFull);
+        let lacks_bytes = free.bytes < self.room.spare() + arriving.bytes;
+        let lacks_inodes = free.inodes < SPARE_INODES + arriving.inodes;
+        if is_provisional && (lacks_bytes || lacks_inodes) {
+            return Err(full());
+        }
+        let mut deleted = 0;
+        if lacks_inodes {
+            deleted += u64::from(self.free_inode()?.ok_or_else(full)?.bytes);
+        }
+        if !lacks_bytes {
             return Ok(());
         }
-        if is_provisional {
-            return Err(ErrorKind::StorageFull.into());
+        self.note_shortage("space");
+        // What is evicted from the log becomes free disk only when its segment is cleaned.
+        let (bytes, mut given_up) = (u64::from(bytes), deleted);
+        while given_up < bytes {
+            let mut evicted = 0;
+            let file = self.delete_file(|state| {
+                evicted = if state.pending.unused.is_empty() { self.evict_one(state) } else { 0 };
+                true
+            })?;
+            if file.is_none() && evicted == 0 {
+                break;
+            }
+            deleted += file.map_or(0, |file| u64::from(file.bytes));
+            given_up += file.map_or(evicted, |file| file.bytes.into());
         }
-        self.update(|state| state.catalog.evict(state.catalog.weight_of_file(bytes)));
-        self.delete_files(bytes as usize, 0).map(drop)
+        let fits = free.bytes + deleted >= self.room.least_free() + arriving.bytes;
+        if deleted >= bytes || fits { Ok(()) } else { Err(full()) }
     }
 
     /// Returns whether the file has become a run's.

@@ -16,7 +16,7 @@ use quillpath_core::Owner;
 use quillpath_core::store::{Catalog, Filed};
 
 use super::segment::{unless_deleted, zero_all_but};
-use super::shard::Shard;
+use super::shard::{Shard, State};
 
 /// A folder takes one new or deleted name at a time, so there are many.
 const FOLDERS: u64 = 64;
@@ -52,8 +52,11 @@ impl Files {
         Filed { number: self.next.fetch_add(1, Ordering::Relaxed), bytes }
     }
 
-    /// Folders are made only now, so that earlier releases can open a store that has never had an
-    /// engine's block.
+    /// Whether a file that cannot be found has been deleted. Otherwise its whole folder is away.
+    pub fn has_folder_of(&self, file: Filed) -> bool {
+        self.folder(file.number).is_dir()
+    }
+
     pub fn open_to_write(&self, file: Filed) -> io::Result<File> {
         let open =
             || File::options().write(true).create(true).truncate(false).open(self.path(file));
@@ -72,7 +75,8 @@ impl Files {
         folders.try_for_each(|it| unless_deleted(File::open(it).and_then(|it| it.sync_all())))
     }
 
-    /// Drops the runs that have lost their files, and returns the files that have no run.
+    /// Drops the runs whose files are missing, apart from those that others hang from. Returns the
+    /// files that have no run.
     pub fn reconcile(&self, catalog: &mut Catalog) -> io::Result<Vec<Unused>> {
         let mut is_taken = HashMap::default();
         for folder in 0..FOLDERS {
@@ -81,7 +85,7 @@ impl Files {
                 entries => entries?,
             };
             for entry in entries {
-                let number = entry?.file_name().to_str().and_then(|name| name.parse::<u64>().ok());
+                let number = entry?.file_name().to_str().and_then(number_in);
                 is_taken.extend(number.filter(|it| it % FOLDERS == folder).map(|it| (it, false)));
             }
         }
@@ -93,7 +97,8 @@ impl Files {
         for (run, file) in runs.into_iter().rev() {
             match is_taken.get_mut(&file.number) {
                 Some(is_taken @ false) => *is_taken = true,
-                _ => _ = catalog.discard(run),
+                Some(true) => _ = catalog.discard(run),
+                None => catalog.discard_leaf(run),
             }
         }
         catalog.files().for_each(|(_, file)| _ = is_taken.remove(&file.number));
@@ -115,24 +120,51 @@ impl Files {
     }
 }
 
+/// Only a name that the store would have given counts.
+fn number_in(name: &str) -> Option<u64> {
+    name.parse().ok().filter(|number: &u64| number.to_string() == name)
+}
+
 impl Shard {
     /// Deletes about `bytes` of the unused files, but not the `spared` latest. Returns whether more
     /// may be due.
     pub(super) fn delete_files(&self, bytes: usize, spared: usize) -> io::Result<bool> {
         let mut deleted = 0;
         while deleted < bytes {
-            let _deleting = self.folder.files.deleting.read();
-            let mut state = self.state.lock();
-            let is_due = state.pending.unused.len() > spared;
-            let Some(unused) = state.pending.unused.pop_front_if(|_| is_due) else {
+            let Some(file) = self.delete_file(|state| state.pending.unused.len() > spared)? else {
                 return Ok(false);
             };
-            let must_erase = state.is_purging || unused.owner.is_none();
-            drop(state);
-            unless_deleted(self.folder.files.delete(unused.file, must_erase))
-                .inspect_err(|_| self.state.lock().pending.unused.push_back(unused))?;
-            deleted += unused.file.bytes as usize;
+            deleted += file.bytes as usize;
         }
         Ok(true)
+    }
+
+    /// Deletes an unused file, for which it evicts a block if there is none.
+    pub(super) fn free_inode(&self) -> io::Result<Option<Filed>> {
+        self.note_shortage("inodes");
+        self.delete_file(|state| {
+            if state.pending.unused.is_empty() {
+                state.catalog.evict_file();
+                self.take_removed(state);
+            }
+            true
+        })
+    }
+
+    /// Deletes the oldest unused file, if it `is_due`. No other writer can take a file that `is_due`
+    /// has made unused.
+    pub(super) fn delete_file(
+        &self,
+        is_due: impl FnOnce(&mut State) -> bool,
+    ) -> io::Result<Option<Filed>> {
+        let _deleting = self.folder.files.deleting.read();
+        let next = self.update(|state| {
+            let unused = is_due(state).then(|| state.pending.unused.pop_front())??;
+            Some((unused, state.is_purging || unused.owner.is_none()))
+        });
+        let Some((unused, must_erase)) = next else { return Ok(None) };
+        unless_deleted(self.folder.files.delete(unused.file, must_erase))
+            .inspect_err(|_| self.state.lock().pending.unused.push_back(unused))?;
+        Ok(Some(unused.file))
     }
 }

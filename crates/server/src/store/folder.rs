@@ -9,14 +9,28 @@ use anyhow::{Context, Result, bail, ensure};
 
 use super::files::Files;
 use super::room::Room;
+use super::segment::unless_deleted;
+use crate::state::create_folder;
 
 /// A format's version is in its files' names, where damage to a file cannot change it.
 const ANY_FORMAT: &str = "blocks-v";
 const SEGMENT: &str = "blocks-v2-";
-/// The folder of engines' blocks, whose heads an earlier release would misread.
+/// The folder of engines' blocks. Every store has it, which keeps out releases up to 4998ff3: they
+/// would misread those blocks' heads, and delete converted blocks.
 const FILES: &str = "blocks-v3";
-/// What release 0.1.0 wrote. SQLite's own files begin with this too.
+/// An empty file, present while runs overlap. Earlier releases would delete the newer ones.
+const OVERLAPS: &str = "blocks-v4";
+/// What release 0.1.0 wrote.
 const DATABASE: &str = "blocks-v1.sqlite";
+/// The database, and then the files that SQLite keeps beside it.
+const DATABASE_SUFFIXES: [&str; 4] = ["", "-wal", "-shm", "-journal"];
+
+/// What the disk has left.
+#[derive(Clone, Copy)]
+pub struct Free {
+    pub bytes: u64,
+    pub inodes: u64,
+}
 
 pub struct Folder {
     path: PathBuf,
@@ -29,13 +43,16 @@ impl Folder {
     /// Refuses a folder that is in use or in another format, or whose disk could never hold `room`.
     pub fn open(path: &Path, room: Room) -> Result<Self> {
         let shown = path.display();
-        let handle = fs::create_dir_all(path).and_then(|()| File::open(path));
+        let handle = create_folder(path).and_then(|()| File::open(path));
         let handle = handle.with_context(|| format!("cannot open the --data folder {shown}"))?;
         handle.try_lock().with_context(|| format!("another store is using {shown}"))?;
         let disk = rustix::fs::fstatvfs(&handle)?;
         let folder = Self { path: path.to_owned(), handle, files: Files::new(path.join(FILES)) };
         let is_known = |name: &String| {
-            name.starts_with(SEGMENT) || name.starts_with(DATABASE) || name == FILES
+            name.starts_with(SEGMENT)
+                || name.starts_with(DATABASE)
+                || name == FILES
+                || name == OVERLAPS
         };
         if let Some(name) = folder.names(ANY_FORMAT)?.iter().find(|name| !is_known(name)) {
             bail!(
@@ -65,8 +82,12 @@ impl Folder {
         ["records", "heads"].map(|kind| self.path.join(format!("{SEGMENT}{number:08}.{kind}")))
     }
 
+    /// The segments of which either file is there. A copy under a longer name is not one.
     pub fn segments(&self) -> io::Result<BTreeSet<u32>> {
-        let number = |name: &String| name[SEGMENT.len()..].split_once('.')?.0.parse().ok();
+        let number = |name: &String| {
+            let number = name[SEGMENT.len()..].split_once('.')?.0.parse().ok()?;
+            self.segment_files(number).contains(&self.path.join(name)).then_some(number)
+        };
         Ok(self.names(SEGMENT)?.iter().filter_map(number).filter(|&it| it < u32::MAX / 2).collect())
     }
 
@@ -74,9 +95,11 @@ impl Folder {
         self.path.join(DATABASE)
     }
 
-    pub fn free_bytes(&self) -> io::Result<u64> {
+    pub fn free(&self) -> io::Result<Free> {
         let disk = rustix::fs::fstatvfs(&self.handle)?;
-        Ok(disk.f_bavail * disk.f_frsize)
+        // A file system that has no fixed number of inodes reports none at all.
+        let inodes = if disk.f_files == 0 { u64::MAX } else { disk.f_favail };
+        Ok(Free { bytes: disk.f_bavail * disk.f_frsize, inodes })
     }
 
     /// Makes the creation and deletion of files durable.
@@ -84,22 +107,36 @@ impl Folder {
         self.handle.sync_all()
     }
 
-    /// In case somebody has deleted it under the running store.
+    /// Marks the format, and makes the folder again if somebody has deleted it.
     pub fn create(&self) -> io::Result<()> {
-        fs::create_dir_all(&self.path)
+        create_folder(&self.path.join(FILES))
+    }
+
+    pub fn mark_overlaps(&self, has_overlaps: bool) -> io::Result<()> {
+        let path = self.path.join(OVERLAPS);
+        if has_overlaps { fs::write(path, "") } else { unless_deleted(fs::remove_file(path)) }
     }
 
     pub fn delete_segments(&self) -> io::Result<()> {
-        self.delete(SEGMENT)
+        self.delete(self.segments()?.into_iter().flat_map(|number| self.segment_files(number)))
     }
 
     /// The database itself goes first, so a crash cannot leave it without its log.
     pub fn delete_database(&self) -> io::Result<()> {
-        self.delete(DATABASE)
+        let names = self.names(DATABASE)?;
+        let own = DATABASE_SUFFIXES.map(|suffix| format!("{DATABASE}{suffix}"));
+        self.delete(own.iter().filter(|&it| names.contains(it)).map(|it| self.path.join(it)))
     }
 
-    fn delete(&self, prefix: &str) -> io::Result<()> {
-        self.names(prefix)?.iter().try_for_each(|name| fs::remove_file(self.path.join(name)))?;
+    fn delete(&self, mut paths: impl Iterator<Item = PathBuf>) -> io::Result<()> {
+        paths.try_for_each(|path| unless_deleted(fs::remove_file(path)))?;
         self.sync()
+    }
+}
+
+impl Drop for Folder {
+    /// A child that this process is starting shares the handle for a moment, and so the lock.
+    fn drop(&mut self) {
+        _ = self.handle.unlock();
     }
 }

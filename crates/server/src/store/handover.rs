@@ -1,4 +1,4 @@
-//! Passing runs to the store that they belong on, after one has joined and before this one leaves.
+//! Passing runs to the store that they belong on.
 //!
 //! A copy evicts nothing where it arrives. The original is deleted only when the other store has
 //! confirmed that it has the run on its disk.
@@ -9,12 +9,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use quillpath_core::store::{Catalog, Listed, Placement, RunId, RunRef};
+use quillpath_core::store::{Catalog, Listed, Placement, RunRef};
 use quillpath_core::wire::{ChunkName, ChunkOffer, ChunkWrite, Member, ToBulk};
 use tokio::task::{spawn_blocking, yield_now};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
 
-use super::peers::Peers;
+use super::peers::{NoOffer, Peers};
 use super::reader::Piece;
 use super::shard::Shard;
 use crate::link::{BulkPool, STALL_LIMIT};
@@ -31,19 +31,19 @@ const OVERLAP: Duration = Duration::from_secs(1);
 const RUNS_PER_STEP: usize = 512;
 const BYTES_PER_STEP: usize = 4 << 20;
 const SLOTS_PER_STEP: u32 = 16_384;
-/// A store that has left the routers' lists serves for this long, until every worker has heard.
-const LINGER: Duration = Duration::from_secs(1);
 
 /// After each change to the list of stores, moves away what belongs elsewhere. It never ends.
 pub async fn rebalance(shard: &Arc<Shard>, peers: &Peers) {
     let mut stores = peers.stores.clone();
     loop {
+        let before = peers.others();
         let settle = async {
             settle(shard, peers).await;
             std::future::pending().await
         };
         tokio::select! {
-            Ok(()) = stores.changed() => {}
+            Ok(()) = stores.changed() => peers.note_change(before),
+            () = shard.reopened.notified() => {}
             () = settle => {}
         }
     }
@@ -63,6 +63,11 @@ async fn settle(shard: &Arc<Shard>, peers: &Peers) {
     if shard.update(|state| state.catalog.release_excess()) {
         in_steps(shard, Catalog::shrink).await;
     }
+    // Stores that were full may have made room by their own moves.
+    sleep_until(deadline - ABSENCE / 2).await;
+    if peers.is_listed() {
+        move_strays(shard, peers).await;
+    }
     sleep_until(deadline).await;
     in_steps(shard, Catalog::adopt).await;
 }
@@ -79,7 +84,7 @@ async fn move_strays(shard: &Arc<Shard>, peers: &Peers) -> bool {
     let placement = Placement::new([peers.others(), vec![this.clone()]].concat());
     let strays = list(shard, |run| placement.home(run.chunk) != Some(&this)).await;
     let moves = placement.group(&strays, |it| it.chunk).into_iter().map(async |(store, runs)| {
-        copy(shard, peers, &store, &runs).await?;
+        copy(shard, peers, &store, &runs, |_| ()).await.ok()?;
         sleep(OVERLAP).await;
         // The least used go first, which keeps their order there and puts children before parents.
         for runs in runs.rchunks(RUNS_PER_STEP) {
@@ -102,47 +107,8 @@ async fn give_up(shard: &Shard, peers: &Peers, store: &Member, runs: &[&Listed])
     Some(())
 }
 
-/// Copies what the stores that stay have room for, for `limit` at most. This store keeps its own
-/// copy, because it may only be restarting. `withdraw` takes it off the routers' lists.
-pub async fn leave(shard: &Arc<Shard>, peers: &Peers, limit: Duration, withdraw: impl FnOnce()) {
-    let (mut stores, mut from) = (peers.others(), RunId(0));
-    // The second round takes what was written during the first.
-    let rounds = async {
-        for _ in 0..2 {
-            copy_all(shard, peers, &mut stores, &mut from).await;
-        }
-    };
-    if timeout(limit, rounds).await.is_err() {
-        tracing::warn!("--handover-s ran out, so the least recently used blocks were not copied");
-    }
-    if !stores.is_empty() && shard.metrics.blocks.get() > 0 {
-        withdraw();
-        sleep(LINGER).await;
-        _ = timeout(LINGER, copy_all(shard, peers, &mut stores, &mut from)).await;
-    }
-}
-
-/// Copies the runs with ids from `from` on, and moves that past them.
-async fn copy_all(shard: &Arc<Shard>, peers: &Peers, stores: &mut Vec<Member>, from: &mut RunId) {
-    while !stores.is_empty() {
-        let next = shard.state.lock().catalog.next_id();
-        let runs = list(shard, |listed| listed.run.id >= *from).await;
-        let groups = Placement::new(stores.clone()).group(&runs, |listed| listed.chunk);
-        let copies = groups.into_iter().map(async |(store, runs)| {
-            copy(shard, peers, &store, &runs).await.is_none().then_some(store)
-        });
-        let refused: Vec<_> = join_all(copies).await.into_iter().flatten().collect();
-        if refused.is_empty() {
-            *from = next;
-            return;
-        }
-        // A store that is leaving too has no share, so its runs belong on the others.
-        stores.retain(|store| !refused.contains(store));
-    }
-}
-
 /// The most recently used come first, and so parents before their children.
-async fn list(shard: &Shard, is_wanted: impl Fn(&Listed) -> bool) -> Vec<Listed> {
+pub async fn list(shard: &Shard, is_wanted: impl Fn(&Listed) -> bool) -> Vec<Listed> {
     let (mut all, slots) = (Vec::new(), shard.state.lock().catalog.slots());
     for first in (0..slots).step_by(SLOTS_PER_STEP as usize) {
         let some: Vec<_> = shard.state.lock().catalog.list(first..first + SLOTS_PER_STEP).collect();
@@ -157,35 +123,51 @@ fn offer(write: &ChunkWrite) -> ChunkOffer {
     ChunkOffer { name: ChunkName::Keys(write.keys.clone()), label: write.label }
 }
 
-/// Copies runs until `store` is full. Returns `None` if it refuses or does not answer.
-async fn copy(shard: &Arc<Shard>, peers: &Peers, store: &Member, runs: &[&Listed]) -> Option<()> {
-    let mut runs = runs.iter().map(|listed| listed.run);
+/// Copies runs until `store` is full, and tells `arrived` of each that it has. Returns whether it
+/// took all that it was sent.
+pub async fn copy(
+    shard: &Arc<Shard>,
+    peers: &Peers,
+    store: &Member,
+    runs: &[&Listed],
+    arrived: impl Fn(RunRef),
+) -> Result<bool, NoOffer> {
+    let (mut runs, mut took_all) = (runs.iter().map(|listed| listed.run), true);
     while runs.len() > 0 {
         let batch = batch(shard, &mut runs);
         let offers: Vec<_> = batch.iter().map(|(write, _)| offer(write)).collect();
-        let held = peers.offer(store, &offers).await?;
-        let (filed, logged): (Vec<_>, _) = (batch.into_iter().zip(held.clone()))
+        let ends: Vec<_> =
+            batch.iter().map(|(it, piece)| (piece.extract.run, it.keys.len())).collect();
+        let before = peers.offer(store, &offers).await?;
+        let (filed, logged): (Vec<_>, _) = (batch.into_iter().zip(before.clone()))
             .filter(|((write, _), held)| usize::from(*held) < write.keys.len())
             .partition(|((_, piece), _)| piece.extract.file.is_some());
         let (reader, links, to) = (shard.clone(), peers.bulk.clone(), store.address.clone());
+        let began = Instant::now();
         let work = move || (send_files(&reader, &links, &to, filed), fill(&reader, logged));
-        let (sent, writes) = spawn_blocking(work).await.ok()?;
-        if sent.ok()? + writes.len() == 0 {
-            continue;
+        let (files, writes) = spawn_blocking(work).await.or(Err(NoOffer::Refused))?;
+        // A store that has no room for a file closes the link at once.
+        if files.is_err() && NoOffer::after(began.elapsed()) == NoOffer::Silent {
+            return Err(NoOffer::Silent);
         }
+        let has_sent = !matches!(files, Ok(0)) || !writes.is_empty();
         for write in writes {
             shard.metrics.handed_over_blocks.inc_by(write.blocks() as u64);
             peers.write(store, write);
         }
-        if peers.offer(store, &offers).await? == held {
-            tracing::warn!(
-                "{} is full, so the least recently used blocks were not copied",
-                store.name
-            );
+        let after = if has_sent { peers.offer(store, &offers).await? } else { before.clone() };
+        for (&(run, end), &held) in ends.iter().zip(&after) {
+            if usize::from(held) >= end {
+                arrived(run);
+            } else {
+                took_all &= !has_sent;
+            }
+        }
+        if has_sent && after == before {
             break;
         }
     }
-    Some(())
+    Ok(took_all)
 }
 
 fn batch(shard: &Shard, runs: &mut impl Iterator<Item = RunRef>) -> Vec<(ChunkWrite, Piece)> {

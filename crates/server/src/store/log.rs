@@ -4,20 +4,23 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use quillpath_core::Owner;
-use quillpath_core::store::{Head, Place, RunId, Size};
+use quillpath_core::store::{Extract, Head, Place, RunId, Size};
 use rustix::io::Errno;
 
 use super::folder::Folder;
 use super::segment::{Records, Segment};
+use super::shard::Gone;
 
 /// About the most that a power cut loses.
 const UNSYNCED_BYTES: u64 = 32 << 20;
+/// For this long after the opening, what seems to be missing may still be put back.
+const DOUBT: Duration = Duration::from_secs(600);
 
 /// A little more than a run takes on disk, its head included.
-fn cost(size: Size) -> u64 {
+pub fn cost(size: Size) -> u64 {
     (size.bytes() + 4 * usize::from(size.blocks) + 80) as u64
 }
 
@@ -30,20 +33,50 @@ struct Held {
     segment: Segment,
     /// The cost of the runs that are still held.
     live: u64,
+    /// About the bytes that no run needs.
+    dead: u64,
+    /// It has runs that are not held, and have not been given up either.
+    has_shelved: bool,
+}
+
+impl Held {
+    fn release(&mut self, size: Size) {
+        self.live -= cost(size);
+        self.dead += cost(size);
+    }
+}
+
+/// What the cleaner knows of a segment.
+#[derive(Clone, Copy)]
+pub struct Usage {
+    pub number: u32,
+    /// At most so many bytes must move before it can be deleted.
+    pub live: u64,
+    /// The part of it that is held.
+    pub held: f64,
+    pub has_dead: bool,
+    /// It takes the next runs.
+    pub is_open: bool,
+    /// More of it may be held once a missing file is back.
+    pub is_doubtful: bool,
 }
 
 pub struct Log {
     folder: Arc<Folder>,
     segment_bytes: u64,
     segments: BTreeMap<u32, Held>,
+    opened: Instant,
     /// The segment that takes the next runs. It may not exist yet.
     newest: u32,
     /// The segments that could not be opened. Their files are left alone.
     unread: Vec<u32>,
+    /// The segments that have taken runs since the last sync.
     unsynced: BTreeSet<u32>,
     unsynced_bytes: u64,
-    /// The cost of the runs that were freed since the last notes.
-    unnoted: u64,
+    /// The segments that were found, and not synced since. Their writer may have been killed.
+    inherited: BTreeSet<u32>,
+    /// Places that runs have left. They are noted as free once the new ones are durable.
+    vacated: Vec<Place>,
 }
 
 impl Log {
@@ -60,12 +93,18 @@ impl Log {
                 live += cost(head.size());
                 found(head, place);
             };
+            let [records, heads] = folder.segment_files(number).map(|it| it.display().to_string());
             match Segment::open(&folder, number, count) {
-                Ok(segment) => _ = segments.insert(number, Held { segment, live }),
+                Ok(segment) => {
+                    if segment.is_damaged {
+                        tracing::error!("{heads} is damaged, so some of its blocks are lost");
+                    }
+                    let dead = segment.bytes().saturating_sub(live);
+                    segments.insert(number, Held { segment, live, dead, has_shelved: false });
+                }
                 Err(error) if is_out_of_files(&error) => return Err(error),
+                Err(_) if Segment::is_remnant(&folder, number) => {}
                 Err(error) => {
-                    let [records, heads] =
-                        folder.segment_files(number).map(|it| it.display().to_string());
                     tracing::error!(
                         "cannot open {records} or {heads}: {error}. Their blocks are not served, \
                          and no purge is confirmed, until you repair or delete them"
@@ -74,17 +113,18 @@ impl Log {
                 }
             }
         }
-        // An old segment may end in heads whose records were lost, so none is appended to.
-        let (newest, unsynced) = (numbers.last().map_or(0, |last| last + 1), BTreeSet::new());
         Ok(Self {
             folder,
             segment_bytes,
+            inherited: segments.keys().copied().collect(),
             segments,
-            newest,
+            opened: Instant::now(),
+            // An old segment may end in heads whose records were lost, so none is appended to.
+            newest: numbers.last().map_or(0, |last| last + 1),
             unread,
-            unsynced,
+            unsynced: BTreeSet::new(),
             unsynced_bytes: 0,
-            unnoted: 0,
+            vacated: Vec::new(),
         })
     }
 
@@ -93,9 +133,34 @@ impl Log {
         self.unread.is_empty()
     }
 
-    /// Whether opening the log again would read a segment that this one could not.
-    pub fn has_recovered(&self) -> bool {
-        self.unread.iter().any(|&number| Segment::open(&self.folder, number, |_, _| ()).is_ok())
+    /// Whether heads that are missing may still be put back.
+    pub fn may_lack_heads(&self) -> bool {
+        self.opened.elapsed() < DOUBT && self.segments.values().any(|held| held.segment.is_torn)
+    }
+
+    /// The lengths of each segment's records and heads that this log has synced.
+    #[cfg(test)]
+    pub fn synced(&self) -> impl Iterator<Item = (u32, [u64; 2])> + '_ {
+        self.segments.iter().map(|(&number, held)| (number, held.segment.synced))
+    }
+
+    pub fn damaged_segments(&self) -> usize {
+        self.segments.values().filter(|held| held.segment.is_damaged).count()
+    }
+
+    /// Whether somebody has put files back, or deleted those that could not be opened.
+    pub fn is_outdated(&self) -> bool {
+        let Ok(numbers) = self.folder.segments() else { return false };
+        let has_news = |&number: &u32| match self.segments.get(&number) {
+            Some(held) => held.segment.is_torn && held.segment.has_grown(),
+            None => Segment::open(&self.folder, number, |_, _| ()).is_ok(),
+        };
+        numbers.iter().any(has_news) || self.unread.iter().any(|it| !numbers.contains(it))
+    }
+
+    pub fn is_intact(&self, run: &Extract) -> bool {
+        let held = run.place.and_then(|place| self.segments.get(&place.segment));
+        held.is_some_and(|held| matches!(held.segment.records.read(run), Ok(Some(_))))
     }
 
     /// Above the ids in all segments so far, read or not, as none takes 2^32 of them.
@@ -120,6 +185,11 @@ impl Log {
         self.segments.iter().map(|(&number, held)| (number, held.segment.records.clone()))
     }
 
+    /// Whether the next runs need new files.
+    pub fn needs_segment(&self) -> bool {
+        !self.segments.contains_key(&self.newest)
+    }
+
     /// Returns where the runs lie, and the file that holds them all. After an error, the next runs
     /// begin a new segment, in case only this one is at fault.
     pub fn append(&mut self, runs: Vec<(Head, Bytes)>) -> io::Result<(Vec<Place>, Records)> {
@@ -127,11 +197,11 @@ impl Log {
             self.sync()?;
         }
         let number = self.newest;
-        if !self.segments.contains_key(&number) {
+        if self.needs_segment() {
             self.folder.create()?;
-            let segment = Segment::open(&self.folder, number, |_, _| ())
+            let segment = Segment::create(&self.folder, number)
                 .inspect_err(|error| self.newest += u32::from(!is_out_of_files(error)))?;
-            self.segments.insert(number, Held { segment, live: 0 });
+            self.segments.insert(number, Held { segment, live: 0, dead: 0, has_shelved: false });
         }
         let held = self.segments.get_mut(&number).expect("it was just opened");
         let added: u64 = runs.iter().map(|(head, _)| cost(head.size())).sum();
@@ -143,11 +213,27 @@ impl Log {
         Ok((places, held.segment.records.clone()))
     }
 
+    /// The run that lay there has gone.
     pub fn free(&mut self, place: Place, size: Size) {
         if let Some(held) = self.segments.get_mut(&place.segment) {
-            held.live -= cost(size);
-            self.unnoted += cost(size);
+            held.release(size);
             held.segment.free(place.offset);
+        }
+    }
+
+    /// The run that lay there has just been appended again.
+    pub fn vacate(&mut self, place: Place, size: Size) {
+        if let Some(held) = self.segments.get_mut(&place.segment) {
+            held.release(size);
+            self.vacated.push(place);
+        }
+    }
+
+    /// The run that was found there is of no use as things are. The next opening finds it again.
+    pub fn shelve(&mut self, place: Place, size: Size) {
+        if let Some(held) = self.segments.get_mut(&place.segment) {
+            held.release(size);
+            held.has_shelved = true;
         }
     }
 
@@ -157,35 +243,65 @@ impl Log {
         }
     }
 
-    /// Whether a crash would bring back enough freed runs to take the store well beyond its size.
-    pub fn needs_notes(&self) -> bool {
-        self.unnoted >= self.segment_bytes
+    /// Notes changes on disk. Those of a tainted segment wait until it has been scrubbed: after a
+    /// crash it would seem empty, and be deleted before the store had heard of the purge.
+    pub fn write_notes(&mut self, purge: Option<&Gone>) {
+        for Held { segment, .. } in self.segments.values_mut() {
+            if !purge.is_some_and(|gone| segment.is_tainted(|owner| gone.covers(owner))) {
+                segment.write_notes();
+            }
+        }
     }
 
-    /// Notes changes on disk, apart from those of a segment whose runs are being moved: their
-    /// new copies may not be durable yet.
-    pub fn write_notes(&mut self, moving: Option<u32>) {
-        self.unnoted = 0;
-        let others = self.segments.iter_mut().filter(|(number, _)| Some(**number) != moving);
-        others.for_each(|(_, held)| held.segment.write_notes());
+    fn sync_one(&mut self, number: u32) -> io::Result<()> {
+        self.segments.get_mut(&number).map_or(Ok(()), |held| held.segment.sync())
     }
 
+    /// Makes the runs that this log has appended durable.
     pub fn sync(&mut self) -> io::Result<()> {
-        let mut segments = self.unsynced.iter().filter_map(|number| self.segments.get(number));
-        segments.try_for_each(|held| held.segment.sync())?;
+        self.unsynced.clone().into_iter().try_for_each(|number| self.sync_one(number))?;
+        self.folder.sync()?;
         self.unsynced.clear();
         self.unsynced_bytes = 0;
-        self.folder.sync()
+        for place in self.vacated.drain(..) {
+            if let Some(held) = self.segments.get_mut(&place.segment) {
+                held.segment.free(place.offset);
+            }
+        }
+        Ok(())
     }
 
-    /// The segment of which the least is still held, and what part that is.
-    pub fn emptiest(&self) -> Option<(u32, f64)> {
-        let part = |held: &Held| held.live as f64 / held.segment.bytes().max(1) as f64;
-        self.segments.iter().map(|(&it, held)| (it, part(held))).min_by(|a, b| a.1.total_cmp(&b.1))
+    /// Syncs one of the segments that were found. Returns whether any was left.
+    pub fn sync_inherited(&mut self) -> io::Result<bool> {
+        let Some(&number) = self.inherited.last() else { return Ok(false) };
+        self.sync_one(number)?;
+        Ok(self.inherited.remove(&number))
     }
 
-    pub fn smallest(&self) -> Option<u32> {
-        self.segments.iter().min_by_key(|(_, held)| held.live).map(|(&number, _)| number)
+    /// Makes every run durable.
+    pub fn sync_runs(&mut self) -> io::Result<()> {
+        while self.sync_inherited()? {}
+        self.sync()
+    }
+
+    /// Makes every run and every note durable, the newest runs first.
+    pub fn sync_all(&mut self, purge: Option<&Gone>) -> io::Result<()> {
+        let synced = self.sync();
+        self.write_notes(purge);
+        let segments = self.segments.values_mut().rev().map(|held| &mut held.segment);
+        segments.filter(|it| !it.is_synced()).map(Segment::sync).fold(synced, Result::and)
+    }
+
+    pub fn usage(&self) -> impl Iterator<Item = Usage> + Clone + '_ {
+        let may_doubt = self.opened.elapsed() < DOUBT;
+        self.segments.iter().map(move |(&number, held)| Usage {
+            number,
+            live: held.live.min(held.segment.bytes()),
+            held: held.live as f64 / held.segment.bytes().max(held.live + held.dead).max(1) as f64,
+            has_dead: held.dead > 0,
+            is_open: number == self.newest,
+            is_doubtful: may_doubt && (held.has_shelved || held.segment.is_torn),
+        })
     }
 
     pub fn is_empty(&self, number: u32) -> bool {
@@ -201,17 +317,28 @@ impl Log {
         self.segments[&number].segment.runs()
     }
 
-    pub fn delete(&mut self, number: u32) -> io::Result<()> {
-        self.segments[&number].segment.delete()?;
+    /// Deletes a segment that holds no run, once those that have left it are durable elsewhere.
+    pub fn delete(&mut self, number: u32, purge: Option<&Gone>) -> io::Result<()> {
+        if self.segments[&number].has_shelved {
+            self.sync_runs()?;
+        } else if self.vacated.iter().any(|place| place.segment == number) {
+            self.sync()?;
+        }
+        let segment = &self.segments[&number].segment;
+        if purge.is_some_and(|gone| segment.is_tainted(|owner| gone.covers(owner))) {
+            segment.wipe()?;
+        }
+        segment.delete()?;
         self.segments.remove(&number);
         self.finish(number);
         Ok(())
     }
 
     /// Wipes the owners that are gone from one segment. Returns whether any had them.
-    pub fn scrub(&mut self, is_gone: impl Fn(Option<Owner>) -> bool) -> io::Result<bool> {
+    pub fn scrub(&mut self, gone: &Gone) -> io::Result<bool> {
+        let is_gone = |owner| gone.covers(owner);
         let mut segments = self.segments.values_mut().map(|held| &mut held.segment);
-        let tainted = segments.find(|segment| segment.owners.iter().any(|&owner| is_gone(owner)));
+        let tainted = segments.find(|segment| segment.is_tainted(is_gone));
         tainted.map_or(Ok(false), |segment| segment.scrub(is_gone).map(|()| true))
     }
 }

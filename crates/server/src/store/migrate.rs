@@ -48,7 +48,7 @@ pub fn run(folder: &Arc<Folder>, room: Room) -> Result<()> {
         drop(log);
         folder.delete_segments()?;
         ensure!(
-            folder.free_bytes()? >= database.len(),
+            folder.free()?.bytes >= database.len(),
             "converting {} needs {} MB of free disk. It is a cache, so you may delete it instead",
             folder.database().display(),
             database.len().div_ceil(1_000_000),

@@ -8,6 +8,7 @@ mod cleaning;
 mod files;
 mod folder;
 mod handover;
+mod leaving;
 mod log;
 mod metrics;
 mod migrate;
@@ -24,11 +25,13 @@ pub(crate) mod testing;
 mod tests;
 mod writer;
 
-use std::path::PathBuf;
+use std::io;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use quillpath_core::model::ModelSpec;
 use quillpath_core::wire::Role;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -82,8 +85,28 @@ pub struct Args {
     pub handover_s: u32,
 }
 
+impl Args {
+    fn settings(&self, spec: &ModelSpec) -> Result<Settings> {
+        let memory = host::memory_bytes();
+        let chosen = self.store_blocks.or(self.store_bytes.map(|bytes| blocks_in(bytes, spec)));
+        let blocks = match chosen.or(self.default_blocks) {
+            Some(blocks) => blocks,
+            None => default_blocks(available_disk(&self.data)?, memory as u64, spec)?,
+        };
+        // A size in bytes says nothing of the memory that as many small blocks would take.
+        let max_runs = self.store_bytes.map_or(usize::MAX, |_| memory / 2 / RUN_MEMORY);
+        let (is_exact, purges_unowned) = (chosen.is_some(), self.purge_unowned);
+        Ok(Settings { blocks, max_runs, is_exact, purges_unowned })
+    }
+
+    /// The longest that the store takes to end after SIGTERM, and a little more.
+    pub fn stop_limit(&self) -> Duration {
+        Duration::from_secs(u64::from(self.handover_s) + 4) + DRAIN_LIMIT
+    }
+}
+
 pub async fn run(args: Args) -> Result<()> {
-    let stop = shutdown::requested();
+    let mut stop = std::pin::pin!(shutdown::requested());
     // Unhandled, a limit on file size would end the process. Handled, it is a full disk.
     let _too_large = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
     let network = Network::new(&args.holder.node.link)?;
@@ -92,17 +115,20 @@ pub async fn run(args: Args) -> Result<()> {
     let mut registry = admin::registry();
     let (spec, reporter) = (network.keyed(args.model.spec()), uplink.clone());
     let changed = move || reporter.changed();
-    let chosen = args.store_blocks.or(args.store_bytes.map(|bytes| blocks_in(bytes, &spec)));
-    let blocks = match chosen.or(args.default_blocks) {
-        Some(blocks) => blocks,
-        None => default_blocks(available_disk(&args.data)?, host::memory_bytes() as u64, &spec)?,
+    let open = || {
+        let settings = args.settings(&spec)?;
+        Shard::open(&args.data, settings, &spec, &mut registry, changed.clone())
     };
-    // A size in bytes says nothing of the memory that as many small blocks would take.
-    let max_runs = args.store_bytes.map_or(usize::MAX, |_| host::memory_bytes() / 2 / RUN_MEMORY);
-    let (is_exact, purges_unowned) = (chosen.is_some(), args.purge_unowned);
-    let settings = Settings { blocks, max_runs, is_exact, purges_unowned };
-    let shard = Shard::open(&args.data, settings, &spec, &mut registry, changed)?;
-    uplink.ledger().keep_tenants_in(&args.data)?;
+    let start = async {
+        let shard = once_readable(&args.data, open).await?;
+        once_readable(&args.data, || uplink.ledger().keep_tenants_in(&args.data)).await?;
+        anyhow::Ok(shard)
+    };
+    let shard = tokio::select! {
+        biased;
+        shard = start => shard?,
+        () = &mut stop => return Ok(()),
+    };
     let listener = network.listen().await?;
     let peers = Peers::new(&network, &args.holder.name(), uplink.stores());
     let service = Service::new(shard.clone(), peers);
@@ -136,9 +162,24 @@ pub async fn run(args: Args) -> Result<()> {
         closed.send(())
     });
     if tokio::time::timeout(DRAIN_LIMIT, drained).await.is_err() {
-        tracing::warn!("the disk is too slow to drain, so the latest writes are lost");
+        tracing::warn!("the disk is too slow to drain, so the latest writes may be lost");
     }
     Ok(())
+}
+
+/// Tries `open` every second for as long as the system fails it on a folder that exists.
+async fn once_readable<T>(folder: &Path, mut open: impl FnMut() -> Result<T>) -> Result<T> {
+    let mut logged = String::new();
+    loop {
+        let error = match open() {
+            Err(error) if error.root_cause().is::<io::Error>() && folder.is_dir() => error,
+            outcome => return outcome,
+        };
+        if std::mem::replace(&mut logged, format!("{error:#}")) != logged {
+            tracing::error!("{logged}; trying again every second");
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
 }
 
 /// Links on a thread of their own, where no flood of reads can make a heartbeat late. Calling the

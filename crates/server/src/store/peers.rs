@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -20,8 +20,27 @@ use crate::link::{BulkPool, Dialler, Network};
 const MAX_LINKS: usize = 1_024;
 /// By now the worker that asked is computing the blocks instead.
 const FIND_LIMIT: Duration = Duration::from_secs(1);
-/// A store that takes longer than this to make room is passed over.
+/// A store that takes longer than this to make room is passed over for now.
 const OFFER_LIMIT: Duration = Duration::from_secs(4);
+/// A link that fails sooner was refused or closed. One that fails later met a store that has stalled.
+const AT_ONCE: Duration = Duration::from_secs(1);
+/// For this long, a store that has dropped off the list may only have stalled.
+const LATELY: Duration = Duration::from_secs(60);
+
+/// Why a store took no offer.
+#[derive(Clone, Copy, PartialEq)]
+pub enum NoOffer {
+    Refused,
+    Unreachable,
+    Silent,
+}
+
+impl NoOffer {
+    /// For a link that has failed.
+    pub fn after(waited: Duration) -> Self {
+        if waited < AT_ONCE { Self::Unreachable } else { Self::Silent }
+    }
+}
 
 /// A request gets no more replies than it names chunks, which bounds these channels.
 type Waiting = HashMap<FetchId, (Member, mpsc::UnboundedSender<FromStore>)>;
@@ -34,6 +53,8 @@ pub struct Peers {
     pub bulk: Arc<BulkPool>,
     waiting: Mutex<Waiting>,
     requests: AtomicU64,
+    /// When these stores were last on the list.
+    departed: Mutex<HashMap<Member, Instant>>,
 }
 
 /// The replies to one request. They end early if every link that it went out on fails.
@@ -58,9 +79,9 @@ impl Peers {
                 peers.upgrade().inspect(|peers| peers.heard(store, reply));
             };
             let links = Dialler::new(network.clone(), MAX_LINKS, Box::new(on_reply));
-            let (waiting, requests) = Default::default();
+            let (waiting, requests, departed) = Default::default();
             let bulk = BulkPool::new(network).into();
-            Self { name: name.into(), stores, links, bulk, waiting, requests }
+            Self { name: name.into(), stores, links, bulk, waiting, requests, departed }
         })
     }
 
@@ -80,6 +101,22 @@ impl Peers {
 
     pub fn others(&self) -> Vec<Member> {
         self.stores.borrow().iter().filter(|store| store.name != self.name).cloned().collect()
+    }
+
+    /// Notes that the list has changed from `before`.
+    pub fn note_change(&self, before: Vec<Member>) {
+        let mut departed = self.departed.lock();
+        departed.retain(|_, since| since.elapsed() < LATELY);
+        departed.extend(before.into_iter().map(|store| (store, Instant::now())));
+    }
+
+    /// The stores that were on the list lately, and are not now.
+    pub fn departed(&self) -> Vec<Member> {
+        let listed = self.others();
+        let is_listed = |store: &Member| listed.iter().any(|it| it.name == store.name);
+        let departed = self.departed.lock();
+        let lately = departed.iter().filter(|(_, since)| since.elapsed() < LATELY);
+        lately.map(|(store, _)| store.clone()).filter(|store| !is_listed(store)).collect()
     }
 
     fn ask(&self, stores: &[Member], request: impl Fn(FetchId) -> ToStore) -> Replies<'_> {
@@ -117,9 +154,8 @@ impl Peers {
         missing
     }
 
-    /// How many blocks of each chunk `store` holds, once it has room for the rest. `None` if it
-    /// cannot take them.
-    pub async fn offer(&self, store: &Member, chunks: &[ChunkOffer]) -> Option<Vec<u8>> {
+    /// How many blocks of each chunk `store` holds, once it has room for the rest.
+    pub async fn offer(&self, store: &Member, chunks: &[ChunkOffer]) -> Result<Vec<u8>, NoOffer> {
         self.count(store, chunks.len(), |id| ToStore::HandOver { id, chunks: chunks.to_vec() })
             .await
     }
@@ -127,7 +163,7 @@ impl Peers {
     /// How many blocks of each chunk `store` has on its disk, and keeps as its own.
     pub async fn keep(&self, store: &Member, chunks: &[ChunkOffer]) -> Option<Vec<u8>> {
         let request = |id| ToStore::Keep { id, home: store.name.clone(), chunks: chunks.to_vec() };
-        self.count(store, chunks.len(), request).await
+        self.count(store, chunks.len(), request).await.ok()
     }
 
     async fn count(
@@ -135,11 +171,12 @@ impl Peers {
         store: &Member,
         chunks: usize,
         request: impl Fn(FetchId) -> ToStore,
-    ) -> Option<Vec<u8>> {
-        let mut replies = self.ask(std::slice::from_ref(store), request);
+    ) -> Result<Vec<u8>, NoOffer> {
+        let (mut replies, asked) = (self.ask(std::slice::from_ref(store), request), Instant::now());
         match timeout(OFFER_LIMIT, replies.receiver.recv()).await {
-            Ok(Some(FromStore::Held { blocks, .. })) if blocks.len() == chunks => Some(blocks),
-            _ => None,
+            Ok(Some(FromStore::Held { blocks, .. })) if blocks.len() == chunks => Ok(blocks),
+            Ok(Some(_)) => Err(NoOffer::Refused),
+            Ok(None) | Err(_) => Err(NoOffer::after(asked.elapsed())),
         }
     }
 

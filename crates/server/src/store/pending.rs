@@ -52,6 +52,10 @@ impl Pending {
             && self.unused.is_empty()
     }
 
+    pub fn has_changes(&self) -> bool {
+        !self.changes.is_empty()
+    }
+
     /// A run's changes, oldest first.
     pub fn of(&self, id: RunId) -> Changes {
         self.changes.get(&id).map_or_else(Changes::new, |(_, changes)| changes.clone())

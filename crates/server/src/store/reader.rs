@@ -1,13 +1,16 @@
 //! Answering reads. Misses, recent writes and what the page cache holds are answered at once, with
 //! no other thread to wake. The rest goes to a pool of threads.
 
+use std::fs::File;
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use parking_lot::MutexGuard;
 use quillpath_core::store::{Extract, RunRef};
 use quillpath_core::wire::{ChunkName, ChunkRead, FetchId, FromStore};
+use rustix::io::Errno;
 use smallvec::SmallVec;
 
 use super::pending::Changes;
@@ -22,9 +25,10 @@ const CHUNKS_PER_JOB: usize = 32;
 /// By now the worker has computed the blocks instead, so the disk's time is better spent elsewhere.
 const MAX_WAIT: Duration = Duration::from_secs(2);
 
-/// A run whose reads fail for this long is on a damaged disk. Until then the error may pass.
+/// A run whose reads all fail for this long is on a damaged disk. Until then the error may pass.
 pub(super) const UNREADABLE_FOR: Duration = Duration::from_secs(30);
 const MAX_UNREADABLE_RUNS: usize = 65_536;
+const READ_RETRY: Duration = Duration::from_secs(1);
 
 pub type Reply = Arc<dyn Fn(FromStore) + Send + Sync>;
 
@@ -148,24 +152,59 @@ impl Shard {
         let (run, mut failure) = (piece.extract.run, None);
         let records =
             piece.records(|file, it| file.read(it).map_err(|error| failure = Some(error)).ok()?);
-        if let Some(error) = failure.filter(|_| !self.stays_unreadable(run)) {
+        if let Some(error) = failure.filter(|error| !self.stays_unreadable(run, error)) {
             return Err(error);
         }
-        if records.is_none() {
+        // A run that has moved meanwhile has a good copy, whatever has become of the old one.
+        let place = || self.state.lock().catalog.whole(run).map(|now| now.place);
+        if records.is_none() && place() == Some(piece.extract.place) {
             self.lose(run);
         }
         Ok(records)
     }
 
     /// Notes a failed read, and returns whether the run's reads have failed for too long.
-    pub(super) fn stays_unreadable(&self, run: RunRef) -> bool {
+    pub(super) fn stays_unreadable(&self, run: RunRef, error: &io::Error) -> bool {
         let (unreadable, now) = (&mut self.state.lock().unreadable, Instant::now());
-        if unreadable.len() == MAX_UNREADABLE_RUNS {
-            unreadable.clear();
+        if !may_be_damage(error) {
+            unreadable.remove(&run);
+        } else if unreadable.len() < MAX_UNREADABLE_RUNS {
+            unreadable.entry(run).or_insert(now);
         }
-        let is_lost = now - *unreadable.entry(run.id).or_insert(now) >= UNREADABLE_FOR;
+        let is_lost = unreadable.get(&run).is_some_and(|&since| now - since >= UNREADABLE_FOR);
+        if is_lost {
+            unreadable.remove(&run);
+        }
         self.metrics.dropped_reads.inc_by((!is_lost).into());
         is_lost
+    }
+
+    /// Reads the unreadable runs again every second, so that two passing errors do not look like one
+    /// that lasted. It gives up none: a disk that is away for a while costs only what is wanted twice.
+    pub(super) fn retry_failed_reads(&self) {
+        let mut state = self.state.lock();
+        while !state.stopping {
+            self.wake_checker.wait_for(&mut state, READ_RETRY);
+            for run in state.unreadable.keys().copied().collect::<Vec<_>>() {
+                if state.stopping {
+                    return;
+                }
+                let piece = state.catalog.whole(run).map(|whole| Piece::new(&state, whole));
+                let read = || piece.map_or(Ok(()), |piece| self.try_read(&piece));
+                if !MutexGuard::unlocked(&mut state, read).is_err_and(|it| may_be_damage(&it)) {
+                    state.unreadable.remove(&run);
+                }
+            }
+        }
+    }
+
+    fn try_read(&self, Piece { extract, file, .. }: &Piece) -> io::Result<()> {
+        match extract.file {
+            Some(filed) => {
+                io::copy(&mut File::open(self.folder.files.path(filed))?, &mut io::sink()).map(drop)
+            }
+            None => file.as_ref().map_or(Ok(()), |file| file.read(extract).map(drop)),
+        }
     }
 
     /// Gives up a run that is damaged.
@@ -187,6 +226,12 @@ impl Shard {
         self.metrics.dropped_reads.inc_by(job.chunks.len() as u64);
         job.chunks.iter().for_each(|chunk| (job.reply)(nothing(job.id, chunk.number)));
     }
+}
+
+/// What the process lacks, or may not do, says nothing of the disk.
+fn may_be_damage(error: &io::Error) -> bool {
+    let blameless = [Errno::MFILE, Errno::NFILE, Errno::NOMEM, Errno::ACCESS, Errno::PERM];
+    !Errno::from_io_error(error).is_some_and(|errno| blameless.contains(&errno))
 }
 
 /// The answer for a chunk that cannot be had.

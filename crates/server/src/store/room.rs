@@ -9,6 +9,8 @@ use quillpath_core::model::ModelSpec;
 use quillpath_core::store::MEMORY_PER_BLOCK;
 use quillpath_core::worker::DIGEST_BYTES;
 
+use crate::state::create_folder;
+
 /// About the most memory that a store's queues and links take.
 const BUFFER_BYTES: u64 = 400_000_000;
 
@@ -25,11 +27,16 @@ pub fn blocks_in(bytes: u64, model: &ModelSpec) -> u64 {
 /// The disk that stores under `folder` may use: what is free, and what they hold already.
 pub fn available_disk(folder: &Path) -> Result<u64> {
     let measure = || -> io::Result<u64> {
-        fs::create_dir_all(folder)?;
+        create_folder(folder)?;
         let disk = rustix::fs::statvfs(folder)?;
-        Ok(disk.f_bavail * disk.f_frsize + bytes_under(folder))
+        Ok(disk.f_bavail * disk.f_frsize + bytes_in(folder)?)
     };
     measure().with_context(|| format!("cannot measure the disk at {}", folder.display()))
+}
+
+/// The folder itself may be a link, but none within it is followed.
+pub(super) fn bytes_in(folder: &Path) -> io::Result<u64> {
+    Ok(bytes_under(&folder.canonicalize()?))
 }
 
 /// What cannot be read, such as a volume's `lost+found`, is not the stores'.

@@ -4,10 +4,10 @@
 //! every entry among the heads end with a checksum, so damage costs only what it touches.
 
 use std::fs::{self, File};
-use std::io::{self, IoSliceMut};
+use std::io::{self, ErrorKind, IoSliceMut, Read};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -31,6 +31,8 @@ enum Entry {
     Stored(u32, Head),
     /// The run at this offset is no longer held. Losing this only brings the run back.
     Freed(u32),
+    /// So many bytes of records have no head, and all are zeros. Losing this only repeats the work.
+    Erased(u64),
 }
 
 impl Entry {
@@ -76,6 +78,7 @@ impl Entry {
 }
 
 /// A file of heads. Its runs are decoded as they are wanted, which spares a restart their memory.
+#[derive(Default)]
 struct Heads {
     bytes: Vec<u8>,
     freed: HashSet<u32>,
@@ -83,25 +86,36 @@ struct Heads {
     replacing: HashMap<u32, Head>,
     /// Where the records of the last whole run end.
     end: u64,
+    /// The bytes of records that whole runs take, and those that are known to be zeros.
+    explained: u64,
+    /// The owners of the heads whose records lie beyond the end of their file.
+    lack_records: HashSet<Option<Owner>>,
+    /// Something other than zeros lies between two entries.
+    is_damaged: bool,
 }
 
 impl Heads {
-    fn read(path: &PathBuf, records_bytes: u64) -> io::Result<Self> {
-        let (bytes, (freed, replacing)) = (fs::read(path)?, Default::default());
-        let mut heads = Self { bytes, freed, replacing, end: 0 };
-        for (entry, _) in Entry::all(&heads.bytes) {
+    fn parse(bytes: Vec<u8>, records_bytes: u64) -> Self {
+        let mut heads = Self { bytes, ..Self::default() };
+        let (mut erased, mut parsed) = (0, 0);
+        for (entry, at) in Entry::all(&heads.bytes) {
+            heads.is_damaged |= heads.bytes[parsed..at.start].iter().any(|&byte| byte != 0);
+            parsed = at.end;
             match entry {
                 Entry::Stored(at, head) if u64::from(at) < heads.end => {
                     heads.replacing.insert(at, head);
                 }
                 Entry::Stored(at, head) if extent(at, &head).end <= records_bytes => {
                     heads.end = extent(at, &head).end;
+                    heads.explained += heads.end - u64::from(at);
                 }
-                Entry::Stored(..) => {}
+                Entry::Stored(_, head) => _ = heads.lack_records.insert(head.label.owner),
                 Entry::Freed(offset) => _ = heads.freed.insert(offset),
+                Entry::Erased(bytes) => erased = bytes,
             }
         }
-        Ok(heads)
+        heads.explained += erased;
+        heads
     }
 
     /// Each run's offset and latest head, in order, whether it is held or not.
@@ -136,7 +150,7 @@ impl Records {
         let Some(place) = run.place else { return Ok(None) };
         let mut sealed = vec![0; run.run_bytes + CHECKSUM_BYTES];
         match self.0.read_exact_at(&mut sealed, place.offset.into()) {
-            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(None),
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(None),
             outcome => outcome.map(|()| unseal(run.run.id, sealed)),
         }
     }
@@ -172,7 +186,15 @@ pub struct Segment {
     paths: [PathBuf; 2],
     heads_bytes: u64,
     /// Whose runs are in the files, held or not.
-    pub owners: HashSet<Option<Owner>>,
+    owners: HashSet<Option<Owner>>,
+    /// Some records have no head, and so may be any tenant's.
+    has_strays: bool,
+    /// The two files do not fit each other, as after a power cut or in the middle of a restore.
+    pub is_torn: bool,
+    pub is_damaged: bool,
+    /// The lengths of the records and the heads at the last sync.
+    pub synced: [u64; 2],
+    has_sync_failed: bool,
     /// The offsets of runs whose end is not yet on disk.
     freed: Vec<u32>,
     /// Entries that give runs an owner, and are not yet on disk.
@@ -180,32 +202,56 @@ pub struct Segment {
 }
 
 impl Segment {
-    /// Opens or creates a segment, and gives `found` the runs that it holds.
+    /// Makes both files, or neither.
+    pub fn create(folder: &Folder, number: u32) -> io::Result<Self> {
+        let paths = folder.segment_files(number);
+        let records = File::create_new(&paths[0])?;
+        File::create_new(&paths[1]).inspect_err(|_| _ = fs::remove_file(&paths[0]))?;
+        Ok(Self::new(number, records, paths))
+    }
+
+    fn new(number: u32, records: File, paths: [PathBuf; 2]) -> Self {
+        // A run's neighbours are other requests' blocks, so reading ahead would waste the disk.
+        _ = fadvise(&records, 0, None, Advice::Random);
+        Self {
+            number,
+            records: Records(Arc::new(records)),
+            records_bytes: 0,
+            paths,
+            heads_bytes: 0,
+            owners: HashSet::default(),
+            has_strays: false,
+            is_torn: false,
+            is_damaged: false,
+            synced: [0; 2],
+            has_sync_failed: false,
+            freed: Vec::new(),
+            labels: Vec::new(),
+        }
+    }
+
+    /// Gives `found` the runs that a segment holds. It changes no file: what is missing may come back.
     pub fn open(
         folder: &Folder,
         number: u32,
         mut found: impl FnMut(Head, Place),
     ) -> io::Result<Self> {
         let paths = folder.segment_files(number);
-        let (records, heads) = (open(&paths[0])?, open(&paths[1])?);
-        // A run's neighbours are other requests' blocks, so reading ahead would waste the disk.
-        _ = fadvise(&records, 0, None, Advice::Random);
-        let mut segment = Self {
-            number,
-            records_bytes: records.metadata()?.len(),
-            records: Records(Arc::new(records)),
-            paths,
-            heads_bytes: heads.metadata()?.len(),
-            owners: HashSet::default(),
-            freed: Vec::new(),
-            labels: Vec::new(),
+        let mut segment = Self::new(number, open(&paths[0])?, paths);
+        segment.records_bytes = segment.records.0.metadata()?.len();
+        let heads = match segment.read_heads() {
+            // A crash came between the making of the two files.
+            Err(error) if error.kind() == ErrorKind::NotFound && segment.records_bytes == 0 => {
+                Heads::default()
+            }
+            heads => heads?,
         };
-        let heads = Heads::read(&segment.paths[1], segment.records_bytes)?;
-        // A power cut can leave records with no head, and a purge could not tell whose they are.
-        if heads.end < segment.records_bytes {
-            segment.records.0.set_len(heads.end)?;
-            segment.records_bytes = heads.end;
-        }
+        segment.heads_bytes = heads.bytes.len() as u64;
+        segment.has_strays = heads.explained != segment.records_bytes;
+        segment.is_torn =
+            segment.has_strays || heads.bytes.is_empty() || !heads.lack_records.is_empty();
+        segment.owners.clone_from(&heads.lack_records);
+        segment.is_damaged = heads.is_damaged;
         for (offset, head) in heads.runs() {
             segment.owners.insert(head.label.owner);
             if !heads.freed.contains(&offset) {
@@ -213,6 +259,25 @@ impl Segment {
             }
         }
         Ok(segment)
+    }
+
+    /// Whether all that is there is what a crash in [`delete`](Self::delete) leaves.
+    pub fn is_remnant(folder: &Folder, number: u32) -> bool {
+        let [records, heads] = folder.segment_files(number);
+        records.symlink_metadata().is_err_and(|error| error.kind() == ErrorKind::NotFound)
+            && length_of(&heads) == Some(0)
+    }
+
+    /// Whether somebody else has made either file longer.
+    pub fn has_grown(&self) -> bool {
+        length_of(&self.paths[0]) > Some(self.records_bytes)
+            || length_of(&self.paths[1]) > Some(self.heads_bytes)
+    }
+
+    fn read_heads(&self) -> io::Result<Heads> {
+        let mut bytes = Vec::new();
+        self.heads()?.read_to_end(&mut bytes)?;
+        Ok(Heads::parse(bytes, self.records_bytes))
     }
 
     fn place(&self, offset: u32) -> Place {
@@ -225,8 +290,7 @@ impl Segment {
 
     /// The runs that were written here, held or not.
     pub fn runs(&self) -> io::Result<Vec<(Head, Place)>> {
-        let heads = Heads::read(&self.paths[1], self.records_bytes)?;
-        Ok(heads.runs().map(|(offset, head)| (head, self.place(offset))).collect())
+        Ok(self.read_heads()?.runs().map(|(offset, head)| (head, self.place(offset))).collect())
     }
 
     pub fn append(&mut self, runs: Vec<(Head, Bytes)>) -> io::Result<Vec<Place>> {
@@ -242,16 +306,20 @@ impl Segment {
             places.push(self.place(offset));
         }
         let written = self.records.0.write_all_at(&sealed, self.records_bytes);
-        // A purge could not tell whose the records of a failed write are.
-        (written.and_then(|()| self.append_entries(&entries)))
-            .inspect_err(|_| _ = self.records.0.set_len(self.records_bytes))?;
-        self.records_bytes += sealed.len() as u64;
-        Ok(places)
+        let written = written.and_then(|()| self.append_entries(&entries));
+        // The records of a failed write are cut off, or else left for a purge to find.
+        if written.is_ok() || self.records.0.set_len(self.records_bytes).is_err() {
+            self.records_bytes += sealed.len() as u64;
+            self.has_strays |= written.is_err();
+        }
+        written.map(|()| places)
     }
 
     fn append_entries(&mut self, entries: &[u8]) -> io::Result<()> {
         if !entries.is_empty() {
-            let (heads, end) = (self.heads()?, self.heads_bytes);
+            let heads = self.heads()?;
+            // The file is longer than was read if an operator has put a whole one back.
+            let end = heads.metadata()?.len().max(self.heads_bytes);
             heads.write_all_at(entries, end).inspect_err(|_| _ = heads.set_len(end))?;
             self.heads_bytes += entries.len() as u64;
         }
@@ -260,7 +328,7 @@ impl Segment {
 
     /// Opened for each use, which halves a large store's open files.
     fn heads(&self) -> io::Result<File> {
-        File::options().write(true).open(&self.paths[1])
+        open(&self.paths[1])
     }
 
     pub fn free(&mut self, offset: u32) {
@@ -288,43 +356,98 @@ impl Segment {
         }
     }
 
-    pub fn sync(&self) -> io::Result<()> {
-        self.records.0.sync_data()?;
-        unless_deleted(self.heads().and_then(|heads| heads.sync_data()))
+    pub fn is_synced(&self) -> bool {
+        self.synced == [self.records_bytes, self.heads_bytes]
+    }
+
+    pub fn sync(&mut self) -> io::Result<()> {
+        let heads = match self.heads() {
+            Err(error) if error.kind() == ErrorKind::NotFound => None,
+            heads => Some(heads?),
+        };
+        let lengths = [self.records_bytes, self.heads_bytes];
+        for (at, file) in [Some(&*self.records.0), heads.as_ref()].into_iter().enumerate() {
+            let Some(file) = file.filter(|_| self.synced[at] != lengths[at]) else { continue };
+            if self.has_sync_failed {
+                write_again(file, self.synced[at]..lengths[at])?;
+            }
+            file.sync_data().inspect_err(|_| self.has_sync_failed = true)?;
+        }
+        (self.synced, self.has_sync_failed) = (lengths, false);
+        Ok(())
+    }
+
+    /// Whether the files may have records of an owner that is gone.
+    pub fn is_tainted(&self, is_gone: impl Fn(Option<Owner>) -> bool) -> bool {
+        self.has_strays || self.owners.iter().any(|&owner| is_gone(owner))
     }
 
     /// Overwrites with zeros all but the runs of the owners that stay.
     pub fn scrub(&mut self, is_gone: impl Fn(Option<Owner>) -> bool) -> io::Result<()> {
         self.write_labels()?;
-        let heads = Heads::read(&self.paths[1], self.records_bytes)?;
+        let heads = self.read_heads()?;
         let kept: Vec<_> = heads.runs().filter(|(_, head)| !is_gone(head.label.owner)).collect();
         let is_kept = |(entry, _): &(Entry, _)| match entry {
+            Entry::Stored(offset, head) if u64::from(*offset) >= heads.end => {
+                !is_gone(head.label.owner)
+            }
             Entry::Stored(offset, _) => kept.binary_search_by_key(offset, |it| it.0).is_ok(),
             Entry::Freed(_) => true,
+            Entry::Erased(_) => false,
         };
         let entries = Entry::all(&heads.bytes).filter(is_kept);
         let entries = entries.map(|(_, at)| at.start as u64..at.end as u64);
         let records = kept.iter().map(|(offset, head)| extent(*offset, head));
+        let erased = self.records_bytes - records.clone().map(|it| it.end - it.start).sum::<u64>();
         // Heads go last. After a crash they show that the work must be done again.
         zero_all_but(&self.records.0, self.records_bytes, records)?;
         zero_all_but(&self.heads()?, self.heads_bytes, entries)?;
         self.owners.retain(|&owner| !is_gone(owner));
+        self.has_strays = false;
+        let mut note = Vec::new();
+        Entry::Erased(erased).encode(&mut note);
+        _ = self.append_entries(&note);
         Ok(())
     }
 
+    /// Overwrites both files with zeros.
+    pub fn wipe(&self) -> io::Result<()> {
+        let wipe = |file: &File, length| zero_all_but(file, length, std::iter::empty());
+        wipe(&self.records.0, self.records_bytes)?;
+        unless_deleted(self.heads().and_then(|heads| wipe(&heads, self.heads_bytes)))
+    }
+
+    /// The heads are emptied first, so that a crash never leaves what looks like half a segment.
     pub fn delete(&self) -> io::Result<()> {
+        unless_deleted(self.heads().and_then(|heads| heads.set_len(0)))?;
         self.paths.iter().try_for_each(|path| unless_deleted(fs::remove_file(path)))
     }
 }
 
-/// A file that somebody has deleted needs no more care, and must not hold up the others for good.
-pub fn unless_deleted(outcome: io::Result<()>) -> io::Result<()> {
-    outcome
-        .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+/// A sync that fails leaves its pages marked as written, so another alone would succeed in vain.
+/// What cannot be read is lost already.
+fn write_again(file: &File, bytes: Range<u64>) -> io::Result<()> {
+    let mut buffer = vec![0; 1 << 16];
+    for at in bytes.clone().step_by(buffer.len()) {
+        let part = &mut buffer[..(bytes.end - at).min(1 << 16) as usize];
+        if file.read_exact_at(part, at).is_ok() {
+            file.write_all_at(part, at)?;
+        }
+    }
+    Ok(())
 }
 
-fn open(path: &PathBuf) -> io::Result<File> {
-    File::options().read(true).write(true).create(true).truncate(false).open(path)
+fn length_of(path: &Path) -> Option<u64> {
+    fs::metadata(path).ok().map(|file| file.len())
+}
+
+/// A file that somebody has deleted needs no more care, and must not hold up the others for good.
+pub fn unless_deleted(outcome: io::Result<()>) -> io::Result<()> {
+    outcome.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+fn open(path: &Path) -> io::Result<File> {
+    File::options().read(true).write(true).open(path)
 }
 
 /// Where a run's records and their checksum lie.

@@ -11,10 +11,10 @@ use tokio::sync::Semaphore;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::sleep;
 
-use super::handover;
 use super::peers::Peers;
 use super::reader::{Reply, nothing};
 use super::shard::{MAX_QUEUED_BYTES, Shard, State};
+use super::{handover, leaving};
 use crate::link::{Listener, Receiver, Sender};
 
 /// A worker with this much of its answers unread is not listened to until it catches up.
@@ -51,7 +51,7 @@ impl Service {
             }
             self.is_leaving.store(true, Ordering::Relaxed);
             if !limit.is_zero() {
-                handover::leave(&self.shard, &self.peers, limit, withdraw).await;
+                leaving::leave(&self.shard, &self.peers, limit, withdraw).await;
             }
         });
         let (mut links, shard) = (JoinSet::new(), self.shard.clone());
@@ -93,12 +93,16 @@ impl Service {
                 // Workers' writes keep most of the queue.
                 let takes =
                     self.is_open_once(|it| it.pending.bytes() <= MAX_QUEUED_BYTES / 4).await;
-                let blocks = if takes { shard.offer(&chunks) } else { Vec::new() };
-                reply(FromStore::Held { id, blocks });
+                // Trouble with the disk may pass, so it is met with silence, and the other asks again.
+                if takes || self.is_leaving.load(Ordering::Relaxed) {
+                    let blocks = if takes { shard.offer(&chunks) } else { Vec::new() };
+                    reply(FromStore::Held { id, blocks });
+                }
             }
             ToStore::Keep { id, home, chunks } => {
                 reply(FromStore::Held { id, blocks: self.keep(&home, &chunks).await });
             }
+            ToStore::Provisional(_) if !shard.state.lock().takes_copies => {}
             ToStore::Provisional(chunk) => _ = shard.write(chunk, Catalog::write_provisional),
             ToStore::Write { id, chunk } => {
                 if let Some(held) = shard.write(chunk, Catalog::write) {

@@ -3,6 +3,7 @@
 //! The lock on [`State`] is never held across the disk, so misses, offers and writes take
 //! microseconds however slow the disk is.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
@@ -16,11 +17,13 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
 use quillpath_core::ledger::Retired;
 use quillpath_core::model::ModelSpec;
-use quillpath_core::store::{Admit, Catalog, Rejected, RunId};
+use quillpath_core::store::{Admit, Catalog, Rejected, RunId, RunRef};
 use quillpath_core::wire::{ChunkOffer, ChunkWrite, Event};
 use quillpath_core::{BlockKey, Owner};
+use tokio::sync::Notify;
 
 use super::folder::Folder;
+use super::log::cost;
 use super::metrics::Metrics;
 use super::pending::{Change, Pending};
 use super::reader::{self, READERS, ReadTask};
@@ -48,6 +51,9 @@ pub struct Shard {
     pub(super) settings: Settings,
     pub(super) state: Mutex<State>,
     pub(super) wake_writer: Condvar,
+    pub(super) wake_checker: Condvar,
+    /// The catalog has been read from the disk anew.
+    pub(super) reopened: Notify,
     /// Chunks share these by their hashes. With only one, each block would wake every writer.
     pub(super) file_arrived: [Condvar; 64],
     pub(super) folder: Arc<Folder>,
@@ -67,13 +73,24 @@ pub(super) struct State {
     /// The catalog or the disk may still have blocks of owners that are gone.
     pub is_purging: bool,
     pub takes_writes: bool,
-    /// Whose files are being received.
-    pub arriving: Vec<Option<Owner>>,
-    /// When the reads of these runs first failed.
-    pub unreadable: HashMap<RunId, Instant>,
+    /// The disk has room for other stores' runs.
+    pub takes_copies: bool,
+    /// The log has said within this hour that the disk is short.
+    pub has_told_shortage: bool,
+    /// The owner and the size of each file that is being received.
+    pub arriving: Vec<(Option<Owner>, u32)>,
+    /// Since when every read of these runs has failed.
+    pub unreadable: BTreeMap<RunRef, Instant>,
     /// The runs below the first id are durable, and those below the second are waited for.
     pub to_sync: Range<RunId>,
     pub stopping: bool,
+}
+
+impl State {
+    /// Whose blocks are being erased, if any are.
+    pub fn purge(&self) -> Option<Gone> {
+        self.is_purging.then(|| self.gone.clone())
+    }
 }
 
 /// Whose blocks the store must not keep.
@@ -121,12 +138,16 @@ impl Shard {
                 gone: Gone::default(),
                 is_purging: false,
                 takes_writes: false,
+                takes_copies: true,
+                has_told_shortage: false,
                 arriving: Vec::new(),
-                unreadable: HashMap::default(),
+                unreadable: BTreeMap::new(),
                 to_sync: RunId(0)..RunId(0),
                 stopping: false,
             }),
             wake_writer: Condvar::new(),
+            wake_checker: Condvar::new(),
+            reopened: Notify::new(),
             file_arrived: [const { Condvar::new() }; _],
             room,
             reads: flume::bounded(reader::MAX_QUEUED_JOBS),
@@ -138,6 +159,7 @@ impl Shard {
 
     pub(super) fn start(self: &Arc<Self>, disk: Option<Disk>) -> Result<()> {
         (0..READERS).try_for_each(|_| self.spawn("reader", Self::serve_reads))?;
+        self.spawn("checker", Self::retry_failed_reads)?;
         self.spawn("writer", |shard| shard.serve_writes(disk))
     }
 
@@ -158,6 +180,7 @@ impl Shard {
         self.state.lock().stopping = true;
         (self.changed)();
         self.wake_writer.notify_one();
+        self.wake_checker.notify_one();
         for _ in 0..READERS {
             self.reads.0.send(None).expect("the shard holds the receiver");
         }
@@ -217,15 +240,37 @@ impl Shard {
         Ok(())
     }
 
+    /// Evicts the next run, within an [`update`](Self::update). Returns the disk that it took.
+    pub(super) fn evict_one(&self, state: &mut State) -> u64 {
+        state.catalog.evict(1);
+        self.take_removed(state)
+    }
+
+    /// Tells the writer of the runs that have gone. Returns the disk that they took.
+    pub(super) fn take_removed(&self, state: &mut State) -> u64 {
+        let mut bytes = 0;
+        for run in state.catalog.take_removed() {
+            bytes += cost(run.size) + run.file.map_or(0, |file| u64::from(file.bytes));
+            state.pending.remove(run);
+            self.metrics.removed_runs.inc();
+        }
+        bytes
+    }
+
+    /// Logs and counts, once an hour at most, that the disk is short of `what`.
+    pub(super) fn note_shortage(&self, what: &str) {
+        if !std::mem::replace(&mut self.state.lock().has_told_shortage, true) {
+            tracing::warn!("the disk is short of {what}, so new blocks take the place of old ones");
+            self.metrics.disk_failures.inc();
+        }
+    }
+
     /// Changes the state, and passes the consequences on to the writer and the routers.
     pub(super) fn update<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
         let (mut state, metrics) = (self.state.lock(), &self.metrics);
         let evicted = state.catalog.evicted_blocks();
         let result = change(&mut state);
-        for run in state.catalog.take_removed() {
-            state.pending.remove(run);
-            metrics.removed_runs.inc();
-        }
+        self.take_removed(&mut state);
         let labelled = state.catalog.take_labelled();
         state.pending.labelled.extend(labelled);
         metrics.evicted_blocks.inc_by(state.catalog.evicted_blocks().saturating_sub(evicted));

@@ -1,3 +1,7 @@
+mod losses;
+mod model;
+mod shortage;
+
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
@@ -23,7 +27,7 @@ use crate::uplink::Holder;
 const RECORD_BYTES: usize = 80;
 const PATIENCE: Duration = Duration::from_secs(30);
 
-struct Store(Arc<Shard>);
+pub struct Store(Arc<Shard>);
 
 impl Drop for Store {
     fn drop(&mut self) {
@@ -290,7 +294,9 @@ fn a_read_that_fails_loses_its_run_only_if_the_error_lasts() {
     assert!(store.read(&keys, 0).is_empty() && store.read(&keys, 0).is_empty());
     swap();
     assert_eq!(store.read(&keys, 0), records(&keys));
+    wait_until(|| store.0.state.lock().unreadable.is_empty());
     swap();
+    assert!(store.read(&keys, 0).is_empty() && store.held(&keys) == 64);
     store.0.state.lock().unreadable.values_mut().for_each(|since| *since -= UNREADABLE_FOR);
     assert!(store.read(&keys, 0).is_empty() && store.held(&keys) == 0);
 }

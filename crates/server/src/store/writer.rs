@@ -5,10 +5,12 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
-use quillpath_core::store::{Catalog, Head, Removed, Restore, RunRef};
+use anyhow::{Result, ensure};
+use parking_lot::MutexGuard;
+use quillpath_core::store::{Catalog, Filed, Head, Restore, RunId, RunRef};
 
 use super::cleaning::Cleaner;
+use super::files::Unused;
 use super::log::Log;
 use super::migrate;
 use super::pending::Pending;
@@ -17,28 +19,29 @@ use super::shard::{Settings, Shard, State};
 
 /// How long writes gather before they go to the disk, and so about what a crash loses.
 const LINGER: Duration = Duration::from_millis(50);
-/// How often freed runs are noted on disk, and what has failed is tried again.
+/// How often what has failed is tried again.
 const SECOND: Duration = Duration::from_secs(1);
 const HOUR: Duration = Duration::from_secs(3_600);
 /// Bounds the time for which a step holds the lock.
 pub(super) const RUNS_PER_STEP: usize = 1_024;
 /// Bounds the time for which erasing files holds up the log.
 const FILE_BYTES_PER_STEP: usize = 32 << 20;
+/// A segment takes two, and the ledger needs one for its draft.
+const INODES_FOR_SEGMENT: u64 = 4;
 
 pub(super) struct Disk {
-    log: Log,
+    pub log: Log,
     cleaner: Cleaner,
-    checked: Instant,
-    /// A segment that could not be opened now can, so the log is read again once the queue is empty.
+    cleaning: Trouble,
+    /// After an error, cleaning rests until then.
+    pub cleans_from: Instant,
+    pub checked: Instant,
+    /// Some of the engines' files that were missing at the opening.
+    missing: Vec<Filed>,
+    /// The engines' files that no head named at the opening. They stay while heads may come back.
+    unclaimed: Vec<Unused>,
+    /// Files have come back, so the folder is read again once the queue is empty.
     is_outdated: bool,
-}
-
-impl Disk {
-    fn flush(&mut self) -> std::io::Result<()> {
-        self.log.sync()?;
-        self.log.write_notes(None);
-        Ok(())
-    }
 }
 
 /// Logs and counts an error once, however often it repeats.
@@ -78,66 +81,119 @@ impl Shard {
             if hour_began.elapsed() >= HOUR {
                 hour_began = Instant::now();
                 state.catalog.hour_passed();
-                state.unreadable.clear();
+                state.has_told_shortage = false;
             }
             let is_stopping = state.stopping;
-            if is_stopping && state.pending.is_empty() {
+            if is_stopping && (state.pending.is_empty() || disk.is_none()) {
                 break;
             }
             drop(state);
             let outcome = match &mut disk {
-                Some(disk) => (self.folder.free_bytes().map_err(Into::into))
-                    .and_then(|free| self.step(disk, free)),
+                Some(disk) => (self.folder.free().map_err(Into::into))
+                    .and_then(|free| self.step(disk, free.bytes)),
                 None => self.open_disk().map(|opened| disk = Some(opened)).map(|()| true),
             };
             has_more = writes.note(self, "writes", outcome);
             let Some(disk) = &mut disk else { continue };
             self.state.lock().takes_writes = writes.0.is_none() && !disk.is_outdated;
-            has_more |= purges.note(self, "purges", self.purge(&mut disk.log));
-            if is_stopping && writes.0.is_some() {
+            has_more |= purges.note(self, "purges", self.purge(disk));
+            let is_stuck = disk.cleaning.0.is_some() && !self.state.lock().pending.has_changes();
+            if is_stopping && (writes.0.is_some() || is_stuck) {
                 break;
             }
         }
-        if let Some(Err(error)) = disk.as_mut().map(Disk::flush) {
+        if let Some(Err(error)) = disk.as_mut().map(|disk| self.flush(&mut disk.log)) {
             tracing::warn!("the last sync failed: {error}");
         }
     }
 
-    /// Does the most pressing piece of work, with `free` bytes of free disk. Returns whether more is
-    /// due at once.
+    pub(super) fn flush(&self, log: &mut Log) -> std::io::Result<()> {
+        self.take_notes(self.state.lock(), log);
+        let purge = self.state.lock().purge();
+        log.sync_all(purge.as_ref())
+    }
+
+    /// Writes a batch of the queue and takes a step of cleaning, with `free` bytes of free disk.
+    /// Returns whether more is due at once.
     pub(super) fn step(&self, disk: &mut Disk, free: u64) -> Result<bool> {
-        if disk.is_outdated && self.state.lock().pending.is_empty() {
-            disk.flush()?;
-            *disk = self.open_disk()?;
-        }
-        self.take_notes(&mut disk.log);
-        let is_due = disk.checked.elapsed() >= SECOND;
-        if is_due || disk.log.needs_notes() {
-            disk.log.write_notes(disk.cleaner.segment());
-        }
-        if is_due {
-            disk.checked = Instant::now();
-            disk.is_outdated |= disk.log.has_recovered();
+        self.take_back_files(disk)?;
+        let Disk { log, cleaner, .. } = disk;
+        // The evictions that made room for a batch reach the disk first, so a kill undoes none.
+        let state = self.state.lock();
+        let (batch, is_stopping) = (self.batch(&state, state.pending.runs()), state.stopping);
+        let purge = state.purge();
+        self.take_notes(state, log);
+        log.write_notes(purge.as_ref());
+
+        let is_full = free < self.room.least_free();
+        let must_wait = is_full || !(cleaner.has_room(self, log) || is_stopping);
+        let before = log.bytes();
+        let written = if must_wait { Ok(()) } else { self.write_batch(log, batch) };
+        let free = free.saturating_sub(log.bytes() - before);
+        let mut has_more = !is_full && cleaner.make_way(self, log, free);
+        if disk.cleans_from <= Instant::now() {
+            let cleaned = self.clean(disk, free, must_wait, is_stopping);
+            disk.cleans_from = Instant::now() + SECOND * u32::from(cleaned.is_err());
+            has_more |= disk.cleaning.note(self, "clean-ups", cleaned);
         }
         self.metrics.disk_bytes.set(disk.log.bytes() as i64 + self.metrics.engine_bytes.get());
-        let has_unused = self.delete_files(FILE_BYTES_PER_STEP, 0)?;
-        if disk.cleaner.step(self, &mut disk.log, free)? {
-            return Ok(true);
+        written?;
+        ensure!(has_more || !is_full, "the disk is full");
+        ensure!(has_more || !must_wait, "no segment can be emptied to make room");
+        self.sync_for_others(&mut disk.log)?;
+        Ok(has_more)
+    }
+
+    /// One step of the work that can wait, unless it `is_pressing`. Returns whether there is more.
+    fn clean(
+        &self,
+        Disk { log, cleaner, .. }: &mut Disk,
+        free: u64,
+        is_pressing: bool,
+        is_stopping: bool,
+    ) -> Result<bool> {
+        let has_unused = self.delete_files(FILE_BYTES_PER_STEP, 0);
+        if is_stopping && !is_pressing {
+            return Ok(has_unused?);
         }
-        self.write_pending(&mut disk.log)?;
+        Ok(cleaner.step(self, log, free, is_pressing)? || has_unused? || log.sync_inherited()?)
+    }
+
+    /// Reads the folder again if files have come back to it.
+    fn take_back_files(&self, disk: &mut Disk) -> Result<()> {
+        let state = self.state.lock();
+        let is_quiet = !state.pending.has_changes() && state.arriving.is_empty();
+        drop(state);
+        if disk.is_outdated && is_quiet {
+            self.flush(&mut disk.log)?;
+            *disk = self.open_disk()?;
+        }
+        if !disk.unclaimed.is_empty() && !disk.log.may_lack_heads() {
+            self.state.lock().pending.unused.extend(disk.unclaimed.drain(..));
+        }
+        if disk.checked.elapsed() >= SECOND {
+            disk.checked = Instant::now();
+            let is_back = |&file: &Filed| self.folder.files.path(file).exists();
+            disk.is_outdated |= disk.log.is_outdated() || disk.missing.iter().any(is_back);
+        }
+        Ok(())
+    }
+
+    /// Makes the runs durable that another store is about to delete.
+    fn sync_for_others(&self, log: &mut Log) -> Result<()> {
         let state = self.state.lock();
         let (to_sync, unwritten) = (state.to_sync.clone(), state.pending.runs().next());
         drop(state);
         if !to_sync.is_empty() && unwritten.is_none_or(|run| run.id >= to_sync.end) {
-            disk.log.sync()?;
+            // The other store asks again, and writes need not wait for that.
+            log.sync_runs().inspect_err(|_| self.state.lock().to_sync.end = to_sync.start)?;
             self.state.lock().to_sync.start = to_sync.end;
         }
-        Ok(has_unused)
+        Ok(())
     }
 
     /// Tells the log of the runs that have gone, and of those that have been given an owner.
-    fn take_notes(&self, log: &mut Log) {
-        let mut state = self.state.lock();
+    fn take_notes(&self, mut state: MutexGuard<'_, State>, log: &mut Log) {
         for run in std::mem::take(&mut state.pending.labelled) {
             let place = state.catalog.whole(run).and_then(|whole| whole.place);
             if let Some((head, place)) = state.catalog.head(run).zip(place) {
@@ -150,12 +206,14 @@ impl Shard {
         freed.into_iter().for_each(|(place, size)| log.free(place, size));
     }
 
-    fn write_pending(&self, log: &mut Log) -> Result<()> {
-        let state = self.state.lock();
-        let batch = self.batch(&state, state.pending.runs());
-        drop(state);
+    fn write_batch(&self, log: &mut Log, batch: Vec<(Head, Piece)>) -> Result<()> {
         if !batch.is_empty() {
             let started = Instant::now();
+            if log.needs_segment() {
+                for _ in self.folder.free()?.inodes..INODES_FOR_SEGMENT {
+                    self.free_inode()?;
+                }
+            }
             self.append(log, batch, false)?;
             self.metrics.commit_seconds.observe(started.elapsed().as_secs_f64());
         }
@@ -182,22 +240,19 @@ impl Shard {
     }
 
     /// Gives runs a new place, with their changes. Unless it must move, a run that they leave as it
-    /// was stays: two workers that computed the same blocks both write them.
+    /// was stays: two workers that computed the same blocks both write them. So does one that cannot
+    /// be read. Returns the bytes written.
     pub(super) fn append(
         &self,
         log: &mut Log,
         batch: Vec<(Head, Piece)>,
         must_move: bool,
-    ) -> Result<()> {
+    ) -> Result<u64> {
         let (mut runs, mut written, mut done) = (Vec::new(), Vec::new(), Vec::new());
         batch.iter().for_each(|(_, piece)| piece.prefetch());
         for (head, piece) in batch {
             done.push((head.id, piece.changes.len()));
-            let records = match self.read_or_lose(&piece) {
-                Ok(Some(records)) => records,
-                Err(error) if must_move => return Err(error.into()),
-                Ok(None) | Err(_) => continue,
-            };
+            let Ok(Some(records)) = self.read_or_lose(&piece) else { continue };
             let before =
                 piece.file.filter(|_| !must_move).and_then(|it| it.read(&piece.extract).ok()?);
             if before.as_ref() != Some(&records) {
@@ -209,38 +264,39 @@ impl Shard {
         let appended = if runs.is_empty() { None } else { Some(log.append(runs)?) };
         let counter = if must_move { &self.metrics.moved_bytes } else { &self.metrics.new_bytes };
         counter.inc_by(log.bytes() - before);
+        let mut vacated = Vec::new();
         self.update(|state| {
             if let Some((places, file)) = appended {
                 state.files.insert(places[0].segment, file);
                 for ((run, size), place) in written.into_iter().zip(places) {
                     let unused = state.catalog.set_place(run, place);
-                    state.pending.freed.extend(unused.map(|place| (place, size)));
+                    vacated.extend(unused.map(|place| (place, size)));
                 }
             }
             done.into_iter().for_each(|(id, count)| state.pending.done(id, count));
         });
-        Ok(())
+        vacated.into_iter().for_each(|(place, size)| log.vacate(place, size));
+        Ok(log.bytes() - before)
     }
 
     /// Takes a step towards wiping the tenants that are gone. Returns whether more are needed.
-    fn purge(&self, log: &mut Log) -> Result<bool> {
-        let state = self.state.lock();
-        let Some(gone) = state.is_purging.then(|| state.gone.clone()) else { return Ok(false) };
-        drop(state);
+    pub(super) fn purge(&self, Disk { log, unclaimed, .. }: &mut Disk) -> Result<bool> {
+        let Some(gone) = self.state.lock().purge() else { return Ok(false) };
         let is_gone = |owner| gone.covers(owner);
         if self.update(|state| state.catalog.purge(is_gone, RUNS_PER_STEP)) {
             return Ok(true);
         }
         // In this order, because a file that stops arriving may join those to be deleted.
-        if self.state.lock().arriving.iter().copied().any(is_gone) {
+        if self.state.lock().arriving.iter().any(|&(owner, _)| is_gone(owner)) {
             return Ok(false);
         }
+        self.state.lock().pending.unused.extend(unclaimed.drain(..));
         if self.delete_files(FILE_BYTES_PER_STEP, 0)? {
             return Ok(true);
         }
         // The heads must name every owner that the catalog knows, or a held run could be wiped.
-        self.take_notes(log);
-        let has_scrubbed = log.scrub(is_gone)?;
+        self.take_notes(self.state.lock(), log);
+        let has_scrubbed = log.scrub(&gone)?;
         if has_scrubbed || !log.is_whole() {
             return Ok(has_scrubbed);
         }
@@ -257,29 +313,55 @@ impl Shard {
         let Settings { blocks, max_runs, .. } = self.settings;
         let mut restore = Restore::of(Catalog::on_disk(blocks, self.room.per_block, max_runs));
         let found = |head, place| restore.add(head, place);
-        let log = Log::open(self.folder.clone(), self.room.segment(), found)?;
+        let mut log = Log::open(self.folder.clone(), self.room.segment(), found)?;
+        self.metrics.damaged_runs.inc_by(log.damaged_segments() as u64);
         if !log.is_whole() {
             restore.reserve_ids_below(log.unused_id());
             self.metrics.disk_failures.inc();
         }
-        let mut catalog = restore.finish();
-        let (unused, mut pending) =
-            (self.folder.files.reconcile(&mut catalog)?, Pending::default());
+        let mut catalog = restore.finish_checking(|run| log.is_intact(run));
+        // A disk that takes no more can still be served from.
+        let has_overlaps = catalog.found_overlaps();
+        let marked = self.folder.create().and_then(|()| self.folder.mark_overlaps(has_overlaps));
+        if let Err(error) = marked {
+            tracing::warn!(
+                "cannot mark the folder's format, so run no earlier release on it: {error}"
+            );
+        }
+        let mut unclaimed = self.folder.files.reconcile(&mut catalog)?;
         let removed = catalog.take_removed();
-        // Otherwise they stay on disk, since their parents may be in a segment that was not read.
+        let files = removed.iter().filter_map(|run| run.file);
+        let mut missing: Vec<_> =
+            files.filter(|&it| !self.folder.files.path(it).exists()).collect();
+        fastrand::shuffle(&mut missing);
+        missing.truncate(RUNS_PER_STEP);
+        // Otherwise they keep their room, since their parents may be in a segment that was not read.
         if log.is_whole() {
-            // A run that was left out may name the file of one that was not.
-            removed.into_iter().for_each(|run| pending.remove(Removed { file: None, ..run }));
-            pending.unused = unused.into();
+            let places = removed.iter().filter_map(|run| Some((run.place?, run.size)));
+            places.for_each(|(place, size)| log.shelve(place, size));
+        } else {
+            unclaimed.clear();
         }
         let cleaner = Cleaner::new(self, &log, catalog.file_bytes())?;
         let _replaced = self.update(|state| {
             catalog.succeed(&state.catalog);
-            (state.pending, state.takes_writes) = (pending, true);
+            (state.pending, state.takes_writes) = (Pending::default(), true);
             state.is_purging |= state.gone != <_>::default();
+            state.to_sync.start = RunId(0);
             let files = std::mem::replace(&mut state.files, log.files().collect());
             (std::mem::replace(&mut state.catalog, catalog), files)
         });
-        Ok(Disk { log, cleaner, checked: Instant::now(), is_outdated: false })
+        self.reopened.notify_one();
+        let (cleaning, now, is_outdated) = (Trouble::default(), Instant::now(), false);
+        Ok(Disk {
+            log,
+            cleaner,
+            cleaning,
+            cleans_from: now,
+            checked: now,
+            missing,
+            unclaimed,
+            is_outdated,
+        })
     }
 }

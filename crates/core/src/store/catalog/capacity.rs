@@ -8,6 +8,7 @@
 //! *excess* is the store's own, and only new blocks push it out.
 
 use super::{Catalog, Path, blocks_in};
+use crate::store::Filed;
 use crate::store::eviction::Claim;
 use crate::wire::ChunkOffer;
 
@@ -34,12 +35,19 @@ impl Catalog {
     }
 
     /// Whether so many more blocks and runs would be too many even for provisional ones.
-    pub(super) fn overflows(&self, blocks: u64, runs: usize) -> bool {
+    fn overflows(&self, blocks: u64, runs: usize) -> bool {
         self.blocks() + blocks > self.capacity.max(self.size + self.size / 10)
             || self.runs() + runs > self.max_runs
     }
 
+    /// The tenth beyond the size is disk that only the log has to spare, so files get none of it.
+    pub(super) fn has_room_for_copy(&self, blocks: usize, file: Option<Filed>) -> bool {
+        let weight = self.weight(blocks, file);
+        !self.overflows(weight, 1) && (file.is_none() || self.blocks() + weight <= self.capacity)
+    }
+
     pub(super) fn make_room(&mut self, claim: Claim) {
+        while self.are_files_beyond_capacity() && self.drop_provisional_run() {}
         while self.own_blocks() > self.capacity {
             self.evict_run(claim);
         }
@@ -48,6 +56,11 @@ impl Catalog {
                 self.evict_run(claim);
             }
         }
+    }
+
+    fn are_files_beyond_capacity(&self) -> bool {
+        self.blocks() > self.capacity
+            && self.provisional.last().is_some_and(|run| self.files.of(run.slot).is_some())
     }
 
     /// Gives up about this many blocks, and only provisional ones if there are any.
@@ -59,8 +72,25 @@ impl Catalog {
         }
     }
 
+    /// Gives up one engine's block, if there is any.
+    pub fn evict_file(&mut self) {
+        let is_filed = |slot: &u32| self.files.of(*slot).is_some();
+        let provisional = self.provisional.last().map(|run| run.slot).filter(is_filed);
+        let next = provisional.or_else(|| self.eviction.victim(Claim::New).filter(is_filed));
+        let oldest =
+            || self.files().map(|it| it.0.slot).min_by_key(|&it| self.eviction.last_use(it));
+        if let Some(slot) = next.or_else(oldest) {
+            self.evict_slot(slot);
+        }
+    }
+
     fn evict_run(&mut self, claim: Claim) {
-        let (before, slot) = (self.blocks(), self.eviction.victim(claim).expect("a run is held"));
+        let slot = self.eviction.victim(claim).expect("a run is held");
+        self.evict_slot(slot);
+    }
+
+    fn evict_slot(&mut self, slot: u32) {
+        let before = self.blocks();
         self.ghosts.add(self.runs[slot].first, self.runs[slot].fingerprints.len());
         self.remove(slot);
         self.evicted_blocks += before - self.blocks();
@@ -134,8 +164,8 @@ impl Catalog {
         self.capacity > self.size
     }
 
-    /// Raises the size to what a restart found and is still held, so that nothing is beyond it.
+    /// Makes room in the size for what a restart found and is still held, and for no more.
     pub fn keep_excess(&mut self) {
-        self.size = self.size.max(self.capacity.min(self.own_blocks()));
+        self.size = self.given_size.max(self.capacity.min(self.own_blocks()));
     }
 }

@@ -84,6 +84,7 @@ pub struct Listed {
     pub chunk: ShortHash,
     /// Higher for a later use, and so for a parent than for its children.
     pub last_use: u64,
+    pub blocks: u8,
 }
 
 /// The runs that hold a chunk's leading blocks, in order, each with its count of those blocks.
@@ -104,10 +105,13 @@ pub struct Catalog {
     runs: Runs,
     eviction: Eviction,
     ghosts: Ghosts,
+    given_size: u64,
+    /// The given size, or more if the store [keeps what it found](Self::keep_excess).
     size: u64,
     /// The size, or more for a while if a restart found more.
     capacity: u64,
     is_excess_released: bool,
+    found_overlaps: bool,
     max_runs: usize,
     /// The disk that one block of the size stands for.
     block_bytes: u64,
@@ -128,9 +132,11 @@ impl Catalog {
             runs: Runs::new(),
             eviction: Eviction::default(),
             ghosts: Ghosts::new(size),
+            given_size: size,
             size,
             capacity: size,
             is_excess_released: false,
+            found_overlaps: false,
             max_runs: (size / BLOCKS_PER_RUN) as usize + SPARE_RUNS,
             block_bytes: 1,
             files: Files::default(),
@@ -168,17 +174,25 @@ impl Catalog {
     }
 
     fn path_of_keys(&self, keys: &[ShortKey]) -> Path {
-        let (mut path, mut at, mut parent) = (Path::new(), 0, None);
-        while let Some(slot) = keys.get(at).and_then(|&it| self.runs.starting_with(parent, at, it))
-        {
+        let mut path = self.path_below(None, 0, keys);
+        path.reverse();
+        path
+    }
+
+    /// The longest path for the keys from `at` on, last run first. The newer run wins a tie.
+    fn path_below(&self, parent: Option<u32>, at: usize, keys: &[ShortKey]) -> Path {
+        let Some(&first) = keys.get(at) else { return Path::new() };
+        let through = |slot| {
             let pairs = self.runs[slot].fingerprints.iter().zip(&keys[at..]);
             let matching = pairs
                 .take_while(|(fingerprint, key)| **fingerprint == Fingerprint::of(**key))
                 .count();
+            let mut path = self.path_below(Some(slot), at + matching, keys);
             path.push((slot, matching));
-            (at, parent) = (at + matching, Some(slot));
-        }
-        path
+            (self.runs[slot].id, path)
+        };
+        let paths = self.runs.starting_with(parent, at, first).map(through);
+        paths.max_by_key(|(id, path)| (blocks_in(path), *id)).map_or_else(Path::new, |it| it.1)
     }
 
     fn path_to(&self, last: u32) -> Path {
@@ -268,7 +282,7 @@ impl Catalog {
             return Err(Rejected::Malformed);
         }
         let record_bytes = u32::try_from(bytes / given).map_err(|_| Rejected::Malformed)?;
-        if is_provisional && self.overflows(self.weight(given, file), 1) {
+        if is_provisional && !self.has_room_for_copy(given, file) {
             return Err(Rejected::Full);
         }
         let path = self.path_of_keys(keys);
@@ -337,9 +351,14 @@ impl Catalog {
         slot
     }
 
+    fn has_chunk(&self, chunk_hash: ShortHash) -> bool {
+        self.runs.all_ending_with(chunk_hash).any(|slot| self.runs[slot].chunk_hash().is_some())
+    }
+
     fn link(&mut self, slot: u32, parent: Option<u32>) {
+        let chunk_hash = self.runs[slot].chunk_hash().filter(|&it| !self.has_chunk(it));
         self.runs.link(slot, parent);
-        if let Some(chunk_hash) = self.runs[slot].chunk_hash() {
+        if let Some(chunk_hash) = chunk_hash {
             match self.events.last_mut() {
                 Some(Event::ChunksStored(chunk_hashes)) if chunk_hashes.len() < MARKS_PER_EVENT => {
                     chunk_hashes.push(chunk_hash)
@@ -385,7 +404,7 @@ impl Catalog {
         }
         let run = self.runs.remove_leaf(slot);
         self.forget(slot, &run);
-        if let Some(chunk_hash) = run.chunk_hash() {
+        if let Some(chunk_hash) = run.chunk_hash().filter(|&it| !self.has_chunk(it)) {
             match self.events.last_mut() {
                 Some(Event::ChunksEvicted(chunk_hashes))
                     if chunk_hashes.len() < MARKS_PER_EVENT =>
@@ -438,7 +457,11 @@ impl Catalog {
 
     /// Events that rebuild the contents from nothing.
     pub fn snapshot(&self) -> Vec<Event> {
-        let chunk_hashes: Vec<ShortHash> = self.runs.iter().filter_map(Run::chunk_hash).collect();
+        let mut chunk_hashes: Vec<_> = self.runs.iter().filter_map(Run::chunk_hash).collect();
+        if self.found_overlaps {
+            chunk_hashes.sort_unstable();
+            chunk_hashes.dedup();
+        }
         chunk_hashes
             .chunks(MARKS_PER_EVENT)
             .map(|chunk_hashes| Event::ChunksStored(chunk_hashes.to_vec()))
@@ -494,8 +517,8 @@ impl Catalog {
 
     /// The run that a head on disk describes, if its records still lie at `place`.
     pub fn run_at(&self, head: &Head, place: Place) -> Option<RunRef> {
-        let slot = self.runs.ending_with(head.last)?;
-        (self.runs[slot].place() == Some(place)).then(|| self.runs.reference(slot))
+        let mut slots = self.runs.all_ending_with(head.last);
+        slots.find(|&slot| self.runs[slot].place() == Some(place)).map(|it| self.runs.reference(it))
     }
 
     /// Looks at every run.
@@ -515,11 +538,21 @@ impl Catalog {
 
     /// The runs in a range of [`slots`](Self::slots), so that a long listing can be made in steps.
     pub fn list(&self, slots: Range<u32>) -> impl Iterator<Item = Listed> + '_ {
-        slots.filter(|&slot| self.runs.at(slot).is_some()).map(|slot| Listed {
+        slots.filter(|&slot| self.runs.at(slot).is_some()).map(|slot| self.listed(slot))
+    }
+
+    pub fn ancestors(&self, run: RunRef) -> impl Iterator<Item = Listed> + '_ {
+        let parent = self.runs.get(run).and_then(Run::parent);
+        parent.into_iter().flat_map(|it| self.runs.lineage(it)).map(|slot| self.listed(slot))
+    }
+
+    fn listed(&self, slot: u32) -> Listed {
+        Listed {
             run: self.runs.reference(slot),
             chunk: self.runs.chunk(slot),
             last_use: self.eviction.last_use(slot),
-        })
+            blocks: self.runs[slot].size().blocks,
+        }
     }
 
     /// Above the id of every run so far.

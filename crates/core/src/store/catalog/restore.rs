@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use super::{Catalog, Removed};
+use super::{Catalog, Extract, Removed};
 use crate::store::{Head, Origin, Place, RunId};
 
 /// A catalog that is being read from disk. Heads arrive in any order and go straight to their
@@ -33,10 +33,14 @@ impl Restore {
         self.0.next_id = self.0.next_id.max(id.0);
     }
 
-    /// Of two copies of a run, the one in the later place counts. The other is reported as removed,
-    /// as is any run that makes no sense or has lost its parent. All others are kept, even beyond
-    /// the size, until [`Catalog::release_excess`].
     pub fn finish(self) -> Catalog {
+        self.finish_checking(|_| true)
+    }
+
+    /// Of two copies of a run, the one in the later place counts if it `is_intact`. The other is
+    /// reported as removed, as is any run that makes no sense or has lost its parent. All others are
+    /// kept, even beyond the size, until [`Catalog::release_excess`].
+    pub fn finish_checking(self, is_intact: impl Fn(&Extract) -> bool) -> Catalog {
         let mut catalog = self.0;
         let mut slots: Vec<u32> = (0..catalog.runs.slots()).collect();
         slots.sort_unstable_by_key(|&it| (catalog.runs[it].id, Reverse(catalog.runs[it].place())));
@@ -44,11 +48,16 @@ impl Restore {
         let mut linked = 0;
         for next in 0..slots.len() {
             let slot = slots[next];
-            let Some(parent) = catalog.parent_among(&slots[..linked], slot) else {
+            let has_twin =
+                slots.get(next + 1).is_some_and(|&it| catalog.runs[it].id == catalog.runs[slot].id);
+            let parent = (catalog.parent_among(&slots[..linked], slot))
+                .filter(|_| !has_twin || is_intact(&catalog.extract(slot, 0..0)));
+            let Some(parent) = parent else {
                 let run = catalog.runs.remove_unlinked(slot);
                 catalog.forget(slot, &run);
                 continue;
             };
+            catalog.found_overlaps |= catalog.overlaps(slot, parent);
             catalog.link(slot, parent);
             catalog.touch(&catalog.path_to(slot), catalog.eviction.label(slot));
             slots[linked] = slot;
@@ -61,6 +70,17 @@ impl Restore {
 }
 
 impl Catalog {
+    /// Whether the restart found some blocks in more than one run.
+    pub fn found_overlaps(&self) -> bool {
+        self.found_overlaps
+    }
+
+    fn overlaps(&self, unlinked: u32, parent: Option<u32>) -> bool {
+        let run = &self.runs[unlinked];
+        self.runs.starting_with(parent, run.start().into(), run.first).next().is_some()
+            || self.runs.ending_with(run.last).is_some()
+    }
+
     /// Where an unlinked run belongs, if anywhere. `linked` are in the order of their ids.
     fn parent_among(&self, linked: &[u32], slot: u32) -> Option<Option<u32>> {
         let (runs, run) = (&self.runs, &self.runs[slot]);
@@ -74,9 +94,6 @@ impl Catalog {
                 Some(blocks.contains(&start.wrapping_sub(1)).then_some(parent)?)
             }
         };
-        let is_new = linked.last().is_none_or(|&it| runs[it].id != run.id)
-            && runs.starting_with(parent, start, run.first).is_none()
-            && runs.ending_with(run.last).is_none();
-        is_new.then_some(parent)
+        linked.last().is_none_or(|&it| runs[it].id != run.id).then_some(parent)
     }
 }

@@ -64,7 +64,8 @@ fn a_restart_drops_runs_without_files_and_erases_files_without_runs() {
     let files = rig.files("a");
     fs::rename(&files[5], files[5].with_file_name("69")).unwrap();
     let _store = rig.store("a", 100);
-    assert_eq!((client.held(&blocks, 0, 0, patiently()), read(&client, &blocks)), (5, 5));
+    // Until it is read, the file may still come back.
+    assert_eq!((read(&client, &blocks), client.held(&blocks, 0, 0, patiently())), (5, 5));
     wait_until(|| rig.files("a") == files[..5]);
 }
 

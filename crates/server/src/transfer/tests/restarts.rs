@@ -28,6 +28,8 @@ fn a_larger_size_keeps_every_block_and_a_smaller_one_the_newest() {
     drop(store);
     let store = rig.store("a", 24);
     prompts[3..].iter().for_each(|it| assert_eq!(write(&client, it), 4));
+    // A head that is written after a read would count as reused at the next start.
+    wait_until(|| store.is_settled());
     assert_eq!(read_all(&client, &prompts), [4; 6]);
     drop(store);
     let _store = rig.store("a", 8);
@@ -93,4 +95,19 @@ fn an_earlier_releases_folder_takes_engines_blocks_and_keeps_its_own() {
         assert!(now.len() == old.len() + 1 && old.iter().all(|it| now.contains(it)));
         assert_eq!(read(&client, &blocks), 8);
     }
+}
+
+#[test]
+fn a_folder_of_files_that_is_away_costs_no_block() {
+    let (rig, prompts) = (Rig::new(), prompts("t", 0..2));
+    let (store, client) = (rig.store("a", 20), rig.client());
+    prompts.iter().for_each(|it| assert_eq!(write(&client, it), 4));
+    let (files, aside) = (rig.data("a/blocks-v3"), rig.data("aside"));
+    fs::rename(&files, &aside).unwrap();
+    assert_eq!(read_all(&client, &prompts), [0; 2]);
+    drop(store);
+    drop(rig.store("a", 20));
+    let _store = rig.store("a", 20);
+    fs::rename(aside, files).unwrap();
+    wait_until(|| read_all(&client, &prompts) == [4; 2]);
 }
