@@ -5,10 +5,13 @@ blocks that its prompt has in the cache, so any wrong byte among them changes it
 """
 
 import argparse
+import functools
 import hashlib
 import itertools
 import json
 import queue
+import re
+import subprocess
 import sys
 import threading
 import time
@@ -60,12 +63,12 @@ class Group:
         return cls.sent
 
 
-def import_plugin():
+def import_plugin(is_in_development):
     base = {name: type(name, (), {}) for name in ["KVConnectorMetadata", "SupportsHMA"]}
     base |= {"KVConnectorWorkerMetadata": object, "KVConnectorBase_V1": Connector}
     for name, fields in {
         "torch": {"uint8": None, "frombuffer": lambda memory, dtype: Rows(memory)},
-        "vllm": {"__version__": "0.32.0"},
+        "vllm": {"__version__": "0.32.0", "envs": Fields(VLLM_SERVER_DEV_MODE=is_in_development)},
         "vllm.distributed": {"get_tp_group": Group},
         "vllm.distributed.kv_transfer.kv_connector.v1.base": base,
     }.items():
@@ -78,6 +81,16 @@ def import_plugin():
     return quillpath_vllm.QuillpathConnector
 
 
+class VllmConfig(Fields):
+    def connector(self, is_in_development):
+        return import_plugin(is_in_development)
+
+
+class MultiConnector(Connector):
+    def make(self, connector, *arguments):
+        return connector(*arguments)
+
+
 class FullAttentionSpec(Fields):
     pass
 
@@ -88,18 +101,29 @@ def configuration(args):
     ranks = {f"{kind}_parallel_size": size for kind, size in ranks.items()}
     model = Fields(model=args.weights, dtype=args.dtype, hf_config=Fields(to_dict=dict))
     vars(model).update(dict.fromkeys(["use_mla", "model_impl", "quantization", "model_weights"]))
-    model.max_model_len = 4096
+    vars(model).update(dict.fromkeys(["runner_type", "convert_type", "quantization_config"]))
+    model.max_model_len, model.trust_remote_code, model.model_class_overrides = 4096, False, {}
+    worker = {"worker_cls": "vllm.v1.worker.cpu_worker.CPUWorker", "worker_extension_cls": ""}
     attention = Fields(attn_backend=Fields(get_name=str))
-    config = Fields(
-        kv_transfer_config=Fields(kv_connector_extra_config={"socket": args.socket}),
-        parallel_config=Fields(**ranks, rank=0, nnodes=1, distributed_executor_backend="uni"),
+    config = VllmConfig(
+        kv_transfer_config=Fields(kv_connector_extra_config={"socket": args.socket}, engine_id="e"),
+        parallel_config=Fields(
+            **ranks, **worker, rank=0, nnodes=1, distributed_executor_backend="uni"
+        ),
+        scheduler_config=Fields(policy="fcfs", scheduler_cls=None),
+        additional_config={},
         model_config=model,
-        load_config=Fields(load_format="auto"),
-        cache_config=Fields(cache_dtype="auto", enable_prefix_caching=True),
+        load_config=Fields(load_format="auto", model_loader_extra_config={}),
+        cache_config=Fields(
+            cache_dtype="auto", enable_prefix_caching=True, kv_sharing_fast_prefill=False
+        ),
         compilation_config=Fields(static_forward_context={"layer": attention}),
         speculative_config=None,
         weight_transfer_config=None,
     )
+    for setting in args.set:
+        part, name, value = re.split("[.=]", setting, maxsplit=2)
+        setattr(getattr(config, part), name, value)
     spec = FullAttentionSpec(block_size=BLOCK_TOKENS, page_size_bytes=BLOCK_BYTES)
     spec.sliding_window = spec.attention_chunk_size = spec.non_causal = None
     cache = Fields(
@@ -145,13 +169,12 @@ def weights_in(folder):
 class Engine:
     """Every request takes one step. As in vLLM, there is none while there is nothing to do."""
 
-    def __init__(self, args):
-        config, cache = configuration(args)
+    def __init__(self, connector, config, cache):
         self.inbox, self.waiting, self.pinned = queue.Queue(), [], {}
         self.shards = [Rows(bytearray(cache.num_blocks * BLOCK_BYTES)) for _ in range(args.ranks)]
         # Blocks by hash, the least recently used first. At the start, numbers stand for hashes.
         self.cached = OrderedDict((block, block) for block in range(cache.num_blocks))
-        connector, handshake = import_plugin(), {}
+        handshake, self.queries = {}, 0
         self.scheduler, *self.workers = (
             connector(config, None, cache) for _ in range(1 + args.ranks)
         )
@@ -179,6 +202,7 @@ class Engine:
         usable = request.block_hashes[: (request.num_tokens - 1) // BLOCK_TOKENS]
         held = len(list(itertools.takewhile(self.cached.__contains__, usable))) * BLOCK_TOKENS
         loaded, _ = self.scheduler.get_num_new_matched_tokens(request, held)
+        self.queries += request.num_tokens - held
         needed = set(request.block_hashes).union(*self.pinned.values())
         if loaded is None or len(needed) > len(self.cached):
             return False
@@ -212,7 +236,8 @@ class Engine:
             del self.pinned[name]
         if request:
             self.waiting.remove(request)
-            if self.scheduler.request_finished_all_groups(request, None)[0]:
+            is_held, request.answer = self.scheduler.request_finished_all_groups(request, None)
+            if is_held:
                 self.pinned[request.request_id] = request.block_hashes
             request.replies.put(text)
 
@@ -238,6 +263,7 @@ class Handler(BaseHTTPRequestHandler):
         cards += [{"id": name, "parent": "small"} for name in adapters]
         sizes = f'num_gpu_blocks="{len(engine.shards[0])}",block_size="{BLOCK_TOKENS}"'
         metrics = f"vllm:cache_config_info{{{sizes}}} 1\n"
+        metrics += f"vllm:external_prefix_cache_queries_total {engine.queries}\n"
         self.reply(metrics if self.path == "/metrics" else json.dumps({"data": cards}))
 
     def do_POST(self):
@@ -253,7 +279,8 @@ class Handler(BaseHTTPRequestHandler):
         usage = {"prompt_tokens": request.num_tokens, "completion_tokens": 1}
         usage["prompt_tokens_details"] = {"cached_tokens": request.cached}
         if not body.get("stream"):
-            return self.reply(json.dumps({"choices": [choice], "usage": usage}))
+            whole = {"choices": [choice], "usage": usage, "kv_transfer_params": request.answer}
+            return self.reply(json.dumps(whole))
         events = [json.dumps({"choices": [choice]}), json.dumps({"usage": usage}), "[DONE]"]
         self.reply("".join(f"data: {event}\n\n" for event in events), "text/event-stream")
 
@@ -270,17 +297,24 @@ class Handler(BaseHTTPRequestHandler):
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser()
-    for flag in ["name", "socket", "weights", "replace-weights", "adapter", "dtype"]:
+    for flag in ["name", "socket", "weights", "after-loading", "adapter", "dtype"]:
         parser.add_argument(f"--{flag}")
     for flag in ["port", "tokens", "ranks", "stages"]:
         parser.add_argument(f"--{flag}", type=int, default=1)
+    for flag in ["development", "second-connector"]:
+        parser.add_argument(f"--{flag}", action="store_true")
+    parser.add_argument("--set", action="append", default=[], metavar="PART.NAME=TEXT")
     args = parser.parse_args()
+    config, cache = configuration(args)
+    connector = config.connector(args.development)
+    if args.second_connector:
+        connector = functools.partial(MultiConnector().make, connector)
     weights = (weights_in(args.weights), args.dtype)
     adapters = {"tuned": (args.adapter, weights_in(args.adapter))} if args.adapter else {}
-    if args.replace_weights:
+    if args.after_loading:
         time.sleep(0.1)
-        Path(args.weights, "model.safetensors").write_text(args.replace_weights)
-    engine = Engine(args)
+        subprocess.run(args.after_loading, shell=True, check=True)
+    engine = Engine(connector, config, cache)
     server = ThreadingHTTPServer(("127.0.0.1", args.port), Handler)
     threading.Thread(target=server.serve_forever, daemon=True).start()
     engine.run()

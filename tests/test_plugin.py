@@ -2,7 +2,9 @@
 
 import json
 import math
+import os
 import signal
+import socket
 import stat
 import sys
 from pathlib import Path
@@ -113,10 +115,15 @@ def test_a_session_stays_where_it_is_although_it_could_be_copied(start):
         assert workers == {"engine-0"}
 
 
-@pytest.mark.parametrize("difference", ["weights", "dtype", "ranks", "version", "salt"])
+@pytest.mark.parametrize(
+    "difference", ["weights", "index", "format", "dtype", "ranks", "version", "salt"]
+)
 def test_blocks_serve_only_what_would_have_computed_the_same(start, tmp_path, difference):
     weights = folder_of_weights(tmp_path / "other", "second")
     flags = {"weights": [f"--weights={weights}"], "dtype": ["--dtype=half"], "ranks": ["--ranks=2"]}
+    indexed = folder_of_weights(tmp_path / "indexed", "first")
+    (indexed / "model.safetensors.index.json").write_text("{}")
+    flags |= {"index": [f"--weights={indexed}"], "format": ["--set=load_config.load_format=pt"]}
     with start([], flags.get(difference, [])) as fleet:
         if difference == "version":
             fleet.bridges["engine-1"].argv.append("--weights-version=2")
@@ -126,44 +133,18 @@ def test_blocks_serve_only_what_would_have_computed_the_same(start, tmp_path, di
         assert (answer.sources, answer.text) == (sources(), right(fleet, prompt, 1))
 
 
-def test_an_adapter_has_its_own_blocks_and_loses_them_when_its_files_change(start, tmp_path):
-    adapter = folder_of_weights(tmp_path / "adapter", "first")
-    with start([f"--adapter={adapter}"]) as fleet:
-        prompt, (bridge,) = stored(fleet), fleet.bridges.values()
-
-        def after_restart():
-            restart(fleet, fleet.engines["engine-0"])
-            # An adapter's blocks move once its files have been read.
-            before = metric(bridge, "bridge_saved_blocks")
-            while metric(bridge, "bridge_saved_blocks") == before:
-                ask(fleet.url, "tuned", token_ids(300))
-            answer = ask(fleet.url, "tuned", prompt)
-            await_saves(fleet, prompt)
-            assert answer.text == right(fleet, prompt, model="tuned")
-            return answer.sources
-
-        assert [after_restart(), after_restart()] == [sources(), sources(store=LOADED)]
-        folder_of_weights(adapter, "second")
-        assert after_restart() == sources()
-
-
-def test_an_adapter_that_was_replaced_before_its_first_use_gives_no_blocks(start, tmp_path):
+def test_an_adapters_blocks_are_neither_saved_nor_lent_nor_loaded(start, tmp_path):
     adapter = folder_of_weights(tmp_path / "adapter", "first")
     with start(*2 * [[f"--adapter={adapter}"]]) as fleet:
-        folder_of_weights(adapter, "second")
-        old, new = (fleet.bridges[f"engine-{n}"] for n in range(2))
-        fleet.engines["engine-1"].kill()
-        prompts = [token_ids(TOKENS) for _ in range(3)]
-        assert {ask(fleet.url, "tuned", it).worker for it in prompts} == {"engine-0"}
-        eventually(lambda: not metric(old, "bridge_open_saves"), "the saves")
-        fleet.engines["engine-0"].kill()
-        fleet.engines["engine-1"].start()
-        eventually(lambda: ask(fleet.url, "tuned", token_ids(300)).odds, "the new engine")
-        eventually(
-            lambda: ask(fleet.url, "tuned", token_ids(300)) and metric(new, "bridge_saved_blocks"),
-            "the new adapter's blocks to move",
-        )
-        assert ask(fleet.url, "tuned", prompts[-1]).text == right(fleet, prompts[-1], 1, "tuned")
+        prompt = stored(fleet)
+        for _ in range(8):
+            ask(fleet.url, "tuned", token_ids(300))
+        tuned = ask(fleet.url, "tuned", prompt)
+        assert (tuned.sources, tuned.text) == (sources(), right(fleet, prompt, model="tuned"))
+        bridges = fleet.bridges.values()
+        eventually(lambda: not any(metric(it, "bridge_open_saves") for it in bridges), "the saves")
+        assert sum(metric(it, "bridge_saved_blocks") for it in bridges) == LOADED / 128
+        assert sum(metric(it, "bridge_lent_blocks") for it in bridges) == 0
 
 
 def test_blocks_from_an_image_on_stay_in_their_engine(start):
@@ -177,8 +158,14 @@ def test_blocks_from_an_image_on_stay_in_their_engine(start):
     "flag, name",
     [
         ("--stages=2", "pipeline parallelism"),
-        ("--weights=/dev", "--weights-version"),
-        ("--replace-weights=second", "have changed since the engine started"),
+        ("--weights=/dev", "without files of weights"),
+        ("--development", "development mode"),
+        ("--set=scheduler_config.policy=priority", "the scheduling policy priority"),
+        ("--set=scheduler_config.scheduler_cls=mine.Scheduler", "another scheduler"),
+        ("--set=parallel_config.worker_extension_cls=mine.Reloader", "an extension"),
+        ("--set=kv_transfer_config.engine_id=e_dp0", "data parallelism"),
+        ("--set=model_config.trust_remote_code=yes", "remote code"),
+        ("--set=load_config.load_format=dummy", "the load format dummy"),
     ],
 )
 def test_an_untested_engine_is_declined_by_name_and_serves_as_before(start, flag, name):
@@ -188,6 +175,56 @@ def test_an_untested_engine_is_declined_by_name_and_serves_as_before(start, flag
         assert [it.cached for it in answers] == [0, LOADED]
         assert name in bridge.log.read_text()
         assert metric(bridge, "bridge_moves_blocks") == metric(bridge, "bridge_saved_blocks") == 0
+
+
+@pytest.mark.parametrize(
+    "change, is_declined",
+    [
+        ("echo second > serve/model/model.safetensors", True),
+        ("ln -sfn releases/2 current", True),
+        ("mv releases/1 releases/0 && mv releases/2 releases/1", True),
+        ("mv releases/1 releases/0 && mv releases/2 releases/1 && touch releases/1/done", True),
+        ("touch log releases/log releases/1/log", False),
+    ],
+)
+def test_weights_that_are_switched_during_the_start_are_declined(
+    start, tmp_path, change, is_declined
+):
+    for release in "12":
+        (tmp_path / "releases" / release).mkdir(parents=True)
+        folder_of_weights(tmp_path / "releases" / release / "model", release)
+    (tmp_path / "serve").mkdir()
+    (tmp_path / "current").symlink_to("releases/1")
+    (tmp_path / "serve/model").symlink_to("../current/model")
+    flags = [f"--weights={tmp_path}/serve/model", f"--after-loading=cd {tmp_path} && {change}"]
+    with start(flags) as fleet:
+        (bridge,) = fleet.bridges.values()
+        assert metric(bridge, "bridge_moves_blocks") != is_declined
+        assert ("changed since the engine started" in bridge.log.read_text()) == is_declined
+
+
+def test_a_new_engine_moves_blocks_while_its_predecessor_keeps_the_socket(start):
+    with start([]) as fleet, socket.socket(socket.AF_UNIX) as orphan:
+        prompt, (bridge,) = stored(fleet), fleet.bridges.values()
+        fleet.engines["engine-0"].kill()
+        eventually(lambda: not metric(bridge, "bridge_moves_blocks"), "the plug-in to go")
+        orphan.connect(str(fleet.logs / "engine-0.sock"))
+        with open(os.devnull) as memory:
+            socket.send_fds(orphan, [b"\n"], [memory.fileno()])
+        restart(fleet, fleet.engines["engine-0"])
+        assert ask(fleet.url, "engine-0", prompt).sources == sources(store=LOADED)
+
+
+def test_beside_a_second_connector_no_block_moves_and_the_engine_serves_one_tenant(start):
+    with start([]) as fleet:
+        (engine,), (bridge,) = fleet.engines.values(), fleet.bridges.values()
+        engine.kill()
+        engine.argv.append("--second-connector")
+        engine.start()
+        eventually(lambda: "a second KV connector" in bridge.log.read_text(), "the plug-in's word")
+        eventually(lambda: "--trust-engine-cache" in bridge.log.read_text(), "the trial")
+        body, key = {"prompt": [1]}, {"authorization": "Bearer sk-acme"}
+        eventually(lambda: request(f"{fleet.url}/v1/completions", body, key).status == 403, "403")
 
 
 @pytest.mark.parametrize("fault", [signal.SIGSTOP, signal.SIGKILL])

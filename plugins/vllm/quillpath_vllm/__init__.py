@@ -5,5 +5,8 @@ names, verifies and moves the blocks.
 """
 
 from .connector import QuillpathConnector
+from .weights import mark_path
 
 __all__ = ["QuillpathConnector"]
+
+mark_path()

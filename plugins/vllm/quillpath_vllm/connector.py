@@ -14,10 +14,11 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import (
 )
 
 from . import layout
+from .callers import callers
 from .link import Link
 from .scheduler import Copies, Scheduler
 from .staging import Description, Staging, allocate, joined
-from .weights import Weights
+from .weights import read_weights
 
 # vLLM prints only the loggers below its own.
 log = logging.getLogger("vllm.quillpath")
@@ -48,6 +49,9 @@ class QuillpathConnector(KVConnectorBase_V1, SupportsHMA):  # type: ignore[misc]
         self.config, self.cache_config = vllm_config, kv_cache_config
         self.settings = vllm_config.kv_transfer_config.kv_connector_extra_config
         self.staging: Staging | None = None
+        # Beside another connector it would seal blocks that have passed no check.
+        makers = (it for it in callers() if it is not self)
+        self.is_alone = not any(isinstance(it, KVConnectorBase_V1) for it in makers)
         # Text is the reason for moving no blocks.
         self.description: Description | str = "a model without a KV cache"
         if not isinstance(self.settings.get("socket"), str):
@@ -62,6 +66,8 @@ class QuillpathConnector(KVConnectorBase_V1, SupportsHMA):  # type: ignore[misc]
     def register_kv_caches(self, kv_caches: dict[str, Any]) -> None:
         group, blocks, memory = get_tp_group(), None, None
         try:
+            if not self.is_alone:
+                raise layout.Untested("a second KV connector")
             blocks, tokens, identity = layout.describe(self.config, self.cache_config, kv_caches)
         except layout.Untested as untested:
             self.description = str(untested)
@@ -108,8 +114,8 @@ class QuillpathConnector(KVConnectorBase_V1, SupportsHMA):  # type: ignore[misc]
         description = joined([metadata[rank] for rank in sorted(metadata)])
         if isinstance(description, str):
             log.warning("No blocks will be moved, since this is untested: %s", description)
-        link, weights = Link(self.settings["socket"]), Weights(self.config)
-        self.scheduler = Scheduler(link, self.pool, description, weights)
+        weights = None if isinstance(description, str) else read_weights(self.config)
+        self.scheduler = Scheduler(Link(self.settings["socket"]), self.pool, description, weights)
         self.ranks, self.reports = len(metadata), Counter[int]()
 
     def get_num_new_matched_tokens(self, request: Any, cached: int) -> tuple[int | None, bool]:
@@ -129,8 +135,11 @@ class QuillpathConnector(KVConnectorBase_V1, SupportsHMA):  # type: ignore[misc]
                 del self.reports[lease]
             self.scheduler.copied(ended)
 
-    def request_finished_all_groups(self, request: Any, block_ids: Any) -> tuple[bool, None]:
-        return self.scheduler.finish(request), None
+    def request_finished_all_groups(self, request: Any, block_ids: Any) -> tuple[bool, Any]:
+        # A bridge asks this before it lets tenants share an engine that has a connector.
+        is_asked = (request.kv_transfer_params or {}).get("quillpath") == "alone?"
+        answer = {"quillpath": "alone"} if is_asked and self.is_alone else None
+        return self.scheduler.finish(request), answer
 
     def has_pending_block_frees(self) -> bool:
         return self.scheduler.holds_blocks()

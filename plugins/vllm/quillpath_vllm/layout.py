@@ -1,13 +1,17 @@
 """Which caches can be moved, where their blocks lie, and what decides their bytes."""
 
 import json
+import re
 from pathlib import Path
 from typing import Any
 
 import torch
 import vllm
+from vllm import envs
 
 UNQUANTISED = ("auto", "bfloat16", "float16")
+# Other loaders make weights up, or get them from somewhere else.
+FILE_LOADERS = ("auto", "hf", "safetensors", "fastsafetensors", "pt", "mistral")
 
 
 class Untested(Exception):
@@ -31,9 +35,23 @@ def _check(config: Any, cache: Any) -> None:
     specs = [group.kv_cache_spec for group in cache.kv_cache_groups]
     contexts = parallel.prefill_context_parallel_size, parallel.decode_context_parallel_size
     is_local = parallel.distributed_executor_backend in ("uni", "mp") and parallel.nnodes == 1
+    # Each rank of a dense model is told that it is the only one.
+    is_a_rank = re.search(r"_dp\d+$", config.kv_transfer_config.engine_id) is not None
+    scheduler, load_format = config.scheduler_config, config.load_config.load_format
+    is_stock_worker = parallel.worker_cls.startswith("vllm.") and not parallel.worker_extension_cls
     untested = {
+        # It can replace the weights at any time, and its resets fail while blocks are being saved.
+        "development mode (VLLM_SERVER_DEV_MODE)": envs.VLLM_SERVER_DEV_MODE,
+        "another worker or an extension of it": not is_stock_worker,
+        # These may pre-empt a request whose blocks already count as cached, and are not computed.
+        f"the scheduling policy {scheduler.policy}": scheduler.policy != "fcfs",
+        "another scheduler": scheduler.scheduler_cls is not None,
+        "remote code": model.trust_remote_code,
+        "another class of model": model.model_class_overrides,
+        f"the load format {load_format}": load_format not in FILE_LOADERS,
+        "weights that lie apart from their model": model.model_weights,
         "pipeline parallelism": parallel.pipeline_parallel_size > 1,
-        "data parallelism": parallel.data_parallel_size > 1,
+        "data parallelism": parallel.data_parallel_size > 1 or is_a_rank,
         "context parallelism": max(contexts) > 1,
         "a worker on another host": not is_local,
         "a hybrid model": len(specs) > 1,
@@ -89,10 +107,13 @@ def _identity(config: Any, cache: Any, layer: Any) -> str:
     facts = {
         "vllm": vllm.__version__,
         "model": {**model.hf_config.to_dict(), "_name_or_path": None},
-        "implementation": model.model_impl,
+        "implementation": [model.model_impl, model.runner_type, model.convert_type],
+        # One folder may hold weights in several formats.
+        "loader": [config.load_config.load_format, config.load_config.model_loader_extra_config],
+        "options": [config.additional_config, config.cache_config.kv_sharing_fast_prefill],
         # Some models choose their rotary scaling by it.
         "window": model.max_model_len,
-        "dtype": [model.dtype, model.quantization, layer.dtype],
+        "dtype": [model.dtype, model.quantization, model.quantization_config, layer.dtype],
         "backend": attention.attn_backend.get_name(),
         "hardware": _hardware(layer.device),
         "page": [group.kv_cache_spec, cache.kv_cache_layout, layer.shape[1:]],

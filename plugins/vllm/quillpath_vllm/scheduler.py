@@ -7,14 +7,14 @@ has verified, so vLLM hears of a hit only when the load can no longer fail. Or i
 
 import time
 from collections.abc import Mapping
+from concurrent.futures import Future
 from dataclasses import asdict, dataclass, field
 from typing import Any, cast
 
 from .link import Link
 from .staging import Description
-from .weights import Weights
 
-PROTOCOL = 1
+PROTOCOL = 2
 # A bridge answers within 6 s. One that has not by now is frozen, and the prompt is computed.
 PATIENCE_S = 6.5
 # The engine may evict the start of a prompt while its rest is fetched, and then asks again.
@@ -68,7 +68,9 @@ class Open:
 
 
 class Scheduler:
-    def __init__(self, link: Link, pool: Any, found: Description | str, weights: Weights) -> None:
+    def __init__(
+        self, link: Link, pool: Any, found: Description | str, weights: Future[str] | None
+    ) -> None:
         self.link, self.pool, self.found, self.weights = link, pool, found, weights
         self.block_tokens = 1 if isinstance(found, str) else found.block_tokens
         self.open: dict[str, Open] = {}
@@ -175,21 +177,18 @@ class Scheduler:
         return bool(self.copying or self.holding) or time.monotonic() < self.awake_until
 
     def _open(self, request: Any) -> Open | None:
-        terms, lora = (request.kv_transfer_params or {}).get("quillpath"), request.lora_request
-        match terms:
+        match (request.kv_transfer_params or {}).get("quillpath"):
             case {"permit": str(permit), "fewest_tokens": int(fewest)} if len(permit) <= 64:
                 pass
             case _:
                 return None
-        adapter = self.weights.adapter(lora.lora_path) if lora else ""
-        is_plain = request.prompt_embeds is None and not request.num_preemptions
-        if (
-            isinstance(self.found, str)
-            or adapter is None
-            or not (is_plain and self.link.has_room())
-        ):
+        # vLLM reads an adapter's files again whenever it has evicted it, and swaps its weights
+        # under running requests. So nothing says which weights its blocks were computed with.
+        is_plain = request.prompt_embeds is None and request.lora_request is None
+        is_usable = not isinstance(self.found, str) and self.link.has_room()
+        if request.num_preemptions or not (is_plain and is_usable):
             return None
-        self.link.send("open", request=request.request_id, permit=permit, adapter=adapter)
+        self.link.send("open", request=request.request_id, permit=permit)
         waiting = (it for it in self.open.values() if not it.has_begun)
         first = next((it for it in waiting if it.permit == permit), None)
         it = self.open[request.request_id] = Open(request, permit, max(0, fewest), first)
@@ -251,6 +250,9 @@ class Scheduler:
         if isinstance(self.found, str):
             if self.link.connect(None):
                 self.decline(self.found)
-        elif self.weights.model.done() and self.link.connect(self.found.memory):
-            weights = None if self.weights.model.exception() else self.weights.model.result()
-            self.link.send("hello", protocol=PROTOCOL, weights=weights, **asdict(self.found))
+        elif self.weights and self.weights.done():
+            if error := self.weights.exception():
+                self.decline(str(error))
+            elif self.link.connect(self.found.memory):
+                weights = self.weights.result()
+                self.link.send("hello", protocol=PROTOCOL, weights=weights, **asdict(self.found))

@@ -1,9 +1,10 @@
-"""Digests of the files that a model and its adapters were loaded from.
+"""A digest of the files that a model was loaded from.
 
 A name says nothing: new weights are often put at the old path. Nor do files that have changed since
 the engine started, because it may have loaded either version.
 """
 
+import contextlib
 import hashlib
 import os
 import time
@@ -11,55 +12,56 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-SUFFIXES = (".safetensors", ".bin", ".pt", ".gguf", "adapter_config.json")
-# Other loaders make weights up, or get them from somewhere else.
-FILE_LOADERS = ("auto", "hf", "safetensors", "fastsafetensors", "pt", "mistral")
+from . import paths
+from .callers import callers
+from .layout import Untested
+
+# The weights, and the files that say which of them are loaded and how.
+SUFFIXES = (".safetensors", ".bin", ".pt", ".gguf", "index.json", "config.json", "params.json")
 # The kernel gives a process's start in ticks. No engine has read any weights this soon after it.
 START_SLACK_S = 0.05
+MARKS = "quillpath_path_marks"
 
 
-class Weights:
-    """Reads in the background, since a large model takes minutes."""
+def mark_path() -> None:
+    """vLLM first imports a connector while it checks its configuration, which then travels to the
+    process that loads the weights."""
+    for config in callers():
+        if type(config).__name__ == "VllmConfig":
+            with contextlib.suppress(OSError, AttributeError):
+                marks = [paths.mark(*step) for step in paths.steps(config.model_config.model)]
+                config.kv_transfer_config.kv_connector_extra_config[MARKS] = marks
 
-    def __init__(self, config: Any) -> None:
-        self.started = _process_start() + START_SLACK_S
-        self.reader = ThreadPoolExecutor(1, "quillpath-weights")
-        self.adapters: dict[str, Future[str | None]] = {}
-        self.model = self.reader.submit(self._model_digest, config)
 
-    def adapter(self, path: str) -> str | None:
-        """None until it is known, and for good once its files have changed."""
-        if not self._is_unchanged(Path(path)):
-            return None
-        if path not in self.adapters:
-            self.adapters[path] = self.reader.submit(_digest, Path(path))
-        return self.adapters[path].result() if self.adapters[path].done() else None
+def read_weights(config: Any) -> Future[str]:
+    """Reads in the background, since a large model takes minutes. It may end in `Untested`."""
+    started = _process_start() + START_SLACK_S
+    return ThreadPoolExecutor(1, "quillpath-weights").submit(_model_digest, config, started)
 
-    def _model_digest(self, config: Any) -> str | None:
-        model, load = config.model_config, config.load_config
-        if load.load_format not in FILE_LOADERS or model.model_weights:
-            return None
-        if (folder := Path(model.model)).is_dir():
-            digest = _digest(folder)
-            return digest if self._is_unchanged(folder) else None
-        from huggingface_hub import try_to_load_from_cache
 
-        # A commit's files never change, but a branch may have moved on since the engine loaded it.
-        commit = getattr(model.revision, "resolved", None)
-        config_file = commit and try_to_load_from_cache(
-            model.model, "config.json", load.download_dir, commit
-        )
-        return _digest(Path(config_file).parent) if isinstance(config_file, str) else None
+def _model_digest(config: Any, started: float) -> str:
+    model = config.model_config
+    if not (folder := Path(model.model)).is_dir():
+        return _digest(_files(_snapshot(model, config.load_config)))
+    marks = config.kv_transfer_config.kv_connector_extra_config.get(MARKS, [])
+    files = _files(folder)
+    digest = _digest(files)
+    if not all(paths.is_unchanged(it, started, marks) for it in [*files, folder]):
+        raise Untested("weights whose files or path have changed since the engine started")
+    return digest
 
-    def _is_unchanged(self, folder: Path) -> bool:
-        """Weights are also replaced by renaming their folder, or by pointing a link elsewhere."""
-        try:
-            own = [folder, *_files(folder)]
-            links = filter(Path.is_symlink, [*folder.parents, *own])
-            states = [*map(Path.stat, own), *map(Path.lstat, links)]
-            return all(state.st_ctime < self.started for state in states)
-        except OSError:
-            return False
+
+def _snapshot(model: Any, load: Any) -> Path:
+    from huggingface_hub import try_to_load_from_cache
+
+    # A commit's files never change, but a branch may have moved on since the engine loaded it.
+    commit = getattr(model.revision, "resolved", None)
+    config_file = commit and try_to_load_from_cache(
+        model.model, "config.json", load.download_dir, commit
+    )
+    if not isinstance(config_file, str):
+        raise Untested("weights that are neither in a folder nor from the Hugging Face Hub")
+    return Path(config_file).parent
 
 
 def _process_start() -> float:
@@ -69,20 +71,19 @@ def _process_start() -> float:
 
 
 def _files(folder: Path) -> list[Path]:
-    return sorted(file for file in folder.iterdir() if file.name.endswith(SUFFIXES))
+    files = sorted(file for file in folder.iterdir() if file.name.endswith(SUFFIXES))
+    if all(file.suffix == ".json" for file in files):
+        raise Untested("a folder without files of weights")
+    return files
 
 
-def _digest(folder: Path) -> str | None:
-    try:
-        with ThreadPoolExecutor(4) as pool:
-            digests = b"".join(pool.map(_file_digest, _files(folder)))
-    except OSError:
-        return None
-    return hashlib.sha256(digests).hexdigest() if digests else None
+def _digest(files: list[Path]) -> str:
+    with ThreadPoolExecutor(4) as pool:
+        return hashlib.sha256(b"".join(pool.map(_file_digest, files))).hexdigest()
 
 
 def _file_digest(path: Path) -> bytes:
-    digest = hashlib.sha256(path.name.encode())
+    digest = hashlib.sha256(path.name.encode() + b"\0")
     with path.open("rb") as file:
         while part := file.read(1 << 22):
             digest.update(part)

@@ -80,7 +80,7 @@ impl Bridge {
         std::thread::spawn(move || {
             carry(&socket, &shared, unsent, &heard).expect("the link to the bridge failed");
         });
-        let hello = json!({"hello": {"protocol": 1, "identity": "batching", "weights": "stand-in",
+        let hello = json!({"hello": {"protocol": 2, "identity": "batching", "weights": "stand-in",
             "block_tokens": PAGE_TOKENS, "block_bytes": page_bytes, "slots": SLOTS,
             "engine_blocks": pages}});
         _ = outbox.send(hello.to_string());
@@ -104,7 +104,7 @@ impl Bridge {
     /// Tells the bridge of a request that carries its permit.
     fn introduce(&self, name: &str, request: &Request) -> Option<Open> {
         let terms = Terms::deserialize(&request.transfer["quillpath"]).ok()?;
-        self.send(json!({"open": {"request": name, "permit": terms.permit, "adapter": ""}}));
+        self.send(json!({"open": {"request": name, "permit": terms.permit}}));
         let hashes = json!(Vec::from_iter(request.page_ends().map(|end| end.0.to_string())));
         // A `Value` for each token would take longer than a step.
         let tokens = &request.tokens[..request.page_ends().len() * PAGE_TOKENS];

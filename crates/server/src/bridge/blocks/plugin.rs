@@ -10,7 +10,7 @@ use quillpath_core::BlockKey;
 use quillpath_core::store::{Chain, Layout, UnsupportedLayout};
 use tokio::sync::{Notify, mpsc};
 
-use super::protocol::{EngineHash, Hello, ToEngine};
+use super::protocol::{EngineHash, Hello, ToEngine, VERSION};
 use super::staging::{Slot, Staging};
 use crate::transfer::halfway_to;
 
@@ -19,12 +19,12 @@ const WAKE_INTERVAL: Duration = Duration::from_millis(20);
 
 pub struct Plugin {
     pub hello: Hello,
+    pub layout: Layout,
     pub staging: Arc<Staging>,
     /// The requests that the engine has open. It takes steps for as long as there are any.
     pub requests: AtomicUsize,
     /// An export is waiting for a step.
     pub needs_step: Notify,
-    version: Option<String>,
     /// Each message answers one of the engine's or holds slots, which bounds their number.
     outbox: mpsc::UnboundedSender<ToEngine>,
     last_lease: AtomicU64,
@@ -43,19 +43,27 @@ struct Lease {
 impl Plugin {
     pub fn new(
         hello: Hello,
-        version: Option<String>,
+        version: Option<&str>,
         staging: Arc<Staging>,
         outbox: mpsc::UnboundedSender<ToEngine>,
-    ) -> Self {
+    ) -> Result<Self, UnsupportedLayout> {
+        let Hello { identity, weights, block_tokens, block_bytes, .. } = &hello;
+        // Plug-ins of an earlier version have sealed blocks that their identity did not cover.
+        let identity = serde_json::json!([VERSION, identity, weights, version]).to_string();
+        let layout = Layout::new(identity.as_bytes(), *block_tokens, *block_bytes)?;
         let (requests, needs_step, last_lease, hashes) = Default::default();
         let leases = Mutex::new(Some(HashMap::default()));
-        Self { hello, staging, requests, needs_step, version, outbox, last_lease, leases, hashes }
-    }
-
-    pub fn layout(&self, adapter: &str) -> Result<Layout, UnsupportedLayout> {
-        let Hello { identity, weights, block_tokens, block_bytes, .. } = &self.hello;
-        let identity = serde_json::json!([identity, weights, self.version, adapter]);
-        Layout::new(identity.to_string().as_bytes(), *block_tokens, *block_bytes)
+        Ok(Self {
+            hello,
+            layout,
+            staging,
+            requests,
+            needs_step,
+            outbox,
+            last_lease,
+            leases,
+            hashes,
+        })
     }
 
     /// Lets peers ask for these blocks, which the engine has just used.
@@ -161,11 +169,11 @@ mod tests {
         assert!(Staging::map(&memory, slots, 100).is_err(), "it could still be cut short");
         fcntl_add_seals(&memory, SealFlags::SHRINK).unwrap();
         assert!(Staging::map(&memory, slots + 1, 100).is_err());
-        let hello = json!({"protocol": 1, "identity": "", "block_tokens": 16, "block_bytes": 100,
+        let hello = json!({"protocol": VERSION, "identity": "", "weights": "", "block_tokens": 16, "block_bytes": 100,
             "slots": slots, "engine_blocks": 8});
         let (staging, (outbox, sent)) =
             (Staging::map(&memory, slots, 100).unwrap(), mpsc::unbounded_channel());
-        (Plugin::new(from_value(hello).unwrap(), None, staging, outbox), sent)
+        (Plugin::new(from_value(hello).unwrap(), None, staging, outbox).unwrap(), sent)
     }
 
     fn one_hash() -> [EngineHash; 1] {
@@ -200,11 +208,11 @@ mod tests {
     }
 
     #[test]
-    fn a_block_is_not_lent_for_another_adapter() {
+    fn a_block_is_not_lent_under_the_name_that_an_earlier_release_gave_it() {
         let (plugin, _) = plugin(2);
-        let [base, tuned] = ["", "tuned"].map(|adapter| plugin.layout(adapter).unwrap());
+        let (base, old) = (plugin.layout, Layout::new(br#"["","",null,""]"#, 16, 100).unwrap());
         let (label, keys) = (Label { owner: None, reused: false }, vec![BlockKey([1; 16])]);
         plugin.remember(&Chain { layout: base, label, keys: keys.clone() }, &one_hash());
-        assert_eq!([base, tuned].map(|layout| plugin.hashes_of(layout, &keys).len()), [1, 0]);
+        assert_eq!([base, old].map(|layout| plugin.hashes_of(layout, &keys).len()), [1, 0]);
     }
 }

@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
 
 #[derive(Debug, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -13,12 +13,10 @@ pub enum FromEngine {
     Declined {
         reason: String,
     },
-    /// The engine has a request that carries a permit. `adapter` is a digest of an adapter's files,
-    /// or empty.
+    /// The engine has a request that carries a permit.
     Open {
         request: String,
         permit: String,
-        adapter: String,
     },
     /// The request's next whole blocks.
     Blocks {
@@ -57,8 +55,8 @@ pub struct Hello {
     pub protocol: u32,
     /// The data type, page layout, rank and all else that decides a block's bytes.
     pub identity: String,
-    /// A digest of the files of weights, if they could be read.
-    pub weights: Option<String>,
+    /// A digest of the files of weights.
+    pub weights: String,
     pub block_tokens: usize,
     pub block_bytes: usize,
     pub slots: usize,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use foldhash::HashMap;
 use futures_util::StreamExt;
 use quillpath_core::store::Chain;
@@ -63,21 +63,30 @@ struct Request {
 }
 
 impl Bridge {
-    /// One at a time, since a plug-in that connects again brings the same memory.
+    /// One at a time, since a plug-in that connects again brings the same memory. The latest is
+    /// served, because an engine that is killed may leave its scheduler running.
     pub(super) async fn serve_plugins(&self, mover: &Arc<Mover>) -> Result<()> {
+        let mut newcomer = None;
         loop {
-            let mut stream = match timeout(USUAL_START, mover.listener.accept()).await {
-                Ok(Ok((stream, _))) => stream,
-                Ok(Err(_)) => {
-                    sleep(TICK).await;
-                    continue;
-                }
-                Err(_) => {
-                    tracing::warn!("no plug-in has connected; check --kv-transfer-config's socket");
-                    continue;
+            let (mut stream, memory) = match newcomer.take() {
+                Some(newcomer) => newcomer,
+                None => match timeout(USUAL_START, next_plugin(mover)).await {
+                    Ok(newcomer) => newcomer,
+                    Err(_) => {
+                        tracing::warn!(
+                            "no plug-in has connected; check --kv-transfer-config's socket"
+                        );
+                        continue;
+                    }
+                },
+            };
+            let error = tokio::select! {
+                Err(error) = self.serve_plugin(mover, &mut stream, memory) => error,
+                next = next_plugin(mover) => {
+                    newcomer = Some(next);
+                    anyhow!("another has connected")
                 }
             };
-            let Err(error) = self.serve_plugin(mover, &mut stream).await;
             let plugin = mover.plugin.lock().take();
             self.refresh();
             plugin.iter().for_each(|plugin| plugin.close());
@@ -87,14 +96,19 @@ impl Bridge {
             if error.is::<Declined>() {
                 tracing::warn!("the engine's blocks stay in it; declined: {error}");
                 mover.metrics.declined.set(1);
-                // It would only connect again.
-                _ = tokio::io::copy(&mut stream, &mut tokio::io::sink()).await;
+                // If this were closed, it would only connect again.
+                let kept =
+                    async move { tokio::io::copy(&mut stream, &mut tokio::io::sink()).await };
+                tokio::select! {
+                    _ = tokio::spawn(kept) => {}
+                    next = next_plugin(mover) => newcomer = Some(next),
+                }
                 mover.metrics.declined.set(0);
             } else if plugin.is_some() {
                 tracing::warn!("the engine's plug-in has gone: {error:#}");
                 // An engine without events may be back before any health check has missed it.
                 self.change(|state| state.mirror.doubt(now()));
-            } else {
+            } else if newcomer.is_none() {
                 tracing::warn!("a connection to --engine-socket failed: {error:#}");
                 sleep(Duration::from_secs(1)).await;
             }
@@ -105,10 +119,8 @@ impl Bridge {
         &self,
         mover: &Arc<Mover>,
         stream: &mut UnixStream,
+        memory: File,
     ) -> Result<std::convert::Infallible> {
-        let is_ours = stream.peer_cred()?.uid() == rustix::process::geteuid().as_raw();
-        ensure!(is_ours, "the engine must run as the same user as its bridge");
-        let memory = timeout(CALL_TIMEOUT, receive_file(stream)).await??;
         let (reader, writer) = stream.split();
         let mut lines = FramedRead::new(reader, LinesCodec::new_with_max_length(MAX_LINE_BYTES));
         let FromEngine::Hello(hello) = next(&mut lines).await? else { bail!("it did not greet") };
@@ -134,18 +146,10 @@ impl Bridge {
         memory: File,
         outbox: mpsc::UnboundedSender<ToEngine>,
     ) -> Result<Plugin> {
-        let version = self.args.weights_version.clone();
         ensure!(hello.protocol == VERSION, "a plug-in of another release");
-        ensure!(
-            hello.weights.is_some() || version.is_some(),
-            "weights whose files cannot be read or have changed since the engine started, unless \
-             --weights-version names them"
-        );
         let Hello { slots, block_bytes, .. } = hello;
         let staging = spawn_blocking(move || Staging::map(&memory, slots, block_bytes)).await??;
-        let plugin = Plugin::new(hello, version, staging, outbox);
-        plugin.layout("")?;
-        Ok(plugin)
+        Ok(Plugin::new(hello, self.args.weights_version.as_deref(), staging, outbox)?)
     }
 
     /// The plug-in runs only in the engine's steps, and an idle engine takes none.
@@ -153,10 +157,29 @@ impl Bridge {
         loop {
             plugin.needs_step.notified().await;
             if plugin.requests.load(Relaxed) == 0 && plugin.owes_export() {
-                let step = self.engine.prefill(&self.model.name, None, &[1], None);
+                let model = self.name_at_engine();
+                let step = self.engine.prefill(&model, None, &[1], None);
                 _ = timeout(CALL_TIMEOUT, step).await;
             }
         }
+    }
+}
+
+/// The next connection that brings its memory.
+async fn next_plugin(mover: &Mover) -> (UnixStream, File) {
+    loop {
+        let accept = async {
+            let (stream, _) = mover.listener.accept().await?;
+            let is_ours = stream.peer_cred()?.uid() == rustix::process::geteuid().as_raw();
+            ensure!(is_ours, "the engine must run as the same user as its bridge");
+            let memory = timeout(CALL_TIMEOUT, receive_file(&stream)).await??;
+            Ok((stream, memory))
+        };
+        match accept.await {
+            Ok(plugin) => return plugin,
+            Err(error) => tracing::warn!("a connection to --engine-socket failed: {error:#}"),
+        }
+        sleep(Duration::from_secs(1)).await;
     }
 }
 
@@ -197,8 +220,8 @@ impl Session<'_> {
     async fn listen(&mut self, mut lines: Lines<'_>) -> Result<std::convert::Infallible> {
         loop {
             match next(&mut lines).await? {
-                FromEngine::Open { request, permit, adapter } => {
-                    self.open(request, &permit, &adapter);
+                FromEngine::Open { request, permit } => {
+                    self.open(request, &permit);
                 }
                 FromEngine::Blocks { request, tokens, hashes } => {
                     self.extend(&request, &tokens, hashes)?;
@@ -215,10 +238,10 @@ impl Session<'_> {
     }
 
     /// A request whose job has ended, or that no job sent, gets no blocks and gives none.
-    fn open(&mut self, name: String, permit: &str, adapter: &str) -> Option<()> {
+    fn open(&mut self, name: String, permit: &str) -> Option<()> {
         let permit = self.mover.permits.lock().get(&permit.parse().ok()?)?.upgrade()?;
         let label = Label { owner: Some(permit.owner), reused: false };
-        let chain = Chain { layout: self.plugin.layout(adapter).ok()?, label, keys: Vec::new() };
+        let chain = Chain { layout: self.plugin.layout, label, keys: Vec::new() };
         let (hashes, copied_to) = Default::default();
         self.requests.insert(name, Request { permit, chain, hashes, copied_to }).map(drop)
     }
