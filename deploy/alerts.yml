@@ -80,7 +80,7 @@ groups:
           summary: Over 5% of requests have a wrong key or a bad body.
           action: Check that the tenants file reached every router. Their logs name a bad line.
       - alert: QuillpathEngineNotIsolating
-        expr: quillpath_bridge_salt_check{result=~"ignored|unproven"} == 1
+        expr: quillpath_bridge_salt_check{result=~"ignored|unproven|backed"} == 1
         for: 5m
         labels: {severity: ticket}
         annotations:

@@ -156,7 +156,7 @@ def test_a_router_gives_each_kind_of_engines_window(fleet, card, settings, windo
 
 
 def test_a_prompt_in_one_of_llama_cpps_slots_earns_no_credit_while_it_is_in_use(fleet):
-    engine = fleet.join("e", Engine([LLAMA], settings={"total_slots": 4}))
+    engine = fleet.join("e", Engine([LLAMA], settings={"total_slots": 4}), "--tenant=acme")
     fleet.await_ready()
     text = "opening " * 1000
 

@@ -256,6 +256,8 @@ async fn metrics(State(engine): State<Arc<Engine>>) -> String {
         gauge("num_requests_running", running as f64),
         gauge("num_requests_waiting", (jobs - running) as f64),
         gauge("kv_cache_usage_perc", usage),
+        // Its store's blocks are named by their salt, so bridges need not know of them.
+        format!("vllm:external_prefix_cache_queries_total{labels} 0\n"),
         format!("quillpath_worker_blocks {blocks}\n"),
         tokens("fast", counts.tokens_fast),
         tokens("store", counts.tokens_store),

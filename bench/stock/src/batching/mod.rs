@@ -133,6 +133,8 @@ impl Engine {
                 1.0 - pool.available() as f64 / self.limits.blocks as f64,
             ),
             ("generation_tokens_total", "counter", counts.generated as f64),
+            // Its connector's blocks are named by their salt, so bridges need not know of them.
+            ("external_prefix_cache_queries_total", "counter", 0.0),
             ("num_preemptions_total", "counter", counts.preemptions as f64),
         ] {
             _ = writeln!(text, "# TYPE vllm:{name} {kind}\nvllm:{name}{{{labels}}} {value}");

@@ -3,7 +3,7 @@
 //! Some engines, and some caches behind engines, accept `cache_salt` and ignore it. Nothing that
 //! they report says so. A bridge therefore sends one prompt under two salts and looks at the hits.
 
-use crate::{BLOCK_TOKENS, Namespace, Tenant};
+use crate::{Namespace, Tenant};
 
 /// What the trials have shown.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -13,22 +13,15 @@ pub enum SaltCheck {
     Honoured,
     /// A prompt hit blocks that were stored under another salt.
     Ignored,
-    /// Not even a repeat under the same salt was reported as a hit, so a miss proves nothing.
+    /// The prompt was not seen to be cached when the stranger missed, so that proves nothing.
     Unproven,
+    /// There is a cache behind the engine, which no trial can show to keep salts apart.
+    Backed,
 }
 
 impl SaltCheck {
-    pub const ALL: [Self; 4] = [Self::Pending, Self::Honoured, Self::Ignored, Self::Unproven];
-
-    /// Judges by the tokens that hit when a cached prompt was sent again: under its `owner`'s
-    /// salt, and under a `stranger`'s. A few may be the engine's own opening tokens.
-    pub fn judge(owner: u32, stranger: u32) -> Self {
-        match [owner, stranger].map(|hit| hit as usize >= BLOCK_TOKENS) {
-            [_, true] => Self::Ignored,
-            [true, false] => Self::Honoured,
-            [false, false] => Self::Unproven,
-        }
-    }
+    pub const ALL: [Self; 5] =
+        [Self::Pending, Self::Honoured, Self::Ignored, Self::Unproven, Self::Backed];
 
     pub fn label(self) -> &'static str {
         match self {
@@ -36,6 +29,7 @@ impl SaltCheck {
             Self::Honoured => "honoured",
             Self::Ignored => "ignored",
             Self::Unproven => "unproven",
+            Self::Backed => "backed",
         }
     }
 }
@@ -55,6 +49,11 @@ pub enum Barred {
          Empty its caches and restart its bridge"
     )]
     Predecessor,
+    #[error(
+        "this model's engine was found to ignore salts after it had served several tenants. Empty \
+         its caches and restart its bridge"
+    )]
+    Mixed,
 }
 
 /// The one tenant of an engine that ignores salts is named by the operator, never the first to
@@ -65,35 +64,49 @@ pub struct Isolation {
     reserved_for: Option<String>,
     /// The name's holder who was served, since a removed tenant's name can be given out again.
     holder: Option<Tenant>,
+    /// Whether this run of the engine has been given what its one tenant could not have sent.
+    is_mixed: bool,
 }
 
 impl Isolation {
     pub fn new(reserved_for: Option<String>) -> Self {
-        Self { check: SaltCheck::Pending, reserved_for, holder: None }
+        Self { check: SaltCheck::Pending, reserved_for, holder: None, is_mixed: false }
     }
 
     pub fn check(&self) -> SaltCheck {
         self.check
     }
 
-    /// A leak is never forgotten: a cache that is written late passes a quick trial.
+    /// A leak is never forgotten, since a cache that is written late passes a quick trial. Nor does
+    /// a trial that proves nothing undo one that passed.
     pub fn record(&mut self, check: SaltCheck) {
-        if self.check != SaltCheck::Ignored {
-            self.check = check;
+        match (self.check, check) {
+            (SaltCheck::Ignored, _) | (SaltCheck::Honoured, SaltCheck::Unproven) => {}
+            (_, SaltCheck::Pending) => (self.check, self.is_mixed) = (check, false),
+            _ => self.check = check,
         }
     }
 
     /// The name of the only tenant that the engine serves, if it does not serve all.
     pub fn only_tenant(&self) -> Option<&str> {
-        let fallback = (self.check != SaltCheck::Honoured).then_some(super::mirror::OPEN_TENANT);
-        self.reserved_for.as_deref().or(fallback)
+        let serves_one = !matches!(self.check, SaltCheck::Honoured | SaltCheck::Pending);
+        (serves_one || self.reserved_for.is_some()).then(|| self.one_tenant())
     }
 
+    fn one_tenant(&self) -> &str {
+        self.reserved_for.as_deref().unwrap_or(super::mirror::OPEN_TENANT)
+    }
+
+    /// Must be asked just before each request goes to the engine, once no trial is pending.
     pub fn admit(&mut self, Namespace { tenant, salt }: &Namespace) -> Result<(), Barred> {
-        if self.only_tenant().is_some_and(|name| name != tenant.as_str()) {
+        let serves_all = self.check == SaltCheck::Honoured && self.reserved_for.is_none();
+        if !serves_all && tenant.as_str() != self.one_tenant() {
             Err(Barred::Tenant(tenant.clone()))
         } else if self.check == SaltCheck::Honoured {
+            self.is_mixed |= !salt.is_empty() || tenant.as_str() != self.one_tenant();
             Ok(())
+        } else if self.is_mixed && self.check == SaltCheck::Ignored {
+            Err(Barred::Mixed)
         } else if !salt.is_empty() {
             Err(Barred::Salt)
         } else if self.holder.get_or_insert_with(|| tenant.clone()) != tenant {
@@ -115,17 +128,37 @@ mod tests {
 
     #[test]
     fn only_an_engine_that_passed_its_trial_serves_two_namespaces() {
-        for (owner, stranger, keyless, reserved) in [
-            (592, 0, [true; 4], [false, true, true, false]),
-            (592, 512, [true, false, false, false], [false, true, false, false]),
-            (0, 0, [true, false, false, false], [false, true, false, false]),
-        ] {
+        for check in SaltCheck::ALL {
+            let (keyless, reserved) = match check {
+                SaltCheck::Honoured => ([true; 4], [false, true, true, false]),
+                _ => ([true, false, false, false], [false, true, false, false]),
+            };
             for (name, expected) in [(None, keyless), (Some("acme".into()), reserved)] {
                 let mut isolation = Isolation::new(name);
-                isolation.record(SaltCheck::judge(owner, stranger));
+                isolation.record(check);
                 assert_eq!(served(&mut isolation), expected);
             }
         }
+    }
+
+    #[test]
+    fn a_trial_that_proves_nothing_leaves_a_pass_standing_only_for_the_same_engine() {
+        let mut isolation = Isolation::new(None);
+        isolation.record(SaltCheck::Honoured);
+        isolation.record(SaltCheck::Unproven);
+        assert_eq!(isolation.check(), SaltCheck::Honoured);
+        isolation.record(SaltCheck::Pending);
+        isolation.record(SaltCheck::Unproven);
+        assert_eq!(isolation.check(), SaltCheck::Unproven);
+    }
+
+    #[test]
+    fn a_cache_that_holds_several_tenants_prompts_serves_nobody_once_it_is_seen_to_leak() {
+        let mut isolation = Isolation::new(None);
+        isolation.record(SaltCheck::Honoured);
+        assert_eq!(served(&mut isolation), [true; 4]);
+        isolation.record(SaltCheck::Ignored);
+        assert_eq!(served(&mut isolation), [false; 4]);
     }
 
     #[test]

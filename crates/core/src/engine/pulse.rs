@@ -34,12 +34,23 @@ pub struct Pulse {
     may_decode_unseen: bool,
     /// When its latest run of failed requests began.
     failed: Option<Time>,
+    was_away: bool,
 }
 
 impl Pulse {
     pub fn new(now: Time, is_stirred: bool) -> Self {
         let (answered, declines, allowance, may_decode_unseen, failed) = Default::default();
-        Self { is_stirred, answered, stepped: now, declines, allowance, may_decode_unseen, failed }
+        let (stepped, was_away) = (now, false);
+        Self {
+            is_stirred,
+            answered,
+            stepped,
+            declines,
+            allowance,
+            may_decode_unseen,
+            failed,
+            was_away,
+        }
     }
 
     pub fn checked(&mut self, now: Time, is_healthy: bool) {
@@ -47,20 +58,35 @@ impl Pulse {
         if is_healthy && (self.declines || self.answered.is_none()) {
             self.stepped = now;
         }
-        self.answered = is_healthy.then_some(now).or(self.answered);
+        if is_healthy {
+            self.heard(now);
+            self.answered = Some(now);
+        }
         self.declines = !is_healthy;
     }
 
     /// A busy engine may be slow over its health check, so any other response stands in for that.
     pub fn responded(&mut self, now: Time) {
         if !self.declines {
-            self.answered = self.answered.and(Some(now));
+            self.heard(now);
         }
     }
 
+    fn heard(&mut self, now: Time) {
+        if let Some(answered) = &mut self.answered {
+            self.was_away |= now - std::mem::replace(answered, now) >= PROOF_LIFE;
+        }
+    }
+
+    /// Whether it has come back from a silence since this was last asked. Whatever held its port
+    /// meanwhile may have started another process.
+    pub fn has_returned(&mut self) -> bool {
+        std::mem::take(&mut self.was_away)
+    }
+
     pub fn stepped(&mut self, now: Time) {
-        (self.answered, self.stepped) = (self.answered.and(Some(now)), now);
-        self.allowance = Duration::ZERO;
+        self.heard(now);
+        (self.stepped, self.allowance) = (now, Duration::ZERO);
     }
 
     /// Notes the time that the engine should need for the prompts that it was `given`. A prompt

@@ -10,54 +10,11 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 use serde_json::value::{RawValue, to_raw_value};
 
-/// Fields that would let a client reach past its own tenant, its share or its account, at the top
-/// level or in `vllm_xargs`. A name is withheld if it has any of these as whole words, so that
-/// engines' variants (`routed_dp_rank`, `disagg_prefill_dp_rank`) and later additions are too.
-const WITHHELD: &[&str] = &[
-    // These decide what is shared. Older SGLang joins `extra_key` to the salt.
-    "salt",
-    "extra_key",
-    // These overtake other tenants.
-    "priority",
-    "service_tier",
-    // These replace or add to the prompt that was counted.
-    "input_ids",
-    "prompt_token_ids",
-    "embeds",
-    "mm_payload",
-    // These choose weights, a rank or a slot that the router did not.
-    "lora",
-    "rank",
-    "slot",
-    "routing_key",
-    // These name other requests. When a client hangs up, SGLang aborts every request whose id
-    // begins with its `rid`.
-    "rid",
-    "request_id",
-    "session",
-    "conversation_id",
-    // These name blocks, hosts or files for the engine to take its state from or send it to.
-    "transfer",
-    "bootstrap",
-    "disagg",
-    // This has vLLM announce hits as if they were new copies.
-    "kv_cache",
-    // These run the client's code in the engine, and write to the operator's metrics.
-    "logit_processor",
-    "logits_processors",
-    "custom_labels",
-];
+use super::scrub::{passes, without_media_ids};
 
 /// Fields that would make a notice more than one unstreamed token.
 const OF_THE_ANSWER: [&str; 6] =
     ["max_completion_tokens", "min_tokens", "n", "stream", "stream_options", "use_beam_search"];
-
-fn is_withheld(name: &str) -> bool {
-    let name = format!("_{name}_");
-    // Such a field only asks for more in the response.
-    let asks = name.starts_with("_return_");
-    !asks && WITHHELD.iter().any(|words| name.contains(&format!("_{words}_")))
-}
 
 /// A JSON object whose values stay as they were written. Names are decoded and kept once, so no
 /// spelling or repeat of one can slip past.
@@ -68,10 +25,11 @@ fn object(json: &[u8]) -> serde_json::Result<Object<'_>> {
     Ok(fields.into_iter().flatten().map(|(name, value)| (name, Cow::Borrowed(value))).collect())
 }
 
-fn allowed_fields(json: &[u8]) -> serde_json::Result<Object<'_>> {
-    let mut fields = object(json)?;
-    fields.retain(|name, _| !is_withheld(name));
-    Ok(fields)
+fn allowed_fields(json: &[u8]) -> anyhow::Result<Object<'_>> {
+    let judge = |(name, value): (String, _)| {
+        passes(&name, Cow::as_ref(&value)).map(|does| does.then_some((name, value))).transpose()
+    };
+    object(json)?.into_iter().filter_map(judge).collect()
 }
 
 fn field<T: DeserializeOwned>(object: &Object, name: &str) -> Option<T> {
@@ -81,31 +39,6 @@ fn field<T: DeserializeOwned>(object: &Object, name: &str) -> Option<T> {
 fn set(object: &mut Object, name: &str, value: &impl Serialize) -> serde_json::Result<()> {
     object.insert(name.to_owned(), Cow::Owned(to_raw_value(value)?));
     Ok(())
-}
-
-/// The messages without their media's `uuid`s, if they have any. vLLM takes one for the media's
-/// hash, in a cache that all tenants share.
-fn without_media_ids(messages: &RawValue) -> Option<Vec<Object<'_>>> {
-    fn objects(list: &RawValue) -> Option<Vec<Object<'_>>> {
-        let list: Vec<&RawValue> = serde_json::from_str(list.get()).ok()?;
-        list.into_iter().map(|item| object(item.get().as_bytes()).ok()).collect()
-    }
-    ["\"uuid\"", "\\u006", "\\u007"].iter().find(|it| messages.get().contains(**it))?;
-    let mut messages = objects(messages)?;
-    for content in messages.iter_mut().filter_map(|message| message.get_mut("content")) {
-        let Ok(parts) = serde_json::from_str::<Vec<&RawValue>>(content.get()) else { continue };
-        let plain = |part: &&RawValue| match object(part.get().as_bytes()) {
-            Ok(mut part) => {
-                part.remove("uuid");
-                to_raw_value(&part).ok()
-            }
-            // Engines take a bare string for a text part.
-            Err(_) => Some((*part).to_owned()),
-        };
-        let parts: Option<Vec<_>> = parts.iter().map(plain).collect();
-        *content = Cow::Owned(to_raw_value(&parts?).ok()?);
-    }
-    Some(messages)
 }
 
 /// A client's request, as the engine is to get it.
@@ -128,7 +61,7 @@ pub struct Changes<'a> {
 
 impl Outgoing {
     /// Keeps every field, known or not, but those that decide how the engine caches and reports.
-    pub fn new(body: &[u8], changes: Changes) -> serde_json::Result<Self> {
+    pub fn new(body: &[u8], changes: Changes) -> anyhow::Result<Self> {
         let Changes { salt, model, transfer_params, is_notice } = changes;
         let mut given = allowed_fields(body)?;
         if is_notice {
@@ -144,8 +77,8 @@ impl Outgoing {
         if let Some(extras) = inner("vllm_xargs") {
             set(&mut fields, "vllm_xargs", &extras?)?;
         }
-        if let Some(messages) = given.get("messages").and_then(|it| without_media_ids(it)) {
-            set(&mut fields, "messages", &messages)?;
+        if let Some(messages) = given.get("messages") {
+            fields.insert("messages".into(), Cow::Owned(without_media_ids(messages)?));
         }
         let stream = field(&given, "stream") == Some(true);
         let mut options = inner("stream_options").transpose()?.unwrap_or_default();
@@ -231,8 +164,17 @@ mod tests {
 
     #[test]
     fn no_client_can_jump_the_queue_or_swap_the_prompt_or_the_weights() {
-        let withheld = "priority input_ids prompt_embeds lora_path lora routed_dp_rank id_slot \
-            data_parallel_rank session_id custom_logit_processor mm_payload request_id";
+        let refused = "input_ids prompt_embeds lora_path lora custom_logit_processor mm_payload \
+            session_params";
+        for name in refused.split_whitespace() {
+            for body in [json!({name: 1}), json!({"vllm_xargs": {name: 1}})] {
+                let error = Outgoing::new(body.to_string().as_bytes(), Changes::default()).err();
+                assert!(error.is_some_and(|it| it.to_string().contains(name)), "{body}");
+            }
+            assert_eq!(sent(&json!({name: null}).to_string(), None), json!({}));
+        }
+        let withheld = "priority routed_dp_rank id_slot data_parallel_rank session_id request_id \
+            mm_content_hashes";
         for name in withheld.split_whitespace() {
             let body = json!({name: 1, "vllm_xargs": {name: 1}}).to_string();
             assert_eq!(sent(&body, None), json!({"vllm_xargs": {}}), "{name}");

@@ -48,8 +48,11 @@ impl Bridge {
                 if was_failing || listed_at.is_none_or(|at| at.elapsed() > LISTING_INTERVAL) {
                     let listing = self.engine.listing(Some(&self.model.name)).await?;
                     let first = first_name.get_or_insert_with(|| listing.name.clone());
-                    let is_same = listing.name == *first || listing.name == self.model.name;
-                    ensure!(is_same, "it now serves {}, not {first}", listing.name);
+                    // Once the engine has listed the name, as an adapter's, nothing else may take it.
+                    if listing.name == self.model.name {
+                        first.clone_from(&listing.name);
+                    }
+                    ensure!(listing.name == *first, "it now serves {}, not {first}", listing.name);
                     if was_failing || listed_at.is_none() {
                         settings = self.engine.settings(listing.kind).await?;
                     }
@@ -79,6 +82,11 @@ impl Bridge {
             }
             sleep_until(next).await;
         }
+    }
+
+    /// The model, as the engine must be asked for it.
+    pub(super) fn name_at_engine(&self) -> String {
+        self.state.lock().listing.name_for(&self.model.name, None)
     }
 
     fn offer(&self, listing: Listing) {
@@ -172,7 +180,7 @@ impl Bridge {
             state.pulse.expect(state.queue.time_for(tokens), false);
             state.jobs.is_empty().then_some(state.admitted)
         });
-        let hit = self.engine.prefill(&self.model.name, salt, prompt, None).await?;
+        let hit = self.engine.prefill(&self.name_at_engine(), salt, prompt, None).await?;
         self.change(|state| {
             state.pulse.stepped(now());
             if admitted == Some(state.admitted) {

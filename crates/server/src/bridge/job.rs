@@ -8,7 +8,7 @@ use anyhow::{Context, bail};
 use bytes::Bytes;
 use hyper::Method;
 use hyper_util::client;
-use quillpath_core::engine::{Stamp, Ticket, Turn};
+use quillpath_core::engine::{Barred, SaltCheck, Stamp, Ticket, Turn};
 use quillpath_core::wire::{JobId, PROGRESS_INTERVAL, Relay, Update};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_blocking;
@@ -87,10 +87,11 @@ impl Bridge {
             return;
         };
         let cold = Vec::from_iter((0..tokens).map(|_| fastrand::u32(32..256)));
+        let model = self.name_at_engine();
         let time = async |prompt: &[u32], delay| {
             sleep(delay).await;
             let sent = now();
-            let reply = self.engine.prefill(&self.model.name, Some(salt), prompt, None);
+            let reply = self.engine.prefill(&model, Some(salt), prompt, None);
             timeout(TRIAL_PATIENCE, reply).await.ok()?.ok().map(|_| now() - sent)
         };
         if let (Some(cold), Some(tiny)) =
@@ -169,15 +170,15 @@ impl RelayJob {
     /// Returns the job's last update.
     async fn serve(&self, inbox: Inbox) -> anyhow::Result<Update> {
         let Relay { namespace, path, headers, body, adapter, alias, is_notice, .. } = &*self.relay;
-        let (admitted, salt, model) = {
+        if let Err(barred) = self.admit().await {
+            return Ok(self.reject(403, &barred.to_string()));
+        }
+        let (salt, model) = {
             let mut state = self.bridge.state.lock();
             let model = alias.as_ref().unwrap_or(&self.bridge.model.name);
             let model = state.listing.name_for(model, adapter.as_deref());
-            (state.isolation.admit(namespace), state.mirror.salt(namespace), model)
+            (state.mirror.salt(namespace), model)
         };
-        if let Err(barred) = admitted {
-            return Ok(self.reject(403, &barred.to_string()));
-        }
         let (own_salt, transfer_params, is_notice) =
             (salt.clone(), self.transfer_params(), *is_notice);
         let rewriting = work_on(body.clone(), move |body| {
@@ -186,7 +187,7 @@ impl RelayJob {
         });
         let request = match rewriting.await? {
             Ok(request) => request,
-            Err(error) => return Ok(self.reject(400, &format!("the body is not valid: {error}"))),
+            Err(error) => return Ok(self.reject(400, &format!("the body is not valid: {error:#}"))),
         };
         let forecast = self.take_turns(inbox, salt.as_deref(), request.stream).await?;
         let response = self.bridge.engine.send(Method::POST, path, headers, request.body).await?;
@@ -196,6 +197,18 @@ impl RelayJob {
             self.relay_stream(response, forecast, request.wants_usage).await
         } else {
             self.relay_whole(response, forecast).await
+        }
+    }
+
+    /// Waits for any trial that is under way.
+    async fn admit(&self) -> Result<(), Barred> {
+        loop {
+            if let isolation = &mut self.bridge.state.lock().isolation
+                && isolation.check() != SaltCheck::Pending
+            {
+                return isolation.admit(&self.relay.namespace);
+            }
+            sleep(TICK / 10).await;
         }
     }
 
@@ -214,7 +227,10 @@ impl RelayJob {
         let (bridge, mut sliced) = (&self.bridge, 0);
         bridge.change(|state| state.queue.ready(self.ticket, tokens.is_some(), is_streamed));
         loop {
-            let (cached, to) = match inbox.turns.recv().await.context("the queue dropped a job")? {
+            let turn = inbox.turns.recv().await.context("the queue dropped a job")?;
+            // The engine may have been replaced meanwhile. The router then finds another.
+            self.admit().await?;
+            let (cached, to) = match turn {
                 Turn::Slice { cached, to } => (cached, to),
                 Turn::Whole { cached } => {
                     bridge.state.lock().turns.remove(&self.ticket);
@@ -226,7 +242,7 @@ impl RelayJob {
             self.note_computed(sliced + to.saturating_sub(cached));
             let reply = bridge
                 .engine
-                .prefill(&bridge.model.name, salt, prefix, self.transfer_params())
+                .prefill(&bridge.name_at_engine(), salt, prefix, self.transfer_params())
                 .await;
             bridge.metrics.slices.inc();
             bridge.change(|state| match reply {

@@ -11,6 +11,7 @@ mod job;
 mod metrics;
 mod relay;
 mod salt_check;
+mod scrub;
 mod state;
 #[cfg(test)]
 mod tests;
@@ -52,7 +53,7 @@ pub struct Args {
     pub engine_events: Option<String>,
 
     /// Listen at --engine-events, for an engine that connects to it. vLLM does unless its endpoint
-    /// has a wildcard
+    /// has a wildcard. The address must be on loopback
     #[arg(long, requires = "engine_events")]
     pub bind_events: bool,
 
@@ -95,6 +96,11 @@ pub struct Args {
     /// without a key
     #[arg(long, value_name = "NAME")]
     pub tenant: Option<String>,
+
+    /// Let tenants share an engine that has a cache behind it, such as LMCache, if it passes the
+    /// trial of salts. Give this only if that cache is known to honour cache_salt
+    #[arg(long)]
+    pub trust_engine_cache: bool,
 
     /// Folder with the model's tokenizer.json, used only by /explain
     #[arg(long, value_name = "DIR")]

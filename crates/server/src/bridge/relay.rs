@@ -94,7 +94,7 @@ impl RelayJob {
                 if head.is_some() {
                     return Ok(self.judge_error(status, JSON.into(), event.slice_ref(data)));
                 }
-                self.note_engine_error(status, data);
+                self.note_engine_error(status);
                 return Ok(Update::RelayEnd([b"event: error\n", &event[..]].concat().into()));
             }
             if let Some(content_type) = head.take() {
@@ -153,7 +153,7 @@ impl RelayJob {
             408 | 429 | 503 => Update::Refused(self.bridge.current_load().into()),
             // The key, the path and the model are not the client's to get wrong here.
             401 | 403 | 404 => {
-                self.note_engine_error(status, &body);
+                self.note_engine_error(status);
                 let message = format!("the engine answered its bridge with status {status}");
                 let body = error_body(&message, "server_error");
                 Update::EngineError(EngineResponse { status: 502, content_type: JSON.into(), body })
@@ -164,19 +164,19 @@ impl RelayJob {
                 Update::RelayEnd(body)
             }
             _ => {
-                self.note_engine_error(status, &body);
+                self.note_engine_error(status);
                 let status = if (500..600).contains(&status) { status } else { 502 };
                 Update::EngineError(EngineResponse { status, content_type, body })
             }
         }
     }
 
-    fn note_engine_error(&self, status: u16, body: &[u8]) {
+    /// The error itself may quote the prompt.
+    fn note_engine_error(&self, status: u16) {
         let count = self.bridge.metrics.engine_errors.inc() + 1;
         if count.is_power_of_two() {
-            let body = String::from_utf8_lossy(&body[..body.len().min(300)]);
             let advice = if matches!(status, 401 | 403) { "; check --engine-key-file" } else { "" };
-            tracing::warn!(count, ?body, "the engine answered {status}{advice}");
+            tracing::warn!(count, "the engine answered {status}{advice}");
         }
     }
 

@@ -159,6 +159,9 @@ impl Bridge {
 
     /// Brings whatever depends on the time up to date.
     pub fn refresh(&self) {
+        if self.state.lock().pulse.has_returned() {
+            self.doubt_trial();
+        }
         let load_speeds = self.mover.as_ref().and_then(|mover| mover.speeds());
         let mut state = self.state.lock();
         let now = now();
@@ -188,6 +191,7 @@ impl Bridge {
     pub fn engine_replaced(&self) {
         self.state.lock().isolation.record(SaltCheck::Pending);
         self.signals.replaced.notify_waiters();
+        self.uplink.changed_urgently();
     }
 
     fn is_serving(&self, state: &State) -> bool {
@@ -228,6 +232,8 @@ impl Bridge {
         let shareable = if state.mirror.shares_blocks() { &relay.short_hashes[..] } else { &[] };
         let Plan { peer, peer_to, store_to, .. } = &relay.plan;
         let (cached_anywhere, is_evicted) = match state.queue.moves_blocks() {
+            // An adapter's blocks stay in their engine.
+            true if relay.adapter.is_some() => (0, false),
             true => (peer_to.max(store_to) * BLOCK_TOKENS as u32, peer.is_none()),
             false => (relay.cached_anywhere, relay.is_evicted),
         };

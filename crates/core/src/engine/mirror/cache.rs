@@ -2,10 +2,12 @@
 
 use std::collections::hash_map::Entry;
 use std::iter::successors;
+use std::sync::Arc;
 
 use foldhash::HashMap;
+use smallvec::SmallVec;
 
-use super::event::{EngineEvent, EngineHash, Medium, Stored};
+use super::event::{EngineEvent, EngineHash, Medium, Salt, Stored};
 use super::salt::Salts;
 use super::served::Served;
 use super::slots::Slots;
@@ -19,10 +21,10 @@ const FEW_DOUBTED: usize = 256;
 /// Follows an engine's events. It may credit less than the engine holds, never more.
 #[derive(Default)]
 pub struct Cache {
-    blocks: HashMap<EngineHash, Block>,
+    blocks: HashMap<EngineHash, Box<Block>>,
     /// Blocks whose sure copies have all gone, but not their doubtful ones. They earn no credit
     /// until the engine builds on them.
-    doubted: HashMap<EngineHash, Block>,
+    doubted: HashMap<EngineHash, Box<Block>>,
     /// The cache group with full attention that is followed. Any others evict alike.
     group: Option<u64>,
     windows: Windows,
@@ -32,26 +34,25 @@ pub struct Cache {
     pub slots: Slots,
 }
 
-/// Where our chain of keys stands after some number of tokens.
-#[derive(Clone)]
-struct Chain {
+/// Where our chain of keys stands after a whole number of our blocks. An engine's blocks may be
+/// single tokens, so all that end before the next of ours share one of these.
+struct Stem {
     key: BlockKey,
-    position: usize,
-    /// The last whole block, if there is one.
-    last: Option<ShortHash>,
-    /// The tokens after it.
-    rest: Vec<u32>,
+    /// Our blocks that end within the engine's block that made this, and the one before them.
+    short_hashes: SmallVec<[ShortHash; 2]>,
+    after: Option<ShortHash>,
+    /// The tokens that follow, short of a whole block. Each sharer has some leading part of them.
+    rest: Box<[u32]>,
 }
 
 struct Block {
     parent: Option<EngineHash>,
-    /// Our block before the first of `short_hashes`.
-    after: Option<ShortHash>,
-    /// Our blocks that end within this one.
-    short_hashes: Vec<ShortHash>,
+    stem: Arc<Stem>,
+    has_made_stem: bool,
+    /// The tokens up to its end.
+    end: u32,
     /// Our blocks that take tokens from this one and end within a descendant.
-    feeds: Vec<ShortHash>,
-    end: Chain,
+    feeds: SmallVec<[ShortHash; 1]>,
     /// By [`Medium`].
     copies: [u32; 2],
     /// Stores on the device that may have been further copies, or only hits announced again.
@@ -59,9 +60,24 @@ struct Block {
 }
 
 impl Block {
+    /// Our blocks that end within this one.
+    fn short_hashes(&self) -> &[ShortHash] {
+        if self.has_made_stem { &self.stem.short_hashes } else { &[] }
+    }
+
+    /// The last of our blocks that ends within this one or before it.
+    fn last(&self) -> Option<ShortHash> {
+        self.stem.short_hashes.last().copied().or(self.stem.after)
+    }
+
+    /// Its chain's tokens after that.
+    fn rest(&self) -> &[u32] {
+        &self.stem.rest[..self.end as usize % BLOCK_TOKENS]
+    }
+
     fn discredit(&self, tree: &mut Tree) {
         self.feeds.iter().for_each(|&short_hash| tree.remove(short_hash));
-        self.short_hashes.iter().rev().for_each(|&short_hash| tree.release(short_hash));
+        self.short_hashes().iter().rev().for_each(|&short_hash| tree.release(short_hash));
     }
 }
 
@@ -113,8 +129,9 @@ impl Cache {
             return;
         }
         let Self { blocks, tree, windows, .. } = self;
-        let is_credited = |block: &Block| block.end.last.is_some_and(|last| tree.contains(last));
-        let credited: Vec<_> = blocks.iter().filter(|(_, block)| is_credited(block)).collect();
+        let is_credited = |block: &Block| block.last().is_some_and(|last| tree.contains(last));
+        let all = blocks.iter().map(|(hash, block)| (hash, &**block));
+        let credited: Vec<_> = all.filter(|(_, block)| is_credited(block)).collect();
         let mut children = HashMap::<EngineHash, u32>::default();
         for parent in credited.iter().filter_map(|(_, block)| block.parent) {
             *children.entry(parent).or_default() += 1;
@@ -122,14 +139,15 @@ impl Cache {
         let leaves: Vec<_> =
             credited.into_iter().filter(|it| !children.contains_key(it.0)).collect();
         let chain = |from| {
-            let parent = |&(_, block): &(_, &Block)| blocks.get_key_value(&block.parent?);
+            let entry = |hash| blocks.get_key_value(&hash).map(|(hash, block)| (hash, &**block));
+            let parent = move |&(_, block): &(_, &Block)| entry(block.parent?);
             // The length rules out a cycle, which only colliding hashes could make.
             successors(Some(from), parent).take(blocks.len())
         };
         for leaf in leaves {
             let (mut useless, mut was_evicted) = (Vec::new(), false);
             for (hash, block) in chain(leaf).take_while(|it| children.get(it.0) <= Some(&1)) {
-                let ends = chain((hash, block)).map(|(&hash, block)| (hash, block.end.position));
+                let ends = chain((hash, block)).map(|(&hash, block)| (hash, block.end as usize));
                 let mut gaps = windows.gaps(ends).peekable();
                 if gaps.peek().is_none() {
                     break;
@@ -185,29 +203,44 @@ impl Cache {
         index: usize,
         parent: Option<EngineHash>,
         salts: &Salts,
-    ) -> Option<Block> {
-        let tokens = event.tokens.chunks(event.block_size.max(1)).nth(index)?;
-        let Chain { mut key, position, last: after, mut rest } = match parent {
-            Some(parent) => self.blocks.get(&parent)?.end.clone(),
+    ) -> Option<Box<Block>> {
+        // Connectors announce their copies with no salt, whoever the prompt belongs to.
+        if event.medium != Medium::Device && !matches!(event.salt, Salt::Given(_)) {
+            return None;
+        }
+        let size = event.block_size.max(1);
+        let (tokens, later) = event.tokens.get(index * size..)?.split_at_checked(size)?;
+        let above = match parent {
+            Some(parent) => Some(&**self.blocks.get(&parent)?),
+            None => None,
+        };
+        let end = above.map_or(0, |it| it.end).checked_add(size.try_into().ok()?)?;
+        let mut rest = [above.map_or(&[][..], Block::rest), tokens].concat();
+        let shared = above.map(|it| &it.stem).filter(|stem| stem.rest.starts_with(&rest));
+        let stem = match shared {
+            Some(stem) => stem.clone(),
             None => {
-                Chain { key: salts.root(&event.salt)?, position: 0, last: None, rest: Vec::new() }
+                let mut key =
+                    above.map_or_else(|| salts.root(&event.salt), |it| Some(it.stem.key))?;
+                let short_hashes: SmallVec<_> =
+                    key.chain(&rest).inspect(|&k| key = k).map(BlockKey::short_hash).collect();
+                rest.drain(..short_hashes.len() * BLOCK_TOKENS);
+                let room = (BLOCK_TOKENS - 1 - rest.len()) / size * size;
+                rest.extend(later.iter().take(room));
+                let after = above.and_then(Block::last);
+                Arc::new(Stem { key, short_hashes, after, rest: rest.into() })
             }
         };
-        rest.extend_from_slice(tokens);
-        let short_hashes: Vec<_> =
-            key.chain(&rest).inspect(|&k| key = k).map(BlockKey::short_hash).collect();
-        let rest = rest[short_hashes.len() * BLOCK_TOKENS..].to_vec();
-        let last = short_hashes.last().copied().or(after);
-        let end = Chain { key, position: position + tokens.len(), last, rest };
-        Some(Block {
+        let (has_made_stem, feeds) = (shared.is_none(), SmallVec::new());
+        Some(Box::new(Block {
             parent,
-            after,
-            short_hashes,
-            feeds: Vec::new(),
+            stem,
+            has_made_stem,
             end,
+            feeds,
             copies: [0; 2],
             doubtful: 0,
-        })
+        }))
     }
 
     /// Credits a block and its ancestors again, if they lost credit when an earlier block left
@@ -225,7 +258,7 @@ impl Cache {
             else {
                 return;
             };
-            if block.end.last.is_none_or(|last| self.tree.contains(last)) {
+            if block.last().is_none_or(|last| self.tree.contains(last)) {
                 break;
             }
             lost.push(hash);
@@ -236,23 +269,25 @@ impl Cache {
 
     fn credit(&mut self, hash: EngineHash, is_new: bool) {
         let block = &self.blocks[&hash];
-        let (Some(&first), mut above) = (block.short_hashes.first(), block.parent) else { return };
+        let (Some(&first), mut above) = (block.short_hashes().first(), block.parent) else {
+            return;
+        };
         // The first of our blocks may begin in ancestors, and must go when any of them does.
         for _ in 1..BLOCK_TOKENS {
             let Some(hash) = above else { break };
             let Some(ancestor) = self.blocks.get_mut(&hash) else { return };
-            if ancestor.end.rest.is_empty() {
+            if ancestor.rest().is_empty() {
                 break;
             }
             ancestor
                 .feeds
-                .retain(|&short_hash| short_hash != first && self.tree.contains(short_hash));
+                .retain(|&mut short_hash| short_hash != first && self.tree.contains(short_hash));
             ancestor.feeds.push(first);
-            above = ancestor.parent.filter(|_| ancestor.short_hashes.is_empty());
+            above = ancestor.parent.filter(|_| ancestor.short_hashes().is_empty());
         }
         let block = &self.blocks[&hash];
-        let mut after = block.after;
-        for &short_hash in &block.short_hashes {
+        let mut after = block.stem.after;
+        for &short_hash in block.short_hashes() {
             if is_new || !self.tree.contains(short_hash) {
                 self.tree.hold(after, short_hash);
             }

@@ -18,7 +18,7 @@ pub enum Medium {
 pub enum Salt {
     Absent,
     Given(String),
-    /// The engine is too old to report salts.
+    /// The engine is too old to report salts, or the event comes from a cache behind it.
     Unreported,
 }
 
@@ -188,12 +188,12 @@ impl<'a> Fields<'a> {
         // SGLang 0.5.18 and 0.5.19 end the array with a map, where vLLM has the adapter's name.
         let trailer = self.get("lora_name").map(|event| Fields { event, order: &[] });
         let salt = self.text("request_cache_salt").or_else(|| self.text("cache_salt"));
+        // Every release that writes maps names the medium of its own events.
+        let is_own_map = self.event.as_array().is_none() && self.text("medium").is_some();
         match salt.or_else(|| trailer?.text("cache_salt")) {
             Some(salt) => Salt::Given(salt.to_owned()),
-            None if self.event.as_array().is_some() && self.get("extra_keys").is_none() => {
-                Salt::Unreported
-            }
-            None => Salt::Absent,
+            None if is_own_map || self.get("extra_keys").is_some() => Salt::Absent,
+            None => Salt::Unreported,
         }
     }
 }

@@ -168,6 +168,20 @@ fn eviction_from_one_tier_leaves_the_other_and_unknown_tiers_earn_nothing() {
 }
 
 #[test]
+fn a_connectors_event_without_a_salt_gives_the_open_tenant_no_credit() {
+    let (mut rig, prompt) = (Rig::new(), tokens(32));
+    rig.mirror.salt(&Namespace::new("acme", ""));
+    rig.publish(with(stored(&[7, 8], None, &prompt), "medium", "CPU"));
+    rig.publish(stored(&[5, 6], None, &prompt));
+    assert_eq!(rig.credit(&prompt), 0);
+
+    // Nor does one that goes on from an opening which the open tenant has sent too.
+    rig.publish(with(stored(&[1], None, &prompt[..16]), "medium", "GPU"));
+    rig.publish(with(stored(&[2], Some(1), &prompt[16..]), "medium", "CPU"));
+    assert_eq!(rig.credit(&prompt), 16);
+}
+
+#[test]
 fn array_events_signed_hashes_and_digests_are_read() {
     let (mut rig, prompt) = (Rig::new(), tokens(32));
     let digest = Value::Array(vec![Value::Binary(vec![7; 32])]);

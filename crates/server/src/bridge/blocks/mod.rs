@@ -90,16 +90,20 @@ impl Permit {
     }
 }
 
+pub async fn listen(path: &Path) -> std::io::Result<UnixListener> {
+    let is_socket = fs::metadata(path).is_ok_and(|it| it.file_type().is_socket());
+    if is_socket && UnixStream::connect(path).await.is_err() {
+        // An earlier bridge left it. If it cannot be removed, binding says so.
+        _ = fs::remove_file(path);
+    }
+    UnixListener::bind(path)
+}
+
 impl Socket {
     pub async fn bind(path: &Path, secret_file: &Path) -> Result<Self> {
         let secret = Secret::read("--block-secret-file", secret_file)?;
-        let is_socket = fs::metadata(path).is_ok_and(|it| it.file_type().is_socket());
-        if is_socket && UnixStream::connect(path).await.is_err() {
-            // An earlier bridge left it. If it cannot be removed, binding says so.
-            _ = fs::remove_file(path);
-        }
         let context = || format!("cannot listen at --engine-socket {}", path.display());
-        let listener = UnixListener::bind(path).with_context(context)?;
+        let listener = listen(path).await.with_context(context)?;
         fs::set_permissions(path, Permissions::from_mode(0o600)).with_context(context)?;
         Ok(Self { listener, secret })
     }
@@ -167,7 +171,8 @@ impl Bridge {
 
     /// A job's permit, if blocks can be moved.
     pub(super) fn issue_permit(&self, ticket: Ticket, relay: &Relay) -> Option<Arc<Permit>> {
-        let mover = self.mover.as_ref().filter(|mover| mover.plugin().is_some())?;
+        let mover = self.mover.as_ref().filter(|mover| mover.plugin().is_some());
+        let mover = mover.filter(|_| relay.adapter.is_none())?;
         let fewest_tokens = self.state.lock().queue.tokens_per_step();
         let id = fastrand::u64(..);
         let permit = Arc::new(Permit {

@@ -30,6 +30,7 @@ use crate::router::directory::{Directory, DirectoryArgs, Watcher, WorkerLink};
 
 /// The time in which credit must follow the engine.
 const PROMISE: Duration = Duration::from_secs(5);
+const UNBACKED: &str = "vllm:external_prefix_cache_queries_total 0.0\n";
 /// Stands for the end of a response whose bytes have been taken.
 pub const ENDED: Update = Update::RelayEnd(Bytes::new());
 
@@ -201,7 +202,11 @@ impl Rig {
         let complete = post(async move |Json(body): Json<Value>| {
             if let Some(salt) = body["cache_salt"].as_str().filter(|it| it.contains(":trial:")) {
                 let key = format!("{}{}", body["prompt"], if *leaks.lock() { "" } else { salt });
-                return super::answer(600, if tried.lock().insert(key) { 0 } else { 592 });
+                let tokens = body["prompt"].as_array().unwrap().len();
+                return super::answer(
+                    tokens,
+                    if tried.lock().insert(key) { 0 } else { tokens - 1 },
+                );
             }
             let (respond, response) = oneshot::channel();
             call.send((body, respond)).unwrap();
@@ -211,7 +216,7 @@ impl Rig {
         let page = metrics_page.clone();
         let app = Router::new()
             .route("/health", get(health))
-            .route("/metrics", get(async move || page.lock().clone()))
+            .route("/metrics", get(async move || format!("{UNBACKED}{}", page.lock())))
             .route("/v1/models", get(async move || Json(json!({"data": [*listed.lock()]}))))
             .route("/v1/completions", complete);
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();

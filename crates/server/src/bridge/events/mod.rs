@@ -1,13 +1,16 @@
 //! The tasks that follow the engine's cache events, live and by replay.
 
+mod zmtp;
+
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use bytes::Bytes;
+use futures_util::{StreamExt, stream};
 use quillpath_core::engine::{Batch, Verdict};
 use tokio::time::{sleep, timeout};
-use zeromq::{DealerSocket, Socket, SocketRecv, SocketSend, SubSocket, ZmqMessage};
 
+use self::zmtp::{Connection, Listener};
 use super::Bridge;
 use super::health::INTERVAL;
 use crate::clock::now;
@@ -16,16 +19,8 @@ use crate::clock::now;
 const PATIENCE: Duration = Duration::from_secs(1);
 /// A longer reply is applied as far as it has come, and the next probe goes on from there.
 const MAX_REPLY_BYTES: usize = 16 << 20;
-
-async fn subscribe(endpoint: &str, bind: bool) -> anyhow::Result<SubSocket> {
-    let mut socket = SubSocket::new();
-    socket.subscribe("").await?;
-    if bind {
-        let bound = socket.bind(endpoint).await;
-        bound.with_context(|| format!("cannot bind --engine-events {endpoint}"))?;
-    }
-    Ok(socket)
-}
+/// A restarted engine may connect while its predecessor's connection is still open.
+const MAX_PUBLISHERS: usize = 4;
 
 impl Bridge {
     pub(super) async fn follow_events(&self) -> anyhow::Result<()> {
@@ -34,40 +29,55 @@ impl Bridge {
             tracing::info!("with no --engine-events, credit follows the requests that are served");
             return std::future::pending().await;
         };
-        let socket = subscribe(events, self.args.bind_events).await?;
-        let connect_to = (!self.args.bind_events).then_some(&**events);
-        tokio::join!(self.listen(socket, connect_to), self.probe(replay));
+        if self.args.bind_events {
+            let listener = Listener::bind(events).await;
+            let listener =
+                listener.with_context(|| format!("cannot bind --engine-events {events}"))?;
+            tokio::join!(self.accept_publishers(listener), self.probe(replay));
+        } else {
+            tokio::join!(self.dial_publisher(events), self.probe(replay));
+        }
         Ok(())
     }
 
-    /// Applies live batches. They are only a short cut: probes alone would bring every one.
-    async fn listen(&self, mut socket: SubSocket, connect_to: Option<&str>) {
+    async fn accept_publishers(&self, listener: Listener) {
+        let serve = async |stream| {
+            if let Ok(stream) = stream {
+                _ = self.listen(stream).await;
+            }
+            sleep(INTERVAL).await;
+        };
+        let streams = stream::repeat(()).then(|()| listener.accept());
+        streams.for_each_concurrent(MAX_PUBLISHERS, serve).await;
+    }
+
+    async fn dial_publisher(&self, endpoint: &str) {
         loop {
-            if let Some(endpoint) = connect_to {
-                while !matches!(timeout(PATIENCE, socket.connect(endpoint)).await, Ok(Ok(()))) {
-                    sleep(INTERVAL).await;
-                }
+            if let Ok(Ok(stream)) = timeout(PATIENCE, zmtp::connect(endpoint)).await {
+                _ = self.listen(stream).await;
             }
-            loop {
-                let message = tokio::select! {
-                    message = socket.recv() => message,
-                    () = self.signals.deaf.notified(), if connect_to.is_some() => break,
-                };
-                let Some(batch) = message.ok().and_then(batch) else {
-                    sleep(Duration::from_millis(10)).await;
-                    continue;
-                };
-                self.metrics.live_batches.inc();
-                let is_in_turn = self.change(|state| {
-                    state.pulse.stepped(now());
-                    state.mirror.receive(&batch)
-                });
-                if !is_in_turn {
-                    self.signals.gap.notify_one();
-                }
+            sleep(INTERVAL / 4).await;
+        }
+    }
+
+    /// Applies live batches. They are only a short cut: probes alone would bring every one.
+    async fn listen(&self, stream: zmtp::Stream) -> anyhow::Result<()> {
+        let mut connection = timeout(PATIENCE, Connection::subscriber(stream)).await??;
+        loop {
+            let message = tokio::select! {
+                message = connection.receive() => message?,
+                // The connection may be half open.
+                () = self.signals.deaf.notified() => return Ok(()),
+            };
+            let batch = batch(message).context("the message is not an engine's")?;
+            self.metrics.live_batches.inc();
+            let is_in_turn = self.change(|state| {
+                state.pulse.stepped(now());
+                state.mirror.receive(&batch)
+            });
+            if !is_in_turn {
+                self.signals.gap.notify_one();
             }
-            // The old connection may be half open, or backing off for half a minute.
-            socket = subscribe("", false).await.expect("an unbound socket can always subscribe");
         }
     }
 
@@ -135,32 +145,29 @@ impl Bridge {
 }
 
 /// Reads the last two frames, since only newer engines put a topic before them in a replay.
-fn batch(message: ZmqMessage) -> Option<Batch> {
-    let [sequence, payload] = message.into_vec().last_chunk()?.clone();
+fn batch(message: Vec<Bytes>) -> Option<Batch> {
+    let [sequence, payload] = message.last_chunk()?.clone();
     Some(Batch { sequence: u64::from_be_bytes(sequence[..].try_into().ok()?), payload })
 }
 
 /// Fetches batches, and says whether they reach the engine's last. The socket is kept only after a
 /// whole reply, so that no remnant of one is taken for part of the next.
 async fn replay(
-    kept: &mut Option<DealerSocket>,
+    kept: &mut Option<Connection>,
     endpoint: &str,
     from: u64,
 ) -> anyhow::Result<(Vec<Batch>, bool)> {
     let mut socket = match kept.take() {
         Some(socket) => socket,
         None => {
-            let mut socket = DealerSocket::new();
-            timeout(PATIENCE, socket.connect(endpoint)).await.context("cannot connect")??;
-            socket
+            let connect = async { Connection::dealer(zmtp::connect(endpoint).await?).await };
+            timeout(PATIENCE, connect).await.context("cannot connect")??
         }
     };
-    let mut request = ZmqMessage::from(Bytes::new());
-    request.push_back(Bytes::copy_from_slice(&from.to_be_bytes()));
-    timeout(PATIENCE, socket.send(request)).await??;
+    timeout(PATIENCE, socket.send(&[&[], &from.to_be_bytes()])).await??;
     let (mut batches, mut bytes) = (Vec::new(), 0);
     while bytes < MAX_REPLY_BYTES || batches.len() < 2 {
-        let message = match timeout(PATIENCE, socket.recv()).await {
+        let message = match timeout(PATIENCE, socket.receive()).await {
             // Older engines drop the end of a long reply.
             Err(_) if batches.len() > 1 => break,
             message => message.context("no reply")??,

@@ -1,0 +1,265 @@
+//! Trying whether the engine, and any cache behind it, honours `cache_salt`.
+
+mod backing;
+mod watch;
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use anyhow::Context;
+use quillpath_core::BLOCK_TOKENS;
+use quillpath_core::engine::{EngineKind, SaltCheck, trial_salt};
+use tokio::time::{Instant, sleep, timeout};
+
+use self::backing::Backing;
+use super::Bridge;
+use super::health::TICK;
+
+/// Two whole chunks of LMCache's, and then longer prompts for larger chunks and blocks.
+const PROMPT_TOKENS: [u32; 3] = [600, 2400, 9600];
+/// A bait is made longer while that would take no more than this.
+const BAIT_TIME: Duration = Duration::from_secs(1);
+/// Shared caches are written in the background.
+const WRITE_TIME: Duration = Duration::from_secs(2);
+/// A busy engine may evict a trial's prompt before its end.
+const ATTEMPTS: usize = 3;
+/// Trials are repeated after pauses that double between these.
+const PAUSES: [Duration; 2] = [Duration::from_secs(4), Duration::from_secs(600)];
+/// A trial waits its turn in a full engine.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// A prompt that the engine has computed, and the salt of its owner.
+#[derive(Clone)]
+struct Planted {
+    salt: String,
+    prompt: Vec<u32>,
+}
+
+fn new_salt() -> String {
+    trial_salt(fastrand::u64(..))
+}
+
+fn random_tokens(count: usize) -> impl Iterator<Item = u32> {
+    (0..count).map(|_| fastrand::u32(32..256))
+}
+
+/// A few tokens may be the engine's own opening ones.
+fn is_hit(tokens: u32) -> bool {
+    tokens as usize >= BLOCK_TOKENS
+}
+
+impl Bridge {
+    /// Tries each run of the engine before it gets requests, and now and then afterwards.
+    pub(super) async fn check_salts(&self) {
+        tokio::join!(self.try_each_run(), self.watch_process());
+    }
+
+    async fn try_each_run(&self) {
+        let (mut has_warned, mut bait) = (false, None);
+        loop {
+            while !*self.is_up.borrow() || self.state.lock().pulse.declines() {
+                sleep(TICK).await;
+            }
+            tokio::select! {
+                biased;
+                () = self.signals.replaced.notified() => {}
+                Err(error) = self.try_salts(&mut bait) => {
+                    if !std::mem::replace(&mut has_warned, true) {
+                        tracing::warn!("cannot try the engine's salts yet: {error:#}");
+                    }
+                    sleep(Duration::from_millis(500)).await;
+                }
+            }
+        }
+    }
+
+    /// `bait` is a prompt that has lain in the engine without leaking, if it has passed.
+    async fn try_salts(&self, bait: &mut Option<Planted>) -> anyhow::Result<Infallible> {
+        let finding = match bait.take() {
+            Some(old) if is_hit(self.hit(&old.salt, &old.prompt).await?) => {
+                let finding = self.prove(None).await?;
+                *bait = (finding == SaltCheck::Honoured).then_some(old);
+                finding
+            }
+            _ => self.examine(bait).await?,
+        };
+        self.record(finding);
+        let mut pause = PAUSES[0];
+        loop {
+            self.await_next_trial(Instant::now() + pause).await;
+            pause = PAUSES[1].min(2 * pause);
+            let check = self.state.lock().isolation.check();
+            let finding = match &bait {
+                _ if matches!(check, SaltCheck::Ignored | SaltCheck::Backed) => {
+                    self.plant().await.map(|_| check)?
+                }
+                Some(bait) if self.leaks(bait).await? => SaltCheck::Ignored,
+                Some(_) => self.prove(None).await?,
+                None => self.examine(bait).await?,
+            };
+            self.record(finding);
+        }
+    }
+
+    /// The whole trial, for an engine of which nothing is known.
+    async fn examine(&self, kept: &mut Option<Planted>) -> anyhow::Result<SaltCheck> {
+        let (kind, check) = self.change(|state| (state.listing.kind, state.isolation.check()));
+        // This also times the engine.
+        let planted = self.plant().await?;
+        if check == SaltCheck::Pending {
+            self.try_passing(&new_salt()).await;
+        }
+        // It reads no salt, and a stranger misses there whenever it is given another slot.
+        if kind == EngineKind::LlamaCpp || check == SaltCheck::Ignored {
+            return Ok(SaltCheck::Ignored);
+        }
+        let Some(planted) = planted else { return Ok(SaltCheck::Unproven) };
+        let backing = timeout(PATIENCE, self.backing(kind)).await.context("no answer")??;
+        let mut bait = planted.clone();
+        if backing == Backing::Foreign && !self.args.trust_engine_cache {
+            return Ok(SaltCheck::Backed);
+        } else if backing != Backing::Sound {
+            bait = self.plant_bait().await?;
+            sleep(WRITE_TIME).await;
+            if self.leaks(&bait).await? {
+                return Ok(SaltCheck::Ignored);
+            }
+        }
+        let finding = self.prove(Some(planted)).await?;
+        *kept = (finding == SaltCheck::Honoured).then_some(bait);
+        Ok(finding)
+    }
+
+    /// A miss proves something only if the prompt was cached at the time. So the owner extends its
+    /// prompt, a stranger sends the opening, and the owner must then hit beyond that. The opening
+    /// itself could be the stranger's copy.
+    async fn prove(&self, mut planted: Option<Planted>) -> anyhow::Result<SaltCheck> {
+        for _ in 0..ATTEMPTS {
+            let opening = if planted.is_some() { planted.take() } else { self.plant().await? };
+            let Some(opening) = opening else { break };
+            let shared = opening.prompt.len();
+            let longer =
+                Vec::from_iter(opening.prompt.iter().copied().chain(random_tokens(shared)));
+            self.hit(&opening.salt, &longer).await?;
+            if self.leaks(&opening).await? {
+                return Ok(SaltCheck::Ignored);
+            } else if self.hit(&opening.salt, &longer).await? as usize >= shared + BLOCK_TOKENS {
+                return Ok(SaltCheck::Honoured);
+            }
+        }
+        Ok(SaltCheck::Unproven)
+    }
+
+    async fn leaks(&self, planted: &Planted) -> anyhow::Result<bool> {
+        self.hit(&new_salt(), &planted.prompt).await.map(is_hit)
+    }
+
+    /// The shortest prompt that hits when its owner repeats it, if any does.
+    async fn plant(&self) -> anyhow::Result<Option<Planted>> {
+        for tokens in self.prompt_lengths(2) {
+            let planted = self.compute(tokens).await?;
+            match self.reported_hit(&planted.salt, &planted.prompt).await? {
+                Some(hit) if is_hit(hit) => return Ok(Some(planted)),
+                Some(_) => {}
+                None => break,
+            }
+        }
+        Ok(None)
+    }
+
+    /// The longest prompt that is quick to compute, and has at least a chunk of 2,048 tokens.
+    async fn plant_bait(&self) -> anyhow::Result<Planted> {
+        let mut lengths = self.prompt_lengths(1).into_iter().rev();
+        let longest = lengths.next().unwrap_or(1);
+        if let Some(shorter) = lengths.next().filter(|_| longest > PROMPT_TOKENS[1]) {
+            let (sent, planted) = (Instant::now(), self.compute(shorter).await?);
+            if sent.elapsed() * longest > BAIT_TIME * shorter {
+                return Ok(planted);
+            }
+        }
+        self.compute(longest).await
+    }
+
+    /// Those of [`PROMPT_TOKENS`], cut so that so many `times` each fit the engine's window.
+    fn prompt_lengths(&self, times: u32) -> Vec<u32> {
+        let window = self.state.lock().listing.window.unwrap_or(u32::MAX);
+        let longest = (window.saturating_sub(BLOCK_TOKENS as u32) / times).max(1);
+        let mut lengths = PROMPT_TOKENS.map(|tokens| tokens.min(longest)).to_vec();
+        lengths.dedup();
+        lengths
+    }
+
+    async fn compute(&self, tokens: u32) -> anyhow::Result<Planted> {
+        let planted =
+            Planted { salt: new_salt(), prompt: random_tokens(tokens as usize).collect() };
+        self.hit(&planted.salt, &planted.prompt).await?;
+        Ok(planted)
+    }
+
+    /// A trial also times the engine, so one comes early if that is in doubt.
+    async fn await_next_trial(&self, due: Instant) {
+        loop {
+            sleep(PAUSES[0]).await;
+            let state = self.state.lock();
+            // Nothing can undo these verdicts, and each trial displaces a prompt in llama.cpp.
+            let is_final =
+                matches!(state.isolation.check(), SaltCheck::Ignored | SaltCheck::Backed);
+            let is_due = Instant::now() >= due && !is_final;
+            let is_wanted = match state.jobs.is_empty() {
+                true if self.args.let_engine_idle => false,
+                is_idle => is_due || is_idle && state.queue.doubts_rate(),
+            };
+            if is_wanted {
+                return;
+            }
+        }
+    }
+
+    /// The tokens of a prompt that the engine found cached. Older ones leave out a count of zero.
+    async fn hit(&self, salt: &str, prompt: &[u32]) -> anyhow::Result<u32> {
+        Ok(self.reported_hit(salt, prompt).await?.unwrap_or(0))
+    }
+
+    async fn reported_hit(&self, salt: &str, prompt: &[u32]) -> anyhow::Result<Option<u32>> {
+        timeout(PATIENCE, self.time_prefill(Some(salt), prompt)).await.context("no answer")?
+    }
+
+    /// The process that passed the trial may have gone.
+    pub(super) fn doubt_trial(&self) {
+        if self.state.lock().isolation.check() == SaltCheck::Honoured {
+            tracing::info!("the engine may have been replaced, so its salts are tried again");
+            self.engine_replaced();
+        }
+    }
+
+    fn record(&self, check: SaltCheck) {
+        self.change(|state| {
+            let before = state.isolation.check();
+            state.isolation.record(check);
+            let tenant = state.isolation.only_tenant();
+            match state.isolation.check() {
+                now if now == before => {}
+                SaltCheck::Ignored => tracing::warn!(
+                    tenant,
+                    "the engine, or a cache behind it, ignores cache_salt, so it serves one tenant \
+                     only; --tenant says which"
+                ),
+                SaltCheck::Backed => tracing::warn!(
+                    tenant,
+                    "the engine has a cache behind it that may ignore cache_salt, so it serves one \
+                     tenant only; give --trust-engine-cache if that cache keeps salts apart"
+                ),
+                SaltCheck::Unproven => tracing::warn!(
+                    tenant,
+                    "the engine reports no cache hits, or loses them at once, so it cannot show \
+                     that it keeps tenants apart and serves one only; start vLLM with \
+                     --enable-prompt-tokens-details or SGLang with --enable-cache-report"
+                ),
+                SaltCheck::Honoured | SaltCheck::Pending => {}
+            }
+            if before == SaltCheck::Pending {
+                tracing::info!(model = self.model.name, "the engine is serving");
+            }
+        });
+    }
+}

@@ -1,0 +1,58 @@
+//! Noticing that an engine's process has ended, even if something else holds its port.
+
+use std::time::Duration;
+
+use quillpath_core::engine::SaltCheck;
+use tokio::io::AsyncReadExt;
+use tokio::net::TcpStream;
+use tokio::time::sleep;
+
+use crate::bridge::Bridge;
+use crate::bridge::health::INTERVAL;
+
+/// Servers close a connection that says nothing for 5 s or more, so each is kept for twice this.
+const RENEWAL: Duration = Duration::from_millis(1500);
+
+impl Bridge {
+    /// Keeps connections open that overlap in time, and sends nothing on them.
+    pub(super) async fn watch_process(&self) {
+        let url = &self.args.engine;
+        let address = format!("{}:{}", url.host().unwrap_or(""), url.port_u16().unwrap_or(80));
+        // Each connection takes one of llama.cpp's threads.
+        let is_needed = || self.state.lock().isolation.check() != SaltCheck::Ignored;
+        while is_needed() {
+            // If it cannot be reached, the health checks say so.
+            if let Ok(mut older) = TcpStream::connect(&address).await {
+                while is_needed()
+                    && let Some(newer) = self.outlast(older, &address).await
+                {
+                    older = newer;
+                }
+                self.doubt_trial();
+            }
+            sleep(INTERVAL).await;
+        }
+    }
+
+    /// Returns the connection's successor, unless the engine has closed either.
+    async fn outlast(&self, mut older: TcpStream, address: &str) -> Option<TcpStream> {
+        let renew = async {
+            let mut newer = TcpStream::connect(address).await.ok()?;
+            let wait = async {
+                sleep(RENEWAL).await;
+                // More would fill the backlog of an engine that is frozen.
+                _ = self.is_up.subscribe().wait_for(|is_up| *is_up).await;
+            };
+            tokio::select! {
+                biased;
+                _ = newer.read_u8() => None,
+                () = wait => Some(newer),
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = older.read_u8() => None,
+            newer = renew => newer,
+        }
+    }
+}

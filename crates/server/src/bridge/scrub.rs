@@ -1,0 +1,202 @@
+//! The fields of a client's request that must not reach the engine.
+//!
+//! Each list applies at the top level and in `vllm_xargs`. It covers every name that has one of its
+//! entries as whole words, so engines' variants (`routed_dp_rank`) and later additions are covered.
+
+use std::fmt;
+
+use anyhow::{Context, Result, bail};
+use serde::Deserialize;
+use serde::de::{MapAccess, Visitor};
+use serde_json::value::RawValue;
+
+/// The answer would differ without these, so a request that has one is refused.
+const REFUSED: &[&str] = &[
+    // These replace or add to the prompt that was counted.
+    "input_ids",
+    "prompt_token_ids",
+    "embeds",
+    "mm_payload",
+    "session_params",
+    // This chooses weights that the router did not.
+    "lora",
+    // These run the client's code in the engine.
+    "logit_processor",
+    "logits_processors",
+];
+
+/// These cannot change the answer, but reach past the client's tenant, its share or its account.
+const REMOVED: &[&str] = &[
+    // These decide what is shared. Older SGLang joins `extra_key` to the salt.
+    "salt",
+    "extra_key",
+    // These stand for media, in a cache that all tenants share.
+    "uuid",
+    "uuids",
+    "mm_hashes",
+    "content_hash",
+    "content_hashes",
+    // These overtake other tenants.
+    "priority",
+    "service_tier",
+    // These choose a rank or a slot that the router did not.
+    "rank",
+    "slot",
+    "routing_key",
+    // These name other requests. When a client hangs up, SGLang aborts every request whose id
+    // begins with its `rid`.
+    "rid",
+    "request_id",
+    "session",
+    "conversation_id",
+    // These name blocks, hosts or files for the engine to take its state from or send it to.
+    "transfer",
+    "bootstrap",
+    "disagg",
+    // This has vLLM announce hits as if they were new copies.
+    "kv_cache",
+    // This writes to the operator's metrics.
+    "custom_labels",
+];
+
+/// The names under which vLLM and SGLang look media up without reading it.
+const MEDIA_IDS: [&str; 2] = ["uuid", "content_hash"];
+const MEDIA: [&str; 4] = ["image", "video", "audio", "file"];
+
+fn has_any(name: &str, list: &[&str]) -> bool {
+    let ends = name.match_indices('_').map(|(at, _)| at + 1);
+    [0].into_iter().chain(ends).any(|start| {
+        let after = |words: &&str| name[start..].strip_prefix(words).map(|it| it.bytes().next());
+        list.iter().any(|words| matches!(after(words), Some(None | Some(b'_'))))
+    })
+}
+
+/// Whether a field goes to the engine. One that can neither go nor be left out is an error.
+pub fn passes(name: &str, value: &RawValue) -> Result<bool> {
+    // Such a field only asks for more in the response.
+    if name.starts_with("return_") {
+        return Ok(true);
+    }
+    let is_refused = has_any(name, REFUSED);
+    if is_refused && value.get() != "null" {
+        bail!(
+            "`{name:.100}` cannot be passed to the engine. Give the input as `prompt` or \
+             `messages`, and name an adapter as the `model`"
+        );
+    }
+    Ok(!is_refused && !has_any(name, REMOVED))
+}
+
+/// An object's fields in their order, with any repeats.
+struct Fields<'a>(Vec<(String, &'a RawValue)>);
+
+impl<'de> Deserialize<'de> for Fields<'de> {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_map(Self(Vec::new()))
+    }
+}
+
+impl<'de> Visitor<'de> for Fields<'de> {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("an object")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(mut self, mut map: A) -> Result<Self, A::Error> {
+        while let Some(field) = map.next_entry()? {
+            self.0.push(field);
+        }
+        Ok(self)
+    }
+}
+
+/// What a value within `messages` is to the engine.
+#[derive(Clone, Copy, PartialEq)]
+enum Place {
+    Messages,
+    Message,
+    Content,
+    Part,
+    Media,
+    /// The client's own data, which engines only render.
+    Other,
+}
+
+/// The messages without their media's ids, and otherwise as they were written.
+pub fn without_media_ids(messages: &RawValue) -> Result<Box<RawValue>> {
+    let mut scrubbed = String::with_capacity(messages.get().len());
+    copy(messages.get(), Place::Messages, &mut scrubbed).context("`messages` cannot be read")?;
+    Ok(RawValue::from_string(scrubbed)?)
+}
+
+fn copy(json: &str, place: Place, to: &mut String) -> serde_json::Result<()> {
+    match (place, json.bytes().next()) {
+        (Place::Messages | Place::Content, Some(b'[')) => {
+            let within = if place == Place::Messages { Place::Message } else { Place::Part };
+            to.push('[');
+            for (index, item) in serde_json::from_str::<Vec<&RawValue>>(json)?.iter().enumerate() {
+                to.extend((index > 0).then_some(','));
+                copy(item.get(), within, to)?;
+            }
+            to.push(']');
+        }
+        (Place::Message | Place::Part | Place::Media, Some(b'{')) => {
+            let Fields(mut fields) = serde_json::from_str(json)?;
+            fields.retain(|(name, _)| place == Place::Message || !MEDIA_IDS.contains(&&**name));
+            to.push('{');
+            for (index, (name, value)) in fields.iter().enumerate() {
+                let within = match place {
+                    Place::Message if name == "content" => Place::Content,
+                    Place::Part if has_any(name, &MEDIA) => Place::Media,
+                    _ => Place::Other,
+                };
+                to.extend((index > 0).then_some(','));
+                *to += &serde_json::to_string(name)?;
+                to.push(':');
+                copy(value.get(), within, to)?;
+            }
+            to.push('}');
+        }
+        _ => *to += json,
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn scrubbed(messages: &str) -> Result<String> {
+        Ok(without_media_ids(serde_json::from_str(messages)?)?.get().to_owned())
+    }
+
+    #[test]
+    fn nothing_beside_an_id_keeps_it_from_being_removed() {
+        let others = [
+            r#"{"content":[{"type":"text","$serde_json::private::RawValue":"1"}]}"#,
+            r#"{"content":[{"big":1e999}],"content":null}"#,
+            r#""not a message""#,
+            "null",
+        ];
+        for other in others {
+            let part = r#"{"\u0075uid":"a","image_url":{"url":"b","content_hash":"c"},"uuid":"d"}"#;
+            assert_eq!(
+                scrubbed(&format!(r#"[{other},{{"content":["text",{part}]}}]"#)).unwrap(),
+                format!(r#"[{other},{{"content":["text",{{"image_url":{{"url":"b"}}}}]}}]"#)
+            );
+        }
+    }
+
+    #[test]
+    fn a_part_that_cannot_be_read_is_not_passed_on() {
+        assert!(scrubbed(r#"[{"content":[{"\ud800":1,"uuid":"theirs"}]}]"#).is_err());
+    }
+
+    #[test]
+    fn a_clients_own_data_keeps_its_ids_and_its_order() {
+        let messages =
+            r#"[{"uuid":1,"tool_calls":[{"uuid":2}],"content":[{"z":1,"json":{"uuid":3}}]}]"#;
+        assert_eq!(scrubbed(messages).unwrap(), messages);
+    }
+}

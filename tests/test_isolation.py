@@ -1,0 +1,222 @@
+"""An engine serves two tenants only while it is known to keep them apart."""
+
+import json
+import random
+import socket
+import struct
+import threading
+import time
+
+import pytest
+from cluster import eventually
+from engine import MODEL
+from fleet import ask, credit, in_background, metric, pair
+
+GREETING = b"\xff" + bytes(8) + b"\x7f\x03\x00NULL" + bytes(48)
+
+
+def tokens(count):
+    return random.choices(range(300, 8000), k=count)
+
+
+def usage(prompt, cached):
+    details = {"prompt_tokens_details": {"cached_tokens": cached}}
+    counts = {"prompt_tokens": len(prompt), "completion_tokens": 1, **details}
+    return {"choices": [{"text": "a", "finish_reason": "length"}], "usage": counts}
+
+
+def serve(nodes, engine, *flags):
+    nodes.list_tenants("acme", "globex")
+    router, bridge = nodes.router(), nodes.bridge(engine, *flags)
+    nodes.ready()
+    return router, bridge
+
+
+def verdict(bridge):
+    names = ("pending", "honoured", "ignored", "unproven", "backed")
+    return [it for it in names if metric(bridge, f'bridge_salt_check{{result="{it}"')]
+
+
+def statuses(router):
+    return [ask(router, tokens(40), it, max_tokens=1).status for it in ("acme", "globex")]
+
+
+def test_an_engine_that_loses_the_trials_prompt_does_not_pass(nodes):
+    """It has one slot and ignores salts, and another client comes before each stranger."""
+    last = {"salt": None, "prompt": []}
+
+    def one_slot(handler, body):
+        prompt, held = body["prompt"], last["prompt"] * (last["salt"] == body.get("cache_salt"))
+        if len(prompt) > 1:
+            last.update(salt=body.get("cache_salt"), prompt=prompt)
+        shared = min(len(held), len(prompt) - 1)
+        return handler.reply(usage(prompt, shared * (held[:shared] == prompt[:shared])))
+
+    router, _ = serve(nodes, nodes.engine(has_events=False, on_probe=one_slot))
+    assert statuses(router) == [403, 403]
+
+
+def test_llama_cpp_serves_one_tenant_even_if_a_stranger_happens_to_miss(nodes):
+    router, _ = serve(nodes, nodes.engine(owner="llamacpp"), "--tenant=acme")
+    assert statuses(router) == [200, 403]
+
+
+@pytest.mark.parametrize("chunk, delay", [(1024, 0), (2048, 0), (16, 1.5)])
+def test_an_unannounced_cache_that_ignores_salts_is_found_before_any_request(nodes, chunk, delay):
+    written = {}
+
+    def second_cache(handler, body):
+        prompt, now = body["prompt"], time.monotonic()
+        if len(prompt) >= chunk and written.setdefault(tuple(prompt[:chunk]), now + delay) < now:
+            return handler.reply(usage(prompt, len(prompt) // chunk * chunk - 1))
+
+    router, _ = serve(nodes, nodes.engine(is_backed=None, on_probe=second_cache))
+    assert statuses(router) == [403, 403]
+
+
+@pytest.mark.parametrize("owner", ["vllm", "sglang"])
+def test_an_engine_with_a_cache_behind_it_serves_one_tenant_unless_that_is_trusted(nodes, owner):
+    router, bridge = serve(nodes, nodes.engine(owner=owner, is_backed=True))
+    assert statuses(router) == [403, 403]
+    assert "--trust-engine-cache" in bridge.log()
+    bridge.restart("--trust-engine-cache")
+    eventually(lambda: statuses(router) == [200, 200], "both tenants to be served")
+
+
+@pytest.mark.parametrize("sign", ["silence", "closed connections"])
+def test_an_engine_that_is_replaced_behind_a_held_port_is_tried_again(nodes, sign):
+    engine = nodes.engine(has_events=False)
+    proxy = nodes.proxy(engine.address)
+    router, bridge = serve(nodes, engine, f"--engine=http://{proxy.address}", "--let-engine-idle")
+    assert statuses(router) == [200, 200]
+    if sign == "silence":
+        engine.thawed.clear()
+        eventually(lambda: "stopped answering" in bridge.log(), "the silence to be noticed")
+        engine.honours_salts = False
+        engine.thawed.set()
+    else:
+        engine.honours_salts = False
+        # Only connections that have carried nothing close, so no request or check fails.
+        for near in proxy.sockets[::2]:
+            if near.fileno() >= 0 and not bytes_received(near):
+                near.shutdown(socket.SHUT_RDWR)
+    eventually(lambda: verdict(bridge) == ["ignored"], "another trial")
+    assert statuses(router) == [403, 403]
+
+
+def bytes_received(end):
+    """`tcpi_bytes_received` of Linux's `tcp_info`."""
+    return struct.unpack_from("Q", end.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 136), 128)[0]
+
+
+def test_a_connectors_events_tell_the_open_tenant_nothing_of_anothers_prompt(nodes):
+    engine, secret, marker = nodes.engine(), tokens(512), tokens(32)
+    router, _ = nodes.router(), nodes.bridge(engine)
+    nodes.ready()
+    assert ask(router, secret, "acme").status == 200
+    rank = engine.ranks[0]
+    copy = rank.stored(secret, None) | {"medium": "CPU"}
+    del copy["extra_keys"]
+    rank.publish(copy, rank.stored(marker, None))
+    eventually(lambda: credit(router, marker), "the events to arrive")
+    assert not credit(router, secret)
+
+
+def test_a_field_that_would_change_the_answer_is_refused_by_name(nodes):
+    engine = nodes.engine()
+    router, _ = serve(nodes, engine)
+    chat = {"model": MODEL, "messages": [{"role": "user", "content": "List the tables."}]}
+    fields = {"lora_path": "sql", "lora": [{"id": 0}], "input_ids": [5], "prompt_embeds": "AA"}
+    for name, value in fields.items():
+        answer = ask(router, None, "acme", **chat, **{name: value})
+        assert answer.status == 400 and f"`{name}`" in answer.body
+    assert not engine.seen
+    assert ask(router, None, "acme", **chat, lora_path=None, priority=-1).status == 200
+    assert not {"lora_path", "priority"} & set(engine.seen[0])
+
+
+def test_no_id_of_a_picture_reaches_the_engine(nodes):
+    engine = nodes.engine()
+    router, _ = serve(nodes, engine)
+    picture = {"url": "data:image/png;base64,AAAA", "content_hash": "theirs"}
+    parts = [{"type": "text", "text": "What is this?", "$serde_json::private::RawValue": "1"}]
+    parts += [{"type": "image_url", "image_url": picture, "uuid": "theirs"}]
+    assert ask(router, None, "acme", messages=[{"role": "user", "content": parts}]).status == 200
+    assert "AAAA" in json.dumps(engine.seen) and "theirs" not in json.dumps(engine.seen)
+
+
+def test_a_prompt_that_an_engines_error_quotes_is_not_logged(nodes):
+    def quote(handler, body):
+        return handler.reply({"error": {"message": f"cannot parse {body['prompt']}"}}, 500)
+
+    router, bridge = serve(nodes, nodes.engine(on_request=quote))
+    assert "hunter2" in ask(router, "password: hunter2", "acme").body
+    assert "the engine answered 500" in bridge.log()
+    assert "hunter2" not in bridge.log() + router.log()
+
+
+@pytest.mark.parametrize("length", [1 << 50, 1 << 34])
+def test_a_frame_of_any_length_on_the_events_port_costs_only_its_connection(nodes, length):
+    port = nodes.address()
+    router, bridge = serve(nodes, nodes.engine(), f"--engine-events=tcp://{port}", "--bind-events")
+    with socket.create_connection(pair(port), timeout=10) as link:
+        link.sendall(GREETING + b"\x02" + length.to_bytes(8))
+        while link.recv(1024):
+            pass
+    assert statuses(router) == [200, 200] and bridge.is_running
+
+
+def test_events_arrive_live_from_an_engine_that_connects_to_its_bridge(nodes):
+    engine, port = nodes.engine(), nodes.address()
+    with engine.ranks[0].publishing:
+        engine.ranks[0].publisher.connect(f"tcp://{port}")
+    router, bridge = serve(nodes, engine, f"--engine-events=tcp://{port}", "--bind-events")
+    eventually(lambda: statuses(router) and metric(bridge, "bridge_live_batches"), "a live batch")
+
+
+def test_the_events_port_is_not_opened_beyond_loopback(nodes):
+    nodes.router()
+    # No machine has this address, so nothing is exposed even if the check is missing.
+    bridge = nodes.bridge(nodes.engine(), "--engine-events=tcp://192.0.2.1:5557", "--bind-events")
+    assert bridge.process.wait(30) != 0
+    assert "beyond loopback" in bridge.log()
+
+
+def test_a_job_that_waited_through_a_restart_does_not_reach_an_untried_engine(nodes):
+    """The engine has one seat, so later requests wait in the bridge."""
+    held = threading.Event()
+
+    def hold(handler, _):
+        handler.rank.running.add(threading.get_ident())
+        held.wait(30)
+
+    engine = nodes.engine(has_events=False, on_request=hold)
+    router, bridge = serve(nodes, engine, "--engine-seats=1")
+    waiting = [in_background(ask, router, tokens(40), "acme")]
+    eventually(lambda: metric(bridge, "bridge_engine_running"), "the seat to be taken")
+    waiting += [in_background(ask, router, tokens(40), "globex") for _ in range(3)]
+    eventually(lambda: metric(bridge, "bridge_requests_open") == 4, "the requests to arrive")
+    engine.on_get = lambda handler: handler.path == "/health" and handler.reply({}, 503)
+    eventually(lambda: "no requests" in bridge.log(), "the fall")
+    sent = len(engine.seen)
+    engine.honours_salts, engine.on_get = False, lambda _: None
+    eventually(lambda: verdict(bridge) == ["ignored"], "another trial")
+    held.set()
+    for thread in waiting:
+        thread.join()
+    assert len(engine.seen) == sent < 4
+
+
+def test_bodies_with_many_fields_do_not_hold_up_a_bridge(nodes):
+    engine = nodes.engine(on_request=lambda handler, _: handler.reply({}, 400))
+    router, bridge = serve(nodes, engine)
+    fields = {f"k{number}": 0 for number in range(300_000)}
+
+    def busy_seconds():
+        """Of the thread that relays every answer."""
+        with open(f"/proc/{bridge.pid}/task/{bridge.pid}/schedstat") as counts:
+            return int(counts.read().split()[0]) / 1e9
+
+    before = busy_seconds()
+    assert [ask(router, [1], "acme", **fields).status for _ in range(4)] == [400] * 4
+    assert len(engine.seen) == 4 and busy_seconds() - before < 1
