@@ -47,8 +47,6 @@ HARMLESS = {
     "It asks for what happens anyway": """
         clear_at.never keep.all downsize allowed_callers.direct mode.standard context.auto
         context.all_turns verbosity.medium custom.format.text""",
-    "It marks the search that Codex always offers, which is refused if a request rests on it": """
-        web_search.external_web_access""",
     "Every deferred tool is shown at once, so there is nothing to search for": """
         tool_search tool_search_tool_bm25_20251119 tool_search_tool_regex_20251119""",
 }
@@ -156,6 +154,10 @@ def in_context(body):
     is_message = "messages" in body
     shape = {"input_schema": {}} if is_message else {"type": "function"}
     tools = [shape | {"name": it, "description": it, "defer_loading": True} for it in PLAIN[str]]
+    # Two tools of one name are refused.
+    tools = [
+        it for it in tools if all(it["name"] != own.get("name") for own in body.get("tools", []))
+    ]
     turns = "messages" if is_message else "input"
     given = body.get(turns, [])
     body = body | {"model": "coder", "tools": tools + body.get("tools", [])}
@@ -215,7 +217,8 @@ def test_nothing_that_an_sdk_can_send_is_lost(post, endpoint, kind):
         if path.startswith(refused_types):
             continue
         without, given = (post(answering, body) for body in bodies)
-        assert post(endpoint, bodies[1])[0] == given[0], path
+        has_uncounted_image = endpoint != answering and '"image_url"' in given[1]
+        assert post(endpoint, bodies[1])[0] == (400 if has_uncounted_image else given[0]), path
         if given[0] != 200:
             assert given[0] == 400 and is_refused_by_name(path, without, given), (path, given)
             verdicts["refused"].add(path)

@@ -2,6 +2,7 @@
 //!
 //! A router's tokens should equal an engine's, so that the engine's events name the router's keys.
 
+use std::borrow::Cow;
 use std::iter::once;
 
 use minijinja::Value;
@@ -9,6 +10,7 @@ use smallvec::SmallVec;
 
 use crate::BadRequest;
 use crate::chat::{Call, Chat, Message, Part, Tool};
+use crate::formats::json_schema_format;
 use crate::json::{Record, list, typed};
 use crate::needs::Needs;
 use crate::text::Text;
@@ -48,6 +50,48 @@ impl Dialect {
         }
     }
 
+    /// A converted request's settings, as the engine honours them. llama.cpp enforces JSON only
+    /// with a schema.
+    pub(crate) fn settings(self, settings: &Record) -> Cow<'_, Record> {
+        let format = settings.get("response_format").and_then(|it| Record::of(it)?.get("type"));
+        if self != Self::LlamaCpp || format.and_then(Value::as_str) != Some("json_object") {
+            return Cow::Borrowed(settings);
+        }
+        let any = Record::default().with("name", "json_object").with("schema", typed("object"));
+        Cow::Owned(settings.clone().with("response_format", json_schema_format(any)))
+    }
+
+    /// Refuses a converted chat that the engine would take for another.
+    pub(crate) fn check_chat(self, chat: &Chat) -> Result<(), BadRequest> {
+        let is_answered = !chat.continue_final_message && ends_with_answer(chat);
+        match self == Self::LlamaCpp && chat.is_converted && is_answered {
+            true => Err(BadRequest::new(
+                "this model's engine would continue the last message, although it is a finished \
+                 answer: end with a message from the user or a tool",
+            )),
+            false => Ok(()),
+        }
+    }
+
+    /// A converted chat, as the engine honours it.
+    pub(crate) fn adapt(self, mut chat: Cow<'_, Chat>) -> Cow<'_, Chat> {
+        if self != Self::LlamaCpp || !chat.is_converted {
+            return chat;
+        }
+        // llama.cpp gives a template no effort of its own accord.
+        if chat.reasoning_effort.is_some() {
+            chat.to_mut().variables = with_settings(Record::default(), &chat, &["enable_thinking"]);
+        }
+        // It takes the choice of one tool for `auto`.
+        if let Some(chosen) = chosen_tool(&chat) {
+            let Chat { tools, tool_choice, .. } = chat.to_mut();
+            let is_chosen = |tool: &Tool| name_of(&tool.function).as_ref() == Some(&chosen);
+            tools.iter_mut().for_each(|tools| tools.retain(is_chosen));
+            *tool_choice = Some("required".into());
+        }
+        chat
+    }
+
     /// A template's variables.
     pub(crate) fn variables(self, chat: &Chat, needs: &Needs) -> Record {
         match self {
@@ -62,6 +106,18 @@ impl Dialect {
             }
         }
     }
+}
+
+fn ends_with_answer(chat: &Chat) -> bool {
+    chat.messages.last().is_some_and(|message| message.is("assistant"))
+}
+
+fn name_of(function: &Value) -> Option<Value> {
+    function.get_attr("name").ok()
+}
+
+fn chosen_tool(chat: &Chat) -> Option<Value> {
+    name_of(&chat.tool_choice.as_ref()?.get_attr("function").ok()?)
 }
 
 /// Adds `chat_template_kwargs`, and the `switches` for thinking that follow from the effort.
@@ -204,17 +260,13 @@ mod sglang {
             .with("add_generation_prompt", true)
     }
 
-    fn ends_with_answer(chat: &Chat) -> bool {
-        chat.messages.last().is_some_and(|message| message.is("assistant"))
-    }
-
     /// Only the tools that `tool_choice` allows, with their fields in the client's order.
     fn tools(chat: &Chat, dialect: Dialect) -> Option<Value> {
         let choice = chat.tool_choice.clone().unwrap_or_default();
-        let name = |function: &Value| function.get_attr("name").ok();
-        let chosen = choice.get_attr("function").ok().and_then(|function| name(&function));
+        let chosen = chosen_tool(chat);
         let is_allowed = |tool: &&Tool| {
-            choice.as_str() != Some("none") && (chosen.is_none() || name(&tool.function) == chosen)
+            choice.as_str() != Some("none")
+                && (chosen.is_none() || name_of(&tool.function) == chosen)
         };
         let tools: Vec<_> = (chat.tools.iter().flatten().filter(is_allowed))
             .map(|tool| {

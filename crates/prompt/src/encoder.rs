@@ -15,7 +15,7 @@ use crate::memo::{Checkpoint, Lookup, Memo, Page};
 use crate::prompt::Head;
 use crate::rendering::{Reader, Rendering};
 use crate::source::Source;
-use crate::{BadRequest, Body, Dialect, Prompt, Tokenizer};
+use crate::{BadRequest, Body, Day, Dialect, Prompt, Tokenizer};
 
 /// Keying more tokens than this takes over about 0.2 ms.
 const LIGHT_TOKENS: usize = 24 * 1024;
@@ -25,12 +25,19 @@ const LIGHT_TOKENS: usize = 24 * 1024;
 pub struct Encoder {
     tokenizer: Arc<Tokenizer>,
     memo: Arc<Memo>,
+    /// Today, unless it is given.
+    day: Option<Day>,
 }
 
 impl Encoder {
     /// The memo takes about 1.2 bytes for each token that it covers, up to `memo_bytes`.
     pub fn new(tokenizer: Arc<Tokenizer>, memo_bytes: usize) -> Self {
-        Self { tokenizer, memo: Arc::new(Memo::new(memo_bytes)) }
+        Self { tokenizer, memo: Arc::new(Memo::new(memo_bytes)), day: None }
+    }
+
+    /// One whose templates take it to be `day`.
+    pub fn on(&self, day: Option<Day>) -> Self {
+        Self { day, ..self.clone() }
     }
 
     pub fn tokenizer(&self) -> &Arc<Tokenizer> {
@@ -92,11 +99,17 @@ struct Request {
 
 impl Request {
     fn begin(self, effort: Effort) -> Result<Pending, BadRequest> {
-        let Self { encoder: Encoder { tokenizer, memo }, content, reader, .. } = &self;
+        let Self { encoder: Encoder { tokenizer, memo, day }, content, reader, .. } = &self;
+        let day = tokenizer.is_dated(content).then(|| day.unwrap_or_else(Day::today));
         let Some((rendering, is_rendered)) =
-            tokenizer.render(content, *reader, self.dialect, effort)?
+            tokenizer.render(content, *reader, self.dialect, (effort, day.unwrap_or_default()))?
         else {
-            return Ok(Pending { reader: *reader, is_rendered: false, work: Work::Render(self) });
+            return Ok(Pending {
+                reader: *reader,
+                is_rendered: false,
+                day,
+                work: Work::Render(self),
+            });
         };
         let read = |source| {
             Work::Read(Reading::new(self.owner, self.root, source, *reader, memo.clone()).into())
@@ -111,7 +124,7 @@ impl Request {
                 reader: *reader,
             }),
         };
-        Ok(Pending { work, reader: *reader, is_rendered })
+        Ok(Pending { work, reader: *reader, is_rendered, day })
     }
 }
 
@@ -120,6 +133,7 @@ pub struct Pending {
     work: Work,
     reader: Reader,
     is_rendered: bool,
+    day: Option<Day>,
 }
 
 enum Work {
@@ -170,7 +184,7 @@ impl Pending {
             return Err(BadRequest::new("the prompt is empty"));
         }
         self.reader.check_length(prompt.token_count())?;
-        Ok(Prompt { is_rendered: self.is_rendered, ..prompt })
+        Ok(Prompt { is_rendered: self.is_rendered, day: self.day, ..prompt })
     }
 }
 
@@ -283,6 +297,7 @@ fn extend(
     let Prompt { keys, tail, .. } = prompt;
     let whole_blocks = |tokens: &[u32]| tokens.len() - tokens.len() % BLOCK_TOKENS;
     let keyed = whole_blocks(tail);
+    source.check_size(piece.clone())?;
     source.read(piece.clone(), tail)?;
     reader.check_length(keys.len() * BLOCK_TOKENS + tail.len() - keyed)?;
     let parent = keys.last().copied().unwrap_or(root);

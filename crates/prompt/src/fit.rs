@@ -21,6 +21,7 @@ const NO_EFFORT: &str = "none";
 const TOOLS: &str = "[The tools that you can call]";
 const RESULT: &str = "[The tool's result]";
 const PREAMBLE: &str = "[What you wrote before the call]";
+const ADDITION: &str = "[The user adds]";
 
 /// The default suits a template that the router does not have.
 #[derive(Default)]
@@ -29,6 +30,8 @@ pub(crate) struct Abilities {
     takes_reminders: bool,
     /// Whether it refuses two messages in a row from the user.
     needs_turns: bool,
+    /// Whether it refuses a message from the user straight after a tool's result.
+    needs_answers: bool,
     /// Whether it prints the opening system message only at times, or never.
     drops_system: bool,
     drops_tools: bool,
@@ -91,6 +94,7 @@ impl Abilities {
         if self.drops_calls {
             return;
         }
+        self.needs_answers = render(&offering(&["user", "assistant", "tool", "user"])).is_none();
         let parallel = offering(&["user", "assistant", "tool", "tool"]);
         self.needs_single_calls = !prints(&parallel, "called3");
         let mut later = offering(&["user", "assistant", "tool", "assistant", "user"]);
@@ -155,6 +159,10 @@ impl Abilities {
         if self.drops_system || fitted.messages.windows(2).any(is_misplaced) {
             let messages = &mut fitted.to_mut().messages;
             *messages = self.in_turns(std::mem::take(messages));
+        }
+        let is_unanswered = |pair: &[Message]| pair[0].is("tool") && pair[1].is("user");
+        if self.needs_answers && fitted.messages.windows(2).any(is_unanswered) {
+            add_to_results(fitted.to_mut());
         }
         if self.needs_single_calls && chat.messages.iter().any(|it| it.calls.len() > 1) {
             one_call_a_message(fitted.to_mut());
@@ -273,6 +281,23 @@ fn move_text_to_results(chat: &mut Chat) {
             result.content = lines(texts.chain(result.texts())).into();
             answer.content = Content::default();
         }
+    }
+}
+
+/// Puts what the user says after a result into that result, unless it has more than text.
+fn add_to_results(chat: &mut Chat) {
+    let is_text = |it: &Message| it.content.parts.iter().all(|part| matches!(part, Part::Text(_)));
+    let mut given = std::mem::take(&mut chat.messages).into_iter().peekable();
+    while let Some(mut message) = given.next() {
+        let has_room = message.is("tool") && is_text(&message);
+        let said = Vec::from_iter(from_fn(|| {
+            given.next_if(|it| has_room && it.is("user") && is_text(it))
+        }));
+        if !said.is_empty() {
+            let said = once(ADDITION.into()).chain(said.iter().flat_map(Message::texts));
+            message.content = lines(message.texts().chain(said)).into();
+        }
+        chat.messages.push(message);
     }
 }
 

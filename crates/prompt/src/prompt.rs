@@ -1,5 +1,6 @@
 use quillpath_core::{BLOCK_TOKENS, BlockKey};
 
+use crate::Day;
 use crate::memo::Checkpoint;
 use crate::source::Source;
 
@@ -11,6 +12,7 @@ pub struct Prompt {
     /// Where the tokens before the tail come from, if there are any.
     pub(crate) head: Option<Head>,
     pub(crate) is_rendered: bool,
+    pub(crate) day: Option<Day>,
 }
 
 pub(crate) struct Head {
@@ -21,7 +23,13 @@ pub(crate) struct Head {
 
 impl Prompt {
     pub fn from_tokens(root: BlockKey, tokens: Vec<u32>) -> Self {
-        Self { keys: root.chain(&tokens).collect(), tail: tokens, head: None, is_rendered: true }
+        let keys = root.chain(&tokens).collect();
+        Self { keys, tail: tokens, head: None, is_rendered: true, day: None }
+    }
+
+    /// The day for which it was rendered, if its template prints the date.
+    pub fn day(&self) -> Option<Day> {
+        self.day
     }
 
     pub fn token_count(&self) -> usize {
@@ -60,13 +68,9 @@ impl Prompt {
     /// If it is before the tail they are tokenised again, at about 30 µs a thousand.
     pub fn tokens_from(&self, block: usize) -> Vec<u32> {
         let (first, tail) = self.tail();
-        let Some(Head { source, checkpoints }) = self.head.as_ref().filter(|_| block < first)
-        else {
+        let Some((source, from, to)) = self.unread_from(block) else {
             return tail[(block - first) * BLOCK_TOKENS..].to_vec();
         };
-        let from = &checkpoints[checkpoints.partition_point(|point| point.blocks <= block) - 1];
-        // The tail begins with the spare tokens of the last checkpoint that was remembered.
-        let to = &checkpoints[checkpoints.partition_point(|point| point.blocks < first)];
         let mut tokens = from.spare_tokens().to_vec();
         (source.read(from.offset..to.offset, &mut tokens))
             .expect("every piece of the source has been read before");
@@ -76,12 +80,21 @@ impl Prompt {
         tokens
     }
 
+    /// The part of the source that has to be read again for the tokens from `block` on, if any.
+    fn unread_from(&self, block: usize) -> Option<(&Source, &Checkpoint, &Checkpoint)> {
+        let (first, _) = self.tail();
+        let Head { source, checkpoints } = self.head.as_ref().filter(|_| block < first)?;
+        let from = &checkpoints[checkpoints.partition_point(|point| point.blocks <= block) - 1];
+        // The tail begins with the spare tokens of the last checkpoint that was remembered.
+        let to = &checkpoints[checkpoints.partition_point(|point| point.blocks < first)];
+        Some((source, from, to))
+    }
+
     /// Whether [`Prompt::tokens_from`] would hold up the other requests of an I/O thread.
     pub fn is_heavy_from(&self, block: usize) -> bool {
-        let blocks = self.tail().0.saturating_sub(block);
-        // Reading ids is a third of the work of keying them.
-        let most = |head: &Head| if matches!(head.source, Source::Ids(_)) { 4096 } else { 256 };
-        self.head.as_ref().is_some_and(|head| blocks > most(head))
+        // Reading is about half of the work of keying.
+        self.unread_from(block)
+            .is_some_and(|(source, from, to)| to.offset - from.offset > 2 * source.light_bytes())
     }
 
     pub fn all_tokens(&self) -> Vec<u32> {

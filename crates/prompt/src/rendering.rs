@@ -19,7 +19,7 @@ use crate::ids::UnreadIds;
 use crate::template::{Bounds, Template};
 use crate::text::utf8;
 use crate::tokenizer::Origin;
-use crate::{BadRequest, Body, Dialect, Tokenizer, json};
+use crate::{BadRequest, Body, Day, Dialect, Tokenizer, json};
 
 /// What will read a prompt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,7 +56,7 @@ impl Tokenizer {
         content: &Content,
         reader: Reader,
         dialect: Dialect,
-        effort: Effort,
+        (effort, day): (Effort, Day),
     ) -> Result<Option<(Rendering, bool)>, BadRequest> {
         let is_strict = reader == Reader::StandIn;
         if let Some(objection) = if is_strict { &content.objection } else { &content.loss } {
@@ -79,11 +79,12 @@ impl Tokenizer {
             Input::Text(text) => Bytes::from_owner(text.clone()),
             // Always rendered afresh: a template may let any message change the text of any other.
             Input::Chat(chat) => {
-                let chat = self.arranged(chat, reader);
+                dialect.check_chat(chat)?;
+                let chat = self.arranged(chat, reader, dialect);
                 // A template adds about as much as JSON does, and some instructions of its own.
                 let expected_bytes = content.body_bytes + 2048;
                 let bounds =
-                    Bounds { effort, expected_bytes, max_bytes: content.max_rendered_bytes() };
+                    Bounds { effort, day, expected_bytes, max_bytes: content.max_rendered_bytes() };
                 match self
                     .template(&chat)
                     .and_then(|template| template.render(&chat, dialect, bounds))
@@ -91,7 +92,7 @@ impl Tokenizer {
                     Ok(Some(text)) => {
                         if let Some(template) = self.known_template(&chat, reader)
                             && chat.is_converted
-                            && template.check_whole(&chat, &text, dialect, bounds)?.is_none()
+                            && template.check_whole(&chat, dialect, bounds)?.is_none()
                         {
                             return Ok(None);
                         }
@@ -123,20 +124,27 @@ impl Tokenizer {
         else {
             return body.bytes.clone();
         };
-        let (chat, spellings) = (self.arranged(chat, reader), body.content.spellings.as_ref());
+        let chat = self.arranged(chat, reader, body.dialect);
+        let (settings, spellings) =
+            (body.dialect.settings(settings), body.content.spellings.as_ref());
         // Calls are spelt a little longer in a chat.
         let expected_bytes = body.bytes.len() * 9 / 8 + 2048;
         json::compact_with(expected_bytes, spellings, |out| {
-            openai::write_chat(out, &chat, settings)
+            openai::write_chat(out, &chat, &settings)
         })
         .into()
     }
 
-    fn arranged<'a>(&self, chat: &'a Chat, reader: Reader) -> Cow<'a, Chat> {
-        match self.known_template(chat, reader) {
+    fn arranged<'a>(&self, chat: &'a Chat, reader: Reader, dialect: Dialect) -> Cow<'a, Chat> {
+        dialect.adapt(match self.known_template(chat, reader) {
             Some(template) => template.abilities.fit(chat),
             None => Abilities::default().fit(chat),
-        }
+        })
+    }
+
+    /// Whether the prompt may hold the date.
+    pub(crate) fn is_dated(&self, content: &Content) -> bool {
+        matches!(&content.input, Input::Chat(chat) if self.template(chat).is_ok_and(|it| it.is_dated))
     }
 
     /// With no folder given, the router knows nothing of an engine's template.

@@ -56,16 +56,27 @@ impl Source {
         }
     }
 
-    /// Appends the tokens from the start or a cut, to a cut or the end.
+    /// Refuses a piece that has far too many tokens to be read.
+    pub fn check_size(&self, range: Range<usize>) -> Result<(), BadRequest> {
+        match self {
+            Self::Text { text, tokenizer, reader, .. } => {
+                tokenizer.check_size(&text[range], *reader)
+            }
+            Self::Ids(_) => Ok(()),
+        }
+    }
+
+    /// Appends the tokens from the start or a cut, to a cut or the end. It sets no limit, so what
+    /// was read once can be read again, in pieces of any size.
     pub fn read(&self, range: Range<usize>, tokens: &mut Vec<u32>) -> Result<(), BadRequest> {
         match self {
-            Self::Text { text, add_special_tokens, tokenizer, reader } => {
+            Self::Text { text, add_special_tokens, tokenizer, .. } => {
                 let [before, after] =
                     if *add_special_tokens { tokenizer.frame() } else { Default::default() };
                 if range.start == 0 {
                     tokens.extend(before);
                 }
-                tokens.extend(tokenizer.tokens(utf8(&text[range.clone()]), false, *reader)?);
+                tokens.extend(tokenizer.tokens(utf8(&text[range.clone()]), false)?);
                 if range.end == text.len() {
                     tokens.extend(after);
                 }

@@ -5,15 +5,18 @@ use std::io;
 use anyhow::Context;
 use minijinja::syntax::SyntaxConfig;
 use minijinja::{Environment, Error, ErrorKind, Value};
+use minijinja_contrib::pycompat;
 use regex_lite::Regex;
 
 use crate::chat::Chat;
 use crate::cost::Effort;
+use crate::date::{self, Day};
 use crate::fit::Abilities;
 use crate::json::{Record, list, read};
 use crate::needs::Needs;
+use crate::prefill::Prefill;
 use crate::text::utf8;
-use crate::{BadRequest, Dialect, python};
+use crate::{BadRequest, Dialect, lists, python};
 
 const NAME: &str = "chat";
 
@@ -23,11 +26,13 @@ pub(crate) struct Template {
     full: Environment<'static>,
     needs: Needs,
     pub abilities: Abilities,
+    pub is_dated: bool,
 }
 
 #[derive(Clone, Copy)]
 pub(crate) struct Bounds {
     pub effort: Effort,
+    pub day: Day,
     /// The text is copied only once if it fits in this.
     pub expected_bytes: usize,
     pub max_bytes: usize,
@@ -38,10 +43,12 @@ impl Template {
     pub fn new(source: &str, special_tokens: &[(String, String)]) -> anyhow::Result<Self> {
         let mut environment = Environment::new();
         environment.set_debug(false);
-        environment
-            .set_syntax(SyntaxConfig::builder().trim_blocks(true).lstrip_blocks(true).build()?);
-        environment
-            .set_unknown_method_callback(minijinja_contrib::pycompat::unknown_method_callback);
+        let syntax = SyntaxConfig::builder().trim_blocks(true).lstrip_blocks(true).build()?;
+        environment.set_syntax(syntax.clone());
+        environment.set_unknown_method_callback(|state, value, method, arguments| match method {
+            lists::COPY_METHOD => lists::copy(value),
+            _ => pycompat::unknown_method_callback(state, value, method, arguments),
+        });
         environment.add_filter("tojson", python::tojson);
         environment.add_filter("string", python::string);
         environment.set_formatter(|out, _, value| match value.as_str() {
@@ -52,7 +59,7 @@ impl Template {
         environment
             .add_test("iterable", |value: &Value| !value.is_none() && value.try_iter().is_ok());
         environment.add_function("raise_exception", raise_exception);
-        environment.add_function("strftime_now", strftime_now);
+        environment.add_function(date::FUNCTION, date::strftime_now);
         for (name, token) in special_tokens {
             environment.add_global(name.clone(), token);
         }
@@ -62,16 +69,18 @@ impl Template {
         // Jinja reads every kind of line break in a template as a line feed.
         let source = source.replace("\r\n", "\n");
         let needs = Needs::of(&source);
-        environment
-            .add_template_owned(NAME, source.clone())
+        lists::made_eager(&source, syntax)
+            .and_then(|eager| Ok(environment.add_template_owned(NAME, eager)?))
             .context("the chat template is not valid")?;
         let [light, full] = [Effort::Light, Effort::Full].map(|effort| {
             let mut environment = environment.clone();
             environment.set_fuel(Some(effort.fuel()));
             environment
         });
-        let mut template = Self { light, full, needs, abilities: Abilities::default() };
-        let bounds = Bounds { effort: Effort::Full, expected_bytes: 0, max_bytes: usize::MAX };
+        let is_dated = source.contains(date::FUNCTION);
+        let mut template = Self { light, full, needs, abilities: Abilities::default(), is_dated };
+        let (effort, day) = (Effort::Full, Day::default());
+        let bounds = Bounds { effort, day, expected_bytes: 0, max_bytes: usize::MAX };
         template.abilities = Abilities::probe(&source, |chat| {
             String::from_utf8(template.render(chat, Dialect::Vllm, bounds).ok()??).ok()
         });
@@ -85,8 +94,13 @@ impl Template {
         dialect: Dialect,
         bounds: Bounds,
     ) -> Result<Option<Vec<u8>>, BadRequest> {
-        let variables =
-            dialect.variables(chat, &self.needs).with(python::MAX_BYTES, bounds.max_bytes);
+        let mut variables = (dialect.variables(chat, &self.needs))
+            .with(python::MAX_BYTES, bounds.max_bytes)
+            .with(date::VARIABLE, bounds.day.0);
+        // SGLang adds the last message's text to the rendering of the others.
+        let is_cut =
+            chat.continue_final_message && matches!(dialect, Dialect::Vllm | Dialect::LlamaCpp);
+        let prefill = is_cut.then(|| Prefill::tag(&mut variables)).transpose()?;
         let outcome = match dialect {
             Dialect::Vllm | Dialect::LlamaCpp => self.run(variables, bounds),
             // SGLang tries again with tools as bare functions, which some templates expect.
@@ -118,35 +132,24 @@ impl Template {
                 };
             }
         };
-        if let Some(last) = chat.messages.last().filter(|_| chat.continue_final_message) {
-            let last = last.texts().last().unwrap_or_default();
-            match dialect {
-                Dialect::Vllm | Dialect::LlamaCpp => {
-                    text.truncate(end_of(&last, utf8(&text)).ok_or_else(|| {
-                        BadRequest::field(
-                            "continue_final_message",
-                            "the template drops the final message",
-                        )
-                    })?)
-                }
-                Dialect::Sglang | Dialect::OldSglang => text.extend_from_slice(last.as_bytes()),
+        match (prefill, chat.messages.last()) {
+            (Some(prefill), _) => text.truncate(prefill.end_in(utf8(&text))?),
+            (None, Some(last)) if chat.continue_final_message => {
+                text.extend_from_slice(last.texts().last().unwrap_or_default().as_bytes())
             }
+            _ => {}
         }
         Ok(Some(text))
     }
 
-    /// Refuses a chat of which `rendered` lacks a part. It is none if light effort was not enough.
+    /// Refuses a chat of which it would leave a part out. It is none if light effort was not enough.
     pub fn check_whole(
         &self,
         chat: &Chat,
-        rendered: &[u8],
         dialect: Dialect,
         bounds: Bounds,
     ) -> Result<Option<()>, BadRequest> {
         let check = &self.abilities.check;
-        if check.is_verbatim(chat, rendered) {
-            return Ok(Some(()));
-        }
         let bounds = Bounds { expected_bytes: 0, ..bounds };
         let marked = self.render(&check.marked(chat), dialect, bounds)?;
         marked.map(|marked| check.verify(chat, &marked)).transpose()
@@ -189,20 +192,6 @@ fn root_cause(error: &Error) -> ErrorKind {
     inner.map_or(error.kind(), root_cause)
 }
 
-/// Where the last copy of `message` ends in `text`.
-fn end_of(message: &str, text: &str) -> Option<usize> {
-    let message = message.trim_start();
-    let start = text.rfind(message.trim_end())?;
-    // The template may have trimmed it.
-    let kept = if text[start..].starts_with(message) { message } else { message.trim_end() };
-    Some(start + kept.len())
-}
-
 fn raise_exception(message: String) -> Result<Value, Error> {
     Err(Error::new(ErrorKind::InvalidOperation, message))
-}
-
-fn strftime_now(format: &str) -> Result<String, Error> {
-    jiff::fmt::strtime::format(format, &jiff::Zoned::now())
-        .map_err(|error| Error::new(ErrorKind::InvalidOperation, error.to_string()))
 }

@@ -11,13 +11,14 @@ use quillpath_core::model::ModelSpec;
 use serde_json::Value;
 use tokenizers::{EncodeOptions, Override};
 
+use crate::body::Input;
 use crate::cost::Effort;
 use crate::cuts::Cuts;
 use crate::identity::identify;
 use crate::rendering::{Reader, Rendering};
 use crate::template::Template;
 use crate::text::utf8;
-use crate::{BadRequest, Body, Kind};
+use crate::{BadRequest, Body, Day, Kind};
 
 const VOCABULARY: &str = include_str!("../vocabulary/tokenizer.json");
 /// Engines can serve a model with one of these in place of `tokenizer.json`.
@@ -55,6 +56,10 @@ pub struct Tokens {
     pub ids: Vec<u32>,
     /// As in [`Prompt::is_rendered`](crate::Prompt::is_rendered).
     pub is_rendered: bool,
+    /// False for an engine's model whose folder was not given. Its own ids are then most likely others.
+    pub knows_vocabulary: bool,
+    /// Whether it has a part, such as an image, whose length cannot even be estimated.
+    pub has_media: bool,
 }
 
 impl Tokenizer {
@@ -130,23 +135,30 @@ impl Tokenizer {
     }
 
     fn encode_as(&self, body: &Body, reader: Reader) -> Result<Tokens, BadRequest> {
-        let rendered = self.render(&body.content, reader, body.dialect, Effort::Full)?;
+        let rendered =
+            self.render(&body.content, reader, body.dialect, (Effort::Full, Day::today()))?;
         let (rendering, is_rendered) = rendered.expect("full effort is always enough");
         let mut ids = Vec::new();
         match rendering {
             Rendering::Text(text) => {
-                ids = self.tokens(utf8(&text), body.content.add_special_tokens, reader)?
+                self.check_size(&text, reader)?;
+                ids = self.tokens(utf8(&text), body.content.add_special_tokens)?
             }
             Rendering::Ids(given) => ids = given,
             Rendering::UnreadIds(unread) => unread.read(0..unread.bytes().len(), &mut ids)?,
         }
         reader.check_length(ids.len())?;
-        Ok(Tokens { ids, is_rendered })
+        let knows_vocabulary =
+            reader == Reader::StandIn || self.origin == Origin::Model || !body.needs_tokenizer();
+        let has_media =
+            matches!(&body.content.input, Input::Chat(chat) if chat.first_opaque_part().is_some());
+        Ok(Tokens { ids, is_rendered, knows_vocabulary, has_media })
     }
 
     /// The tokens of a completion request whose `prompt` is `text`.
     pub fn encode_text(&self, text: &str) -> Result<Vec<u32>, BadRequest> {
-        self.tokens(text, true, Reader::StandIn)
+        self.check_size(text.as_bytes(), Reader::StandIn)?;
+        self.tokens(text, true)
     }
 
     /// The tokens of a chat request with these `messages` and no other field.
@@ -163,28 +175,53 @@ impl Tokenizer {
 
     /// Tokens take several times the memory of their text, so this counts in slices and stops early.
     /// A slice's end adds a few tokens at most, and the margin allows for over a hundred at each.
-    fn refuse_if_far_too_long(&self, mut text: &str) -> Result<(), BadRequest> {
+    pub(crate) fn check_size(&self, text: &[u8], reader: Reader) -> Result<(), BadRequest> {
+        if reader != Reader::StandIn || text.len() <= 6 * MAX_PROMPT_TOKENS {
+            return Ok(());
+        }
         let mut count = 0;
-        while !text.is_empty() {
-            let slice;
-            (slice, text) = text.split_at(text.floor_char_boundary(64 * 1024));
-            count += self.tokens(slice, false, Reader::StandIn)?.len();
-            if count > MAX_PROMPT_TOKENS + MAX_PROMPT_TOKENS / 8 {
-                return Err(BadRequest::too_long());
+        for mut part in self.without_swallowed_space(utf8(text)) {
+            while !part.is_empty() {
+                let slice;
+                (slice, part) = part.split_at(part.floor_char_boundary(64 * 1024));
+                count += self.tokens(slice, false)?.len();
+                if count > MAX_PROMPT_TOKENS + MAX_PROMPT_TOKENS / 8 {
+                    return Err(BadRequest::too_long());
+                }
             }
         }
         Ok(())
+    }
+
+    /// The parts of `text` between the long runs of white space that an added token swallows. A slice
+    /// that has the run without its token would count it.
+    fn without_swallowed_space<'a>(&self, text: &'a str) -> Vec<&'a str> {
+        const LONG_BYTES: usize = 64;
+        let added = self.vocabulary.get_added_vocabulary().get_added_tokens_decoder();
+        let greedy = Vec::from_iter(added.into_iter().filter(|(_, it)| it.lstrip || it.rstrip));
+        let (mut parts, mut kept_from, mut rest) = (Vec::new(), 0, text);
+        while let Some(start) = rest.find(char::is_whitespace).filter(|_| !greedy.is_empty()) {
+            let before = &text[..text.len() - rest.len() + start];
+            rest = rest[start..].trim_start();
+            let end = text.len() - rest.len();
+            if end - before.len() >= LONG_BYTES
+                && greedy.iter().any(|(_, token)| {
+                    token.rstrip && before.ends_with(&*token.content)
+                        || token.lstrip && rest.starts_with(&*token.content)
+                })
+            {
+                parts.push(&before[std::mem::replace(&mut kept_from, end)..]);
+            }
+        }
+        parts.push(&text[kept_from..]);
+        parts
     }
 
     pub(crate) fn tokens(
         &self,
         text: &str,
         add_special_tokens: bool,
-        reader: Reader,
     ) -> Result<Vec<u32>, BadRequest> {
-        if reader == Reader::StandIn && text.len() > 6 * MAX_PROMPT_TOKENS {
-            self.refuse_if_far_too_long(text)?;
-        }
         let mut options = EncodeOptions::default().with_add_special_tokens(add_special_tokens);
         (options.padding, options.truncation) = (Override::Off, Override::Off);
         let mut tokens = Vec::with_capacity(text.len() / 3);

@@ -1,17 +1,14 @@
 //! Checks that a template has printed every text and call of a chat.
 //!
 //! Fitting a chat to its template mends the losses that small chats show. This catches the rest.
+//! Finding a text in the prompt proves nothing, as the same words may come from elsewhere.
 
 use std::collections::HashSet;
-
-use memchr::memmem;
 
 use crate::BadRequest;
 use crate::chat::{Chat, Message, Part};
 use crate::text::{Text, utf8};
 
-/// A text is looked for by so many of its first bytes, and then compared.
-const OPENING_BYTES: usize = 32;
 /// It is only letters, so that no template escapes it.
 const MARK: &str = "qpmark";
 
@@ -23,15 +20,6 @@ pub(crate) struct Check {
 }
 
 impl Check {
-    /// The quick way, which is enough if the template prints everything unchanged and in order.
-    pub fn is_verbatim(&self, chat: &Chat, mut rendered: &[u8]) -> bool {
-        chat.messages.iter().flat_map(|message| self.pieces(message)).all(|piece| {
-            let piece = piece.trim().as_bytes();
-            let at = memmem::find(rendered, &piece[..piece.len().min(OPENING_BYTES)]);
-            at.and_then(|at| rendered[at..].strip_prefix(piece)).map(|it| rendered = it).is_some()
-        })
-    }
-
     /// The same chat with a numbered mark in place of each piece, which shows wherever it is printed.
     pub fn marked(&self, chat: &Chat) -> Chat {
         let mut marks = (0..).map(|number| Text::from(format!("{MARK}{number}{MARK}")));

@@ -11,11 +11,12 @@ pub(crate) mod responses;
 mod toolbox;
 
 use minijinja::Value;
+use serde::de::IgnoredAny;
 
 use crate::chat::Chat;
 use crate::error::Fault;
 use crate::json::read::{self, Read};
-use crate::json::{Parser, Record};
+use crate::json::{ParseError, Parser, Record, replace_lone_surrogates};
 
 /// Fields that mean the same in every format, and go to an engine unchanged.
 const SAMPLING: &[&str] = &[
@@ -83,12 +84,17 @@ impl Translation {
 
 /// A call's arguments, which may be JSON in a string, if they are an object. A call that was cut
 /// short stays in the history, and must not end the session.
-fn arguments(given: Option<&Value>, parser: &mut Parser) -> Option<Value> {
-    let parsed = match given.and_then(Value::as_str) {
-        Some(json) => parser.parse(json.as_bytes()).ok(),
-        None => given.cloned(),
+fn arguments(given: Option<&Value>, parser: &mut Parser) -> Read<Option<Value>> {
+    let Some(json) = given.and_then(Value::as_str) else {
+        return Ok(given.filter(|value| Record::of(value).is_some()).cloned());
     };
-    parsed.filter(|value| Record::of(value).is_some())
+    let repaired = replace_lone_surrogates(json.as_bytes());
+    match parser.parse(repaired.as_deref().unwrap_or(json.as_bytes())) {
+        Err(error @ ParseError::TooDeep) if serde_json::from_str::<IgnoredAny>(json).is_ok() => {
+            Err(Fault::new(error.describe(b"").message).at("arguments"))
+        }
+        parsed => Ok(parsed.ok().filter(|value| Record::of(value).is_some())),
+    }
 }
 
 fn unsupported(what: &str, kind: &str) -> Fault {
@@ -134,6 +140,6 @@ fn direct_caller(caller: &Value) -> Read<()> {
     object_with(caller, &["type"]).map(drop)
 }
 
-fn json_schema_format(schema: Record) -> Record {
+pub(crate) fn json_schema_format(schema: Record) -> Record {
     crate::json::typed("json_schema").with("json_schema", schema)
 }

@@ -115,7 +115,7 @@ fn call(call: &Record, parser: &mut Parser) -> Read<Call> {
     call.need("function", |function| {
         let function = object(function)?;
         // As on vLLM.
-        let arguments = arguments(function.get("arguments"), parser)
+        let arguments = arguments(function.get("arguments"), parser)?
             .unwrap_or_else(|| Record::default().into());
         Ok(Call { id, name: function.need("name", text)?, arguments })
     })

@@ -19,8 +19,10 @@ pub(super) enum Choice {
 /// A template sees one list of tools, so it gets those that are offered at the conversation's end.
 #[derive(Default)]
 pub(super) struct Toolbox {
-    /// By name. A later definition replaces an earlier one.
+    /// By name. A definition in a later list replaces an earlier one.
     functions: Record,
+    /// Those of the latest list.
+    listed: Record,
     withdrawn: Record,
     /// The type of the request's tool for searching the web, which only a provider can run.
     pub web_search: Option<Text>,
@@ -33,6 +35,10 @@ pub(super) struct Toolbox {
 }
 
 impl Toolbox {
+    pub fn begin_list(&mut self) {
+        self.listed = Record::default();
+    }
+
     /// `given` is the tool as it was sent. The texts in `description` become paragraphs.
     pub fn define(
         &mut self,
@@ -52,8 +58,13 @@ impl Toolbox {
             .with_some("description", (!texts.is_empty()).then(|| Text::join(&texts, "\n\n")))
             .with_some("parameters", parameters)
             .with_fields(given, &["strict", "defer_loading"]);
+        let function = Value::from(function);
+        if self.listed.get(&name).is_some_and(|it| json::compact(it) != json::compact(&function)) {
+            return Err(same_name(&name));
+        }
+        self.listed.set(name.clone(), function.clone());
         self.withdrawn.set(name.clone(), false.into());
-        self.functions.set(name, function.into());
+        self.functions.set(name, function);
         Ok(())
     }
 
@@ -125,6 +136,10 @@ impl Toolbox {
         }
         Ok(())
     }
+}
+
+pub(super) fn same_name(name: &str) -> Fault {
+    Fault::new(format_args!("the model would know two different tools as `{name}`: rename one"))
 }
 
 pub(super) fn not_offered(name: &str) -> Fault {

@@ -7,10 +7,11 @@ mod unescape;
 mod write;
 
 use std::collections::HashMap;
+use std::fmt;
 use std::sync::Arc;
 
 use minijinja::Value;
-use minijinja::value::{Enumerator, Object, ObjectExt};
+use minijinja::value::{Enumerator, Object, ObjectExt, ObjectRepr};
 use smallvec::SmallVec;
 
 pub(crate) use self::parse::{ParseError, Parser, replace_lone_surrogates, without_bom};
@@ -128,6 +129,21 @@ impl Object for Record {
 
     fn enumerator_len(self: &Arc<Self>) -> Option<usize> {
         Some(self.fields.len())
+    }
+}
+
+/// The digits of a whole number that is too long for a template's arithmetic. It can only be printed.
+pub(crate) struct LongInteger(Box<str>);
+
+impl fmt::Debug for LongInteger {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+impl Object for LongInteger {
+    fn repr(self: &Arc<Self>) -> ObjectRepr {
+        ObjectRepr::Plain
     }
 }
 

@@ -7,7 +7,7 @@ use memchr::memchr;
 use minijinja::Value;
 
 use super::unescape::unescape;
-use super::{Record, Spellings};
+use super::{LongInteger, Record, Spellings};
 use crate::BadRequest;
 use crate::cost::{CONTAINER_BYTES, Effort, MAX_STRUCTURE_BYTES, VALUE_BYTES};
 use crate::text::{Text, utf8};
@@ -181,7 +181,10 @@ impl Parser {
 fn number(digits: &str) -> Value {
     (digits.parse::<i64>().map(Value::from))
         .or_else(|_| digits.parse::<i128>().map(Value::from))
-        .unwrap_or_else(|_| digits.parse::<f64>().unwrap_or(f64::NAN).into())
+        .unwrap_or_else(|_| match digits.contains(['.', 'e', 'E']) {
+            true => digits.parse::<f64>().unwrap_or(f64::NAN).into(),
+            false => Value::from_object(LongInteger(digits.into())),
+        })
 }
 
 /// Editors and shells on Windows begin a file with a byte-order mark.

@@ -38,6 +38,7 @@ pub(crate) fn expected(wanted: &str, found: &Value) -> Fault {
     let found = match found.kind() {
         ValueKind::Bool => "a boolean",
         ValueKind::Number => "a number",
+        ValueKind::Plain => "a number of this size",
         ValueKind::String => "a string",
         ValueKind::Seq => "a list",
         ValueKind::Map => "an object",

@@ -6,7 +6,7 @@ use jiter::{CompactFormat, CustomFormat, JsonBuffer, JsonFormat, JsonWriter};
 use minijinja::value::ValueKind;
 use minijinja::{Error, ErrorKind, Value};
 
-use super::{Record, Spellings};
+use super::{LongInteger, Record, Spellings};
 use crate::python;
 
 #[derive(Clone, Copy)]
@@ -110,6 +110,9 @@ impl<F: JsonFormat> Writer<'_, F> {
                 number if number.is_infinite() => format!("{}e999", number.signum()),
                 number => python::float(number),
             }),
+            ValueKind::Plain if let Some(LongInteger(digits)) = value.downcast_object_ref() => {
+                self.out.write_raw(digits)
+            }
             ValueKind::Seq | ValueKind::Iterable => {
                 self.list(value.try_iter()?, |writer, item| writer.value(&item))
             }

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use crate::formats::{parse, sent, sent_with};
 use crate::requests::{configured, embedded};
 
-const MESSAGES: &str = "{{ tools }}{% for m in messages %}{{ m.role }}:{{ m.content }}\
+pub const MESSAGES: &str = "{{ tools }}{% for m in messages %}{{ m.role }}:{{ m.content }}\
     {{ m.tool_calls }};{% endfor %}";
 
 fn merged(mut body: Value, more: Value) -> Value {
@@ -17,27 +17,27 @@ fn merged(mut body: Value, more: Value) -> Value {
     body
 }
 
-fn message(fields: Value) -> (Kind, Value) {
+pub fn message(fields: Value) -> (Kind, Value) {
     (Kind::Messages, merged(json!({"max_tokens": 4096, "messages": [said("user", "a")]}), fields))
 }
 
-fn response(fields: Value) -> (Kind, Value) {
+pub fn response(fields: Value) -> (Kind, Value) {
     (Kind::Responses, merged(json!({"input": "a"}), fields))
 }
 
-fn said(role: &str, content: impl Into<Value>) -> Value {
+pub fn said(role: &str, content: impl Into<Value>) -> Value {
     json!({"role": role, "content": content.into()})
 }
 
-fn on(template: &str, (kind, body): &(Kind, Value)) -> Value {
+pub fn on(template: &str, (kind, body): &(Kind, Value)) -> Value {
     sent_with(configured(json!({"chat_template": template})), *kind, body)
 }
 
-fn column(list: &Value, pointer: &str) -> Value {
+pub fn column(list: &Value, pointer: &str) -> Value {
     list.as_array().unwrap().iter().map(|it| json!(it.pointer(pointer))).collect()
 }
 
-fn function(name: &str) -> Value {
+pub fn function(name: &str) -> Value {
     json!({"type": "function", "name": name, "description": format!("About {name}")})
 }
 
@@ -100,7 +100,6 @@ fn an_unknown_field_is_refused_if_it_could_have_changed_the_answer() {
 fn what_coding_agents_always_send_is_taken() {
     let claude_code = message(json!({
         "thinking": {"type": "enabled", "budget_tokens": 4095, "display": "omitted"},
-        "safeguards": [{"type": "dangerous_tool_use"}],
         "context_management": {"edits": [{"type": "clear_thinking_20251015", "keep": "all"}]},
         "messages": [said("user", "a"), {"role": "system", "content": "b", "output_config": {"effort": "low"}}],
     }));
@@ -250,7 +249,11 @@ fn text_beside_a_call_gets_its_own_message_if_the_template_would_drop_it() {
     assert_eq!(contents(&forgetting), json!(["a", "b", "c"]));
 }
 
-fn refusal(template: &str, dialect: Dialect, (kind, body): &(Kind, Value)) -> Option<BadRequest> {
+pub fn refusal(
+    template: &str,
+    dialect: Dialect,
+    (kind, body): &(Kind, Value),
+) -> Option<BadRequest> {
     let mut body = parse(*kind, body);
     body.dialect = dialect;
     configured(json!({"chat_template": template})).encode_for(&body, &ModelSpec::engine("m")).err()
@@ -333,7 +336,8 @@ fn a_rule_that_the_engine_would_not_keep_is_refused_by_name() {
     let budget = |n| message(json!({"thinking": {"type": "enabled", "budget_tokens": n}}));
     let custom = |name| {
         let format = json!({"type": "grammar", "syntax": "regex", "definition": "a+"});
-        response(json!({"tools": [{"type": "custom", "name": name, "format": format}]}))
+        let tool = json!({"type": "custom", "name": name, "format": format});
+        response(json!({"tools": [tool], "client_metadata": {"turn_id": "1"}}))
     };
     let claudes = json!([{"name": "ls", "input_schema": {}}, {"type": "web_search_20250305"}]);
     let search = json!({"tools": [function("ls"), {"type": "web_search"}]});

@@ -1,7 +1,9 @@
 mod bounds;
+mod calls;
 mod converted;
 mod engines;
 mod formats;
 mod memo;
 mod real;
 mod requests;
+mod templates;

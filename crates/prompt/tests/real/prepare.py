@@ -35,16 +35,24 @@ MODELS: dict[str, list[str | None]] = {
     "HuggingFaceTB/SmolLM2-135M-Instruct": [None],
     "FacebookAI/roberta-base": ["llama3_1"],
     "google-t5/t5-small": ["mistral_nemo"],
-    "openai-community/gpt2": ["qwen3", "qwen3_coder", "deepseekv3", "glm4moe", "gemma3", "gptoss"],
+    "openai-community/gpt2": [
+        *["qwen3", "qwen3_coder", "deepseekv3", "deepseekv4_1_flash"],
+        *["glm4moe", "gemma3", "gptoss"],
+    ],
 }
 TEXTS = [Path(__file__).read_text(), ODD_TEXT]
 PARTS = message("user", [text(words) for words in TEXTS])
+CONTINUED = {"add_generation_prompt": False, "continue_final_message": True}
 CHATS: list[Json] = [
     {"messages": [USER]},
     {"messages": [SYSTEM, PARTS, ANSWER, USER]},
     {"messages": [USER, ANSWER], "add_generation_prompt": False},
     {"messages": [USER], "chat_template_kwargs": {"enable_thinking": False}},
     {"messages": [SYSTEM, USER, calling(), RESULT], "tools": [TOOL]},
+    *(
+        {"messages": [USER, message("assistant", opening)], **CONTINUED}
+        for opening in ("<", "|", "end", "\n", "Sure, ")
+    ),
 ]
 
 
@@ -84,6 +92,7 @@ def chat_tokens(tokenizer: Any, request: Json) -> Any:
             [as_vllm_passes(given, parts) for given in request["messages"]],
             tools=request.get("tools"),
             add_generation_prompt=request.get("add_generation_prompt", True),
+            continue_final_message=request.get("continue_final_message", False),
             return_dict=False,
             **request.get("chat_template_kwargs", {}),
         )

@@ -42,6 +42,8 @@ struct State {
     tenant: Option<Tenant>,
     claims: usize,
     used_at: Instant,
+    /// When a claim last ended.
+    served_at: Option<Instant>,
     /// HTTP/2 responses that the client has yet to take.
     untaken: usize,
 }
@@ -63,7 +65,8 @@ impl Connections {
                 break vacancy.expect("the semaphore is never closed");
             }
         };
-        let state = State { tenant: None, claims: 0, used_at: Instant::now(), untaken: 0 };
+        let state =
+            State { tenant: None, claims: 0, used_at: Instant::now(), served_at: None, untaken: 0 };
         let connection = Arc::new(Connection { state: state.into(), evicted: Notify::new() });
         let key = self.open.lock().insert(connection.clone());
         Entry { connections: self.clone(), key, connection, _vacancy: vacancy }
@@ -118,6 +121,10 @@ impl Connection {
         self.state.lock().used_at = Instant::now();
     }
 
+    pub(super) fn has_served_within(&self, time: Duration) -> bool {
+        self.state.lock().served_at.is_some_and(|at| at.elapsed() < time)
+    }
+
     /// Counts a response as waiting, and says how many do so without a claim.
     pub(super) fn await_client(&self) -> usize {
         let mut state = self.state.lock();
@@ -152,6 +159,7 @@ impl Drop for Claim {
         let mut state = self.0.state.lock();
         state.claims -= 1;
         state.used_at = Instant::now();
+        state.served_at = Some(state.used_at);
     }
 }
 

@@ -1,6 +1,7 @@
 //! Serves HTTP/1.1 and HTTP/2, with a bound on everything that a connection can hold.
 
 mod connections;
+mod departure;
 mod frames;
 mod linger;
 mod origin;
@@ -44,6 +45,7 @@ pub use self::linger::Lingering;
 pub use self::origin::is_from_another_site;
 
 use self::connections::Connections;
+use self::departure::Socket;
 use self::frames::{Paced, Traffic};
 use self::streams::{StreamTasks, Watched};
 
@@ -58,6 +60,8 @@ pub const UNSENT_BYTES: usize = 32 * 1024;
 const STREAMS: u32 = 256;
 /// How long the rest of a refused request is read and discarded.
 const LINGER: Duration = Duration::from_secs(5);
+/// What an HTTP/1 client sent before it left is read for this long, as a notice of a turn may be.
+const LAST_INPUT_TIME: Duration = Duration::from_secs(1);
 /// HTTP/2 connections that may stay idle although a burst has left them up to half a megabyte each.
 /// A gateway's few keep their places, and the others are closed when they fall idle.
 const GROWN_CONNECTIONS: usize = 64;
@@ -190,8 +194,8 @@ impl<H: Handler> Server<H> {
         }
     }
 
-    fn timed(&self, socket: TcpStream) -> Pin<Box<TimeoutWriter<TcpStream>>> {
-        let mut socket = TimeoutWriter::new(socket);
+    fn timed(&self, socket: &Socket) -> Pin<Box<TimeoutWriter<Socket>>> {
+        let mut socket = TimeoutWriter::new(socket.clone());
         socket.set_timeout(Some(self.limits.write_time));
         Box::pin(socket)
     }
@@ -199,7 +203,8 @@ impl<H: Handler> Server<H> {
     async fn plain(self: &Arc<Self>, socket: TcpStream, connection: &Arc<Connection>) {
         let mut opening = [0; 4];
         if self.opening(socket.peek(&mut opening), connection).await.is_some() {
-            self.converse(self.timed(socket), opening == *b"PRI ", connection).await;
+            let socket = Socket::new(socket);
+            self.converse(self.timed(&socket), &socket, opening == *b"PRI ", connection).await;
         }
     }
 
@@ -209,9 +214,10 @@ impl<H: Handler> Server<H> {
         tls: TlsAcceptor,
         connection: &Arc<Connection>,
     ) {
-        if let Some(session) = self.opening(tls.accept(self.timed(socket)), connection).await {
+        let socket = Socket::new(socket);
+        if let Some(session) = self.opening(tls.accept(self.timed(&socket)), connection).await {
             let is_http2 = session.get_ref().1.alpn_protocol() == Some(b"h2");
-            self.converse(Box::new(session), is_http2, connection).await;
+            self.converse(Box::new(session), &socket, is_http2, connection).await;
         }
     }
 
@@ -233,9 +239,11 @@ impl<H: Handler> Server<H> {
     async fn converse(
         self: &Arc<Self>,
         mut socket: impl AsyncRead + AsyncWrite + Unpin + Send,
+        underlying: &Socket,
         is_http2: bool,
         connection: &Arc<Connection>,
     ) {
+        let serving = self.serving.token();
         let service = service_fn(|request: Request<Incoming>| {
             connection.touch();
             let response = self.handler.clone().handle(request, connection.clone());
@@ -288,8 +296,21 @@ impl<H: Handler> Server<H> {
                 }
                 protocol.as_mut().poll(cx)
             };
-            self.drive(step, pending(), pending(), connection).await
+            let departed = async {
+                underlying.closed().await;
+                sleep(LAST_INPUT_TIME).await;
+            };
+            tokio::select! {
+                biased;
+                may_linger = self.drive(step, pending(), pending(), connection) => may_linger,
+                () = departed => false,
+            }
         };
+        // The end of an answer may still be with the kernel. An HTTP/2 client goes on writing as it
+        // reads, which would reset a closed connection and lose that end.
+        let is_delivering = is_http2 && connection.has_served_within(self.limits.write_time);
+        let _serving = is_delivering.then_some(serving);
+        let linger = if is_delivering { self.limits.write_time } else { LINGER };
         // Closing with input unread resets the connection. A client that writes its whole request
         // before it reads would then see the reset, and not the 401 or 413 that explains it.
         if may_linger {
@@ -300,7 +321,7 @@ impl<H: Handler> Server<H> {
             };
             tokio::select! {
                 _ = discard => {}
-                () = connection.expired(LINGER) => {}
+                () = connection.expired(linger) => {}
             }
         }
     }
@@ -316,7 +337,6 @@ impl<H: Handler> Server<H> {
         settled: impl Future<Output = ()>,
         connection: &Connection,
     ) -> bool {
-        let _serving = self.serving.token();
         let is_orderly = |ended: hyper::Result<()>| ended.err().is_none_or(|it| it.is_parse());
         // A token of its own, because polling a shared one takes a shared lock.
         let draining = self.draining.child_token();

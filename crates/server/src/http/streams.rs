@@ -11,13 +11,16 @@ use std::time::Duration;
 
 use hyper::Response;
 use hyper::body::{Body, Frame, SizeHint};
-use tokio::time::{Instant, sleep_until};
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::TaskTracker;
 
 use super::Connection;
 
 /// Short responses, such as errors, that may wait on one connection. Nobody is charged for them.
 const UNCLAIMED_RESPONSES: usize = 16;
+/// For any more, on all connections together. A burst of refusals waits for one window's update.
+static MORE_RESPONSES: Semaphore = Semaphore::const_new(8192);
 
 tokio::task_local! {
     /// Since when this task's stream has waited for its client, if it does.
@@ -46,8 +49,15 @@ impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for StreamT
         let write_time = self.write_time;
         let stalled = async move {
             let since = || WAITING.with(Cell::get).unwrap_or_else(Instant::now);
-            while since().elapsed() < write_time {
-                sleep_until(since() + write_time).await;
+            // The last part is waited out afresh. A router that wakes from a pause has yet to read
+            // the client's word that it has room.
+            let last_part = write_time / 16;
+            loop {
+                sleep_until(since() + write_time - last_part).await;
+                sleep(last_part).await;
+                if since().elapsed() >= write_time {
+                    break;
+                }
             }
         };
         super::spawn(self.running.track_future(WAITING.scope(Cell::new(None), async {
@@ -65,6 +75,7 @@ pub(super) struct Watched<B> {
     body: B,
     /// `None` for HTTP/1.
     connection: Option<Arc<Connection>>,
+    _place: Option<SemaphorePermit<'static>>,
 }
 
 impl<B> Watched<B> {
@@ -74,9 +85,12 @@ impl<B> Watched<B> {
         connection: Option<Arc<Connection>>,
     ) -> io::Result<Response<Self>> {
         let unclaimed = connection.as_deref().map_or(0, Connection::await_client);
-        let response = response.map(|body| Self { body, connection });
+        let needs_place = unclaimed > UNCLAIMED_RESPONSES;
+        let place = needs_place.then(|| MORE_RESPONSES.try_acquire().ok()).flatten();
+        let may_wait = !needs_place || place.is_some();
+        let response = response.map(|body| Self { body, connection, _place: place });
         response.body().note(true);
-        match unclaimed <= UNCLAIMED_RESPONSES {
+        match may_wait {
             true => Ok(response),
             false => Err(io::Error::other("the client takes no responses")),
         }

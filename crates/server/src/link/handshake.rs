@@ -9,6 +9,9 @@
 //! A proof is an HMAC of the prover's side, both greetings and a value that TLS derives from the
 //! session's keys. It is worthless in the other direction and on any other connection.
 
+use std::io;
+use std::time::Duration;
+
 use anyhow::{Context, Result, ensure};
 use aws_lc_rs::{hmac, rand};
 use quillpath_core::model::KeySeed;
@@ -16,6 +19,7 @@ use quillpath_core::wire::VERSION;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
+use tokio::sync::watch;
 use tokio_rustls::TlsStream;
 use tokio_util::either::Either;
 
@@ -27,14 +31,29 @@ use crate::secret::Secret;
 const MAGIC: &[u8; 9] = b"quillpath";
 const CHALLENGE_BYTES: usize = 32;
 const PROOF_BYTES: usize = 32;
+/// A full queue of the kernel's passes at this pace before a node in it gives up.
+const GREETING_TIME: Duration = Duration::from_millis(80);
 const WRONG_SECRET: &str = "it does not hold the same --cluster-secret-file as this node";
 
 pub type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
 
 pub enum Side {
     Dialler(Urgency),
-    /// With the runtime that is to serve the link if the dialler says that it is patient.
-    Listener(Handle),
+    Listener {
+        /// It serves the link if the dialler says that it is patient.
+        patient: Handle,
+        /// Whether other connections have to wait for this one's place.
+        is_full: watch::Receiver<bool>,
+    },
+}
+
+impl Side {
+    /// Resolves when a connection that has not greeted must make way. A node greets at once.
+    async fn is_crowded_out(&mut self) {
+        let Self::Listener { is_full, .. } = self else { return std::future::pending().await };
+        tokio::time::sleep(GREETING_TIME).await;
+        _ = is_full.wait_for(|&is_full| is_full).await;
+    }
 }
 
 /// A connection on which both ends have proved the secret.
@@ -77,16 +96,20 @@ impl Credentials {
         self.has_secret
     }
 
-    pub async fn shake_hands(&self, mut tcp: TcpStream, side: Side) -> Result<Proved> {
+    pub async fn shake_hands(&self, mut tcp: TcpStream, mut side: Side) -> Result<Proved> {
         let (dialling, urgency) = match side {
             Side::Dialler(urgency) => (true, urgency),
-            Side::Listener(_) => (false, Urgency::Prompt),
+            Side::Listener { .. } => (false, Urgency::Prompt),
         };
         let ours = self.greeting(urgency)?;
         tcp.write_all(&ours).await?;
-        let (theirs, asked) = self.read_greeting(&mut tcp).await?;
+        let (theirs, asked) = tokio::select! {
+            biased;
+            greeting = self.read_greeting(&mut tcp) => greeting?,
+            () = side.is_crowded_out() => Err(io::Error::from(io::ErrorKind::TimedOut))?,
+        };
         let (mut runtime, urgency) = (Handle::current(), if dialling { urgency } else { asked });
-        if let (Side::Listener(patient), Urgency::Patient) = (side, asked) {
+        if let (Side::Listener { patient, .. }, Urgency::Patient) = (side, asked) {
             runtime = patient;
             let _inside = runtime.enter();
             tcp = TcpStream::from_std(tcp.into_std()?)?;
@@ -141,7 +164,7 @@ impl Credentials {
     }
 }
 
-async fn send(stream: &mut Stream, bytes: &[u8]) -> std::io::Result<()> {
+async fn send(stream: &mut Stream, bytes: &[u8]) -> io::Result<()> {
     stream.write_all(bytes).await?;
     stream.flush().await
 }

@@ -24,6 +24,7 @@ use serde::de::DeserializeOwned;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
@@ -33,7 +34,7 @@ pub use self::channel::{Closed, Frame, InLine, MAX_BACKLOG_BYTES, Receiver, STAL
 pub use self::dialler::Dialler;
 use self::handshake::{Credentials, Proved, Side};
 
-/// The time allowed for connecting and proving the secret.
+/// The time allowed for connecting, and then for proving the secret.
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(3);
 /// Connections that may be proving the secret at once. Others wait in the kernel's queue, where
 /// they take none of the files that clients need.
@@ -142,17 +143,20 @@ impl Network {
 
     async fn connect(&self, address: &str, urgency: Urgency) -> Result<Proved> {
         let dialling = async {
-            let tcp = match urgency {
-                Urgency::Bulk => bulk::connect_unpaced(address).await?,
-                _ => TcpStream::connect(address).await?,
+            let connecting = async {
+                Ok(match urgency {
+                    Urgency::Bulk => bulk::connect_unpaced(address).await?,
+                    _ => TcpStream::connect(address).await?,
+                })
             };
+            let tcp = in_time(connecting).await?;
             ensure!(
                 tcp.peer_addr()?.ip().is_loopback() || self.credentials.has_secret(),
                 "it lies beyond loopback, so this node needs --cluster-secret-file"
             );
-            secure(tcp, &self.credentials, Side::Dialler(urgency)).await
+            in_time(secure(tcp, &self.credentials, Side::Dialler(urgency))).await
         };
-        in_time(dialling).await.with_context(|| format!("cannot link to {address}"))
+        dialling.await.with_context(|| format!("cannot link to {address}"))
     }
 
     /// Starts listening. A node does so once.
@@ -167,6 +171,7 @@ impl Network {
             credentials: self.credentials.clone(),
             patient: Handle::current(),
             handshakes: JoinSet::new(),
+            is_full: watch::Sender::default(),
             bulk: None,
             messages: PhantomData,
         })
@@ -184,7 +189,7 @@ fn advertised(given: Option<&str>, bound: SocketAddr) -> String {
     }
 }
 
-async fn in_time(handshake: impl Future<Output = Result<Proved>>) -> Result<Proved> {
+async fn in_time<T>(handshake: impl Future<Output = Result<T>>) -> Result<T> {
     let outcome = timeout(HANDSHAKE_LIMIT, handshake).await.ok();
     outcome.with_context(|| format!("no answer within {HANDSHAKE_LIMIT:?}"))?
 }
@@ -204,6 +209,8 @@ pub struct Listener<Out, In> {
     credentials: Arc<Credentials>,
     patient: Handle,
     handshakes: JoinSet<Option<Proved>>,
+    /// No more handshakes can begin.
+    is_full: watch::Sender<bool>,
     bulk: Option<bulk::Server>,
     messages: PhantomData<fn(Out) -> In>,
 }
@@ -223,6 +230,8 @@ impl<Out: Serialize, In: DeserializeOwned> Listener<Out, In> {
     /// The next link whose other end has proved the secret. Cancel-safe.
     pub async fn accept(&mut self) -> (Sender<Out>, Receiver<In>) {
         loop {
+            let is_full = self.handshakes.len() >= MAX_HANDSHAKES;
+            self.is_full.send_if_modified(|was| std::mem::replace(was, is_full) != is_full);
             tokio::select! {
                 Some(finished) = self.handshakes.join_next() => {
                     match (finished, &mut self.bulk) {
@@ -234,7 +243,7 @@ impl<Out: Serialize, In: DeserializeOwned> Listener<Out, In> {
                         _ => {}
                     }
                 }
-                accepted = self.tcp.accept(), if self.handshakes.len() < MAX_HANDSHAKES => {
+                accepted = self.tcp.accept(), if !is_full => {
                     match accepted {
                         Ok((tcp, from)) => self.begin_handshake(tcp, from),
                         Err(error) => {
@@ -248,7 +257,9 @@ impl<Out: Serialize, In: DeserializeOwned> Listener<Out, In> {
     }
 
     fn begin_handshake(&mut self, tcp: TcpStream, from: SocketAddr) {
-        let (credentials, side) = (self.credentials.clone(), Side::Listener(self.patient.clone()));
+        let credentials = self.credentials.clone();
+        let side =
+            Side::Listener { patient: self.patient.clone(), is_full: self.is_full.subscribe() };
         self.handshakes.spawn(async move {
             let stream = in_time(secure(tcp, &credentials, side)).await;
             // A port probe or an abandoned dial ends in a bare I/O error, and is not worth a line.

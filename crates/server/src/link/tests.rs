@@ -218,7 +218,7 @@ async fn silent_connections_do_not_hold_up_others() {
     let network = network(None, None);
     let (address, _links) = serve(&network).await;
     let mut silent = Vec::new();
-    for _ in 0..50 {
+    for _ in 0..2 * MAX_HANDSHAKES + 50 {
         silent.push(TcpStream::connect(&*address).await.unwrap());
     }
     network.dial::<Bytes, Bytes>(&address).await.unwrap();

@@ -47,6 +47,7 @@ impl Reader {
     fn change_tool(&mut self, change: &Record, is_offered: bool) -> Read<()> {
         match change.read("type", string)? {
             Some("tool_definition") if is_offered => {
+                self.tools.begin_list();
                 with(change, &["definition"])?.need("definition", |it| self.add_tool(object(it)?))
             }
             None | Some("tool_reference") => {
@@ -139,6 +140,11 @@ impl Reader {
                 Ok(())
             }),
         })?;
+        // Without the user's turn, the answer before it would be taken for one to continue.
+        let follows_answer = self.conversation.messages.last().is_some_and(|it| it.is("assistant"));
+        if role == "user" && parts.is_empty() && follows_answer {
+            parts.push(Part::Text(Text::default()));
+        }
         let is_list = !matches!(parts[..], [] | [Part::Text(_)]);
         message.content = Content { parts: parts.into(), is_list };
         message.reasoning = (!thoughts.is_empty()).then(|| Text::join(&thoughts, ""));

@@ -39,8 +39,6 @@ const HARMLESS: &[&str] = &[
     "speed",
     "user_profile_id",
     "workspace_id",
-    // Claude Code asks for verdicts on the answer's calls, and runs no risky call that lacks one.
-    "safeguards",
 ];
 
 pub(crate) fn translate(body: &Record, kind: Kind) -> Read<Translation> {

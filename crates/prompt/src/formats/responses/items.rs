@@ -21,7 +21,7 @@ pub(super) struct Reader<'a> {
     /// The request's, until an item updates them.
     pub effort: Option<Text>,
     pub format: Option<Record>,
-    /// Whether the latest item is an answer that the model is to go on with.
+    /// Whether the last item is an answer that the model is to go on with.
     pub is_unfinished: bool,
     parser: &'a mut Parser,
 }
@@ -35,7 +35,13 @@ impl<'a> Reader<'a> {
     pub fn input(&mut self, input: &Value) -> Read<()> {
         match (Text::of(input), read::items(input)) {
             (Some(text), _) => self.conversation.push(Message::new("user", text)),
-            (None, Ok(_)) => each(input, |item| self.item(object(item)?))?,
+            (None, Ok(items)) => {
+                let mut left = items.len();
+                each(input, |item| {
+                    left -= 1;
+                    self.item(object(item)?, left == 0)
+                })?
+            }
             _ => return Err(read::expected("a string or a list of items", input)),
         }
         match self.conversation.messages.is_empty() && self.conversation.instructions.is_empty() {
@@ -44,14 +50,13 @@ impl<'a> Reader<'a> {
         }
     }
 
-    fn item(&mut self, item: &Record) -> Read<()> {
-        self.is_unfinished = false;
+    fn item(&mut self, item: &Record, is_last: bool) -> Read<()> {
         let with = |known: &[&str]| only(item, &[LABELS, known]);
         let is_reference = item.get("role").is_none() && item.get("id").is_some();
         let implied = if is_reference { "item_reference" } else { "message" };
         match item.read("type", string)?.unwrap_or(implied) {
             // A `phase` is OpenAI's label for an answer, and the order of items says as much.
-            "message" => self.message(with(&["role", "content", "phase"])?),
+            "message" => self.message(with(&["role", "content", "phase"])?, is_last),
             // Encrypted reasoning comes from OpenAI's own models, and no other can read it.
             "reasoning" => self.reasoning(with(&["content", "summary", "encrypted_content"])?),
             "function_call" => {
@@ -65,7 +70,7 @@ impl<'a> Reader<'a> {
                     "arguments",
                     "parsed_arguments",
                 ])?;
-                let arguments = whole_arguments(item, self.parser);
+                let arguments = whole_arguments(item, self.parser)?;
                 self.call(item, function_name(item)?, arguments)
             }
             "custom_tool_call" => {
@@ -80,7 +85,7 @@ impl<'a> Reader<'a> {
             // The calls that this server returns have a `name`.
             "tool_search_call" => {
                 with(&["call_id", "execution", "arguments", "name"])?;
-                let arguments = whole_arguments(item, self.parser);
+                let arguments = whole_arguments(item, self.parser)?;
                 self.call(item, SEARCH_FUNCTION.into(), arguments)
             }
             "function_call_output" | "custom_tool_call_output" => {
@@ -110,14 +115,22 @@ impl<'a> Reader<'a> {
         }
     }
 
-    fn message(&mut self, item: &Record) -> Read<()> {
+    fn message(&mut self, item: &Record, is_last: bool) -> Read<()> {
         match item.need("role", string)? {
             "user" => self.conversation.push(Message::new("user", item.need("content", content)?)),
             "assistant" => {
                 let text = item.need("content", |it| plain_text(it, ""))?;
-                self.answer(|it| it.content.parts.is_empty()).content = text.into();
-                self.is_unfinished =
-                    matches!(item.read("status", string)?, Some("in_progress" | "incomplete"));
+                let status = item.read("status", string)?;
+                let is_unfinished = is_last && matches!(status, Some("in_progress" | "incomplete"));
+                // Nothing may come between calls and their results. But a prompt ends with the text
+                // that is to be continued, and would lose the calls of the same message.
+                let Message { content, .. } = self.answer(|it| match it.calls.is_empty() {
+                    true => it.content.parts.is_empty(),
+                    false => !is_unfinished,
+                });
+                content.parts.push(Part::Text(text));
+                content.is_list = content.parts.len() > 1;
+                self.is_unfinished = is_unfinished;
             }
             // Few templates know the second role, and SGLang passes it to them as it is.
             "system" | "developer" => {
@@ -138,7 +151,9 @@ impl<'a> Reader<'a> {
             Ok(item.read(name, |all| each::<_, Vec<_>>(all, part))?.filter(|all| !all.is_empty()))
         };
         if let Some(texts) = texts("content")?.or(texts("summary")?) {
-            self.answer(|it| it.reasoning.is_none()).reasoning = Some(Text::join(&texts, "\n\n"));
+            let answer = self.answer(|it| it.reasoning.is_none() || !it.calls.is_empty());
+            let (earlier, text) = (answer.reasoning.take(), Text::join(&texts, "\n\n"));
+            answer.reasoning = Some(Text::join(earlier.iter().chain([&text]), ""));
         }
         Ok(())
     }
@@ -227,8 +242,8 @@ fn part(part: &Record) -> Read<Part> {
 }
 
 /// Engines take only an object, so anything else is wrapped as the Messages API does it.
-fn whole_arguments(call: &Record, parser: &mut Parser) -> Value {
+fn whole_arguments(call: &Record, parser: &mut Parser) -> Read<Value> {
     let given = call.get("arguments").filter(|given| given.as_str() != Some(""));
-    arguments(given, parser)
-        .unwrap_or_else(|| Record::default().with_some("INVALID_JSON", given.cloned()).into())
+    Ok(arguments(given, parser)?
+        .unwrap_or_else(|| Record::default().with_some("INVALID_JSON", given.cloned()).into()))
 }

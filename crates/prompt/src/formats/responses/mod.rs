@@ -50,6 +50,8 @@ const HARMLESS: &[&str] = &[
 pub(crate) fn translate(body: &Record, parser: &mut Parser) -> Read<(Translation, Vec<ToolAlias>)> {
     check_settings(body)?;
     let mut reader = Reader::new(parser);
+    // No other client sends this field, which OpenAI's API does not document.
+    reader.tools.is_codex = body.get("client_metadata").is_some();
     body.read("tools", |tools| reader.tools.add_all(tools))?;
     let context = body.read("reasoning", |it| reasoning(it, &mut reader))?.flatten();
     let verbosity = body.read("text", |it| text_options(it, &mut reader))?.flatten();
@@ -69,8 +71,9 @@ pub(crate) fn translate(body: &Record, parser: &mut Parser) -> Read<(Translation
         .with_some("max_tokens", body.get("max_output_tokens").cloned())
         .with_some("response_format", format);
     let choice = body.read("tool_choice", |choice| tools.choose(choice))?;
+    let aliases = tools.aliases();
     tools.offered.offer(&mut translation, choice, body.read("parallel_tool_calls", flag)?)?;
-    Ok((translation, tools.aliases))
+    Ok((translation, aliases))
 }
 
 fn check_settings(body: &Record) -> Read<()> {

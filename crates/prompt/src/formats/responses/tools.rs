@@ -2,13 +2,13 @@
 //!
 //! The functions' names are vLLM's, so that a model calls a tool alike with or without a router.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::LazyLock;
 
 use minijinja::Value;
 
 use crate::error::Fault;
-use crate::formats::toolbox::{Choice, Toolbox, described, not_offered};
+use crate::formats::toolbox::{Choice, Toolbox, described, not_offered, same_name};
 use crate::formats::{object_with, off, one_of, only, unsupported};
 use crate::json::read::{Read, any_object, each, object, string, text};
 use crate::json::{Record, list, typed};
@@ -56,7 +56,11 @@ fn qualified(namespace: Option<&str>, name: Text) -> Text {
 #[derive(Default)]
 pub(super) struct Tools {
     pub offered: Toolbox,
-    pub aliases: Vec<ToolAlias>,
+    /// Whether the request is Codex's, whose routine tools are taken although they cannot be honoured.
+    pub is_codex: bool,
+    /// What each function stands for, and its place by its name.
+    meanings: Vec<ToolAlias>,
+    places: HashMap<String, usize>,
     /// The functions of the list that is being read.
     added: Vec<Text>,
 }
@@ -64,6 +68,7 @@ pub(super) struct Tools {
 impl Tools {
     /// Gives the names of their functions.
     pub fn add_all(&mut self, tools: &Value) -> Read<Vec<Text>> {
+        self.offered.begin_list();
         each::<_, ()>(tools, |tool| {
             let tool = object(tool)?;
             if tool.need("type", string)? != "namespace" {
@@ -101,7 +106,7 @@ impl Tools {
                 with(&["name", "format"])?;
                 let grammar = tool.read("format", grammar)?.flatten();
                 let name = tool.need("name", text)?;
-                if grammar.is_some() && !SELF_CHECKING.contains(&&*name) {
+                if grammar.is_some() && !(self.is_codex && SELF_CHECKING.contains(&&*name)) {
                     self.offered.grammar_of = Some(name.clone());
                 }
                 (ToolKind::Custom, name, grammar, Some(CUSTOM_SCHEMA.clone()))
@@ -120,24 +125,43 @@ impl Tools {
             }
             kind if is_web_search(kind) => {
                 self.offered.web_search = Some(kind.into());
-                self.offered.is_routine_search = tool.get("external_web_access").is_some();
+                self.offered.is_routine_search =
+                    self.is_codex && tool.get("external_web_access").is_some();
                 return Ok(());
             }
             // OpenAI runs some of the others. The rest have no schema, as its models know them.
             kind => return Err(unsupported("a tool", kind)),
         };
         let function = qualified(namespace, name.clone());
-        if kind != ToolKind::Function || namespace.is_some() {
-            let (function, name) = (function.to_string(), name.to_string());
-            self.aliases.push(ToolAlias {
-                function,
-                name,
-                namespace: namespace.map(str::to_owned),
-                kind,
-            });
-        }
+        self.name(ToolAlias {
+            function: function.to_string(),
+            name: name.to_string(),
+            namespace: namespace.map(str::to_owned),
+            kind,
+        })?;
         self.added.push(function.clone());
         self.offered.define(function, [about, description, more], parameters, tool)
+    }
+
+    /// A tool may be defined again, but no other may take its function's name.
+    fn name(&mut self, tool: ToolAlias) -> Read<()> {
+        let Some(&place) = self.places.get(&tool.function) else {
+            self.places.insert(tool.function.clone(), self.meanings.len());
+            self.meanings.push(tool);
+            return Ok(());
+        };
+        let known = &mut self.meanings[place];
+        let is_search = |it: &ToolAlias| it.kind == ToolKind::Search;
+        if known.name != tool.name || is_search(known) != is_search(&tool) {
+            return Err(same_name(&tool.function));
+        }
+        *known = tool;
+        Ok(())
+    }
+
+    pub fn aliases(&mut self) -> Vec<ToolAlias> {
+        self.meanings.retain(|it| it.kind != ToolKind::Function || it.namespace.is_some());
+        std::mem::take(&mut self.meanings)
     }
 
     pub fn choose(&mut self, value: &Value) -> Read<Choice> {

@@ -21,7 +21,7 @@ use super::answer::reply::{self, Writer};
 use super::answer::resume::Digest;
 use super::answer::stand_in::{EarlierText, StandIn};
 use super::answer::stop::TOKEN_BYTES;
-use super::answer::translate::{Translated, engine_error};
+use super::answer::translate::{Asking, Translated, engine_error};
 use super::body::{self, Reply};
 use super::error::ApiError;
 use super::format::{Shape, Sink, Usage};
@@ -92,11 +92,16 @@ impl<B: Backend> Service<B> {
                 try_join(self.start(request, &mut tally), earlier).await?;
             Ok((admitted.asked, plan, answer, usage, earlier))
         };
-        let (Asked { envelope, is_streamed, .. }, plan, mut answer, usage, earlier) =
-            match begun.await {
-                Ok(begun) => begun,
-                Err(error) => return tally.refuse(error),
-            };
+        let (
+            Asked { envelope, is_streamed, max_tokens, stop, repeated, .. },
+            plan,
+            mut answer,
+            usage,
+            earlier,
+        ) = match begun.await {
+            Ok(begun) => begun,
+            Err(error) => return tally.refuse(error),
+        };
         let headers = source_headers(&answer);
         let writer = |sink| match is_streamed {
             true => Writer::stream(shape.format(envelope), sink, usage),
@@ -115,7 +120,8 @@ impl<B: Backend> Service<B> {
             }
             Plan::Translate => match engine_failure(&mut answer, &mut tally).await {
                 Ok(()) => {
-                    let source = Translated::new(answer, usage);
+                    let source =
+                        Translated::new(answer, usage, Asking { max_tokens, stop, repeated });
                     reply::respond(source, writer(Sink::default()), tally, batching).await
                 }
                 Err(error) => tally.refuse(error),

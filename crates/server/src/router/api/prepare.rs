@@ -10,12 +10,13 @@ use quillpath_core::model::ModelSpec;
 use quillpath_core::names::{Needs, Served, Wish};
 use quillpath_core::routing::PROMISED_WAIT;
 use quillpath_core::{MAX_PROMPT_TOKENS, Namespace, Tenant, TenantTag, Time};
-use quillpath_prompt::{Body, Dialect, Kind, Pending, Prompt, Tokens, peak_bytes};
+use quillpath_prompt::{Body, Day, Dialect, Kind, Pending, Prompt, Tokens, peak_bytes};
 use tokio::time::Instant;
 
 use super::admission::account::Reservation;
 use super::admission::intake::Upload;
 use super::admission::offload::{Line, Patience};
+use super::answer::resume::day_of;
 use super::error::ApiError;
 use super::format::{Envelope, Shape};
 use super::head::Head;
@@ -27,8 +28,6 @@ use crate::clock;
 const TINY_BYTES: usize = 2048;
 /// A body that takes longer than this to come needs another turn.
 const ENTRY_TURN: Duration = Duration::from_millis(1);
-/// Tokenising more bytes than this would hold up the other requests of an I/O thread.
-const LIGHT_TOKENIZE_BYTES: usize = 16 * 1024;
 
 /// How long a request waits for a router that is starting. Its client may know of another.
 const READY_WAIT: Duration = Duration::from_secs(3);
@@ -47,6 +46,8 @@ pub struct Asked {
     conversation: Option<u64>,
     pub max_tokens: Option<u32>,
     pub stop: Vec<String>,
+    /// The opening that the client gave the answer, if the engine will repeat it.
+    pub repeated: String,
     pub is_streamed: bool,
     /// `n` for each prompt of a batch.
     pub answers: u32,
@@ -60,7 +61,7 @@ impl Asked {
     pub fn held_bytes(&self) -> usize {
         let stop_bytes: usize = self.stop.iter().map(String::len).sum();
         // A stream writes the echo twice at its start.
-        self.engine_body.len() + 3 * self.envelope.echo.len() + stop_bytes
+        self.engine_body.len() + 3 * self.envelope.echo.len() + stop_bytes + self.repeated.len()
     }
 }
 
@@ -111,13 +112,15 @@ impl<B: Backend> Service<B> {
             return Err(RefusalKind::Congestion.into());
         }
         let (account, id) = (room.account.clone(), head.answer_id);
+        let day = head.last_event_id.as_deref().and_then(day_of);
         let (mut asked, mut pending) = match Body::parse_if_light(shape.kind(), &bytes)? {
-            Some(body) => self.begin(tenant, id, body)?,
+            Some(body) => self.begin(tenant, id, day, body)?,
             None => {
                 room.hold(bytes.len() + peak_bytes(&bytes))?;
                 let (service, bytes) = (self.clone(), bytes.clone());
                 // What is parsed is dropped on the same thread, where freeing it is cheapest.
-                let work = move || service.begin(tenant, id, Body::parse(shape.kind(), bytes)?);
+                let work =
+                    move || service.begin(tenant, id, day, Body::parse(shape.kind(), bytes)?);
                 account.turns.on_thread(Line::Parse, patience, work).await?
             }
         };
@@ -151,7 +154,13 @@ impl<B: Backend> Service<B> {
         Ok((asked, prompt))
     }
 
-    fn begin(&self, tenant: Tenant, id: u64, mut body: Body) -> Result<(Asked, Pending), ApiError> {
+    fn begin(
+        &self,
+        tenant: Tenant,
+        id: u64,
+        day: Option<Day>,
+        mut body: Body,
+    ) -> Result<(Asked, Pending), ApiError> {
         let served = self.resolve_for(&body)?;
         if served.bars(&tenant) {
             let message = Barred::Tenant(tenant).to_string();
@@ -163,7 +172,8 @@ impl<B: Backend> Service<B> {
         let mut namespace = Namespace { tenant, salt: body.cache_salt.clone() };
         suit_engines(&served, self.backend.catalog(&model), &mut body, &mut namespace);
         let conversation = model.is_engine().then(|| body.conversation()).flatten();
-        let encoder = self.api.encoder(&model.name);
+        let encoder = self.api.encoder(&model.name).on(day);
+        let repeated = body.repeated_prefill().unwrap_or_default();
         let pending = encoder.begin(&body, &model, &namespace)?;
         let engine_body =
             if model.is_engine() { encoder.engine_json(&body, &model) } else { Bytes::new() };
@@ -180,6 +190,7 @@ impl<B: Backend> Service<B> {
             conversation,
             max_tokens,
             stop,
+            repeated,
             is_streamed,
             session,
             envelope,
@@ -198,7 +209,7 @@ impl<B: Backend> Service<B> {
     ) -> Result<(Tokens, Option<u32>), ApiError> {
         let Received { bytes, patience, .. } = self.receive(tenant, body, room).await?;
         room.hold(bytes.len() + peak_bytes(&bytes))?;
-        let (service, is_heavy) = (self.clone(), bytes.len() > LIGHT_TOKENIZE_BYTES);
+        let service = self.clone();
         let work = move || {
             let mut body = Body::parse(kind, bytes)?;
             let served = service.resolve_for(&body)?;
@@ -207,10 +218,8 @@ impl<B: Backend> Service<B> {
             let tokens = service.api.encoder(&model.name).tokenizer().encode_for(&body, model)?;
             Ok((tokens, window(&served)))
         };
-        match is_heavy {
-            true => room.account.turns.on_thread(Line::Tokenise, patience, work).await,
-            false => work(),
-        }
+        // A template may take long over the shortest body.
+        room.account.turns.on_thread(Line::Tokenise, patience, work).await
     }
 }
 

@@ -155,7 +155,7 @@ impl<B: Backend> Service<B> {
                 let mut room = reserve()?;
                 let (tokens, window) =
                     self.tokens(Kind::Tokenize, head.tenant()?, body, &mut room).await?;
-                if !tokens.is_rendered {
+                if !tokens.is_rendered || !tokens.knows_vocabulary {
                     let message = "only this model's engine can tell how it tokenises this request";
                     return Err(ApiError::bad_request(message));
                 }
@@ -166,6 +166,10 @@ impl<B: Backend> Service<B> {
             Endpoint::CountTokens => {
                 let (tokens, _) =
                     self.tokens(Kind::CountTokens, head.tenant()?, body, &mut reserve()?).await?;
+                if tokens.has_media {
+                    let message = "only this model's engine can count the tokens of an image";
+                    return Err(ApiError::bad_request(message));
+                }
                 Ok(body::json(json!({"input_tokens": tokens.ids.len()}).to_string()))
             }
             Endpoint::Models(name) => self.models(head, name.as_deref()),
@@ -186,7 +190,8 @@ impl<B: Backend> Service<B> {
                 Dialect::OpenAi => json!({"id": name, "object": "model", "created": 0,
                     "owned_by": "quillpath", "max_model_len": window, "parent": parent}),
                 Dialect::Anthropic => json!({"id": name, "type": "model", "display_name": name,
-                    "created_at": "1970-01-01T00:00:00Z", "max_input_tokens": window}),
+                    "created_at": "1970-01-01T00:00:00Z", "lifecycle": "active",
+                    "max_input_tokens": window}),
             })
         };
         if let Some(name) = only {

@@ -13,7 +13,7 @@ use crate::router::api::format::{Block, is_cut};
 
 #[derive(Deserialize)]
 pub struct CallDelta {
-    index: Option<usize>,
+    index: Option<i64>,
     id: Option<String>,
     function: Option<Function>,
 }
@@ -26,7 +26,7 @@ struct Function {
 
 #[derive(Default)]
 struct Call {
-    index: usize,
+    index: i64,
     /// Empty if the engine gave none.
     id: String,
     name: String,
@@ -65,10 +65,12 @@ impl Blocks {
 
     /// `position` is the delta's place in its chunk.
     pub fn call(&mut self, delta: CallDelta, position: usize, writer: &mut Writer) {
-        let index = delta.index.filter(|_| writer.is_streamed()).unwrap_or(position);
+        let index = delta.index.filter(|_| writer.is_streamed()).unwrap_or(position as i64);
         let Function { name, arguments } = delta.function.unwrap_or_default();
         let call = self.call_for(index, delta.id.unwrap_or_default(), name.unwrap_or_default());
-        call.arguments.extend(arguments);
+        // White space alone is no sign of arguments, and Anthropic's SDK cannot parse it.
+        let piece = arguments.unwrap_or_default();
+        call.arguments += if call.arguments.is_empty() { piece.trim_start() } else { &piece };
         // Only its arguments show that a call's name is complete.
         let first = &self.calls[0];
         if first.arguments.len() > self.written {
@@ -82,7 +84,7 @@ impl Blocks {
 
     /// Some parsers give several calls one index. A name then begins another call if it comes with
     /// another id, or after whole arguments.
-    fn call_for(&mut self, index: usize, id: String, name: String) -> &mut Call {
+    fn call_for(&mut self, index: i64, id: String, name: String) -> &mut Call {
         let by_id =
             self.calls.iter().rposition(|it| it.index == index && !id.is_empty() && it.id == id);
         let Some(place) = by_id.or_else(|| self.calls.iter().rposition(|it| it.index == index))
@@ -105,15 +107,21 @@ impl Blocks {
         known
     }
 
-    pub fn has_cut_call(&self) -> bool {
+    /// `is_at_limit` says that the answer has all the tokens that it may have. A last call with no
+    /// arguments was then about to get them.
+    pub fn has_cut_call(&self, is_at_limit: bool) -> bool {
         self.calls.iter().any(|call| is_cut(&call.arguments))
+            || is_at_limit
+                && self.calls.last().is_some_and(|it| !it.is_echo && it.arguments.is_empty())
     }
 
-    pub fn end(&mut self, writer: &mut Writer) {
-        for call in self.calls.drain(..).skip(usize::from(self.written > 0)) {
+    pub fn end(&mut self, writer: &mut Writer, has_run_out: bool) {
+        let cut = self.calls.len().checked_sub(1).filter(|_| has_run_out);
+        for (at, call) in self.calls.drain(..).enumerate().skip(usize::from(self.written > 0)) {
             if !(call.is_echo && call.arguments.is_empty()) {
                 writer.block(call.block(&mut self.ids));
-                writer.delta(if call.arguments.is_empty() { "{}" } else { &call.arguments });
+                let takes_none = call.arguments.is_empty() && Some(at) != cut;
+                writer.delta(if takes_none { "{}" } else { &call.arguments });
             }
         }
         for (block, text) in

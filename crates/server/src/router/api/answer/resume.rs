@@ -1,7 +1,7 @@
 //! Event ids, which let a client resume a broken stream at any router.
 
 use quillpath_core::{BLOCK_TOKENS, BlockKey};
-use quillpath_prompt::Prompt;
+use quillpath_prompt::{Day, Prompt};
 
 use crate::router::api::error::ApiError;
 use crate::router::api::format::Shape;
@@ -10,8 +10,17 @@ use crate::router::api::format::Shape;
 ///
 /// Tokens stand in for the body, so the spelling of the JSON does not matter. No secret goes in,
 /// since an id grants nothing: whoever resumes must send the request, and the key, again.
-#[derive(Clone, Copy)]
-pub struct Digest([u8; 32]);
+///
+/// If the prompt holds the date, four more digits give the day, so that a resumed stream keeps it.
+pub struct Digest(String);
+
+const HASH_DIGITS: usize = 32;
+
+/// The day on which the stream of an event began, if its prompt holds the date.
+pub fn day_of(event_id: &[u8]) -> Option<Day> {
+    let (digest, _) = str::from_utf8(event_id).ok()?.split_once(':')?;
+    u16::from_str_radix(digest.get(HASH_DIGITS..)?, 16).ok().map(Day)
+}
 
 impl Digest {
     /// The prompt's last key covers the model, the tenant and the salt. So does `root`, which
@@ -31,14 +40,14 @@ impl Digest {
         let last_key = prompt.keys().last().copied().unwrap_or_else(root).0;
         let fields = ("quillpath-request-1", shape as u8, last_key, unkeyed, max_tokens, stops);
         let encoded = postcard::to_stdvec(&fields).expect("plain data can be encoded");
-        let mut digits = [0; 32];
         let hash = <sha2::Sha256 as sha2::Digest>::digest(encoded);
-        hex::encode_to_slice(&hash[..16], &mut digits).expect("16 bytes make 32 digits");
+        let mut digits = hex::encode(&hash[..HASH_DIGITS / 2]);
+        digits.extend(prompt.day().map(|Day(day)| format!("{day:04x}")));
         Self(digits)
     }
 
     pub fn as_str(&self) -> &str {
-        str::from_utf8(&self.0).expect("hexadecimal digits are ASCII")
+        &self.0
     }
 
     /// How many tokens the client already has, according to its `Last-Event-ID`.

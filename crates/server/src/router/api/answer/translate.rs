@@ -58,8 +58,17 @@ struct Details {
     reasoning_tokens: Option<u32>,
 }
 
+/// What an engine's answer has to be read against.
+pub struct Asking {
+    pub max_tokens: Option<u32>,
+    pub stop: Vec<String>,
+    /// The opening that the client gave the answer, if the engine will repeat it.
+    pub repeated: String,
+}
+
 pub struct Translated<A> {
     answer: A,
+    asking: Asking,
     /// The opening of an event that has not all arrived.
     buffer: Vec<u8>,
     blocks: Blocks,
@@ -69,8 +78,8 @@ pub struct Translated<A> {
 
 impl<A> Translated<A> {
     /// `usage` is the router's, which stands until the engine gives its own.
-    pub fn new(answer: A, usage: Usage) -> Self {
-        Self { answer, buffer: Vec::new(), blocks: Blocks::default(), finish: None, usage }
+    pub fn new(answer: A, usage: Usage, asking: Asking) -> Self {
+        Self { answer, asking, buffer: Vec::new(), blocks: Blocks::default(), finish: None, usage }
     }
 
     fn read(&mut self, json: &[u8], writer: &mut Writer) -> Result<(), ApiError> {
@@ -83,14 +92,20 @@ impl<A> Translated<A> {
         }
         for Choice { delta, finish_reason, stop_reason } in chunk.choices.into_iter().take(1) {
             self.usage.output_tokens += 1;
-            let reasoning = delta.reasoning.or(delta.reasoning_content).unwrap_or_default();
-            self.blocks.text(Block::Reasoning, &reasoning, writer);
-            self.blocks.text(Block::Text, &delta.content.unwrap_or_default(), writer);
+            let reasoning = delta.reasoning.filter(|it| !it.is_empty()).or(delta.reasoning_content);
+            self.blocks.text(Block::Reasoning, &reasoning.unwrap_or_default(), writer);
+            let (text, repeated) = (delta.content.unwrap_or_default(), &*self.asking.repeated);
+            // Its template may have trimmed the opening.
+            let new = [repeated, repeated.trim_start(), repeated.trim()]
+                .into_iter()
+                .find_map(|it| text.strip_prefix(it));
+            self.blocks.text(Block::Text, new.unwrap_or(&text), writer);
             for (position, call) in delta.tool_calls.into_iter().flatten().enumerate() {
                 self.blocks.call(call, position, writer);
             }
             if let Some(reason) = finish_reason.filter(|reason| !reason.is_empty()) {
-                let stop = stop_reason.as_str().map(str::to_owned);
+                // An engine also stops at strings of its model's own.
+                let stop = self.asking.stop.iter().find(|stop| stop_reason == **stop).cloned();
                 self.finish.get_or_insert(Finish::of(&reason, stop).ok_or_else(broken_off)?);
             }
         }
@@ -140,12 +155,13 @@ impl<A: Answer> Source for Translated<A> {
             return Ok(None);
         }
         tally.count_output(self.usage.output_tokens);
+        let is_at_limit = self.asking.max_tokens.is_some_and(|it| self.usage.output_tokens >= it);
         let finish = match self.finish.take().ok_or_else(broken_off)? {
             // Some of vLLM's parsers report a call as made even if the answer ran out in it.
-            Finish::Stop(_) if self.blocks.has_cut_call() => Finish::Length,
+            Finish::Stop(_) if self.blocks.has_cut_call(is_at_limit) => Finish::Length,
             finish => finish,
         };
-        self.blocks.end(writer);
+        self.blocks.end(writer, finish == Finish::Length);
         Ok(Some(Ending { finish, usage: self.usage }))
     }
 }

@@ -67,15 +67,30 @@ async fn an_unread_http2_stream_is_reset_and_its_neighbours_go_on() {
 }
 
 #[tokio::test]
-async fn unread_errors_do_not_pile_up_on_an_http2_connection() {
+async fn unread_errors_wait_for_their_window_but_do_not_pile_up_without_end() {
     let router = Router::start(Script::Whole);
-    let mut sender = http2(&router, 0).await;
-    let mut bad = Vec::new();
-    while let Ok(response) = sender.send_request(post(json!({"max_tokens": 0}))).await {
-        assert!(bad.len() < 100);
-        bad.push(response);
+    let mut refusals = Vec::new();
+    while refusals.len() % 250 == 0 {
+        let mut sender = http2(&router, 0).await;
+        let burst = (0..250).map(|_| sender.send_request(post(json!({"max_tokens": 0}))));
+        let count = refusals.len();
+        refusals.extend(join_all(burst).await.into_iter().flatten());
+        assert!(refusals.len() > count);
+        assert!(refusals.len() < 10_000);
     }
-    assert_eq!(bad[0].status(), 400);
+    assert!(refusals.len() > 1000 && refusals.iter().all(|it| it.status() == 400));
+}
+
+#[tokio::test]
+async fn a_disconnect_is_noticed_behind_bytes_that_are_not_yet_read() {
+    let router = Router::start(Script::PauseAt(2));
+    let body = completion(json!({})).to_string();
+    let head =
+        format!("POST {COMPLETIONS} HTTP/1.1\r\nhost: localhost\r\ncontent-length: {}", body.len());
+    let client = router.send(&format!("{head}\r\n\r\n{body}\r\n")).await;
+    eventually("it starts", async || router.in_flight() == 1).await;
+    drop(client);
+    eventually("it is cancelled", async || router.in_flight() == 0).await;
 }
 
 #[tokio::test]
@@ -211,6 +226,19 @@ async fn a_draining_router_waits_for_http2_streams_and_not_for_idle_clients() {
     idle.expect_goaway_and_close().await;
     router.fleet.gate.cancel();
     assert!(stream.collect().await.unwrap().to_bytes().ends_with(b"data: [DONE]\n\n"));
+    router.serving.await.unwrap();
+}
+
+#[tokio::test]
+async fn a_draining_router_stays_until_an_http2_client_has_taken_its_answer() {
+    let mut router = Router::start(Script::Whole);
+    let mut client = Raw::open(&router, 255).await;
+    client.send(request(1, json!({}))).await;
+    client.expect_ends(1).await;
+    router.stop.cancel();
+    client.expect_goaway_and_close().await;
+    assert!(tokio::time::timeout(Duration::from_millis(300), &mut router.serving).await.is_err());
+    drop(client);
     router.serving.await.unwrap();
 }
 

@@ -1,0 +1,137 @@
+"""Large requests, large responses and pauses cost nobody a stream."""
+
+import contextlib
+import http.client
+import json
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import urlsplit
+
+import pytest
+from cluster import eventually
+from fleet import ask, metric
+
+QUESTION = {"role": "user", "content": "Go on."}
+MIB = 1 << 20
+
+
+def bridged(nodes, *flags, **settings):
+    """A router and an engine, joined by a link that carries about 100 MB a second."""
+    router, engine = nodes.router(*flags), nodes.engine(**settings)
+    nodes.bridge(engine, "--routers", nodes.proxy(router.listen, delay=0.15).address)
+    nodes.ready()
+    return router, engine
+
+
+@contextlib.contextmanager
+def open_stream(router, engine, otherwise):
+    """A stream that lasts as long as the block, and must be whole. Others go to `otherwise`."""
+    is_over, has_begun = threading.Event(), threading.Event()
+
+    def on_request(handler, body):
+        if not body.get("stream"):
+            return otherwise(handler, body)
+        handler.open_stream()
+        while not is_over.wait(0.05):
+            handler.say("word ")
+        handler.say("", "stop")
+        return handler.close_stream()
+
+    engine.on_request = on_request
+    with ThreadPoolExecutor(1) as pool:
+        stream = pool.submit(ask, router, "Hi", stream=True, on_event=lambda _: has_begun.set())
+        try:
+            assert has_begun.wait(20)
+            yield
+        finally:
+            is_over.set()
+    assert stream.result().is_whole, stream.result().body[-200:]
+    assert metric(router, 'setbacks_total{cause="link_lost"}') == 0
+
+
+def at_once(count, send):
+    with ThreadPoolExecutor(count) as pool:
+        return list(pool.map(send, range(count)))
+
+
+def test_a_request_that_outgrows_a_message_is_refused_by_itself(nodes):
+    router, engine = bridged(nodes, "--request-mib", 4096)
+    call = {"type": "tool_use", "id": "a", "name": "f", "input": {"x": ("\\" * 500 + " ") * 16740}}
+    result = {"role": "user", "content": [{"type": "tool_result", "tool_use_id": "a"}]}
+    messages = [QUESTION, {"role": "assistant", "content": [call]}, result]
+    with open_stream(router, engine, lambda *_: False):
+        answer = ask(router, path="/v1/messages", messages=messages, max_tokens=1)
+    assert answer.status == 413
+    assert "31 MiB" in answer.body
+
+
+def test_a_burst_of_pictures_waits_for_the_link(nodes):
+    router, engine = bridged(nodes, "--request-mib", 16384)
+    picture = {"type": "image_url", "image_url": {"url": "data:image/png;base64," + "A" * 10 * MIB}}
+    messages = [{"role": "user", "content": [picture]}]
+    with open_stream(router, engine, lambda *_: False):
+        answers = at_once(20, lambda _: ask(router, messages=messages, max_tokens=1))
+    assert [it.status for it in answers] == [200] * 20
+
+
+def test_a_burst_of_large_responses_waits_for_the_link(nodes):
+    router, engine = bridged(nodes, "--request-mib", 16384)
+    response = json.dumps({"choices": [{"text": "x" * 12 * MIB, "finish_reason": "stop"}]}).encode()
+    together = threading.Barrier(16)
+
+    def respond(handler, _):
+        with contextlib.suppress(threading.BrokenBarrierError):
+            together.wait(2)
+        return handler.reply(response)
+
+    with open_stream(router, engine, respond):
+        answers = at_once(16, lambda number: ask(router, f"Task {number}"))
+    assert [(it.status, len(it.body)) for it in answers] == [(200, len(response))] * 16
+
+
+def begin_stream(router, **body):
+    """The response to a streamed completion, unread."""
+    link = http.client.HTTPConnection(urlsplit(router.url).netloc, timeout=30)
+    link.request("POST", "/v1/completions", json.dumps({"prompt": "Hi", "stream": True, **body}))
+    return contextlib.closing(link.getresponse())
+
+
+@pytest.mark.parametrize(("memory_mib", "is_kept"), [(1024, True), (32, False)])
+def test_an_engines_unread_events_are_kept_while_there_is_memory(nodes, memory_mib, is_kept):
+    count, has_ended = 50_000, threading.Event()
+
+    def on_request(handler, _):
+        try:
+            handler.open_stream()
+            for _ in range(count):
+                handler.say("x" * 1000)
+            handler.say("", "stop")
+            return handler.close_stream()
+        finally:
+            has_ended.set()
+
+    router = nodes.router("--request-mib", memory_mib)
+    nodes.bridge(nodes.engine(on_request=on_request))
+    nodes.ready()
+    with begin_stream(router) as response:
+        assert has_ended.wait(25)
+        *events, last, _ = response.read().split(b"\n\n")
+    if is_kept:
+        assert (len(events), last) == (count + 1, b"data: [DONE]")
+    else:
+        assert last.startswith(b"event: error")
+        assert b"memory" in last
+
+
+def test_a_job_is_cancelled_as_soon_as_too_much_is_unread(nodes):
+    router = nodes.router("--token-batch-ms", 0)
+    worker = nodes.worker("--decode-tokens-per-s", 1000)
+    nodes.ready()
+    with begin_stream(router, max_tokens=131_072) as response:
+
+        def has_ended():
+            # A client that reads nothing at all would lose its connection, and so its job.
+            response.read(1024)
+            return metric(worker, "worker_open_jobs") == 0
+
+        eventually(has_ended, "the job to end", 90)

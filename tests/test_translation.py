@@ -1,0 +1,119 @@
+"""What an engine says reaches a client of another format as it was meant."""
+
+import json
+import shutil
+from pathlib import Path
+
+import anthropic
+import pytest
+from engine import MODEL
+from fleet import ask
+
+QUESTION = {"role": "user", "content": "Go."}
+VOCABULARY = Path(__file__).parents[1] / "crates/prompt/vocabulary/tokenizer.json"
+
+
+def answering(nodes, *deltas, finish="stop", tokens=3, owner="vllm", **ending):
+    """A router whose engine gives every request these deltas, or the first as its whole message."""
+
+    def on_request(handler, body):
+        usage = {"prompt_tokens": 20, "completion_tokens": tokens}
+        last = {"index": 0, "finish_reason": finish, **ending}
+        if not body.get("stream"):
+            return handler.reply({"choices": [{"message": deltas[0], **last}], "usage": usage})
+        handler.open_stream()
+        for delta in deltas:
+            handler.data({"choices": [{"index": 0, "delta": delta, "finish_reason": None}]})
+        handler.data({"choices": [{"delta": {}, **last}]})
+        return handler.close_stream(usage)
+
+    router = nodes.router()
+    nodes.bridge(nodes.engine(on_request=on_request, owner=owner))
+    nodes.ready()
+    return router
+
+
+def messages_of(router):
+    return anthropic.Anthropic(base_url=router.url, api_key="key", max_retries=0).messages
+
+
+def streamed(router, **fields):
+    with messages_of(router).stream(model=MODEL, max_tokens=9, messages=[QUESTION], **fields) as it:
+        return it.get_final_message()
+
+
+def calling(arguments, index=0):
+    function = {"name": "delete", "arguments": arguments}
+    return {"tool_calls": [{"index": index, "id": "call_1", "function": function}]}
+
+
+@pytest.mark.parametrize("index", [0, -1])
+def test_white_space_around_arguments_makes_no_other_call(nodes, index):
+    pieces = [" ", '{"path":', '"a.txt"}', "\n"]
+    router = answering(nodes, *(calling(it, index) for it in pieces), finish="tool_calls")
+    assert [it.input for it in streamed(router).content] == [{"path": "a.txt"}]
+
+
+@pytest.mark.parametrize(
+    ("tokens", "expected"),
+    [(9, ("max_tokens", "incomplete", "")), (8, ("tool_use", "completed", "{}"))],
+)
+def test_a_call_that_runs_out_after_its_name_is_not_finished(nodes, tokens, expected):
+    router = answering(nodes, calling(""), finish="tool_calls", tokens=tokens)
+    answer = ask(router, path="/v1/responses", input="Go.", max_output_tokens=9, stream=True)
+    (call,) = answer.events[-1][2]["response"]["output"]
+    assert (streamed(router).stop_reason, call["status"], call["arguments"]) == expected
+
+
+def test_an_empty_field_for_reasoning_hides_none(nodes):
+    router = answering(nodes, {"reasoning": "", "reasoning_content": "Hm."})
+    assert [it.thinking for it in streamed(router).content] == ["Hm."]
+
+
+def test_only_the_clients_own_stop_strings_are_reported(nodes):
+    router = answering(nodes, {"content": "a"}, matched_stop="END")
+    assert streamed(router).stop_reason == "end_turn"
+    assert streamed(router, stop_sequences=["END"]).stop_sequence == "END"
+
+
+def test_an_answer_whose_model_broke_down_is_an_error(nodes):
+    router = answering(nodes, {"content": "Now delete every"}, matched_stop="NaN happened")
+    assert ask(router, path="/v1/responses", input="Go.").status >= 500
+    assert "event: error" in ask(router, messages=[QUESTION], stream=True).body
+
+
+def test_llama_cpp_does_not_give_a_prefill_back(nodes):
+    router = answering(nodes, {"content": "The capital of France"}, owner="llamacpp")
+    messages = [QUESTION, {"role": "assistant", "content": "The capital of"}]
+    answer = messages_of(router).create(model=MODEL, max_tokens=9, messages=messages)
+    assert answer.content[0].text == " France"
+
+
+def test_no_tokens_are_given_or_counted_that_only_the_engine_knows(nodes):
+    router = answering(nodes)
+    assert ask(router, "Hello", path="/tokenize").status == 400
+    image = {"type": "image", "source": {"type": "url", "url": "data:image/png;base64,AA"}}
+    counted = [
+        ask(router, path="/v1/messages/count_tokens", messages=[{"role": "user", "content": it}])
+        for it in ("Hello", [image])
+    ]
+    assert [it.status for it in counted] == [200, 400]
+
+
+def test_a_dated_stream_is_resumed_in_another_time_zone(nodes, tmp_path):
+    shutil.copy(VOCABULARY, tmp_path)
+    (tmp_path / "chat_template.jinja").write_text("{{ strftime_now('%F %T') }}{{ messages }}")
+    west, east = (
+        nodes.router("--tokenizer", tmp_path, env={"TZ": it}) for it in ("WWW12", "EEE-12")
+    )
+    nodes.worker()
+    nodes.ready()
+    chat = {"messages": [QUESTION], "max_tokens": 8, "stream": True}
+    whole = ask(west, **chat)
+    fourth = next(it for _, it, _ in whole.events if it and it.endswith(":4"))
+    rest = ask(east, headers={"last-event-id": fourth}, **chat)
+    assert (rest.status, rest.text) == (200, whole.text[len(whole.text) // 2 :])
+    # The day is part of what was asked.
+    day = int(fourth[32:36], 16)
+    other = ask(east, headers={"last-event-id": f"{fourth[:32]}{day - 1:04x}:4"}, **chat)
+    assert "another request" in json.loads(other.body)["error"]["message"]
