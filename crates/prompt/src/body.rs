@@ -186,7 +186,10 @@ impl Reader<'_> {
         if let Input::Chat(chat) = &input {
             self.check_chat(chat);
         }
-        let is_approximate = self.objection.is_some();
+        // An engine that fills in the middle frames the prompt and its suffix in its own way.
+        let is_text = |value| Ok(string(value).is_ok_and(|text| !text.is_empty()));
+        let has_suffix = fields.read("suffix", is_text)?.unwrap_or(false);
+        let is_approximate = self.objection.is_some() || has_suffix;
 
         let is_native = settings.is_none();
         let choices = if is_native { fields.read("n", integer)?.unwrap_or(1) } else { 1 };

@@ -92,6 +92,9 @@ fn an_engine_is_not_held_to_a_stand_ins_limits() {
     assert_eq!(complete(json!({"prompt": [[1, 2], [3]]})).token_count(), 3);
     let long = complete(json!({"prompt": " response".repeat(MAX_PROMPT_TOKENS + 5)}));
     assert_eq!((long.token_count(), long.is_rendered()), (MAX_PROMPT_TOKENS + 5, true));
+    let suffixes = [json!(null), json!(""), json!("}"), json!("}\n".repeat(5000))];
+    let with_suffix = |suffix| complete(json!({"prompt": "a", "suffix": suffix})).is_rendered();
+    assert_eq!(suffixes.map(with_suffix), [true, true, false, false]);
     assert!(!complete(json!({"prompt": "q".repeat(3_000_000)})).is_rendered());
 }
 

@@ -130,6 +130,22 @@ impl Usage {
 
 const CACHED: &str = "/usage/prompt_tokens_details/cached_tokens";
 
+/// A stream's last chunk, with what the engine has moved from there to a usage event that only the
+/// bridge asked for: vLLM's `system_fingerprint` and llama.cpp's `timings`. None if it moved nothing.
+pub fn with_trailing_fields(chunk: &[u8], usage: &[u8]) -> Option<Bytes> {
+    let mut fields = object(chunk.strip_prefix(b"data:")?).ok()?;
+    let mut moved = object(usage).ok()?;
+    let is_set = |value: &RawValue| value.get() != "null";
+    moved.retain(|name, value| {
+        !matches!(&**name, "usage" | "choices")
+            && is_set(value)
+            && !fields.get(name).is_some_and(|own| is_set(own))
+    });
+    moved.first_key_value()?;
+    fields.append(&mut moved);
+    Some([b"data: ", &serde_json::to_vec(&fields).ok()?[..], b"\n\n"].concat().into())
+}
+
 /// The status of an error that the engine has put in a stream.
 pub fn streamed_error(json: &[u8]) -> Option<u16> {
     json.strip_prefix(b"{")?.trim_ascii_start().strip_prefix(b"\"error\"")?;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use bytes::Bytes;
 use hyper::Method;
-use quillpath_core::engine::{Gauges, SaltCheck};
+use quillpath_core::engine::{EngineKind, Gauges, SaltCheck};
 use serde_json::Value;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -98,8 +98,11 @@ impl Bridge {
     pub(super) async fn read_gauges(&self) {
         loop {
             let kind = self.state.lock().listing.kind;
-            let reply = timeout(CALL_TIMEOUT, self.engine.gauges(kind)).await;
-            if let Ok(Ok(ranks)) = reply {
+            // llama.cpp loads its model again for any page but those of the health checks.
+            let may_sleep = self.args.let_engine_idle && kind == EngineKind::LlamaCpp;
+            if may_sleep && self.state.lock().jobs.is_empty() {
+                self.change(|state| state.queue.observe(now(), state.with_slots(None)));
+            } else if let Ok(Ok(ranks)) = timeout(CALL_TIMEOUT, self.engine.gauges(kind)).await {
                 let gauges = ranks.into_values().nth(self.engine.rank.unwrap_or(0).into());
                 // An engine counts a request whose blocks are on their way as waiting, but it
                 // lacks no seat.

@@ -43,6 +43,14 @@ pub async fn work_on<T: Send + 'static>(
     }
 }
 
+/// vLLM may know a request by this header alone, and any client can choose any value.
+fn with_own_id((name, mut value): (String, String)) -> (String, String) {
+    if name == "x-request-id" {
+        value += &format!("-{:016x}", fastrand::u64(..));
+    }
+    (name, value)
+}
+
 /// An admitted request. Dropping it frees its place in the queue.
 pub struct RelayJob {
     pub bridge: Arc<Bridge>,
@@ -190,7 +198,8 @@ impl RelayJob {
             Err(error) => return Ok(self.reject(400, &format!("the body is not valid: {error:#}"))),
         };
         let forecast = self.take_turns(inbox, salt.as_deref(), request.stream).await?;
-        let response = self.bridge.engine.send(Method::POST, path, headers, request.body).await?;
+        let headers = Vec::from_iter(headers.iter().cloned().map(with_own_id));
+        let response = self.bridge.engine.send(Method::POST, path, &headers, request.body).await?;
         if !response.status().is_success() {
             self.relay_error(response).await
         } else if request.stream {

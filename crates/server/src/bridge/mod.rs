@@ -203,20 +203,24 @@ async fn serve(args: Args, stop: impl Future<Output = ()>) -> anyhow::Result<()>
 
 /// Waits while the engine loads. Returns its model's name, its kind and its data-parallel ranks.
 async fn await_engine(engine: &Engine, given: Option<&str>) -> (String, EngineKind, Vec<u16>) {
-    let mut has_warned = false;
+    let mut last_reason = String::new();
     loop {
         let ask = async {
             let listing = engine.listing(given).await?;
+            engine.check_completions(&listing.name).await?;
             let ranks = Vec::from_iter(engine.gauges(listing.kind).await?.into_keys());
             let ranks = if ranks.is_empty() { vec![0] } else { ranks };
             anyhow::Ok((given.map_or(listing.name, str::to_owned), listing.kind, ranks))
         };
         match timeout(health::CALL_TIMEOUT, ask).await.context("no answer").flatten() {
             Ok(found) => return found,
-            Err(error) if !has_warned => tracing::warn!("waiting for --engine: {error:#}"),
-            Err(_) => {}
+            Err(error) => {
+                let reason = format!("{error:#}");
+                if std::mem::replace(&mut last_reason, reason.clone()) != reason {
+                    tracing::warn!("waiting for --engine: {reason}");
+                }
+            }
         }
-        has_warned = true;
         sleep(Duration::from_millis(250)).await;
     }
 }

@@ -14,7 +14,7 @@ use serde_json::json;
 use tokio::time::{sleep, timeout};
 
 use super::blocks::{Found, Permit};
-use super::body::{Usage, streamed_error};
+use super::body::{Usage, streamed_error, with_trailing_fields};
 use super::ending::Choices;
 use super::engine::{MAX_REPLY_BYTES, TooLong, read_whole};
 use super::job::{RelayJob, work_on};
@@ -80,8 +80,14 @@ impl RelayJob {
         let mut head = Some(content_type(&response));
         let mut events = Events { body: response.into_body(), buffer: BytesMut::new() };
         let (mut last_usage, mut choices) = (None, Choices::default());
+        let mut last_chunk = None::<Bytes>;
         loop {
             let mut event = events.next().await?;
+            if let Some(chunk) = last_chunk.take() {
+                let usage = event.strip_prefix(b"data:").filter(|it| Usage::find(it).is_some());
+                let chunk = usage.and_then(|it| with_trailing_fields(&chunk, it)).unwrap_or(chunk);
+                self.router.send_in_turn(self.id, Update::RelayBody(chunk)).await;
+            }
             let Some(data) = event.strip_prefix(b"data:").map(<[u8]>::trim_ascii) else {
                 // A keep-alive comes from the engine's server, and shows nothing of its scheduler.
                 if head.is_none() {
@@ -128,6 +134,9 @@ impl RelayJob {
                     let data = usage.without_slices(forecast.sliced);
                     event = [b"data: ", &data[..], b"\n\n"].concat().into();
                 }
+            } else if !wants_usage && choices.have_finished() {
+                last_chunk = Some(event);
+                continue;
             }
             self.router.send_in_turn(self.id, Update::RelayBody(event)).await;
         }

@@ -15,7 +15,7 @@ use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use quillpath_core::engine::EngineKind;
-use quillpath_core::engine::Gauges;
+use quillpath_core::engine::{Gauges, trial_salt};
 use serde_json::Value;
 
 pub use self::listing::Listing;
@@ -124,6 +124,22 @@ impl Engine {
         };
         let response = self.send(Method::GET, path, &[], Bytes::new()).await?;
         Ok(parse(&read_whole(response.into_body()).await?))
+    }
+
+    /// Fails if the engine has no completions at all. One that is merely busy passes.
+    pub async fn check_completions(&self, model: &str) -> anyhow::Result<()> {
+        let body = serde_json::json!({"model": model, "prompt": [1], "max_tokens": 1,
+            "cache_salt": trial_salt(0)});
+        let request = self.send(Method::POST, "/v1/completions", &[], body.to_string().into());
+        if let Ok(response) = tokio::time::timeout(std::time::Duration::from_secs(1), request).await
+        {
+            let status = response?.status();
+            ensure!(
+                !matches!(status.as_u16(), 404 | 405 | 501),
+                "/v1/completions answered {status}. Engines that only embed or score are not served"
+            );
+        }
+        Ok(())
     }
 
     /// Has the engine compute and cache a prompt. Returns the tokens that hit, if it says.
