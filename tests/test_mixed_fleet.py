@@ -25,7 +25,12 @@ SHORT, LONG = list(range(1, 40)), list(range(1, 3000))
 ENGINES = [("old", SMALL, []), ("old", LARGE, ["sql"]), ("new", SMALL, []), ("new", LARGE, [])]
 SHARES = {"old": [], "new": ["--session-percent", 30]}
 #: Longer than a lease, and than a router waits before it moves a session to another version.
-PAUSE = 3.5
+#: In the long one a router loses all its links, and stays ready.
+PAUSES = {"pause": 3.5, "long pause": 13}
+FAULTS = [
+    *itertools.product(["router", "bridge", "worker"], ["stop", "kill", "pause"]),
+    ("router", "long pause"),
+]
 
 
 @dataclass(frozen=True)
@@ -96,8 +101,7 @@ def load(routers, kinds):
             client.result()
 
 
-@pytest.mark.parametrize("fault", ["stop", "kill", "pause"])
-@pytest.mark.parametrize("role", ["router", "bridge", "worker"])
+@pytest.mark.parametrize(("role", "fault"), FAULTS)
 def test_each_request_is_answered_by_what_it_asked_for_or_told_to_retry(nodes, role, fault):
     routers = [nodes.router("--model-alias", f"*={MODEL}") for _ in range(2)]
     nodes.worker("--model", "gpt-oss")
@@ -119,9 +123,9 @@ def test_each_request_is_answered_by_what_it_asked_for_or_told_to_retry(nodes, r
     with load(routers, kinds) as record:
         all_are_answered()
         for node in nodes.of(role) + nodes.of("store") * (role == "worker"):
-            if fault == "pause":
+            if fault in PAUSES:
                 with node.paused():
-                    time.sleep(PAUSE)
+                    time.sleep(PAUSES[fault])
             else:
                 node.stop(signal.SIGTERM if fault == "stop" else signal.SIGKILL)
                 for router in (it for it in routers if it is not node):
@@ -132,6 +136,6 @@ def test_each_request_is_answered_by_what_it_asked_for_or_told_to_retry(nodes, r
             all_are_answered()
 
     # Only a router's own end may break a connection.
-    retries = {429, 503} | ({None} if role == "router" and fault != "pause" else set())
+    retries = {429, 503} | ({None} if role == "router" and fault not in PAUSES else set())
     wrong = [(at, kind.name, got) for at, kind, got in record if got not in kind.right | retries]
     assert not wrong, collections.Counter(wrong)

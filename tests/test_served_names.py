@@ -2,12 +2,13 @@
 
 import json
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from clients import prompt_of, quillpath
 from cluster import eventually, request
 from engine import MODEL
-from fleet import ask, live_at, status_of
+from fleet import ask, known_bug, live_at, promise, status_of
 
 PROMPT = list(range(1, 40))
 STOPS = pytest.mark.parametrize("how", [signal.SIGTERM, signal.SIGKILL])
@@ -109,6 +110,22 @@ def test_an_answer_goes_where_it_has_room_though_a_small_engine_holds_its_prompt
     assert ask(router, prompt, max_tokens=97).worker == large.name
 
 
+@known_bug("no_room_for_answer")
+def test_an_answer_without_a_limit_is_not_cut_while_a_larger_engine_idles(nodes):
+    def writing_20_000_tokens(handler, body):
+        finish = "stop" if handler.engine.window > 20_020 else "length"
+        choice = {"index": 0, "message": {"content": "..."}, "finish_reason": finish}
+        return handler.reply({"choices": [choice]})
+
+    router = nodes.router()
+    for window in [16_384, 16_384, 16_384, 131_072]:
+        nodes.bridge(nodes.engine(window=window, on_request=writing_20_000_tokens))
+    nodes.ready()
+    answers = [ask(router, messages=[{"role": "user", "content": f"{it}"}]) for it in range(40)]
+    assert all(it.status == 200 for it in answers)
+    promise(not any('"length"' in it.body for it in answers))
+
+
 def test_a_silent_versions_sessions_go_to_the_other(nodes):
     router = nodes.router()
     old = nodes.bridge(nodes.engine(), "--weights-version", "old")
@@ -118,6 +135,32 @@ def test_a_silent_versions_sessions_go_to_the_other(nodes):
     with new.paused():
         gone(router, new)
         assert ask(router, PROMPT).worker == old.name
+
+
+def test_a_request_whose_version_dies_under_it_goes_to_the_other(nodes):
+    router, slow = nodes.router(), nodes.engine(token_time=5)
+    old = nodes.bridge(nodes.engine(), "--weights-version", "old")
+    new = nodes.bridge(slow, "--weights-version", "new", "--session-percent", 100)
+    nodes.ready()
+    with ThreadPoolExecutor() as pool:
+        answer = pool.submit(ask, router, PROMPT)
+        eventually(lambda: slow.seen, "the request to reach the engine")
+        new.kill()
+        assert answer.result().worker == old.name
+
+
+def test_a_name_that_two_models_list_passes_to_the_one_that_stays(nodes):
+    def serving(name):
+        engine = nodes.engine(cards=lambda: [{"id": name}, {"id": "latest"}])
+        bridge = nodes.bridge(engine)
+        nodes.ready()
+        return bridge
+
+    router = nodes.router()
+    old, new = serving("old"), serving("new")
+    assert ask(router, PROMPT, model="latest").worker == old.name
+    old.stop()
+    eventually(lambda: ask(router, PROMPT, model="latest").worker == new.name, "the name to pass")
 
 
 def test_a_router_whose_engines_are_all_dead_is_not_healthy(nodes):

@@ -19,6 +19,10 @@ use crate::wire::Load;
 /// then a request that only they could serve is told to retry. A large engine loads for minutes.
 const LEFT_PATIENCE: Duration = Duration::from_secs(15 * 60);
 const LOST_PATIENCE: Duration = Duration::from_secs(60 * 60);
+/// The same if another model's engine lists the name too, as when a model is being replaced. It
+/// outlasts a bridge's restart, and the name then stays with the other model.
+const LEFT_PATIENCE_IF_WANTED: Duration = Duration::from_secs(10);
+const LOST_PATIENCE_IF_WANTED: Duration = Duration::from_secs(60);
 /// Both are counted in ticks that really ran, so a router that wakes from a pause blames nobody.
 /// A worker is closed once it has had no lease for the first. The second outlasts the time in which
 /// nodes redial, so that whoever links first does not take every session.
@@ -91,6 +95,15 @@ type Key<'a> = (&'a str, &'a str);
 /// What the linked workers offer, each with the best placed of those that do.
 type Claims<'a> = BTreeMap<Key<'a>, BTreeMap<Traits, (Reach, &'a Worker)>>;
 
+fn patience(presence: Presence, is_wanted: bool) -> Duration {
+    match (presence == Presence::Left, is_wanted) {
+        (true, false) => LEFT_PATIENCE,
+        (false, false) => LOST_PATIENCE,
+        (true, true) => LEFT_PATIENCE_IF_WANTED,
+        (false, true) => LOST_PATIENCE_IF_WANTED,
+    }
+}
+
 /// Of two that are as easily reached, every router takes the same.
 fn keep_best<'a>(best: &mut (Reach, &'a Worker), other: (Reach, &'a Worker)) {
     *best = min_by_key(*best, other, |&(reach, worker)| (Reverse(reach), &worker.name));
@@ -112,6 +125,8 @@ pub struct Census {
     met: BTreeSet<String>,
     /// Since when each sighting has had no open worker at this router.
     missed: HashMap<(String, String, Traits), Time>,
+    /// When the first of those is to be given up.
+    review_at: Option<Time>,
 }
 
 impl Census {
@@ -138,9 +153,9 @@ impl Census {
         self.workers.remove(&slot);
     }
 
-    /// Call it every [`TICK`](Self::TICK). It says whether anything has changed.
-    pub fn tick(&mut self, has_lease: impl Fn(Slot) -> bool) -> bool {
-        let mut has_changed = false;
+    /// Call it every [`TICK`](Self::TICK). It says whether a review is due.
+    pub fn tick(&mut self, now: Time, has_lease: impl Fn(Slot) -> bool) -> bool {
+        let mut has_changed = self.review_at.is_some_and(|at| at <= now);
         for (&slot, worker) in &mut self.workers {
             let before = worker.reach();
             let silent_ticks = worker.silent_ticks.saturating_add(1);
@@ -222,9 +237,15 @@ impl Census {
             }
         }
 
-        let mut changes = Vec::new();
+        let mut offered_by = HashMap::<&str, Vec<&str>>::default();
+        for (&(model, name), _) in claims.iter().filter(|(_, it)| !it.is_empty()) {
+            offered_by.entry(name).or_default().push(model);
+        }
+
+        let (mut changes, mut review_at) = (Vec::new(), None);
         for (key @ (model, name), old) in listings {
             let mut claimed = claims.remove(&key).unwrap_or_default();
+            let is_wanted = offered_by.get(name).is_some_and(|models| !models.contains(&model));
             let mut sightings = BTreeSet::new();
             for mut it in old.sightings.iter().cloned() {
                 if claimed.contains_key(&it.traits) {
@@ -241,10 +262,10 @@ impl Census {
                 }
                 let id = (model.to_owned(), name.to_owned(), it.traits.clone());
                 let since = self.missed.get(&id).copied().unwrap_or(now);
-                let has_left = it.presence == Presence::Left;
-                let patience = if has_left { LEFT_PATIENCE } else { LOST_PATIENCE };
+                let end = since + patience(it.presence, is_wanted);
                 // A worker that is back without them has given them up.
-                if now - since < patience && !open.contains(&it.worker) {
+                if now < end && !open.contains(&it.worker) {
+                    review_at = Some(review_at.map_or(end, |at| end.min(at)));
                     missed.insert(id, since);
                     sightings.insert(it);
                 }
@@ -261,7 +282,7 @@ impl Census {
                 changes.push(Relisting { model: model.into(), name: name.into(), listing });
             }
         }
-        self.missed = missed;
+        (self.missed, self.review_at) = (missed, review_at);
         changes
     }
 

@@ -48,7 +48,8 @@ impl Router {
     }
 
     fn tick(&mut self, ticks: u32) {
-        (0..ticks).for_each(|_| _ = self.census.tick(|slot| !self.silent.contains(&slot.0)));
+        (0..ticks)
+            .for_each(|_| _ = self.census.tick(self.now, |slot| !self.silent.contains(&slot.0)));
         self.review();
     }
 
@@ -193,6 +194,22 @@ fn a_name_that_two_models_list_stays_with_the_first() {
         router.join(0, first, &Offer::default());
         assert_eq!(router.get("sql").model.name, second);
     }
+}
+
+#[test]
+fn a_name_passes_for_good_to_the_model_that_replaces_its_own() {
+    let offer = Offer { aliases: ["coder".into()].into(), ..Offer::default() };
+    let mut router = Router::with(std::slice::from_ref(&offer));
+    router.join(1, "new", &offer);
+    router.tick(10);
+    router.stop(0);
+    assert_eq!(router.get("coder").model.name, "m");
+    assert!(!router.census.tick(router.now, |_| true));
+    router.now += Duration::from_secs(10);
+    assert!(router.census.tick(router.now, |_| true));
+    assert_eq!(router.get("coder").model.name, "new");
+    router.join(0, "m", &offer);
+    assert_eq!(router.get("coder").model.name, "new");
 }
 
 #[test]

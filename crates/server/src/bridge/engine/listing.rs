@@ -59,9 +59,10 @@ impl Card {
         WINDOW_FIELDS.iter().find_map(|it| self.rest.pointer(it)?.as_u64()?.try_into().ok())
     }
 
-    /// vLLM and SGLang run one model, and `root` is its path. Other servers may list several.
+    /// vLLM and SGLang run one model, and `root` is its path. Servers that give another owner may
+    /// list several.
     fn has_weights_of(&self, model: &Self) -> bool {
-        let runs_one = model.kind() == EngineKind::Vllm || model.kind().is_sglang();
+        let runs_one = matches!(model.owned_by.as_deref(), None | Some("vllm" | "sglang"));
         let (root, its_root) = (&self.rest["root"], &model.rest["root"]);
         self.id == model.id || root == its_root && (runs_one || root.is_string())
     }

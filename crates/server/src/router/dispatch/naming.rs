@@ -1,7 +1,6 @@
 //! Keeps the ledger and the router's [`Names`] in step with its workers.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use quillpath_core::ledger::Ledger;
@@ -10,9 +9,6 @@ use quillpath_core::stream::Leases;
 
 use crate::clock;
 use crate::ledger::SharedLedger;
-
-/// Workers that are missing are given up on after a time, though nothing else changes.
-const REVIEW_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct Naming {
     ledger: SharedLedger,
@@ -55,13 +51,11 @@ impl Naming {
     }
 
     pub async fn keep_watch(&self, leases: &Leases) {
-        let mut reviewed = clock::now();
         loop {
             tokio::time::sleep(Census::TICK).await;
             let (mut state, now) = (self.state.lock(), clock::now());
-            let has_changed = state.census.tick(|slot| leases.is_responsive(slot, now));
-            if has_changed || now - reviewed >= REVIEW_INTERVAL {
-                (state.names, reviewed) = (None, now);
+            if state.census.tick(now, |slot| leases.is_responsive(slot, now)) {
+                state.names = None;
             }
             drop(state);
             self.names();

@@ -64,6 +64,18 @@ async fn a_router_that_is_catching_up_holds_a_request_and_then_answers_or_refuse
 }
 
 #[tokio::test]
+async fn a_starting_router_holds_a_request_for_a_model_that_links_late() {
+    let router = Router::start(Script::Refuse(RefusalKind::Queues.into()));
+    *router.fleet.is_catching_up.lock() = true;
+    let catch_up = async {
+        eventually("it has arrived", async || router.fleet.received.load(SeqCst) == 1).await;
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        *router.fleet.is_catching_up.lock() = false;
+    };
+    assert_eq!(tokio::join!(router.complete(json!({"model": "engine"})), catch_up).0.status, 429);
+}
+
+#[tokio::test]
 async fn a_router_that_never_catches_up_answers_after_its_warm_up() {
     let router = Router::configured(Script::Whole, &[], |api| api.warm_by -= WARM_UP_TIME);
     *router.fleet.is_catching_up.lock() = true;

@@ -77,7 +77,12 @@ impl Backend for Fleet {
 
     fn names(&self) -> Arc<Names> {
         let models = [ModelSpec::light("stand-in"), ModelSpec::engine("engine")];
-        if *self.is_empty.lock() { Arc::default() } else { Names::of(models).into() }
+        let linked = match (*self.is_empty.lock(), *self.is_catching_up.lock()) {
+            (true, _) => 0,
+            (_, true) => 1,
+            _ => models.len(),
+        };
+        Names::of(models.into_iter().take(linked)).into()
     }
 
     fn is_ready(&self) -> bool {
