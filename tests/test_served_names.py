@@ -193,6 +193,19 @@ def test_a_model_without_workers_is_an_outage_unless_they_were_stopped(nodes, ho
     assert ask(router, PROMPT, model="other").status == 503
 
 
+def test_a_stream_that_is_resumed_while_its_model_has_no_worker_is_told_to_retry(nodes, tmp_path):
+    (tmp_path / "secret").write_text("the secret of this test's cluster")
+    secret = ["--cluster-secret-file", tmp_path / "secret"]
+    router, worker = nodes.router(*secret), nodes.worker(*secret)
+    nodes.ready()
+    resumed = {"headers": {"last-event-id": ask(router, PROMPT, stream=True).events[0][1]}}
+    worker.kill()
+    saved(router, '"Lost"')
+    assert ask(router, PROMPT, stream=True, **resumed).status == 503
+    router.restart()
+    assert ask(router, PROMPT, stream=True, **resumed).status == 503
+
+
 def test_workers_and_stores_explain_the_model_that_is_asked_about(nodes):
     router, usual, store = nodes.router(), nodes.worker(), nodes.store()
     nodes.worker("--model", "other", "--profile", "full")

@@ -31,6 +31,11 @@ otherwise. Editions are counters, so no clock takes part.
   after a clean stop, and an hour after a loss. The name itself stays. Only an alias that spells it out can then take it,
   which is how an operator retires a model.
 
+**A bug that the fix caused.** A model that only the ledger knew had no block keys of the cluster's, since its requests were to be
+refused anyway. But a stream's id is a digest of those keys, so resuming while all workers were away got 400. The fault harness showed
+it. Models now take the keys of any worker that has joined, and until one has, every request gets 503. The test is
+`test_a_stream_that_is_resumed_while_its_model_has_no_worker_is_told_to_retry`.
+
 **Tests.** `tests/test_mixed_fleet.py`, `tests/test_served_names.py` and `core/names/tests.rs`.
 
 **Cost.** A starting router now waits before it tokenises, so its memo no longer fills while it catches up. Each

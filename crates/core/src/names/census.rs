@@ -12,7 +12,7 @@ use crate::Time;
 use crate::engine::Offer;
 use crate::index::Slot;
 use crate::ledger::{Ledger, Listing, Presence, Sense, Sighting, Traits};
-use crate::model::ModelSpec;
+use crate::model::{KeySeed, ModelSpec};
 use crate::wire::Load;
 
 /// How long workers are waited for that were stopped on purpose, and others that are missing. Until
@@ -123,6 +123,8 @@ pub struct Census {
     gone: Vec<(Worker, Presence)>,
     /// The models of which a worker has ever been linked.
     met: BTreeSet<String>,
+    /// That of every worker, since it follows from the cluster secret.
+    key_seed: Option<KeySeed>,
     /// Since when each sighting has had no open worker at this router.
     missed: HashMap<(String, String, Traits), Time>,
     /// When the first of those is to be given up.
@@ -134,6 +136,7 @@ impl Census {
 
     pub fn join(&mut self, slot: Slot, name: Arc<str>, spec: Arc<ModelSpec>) {
         self.met.insert(spec.name.clone());
+        self.key_seed = Some(spec.key_seed);
         let (report, is_leaving, silent_ticks, open_ticks) = Default::default();
         let worker = Worker { name, spec, report, is_leaving, silent_ticks, open_ticks };
         self.workers.insert(slot, worker);
@@ -288,15 +291,11 @@ impl Census {
 
     pub fn names(&self, ledger: &Ledger) -> Names {
         let (mut claims, mut listings) = (self.claims(ledger), BTreeMap::new());
-        // A worker's own spec has the cluster's block keys.
-        let mut specs = HashMap::from_iter(ledger.specs().map(|it| (it.name.clone(), it.into())));
-        for (_, worker) in claims.values().flat_map(BTreeMap::values) {
-            if let Some(spec) = specs.get_mut(&worker.spec.name) {
-                *spec = Arc::clone(&worker.spec);
-            } else {
-                specs.insert(worker.spec.name.clone(), worker.spec.clone());
-            }
-        }
+        let key_seed = self.key_seed.unwrap_or_default();
+        let offered = self.workers.values().map(|it| (it.spec.name.clone(), it.spec.clone()));
+        let defined =
+            ledger.specs().map(|it| (it.name.clone(), ModelSpec { key_seed, ..it }.into()));
+        let specs: HashMap<_, Arc<ModelSpec>> = offered.chain(defined).collect();
         let own_names = specs.keys().map(|name| (&**name, &**name));
         listings.extend(own_names.chain(claims.keys().copied()).map(|key| (key, None)));
         listings.extend(ledger.listings().map(|(key, listing)| (key, Some(listing))));
@@ -309,10 +308,9 @@ impl Census {
             let right = (served.standing == Standing::Withdrawn, !is_own, place, model);
             (Reverse(right), served)
         });
-        Names::new(
-            BTreeMap::from_iter(served.map(|(right, it)| ((right, it.name.clone()), it)))
-                .into_values(),
-        )
+        let served = served.map(|(right, it)| ((right, it.name.clone()), it));
+        let names = Names::new(BTreeMap::from_iter(served).into_values());
+        Names { are_keyed: self.key_seed.is_some(), ..names }
     }
 
     fn served(

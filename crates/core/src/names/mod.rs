@@ -23,6 +23,8 @@ pub struct Names {
     served: BTreeMap<Arc<str>, Arc<Served>>,
     /// Under their own names.
     models: Vec<Arc<Served>>,
+    /// Until some worker has joined, the models lack the cluster's block keys.
+    pub are_keyed: bool,
 }
 
 #[derive(Debug)]
@@ -68,7 +70,7 @@ impl Names {
 
     /// Of two with one name, the later counts.
     fn new(served: impl Iterator<Item = Served>) -> Self {
-        let mut names = Self::default();
+        let mut names = Self { are_keyed: true, ..Self::default() };
         served.for_each(|it| _ = names.served.insert(it.name.clone(), it.into()));
         names.models.extend(names.served.values().filter(|it| it.sense == Sense::Own).cloned());
         names

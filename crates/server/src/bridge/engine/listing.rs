@@ -161,7 +161,8 @@ mod tests {
 
     #[test]
     fn llama_cpps_model_is_found_by_any_of_its_own_names() {
-        let cards = json!([{"id": "a", "aliases": ["a", "a2"]}, {"id": "b", "aliases": ["b2"]}]);
+        let card = |id, aliases| json!({"id": id, "owned_by": "llamacpp", "aliases": aliases});
+        let cards = json!([card("a", vec!["a", "a2"]), card("b", vec!["b2"])]);
         for (asked, name, alias) in [(None, "a", "a2"), (Some("b2"), "b2", "b")] {
             let listing = parse(&cards, asked).unwrap();
             assert_eq!((&*listing.name, listing.aliases), (name, [alias.to_owned()].into()));

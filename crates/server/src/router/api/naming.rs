@@ -10,6 +10,8 @@ use super::error::ApiError;
 use super::service::Service;
 use super::{Api, Backend};
 
+const NOT_JOINED: &str = "no worker for this model has joined the router";
+
 impl Api {
     /// What a client's `name` stands for, or else the name that does not exist.
     ///
@@ -32,8 +34,11 @@ impl Api {
 impl<B: Backend> Service<B> {
     /// As [`Api::find`]. The only model need not be named.
     pub(super) fn resolve(&self, name: Option<&str>) -> Result<Arc<Served>, ApiError> {
-        let names = self.backend.names();
-        let missing = match name.map(|name| self.api.find(&names, name)) {
+        self.resolve_in(&self.backend.names(), name)
+    }
+
+    fn resolve_in(&self, names: &Names, name: Option<&str>) -> Result<Arc<Served>, ApiError> {
+        let missing = match name.map(|name| self.api.find(names, name)) {
             Some(Ok(served)) => return Ok(served),
             Some(Err(missing)) => Some(missing),
             None if let Some(only) = names.only_model() => return Ok(only.clone()),
@@ -42,7 +47,7 @@ impl<B: Backend> Service<B> {
         let models = Vec::from_iter(names.models(Standing::Lost).map(|it| &*it.name));
         // Its workers may be yet to connect, and a 404 would tell the client not to retry.
         if models.is_empty() || !self.backend.is_ready() {
-            return Err(ApiError::unavailable("no worker for this model has joined the router"));
+            return Err(ApiError::unavailable(NOT_JOINED));
         }
         let models = models.join(", ");
         Err(match missing {
@@ -60,7 +65,12 @@ impl<B: Backend> Service<B> {
         &self,
         body: &quillpath_prompt::Body,
     ) -> Result<Arc<Served>, ApiError> {
-        let served = self.resolve(body.model.as_deref())?;
+        let names = self.backend.names();
+        // With other keys, a stream that is being resumed would look like another request.
+        if !names.are_keyed {
+            return Err(ApiError::unavailable(NOT_JOINED));
+        }
+        let served = self.resolve_in(&names, body.model.as_deref())?;
         if body.needs_tokenizer() && self.backend.has_odd_tokenizer(&served.model) {
             return Err(ApiError::unavailable(
                 "this router's tokeniser is not the one that the model is defined with. Correct \
