@@ -354,6 +354,20 @@ fn what_a_restart_finds_beyond_the_size_gives_way_only_to_new_blocks() {
 }
 
 #[test]
+fn a_default_size_follows_what_was_found_down_as_well_as_up() {
+    let mut before = Catalog::new(2_000);
+    fill(&mut before, "acme", false, 0..110);
+    let heads = before.list(0..before.slots()).filter_map(|it| before.head(it.run));
+    let mut after = restored(1_000, heads);
+    for (given_away, capacity) in [(0, 1_100), (100, 1_000)] {
+        after.evict(given_away);
+        after.keep_excess();
+        after.release_excess();
+        assert_eq!(after.capacity(), capacity);
+    }
+}
+
+#[test]
 fn what_was_used_once_goes_first_but_keeps_half_of_the_store() {
     let mut catalog = Catalog::new(3_000);
     fill(&mut catalog, "acme", true, 0..50);

@@ -15,7 +15,7 @@ use parking_lot::RwLock;
 use quillpath_core::Owner;
 use quillpath_core::store::{Catalog, Filed};
 
-use super::segment::{unless_deleted, zero_all_but};
+use super::segment::{options, sync_part, unless_deleted, zero_all_but};
 use super::shard::{Shard, State};
 
 /// A folder takes one new or deleted name at a time, so there are many.
@@ -58,13 +58,14 @@ impl Files {
     }
 
     pub fn open_to_write(&self, file: Filed) -> io::Result<File> {
-        let open =
-            || File::options().write(true).create(true).truncate(false).open(self.path(file));
+        let open = || options().create(true).truncate(false).open(self.path(file));
         open().or_else(|_| fs::create_dir_all(self.folder(file.number)).and_then(|()| open()))
     }
 
     pub fn sync(&self, files: &BTreeSet<Filed>) -> io::Result<()> {
-        files.iter().try_for_each(|&file| File::open(self.path(file))?.sync_data())?;
+        let sync =
+            |&file: &Filed| sync_part(&options().open(self.path(file))?, 0..file.bytes.into());
+        files.iter().try_for_each(sync)?;
         self.sync_names()
     }
 

@@ -117,19 +117,12 @@ impl Folder {
         if has_overlaps { fs::write(path, "") } else { unless_deleted(fs::remove_file(path)) }
     }
 
-    pub fn delete_segments(&self) -> io::Result<()> {
-        self.delete(self.segments()?.into_iter().flat_map(|number| self.segment_files(number)))
-    }
-
     /// The database itself goes first, so a crash cannot leave it without its log.
     pub fn delete_database(&self) -> io::Result<()> {
         let names = self.names(DATABASE)?;
         let own = DATABASE_SUFFIXES.map(|suffix| format!("{DATABASE}{suffix}"));
-        self.delete(own.iter().filter(|&it| names.contains(it)).map(|it| self.path.join(it)))
-    }
-
-    fn delete(&self, mut paths: impl Iterator<Item = PathBuf>) -> io::Result<()> {
-        paths.try_for_each(|path| unless_deleted(fs::remove_file(path)))?;
+        let mut found = own.iter().filter(|&name| names.contains(name));
+        found.try_for_each(|name| unless_deleted(fs::remove_file(self.path.join(name))))?;
         self.sync()
     }
 }

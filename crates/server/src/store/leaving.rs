@@ -101,6 +101,7 @@ impl Leaving<'_> {
                     Ok(_) => {}
                     Err(NoOffer::Silent | NoOffer::Unreachable) if has_stalled => may_pass = true,
                     Err(NoOffer::Silent) => {
+                        tracing::info!("{} has stalled, and is asked again", store.name);
                         may_pass = true;
                         self.stalled.push(store.clone());
                     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use quillpath_core::store::{Extract, Head, Place, RunId, Size};
+use quillpath_core::store::{Head, Place, RunId, Size};
 use rustix::io::Errno;
 
 use super::folder::Folder;
@@ -158,9 +158,9 @@ impl Log {
         numbers.iter().any(has_news) || self.unread.iter().any(|it| !numbers.contains(it))
     }
 
-    pub fn is_intact(&self, run: &Extract) -> bool {
-        let held = run.place.and_then(|place| self.segments.get(&place.segment));
-        held.is_some_and(|held| matches!(held.segment.records.read(run), Ok(Some(_))))
+    pub fn is_intact(&self, id: RunId, place: Place, bytes: usize) -> bool {
+        let read = |held: &Held| held.segment.records.read_at(id, place, bytes);
+        matches!(self.segments.get(&place.segment).map(read), Some(Ok(Some(_))))
     }
 
     /// Above the ids in all segments so far, read or not, as none takes 2^32 of them.

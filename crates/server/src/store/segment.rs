@@ -3,10 +3,10 @@
 //! Heads lie apart from records, so that a restart reads only the heads. Every run's records and
 //! every entry among the heads end with a checksum, so damage costs only what it touches.
 
-use std::fs::{self, File};
+use std::fs::{self, File, OpenOptions};
 use std::io::{self, ErrorKind, IoSliceMut, Read};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -147,11 +147,14 @@ pub struct Records(Arc<File>);
 impl Records {
     /// All of a run's records, or `None` if they are cut short or damaged.
     pub fn read(&self, run: &Extract) -> io::Result<Option<Bytes>> {
-        let Some(place) = run.place else { return Ok(None) };
-        let mut sealed = vec![0; run.run_bytes + CHECKSUM_BYTES];
+        run.place.map_or(Ok(None), |place| self.read_at(run.run.id, place, run.run_bytes))
+    }
+
+    pub fn read_at(&self, id: RunId, place: Place, bytes: usize) -> io::Result<Option<Bytes>> {
+        let mut sealed = vec![0; bytes + CHECKSUM_BYTES];
         match self.0.read_exact_at(&mut sealed, place.offset.into()) {
             Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(None),
-            outcome => outcome.map(|()| unseal(run.run.id, sealed)),
+            outcome => outcome.map(|()| unseal(id, sealed)),
         }
     }
 
@@ -194,7 +197,6 @@ pub struct Segment {
     pub is_damaged: bool,
     /// The lengths of the records and the heads at the last sync.
     pub synced: [u64; 2],
-    has_sync_failed: bool,
     /// The offsets of runs whose end is not yet on disk.
     freed: Vec<u32>,
     /// Entries that give runs an owner, and are not yet on disk.
@@ -205,8 +207,9 @@ impl Segment {
     /// Makes both files, or neither.
     pub fn create(folder: &Folder, number: u32) -> io::Result<Self> {
         let paths = folder.segment_files(number);
-        let records = File::create_new(&paths[0])?;
-        File::create_new(&paths[1]).inspect_err(|_| _ = fs::remove_file(&paths[0]))?;
+        let create = |path| options().create_new(true).open(path);
+        let records = create(&paths[0])?;
+        create(&paths[1]).inspect_err(|_| _ = fs::remove_file(&paths[0]))?;
         Ok(Self::new(number, records, paths))
     }
 
@@ -224,7 +227,6 @@ impl Segment {
             is_torn: false,
             is_damaged: false,
             synced: [0; 2],
-            has_sync_failed: false,
             freed: Vec::new(),
             labels: Vec::new(),
         }
@@ -368,12 +370,9 @@ impl Segment {
         let lengths = [self.records_bytes, self.heads_bytes];
         for (at, file) in [Some(&*self.records.0), heads.as_ref()].into_iter().enumerate() {
             let Some(file) = file.filter(|_| self.synced[at] != lengths[at]) else { continue };
-            if self.has_sync_failed {
-                write_again(file, self.synced[at]..lengths[at])?;
-            }
-            file.sync_data().inspect_err(|_| self.has_sync_failed = true)?;
+            sync_part(file, self.synced[at]..lengths[at])?;
         }
-        (self.synced, self.has_sync_failed) = (lengths, false);
+        self.synced = lengths;
         Ok(())
     }
 
@@ -385,6 +384,8 @@ impl Segment {
     /// Overwrites with zeros all but the runs of the owners that stay.
     pub fn scrub(&mut self, is_gone: impl Fn(Option<Owner>) -> bool) -> io::Result<()> {
         self.write_labels()?;
+        // A failure that concerns the newest runs is reported to whichever sync comes first.
+        self.sync()?;
         let heads = self.read_heads()?;
         let kept: Vec<_> = heads.runs().filter(|(_, head)| !is_gone(head.label.owner)).collect();
         let is_kept = |(entry, _): &(Entry, _)| match entry {
@@ -424,17 +425,20 @@ impl Segment {
     }
 }
 
-/// A sync that fails leaves its pages marked as written, so another alone would succeed in vain.
-/// What cannot be read is lost already.
-fn write_again(file: &File, bytes: Range<u64>) -> io::Result<()> {
+/// Makes a file durable, of which only `bytes` may not be yet.
+///
+/// A sync that fails leaves its pages marked as written, so the next would succeed in vain. They are
+/// written again, which makes it a real attempt.
+pub fn sync_part(file: &File, bytes: Range<u64>) -> io::Result<()> {
+    file.sync_data().inspect_err(|_| write_again(file, bytes))
+}
+
+fn write_again(file: &File, bytes: Range<u64>) {
     let mut buffer = vec![0; 1 << 16];
     for at in bytes.clone().step_by(buffer.len()) {
         let part = &mut buffer[..(bytes.end - at).min(1 << 16) as usize];
-        if file.read_exact_at(part, at).is_ok() {
-            file.write_all_at(part, at)?;
-        }
+        _ = file.read_exact_at(part, at).and_then(|()| file.write_all_at(part, at));
     }
-    Ok(())
 }
 
 fn length_of(path: &Path) -> Option<u64> {
@@ -446,8 +450,15 @@ pub fn unless_deleted(outcome: io::Result<()>) -> io::Result<()> {
     outcome.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
 
+/// Blocks can give prompts away, so new files are for the store's user alone.
+pub fn options() -> OpenOptions {
+    let mut options = File::options();
+    options.read(true).write(true).mode(0o600);
+    options
+}
+
 fn open(path: &Path) -> io::Result<File> {
-    File::options().read(true).write(true).open(path)
+    options().open(path)
 }
 
 /// Where a run's records and their checksum lie.

@@ -319,7 +319,9 @@ impl Shard {
             restore.reserve_ids_below(log.unused_id());
             self.metrics.disk_failures.inc();
         }
-        let mut catalog = restore.finish_checking(|run| log.is_intact(run));
+        let mut catalog = restore.finish_checking(|run| {
+            run.place.is_some_and(|at| log.is_intact(run.run.id, at, run.run_bytes))
+        });
         // A disk that takes no more can still be served from.
         let has_overlaps = catalog.found_overlaps();
         let marked = self.folder.create().and_then(|()| self.folder.mark_overlaps(has_overlaps));

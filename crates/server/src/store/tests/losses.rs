@@ -277,6 +277,8 @@ fn an_operators_copies_are_left_alone_and_releases_up_to_4998ff3_are_kept_out() 
     }
     (0..2).for_each(|_| Store::open(dir.path(), 1_000).write(&chunk(0, 0, 64)));
     assert!(copies.iter().all(|name| dir.path().join(name).exists()));
+    let mode = |path: &PathBuf| std::os::unix::fs::MetadataExt::mode(&path.metadata().unwrap());
+    assert!(segments(dir.path()).iter().all(|path| mode(path) & 0o077 == 0));
     assert!(dir.path().join("blocks-v3").exists() && !dir.path().join("blocks-v1.sqlite").exists());
 }
 

@@ -1,0 +1,113 @@
+"""A store that leaves, or meets a folder that it cannot read yet, loses no block in silence."""
+
+import contextlib
+import json
+import time
+from pathlib import Path
+
+from clients import prompt_of
+from cluster import eventually, up
+from fleet import ask, in_background, metric
+
+TOKENS = 16 * 64 * 8
+
+
+def start(nodes, stores, *flags):
+    router, _ = nodes.router(), nodes.worker("--speed", 100)
+    started = [nodes.store(*flags) for _ in range(stores)]
+    nodes.ready()
+    return router, started
+
+
+def blocks(stores, prompts):
+    """The blocks of these prompts that some store has."""
+
+    def of(prompt):
+        ranges = (it for store in stores for it in store.holders("default", prompt))
+        return {block for it in ranges for block in range(it["from_block"], it["to_block"])}
+
+    return sum(len(of(prompt)) for prompt in prompts)
+
+
+def save(router, stores, count):
+    """Returns prompts, the last of which the stores held whole."""
+    prompts = [prompt_of(f"{len(stores)} {count} {n}", TOKENS) for n in range(count)]
+    for prompt in prompts:
+        assert ask(router, prompt, max_tokens=1).status == 200
+        eventually(lambda it=prompt: blocks(stores, [it]) == TOKENS // 16, "the save")
+    return prompts
+
+
+def test_a_store_that_leaves_waits_for_one_that_has_stalled(nodes):
+    router, (leaver, other) = start(nodes, 2)
+    prompts = save(router, [leaver, other], 4)
+    with other.paused():
+        leaver.process.terminate()
+        eventually(lambda: "has stalled" in leaver.log() or not leaver.is_running, "a failed offer")
+    assert leaver.process.wait(30) == 0
+    assert blocks([other], prompts) == 4 * TOKENS // 16
+
+
+def test_a_replacement_takes_what_full_stores_have_no_room_for(nodes):
+    router, stores = start(nodes, 3, "--store-blocks", 2_048)
+    prompts = save(router, stores, 24)
+    before = blocks(stores, prompts)
+    new = nodes.store("--store-blocks", 2_048).answers("/ready")
+    stores[0].stop()
+    eventually(lambda: blocks([*stores[1:], new], prompts) == before, "every block", 5)
+
+
+def test_a_store_that_leaves_full_ones_says_how_many_blocks_were_left(nodes):
+    router, stores = start(nodes, 2, "--store-blocks", 2_048)
+    prompts = save(router, stores, 16)
+    before = blocks(stores, prompts)
+    stores[0].stop()
+    left = before - blocks(stores[1:], prompts)
+    assert left > 0 and f" {left} blocks were not copied" in stores[0].log()
+
+
+def test_up_gives_a_store_the_time_that_its_flag_asks_for(nodes):
+    flags = ["--workers", 1, "--profile", "light", "--speed", 100, "--store-arg=--handover-s=120"]
+    with contextlib.ExitStack() as running:
+        cluster = running.enter_context(up(*flags))
+        router, manifest = cluster.routers[0], (cluster.folder / "cluster.json").read_text()
+        prompts = save(router, cluster.stores, 1)
+        joining = ["--routers", json.loads(manifest)["nodes"][0]["address"], "--name", "other"]
+        other = nodes.store(*joining, "--cluster-secret-file", cluster.folder / "cluster.secret")
+        other.answers("/ready")
+        with other.paused():
+            stopping = in_background(running.pop_all().close)
+            # Longer than a store with the default flag is given.
+            stopping.join(34)
+        stopping.join()
+        assert metric(other, "store_blocks") == len(prompts) * TOKENS // 16
+
+
+def test_a_store_waits_for_a_ledger_that_it_cannot_read_yet(nodes):
+    router, (store,) = start(nodes, 1)
+    prompts, ledger = save(router, [store], 1), Path(store.data, "ledger.json")
+    store.stop()
+    ledger.unlink(missing_ok=True)
+    ledger.mkdir()
+    store.start()
+    eventually(lambda: "cannot read" in store.log(), "the failure")
+    ledger.rmdir()
+    assert blocks([store.answers("/ready")], prompts) == TOKENS // 16
+
+
+def test_a_store_that_takes_files_back_returns_to_its_size(nodes):
+    router, (store,) = start(nodes, 1, "--store-blocks", 2_048)
+    save(router, [store], 4)
+    store.stop()
+    away = {path: path.with_name("away-" + path.name) for path in Path(store.data).glob("*.heads")}
+    for path, aside in away.items():
+        path.rename(aside)
+    store.start()
+    nodes.ready()
+    # A store looks at its size once the list of stores has stood for three seconds.
+    time.sleep(4)
+    save(router, [store], 5)
+    for path, aside in away.items():
+        aside.rename(path)
+    eventually(lambda: metric(store, "store_evicted_blocks_total") >= 2_560, "the eviction")
+    assert metric(store, "store_blocks") == 2_048
