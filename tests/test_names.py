@@ -54,8 +54,13 @@ def ask(router, key, **fields):
 
 
 def list_tenants(cluster, **keys):
-    entries = (f'[tenants.{name}]\nkeys = ["{key}"]\n' for name, key in keys.items())
+    entries = (f"[tenants.{name}]\nkeys = {own.split()}\n" for name, own in keys.items())
     (cluster.folder / "tenants.toml").write_text("".join(entries))
+
+
+def is_known(router, key):
+    headers = {"authorization": f"Bearer {key}"}
+    return request(f"{router.url}/v1/models", headers=headers).status != 401
 
 
 def served(router, key):
@@ -192,7 +197,10 @@ def test_a_name_given_out_again_inherits_nothing_and_a_rotated_key_keeps_its_cac
         awake, absent = cluster.routers
         served(awake, KEYS["acme"])
         stored(cluster, "acme")
+        list_tenants(cluster, **KEYS | {"acme": f"{KEYS['acme']} sk-rotated"})
+        eventually(lambda: is_known(absent, "sk-rotated"), "the new key to work")
         list_tenants(cluster, **KEYS | {"acme": "sk-rotated"})
+        eventually(lambda: not is_known(absent, KEYS["acme"]), "the old key to be refused")
         assert sources(served(absent, "sk-rotated"))["computed"] == 0
         served(awake, "sk-rotated")
         kill(absent)
@@ -205,7 +213,7 @@ def test_a_name_given_out_again_inherits_nothing_and_a_rotated_key_keeps_its_cac
         holders = cluster.workers + cluster.stores
         eventually(lambda: not any(map(blocks, holders)), "every node to drop the blocks")
 
-        # To this router it looks like a rotation, and it has lost its folder too.
+        # This router saw no removal, and it has lost its folder too.
         list_tenants(cluster, **KEYS | {"acme": "sk-newcomer"})
         start(absent, "--data", tmp_path / "empty")
         assert sources(served(absent, "sk-newcomer"))["computed"] == len(PROMPT)

@@ -17,8 +17,9 @@ from pathlib import Path
 import pytest
 from clients import KEYS, complete, expected, sources, text_of
 from cluster import binary, eventually, up
+from fleet import credit
 
-RELEASES = ["0.1.0", "674b11b", "4998ff3"]
+RELEASES = ["0.1.0", "674b11b", "4998ff3", "9bb35fe"]
 FLAGS = ["--workers", 1, "--stores", 2, "--store-blocks", 10_000, "--profile", "light"]
 # A slow worker leaves the stores time to win their race against it, even on a busy machine.
 SLOW = ["--speed", 0.1]
@@ -63,6 +64,46 @@ def test_every_block_that_a_release_stored_is_held_and_passes_its_check(release,
         assert (
             "quillpath_worker_failed_checks_total 0\n" in cluster.workers[0].call("/metrics").text
         )
+
+
+@pytest.mark.parametrize("release", RELEASES)
+def test_old_blocks_stay_with_their_keys_through_restarts_and_reach_no_later_holder(release, nodes):
+    shutil.unpack_archive(Path(__file__).parent / f"releases/{release}.tar.gz", nodes.folder)
+    nodes.list_tenants(*KEYS)
+    secret = ["--cluster-secret-file", nodes.folder / "cluster.secret"]
+    # The router has none of its old folder, so only the stores say that there was a release before.
+    router = nodes.router(*secret)
+    stores = [nodes.store(*secret, "--data", nodes.folder / f"stores/store-{it}") for it in "01"]
+    nodes.worker(*secret)
+    nodes.ready()
+    assert sum(credit(router, TRUNK, "acme").values()) == len(TRUNK)
+
+    for key, kept in [(KEYS["acme"], len(TRUNK)), ("sk-newcomer", 0)]:
+        for store in stores:
+            ledger = nodes.folder / "stores" / store.name / "ledger.json"
+            eventually(lambda it=ledger: "Claimed" in it.read_text(), "the store's new ledger")
+        for node in nodes.nodes:
+            node.kill()
+        nodes.tenants.write_text(f'[tenants.acme]\nkeys = ["{key}"]')
+        router.start("--data", nodes.folder / key)
+        for node in nodes.nodes[1:]:
+            node.start()
+        nodes.ready()
+        assert sum(credit(router, TRUNK, "acme").values()) == kept
+
+
+def test_a_ledger_that_an_earlier_release_has_written_over_gives_out_no_cache(nodes):
+    nodes.list_tenants("acme")
+    router = nodes.router()
+    folder = nodes.folder / router.name
+    # Earlier releases cannot read it, and exit.
+    eventually((folder / "tenants.json").is_dir, "the folder to be marked")
+    router.kill()
+    shutil.unpack_archive(Path(__file__).parent / "releases/9bb35fe.tar.gz", nodes.folder / "old")
+    shutil.copy(nodes.folder / "old/routers/router-0/ledger.json", folder)
+    router.start()
+    eventually(lambda: "books" in (folder / "ledger.json").read_text(), "its ledger")
+    assert '"heritage":"None"' in (folder / "ledger.json").read_text()
 
 
 def record(archive):

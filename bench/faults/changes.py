@@ -60,15 +60,27 @@ async def set_key(faults: Faults, is_listed: bool) -> None:
     await asyncio.sleep(RELOAD_SECONDS)
 
 
+async def rotate_key(faults: Faults) -> None:
+    """A new key is added, and then the old one is taken away."""
+    keys, new = faults.fleet.keys, f"sk-{os.urandom(12).hex()}"
+    for listed in (f"{keys[LEAVER]} {new}", new):
+        faults.fleet.write_tenants(keys | {LEAVER: listed})
+        await asyncio.sleep(RELOAD_SECONDS)
+    keys[LEAVER] = new
+
+
 async def replace_tenant(faults: Faults) -> None:
-    """A new key keeps the cache. Then the name is removed and given out again, while its worker
-    and a store are frozen."""
+    """A rotated key keeps the cache, and one that replaces all others does not. Then the name is
+    removed and given out again, while its worker and a store are frozen."""
     fleet, mix = faults.fleet, faults.traffic.mix
-    segment, worker = await in_every_tier(faults)
-    await set_key(faults, is_listed=True)
+    segment, _ = await in_every_tier(faults)
+    await rotate_key(faults)
     computed = computed_of((await ask_everywhere(faults, segment))[0], segment)
     faults.audit("tenants", "a new key keeps the cache", computed < segment[1] / 2, computed)
+    await set_key(faults, is_listed=True)
+    await expect_gone(faults, segment)
 
+    segment, worker = await in_every_tier(faults)
     away = [worker, *fleet.of("store")[:1]]
     doomed = {"key": fleet.keys[LEAVER], "max_tokens": 3 * LONG_ANSWER, "is_doomed": True}
     stream = asyncio.create_task(faults.watch.ask(LEAVER, mix.fresh(500), spin=0, **doomed))

@@ -46,7 +46,8 @@ async def shell(script: str) -> None:
 
 
 def tenant_entries(keys: dict[str, str]) -> list[str]:
-    return [f'[tenants.{name}]\nkeys = ["{key}"]\n' for name, key in keys.items()]
+    """A tenant's keys are separated by spaces."""
+    return [f"[tenants.{name}]\nkeys = {own.split()}\n" for name, own in keys.items()]
 
 
 @dataclass

@@ -6,7 +6,7 @@ import signal
 import subprocess
 from collections.abc import AsyncIterator
 
-from changes import RELOAD_SECONDS, ask_everywhere, computed_of, in_every_tier, purge, set_key
+from changes import RELOAD_SECONDS, ask_everywhere, computed_of, in_every_tier, purge, rotate_key
 from check_credit import blocks
 from faults import Faults, names
 from fleet import DECODE_TOKENS_PER_S, LEAVER, tenant_entries
@@ -121,13 +121,13 @@ async def start_short_of_files(faults: Faults) -> None:
 
 
 async def rotate_after_return(faults: Faults) -> None:
-    """A tenant's entry is deleted by mistake and put back. Later its key is changed."""
+    """A tenant's entry is deleted by mistake and put back. Later its key is rotated."""
     fleet = faults.fleet
     for keys in ({name: key for name, key in fleet.keys.items() if name != LEAVER}, fleet.keys):
         fleet.write_tenants(keys)
         await asyncio.sleep(RELOAD_SECONDS)
     segment, _ = await in_every_tier(faults)
-    await set_key(faults, is_listed=True)
+    await rotate_key(faults)
     computed = computed_of((await ask_everywhere(faults, segment))[0], segment)
     faults.audit("storage", "a new key keeps the cache", computed < segment[1] / 2, computed)
 

@@ -145,7 +145,8 @@ class Rig:
         start = time.monotonic()
         self.feeders[part].tell(f"{verb} {token}")
         while time.monotonic() - start < patience:
-            if bool(self.admin.holders("marker", [token] * 16)) == (verb == "store"):
+            holders = self.admin.holders("default", [token] * 16, cache_salt="marker")
+            if bool(holders) == (verb == "store"):
                 break
             time.sleep(0.002)
         return time.monotonic() - start

@@ -142,7 +142,7 @@ impl State {
     }
 
     fn set_marker(&mut self, token: Option<u32>) {
-        let root = Namespace::new("marker", "").root(&model());
+        let root = Namespace::new("default", "marker").root(&model());
         self.marker = token.map(|token| {
             let short_hashes = vec![root.child(&[token; BLOCK_TOKENS]).short_hash()];
             Event::Stored { extent: MARKER, parent: None, start: 0, short_hashes }

@@ -24,22 +24,35 @@ pub const CHUNK_BLOCKS: usize = 64;
 
 /// The unit of cache isolation, decided by the bearer key alone.
 ///
-/// A name that is removed or purged goes on in a later generation, which is another tenant.
+/// Each holder of a name is another tenant, and so is a holder after each purge.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Tenant {
     name: Arc<str>,
     generation: Generation,
+    /// What its block keys cover, besides the name.
+    seed: u64,
 }
 
 impl Tenant {
-    /// The first generation of `name`. [`Ledger::tenant`](crate::ledger::Ledger::tenant) gives the
-    /// current one.
+    /// The name of the tenant of requests that carry no key.
+    pub const OPEN: &str = "default";
+
+    /// A name that has no history. [`Ledger::tenant`](crate::ledger::Ledger::tenant) gives the
+    /// tenant that a request belongs to.
     pub fn new(name: &str) -> Self {
         Self::of(name.into(), Generation::FIRST)
     }
 
     pub fn of(name: Arc<str>, generation: Generation) -> Self {
-        Self { name, generation }
+        Self { name, generation, seed: generation.0 }
+    }
+
+    pub fn seeded(self, seed: u64) -> Self {
+        Self { seed, ..self }
+    }
+
+    pub fn seed(&self) -> u64 {
+        self.seed
     }
 
     /// The name, which is the same in every generation.
@@ -66,7 +79,8 @@ impl fmt::Display for Tenant {
     }
 }
 
-/// Tells apart the tenants that have had one name. It changes their block keys, and not their answers.
+/// Tells a cache which of the tenants that have had one name a block belongs to. Answers do not
+/// depend on it.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -116,9 +130,9 @@ impl Namespace {
             hash.update((field.len() as u64).to_le_bytes());
             hash.update(field);
         }
-        // The first generation adds nothing, so that blocks stored before there were any stay valid.
-        if self.tenant.generation != Generation::FIRST {
-            hash.update(self.tenant.generation.0.to_le_bytes());
+        // Zero adds nothing, so that blocks stored before there were seeds stay valid.
+        if self.tenant.seed != 0 {
+            hash.update(self.tenant.seed.to_le_bytes());
         }
         BlockKey::truncate(hash)
     }

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, ensure};
 use quillpath_server::router::admin::{Purge, Purged, Redefine, Redefined};
-use quillpath_server::router::directory::Receipt;
+use quillpath_server::router::directory::{PurgeReceipt, Receipt};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -13,7 +13,8 @@ Example:
   quillpath purge acme --dir cluster
 
 The tenant's requests end, and its keys go on working with an empty cache. A node that is down drops
-the tenant's blocks when it returns. It exits with 1 if a node that is linked has not confirmed.";
+the tenant's blocks when it returns. It exits with 1 if a router or a linked node has not confirmed,
+or if an engine that ignores salts serves the tenant.";
 
 pub const REDEFINE_EXAMPLES: &str = "\
 Example:
@@ -23,7 +24,7 @@ Workers that offer another definition under the same name are turned away from t
 
 #[derive(clap::Args)]
 pub struct PurgeArgs {
-    /// The tenant's name
+    /// The tenant's name, or one of its keys
     tenant: String,
 
     #[command(flatten)]
@@ -41,21 +42,38 @@ pub struct RedefineArgs {
 }
 
 pub async fn purge(PurgeArgs { tenant, routers }: PurgeArgs) -> anyhow::Result<()> {
-    let Purged { unlisted, receipt } =
+    let Purged { tenant: name, unlisted, receipt } =
         ask(&routers, "/purge", &Purge { tenant: tenant.clone() }).await?;
+    let PurgeReceipt { receipt, cannot_forget, unowned } = receipt;
+    ensure!(
+        cannot_forget.is_empty(),
+        "the engines of {} ignore salts, so the tenant's blocks stay within its reach until you \
+         empty their caches. The other nodes have been told to erase theirs",
+        cannot_forget.join(", ")
+    );
+    check(&receipt)?;
     let note = if unlisted { ", which is not in the tenants file" } else { "" };
-    println!("Purged {tenant:?}{note}.");
-    report(&receipt)
+    println!("Purged {:?}{note}.", name.as_deref().unwrap_or(&tenant));
+    print_count(&receipt);
+    if !unowned.is_empty() {
+        println!(
+            "Blocks that name no tenant are out of its reach, and stay on the disks of {}. \
+             A store erases them all with --purge-unowned.",
+            unowned.join(", ")
+        );
+    }
+    Ok(())
 }
 
 pub async fn redefine(RedefineArgs { like, routers }: RedefineArgs) -> anyhow::Result<()> {
     let Redefined { model, definition, receipt } =
         ask(&routers, "/redefine", &Redefine { like }).await?;
     println!("{model:?} now stands for {definition}.");
-    report(&receipt)
+    print_count(&receipt);
+    check(&receipt)
 }
 
-/// One router is enough, since the nodes tell the others.
+/// One router is enough, since it or the nodes tell the others.
 async fn ask<T: DeserializeOwned>(
     routers: &RouterArgs,
     path: &str,
@@ -72,10 +90,13 @@ async fn ask<T: DeserializeOwned>(
     anyhow::bail!("{}", failures.join("\n       "))
 }
 
-fn report(Receipt { confirmed, pending, durable }: &Receipt) -> anyhow::Result<()> {
+fn print_count(Receipt { confirmed, .. }: &Receipt) {
     println!(
         "{confirmed} workers and stores have confirmed. Any that are down follow when they return."
     );
+}
+
+fn check(Receipt { pending, durable, .. }: &Receipt) -> anyhow::Result<()> {
     ensure!(pending.is_empty(), "not yet confirmed by {}", pending.join(", "));
     ensure!(*durable, "it is on no disk: the router has no usable --data folder");
     Ok(())

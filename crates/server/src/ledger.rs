@@ -5,14 +5,18 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
-use quillpath_core::ledger::{Ledger, Retired};
+use quillpath_core::ledger::{ClusterId, Ledger, Retired, Saved};
 use quillpath_core::model::ModelSpec;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
+use crate::link::Network;
 use crate::state::StateFile;
 
 const FILE: &str = "ledger.json";
+/// Routers of releases 4998ff3 and 9bb35fe kept their tenants' keys here. It is now an empty folder,
+/// at which they refuse to start: they would give each name's first cache to whoever has the name.
+pub const OLD_ROSTER_FILE: &str = "tenants.json";
 /// Work that was under way when its tenant was retired may add to a cache afterwards. By this time
 /// its router has cancelled it, or has lost its link.
 const STRAGGLERS: Duration = Duration::from_secs(12);
@@ -26,6 +30,11 @@ pub struct SharedLedger {
 }
 
 impl SharedLedger {
+    /// Call before anything is loaded or heard.
+    pub fn belong_to(&self, network: &Network) {
+        self.change(|ledger| ledger.cluster = ClusterId::of(&network.keyed(ModelSpec::engine(""))));
+    }
+
     pub fn get(&self) -> Arc<Ledger> {
         self.current.borrow().clone()
     }
@@ -79,7 +88,12 @@ impl SharedLedger {
 
     fn keep(&self, folder: &Path, believed: fn(Ledger) -> Ledger) -> Result<()> {
         let file = StateFile::new(folder, FILE);
-        let found = believed(file.load()?);
+        let mut found: Saved = file.load()?;
+        // Their `up` replaces the ledger before its router refuses the folder.
+        if is_upgraded(folder) {
+            found.drop_heritage();
+        }
+        let found = believed(found.in_cluster(self.get().cluster));
         self.merge(&found);
         let (saved, watcher) = watch::channel(Arc::new(found));
         self.saved.set(watcher).expect("a ledger has one file");
@@ -102,7 +116,7 @@ async fn keep_saved(
 ) {
     let mut is_failing = false;
     loop {
-        let unsaved = current.wait_for(|ledger| *ledger != *saved.borrow()).await;
+        let unsaved = current.wait_for(|ledger| !ledger.news_for(&saved.borrow()).is_empty()).await;
         let Ok(ledger) = unsaved.map(|ledger| ledger.clone()) else { return };
         match file.save_in_background(ledger.clone()).await {
             Ok(()) => {
@@ -119,12 +133,17 @@ async fn keep_saved(
     }
 }
 
-/// Records what a model's name stands for, in the folder of a router that is not running.
-pub fn define_in(folder: &Path, spec: &ModelSpec) -> Result<()> {
-    let file = StateFile::new(folder, FILE);
-    let mut ledger: Ledger = file.load()?;
-    ledger.define(spec, unix_time());
-    file.save(&ledger)
+pub fn is_upgraded(folder: &Path) -> bool {
+    folder.join(OLD_ROSTER_FILE).is_dir()
+}
+
+/// Notes that a store's folder has blocks of a release that kept no ledger. Call before they are
+/// converted, since nothing shows it afterwards.
+pub fn note_heritage_in(folder: &Path) -> Result<()> {
+    match folder.join(FILE).try_exists()? {
+        true => Ok(()),
+        false => StateFile::new(folder, FILE).save(&serde_json::json!({"tenants": {}})),
+    }
 }
 
 pub fn unix_time() -> Duration {

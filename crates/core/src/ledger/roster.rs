@@ -1,8 +1,8 @@
-//! What one router has seen in its tenants file, and when it takes a tenant for removed.
+//! What one router has seen in its tenants file, and which holders it takes to have left.
 //!
-//! A file that is being rewritten may parse and yet lack tenants, and a removal cannot be undone.
-//! So a tenant that vanishes is only in doubt. Its requests end after a short absence, which costs
-//! it a retry. It is removed after a longer one, or once its name has other keys.
+//! This decides only what is kept and what is erased: a stranger's keys reach no earlier cache
+//! whatever a router has seen. A file that is being rewritten may parse and yet lack tenants, so the
+//! requests of a missing tenant end after a short absence, and its cache after a longer one.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,13 +10,16 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Keys, Ledger};
+use super::book::Heritage;
+use super::holder::Keys;
+use super::legacy::OldRoster;
+use super::{Ledger, millis};
 
-/// How often a router reads its file. An absence is counted in good readings rather than in time,
-/// because a bad file or a paused router is no evidence.
-pub const READING_INTERVAL: Duration = Duration::from_millis(250);
-pub const READINGS_TO_END_REQUESTS: u32 = 10;
-pub const READINGS_TO_REMOVE: u32 = 30;
+pub const TIME_TO_END_REQUESTS: Duration = Duration::from_millis(2500);
+pub const TIME_TO_REMOVE: Duration = Duration::from_millis(7500);
+
+/// The keys of each name in a tenants file.
+pub type Entries<'a> = BTreeMap<&'a Arc<str>, &'a Keys>;
 
 /// A router keeps it on disk, to notice what changed while it was down.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -27,320 +30,162 @@ pub struct Roster {
     readings: u64,
 }
 
-/// The keys are the last that the tenant had, so an empty list does not replace them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(untagged)]
-enum Sighting {
-    Listed(Keys),
-    Missing {
-        keys: Keys,
-        /// The first reading that lacked it.
-        #[serde(skip)]
-        since: u64,
-        #[serde(skip)]
-        readings: u32,
-    },
+#[serde(transparent)]
+struct Sighting {
+    /// The last that the name had, so an empty list does not replace them.
+    keys: Keys,
+    #[serde(skip)]
+    absence: Option<Absence>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+struct Absence {
+    /// The first reading that lacked the name.
+    since: u64,
+    lasted: Duration,
+    /// The part of that in which the file had other tenants. An empty one erases nothing.
+    among_others: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Movement {
     Added,
     Rotated,
+    /// It has none of the keys that it had. Running requests finish.
+    Replaced,
     Vanished,
     /// Its requests must end.
     Overdue,
     Returned,
+    /// So must these.
     Removed,
 }
 
 impl Roster {
-    /// If not, a reading of an unchanged file has no effect.
-    pub fn has_missing(&self) -> bool {
-        self.names.values().any(|sighting| matches!(sighting, Sighting::Missing { .. }))
+    /// Takes over from an earlier release, whose caches go to the keys that it last saw.
+    pub fn upgrade(old: OldRoster, file: &Entries, ledger: &mut Ledger) -> Self {
+        let sighting = |(name, keys): (Arc<str>, Keys)| {
+            let keys = file.get(&name).map_or_else(|| keys.clone(), |new| widened(&keys, new));
+            (name, Sighting { keys, absence: None })
+        };
+        let names: BTreeMap<_, _> = old.entries().map(sighting).collect();
+        // Without its ledger, nothing says which of a name's generations were whose.
+        if ledger.book().heritage != Heritage::None {
+            ledger.claim_heritage(names.iter().map(|(name, it)| (&**name, &it.keys)));
+        }
+        Self { names, readings: 0 }
     }
 
-    /// Takes in one good reading of `router`'s file, and tells the ledger what follows from it.
+    /// If not, a reading has no effect unless the file or the ledger has changed.
+    pub fn has_missing(&self) -> bool {
+        self.names.values().any(|sighting| sighting.absence.is_some())
+    }
+
+    /// Takes in one good reading of the file, and tells the ledger what follows from it. The router
+    /// has `watched` the file for so long since the last, which leaves out pauses and bad files.
     pub fn read(
         &mut self,
-        router: &str,
-        file: &BTreeMap<&Arc<str>, &Keys>,
+        file: &Entries,
+        watched: Duration,
         ledger: &mut Ledger,
         unix_time: Duration,
     ) -> Vec<(Arc<str>, Movement)> {
+        if ledger.has_unclaimed_heritage() && !file.is_empty() {
+            ledger.claim_heritage(file.iter().map(|(name, keys)| (&***name, *keys)));
+        }
         self.readings += 1;
         let (reading, refilled_from) = (self.readings, self.refilled_from(file));
         let mut movements = Vec::new();
         self.names.retain(|name, sighting| {
-            let listed = file.get(name).copied();
-            let movement = match (&mut *sighting, listed) {
-                (Sighting::Listed(keys), Some(new)) if new == keys || new.is_empty() => {
-                    return true;
+            let movement = match (file.get(name), &mut sighting.absence) {
+                (Some(keys), _) => sighting.list(name, keys, ledger, unix_time),
+                (None, absence @ None) => {
+                    // It went at some time since the last reading.
+                    absence
+                        .insert(Absence { since: reading, ..Absence::default() })
+                        .extend(watched / 2, !file.is_empty());
+                    Some(Movement::Vanished)
                 }
-                (Sighting::Listed(keys), Some(new)) => {
-                    match ledger.tenants.get_mut(name) {
-                        Some(tenure) if keys.is_empty() => tenure.reappear(router, new, unix_time),
-                        Some(tenure) => tenure.rotate(keys, new),
-                        None => {}
-                    }
-                    *keys = new.clone();
-                    Movement::Rotated
+                (None, Some(absence)) if refilled_from.is_some_and(|it| it <= absence.since) => {
+                    *absence = Absence { since: absence.since, ..Absence::default() };
+                    None
                 }
-                (Sighting::Listed(keys), None) => {
-                    ledger.tenure(name).doubt(router, keys, unix_time);
-                    *sighting =
-                        Sighting::Missing { keys: keys.clone(), since: reading, readings: 1 };
-                    Movement::Vanished
-                }
-                (Sighting::Missing { .. }, _) if ledger.tenure(name).is_removed() => {
-                    Movement::Removed
-                }
-                (Sighting::Missing { keys, .. }, Some(new)) if !new.is_disjoint(keys) => {
-                    ledger.tenure(name).reappear(router, keys, unix_time);
-                    ledger.tenure(name).rotate(keys, new);
-                    *sighting = Sighting::Listed(new.clone());
-                    Movement::Returned
-                }
-                (Sighting::Missing { keys, since, readings }, _) => {
-                    // Again, since a router that had not heard may have begun a later absence.
-                    ledger.tenure(name).doubt(router, keys, unix_time);
-                    if refilled_from.is_some_and(|from| from <= *since) {
-                        *readings = 0;
-                    }
-                    *readings += u32::from(listed.is_none());
-                    match (listed, *readings) {
-                        (Some(new), _) if new.is_empty() => return true,
-                        (Some(_), _) | (None, READINGS_TO_REMOVE..) => {
-                            ledger.tenure(name).remove();
-                            Movement::Removed
-                        }
-                        (None, READINGS_TO_END_REQUESTS) => Movement::Overdue,
-                        (None, _) => return true,
-                    }
-                }
+                (None, Some(absence)) => absence.extend(watched, !file.is_empty()),
             };
-            movements.push((name.clone(), movement));
-            movement != Movement::Removed
+            movements.extend(movement.map(|movement| (name.clone(), movement)));
+            let is_gone = movement == Some(Movement::Removed) && sighting.absence.is_some();
+            if is_gone {
+                // A router that has only seen the name shut out cannot tell its holders apart.
+                let keys = &sighting.keys;
+                ledger.revise(name, unix_time, |holder| {
+                    if holder.has_any(keys) || keys.is_empty() && !holder.is_dead() {
+                        holder.remove();
+                    }
+                });
+            }
+            !is_gone
         });
         for (&name, &keys) in file {
+            ledger.revise(name, unix_time, |holder| holder.follow(keys));
             if !self.names.contains_key(name) {
-                if let Some(tenure) = ledger.tenants.get_mut(name) {
-                    tenure.reappear(router, keys, unix_time);
-                }
-                self.names.insert(name.clone(), Sighting::Listed(keys.clone()));
+                self.names.insert(name.clone(), Sighting { keys: keys.clone(), absence: None });
                 movements.push((name.clone(), Movement::Added));
             }
+        }
+        if movements.iter().any(|it| matches!(it.1, Movement::Removed | Movement::Replaced)) {
+            ledger.books.values_mut().for_each(|book| book.forget_oldest(millis(unix_time)));
         }
         movements
     }
 
     /// The earliest reading that lost a tenant which `file` has again. The file is then still being
-    /// written, so the count starts afresh for those that vanished with it or later. Those that
+    /// written, so the time starts afresh for those that vanished with it or later. Those that
     /// vanished before are not held up, or repeated rewrites could put off a removal for ever.
-    fn refilled_from(&self, file: &BTreeMap<&Arc<str>, &Keys>) -> Option<u64> {
-        let has_keys = |name| file.get(name).is_some_and(|keys| !keys.is_empty());
-        let returned = self.names.iter().filter_map(|(name, sighting)| match sighting {
-            Sighting::Missing { since, .. } if has_keys(name) => Some(*since),
-            _ => None,
-        });
-        returned.min()
+    fn refilled_from(&self, file: &Entries) -> Option<u64> {
+        let missing = self.names.iter().filter_map(|(name, it)| Some((name, it.absence?.since)));
+        missing.filter(|(name, _)| file.contains_key(name)).map(|(_, since)| since).min()
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use std::collections::BTreeSet;
+/// Completes the ids that an earlier release saved, where `new` has their keys.
+fn widened(old: &Keys, new: &Keys) -> Keys {
+    let full: BTreeMap<_, _> = new.iter().map(|key| (key.short(), *key)).collect();
+    old.iter().map(|key| *full.get(key).unwrap_or(key)).collect()
+}
 
-    use super::*;
-    use crate::Tenant;
-    use crate::ledger::KeyId;
-
-    /// Routers that hear of each other's changes at once.
-    #[derive(Default)]
-    struct Cluster {
-        ledger: Ledger,
-        rosters: [Roster; 2],
+impl Sighting {
+    fn list(
+        &mut self,
+        name: &str,
+        new: &Keys,
+        ledger: &mut Ledger,
         now: Duration,
-    }
-
-    fn keys(digits: &str) -> Keys {
-        digits.bytes().map(|digit| KeyId(digit.into())).collect()
-    }
-
-    impl Cluster {
-        fn listing(file: &str) -> Self {
-            let mut cluster = Self::default();
-            (0..2).for_each(|router| cluster.read(router, file, 1));
-            cluster
+    ) -> Option<Movement> {
+        let was_missing = self.absence.take().is_some();
+        if new.is_empty() || *new == self.keys {
+            return was_missing.then_some(Movement::Returned);
         }
-
-        /// `a12 b` has tenant `a` with keys 1 and 2, and tenant `b` with none.
-        fn read(&mut self, router: usize, file: &str, times: u32) {
-            let entries = file.split_whitespace().map(|it| (it[..1].into(), keys(&it[1..])));
-            let file: Vec<(Arc<str>, Keys)> = entries.collect();
-            let file = file.iter().map(|(name, keys)| (name, keys)).collect();
-            for _ in 0..times {
-                self.now += Duration::from_secs(1);
-                self.rosters[router].read(&router.to_string(), &file, &mut self.ledger, self.now);
-            }
-        }
-
-        fn restart(&mut self, router: usize) {
-            let saved = serde_json::to_string(&self.rosters[router]).unwrap();
-            self.rosters[router] = serde_json::from_str(&saved).unwrap();
-        }
-
-        fn tenant(&self, entry: &str) -> Tenant {
-            self.ledger.tenant(entry[..1].into(), &keys(&entry[1..]))
-        }
-
-        fn is_untouched(&self, entry: &str) -> bool {
-            let first = Tenant::new(&entry[..1]);
-            self.tenant(entry) == first && !self.ledger.is_retired(&first)
-        }
+        let old = widened(&std::mem::replace(&mut self.keys, new.clone()), new);
+        ledger.revise(name, now, |holder| holder.edit(&old, new));
+        Some(match (old.is_empty() || !old.is_disjoint(new), was_missing) {
+            (true, true) => Movement::Returned,
+            (true, false) => Movement::Rotated,
+            (false, true) => Movement::Removed,
+            (false, false) => Movement::Replaced,
+        })
     }
+}
 
-    const ALMOST: u32 = READINGS_TO_REMOVE - 1;
-
-    #[test]
-    fn a_rewrite_deletes_nothing_for_as_long_as_it_goes_on_filling_the_file() {
-        let mut cluster = Cluster::listing("a1 b2 c3 d4");
-        for file in ["a1", "a1 b2", "a1 b2 c38"] {
-            cluster.read(0, file, ALMOST);
+impl Absence {
+    fn extend(&mut self, by: Duration, has_others: bool) -> Option<Movement> {
+        let was_overdue = self.lasted >= TIME_TO_END_REQUESTS;
+        self.lasted += by;
+        self.among_others += if has_others { by } else { Duration::ZERO };
+        if self.among_others >= TIME_TO_REMOVE {
+            Some(Movement::Removed)
+        } else {
+            (self.lasted >= TIME_TO_END_REQUESTS && !was_overdue).then_some(Movement::Overdue)
         }
-        cluster.restart(0);
-        cluster.read(0, "a1 b2 c38 d", 3 * ALMOST);
-        cluster.read(0, "a1 b2 c38 d4", 3 * ALMOST);
-        assert!(["a1", "b2", "c8", "d4", "d9"].iter().all(|it| cluster.is_untouched(it)));
-        assert!(!cluster.ledger.has_retirements());
-    }
-
-    #[test]
-    fn other_edits_and_rewrites_do_not_put_off_a_removal() {
-        let mut cluster = Cluster::listing("a1 b2 c3");
-        let files = ["a1 b2", "a1", "a1 b2 d4", "a1 b2 e5"].into_iter().cycle();
-        for file in files.take(READINGS_TO_REMOVE as usize) {
-            assert!(cluster.is_untouched("c3"));
-            cluster.read(0, file, 1);
-        }
-        assert!(cluster.ledger.is_retired(&Tenant::new("c")) && cluster.is_untouched("b2"));
-    }
-
-    #[test]
-    fn a_newcomer_inherits_nothing_however_soon_it_comes_and_whichever_router_sees_it() {
-        for (router, files) in [(0, &["a2"][..]), (0, &["a", "a2"]), (1, &["a2", "", "a2"])] {
-            let mut cluster = Cluster::listing("a1");
-            cluster.read(0, "", 1);
-            cluster.restart(0);
-            for file in files {
-                cluster.read(router, file, 1);
-                assert!(![Tenant::new("a"), cluster.tenant("a1")].contains(&cluster.tenant("a2")));
-            }
-            assert!(cluster.ledger.is_retired(&Tenant::new("a")));
-        }
-    }
-
-    #[test]
-    fn a_rewrite_at_a_router_that_lags_does_not_undo_a_removal() {
-        let mut cluster = Cluster::listing("a1");
-        cluster.read(0, "", 1);
-        cluster.read(1, "", 1);
-        cluster.read(1, "a1", 1);
-        cluster.read(0, "", ALMOST);
-        assert!(cluster.ledger.is_retired(&Tenant::new("a")));
-        cluster.restart(1);
-        cluster.read(1, "a1", 1);
-        cluster.read(1, "a2", 1);
-        assert_ne!(cluster.tenant("a1"), cluster.tenant("a2"));
-    }
-
-    #[test]
-    fn a_return_at_a_router_that_lags_does_not_make_the_newcomer_a_rotation() {
-        // How far the router with the current file has got when the other sees the return.
-        for ahead in [&[][..], &[""; READINGS_TO_REMOVE as usize], &["a2"], &["a2", "", "a2"]] {
-            let mut cluster = Cluster::listing("a1");
-            cluster.read(0, "", 1);
-            ahead.iter().for_each(|file| cluster.read(0, file, 1));
-            cluster.restart(0);
-            cluster.read(1, "", 1);
-            cluster.read(1, "a1", 1);
-            let old_holder = [Tenant::new("a"), cluster.tenant("a1")];
-            for router in [1, 0] {
-                cluster.read(router, "a2", 1);
-                let newcomer = cluster.tenant("a2");
-                assert!(!old_holder.contains(&newcomer) && newcomer != cluster.tenant("a1"));
-            }
-        }
-    }
-
-    #[test]
-    fn a_rotation_keeps_the_cache_once_every_router_has_seen_the_return() {
-        for readings in [1, READINGS_TO_REMOVE] {
-            let mut cluster = Cluster::listing("a1");
-            (0..2).for_each(|router| cluster.read(router, "", readings));
-            (0..2).for_each(|router| cluster.read(router, "a1", 1));
-            let put_back = cluster.tenant("a1");
-            (0..2).for_each(|router| cluster.read(router, "a2", 1));
-            assert!(cluster.tenant("a2") == put_back && !cluster.ledger.is_retired(&put_back));
-        }
-    }
-
-    #[test]
-    fn former_holders_of_a_name_share_nothing() {
-        let mut cluster = Cluster::listing("a1");
-        for file in ["", "a2", "", "a3", "", "a4"] {
-            cluster.read(0, file, 1);
-        }
-        let holders = ["a1", "a2", "a3", "a4"].map(|entry| cluster.tenant(entry));
-        assert_eq!(BTreeSet::from_iter(holders.iter().map(Tenant::generation)).len(), 4);
-        assert!(holders.iter().all(|holder| cluster.ledger.tenants("a").contains(holder)));
-        cluster.ledger.purge("a", Duration::ZERO);
-        assert!(holders.iter().all(|holder| cluster.ledger.is_retired(holder)));
-    }
-
-    #[test]
-    fn routers_that_see_one_removal_count_it_once() {
-        let mut cluster = Cluster::listing("a1");
-        cluster.read(0, "", 1);
-        cluster.read(1, "", 1);
-        cluster.read(0, "a2", 1);
-        let newcomer = cluster.tenant("a2");
-        cluster.read(1, "", 3 * ALMOST);
-        assert_eq!(cluster.tenant("a2"), newcomer);
-    }
-
-    #[test]
-    fn a_tenant_that_was_put_back_keeps_its_cache_through_any_rotation() {
-        for files in [&["a12", "a2"][..], &["a2"], &["a", "a3", "a2"], &["", "a13", "a2"]] {
-            let mut cluster = Cluster::listing("a1");
-            cluster.read(0, "", READINGS_TO_REMOVE);
-            cluster.read(0, "a1", 1);
-            let put_back = cluster.tenant("a1");
-            files.iter().for_each(|file| cluster.read(0, file, 1));
-            assert!(cluster.tenant("a2") == put_back && !cluster.ledger.is_retired(&put_back));
-        }
-    }
-
-    #[test]
-    fn a_purge_does_not_wait_and_keeps_the_old_keys_from_the_newcomer() {
-        let mut cluster = Cluster::listing("a1");
-        cluster.read(0, "", 1);
-        cluster.ledger.purge("a", cluster.now);
-        assert!(cluster.ledger.is_retired(&Tenant::new("a")));
-        assert_ne!(cluster.tenant("a1"), cluster.tenant("a2"));
-    }
-
-    #[test]
-    fn files_without_absences_open_whole() {
-        let ledger =
-            r#"{"tenants":{"a":{"generation":8,"removed_keys":[49],"purged":true}},"models":{}}"#;
-        let mut cluster =
-            Cluster { ledger: serde_json::from_str(ledger).unwrap(), ..Cluster::default() };
-        cluster.rosters[0] = serde_json::from_str(r#"{"a":[50,49],"b":[51]}"#).unwrap();
-        assert_eq!(["a1", "a3"].map(|it| cluster.tenant(it).generation().0), [9, 8]);
-        cluster.read(0, "a2", READINGS_TO_REMOVE);
-        assert_eq!(cluster.tenant("a2").generation().0, 9);
-        assert!(
-            cluster.ledger.is_retired(&Tenant::new("b")) && cluster.ledger.retired().has_purge()
-        );
     }
 }

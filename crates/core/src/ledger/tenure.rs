@@ -1,193 +1,125 @@
-//! Who has one tenant's name, and which of its generations are over.
+//! All that is known of one tenant's name: its holders and its purges.
 
-use std::cmp::Ordering;
-use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 
-use super::{Entry, Table, after, merge};
-use crate::Generation;
+use super::holder::{Holder, Keys};
+use super::legacy::Former;
+use crate::{Generation, Tenant};
 
-/// A few bits of a bearer key's hash: enough to recognise the key, and too few to find it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct KeyId(pub u32);
+/// A generation is this mark, which none of an earlier release has, then 23 bits of the hash of the
+/// name's purges, then 40 bits of the holder's id. They decide what is erased. What is shared
+/// follows from the tenant's seed, which covers both in full.
+const MARK: u64 = 1 << 63;
+const HOLDER_BITS: u64 = (1 << 40) - 1;
 
-/// One tenant's keys. Two sets that have a key in common are the same tenant's.
-pub type Keys = BTreeSet<KeyId>;
+pub(super) fn hash(value: &impl Serialize) -> u64 {
+    let hash = Sha256::digest(postcard::to_stdvec(value).expect("plain data can be encoded"));
+    bytemuck::pod_read_unaligned(&hash[..8])
+}
+
+/// The id of the holder whose blocks an earlier release kept under `generation`.
+pub(super) fn heir_of(generation: Generation) -> u64 {
+    hash(&("heir", generation))
+}
+
+/// What the generations of one holder have in common.
+pub(super) fn holder_bits(generation: Generation) -> u64 {
+    HOLDER_BITS & if generation.0 & MARK == 0 { heir_of(generation) } else { generation.0 }
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Tenure {
-    /// Earlier generations are over. It is even, which leaves odd ones for `removed_keys`.
-    pub generation: Generation,
-    /// The keys that the name had when it was removed, and those that they were rotated to.
-    removed_keys: Keys,
-    pub purged: bool,
-    #[serde(default)]
-    absence: Absence,
-    /// Numbers the removed holders by their keys, from 0 for those that are not listed here.
-    #[serde(default)]
-    removed_holders: BTreeMap<KeyId, u64>,
-    /// By router.
-    #[serde(default)]
-    losses: Table<Losses>,
-}
-
-/// The holders that have left one router's file, and have not come back to it. Only that router
-/// writes this, and its later word wins.
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct Losses {
-    revision: u64,
-    holders: BTreeSet<Keys>,
-}
-
-impl Entry for Losses {
-    fn merge(&mut self, other: &Self) {
-        if *other > *self {
-            *self = other.clone();
-        }
-    }
-}
-
-/// The last time that the name vanished from a router's tenants file.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct Absence {
-    /// The generation that follows, if this proves to be a removal.
-    successor: Generation,
-    keys: Keys,
-    /// To some router's file, which may be an out-of-date one.
-    has_returned: bool,
-}
-
-impl Entry for Tenure {
-    fn merge(&mut self, other: &Self) {
-        self.generation = self.generation.max(other.generation);
-        self.removed_keys.extend(&other.removed_keys);
-        self.purged |= other.purged;
-        for (&key, &holder) in &other.removed_holders {
-            let known = self.removed_holders.entry(key).or_default();
-            *known = holder.max(*known);
-        }
-        merge(&mut self.losses, &other.losses);
-        match self.absence.successor.cmp(&other.absence.successor) {
-            Ordering::Less => self.absence = other.absence.clone(),
-            Ordering::Equal => {
-                self.absence.keys.extend(&other.absence.keys);
-                self.absence.has_returned |= other.absence.has_returned;
-            }
-            Ordering::Greater => {}
-        }
-    }
+    /// Only those that have sent a request, in order of id.
+    pub holders: Vec<Holder>,
+    /// How many purges each router's process has made. A cache belongs to one such set, so every
+    /// purge ends every cache that was begun without knowing of it, and no clock is asked.
+    purges: BTreeMap<u64, u64>,
+    pub former: Option<Box<Former>>,
 }
 
 impl Tenure {
-    /// Other keys than those of a tenant in doubt are a newcomer's, and get its successor.
-    ///
-    /// A key from before a removal may be the old holder's, at a router whose tenants file is out
-    /// of date. So it gets a generation of its own, which no other holder of the name shares.
-    pub fn generation_of(&self, keys: &Keys) -> Generation {
-        let is_newcomer =
-            self.is_in_doubt() && !keys.is_empty() && keys.is_disjoint(&self.absence.keys);
-        let current = if is_newcomer { self.absence.successor } else { self.generation };
-        Generation(current.0 + self.removed_holder(keys).map_or(0, |holder| 2 * holder + 1))
-    }
-
-    fn removed_holder(&self, keys: &Keys) -> Option<u64> {
-        let holder = |key| self.removed_holders.get(key).copied().unwrap_or(0);
-        keys.intersection(&self.removed_keys).map(holder).max()
-    }
-
-    fn removed_count(&self) -> u64 {
-        self.removed_holder(&self.removed_keys).map_or(0, |last| last + 1)
-    }
-
-    fn add_removed(&mut self, keys: &Keys, holder: u64) {
-        self.removed_keys.extend(keys);
-        self.removed_holders.extend(keys.iter().map(|&key| (key, holder)));
-    }
-
-    /// Those that some keys may have now.
-    pub fn generations(&self) -> impl Iterator<Item = Generation> {
-        let former = (0..self.removed_count()).map(|it| Generation(self.generation.0 + 2 * it + 1));
-        let newcomer = self.is_in_doubt().then_some(self.absence.successor);
-        [self.generation].into_iter().chain(former).chain(newcomer)
-    }
-
-    /// A return counts only once every router that lost the tenant has it again. Until then the
-    /// file that has it may be the one that lags.
-    fn has_returned(&self) -> bool {
-        let mut lost = self.losses.values().flat_map(|losses| &losses.holders);
-        self.absence.has_returned && lost.all(|keys| keys.is_disjoint(&self.absence.keys))
-    }
-
-    fn is_in_doubt(&self) -> bool {
-        self.absence.successor > self.generation && !self.has_returned()
-    }
-
-    /// Whether the last absence ended in a removal.
-    pub fn is_removed(&self) -> bool {
-        let successor = self.absence.successor;
-        successor != Generation::FIRST && successor <= self.generation && !self.has_returned()
-    }
-
-    /// The tenant with these keys is missing from `router`'s file. That deletes nothing of its own.
-    pub fn doubt(&mut self, router: &str, keys: &Keys, unix_time: Duration) {
-        let is_known = *keys == self.absence.keys || !keys.is_disjoint(&self.absence.keys);
-        if !(self.is_in_doubt() && is_known) {
-            // Someone else has had the name since an earlier absence.
-            self.remove();
-            let successor = self.next_generation(unix_time);
-            self.absence = Absence { successor, keys: keys.clone(), has_returned: false };
+    pub fn merge(&mut self, other: &Self) {
+        other.holders.iter().for_each(|holder| self.enter(holder));
+        for (&writer, &count) in &other.purges {
+            let ours = self.purges.entry(writer).or_default();
+            *ours = count.max(*ours);
         }
-        self.revise(router, unix_time, |holders| _ = holders.insert(keys.clone()));
+        self.former = self.former.take().max(other.former.clone());
     }
 
-    /// `router`'s file lacked the name and has it again, with these keys.
-    pub fn reappear(&mut self, router: &str, keys: &Keys, unix_time: Duration) {
-        self.absence.has_returned |= !keys.is_disjoint(&self.absence.keys);
-        self.revise(router, unix_time, |holders| holders.retain(|lost| lost.is_disjoint(keys)));
-    }
-
-    fn revise(&mut self, router: &str, time: Duration, change: impl FnOnce(&mut BTreeSet<Keys>)) {
-        let old = self.losses.get(router).cloned().unwrap_or_default();
-        let mut holders = old.holders.clone();
-        change(&mut holders);
-        if holders != old.holders {
-            let revision = after(old.revision, time);
-            self.losses.insert(router.into(), Losses { revision, holders });
+    pub fn enter(&mut self, holder: &Holder) {
+        match self.holders.binary_search_by_key(&holder.id, |it| it.id) {
+            Ok(at) => self.holders[at].merge(holder),
+            Err(at) => self.holders.insert(at, holder.clone()),
         }
     }
 
-    /// The new keys keep the generation of the old, unless the router may have missed a removal.
-    pub fn rotate(&mut self, old: &Keys, new: &Keys) {
-        let was_absent = !old.is_disjoint(&self.absence.keys);
-        if old.is_disjoint(new) && !(was_absent && self.has_returned()) {
-            return;
-        }
-        if let Some(holder) = self.removed_holder(old) {
-            self.add_removed(new, holder);
-        }
-        if was_absent {
-            self.absence.keys.extend(new);
+    pub fn purge(&mut self, writer: u64) {
+        let old = self.purge_bits();
+        while self.purge_bits() == old {
+            *self.purges.entry(writer).or_default() += 1;
         }
     }
 
-    /// Ends the tenant that is in doubt, if one is.
-    pub fn remove(&mut self) {
-        if self.is_in_doubt() {
-            self.generation = self.absence.successor;
-            let keys = self.absence.keys.clone();
-            self.add_removed(&keys, self.removed_holder(&keys).unwrap_or(self.removed_count()));
+    pub fn is_purged(&self) -> bool {
+        !self.purges.is_empty()
+    }
+
+    fn purge_bits(&self) -> u64 {
+        MARK | if self.is_purged() { hash(&self.purges) & !HOLDER_BITS } else { 0 }
+    }
+
+    /// An earlier release has ended the generations below it.
+    pub fn floor(&self) -> Generation {
+        self.former.as_ref().map_or(Generation::FIRST, |former| former.floor)
+    }
+
+    fn is_over(&self, holder: &Holder) -> bool {
+        holder.is_dead() || holder.inherited.is_some_and(|it| it < self.floor())
+    }
+
+    pub fn living(&self) -> impl Iterator<Item = &Holder> {
+        self.holders.iter().filter(|holder| !self.is_over(holder))
+    }
+
+    /// Routers that were cut off from each other may each have begun one. The oldest has cached most.
+    pub fn holder_of(&self, keys: &Keys) -> Option<&Holder> {
+        self.living().filter(|holder| holder.has_any(keys)).min_by_key(|holder| holder.born)
+    }
+
+    pub fn holder_in(&self, generation: Generation) -> Option<&Holder> {
+        let bits = (!self.holders.is_empty()).then(|| holder_bits(generation))?;
+        self.holders.iter().find(|holder| holder.id & HOLDER_BITS == bits)
+    }
+
+    pub fn tenant(&self, name: Arc<str>, holder: &Holder) -> Tenant {
+        match holder.inherited {
+            Some(generation) if !self.is_purged() => Tenant::of(name, generation),
+            _ => Tenant::of(name, Generation(self.purge_bits() | holder.id & HOLDER_BITS))
+                .seeded(MARK | hash(&(holder.id, &self.purges))),
         }
     }
 
-    pub fn purge(&mut self, unix_time: Duration) {
-        self.remove();
-        (self.generation, self.purged) = (self.next_generation(unix_time), true);
+    /// Whether blocks of this generation must go.
+    pub fn has_ended(&self, generation: Generation) -> bool {
+        generation < self.floor()
+            || self.is_purged() && generation.0 & !HOLDER_BITS != self.purge_bits()
+            || self.holder_in(generation).is_some_and(Holder::is_dead)
     }
 
-    fn next_generation(&self, unix_time: Duration) -> Generation {
-        let last = self.generation.max(self.absence.successor).0 / 2 + self.removed_count();
-        Generation(2 * after(last, unix_time))
+    /// All that [`has_ended`](Self::has_ended) depends on.
+    pub fn endings(&self) -> (Generation, u64, Vec<u64>) {
+        let dead = self.holders.iter().filter(|holder| holder.is_dead());
+        (self.floor(), self.purge_bits(), dead.map(|holder| holder.id).collect())
+    }
+
+    pub fn has_endings(&self) -> bool {
+        self.floor() != Generation::FIRST
+            || self.is_purged()
+            || self.holders.iter().any(Holder::is_dead)
     }
 }

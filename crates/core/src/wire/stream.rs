@@ -163,6 +163,27 @@ pub enum Answer {
     Declined,
 }
 
+/// What a node cannot erase, whatever the ledger says.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Remains {
+    #[default]
+    Nothing,
+    /// A store's converted blocks that name no tenant.
+    Unowned,
+    /// The blocks of this tenant, in an engine that ignores salts.
+    Cached(Arc<str>),
+}
+
+/// How far one router has got with a change to the ledger.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Confirmations {
+    pub confirmed: Vec<(Arc<str>, Remains)>,
+    pub pending: Vec<Arc<str>>,
+    /// Whether it is on the router's disk, and whether a store has confirmed it.
+    pub is_saved: bool,
+    pub has_store: bool,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToRouter {
     /// The first message on a job link: the ticket from the stream link's welcome.
@@ -180,7 +201,12 @@ pub enum ToRouter {
     /// What the node has learnt from other routers.
     Ledger(Box<Ledger>),
     /// The node has acted on one [`FromRouter::Ledger`], and a store has it on disk.
-    Noted,
+    Noted(Remains),
+    /// From another router, which has purged these names and waits for [`FromRouter::Purged`].
+    Purge {
+        names: Vec<Arc<str>>,
+        news: Box<Ledger>,
+    },
     /// These addresses are live routers'. A router that joins sends only this, about itself, and
     /// gets [`FromRouter::Met`] in return.
     Routers(Vec<Arc<str>>),
@@ -215,6 +241,7 @@ pub enum FromRouter {
     Fleet(Fleet),
     /// The entries that the node may lack.
     Ledger(Box<Ledger>),
+    Purged(Box<Confirmations>),
     /// A reading of the router's clock, for the node to echo.
     Probe(Time),
     Repair(Repair),

@@ -14,6 +14,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use futures_util::FutureExt;
 use quillpath_core::model::ModelSpec;
 use sha2::{Digest, Sha256};
 
@@ -51,6 +52,7 @@ pub async fn run(args: Args) -> Result<()> {
     let directory = Directory::new(&args.directory);
     let ledger = directory.ledger().clone();
     let network = Network::new(&args.node.link)?;
+    ledger.belong_to(&network);
     let data = args.data.clone().or_else(|| {
         // A container may have nowhere to write, and other nodes have the ledger too.
         let warn = |error: &_| tracing::warn!("give this router a --data folder: {error:#}");
@@ -60,10 +62,16 @@ pub async fn run(args: Args) -> Result<()> {
         founding::keep_ledger(&ledger, folder, args.directory.is_founder())?;
     }
     let tenants = Tenants::open(args.api.tenants.as_deref())?;
-    let tenants = tenants.in_cluster(&args.node.name, ledger.clone(), data.as_deref())?;
+    let tenants = tenants.in_cluster(ledger.clone(), data.as_deref())?;
     let api = Api::new(&args.api, tenants, directory.quotas.clone())?;
     let (memos, encoders) = (api.clone(), api.clone());
     directory.set_tokenizers(Box::new(move |model| encoders.encoder(model).tokenizer().id));
+    let (purged, known) = (api.clone(), ledger.clone());
+    directory.take_purges(network.clone(), move |name| {
+        purged.tenants().end_purged(&name);
+        let (memos, retired) = (purged.clone(), known.get().retired());
+        tokio::task::spawn_blocking(move || memos.retire(&retired)).map(drop).boxed()
+    });
     tokio::spawn(ledger.follow_retirements(move |retired| {
         let memos = memos.clone();
         tokio::task::spawn_blocking(move || memos.retire(&retired));
@@ -101,15 +109,23 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-/// The same name at the same address, with the same cluster secret, is the same router.
+/// The same name at the same address is the same router, even if the cluster secret has changed.
 fn default_folder(name: &str, network: &Network) -> Result<PathBuf> {
     let state = (std::env::var_os("XDG_STATE_HOME").map(PathBuf::from))
         .filter(|folder| folder.is_absolute())
         .or_else(|| Some(std::env::home_dir()?.join(".local/state")))
         .context("there is no home folder")?;
-    let cluster = network.keyed(ModelSpec::engine(name)).key_seed;
-    let id = Sha256::new_with_prefix(cluster.0).chain_update(&*network.advertised()).finalize();
-    let folder = state.join(format!("quillpath/{name}-{}", hex::encode(&id[..8])));
+    let named_after = |prefix: &[u8]| {
+        let id = Sha256::new_with_prefix(prefix).chain_update(&*network.advertised()).finalize();
+        state.join(format!("quillpath/{name}-{}", hex::encode(&id[..8])))
+    };
+    // Releases 4998ff3 and 9bb35fe named it after the secret too.
+    let earlier = named_after(&network.keyed(ModelSpec::engine(name)).key_seed.0);
+    let folder = named_after(&[]);
+    if earlier.exists() && !folder.exists() {
+        std::fs::rename(&earlier, &folder)
+            .with_context(|| format!("cannot rename {}", earlier.display()))?;
+    }
     std::fs::create_dir_all(&folder)
         .with_context(|| format!("cannot make {}", folder.display()))?;
     Ok(folder)

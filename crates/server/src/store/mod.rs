@@ -117,6 +117,9 @@ pub async fn run(args: Args) -> Result<()> {
     let changed = move || reporter.changed();
     let open = || {
         let settings = args.settings(&spec)?;
+        if args.data.join("blocks-v1.sqlite").is_file() {
+            crate::ledger::note_heritage_in(&args.data)?;
+        }
         Shard::open(&args.data, settings, &spec, &mut registry, changed.clone())
     };
     let start = async {

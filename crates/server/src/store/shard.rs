@@ -18,7 +18,7 @@ use prometheus_client::registry::Registry;
 use quillpath_core::ledger::Retired;
 use quillpath_core::model::ModelSpec;
 use quillpath_core::store::{Admit, Catalog, Rejected, RunId, RunRef};
-use quillpath_core::wire::{ChunkOffer, ChunkWrite, Event};
+use quillpath_core::wire::{ChunkOffer, ChunkWrite, Event, Remains};
 use quillpath_core::{BlockKey, Owner};
 use tokio::sync::Notify;
 
@@ -314,6 +314,10 @@ impl Holder for Shard {
 
     fn is_retiring(&self) -> bool {
         self.state.lock().is_purging
+    }
+
+    fn remains(&self) -> Remains {
+        if self.state.lock().catalog.has_unowned() { Remains::Unowned } else { Remains::Nothing }
     }
 
     fn retire(&self, retired: &Retired) {

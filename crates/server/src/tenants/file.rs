@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use quillpath_core::admission::Share;
-use quillpath_core::ledger::{KeyId, Keys};
+use quillpath_core::ledger::{Entries, KeyId, Keys};
 use quillpath_core::quota::{Limits, Measure};
 use quillpath_core::scheduler::Priority;
 use sha2::{Digest, Sha256};
@@ -28,6 +28,12 @@ const LONGEST_MAX_WAIT: Duration = Duration::from_secs(600);
 pub struct Listing {
     pub keys: HashMap<KeyHash, Arc<str>>,
     pub tenants: HashMap<Arc<str>, Settings>,
+}
+
+impl Listing {
+    pub fn entries(&self) -> Entries<'_> {
+        self.tenants.iter().map(|(name, settings)| (name, &settings.keys)).collect()
+    }
 }
 
 #[derive(Default, PartialEq)]
@@ -85,8 +91,8 @@ fn listing(bytes: &[u8]) -> Result<Listing, Fault> {
                 let secret = secret.ok_or_else(|| {
                     fault(key, "a key must be a quoted string of ASCII characters, without spaces")
                 })?;
-                let hash @ [a, b, c, d, ..] = hash(secret.as_bytes());
-                settings.keys.insert(KeyId(u32::from_le_bytes([a, b, c, d])));
+                let hash = hash(secret.as_bytes());
+                settings.keys.insert(KeyId::from_hash(&hash));
                 if listing.keys.insert(hash, tenant.clone()).is_some() {
                     return Err(fault(key, "this key is listed twice; a key names one tenant"));
                 }
@@ -94,11 +100,9 @@ fn listing(bytes: &[u8]) -> Result<Listing, Fault> {
             listing.tenants.insert(tenant, settings);
         }
     }
-    // A file that is being rewritten is briefly empty, and must not lock everyone out.
-    if listing.tenants.is_empty() {
-        return Err(fault(&file, "no tenants; add [tenants.NAME] and keys = [\"KEY\"] below it"));
+    if !listing.tenants.is_empty() {
+        scale_weights(&mut listing);
     }
-    scale_weights(&mut listing);
     Ok(listing)
 }
 

@@ -1,6 +1,9 @@
-use quillpath_core::ledger::{READINGS_TO_END_REQUESTS, READINGS_TO_REMOVE};
+use quillpath_core::ledger::{TIME_TO_END_REQUESTS, TIME_TO_REMOVE};
 use quillpath_core::scheduler::Priority;
 
+use tokio::time::sleep;
+
+use super::reading::READING_INTERVAL;
 use super::*;
 
 fn open(text: impl AsRef<[u8]>) -> anyhow::Result<Tenants> {
@@ -12,7 +15,7 @@ fn open(text: impl AsRef<[u8]>) -> anyhow::Result<Tenants> {
 #[test]
 fn only_listed_keys_are_served_from_a_file_saved_on_windows() {
     let tenants = open("\u{feff}[tenants.acme]\r\n\r\nkeys = [\"sk-1\", \"sk-2\"]\r\n").unwrap();
-    assert_eq!(tenants.identify(Some(b"sk-2")), Some(Tenant::new("acme")));
+    assert_eq!(tenants.identify(Some(b"sk-2")).unwrap().as_str(), "acme");
     assert_eq!(tenants.identify(Some(b"sk-3")), None);
     assert_eq!(tenants.identify(None), None);
 }
@@ -64,7 +67,7 @@ fn a_mistake_names_its_line_and_never_a_key() {
 /// Replaces the file's contents, as a reload does.
 fn reload(tenants: &Tenants, text: &str) {
     let (path, listing) = tenants.file.as_ref().unwrap();
-    tenants.replace(listing, file::parse(path, Ok(text.into())).unwrap());
+    tenants.replace(listing, file::parse(path, Ok(text.into())).unwrap(), Duration::ZERO);
 }
 
 const OTHER: &str = "[tenants.other]\nkeys = ['other']\n";
@@ -84,7 +87,7 @@ fn a_share_has_defaults_and_follows_the_file() {
         reload(&tenants, &format!("{OTHER}{settings}\n[tenants.plain]\nkeys = []"));
         assert_eq!(tenants.share(&other), Share { weight, priority });
     }
-    assert_eq!(tenants.identify(Some(b"other")), Some(other));
+    assert_eq!(tenants.identify(Some(b"other")).unwrap().as_str(), "other");
 }
 
 #[test]
@@ -105,96 +108,114 @@ fn only_the_ratios_of_weights_count() {
     assert_eq!(shares([50, 400, 100]), [0.5, 4.0, 1.0]);
 }
 
-#[tokio::test]
-async fn removal_ends_requests_and_rotation_does_not() {
-    let tenants = open(acme_with("first")).unwrap();
-    let acme = tenants.identify(Some(b"first")).unwrap();
-    let (watch, bystander) = (tenants.watch(&acme), tenants.watch(&Tenant::new("other")));
-    let look = || _ = futures_util::FutureExt::now_or_never(tenants.end_requests());
+/// A router that follows its file.
+struct Router {
+    file: tempfile::NamedTempFile,
+    tenants: Arc<Tenants>,
+}
 
-    reload(&tenants, &acme_with("second"));
-    look();
-    assert!(!watch.is_cancelled());
-    assert_eq!(tenants.identify(Some(b"second")).as_ref(), Some(&acme));
-
-    for readings in 0..READINGS_TO_REMOVE {
-        assert_eq!(watch.is_cancelled(), readings >= READINGS_TO_END_REQUESTS);
-        assert!(!tenants.ledger.get().is_retired(&acme));
-        reload(&tenants, OTHER);
-        look();
-        assert_eq!(tenants.identify(Some(b"second")), None);
+impl Router {
+    fn listing(text: &str) -> Self {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, text).unwrap();
+        let tenants = Tenants::open(Some(file.path())).unwrap();
+        let tenants = Arc::new(tenants.in_cluster(SharedLedger::default(), None).unwrap());
+        let following = tenants.clone();
+        tokio::spawn(async move { following.follow().await });
+        Self { file, tenants }
     }
-    assert!(watch.is_cancelled() && tenants.watch(&acme).is_cancelled());
-    assert!(!bystander.is_cancelled());
-    reload(&tenants, &acme_with("third"));
-    let newcomer = tenants.identify(Some(b"third")).unwrap();
-    assert!(newcomer != acme && !tenants.watch(&newcomer).is_cancelled());
+
+    async fn hold(&self, text: &str, time: Duration) {
+        std::fs::write(&self.file, text).unwrap();
+        sleep(time).await;
+    }
+
+    fn begin(&self, key: &str) -> (Tenant, Watch) {
+        let tenant = self.tenants.enrol(Some(key.as_bytes())).unwrap();
+        (tenant.clone(), self.tenants.watch(&tenant))
+    }
+
+    fn takes(&self, key: &str) -> bool {
+        self.tenants.identify(Some(key.as_bytes())).is_some()
+    }
+
+    fn has_erased(&self, tenant: &Tenant) -> bool {
+        self.tenants.ledger.get().is_retired(tenant)
+    }
+}
+
+const SOON: Duration = Duration::from_millis(300);
+
+#[tokio::test(start_paused = true)]
+async fn removal_ends_requests_and_a_change_of_keys_does_not() {
+    let router = Router::listing(&acme_with("first"));
+    let ((acme, watch), (_, bystander)) = (router.begin("first"), router.begin("other"));
+    for keys in ["first', 'second", "second"] {
+        router.hold(&acme_with(keys), SOON).await;
+        assert_eq!(router.begin("second").0, acme);
+    }
+    router.hold(&acme_with("third"), SOON).await;
+    let (next, next_watch) = router.begin("third");
+    assert!(next != acme && router.has_erased(&acme) && !watch.is_cancelled());
+
+    router.hold(OTHER, TIME_TO_END_REQUESTS).await;
+    assert!(!router.takes("third") && !next_watch.is_cancelled());
+    sleep(SOON).await;
+    assert!(next_watch.is_cancelled());
+    sleep(TIME_TO_REMOVE - TIME_TO_END_REQUESTS - SOON).await;
+    assert!(!router.has_erased(&next));
+    sleep(SOON).await;
+    assert!(router.has_erased(&next) && !bystander.is_cancelled());
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_slow_rewrite_with_half_written_lines_ends_no_request() {
-    let (file, text) = (tempfile::NamedTempFile::new().unwrap(), acme_with("key"));
-    let text = format!("[tenants.first]\nkeys = ['first']\n{text}");
-    std::fs::write(&file, &text).unwrap();
-    let tenants = Tenants::open(Some(file.path())).unwrap();
-    let watch = tenants.watch(&Tenant::new("acme"));
-    let rewrite = async {
-        let mut was_refused = false;
-        for length in 0..=text.len() {
-            std::fs::write(&file, &text[..length]).unwrap();
-            tokio::time::sleep(3 * READING_INTERVAL).await;
-            was_refused |= tenants.identify(Some(b"key")).is_none();
-        }
-        assert!(was_refused && !watch.is_cancelled());
-    };
-    tokio::select! {
-        never = tenants.follow() => never,
-        () = rewrite => assert_eq!(tenants.identify(Some(b"key")), Some(Tenant::new("acme"))),
+    let text = format!("[tenants.first]\nkeys = ['first']\n{}", acme_with("key"));
+    let router = Router::listing(&text);
+    let ((acme, watch), mut was_refused) = (router.begin("key"), false);
+    router.hold("", 2 * TIME_TO_REMOVE).await;
+    for length in 0..=text.len() {
+        router.hold(&text[..length], 3 * READING_INTERVAL).await;
+        was_refused |= !router.takes("key");
     }
+    assert!(was_refused && !watch.is_cancelled() && router.begin("key").0 == acme);
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_name_that_is_vacant_for_one_reading_is_not_inherited() {
-    let file = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&file, acme_with("old")).unwrap();
-    let tenants = Tenants::open(Some(file.path())).unwrap();
-    let edits = async {
-        tokio::time::sleep(READING_INTERVAL * 5 / 2).await;
-        for (text, readings) in [(OTHER.to_owned(), 1), (acme_with("new"), 2)] {
-            std::fs::write(&file, text).unwrap();
-            tokio::time::sleep(readings * READING_INTERVAL).await;
-        }
-    };
-    tokio::select! {
-        never = tenants.follow() => never,
-        () = edits => assert_ne!(tenants.identify(Some(b"new")).unwrap(), Tenant::new("acme")),
+async fn a_file_that_keeps_changing_or_has_no_tenant_revokes_keys() {
+    let router = Router::listing(&acme_with("leaked"));
+    for edit in 0..3 {
+        router.hold(&acme_with(&format!("key-{edit}")), SOON / 3).await;
     }
+    assert!(!router.takes("leaked"));
+    let (other, watch) = router.begin("other");
+    router.hold("# all have left", SOON).await;
+    assert!(!router.takes("other"));
+    sleep(2 * TIME_TO_REMOVE).await;
+    assert!(watch.is_cancelled() && !router.has_erased(&other));
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_purge_between_two_edits_hands_a_name_over_though_no_router_has_read_the_first() {
-    for vacant in [OTHER.to_owned(), format!("{OTHER}[tenants.acme]\nkeys = []")] {
-        let file = tempfile::NamedTempFile::new().unwrap();
-        std::fs::write(&file, acme_with("old")).unwrap();
-        let tenants = Tenants::open(Some(file.path())).unwrap();
-        std::fs::write(&file, vacant).unwrap();
-        tenants.prepare_purge("acme").await;
-        tenants.ledger.change(|ledger| ledger.purge("acme", unix_time()));
-        let old_holder = tenants.identify(Some(b"old")).unwrap();
-        reload(&tenants, &acme_with("new"));
-        assert_ne!(tenants.identify(Some(b"new")).unwrap(), old_holder);
+async fn a_file_that_is_not_being_read_holds_requests_up_once() {
+    let tenants = open(OTHER).unwrap();
+    sleep(Duration::from_secs(5)).await;
+    for wait in [1, 0] {
+        let began = tokio::time::Instant::now();
+        tenants.fresh().await;
+        assert_eq!(began.elapsed().as_secs(), wait);
     }
 }
 
 #[test]
-fn a_router_whose_file_lags_keeps_the_old_holder_out_of_the_newcomers_cache() {
-    let ledger = SharedLedger::default();
-    let router = |name| open(acme_with("old")).unwrap().in_cluster(name, ledger.clone(), None);
-    let (prompt, lagging) = (router("prompt").unwrap(), router("lagging").unwrap());
-    reload(&prompt, OTHER);
-    reload(&prompt, &acme_with("new"));
-    let newcomer = prompt.identify(Some(b"new")).unwrap();
-    assert_ne!(lagging.identify(Some(b"old")).unwrap(), newcomer);
-    reload(&lagging, &acme_with("new"));
-    assert_eq!(lagging.identify(Some(b"new")).unwrap(), newcomer);
+fn a_purge_takes_a_key_for_its_tenant_and_refuses_one_that_has_left() {
+    let names = |tenants: &Tenants, text| tenants.to_purge(text).map(|names| names.join(" ")).ok();
+    let keyless = Tenants::open(None).unwrap();
+    assert_eq!(names(&keyless, "abc").unwrap(), "ba7816bf8f01cfea");
+    assert_eq!(names(&keyless, "0123456789abcdef").unwrap(), "0123456789abcdef 9f9f5111f7b27a78");
+
+    let listed = open(acme_with("key")).unwrap();
+    listed.enrol(Some(b"key"));
+    assert_eq!(names(&listed, "key").unwrap(), "acme");
+    reload(&listed, OTHER);
+    assert_eq!([names(&listed, "acme"), names(&listed, "key")], [Some("acme".into()), None]);
 }

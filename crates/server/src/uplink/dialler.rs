@@ -196,7 +196,7 @@ impl Dialler {
         Err(reason).with_context(|| format!("the link to {dialled} ended"))
     }
 
-    /// Routers have no links to each other, so one learns of another's changes from the nodes.
+    /// Routers need not have joined each other, so one learns of another's changes from the nodes.
     async fn pass_ledger_on(
         &self,
         sender: &Sender<ToRouter>,
@@ -223,7 +223,7 @@ impl Dialler {
             while holder.is_retiring() && !sender.is_closed() {
                 sleep(RETIRING_POLL).await;
             }
-            let _ = sender.send(&ToRouter::Noted);
+            let _ = sender.send(&ToRouter::Noted(holder.remains()));
         });
     }
 

@@ -14,7 +14,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use quillpath_core::ledger::Retired;
 use quillpath_core::wire::{
-    Event, Incarnation, JobId, Load, Member, Order, Role, SecretId, ToRouter, Update,
+    Event, Incarnation, JobId, Load, Member, Order, Remains, Role, SecretId, ToRouter, Update,
 };
 use tokio::sync::{Notify, watch};
 
@@ -48,6 +48,11 @@ pub trait Holder: Send + Sync + 'static {
     /// Whether the last [`retire`](Self::retire) is still at work.
     fn is_retiring(&self) -> bool {
         false
+    }
+
+    /// What [`retire`](Self::retire) has to leave.
+    fn remains(&self) -> Remains {
+        Remains::Nothing
     }
 }
 
@@ -115,6 +120,8 @@ pub struct Uplink(Arc<Shared>);
 impl Uplink {
     /// `routers` are `host:port` pairs. A DNS name stands for all of its addresses.
     pub fn new(network: Network, routers: Vec<String>, member: Member, role: Role) -> Self {
+        let ledger = SharedLedger::default();
+        ledger.belong_to(&network);
         Self(Arc::new(Shared {
             untried: Mutex::new(routers.iter().map(|seed| seed.as_str().into()).collect()),
             network,
@@ -123,7 +130,7 @@ impl Uplink {
             role,
             incarnation: Incarnation(fastrand::u64(..)),
             block_secret: OnceLock::new(),
-            ledger: SharedLedger::default(),
+            ledger,
             changed: AtomicBool::new(false),
             report_due: Notify::new(),
             report_urgent: Notify::new(),

@@ -8,7 +8,7 @@ use crate::{BlockKey, Namespace, Tenant};
 
 const PREFIX: &str = "quillpath:";
 /// The tenant of requests that carry no key.
-pub const OPEN_TENANT: &str = "default";
+pub const OPEN_TENANT: &str = Tenant::OPEN;
 
 /// A one-to-one mapping that needs no table, so a restarted bridge can read the engine's past.
 ///

@@ -373,6 +373,10 @@ impl Catalog {
         self.eviction.hour_passed();
     }
 
+    pub fn has_unowned(&self) -> bool {
+        self.eviction.oldest_of(None).is_some()
+    }
+
     /// Removes about `runs` runs of the owners that are gone, and returns whether any may be left.
     pub fn purge(&mut self, is_gone: impl Fn(Option<Owner>) -> bool, runs: usize) -> bool {
         let Some(owner) = self.eviction.owners().find(|&owner| is_gone(owner)) else {

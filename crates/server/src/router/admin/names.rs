@@ -10,22 +10,24 @@ use serde::{Deserialize, Serialize};
 
 use super::Parts;
 use crate::admin::Failure;
-use crate::router::directory::Receipt;
+use crate::router::directory::{PurgeReceipt, Receipt};
 
-/// Every node keeps a purged name for good.
 const MAX_NAME_BYTES: usize = 1024;
 
 #[derive(Serialize, Deserialize)]
 pub struct Purge {
+    /// Its name, or one of its keys.
     pub tenant: String,
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct Purged {
+    /// Its name. There is none if it is unlisted, since the text may then be a key.
+    pub tenant: Option<Arc<str>>,
     /// The router has a tenants file, and the name is not in it. That may be a slip.
     pub unlisted: bool,
     #[serde(flatten)]
-    pub receipt: Receipt,
+    pub receipt: PurgeReceipt,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -55,9 +57,13 @@ impl Parts {
         if tenant.len() > MAX_NAME_BYTES {
             return Err(Failure::bad_request(format!("`tenant` is over {MAX_NAME_BYTES} bytes")));
         }
-        self.api.tenants().prepare_purge(&tenant).await;
-        let receipt = self.directory.purge(&tenant).await;
-        Ok(Purged { unlisted: !self.api.tenants().admits(&tenant), receipt })
+        let tenants = self.api.tenants();
+        tenants.fresh().await;
+        let names = tenants.to_purge(&tenant).map_err(Failure::bad_request)?;
+        let unlisted = !tenants.admits(&names[0]);
+        let tenant = (!unlisted && names.len() == 1).then(|| names[0].clone());
+        tracing::info!(tenant = tenant.as_deref(), "purging a tenant");
+        Ok(Purged { tenant, unlisted, receipt: self.directory.purge(names).await })
     }
 
     async fn redefine(&self, body: Bytes) -> Result<Redefined, Failure> {

@@ -97,7 +97,7 @@ impl Head {
     }
 
     pub fn tenant_now(&self, tenants: &Tenants) -> Result<Tenant, ApiError> {
-        tenants.identify(self.key.as_deref()).ok_or_else(|| self.unauthorised())
+        tenants.enrol(self.key.as_deref()).ok_or_else(|| self.unauthorised())
     }
 
     fn unauthorised(&self) -> ApiError {

@@ -1,6 +1,6 @@
 //! Who is linked to this router, in which slot, and what they are told of the cluster.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,7 +8,9 @@ use quillpath_core::Time;
 use quillpath_core::index::Slot;
 use quillpath_core::ledger::{Applicant, Ledger, Vetting};
 use quillpath_core::stream::{FleetSize, Leases, MAX_SLOTS};
-use quillpath_core::wire::{Fleet, FromRouter, Incarnation, Member, Role, SecretId};
+use quillpath_core::wire::{
+    Confirmations, Fleet, FromRouter, Incarnation, Member, Remains, Role, SecretId,
+};
 use tokio_util::sync::CancellationToken;
 
 use super::Departure;
@@ -29,8 +31,9 @@ pub struct Node {
     pub incarnation: Incarnation,
     pub block_secret: Option<SecretId>,
     pub sender: Sender<FromRouter>,
-    /// Changes to the ledger that it has been sent, and has not yet confirmed.
-    pub unconfirmed: u32,
+    /// The editions of the ledger that it has been sent, and has not yet confirmed.
+    pub unconfirmed: VecDeque<u64>,
+    pub remains: Remains,
     /// It has said that it is stopping.
     pub is_leaving: bool,
     /// Cancelled once the node is removed, and the watcher has been told.
@@ -44,13 +47,11 @@ impl Node {
         Some(Applicant { name, spec: spec.clone(), block_secret: self.block_secret })
     }
 
-    /// Sends a node that has just said hello whatever its copy of the ledger lacks.
+    /// Sends a node that has just said hello whatever its copy of the ledger lacks. Even if that is
+    /// nothing it must confirm, since it may still be erasing.
     fn catch_up(&mut self, ours: &Ledger, theirs: &Ledger) {
-        let news = ours.news_for(theirs);
-        if !news.is_empty() {
-            self.unconfirmed += 1;
-            let _ = self.sender.send(&FromRouter::Ledger(news.into()));
-        }
+        self.unconfirmed.push_back(0);
+        let _ = self.sender.send(&FromRouter::Ledger(ours.news_for(theirs).into()));
     }
 }
 
@@ -74,6 +75,8 @@ pub struct Members {
     /// What every node has been told.
     told: Fleet,
     told_ledger: Arc<Ledger>,
+    /// How often that has changed.
+    pub edition: u64,
     /// The nodes that have gone since this was last taken.
     pub departures: Vec<Departure>,
 }
@@ -201,12 +204,14 @@ impl Members {
         if Arc::ptr_eq(&ledger, &self.told_ledger) {
             return false;
         }
-        if let Ok(frame) =
-            Frame::new(&FromRouter::Ledger(ledger.news_for(&self.told_ledger).into()))
-        {
-            for node in self.nodes.values_mut() {
-                node.unconfirmed += 1;
-                let _ = node.sender.send_frame(&frame);
+        self.edition += 1;
+        let frame = Frame::new(&FromRouter::Ledger(ledger.news_for(&self.told_ledger).into()));
+        for node in self.nodes.values_mut() {
+            node.unconfirmed.push_back(self.edition);
+            match &frame {
+                Ok(frame) => _ = node.sender.send_frame(frame),
+                // It must not go on as if it had been told.
+                Err(_) => node.sender.close(),
             }
         }
         self.told_ledger = ledger;
@@ -217,21 +222,25 @@ impl Members {
         self.nodes.entry(slot).and_modify(|node| node.is_leaving = true);
     }
 
-    pub fn noted(&mut self, slot: Slot) {
-        self.nodes
-            .entry(slot)
-            .and_modify(|node| node.unconfirmed = node.unconfirmed.saturating_sub(1));
+    pub fn noted(&mut self, slot: Slot, remains: Remains) {
+        if let Some(node) = self.nodes.get_mut(&slot) {
+            node.unconfirmed.pop_front();
+            node.remains = remains;
+        }
     }
 
-    /// How many nodes have acted on all of the ledger that they were told, and which have not.
-    pub fn confirmations(&self) -> (usize, Vec<Arc<str>>) {
-        let pending = self.iter().filter(|(_, node)| node.unconfirmed > 0);
-        let pending: Vec<_> = pending.map(|(_, node)| node.member.name.clone()).collect();
-        (self.count() - pending.len(), pending)
-    }
-
-    pub fn has_confirming_store(&self) -> bool {
-        self.nodes.values().any(|node| node.role == Role::Store && node.unconfirmed == 0)
+    /// Which nodes have acted on this `edition` of the ledger. Later ones may keep coming.
+    pub fn confirmations(&self, edition: u64) -> Confirmations {
+        let mut all = Confirmations::default();
+        for (_, Node { member, role, unconfirmed, remains, .. }) in self.iter() {
+            if unconfirmed.front().is_some_and(|&oldest| oldest <= edition) {
+                all.pending.push(member.name.clone());
+            } else {
+                all.confirmed.push((member.name.clone(), remains.clone()));
+                all.has_store |= *role == Role::Store;
+            }
+        }
+        all
     }
 
     /// Tells every node, if the cluster is not as they were last told.

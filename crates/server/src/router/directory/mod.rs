@@ -13,6 +13,7 @@ mod names;
 mod pace;
 mod partitions;
 mod peers;
+mod purging;
 mod reader;
 mod session;
 
@@ -40,6 +41,8 @@ use self::names::Tokenizers;
 use self::pace::Pace;
 use self::partitions::Followed;
 use self::peers::Peers;
+pub use self::purging::PurgeReceipt;
+use self::purging::Purging;
 use self::session::Reception;
 use super::quota::Quotas;
 use crate::admin::on_scrape;
@@ -181,6 +184,7 @@ pub struct Directory {
     /// Other routers reach it on the same port as nodes do.
     pub quotas: Arc<Quotas>,
     tokenizers: OnceLock<Tokenizers>,
+    purging: OnceLock<Purging>,
     members: Mutex<Members>,
     /// What other routers have sent for operators, and has yet to be read.
     summaries: Mutex<Vec<Bytes>>,
@@ -213,6 +217,7 @@ impl Directory {
             quotas: Quotas::new(),
             tokenizers: OnceLock::new(),
             members: Mutex::new(members),
+            purging: OnceLock::new(),
             summaries: Mutex::default(),
             queues: Default::default(),
             joined: Default::default(),
@@ -235,6 +240,7 @@ impl Directory {
             Reception::new(self.clone(), watcher.clone(), network.advertised(), reader)?;
         self.spawn_indexers()?;
         tokio::spawn(self.clone().keep_house(network.clone(), watcher));
+        tokio::spawn(self.clone().spread_promptly());
         self.join_others(&network);
         tokio::spawn(async move {
             let _reading = reading;

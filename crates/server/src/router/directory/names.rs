@@ -8,7 +8,7 @@ use anyhow::{Result, bail};
 use quillpath_core::Time;
 use quillpath_core::ledger::{Ledger, TokenizerId, Verdict};
 use quillpath_core::model::ModelSpec;
-use quillpath_core::wire::{FromRouter, ToRouter};
+use quillpath_core::wire::{Confirmations, FromRouter, ToRouter};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
@@ -21,7 +21,7 @@ use crate::ledger::{SharedLedger, unix_time};
 use crate::link::{Network, STALL_LIMIT};
 
 /// How long an operator's command waits for the nodes to confirm it.
-const CONFIRMATION_TIME: Duration = Duration::from_secs(5);
+pub(super) const CONFIRMATION_TIME: Duration = Duration::from_secs(5);
 
 /// The tokeniser that this router has for each model.
 pub type Tokenizers = Box<dyn Fn(&str) -> TokenizerId + Send + Sync>;
@@ -68,29 +68,21 @@ impl Directory {
         self.members.lock().vetting.problems().clone()
     }
 
-    /// Ends a tenant's cache on every node.
-    pub async fn purge(&self, tenant: &str) -> Receipt {
-        info!(tenant, "purging a tenant");
-        self.ledger.change(|ledger| ledger.purge(tenant, unix_time()));
-        let receipt = self.receipt().await;
-        Receipt {
-            durable: receipt.durable || self.members.lock().has_confirming_store(),
-            ..receipt
-        }
-    }
-
     /// Makes the name of `worker`'s model stand for what it offers, if there is such a worker.
     pub async fn redefine(&self, worker: &str) -> Option<(ModelSpec, Receipt)> {
         let spec = self.members.lock().vetting.offer_of(worker)?.clone();
         info!("`{}` now stands for {}", spec.name, spec.definition());
         self.set_meaning(&spec, Ledger::define);
-        Some((spec, self.receipt().await))
+        let Confirmations { confirmed, pending, is_saved, .. } = self.confirmations().await;
+        Some((spec, Receipt { confirmed: confirmed.len(), pending, durable: is_saved }))
     }
 
-    async fn receipt(&self) -> Receipt {
+    /// Waits for the nodes to act on all that the ledger has now.
+    pub(super) async fn confirmations(&self) -> Confirmations {
         self.spread(&mut self.members.lock(), clock::now());
+        let edition = self.members.lock().edition;
         let confirmed = async {
-            while !self.members.lock().confirmations().1.is_empty() {
+            while !self.members.lock().confirmations(edition).pending.is_empty() {
                 sleep(CHORE_INTERVAL).await;
             }
         };
@@ -98,8 +90,17 @@ impl Directory {
             timeout(CONFIRMATION_TIME, confirmed),
             timeout(CONFIRMATION_TIME, self.ledger.saved())
         );
-        let (confirmed, pending) = self.members.lock().confirmations();
-        Receipt { confirmed, pending, durable: saved == Ok(true) }
+        Confirmations { is_saved: saved == Ok(true), ..self.members.lock().confirmations(edition) }
+    }
+
+    /// A change after a quiet spell does not wait for the next chores, so that a worker knows a
+    /// tenant by the time that it has answered its first request.
+    pub(super) async fn spread_promptly(self: Arc<Self>) {
+        let mut changes = self.ledger.subscribe();
+        while changes.changed().await.is_ok() {
+            self.spread(&mut self.members.lock(), clock::now());
+            sleep(CHORE_INTERVAL).await;
+        }
     }
 
     /// Sends the nodes whatever is new in the ledger.

@@ -98,6 +98,9 @@ impl Reception {
                     .0
                     .send(&FromRouter::Met { address: self.address.clone(), has_reached_all });
             }
+            Ok(Some(ToRouter::Purge { names, news })) => {
+                self.directory.answer_purge(&names, &news, link.0).await
+            }
             Ok(Some(ToRouter::Ledger(theirs))) => {
                 let ledger = &self.directory.ledger;
                 ledger.merge(&theirs);
@@ -126,7 +129,8 @@ impl Reception {
                 incarnation,
                 block_secret,
                 sender,
-                unconfirmed: 0,
+                unconfirmed: Default::default(),
+                remains: Default::default(),
                 is_leaving: false,
                 gone,
             };
@@ -295,7 +299,7 @@ impl Session<'_> {
                     members.lock().vouch(routers, clock::now())
                 }
                 (Some(ToRouter::Ledger(news)), _) => self.directory.ledger.merge(&news),
-                (Some(ToRouter::Noted), _) => members.lock().noted(slot),
+                (Some(ToRouter::Noted(remains)), _) => members.lock().noted(slot, remains),
                 _ => return,
             }
             pace::give_way();

@@ -1,0 +1,142 @@
+//! What the ledger says of the tenants of one cluster.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::holder::{Holder, Keys};
+use super::shards::Shards;
+use super::tenure::{Tenure, hash, heir_of};
+use crate::{Tenant, TenantTag};
+
+/// A dead holder is remembered so that a node that was down erases its blocks. It is forgotten once
+/// it has been dead for this long, and so many others have died since.
+const SHORTEST_MEMORY: Duration = Duration::from_secs(24 * 3600);
+pub(super) const REMEMBERED_DEAD: usize = 10_000;
+
+/// Goes into the id of every new holder, and is lost with the last copy of the ledger. So a cache
+/// whose purge or removal has been forgotten is out of reach too, even in an engine.
+///
+/// Each router draws one, and the greatest wins. One that loses changes no holder that is recorded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Founding {
+    pub is_used: bool,
+    pub time: Reverse<u64>,
+    pub nonce: u64,
+}
+
+/// Whether an earlier release has left blocks, which it filed by their tenant's name alone.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Heritage {
+    #[default]
+    None,
+    Unclaimed,
+    /// A router has given them to the keys that the names had then.
+    Claimed,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Book {
+    pub founding: Option<Founding>,
+    pub heritage: Heritage,
+    pub has_purge: bool,
+    /// Holders that died before this time are forgotten.
+    horizon: u64,
+    pub tenures: Shards<Tenure>,
+}
+
+impl Book {
+    pub fn merge(&mut self, other: &Self) {
+        self.founding = self.founding.max(other.founding);
+        self.heritage = self.heritage.max(other.heritage);
+        self.has_purge |= other.has_purge;
+        self.forget_before(other.horizon);
+        for (tag, theirs) in other.tenures.iter() {
+            self.tenures.update(tag, |ours| absorb(ours, theirs, self.horizon));
+        }
+    }
+
+    /// `None` if nothing here would change `known`.
+    pub fn news_for(&self, known: &Self) -> Option<Self> {
+        let mut tenures = Shards::default();
+        for (tag, ours) in self.tenures.differing_from(&known.tenures) {
+            let theirs = known.tenures.get(tag).cloned().unwrap_or_default();
+            let mut merged = theirs.clone();
+            absorb(&mut merged, ours, known.horizon);
+            if merged != theirs {
+                tenures.update(tag, |news: &mut Tenure| *news = ours.clone());
+            }
+        }
+        let is_news = self.founding > known.founding
+            || self.heritage > known.heritage
+            || self.has_purge && !known.has_purge
+            || self.horizon > known.horizon
+            || tenures.iter().next().is_some();
+        is_news.then_some(Self { tenures, ..*self })
+    }
+
+    /// The holder that `keys` begin if the name has none with any of them. Routers that know the
+    /// same work out the same id, so it does not matter which serves the first request.
+    pub fn newcomer(&self, tenure: &Tenure, keys: &Keys, now: u64) -> Holder {
+        let had_one = |holder: &&Holder| keys.iter().any(|&key| holder.has_had(key));
+        let earlier: Vec<_> = tenure.holders.iter().filter(had_one).map(|it| it.id).collect();
+        Holder::new(hash(&(self.nonce(), self.horizon, keys, earlier)), None, now, keys)
+    }
+
+    /// Without a tenants file a name has one holder for good, who needs no record.
+    pub fn keyless(&self, name: &str, tenure: &Tenure) -> Holder {
+        // The open tenant's heritage is what its engine cached before it had a bridge.
+        let has_heritage =
+            self.heritage != Heritage::None || name == Tenant::OPEN || self.founding.is_none();
+        let inherited = (has_heritage && tenure.holders.is_empty()).then(|| tenure.floor());
+        let id = inherited.map_or_else(|| hash(&self.nonce()), heir_of);
+        Holder::new(id, inherited, 0, &Keys::new())
+    }
+
+    fn nonce(&self) -> Option<u64> {
+        self.founding.map(|founding| founding.nonce)
+    }
+
+    /// Applies `change` to each holder of a name, and notes the time in those that it changes.
+    pub fn revise(&mut self, tag: TenantTag, now: u64, change: impl Fn(&mut Holder)) {
+        if self.tenures.get(tag).is_none() {
+            return;
+        }
+        self.tenures.update(tag, |tenure| {
+            for holder in &mut tenure.holders {
+                let old = holder.clone();
+                change(holder);
+                if *holder != old {
+                    holder.changed = now.max(old.changed).max(self.horizon);
+                }
+            }
+        });
+    }
+
+    pub fn forget_oldest(&mut self, now: u64) {
+        let holders = self.tenures.iter().flat_map(|(_, tenure)| &tenure.holders);
+        let mut deaths: Vec<_> = holders.filter(|it| it.is_dead()).map(|it| it.changed).collect();
+        if let Some(excess) = deaths.len().checked_sub(REMEMBERED_DEAD).filter(|&it| it > 0) {
+            let (older, first_kept, _) = deaths.select_nth_unstable(excess);
+            let horizon = now.saturating_sub(SHORTEST_MEMORY.as_millis() as u64).min(*first_kept);
+            if older.iter().any(|&death| death < horizon) {
+                self.forget_before(horizon);
+            }
+        }
+    }
+
+    fn forget_before(&mut self, horizon: u64) {
+        if horizon > self.horizon {
+            self.horizon = horizon;
+            for (tag, _) in self.tenures.clone().iter() {
+                self.tenures.update(tag, |tenure| absorb(tenure, &Tenure::default(), horizon));
+            }
+        }
+    }
+}
+
+fn absorb(ours: &mut Tenure, theirs: &Tenure, horizon: u64) {
+    ours.merge(theirs);
+    ours.holders.retain(|holder| holder.changed >= horizon || !holder.is_dead());
+}

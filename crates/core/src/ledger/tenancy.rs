@@ -1,0 +1,125 @@
+//! Which cache a tenant's name and keys lead to, and the changes to that.
+
+use std::cmp::Reverse;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use super::book::{Book, Founding, Heritage};
+use super::holder::{Holder, KeyId, Keys};
+use super::tenure::{Tenure, heir_of, holder_bits};
+use super::{Ledger, millis};
+use crate::{Generation, Tenant, TenantTag};
+
+static NO_BOOK: LazyLock<Book> = LazyLock::new(Book::default);
+static NO_TENURE: LazyLock<Tenure> = LazyLock::new(Tenure::default);
+
+impl Ledger {
+    pub(super) fn book(&self) -> &Book {
+        self.books.get(&self.cluster).unwrap_or(&NO_BOOK)
+    }
+
+    pub(super) fn book_mut(&mut self) -> &mut Book {
+        self.books.entry(self.cluster).or_default()
+    }
+
+    fn tenure(&self, name: &str) -> &Tenure {
+        self.book().tenures.get(TenantTag::of(name)).unwrap_or(&NO_TENURE)
+    }
+
+    /// A router calls it once it has read its folder. `nonce` is random, and new for each process.
+    pub fn found(&mut self, nonce: u64, unix_time: Duration) {
+        let founding = Founding { is_used: false, time: Reverse(millis(unix_time)), nonce };
+        self.book_mut().founding.get_or_insert(founding);
+        self.writer = nonce;
+    }
+
+    /// The tenant that has `name` and these `keys`. There are none without a tenants file.
+    pub fn tenant(&self, name: Arc<str>, keys: &Keys) -> Tenant {
+        let (book, tenure) = (self.book(), self.tenure(&name));
+        let unrecorded = match tenure.holder_of(keys) {
+            Some(holder) => return tenure.tenant(name, holder),
+            None if keys.is_empty() => book.keyless(&name, tenure),
+            None => book.newcomer(tenure, keys, 0),
+        };
+        tenure.tenant(name, &unrecorded)
+    }
+
+    /// If not, [`enrol`](Self::enrol) the tenant before anything is cached for it.
+    pub fn is_enrolled(&self, name: &str, keys: &Keys) -> bool {
+        match keys.is_empty() {
+            true => self.book().founding.is_none_or(|founding| founding.is_used),
+            false => self.tenure(name).holder_of(keys).is_some(),
+        }
+    }
+
+    /// Records the holder that [`tenant`](Self::tenant) gives, so that it can be continued and ended.
+    pub fn enrol(&mut self, name: &str, keys: &Keys, unix_time: Duration) {
+        if !keys.is_empty() && !self.is_enrolled(name, keys) {
+            let holder = self.book().newcomer(self.tenure(name), keys, millis(unix_time));
+            self.book_mut().tenures.update(TenantTag::of(name), |tenure| tenure.enter(&holder));
+        }
+        self.book_mut().founding.iter_mut().for_each(|founding| founding.is_used = true);
+    }
+
+    /// The tenants that `name` may now stand for, the oldest first, to a node that lacks its keys.
+    pub fn tenants(&self, name: &str) -> Vec<Tenant> {
+        let (tenure, keyless) = (self.tenure(name), self.tenant(name.into(), &Keys::new()));
+        let mut living: Vec<_> = tenure.living().collect();
+        living.sort_by_key(|holder| holder.born);
+        let recorded = living.into_iter().map(|holder| tenure.tenant(name.into(), holder));
+        recorded.chain([keyless]).collect()
+    }
+
+    pub fn is_retired(&self, tenant: &Tenant) -> bool {
+        self.covers(tenant.owner())
+    }
+
+    /// Whether two tenants differ only by purges, or are rival caches of one holder.
+    pub fn is_one_holder(&self, one: &Tenant, other: &Tenant) -> bool {
+        let (tenure, both) = (self.tenure(one.as_str()), [one, other].map(Tenant::generation));
+        one.as_str() == other.as_str()
+            && (holder_bits(both[0]) == holder_bits(both[1])
+                || matches!(both.map(|it| tenure.holder_in(it)),
+                    [Some(one), Some(other)] if one.has_any(&other.keys().collect())))
+    }
+
+    /// Whether a holder of any name has had this key.
+    pub fn knows_key(&self, key: KeyId) -> bool {
+        let mut holders = self.book().tenures.iter().flat_map(|(_, tenure)| &tenure.holders);
+        holders.any(|holder| holder.has_had(key))
+    }
+
+    /// Ends the cache of every holder that `name` has had, known here or not.
+    pub fn purge(&mut self, name: &str, unix_time: Duration) {
+        let writer = self.writer;
+        self.book_mut().tenures.update(TenantTag::of(name), |tenure| tenure.purge(writer));
+        self.book_mut().has_purge = true;
+        self.book_mut().forget_oldest(millis(unix_time));
+    }
+
+    /// In every cluster's book, since a store keeps its blocks when the secret changes.
+    pub(super) fn revise(&mut self, name: &str, now: Duration, change: impl Fn(&mut Holder)) {
+        for book in self.books.values_mut() {
+            book.revise(TenantTag::of(name), millis(now), &change);
+        }
+    }
+
+    pub fn has_unclaimed_heritage(&self) -> bool {
+        self.book().heritage == Heritage::Unclaimed
+    }
+
+    /// Gives what an earlier release cached for each name to these keys, unless it has had others.
+    pub fn claim_heritage<'a>(&mut self, entries: impl IntoIterator<Item = (&'a str, &'a Keys)>) {
+        let book = self.book_mut();
+        book.heritage = Heritage::Claimed;
+        for (name, keys) in entries.into_iter().filter(|(_, keys)| !keys.is_empty()) {
+            book.tenures.update(TenantTag::of(name), |tenure| {
+                if tenure.holders.iter().all(|holder| holder.has_any(keys)) {
+                    let former = tenure.former.as_ref();
+                    let old = former.map_or(Generation::FIRST, |it| it.generation_of(keys));
+                    tenure.enter(&Holder::new(heir_of(old), Some(old), 0, keys));
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! Folders of releases that filed blocks by their tenant's name and a number.
+
+use super::*;
+use crate::Generation;
+
+/// `a` was removed with key 1, `p` purged, and `d` is missing from a file, with key 4.
+const LEDGER: &str = r#"{"models":{},"tenants":{
+    "a":{"generation":8,"removed_keys":[49],"purged":false},
+    "p":{"generation":6,"removed_keys":[],"purged":true},
+    "d":{"generation":0,"removed_keys":[],"purged":false,"removed_holders":{},
+         "absence":{"successor":20,"keys":[52],"has_returned":false},
+         "losses":{"router-0":{"revision":5,"holders":[[52]]}}}}}"#;
+
+fn old_store() -> Ledger {
+    serde_json::from_str::<Saved>(LEDGER).unwrap().in_cluster(ClusterId::default())
+}
+
+fn upgraded(roster: &str, text: &str) -> Node {
+    let mut node = Node { ledger: old_store(), ..Node::default() };
+    node.ledger.found(1, START);
+    let old = serde_json::from_str(roster).unwrap();
+    node.roster = Roster::upgrade(old, &file(text).iter().collect(), &mut node.ledger);
+    node.read(text);
+    node
+}
+
+fn old(name: &str, generation: u64) -> Tenant {
+    Tenant::of(name.into(), Generation(generation))
+}
+
+#[test]
+fn each_tenant_keeps_the_generation_that_it_had_even_at_a_router_with_no_folder() {
+    for (entry, generation) in [("a2", 8), ("a1", 9), ("p3", 6), ("d4", 0), ("d5", 20), ("n6", 0)] {
+        let mut router = Node::listing(entry);
+        router.hear(&old_store());
+        router.wait(READING);
+        assert_eq!(router.serve(&entry[..1]), old(&entry[..1], generation));
+        assert!(router.erases(&old("a", 0)) && router.ledger.retired().has_purge());
+    }
+}
+
+#[test]
+fn old_caches_are_given_out_once() {
+    let mut router = upgraded(r#"{"n":[54]}"#, "n6");
+    let mut next = Node::listing("n7 x8");
+    next.hear(&router.ledger);
+    next.hear(&old_store());
+    next.wait(READING);
+    assert!(next.serve("n") != old("n", 0) && next.serve("x") != old("x", 0));
+    router.ledger.purge("n", START);
+    assert!(router.erases(&old("n", 0)) && router.serve("n") != old("n", 0));
+}
+
+#[test]
+fn edits_made_during_the_upgrade_count() {
+    let roster = r#"{"n":[54],"r":[55],"s":[56],"d":{"keys":[52]},"g":[57]}"#;
+    let mut router = upgraded(roster, "n1 r72 s d4");
+    router.wait(TIME_TO_REMOVE);
+    router.read("n1 r2 s8 d4");
+    router.read("n1 r2 s83 d4");
+    router.read("n1 r2 s3 d4");
+    assert!(["r", "s", "d"].iter().all(|name| router.serve(name) == old(name, 0)));
+    assert!(router.serve("n") != old("n", 0));
+    assert!(router.erases(&old("n", 0)) && router.erases(&old("g", 0)));
+}
+
+#[test]
+fn tenants_without_a_file_keep_their_caches() {
+    let mut router = upgraded("{}", "");
+    assert_eq!(["p", "k"].map(|name| router.serve(name)), [old("p", 6), old("k", 0)]);
+}

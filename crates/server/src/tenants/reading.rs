@@ -1,0 +1,197 @@
+//! Following the tenants file, and remembering what it held.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use parking_lot::{Mutex, RwLock};
+use quillpath_core::ledger::{Movement, OldRoster, Roster};
+use tokio::sync::watch;
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout_at};
+use tracing::{error, info, warn};
+
+use super::Tenants;
+use super::file::{self, Listing};
+use crate::ledger::{OLD_ROSTER_FILE, is_upgraded, unix_time};
+use crate::state::StateFile;
+
+pub(super) const READING_INTERVAL: Duration = Duration::from_millis(250);
+/// No key is checked against an older reading. A longer gap between two is a pause, which says
+/// nothing of what the file held meanwhile.
+const LONGEST_GAP: Duration = Duration::from_millis(500);
+/// A file that has changed is read again after this, so that a quick rewrite refuses nobody's key.
+const SECOND_LOOK: Duration = Duration::from_millis(20);
+/// After this a file that does not answer counts as a bad one, and the earlier tenants stay.
+const HUNG_DISK: Duration = Duration::from_secs(1);
+const ROSTER_FILE: &str = "roster.json";
+
+pub(super) struct Freshness {
+    /// When the last reading began.
+    read_at: watch::Sender<Instant>,
+    /// Set by the first request that has to wait for the next.
+    patience: Mutex<Option<Instant>>,
+}
+
+impl Default for Freshness {
+    fn default() -> Self {
+        Self { read_at: watch::Sender::new(Instant::now()), patience: Mutex::default() }
+    }
+}
+
+type Contents = Result<Vec<u8>, String>;
+
+async fn read(path: &Path) -> Contents {
+    tokio::fs::read(path).await.map_err(|error| error.to_string())
+}
+
+async fn parse(path: &Path, contents: Contents) -> Result<Listing> {
+    let path = path.to_owned();
+    tokio::task::spawn_blocking(move || file::parse(&path, contents)).await?
+}
+
+impl Tenants {
+    /// Returns at once, unless the router has been paused since it last read its file.
+    pub async fn fresh(&self) {
+        let (Freshness { read_at, patience }, now) = (&self.freshness, Instant::now());
+        let is_fresh = |at: &Instant| now < *at + LONGEST_GAP;
+        if self.file.is_some() && !is_fresh(&read_at.borrow()) {
+            let deadline = *patience.lock().get_or_insert(now + HUNG_DISK);
+            let mut readings = read_at.subscribe();
+            // Boxed, so that other requests carry no room for it.
+            let _ = Box::pin(timeout_at(deadline, readings.wait_for(is_fresh))).await;
+        }
+    }
+
+    /// Follows changes to the file and the ledger for as long as it is polled.
+    pub async fn follow(&self) -> ! {
+        let Some((path, listing)) = &self.file else { std::future::pending().await };
+        // At once, since a store's old blocks must be found by the time that the router is ready.
+        let claim_heritage = async {
+            let _ = self.ledger.subscribe().wait_for(|it| it.has_unclaimed_heritage()).await;
+            self.review(&listing.read(), Duration::ZERO);
+            std::future::pending().await
+        };
+        tokio::select! {
+            never = self.reload(path, listing) => never,
+            never = self.remember() => never,
+            never = claim_heritage => never,
+        }
+    }
+
+    /// It compares contents, because neither timestamps nor file notifications survive every way
+    /// of replacing a file, such as a Kubernetes secret's swap of links.
+    async fn reload(&self, path: &Path, listing: &RwLock<Listing>) -> ! {
+        let mut ticks = interval(READING_INTERVAL);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        // A bad file says nothing of who is missing. Nor does a blank one, which is being written.
+        let (mut last, mut is_evidence, mut reviewed) = (None, false, self.ledger.get());
+        loop {
+            ticks.tick().await;
+            let (began, contents) = (Instant::now(), read(path).await);
+            let gap = began - *self.freshness.read_at.borrow();
+            let watched = if is_evidence { gap.min(LONGEST_GAP) } else { Duration::ZERO };
+            if last.as_ref() != Some(&contents) {
+                sleep(SECOND_LOOK).await;
+                let second = read(path).await;
+                let is_blank = second.as_ref().is_ok_and(|it| it.trim_ascii().is_empty());
+                let mut parsed = parse(path, second.clone()).await;
+                is_evidence = parsed.is_ok() && !is_blank;
+                if parsed.is_err() && second != contents {
+                    parsed = parse(path, contents).await.or(parsed);
+                }
+                match parsed {
+                    Ok(new) => self.replace(listing, new, watched),
+                    Err(error) => error!("the earlier tenants stay in force: {error:#}"),
+                }
+                last = Some(second);
+            } else if !Arc::ptr_eq(&reviewed, &self.ledger.get())
+                || self.roster.lock().has_missing()
+            {
+                reviewed = self.ledger.get();
+                self.review(&listing.read(), watched);
+            }
+            self.freshness.read_at.send_replace(began);
+            self.freshness.patience.lock().take();
+        }
+    }
+
+    pub(super) fn replace(&self, listing: &RwLock<Listing>, new: Listing, watched: Duration) {
+        // Throughout, so that no request is enrolled under keys that the review has just seen go.
+        let mut current = listing.write();
+        self.review(&new, watched);
+        let old = std::mem::replace(&mut *current, new);
+        drop(current);
+        match &*listing.read() {
+            new if *new == old => {}
+            new if new.tenants.is_empty() => warn!("the tenants file is empty, so no key works"),
+            new => info!(keys = new.keys.len(), "reloaded the tenants file"),
+        }
+    }
+
+    /// Draws the conclusions from one good reading of the file.
+    fn review(&self, listing: &Listing, watched: Duration) {
+        let (file, mut roster) = (listing.entries(), self.roster.lock());
+        let movements = self.revise(|ledger| roster.read(&file, watched, ledger, unix_time()));
+        if !movements.is_empty() {
+            self.roster_changed.notify_one();
+        }
+        for (movement, what) in [
+            (Movement::Vanished, "tenants are missing, and will be removed"),
+            (Movement::Returned, "missing tenants are back, with their caches"),
+            (Movement::Replaced, "tenants have none of their keys left, and start with no cache"),
+            (Movement::Removed, "tenants were removed, with their caches"),
+        ] {
+            let names: Vec<_> = movements.iter().filter(|it| it.1 == movement).collect();
+            if !names.is_empty() {
+                let first: Vec<_> = names.iter().take(100).map(|it| &it.0).collect();
+                info!(count = names.len(), ?first, "{what}");
+            }
+        }
+        let ended =
+            movements.iter().filter(|it| matches!(it.1, Movement::Overdue | Movement::Removed));
+        let ended: BTreeSet<_> = ended.map(|it| &*it.0).collect();
+        if !ended.is_empty() {
+            self.cancel_watches(|tenant| ended.contains(tenant.as_str()));
+        }
+    }
+
+    /// Compares the file with what it held when the router last ran.
+    pub(super) fn recall(&self) -> Result<()> {
+        let Some(listing) = self.file.as_ref().map(|(_, it)| it.read()) else { return Ok(()) };
+        if let Some(folder) = &self.folder {
+            let old: Option<OldRoster> = match is_upgraded(folder) {
+                true => None,
+                false => StateFile::new(folder, OLD_ROSTER_FILE).load()?,
+            };
+            *self.roster.lock() = match old {
+                Some(old) => self.revise(|ledger| Roster::upgrade(old, &listing.entries(), ledger)),
+                None => StateFile::new(folder, ROSTER_FILE).load()?,
+            };
+            self.roster_changed.notify_one();
+        }
+        self.review(&listing, Duration::ZERO);
+        Ok(())
+    }
+
+    /// Apart from reloading, so that a disk that hangs cannot keep a key from being revoked.
+    async fn remember(&self) -> ! {
+        let Some(folder) = &self.folder else { std::future::pending().await };
+        let file = StateFile::new(folder, ROSTER_FILE);
+        loop {
+            self.roster_changed.notified().await;
+            let roster = self.roster.lock().clone();
+            // First, or a crash between the two would forget a removal.
+            self.ledger.saved().await;
+            match file.save_in_background(roster).await {
+                // Both fail once it is a folder.
+                Ok(()) => {
+                    _ = tokio::fs::remove_file(folder.join(OLD_ROSTER_FILE)).await;
+                    _ = tokio::fs::create_dir(folder.join(OLD_ROSTER_FILE)).await;
+                }
+                Err(error) => error!("{error:#}"),
+            }
+        }
+    }
+}

@@ -1,0 +1,135 @@
+"""A purge that succeeds is true, stays true, and harms nothing that came after it."""
+
+import shutil
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from clients import prompt_of
+from cluster import eventually
+from fleet import metric
+from tenancy import cached, list_keys, purge, send
+
+PROMPT = prompt_of(1, 1025)
+WHOLE = 1024
+
+
+def begin_stream(pool, router, key, tokens):
+    begun = threading.Event()
+    options = {"stream": True, "on_event": lambda _: begun.set()}
+    stream = pool.submit(send, router, key, prompt_of(2, 40), tokens, **options)
+    assert begun.wait(30)
+    return stream
+
+
+@pytest.mark.parametrize("has_file", [True, False])
+def test_a_purge_by_key_erases_its_tenant_and_writes_the_key_nowhere(has_file, nodes):
+    key = "sk-very-secret"
+    if has_file:
+        list_keys(nodes, acme=[key])
+    router, _, _ = nodes.router(), nodes.worker(), nodes.store()
+    nodes.ready()
+    cached(router, key, PROMPT)
+    purged = purge(router, key)
+    assert purged.returncode == 0 and key not in purged.stdout
+    assert cached(router, key, PROMPT) == 0
+    files = (it for it in nodes.folder.rglob("*") if it.is_file() and it != nodes.tenants)
+    assert not [it for it in files if key.encode() in it.read_bytes()]
+
+
+def test_a_purge_reaches_the_nodes_and_requests_of_other_routers_or_fails(nodes):
+    list_keys(nodes, acme=["a"])
+    near = nodes.router().answers("/ready")
+    alone = purge(near, "acme")
+    assert alone.returncode == 1 and "any worker or store" in alone.stderr
+
+    # No node reaches `near` at the address that it gives.
+    near.restart("--advertise", nodes.address(), "--join", (far := nodes.router()).listen)
+    worker = nodes.worker("--routers", far.listen, "--decode-tokens-per-s", 20).answers("/ready")
+    eventually(lambda: send(far, "a", PROMPT).status == 200, "an answer")
+    with ThreadPoolExecutor() as pool:
+        stream = begin_stream(pool, far, "a", 1000)
+        purged = purge(near, "acme")
+        assert purged.returncode == 0 and "1 workers and stores" in purged.stdout, purged
+        assert "event: error" in stream.result().body
+    assert metric(worker, "worker_blocks ") == 0 and cached(far, "a", PROMPT) == 0
+
+
+def test_a_purge_waits_for_a_silent_router_and_not_for_one_that_has_stopped(nodes):
+    list_keys(nodes, acme=["a"])
+    near, far, _ = nodes.router(), nodes.router(), nodes.worker()
+    nodes.ready()
+    with far.paused():
+        failed = purge(near, "acme")
+    assert failed.returncode == 1 and far.listen in failed.stderr and not failed.stdout, failed
+    far.kill()
+    assert purge(near, "acme").returncode == 0
+
+
+def test_a_purge_ends_a_cache_that_its_router_had_not_heard_of(nodes):
+    list_keys(nodes, acme=["a"])
+    first, second, worker, store = nodes.router(), nodes.router(), nodes.worker(), nodes.store()
+    nodes.ready()
+    second.kill()
+    assert purge(first, "acme").returncode == 0
+    cached(first, "a", PROMPT)
+    eventually(lambda: metric(store, "store_blocks "), "the blocks to be stored")
+    for node in [first, worker, store]:
+        node.stop()
+    second.start()
+    worker.start()
+    nodes.ready()
+    assert purge(second, "acme").returncode == 0
+    store.start()
+    nodes.ready()
+    eventually(lambda: not metric(store, "store_blocks "), "the blocks to be erased")
+    assert cached(second, "a", PROMPT) == 0
+
+
+def test_an_engine_keeps_no_purged_block_within_reach_when_every_ledger_is_lost(nodes):
+    list_keys(nodes, acme=["a"])
+    router, bridge = nodes.router(), nodes.bridge(nodes.engine())
+    nodes.ready()
+    assert [cached(router, "a", PROMPT) for _ in range(2)] == [0, WHOLE]
+    assert purge(router, "acme").returncode == 0
+    router.kill()
+    bridge.kill()
+    router.start("--data", nodes.folder / "empty")
+    bridge.start()
+    nodes.ready()
+    assert cached(router, "a", PROMPT) == 0
+
+
+def test_an_old_purge_that_a_late_store_brings_cuts_no_stream(nodes):
+    list_keys(nodes, acme=["a"])
+    router, worker, store = nodes.router(), nodes.worker("--decode-tokens-per-s", 20), nodes.store()
+    nodes.ready()
+    assert purge(router, "acme").returncode == 0
+    for node in nodes.nodes:
+        node.kill()
+    router.start("--data", nodes.folder / "empty")
+    worker.start()
+    nodes.ready()
+    with ThreadPoolExecutor() as pool:
+        stream = begin_stream(pool, router, "a", 80)
+        store.start().answers("/ready")
+        assert stream.result().is_whole
+
+
+def test_a_store_from_another_cluster_brings_no_purge(nodes):
+    list_keys(nodes, acme=["a"])
+    staging, store = nodes.router(), nodes.store()
+    nodes.ready()
+    assert purge(staging, "acme").returncode == 0
+    staging.kill()
+    store.stop()
+    shutil.copy(nodes.block_secret, secret := Path(nodes.folder, "cluster.secret"))
+    flags = ["--cluster-secret-file", secret]
+    live = nodes.router(*flags)
+    nodes.worker(*flags, "--routers", live.listen)
+    nodes.ready()
+    cached(live, "a", PROMPT)
+    store.start(*flags, "--routers", live.listen)
+    nodes.ready()
+    assert cached(live, "a", PROMPT) == WHOLE
