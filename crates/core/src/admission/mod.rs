@@ -24,8 +24,8 @@ use slab::Slab;
 pub use self::link::{LinkDelay, Pong};
 pub use self::overload::Overload;
 use self::shares::{Shares, Since};
-pub use self::window::Network;
 use self::window::Window;
+pub use self::window::{MOST_DISTANCE, Network};
 use crate::routing::PROMISED_WAIT;
 use crate::scheduler::{Priority, SHORT_TOKENS, Standing};
 use crate::wire::Load;
@@ -158,7 +158,8 @@ impl Door {
     /// That spares the router's own processors, which may be what messages are queueing for.
     pub fn turns_away(&self, now: Time, tenant: TenantTag) -> bool {
         self.at(now, |state| {
-            let is_shed = state.line.len() >= AMPLE_LINE && state.blames(tenant);
+            let is_shed =
+                state.line.len() >= AMPLE_LINE && state.is_in_touch() && state.blames(tenant);
             if is_shed {
                 state.overload.held(now, tenant, FIXED_TOKENS);
             }
@@ -182,6 +183,11 @@ impl State {
     fn blames(&mut self, tenant: TenantTag) -> bool {
         self.overload.blames(self.now, tenant)
             && (!self.line.is_empty() || self.shares.standing(self.now, tenant, false).is_heavy)
+    }
+
+    /// A cut takes longer to notice than a request to shed, and the fleet is not called busy on old news.
+    fn is_in_touch(&self) -> bool {
+        self.now - self.window.heard < Overload::PATIENCE
     }
 
     /// Wakes the first in line, for as many as the window has room.
@@ -310,7 +316,12 @@ impl Ticket {
         self.door.at(now, |state| state.blames(state.entries[self.key].tenant))
     }
 
-    /// Notes that an answer which has begun can reach no worker, until its `deadline`, or else that
+    /// Whether some worker has been heard from just now.
+    pub fn is_in_touch(&self, now: Time) -> bool {
+        self.door.at(now, |state| state.is_in_touch())
+    }
+
+    /// Notes that an accepted answer can reach no worker, until its `deadline`, or else that
     /// it is being served again.
     pub fn set_stranded(&self, deadline: Option<Time>) {
         let stranded = &mut self.door.0.lock().stranded;

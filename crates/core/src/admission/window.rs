@@ -30,7 +30,7 @@ const ROUND: Duration = Duration::from_millis(100);
 const LEAST_ORDERS: u32 = 6;
 const LEAST_WORK: f32 = (LEAST_ORDERS * 2 * FIXED_TOKENS) as f32;
 /// A longer delay is never put down to distance, which keeps it well within a lease.
-const MOST_DISTANCE_S: f32 = 0.8;
+pub const MOST_DISTANCE: Duration = Duration::from_millis(800);
 /// An unanswered ping, a measured delay and a limit that nothing waits for count for this long.
 pub(super) const MEMORY: Duration = Duration::from_secs(2);
 /// A copy is charged the network's delay once for every so many tokens.
@@ -72,6 +72,8 @@ pub(super) struct Window {
     /// When a silence of pongs or of reports last ended, and when any worker last reported.
     silence_ended: Option<Time>,
     reported: Option<Time>,
+    /// When a pong or a report last came.
+    pub heard: Time,
     limit: Option<Limit>,
 }
 
@@ -102,7 +104,7 @@ impl Window {
 
     pub fn observe(&mut self, now: Time, Pong { sent, work, least }: Pong) {
         self.silence_ended = self.is_silent(now).then_some(now).or(self.silence_ended);
-        self.silence = None;
+        (self.silence, self.heard) = (None, now);
         if let Some((_, left)) = self.in_flight.iter_mut().rfind(|(from, _)| *from <= sent) {
             *left = left.saturating_sub(work);
         }
@@ -125,7 +127,7 @@ impl Window {
             // Workers' own traffic does not drain, so a delay that fell at all is partly a queue's.
             let has_fallen = delay.as_secs_f32() < 0.9 * limit.delay_before_s;
             self.distance_s =
-                delay.as_secs_f32().min(MOST_DISTANCE_S) / if has_fallen { 2.0 } else { 1.0 };
+                delay.min(MOST_DISTANCE).as_secs_f32() / if has_fallen { 2.0 } else { 1.0 };
             limit.work *= round_trip_s(self.distance_s) / before_s;
             (limit.drained, limit.arrived) = (now, (0, now + delay));
         }
@@ -144,6 +146,7 @@ impl Window {
         if self.reported.replace(now).is_some_and(|last| now - last > 2 * PROBE_INTERVAL) {
             self.silence_ended = Some(now);
         }
+        self.heard = now;
         self.fetch_delay_s += (fetch_delay_s - self.fetch_delay_s) / 256.0;
     }
 

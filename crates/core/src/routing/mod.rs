@@ -36,7 +36,7 @@ use self::memory::MemoryShortage;
 use self::offers::Offers;
 use self::popularity::Popularity;
 use self::survey::Survey;
-use crate::admission::Door;
+use crate::admission::{Door, MOST_DISTANCE};
 use crate::engine::Catalog;
 use crate::index::{Lookup, Slot};
 use crate::stream::Leases;
@@ -67,6 +67,14 @@ impl Query<'_> {
     fn find_held(&self, workers: &mut [(Slot, u32)]) {
         self.lookup.overlaps(workers);
         workers.iter_mut().filter(|it| !self.is_credited(it.0)).for_each(|it| it.1 = 0);
+    }
+
+    /// By when a worker should have the prompt, if it is sent now. On a link that was idle, TCP
+    /// begins with ten packets and doubles that in each round trip.
+    fn delivered_by(&self, slot: Slot) -> Time {
+        const FIRST_FLIGHT_BYTES: usize = 14_000;
+        let flights = (1 + self.tokens * size_of::<u32>() / FIRST_FLIGHT_BYTES).ilog2() + 1;
+        self.now + self.leases.round_trip(slot).min(MOST_DISTANCE) * flights
     }
 
     fn stored_to(&self, from: u32) -> u32 {

@@ -4,6 +4,7 @@
 //! from others. The effect is that short jobs leave a worker while it computes a long one, and gather
 //! on the rest. Long jobs then run at nearly full pace, and no worker idles while one waits.
 
+use crate::BLOCK_TOKENS;
 use crate::index::Slot;
 use crate::scheduler::{Demand, Estimate};
 use crate::wire::{Load, TokenSources};
@@ -48,6 +49,8 @@ pub struct Candidate {
     pub priced_pace: f32,
     /// It has lately failed this request or others, and is used only if no other worker has room.
     pub is_suspect: bool,
+    /// It has room even if none of the blocks that it holds is pinned yet.
+    pub can_pin_all: bool,
     /// Lowest wins.
     pub score: f32,
 }
@@ -90,6 +93,7 @@ impl Candidate {
             pace,
             priced_pace: load.priced_pace(),
             is_suspect,
+            can_pin_all: load.has_memory(demand, u64::from(tokens.fast) / BLOCK_TOKENS as u64),
             score,
         }
     }

@@ -103,19 +103,8 @@ impl Survey {
             (seconds, Some((slot, source, peer_to)))
                 if paces.peer > 0.0 && seconds < rest_s(own) =>
             {
-                let held = self.holders.first().map_or(0, |&(_, held)| held);
-                let computing_from = Some(query.stored_to(held)).filter(|&from| from < peer_to);
                 let store_to = query.stored_to(peer_to);
-                (
-                    Plan {
-                        peer: Some(source),
-                        peer_to,
-                        store_to,
-                        computing_from,
-                        relays: Vec::new(),
-                    },
-                    Some(slot),
-                )
+                (Plan { peer: Some(source), peer_to, store_to, relays: Vec::new() }, Some(slot))
             }
             _ => (Plan { store_to: query.stored_to(own), ..Plan::default() }, None),
         }

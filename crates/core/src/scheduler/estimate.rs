@@ -58,7 +58,13 @@ impl Estimate {
 }
 
 impl Load {
+    /// Only the worker knows which of the blocks that it holds are pinned. This assumes that all are.
     pub fn estimate(&self, demand: &Demand) -> Estimate {
+        self.estimate_pinning(demand, 0)
+    }
+
+    /// For a job that would be the first to pin so many of the blocks that the worker holds.
+    pub fn estimate_pinning(&self, demand: &Demand, held: u64) -> Estimate {
         let Demand { tenant, standing, tokens } = *demand;
         let work = |seconds| Work::new(tenant, standing, seconds, self.paces.compute);
         let copy = work(self.paces.copy_s(tokens.peer as usize, tokens.store as usize));
@@ -68,11 +74,17 @@ impl Load {
         let lane = self.compute.outlook(&compute);
         let Standing { priority, is_heavy, .. } = standing;
         let keeps_seats = standing.keeps_seats();
-        let has_room = self.memory.has_room(priority, is_heavy, demand.blocks())
+        let has_room = self.has_memory(demand, held)
             && self.queue.has_room(priority, is_heavy, 1)
             && self.seats.has_room(priority, keeps_seats, 1);
         let (latency, seat_wait) = (self.latency, self.seat_wait[usize::from(keeps_seats)]);
         Estimate { copy, compute, link, lane, latency, seat_wait, has_room }
+    }
+
+    /// Whether there is memory for a job that also pins so many of the blocks that are held.
+    pub fn has_memory(&self, demand: &Demand, held: u64) -> bool {
+        let Standing { priority, is_heavy, .. } = demand.standing;
+        self.memory.has_room(priority, is_heavy, demand.blocks() + held)
     }
 
     /// Counts a job that the worker has not reported yet.

@@ -34,7 +34,7 @@ impl Occupancy {
         if self.limit == 0 || self.used == 0 {
             return true;
         }
-        let reserve = if is_heavy { self.limit / RESERVE } else { 0 };
+        let reserve = if is_heavy && amount > 0 { self.limit / RESERVE } else { 0 };
         match priority {
             // This gets it whatever comes free before any new job can.
             Priority::Accepted => self.used < self.limit,

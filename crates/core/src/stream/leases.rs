@@ -1,6 +1,7 @@
 //! Whom a router may trust at this moment.
 
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use super::LEASE;
 use crate::Time;
@@ -14,6 +15,7 @@ pub const MAX_SLOTS: u32 = 32_768;
 struct Ends {
     /// Written by whoever reads the node's link.
     responsive: AtomicU64,
+    round_trip: AtomicU64,
     /// Written by whoever applies the node's events.
     credited: AtomicU64,
 }
@@ -60,6 +62,17 @@ impl Leases {
     /// Notes that the node has answered a message sent at `sent`.
     pub fn answered(&self, slot: Slot, sent: Time) {
         self.ends(slot).responsive.fetch_max((sent + LEASE).as_nanos(), Ordering::AcqRel);
+    }
+
+    /// The same for a probe, whose echo has just come.
+    pub fn echoed(&self, slot: Slot, sent: Time, now: Time) {
+        self.answered(slot, sent.min(now));
+        self.ends(slot).round_trip.store((now - sent).as_nanos() as u64, Ordering::Relaxed);
+    }
+
+    /// That of the latest probe that the node answered.
+    pub fn round_trip(&self, slot: Slot) -> Duration {
+        Duration::from_nanos(self.ends(slot).round_trip.load(Ordering::Relaxed))
     }
 
     /// Ends both leases at once, whatever still waits to be applied.

@@ -52,6 +52,11 @@ pub enum FromPeer {
         /// How long the peer had had the fetch. The rest of the time since it was asked was spent in the network.
         age: Duration,
     },
+    /// The records from this position on come as they are computed.
+    Computing {
+        id: FetchId,
+        from: u32,
+    },
     /// What the store gave for one chunk of a [`ToPeer::Relay`].
     Relayed {
         id: FetchId,

@@ -72,6 +72,8 @@ pub enum Update {
     Progress(Duration),
     /// The worker is short of CPU, and expects the job to lose this much more time if it stays.
     Lagging(Duration),
+    /// The job waits for so much work of more urgent classes, which came after it.
+    Overtaken(Duration),
     /// The answer's first tokens. The job is over once all that were asked for are sent.
     Began {
         sources: TokenSources,
@@ -172,8 +174,6 @@ pub struct Plan {
     pub peer_to: u32,
     /// Past the peer's blocks, the store holds those before this position.
     pub store_to: u32,
-    /// The peer is still computing the blocks from this position on, if any.
-    pub computing_from: Option<u32>,
     /// Peers that may read the store for the worker, the least busy first.
     pub relays: Vec<Member>,
 }

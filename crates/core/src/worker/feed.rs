@@ -1,15 +1,20 @@
 //! Serving one peer's fetch.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 
 use super::cache::{Cache, Pin};
-use super::fetch::{KEEPALIVE, PEER_STALL};
+use super::fetch::KEEPALIVE;
+use super::job::PrefillJob;
 use super::outbox::{Caller, Outbox, Output};
 use crate::wire::{FetchId, FromPeer, Rank};
 use crate::{BlockKey, Span, Time};
 
 /// The most blocks in one message. It holds a link for 7 ms, so nothing waits long behind it.
 pub const PIECE_BLOCKS: usize = 64;
+/// A peer that asks for no more for this long is given up.
+const PEER_STALL: Duration = Duration::from_secs(4);
 
 pub struct Feed {
     pub caller: Caller,
@@ -26,6 +31,8 @@ pub struct Feed {
     stalled_at: Time,
     opened: Time,
     pub keepalive_at: Time,
+    /// The peer has been told that it waits for compute.
+    is_computing: bool,
 }
 
 impl Feed {
@@ -52,6 +59,7 @@ impl Feed {
             stalled_at,
             opened: now,
             keepalive_at,
+            is_computing: false,
         }
     }
 
@@ -77,6 +85,18 @@ impl Feed {
     pub fn wanted(&self) -> Option<(usize, BlockKey)> {
         let position = self.pin.position().max(self.sent_to);
         Some((position, *self.span.keys.get(position - self.span.start())?))
+    }
+
+    /// The blocks from position `from` to the pin of `job` were computed just now.
+    pub fn note_computed(&mut self, job: &PrefillJob, from: usize, out: &mut Outbox) {
+        let from = from.max(self.sent_to);
+        let key = self.span.keys.get(from - self.span.start());
+        let is_wanted =
+            from < job.position() && key.is_some_and(|&it| job.key_at(from) == Some(it));
+        if is_wanted && !std::mem::replace(&mut self.is_computing, true) {
+            let computing = FromPeer::Computing { id: self.id, from: from as u32 };
+            out.send(Output::FromPeer(self.caller, computing));
+        }
     }
 
     pub fn unsent_blocks(&self) -> usize {

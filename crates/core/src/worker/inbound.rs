@@ -36,6 +36,9 @@ impl<K: Kernel> Worker<K> {
                 (Fetch::Peer(fetch), FromPeer::Records { id, records, age }) if fetch.id == *id => {
                     fetch.sent(now, records.clone(), *age, &mut self.delays);
                 }
+                (Fetch::Peer(fetch), &FromPeer::Computing { id, from }) if fetch.id == id => {
+                    fetch.computing_from = from as usize;
+                }
                 (Fetch::Peer(fetch), &FromPeer::End(id)) if fetch.id == id => fetch.ended(),
                 (Fetch::Store(fetch), &FromPeer::End(id)) => fetch.relay_ended(id),
                 (Fetch::Store(fetch), FromPeer::Relayed { id, chunk, records }) => {

@@ -44,7 +44,7 @@ pub struct PrefillJob {
     pub output: Range<u32>,
     pub batch: Duration,
     pub terms: Terms,
-    /// That of its terms, or of a more urgent job that waits for the same blocks.
+    /// That of its terms, or of a more urgent job for as long as that waits for the same block.
     pub priority: Priority,
     pub arrived: Time,
     /// Every key from the span's start to the prompt's last whole block.
@@ -55,7 +55,8 @@ pub struct PrefillJob {
     /// When the router was asked for tokens, until it comes.
     asked_for_tokens: Option<Time>,
     pub pin: Pin,
-    /// The short last block, which is never cached, has had its time on the lane.
+    /// The short last block, which is never cached, has had its turn on the lane. Even an empty one
+    /// takes a turn, since the prompt is then read, and a crowd must not be read in one go.
     pub rest_paid: bool,
     pub lane: Option<LaneNeed>,
     /// Another job or a peer waits for just the blocks before this position.
@@ -115,7 +116,7 @@ impl PrefillJob {
             arrived: now,
             pin: Pin::before(span.start()),
             span,
-            rest_paid: tokens.len().is_multiple_of(BLOCK_TOKENS),
+            rest_paid: false,
             tokens,
             tokens_from,
             asked_for_tokens: None,

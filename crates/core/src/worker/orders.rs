@@ -1,5 +1,6 @@
 //! A worker's dealings with routers: taking jobs, showing that they are alive, and dropping them.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -15,6 +16,8 @@ use crate::{BLOCK_TOKENS, MAX_OUTPUT_TOKENS, MAX_PROMPT_TOKENS, Time};
 /// A prompt of up to so many tokens, or fewer in proportion below speed 1, is promised its first
 /// token by the deadline with its own compute included.
 const SMALL_PROMPT: f32 = 45_000.0;
+/// A job with this much more urgent work before it may do better elsewhere.
+const OVERTAKEN_FROM: Duration = Duration::from_secs(2);
 
 impl<K: Kernel> Worker<K> {
     pub fn handle_order(&mut self, now: Time, ticket: Ticket, order: Order) {
@@ -47,18 +50,15 @@ impl<K: Kernel> Worker<K> {
         }
         let mut job = PrefillJob::new(now, ticket, self.out.counts.jobs_taken, job, &self.kernel);
         // Before its own pin counts, so that a prompt which fills the memory can run alone.
-        let mut load = self.load(now);
+        let load = self.load(now);
         let pinned = self.cache.pinned();
         job.advance(&mut self.cache);
         if !job.is_located() && self.jobs.iter().any(|other| job.follow(other)) {
             job.advance(&mut self.cache);
         }
-        if load.memory.used > 0 {
-            load.memory.used += (self.cache.pinned() - pinned) as u64;
-        }
         let others = self.jobs.iter().filter(|other| !other.is_stuck(now));
         job.shared_to = others.map(|other| job.common_blocks(other)).max().unwrap_or(0);
-        let estimate = load.estimate(&job.demand());
+        let estimate = load.estimate_pinning(&job.demand(), (self.cache.pinned() - pinned) as u64);
         if self.is_draining || !estimate.is_within(job.terms.max_wait.as_secs_f32()) {
             self.cache.release(job.pin);
             self.out.counts.jobs_refused += 1;
@@ -70,12 +70,6 @@ impl<K: Kernel> Worker<K> {
         self.is_urgent |= job.in_flight().is_some();
         if self.jobs.is_empty() {
             self.progress_at = now + PROGRESS_INTERVAL;
-        }
-        // One job gets the blocks that several lack, so it must not wait at a lower priority.
-        for other in &mut self.jobs {
-            if other.priority > job.priority && job.common_blocks(other) > job.position() {
-                other.priority = job.priority;
-            }
         }
         let place = self.jobs.partition_point(|other| other.terms.rank <= job.terms.rank);
         self.jobs.insert(place, job);
@@ -116,11 +110,21 @@ impl<K: Kernel> Worker<K> {
         if self.progress_at <= now {
             self.progress_at = now + PROGRESS_INTERVAL;
             let pace = self.measured_paces(now).compute;
+            let mut queued = BTreeMap::<Priority, usize>::new();
+            // By their own classes, since a priority that is lent may end with the next block.
+            for job in self.jobs.iter().filter(|job| !job.is_stuck(now)) {
+                *queued.entry(job.terms.standing.priority).or_default() += job.tokens_to_compute();
+            }
             for job in self.jobs.iter().filter(|job| !job.is_stuck(now)) {
                 self.out.update(job.ticket, Update::Progress(self.own_time(job)));
                 if job.lag >= LAGGING_AFTER {
                     let left = time_for(job.tokens_to_compute(), pace);
                     self.out.update(job.ticket, Update::Lagging(left));
+                }
+                let ahead = queued.range(..job.priority).map(|(_, tokens)| tokens).sum();
+                let wait = time_for(ahead, pace);
+                if job.lane.is_some() && wait >= OVERTAKEN_FROM {
+                    self.out.update(job.ticket, Update::Overtaken(wait));
                 }
             }
             // Its router has long given up on such a job, but may be unable to say so.

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 
 use super::cache::{Chunk, Doomed, Origin};
 use super::decode::{Answer, Timing};
-use super::fetch::{Source, Sources};
+use super::fetch::{Fetch, Source, Sources};
 use super::inbound::Transfer;
 use super::job::{LaneNeed, PrefillJob};
 use super::kernel::{After, Kernel, Verified};
@@ -105,11 +105,13 @@ impl<K: Kernel> Worker<K> {
         };
         for leader in 0..self.jobs.len() {
             let (earlier, [job, ..]) = self.jobs.split_at_mut(leader) else { break };
+            job.priority = job.terms.standing.priority;
             let key = job.next_key().filter(|_| !job.is_stuck(now));
             match key.map(|key| waiters.entry(key)) {
                 Some(Entry::Occupied(mut entry))
                     if is_doubtful(&earlier[entry.get().leader]) && !is_doubtful(job) =>
                 {
+                    job.priority = job.priority.min(earlier[entry.get().leader].priority);
                     entry.get_mut().leader = leader;
                 }
                 Some(Entry::Occupied(entry)) => {
@@ -121,6 +123,8 @@ impl<K: Kernel> Worker<K> {
                     }
                     *parts_at = job.shared_to.min(*parts_at);
                     job.lane = None;
+                    // One job gets the block for all, so it must not wait at a lower priority.
+                    earlier[*leader].priority = earlier[*leader].priority.min(job.priority);
                     // A turn may have caught up with its notice.
                     earlier[*leader].target = earlier[*leader].target.min(job.target);
                     continue;
@@ -225,12 +229,18 @@ impl<K: Kernel> Worker<K> {
             let before: SmallVec<[_; 8]> = self.jobs.iter().map(PrefillJob::position).collect();
             self.append(now, index, &piece);
             // Blocks that were computed just now are the own compute of every job that they move on.
-            let computed_from = match piece.source {
-                None => Some(0),
-                Some(Source::Peer) => self.jobs[index].plan.computing_from,
-                Some(Source::Store) => None,
+            let job = &self.jobs[index];
+            let from = match (piece.source, &job.fetch) {
+                (None, _) => 0,
+                (Some(Source::Peer), Some(Fetch::Peer(fetch))) => fetch.computing_from,
+                _ => usize::MAX,
             };
-            let from = computed_from.map_or(usize::MAX, |from| from as usize);
+            // What the lane computes only to help the link is not worth a peer's wait.
+            if piece.is_new || piece.source.is_some() {
+                for feed in &mut self.outbound.feeds {
+                    feed.note_computed(job, before[index].max(from), &mut self.out);
+                }
+            }
             for (job, before) in self.jobs.iter_mut().zip(before) {
                 job.own_tokens += job.position().saturating_sub(before.max(from)) * BLOCK_TOKENS;
             }

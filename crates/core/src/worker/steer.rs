@@ -16,13 +16,13 @@ const FIRST_REPLAN: Duration = Duration::from_millis(10);
 /// A job's dealings with its router about where to get blocks.
 pub struct Planning {
     tried_peers: Vec<Member>,
-    replan_at: Time,
+    replan_at: Option<Time>,
     pause: Duration,
 }
 
 impl Planning {
     pub fn new(now: Time) -> Self {
-        Self { tried_peers: Vec::new(), replan_at: now + FIRST_REPLAN, pause: FIRST_REPLAN }
+        Self { tried_peers: Vec::new(), replan_at: Some(now + FIRST_REPLAN), pause: FIRST_REPLAN }
     }
 }
 
@@ -55,13 +55,16 @@ impl PrefillJob {
             match &mut self.fetch {
                 Some(Fetch::Store(_)) => return self.steer_store(now, sources, out),
                 Some(Fetch::Peer(fetch)) => {
-                    fetch.ask(now, sources, out);
+                    fetch.ask(sources, out);
                     if fetch.next_arrival().is_some() {
                         return None;
                     }
-                    if let Some(until) = fetch.awaited_until(sources.delays).filter(|&it| now < it)
-                    {
-                        return Some(until);
+                    let until = fetch.awaited_until(now, sources.delays);
+                    if until.is_some_and(|it| now < it) {
+                        return until;
+                    }
+                    if fetch.was_slow() {
+                        self.planning.replan_at = None;
                     }
                 }
                 None => {}
@@ -93,11 +96,11 @@ impl PrefillJob {
         if self.tokens_to_compute() < SHORT_TOKENS as usize {
             return None;
         }
-        if self.planning.replan_at <= now {
+        if self.planning.replan_at? <= now {
             out.update(self.ticket, Update::NeedPlan { held: self.position() as u32 });
             self.planning.pause *= 2;
-            self.planning.replan_at = now + self.planning.pause;
+            self.planning.replan_at = Some(now + self.planning.pause);
         }
-        Some(self.planning.replan_at)
+        self.planning.replan_at
     }
 }

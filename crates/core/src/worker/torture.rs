@@ -170,7 +170,6 @@ fn step() -> impl Strategy<Value = Step> {
             peer,
             peer_to,
             store_to,
-            computing_from: Some(peer_to / 2),
             relays: (0..peer_to as usize % 4).map(member).collect(),
         })
     };

@@ -167,7 +167,7 @@ impl Router {
             }
             (ToRouter::Report(report), Some(intake)) => {
                 if let ReportBody::Echo(sent) = report.body {
-                    self.view.leases.answered(slot, sent);
+                    self.view.leases.echoed(slot, sent, post.now);
                 }
                 intake.receive(slot, report, Duration::ZERO, post.now);
             }

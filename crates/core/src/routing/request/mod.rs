@@ -158,8 +158,12 @@ struct Attempt {
     is_sheddable: bool,
     /// The worker's count of the time that was the job's own.
     own: Duration,
-    /// The time to decode each token, once the first has come.
+    /// The time to decode each token, once the first has come, and how much of the next one's has
+    /// been set aside.
     token_time: Option<Duration>,
+    decoded: Duration,
+    /// By when the worker should have all that was sent to it.
+    delivered_by: Time,
 }
 
 pub struct Request {
@@ -189,7 +193,8 @@ pub struct Request {
     refusals: u32,
     failed: Vec<Slot>,
     faults: Vec<Slot>,
-    /// The worker that has just handed it back on the widest terms, and is passed over once.
+    /// The worker that has just handed it back on the widest terms. It is passed over once, and so
+    /// are all that have room only if the blocks that they hold are pinned already.
     full: Option<Slot>,
     is_stranded: bool,
     usage: Option<EngineUsage>,
@@ -305,6 +310,7 @@ impl Request {
                 None => Ok(self.place(router)),
             },
             Input::Update(Update::Lagging(left)) => return self.leave_slow(left, router),
+            Input::Update(Update::Overtaken(wait)) => return self.leave_queue(wait, router),
             Input::Update(Update::EngineError(response)) => return self.erred(response, router),
             Input::Update(Update::Declined(response)) => return self.declined(response, router),
             Input::Update(Update::Stalled) => return self.stalled(router),
@@ -328,7 +334,9 @@ impl Request {
         may_be && self.ticket.as_ref().is_some_and(|ticket| ticket.is_blamed(now))
     }
 
+    /// New requests yield to a stranded answer, so only one that never yields itself can be that.
     fn set_stranded(&mut self, is_stranded: bool) {
+        let is_stranded = is_stranded && self.demands.share.priority == Priority::Accepted;
         if std::mem::replace(&mut self.is_stranded, is_stranded) != is_stranded {
             let deadline = is_stranded.then(|| self.deadline() - self.demands.extra_wait);
             self.ticket.iter().for_each(|ticket| ticket.set_stranded(deadline));
@@ -365,13 +373,19 @@ impl Request {
     ) -> Result<Action, AttemptError> {
         let now = router.now();
         let Some(attempt) = &mut self.attempt else { return Ok(Action::Wait) };
-        attempt.heard = now;
+        let silence = now - std::mem::replace(&mut attempt.heard, now);
         let (slot, has_tokens, is_sheddable) =
             (attempt.slot, attempt.token_time.is_some(), attempt.is_sheddable);
         if let Update::Progress(own) | Update::Began { own, .. } = update {
             let more = own.saturating_sub(attempt.own);
             attempt.own += more;
-            self.allow(now, more);
+            let decoded = silence.min(attempt.token_time.unwrap_or_default() - attempt.decoded);
+            attempt.decoded += decoded;
+            self.allow(now, more + decoded);
+            // It is first in its worker's queue, so there is nothing left to yield to it.
+            if self.is_stranded && placing::is_in_reach(router) {
+                self.set_stranded(false);
+            }
             if !more.is_zero() {
                 // An engine's unstreamed answer shows in no other way.
                 self.ticket.iter().for_each(|ticket| ticket.seated(now));
@@ -407,7 +421,9 @@ impl Request {
                 plan.map_or(Action::Wait, Action::SendPlan)
             }
             Update::Began { sources, tokens, token_time, .. } if !is_relayed => {
-                self.attempt.iter_mut().for_each(|it| it.token_time = Some(token_time));
+                self.attempt.iter_mut().for_each(|it| {
+                    (it.token_time, it.decoded) = (Some(token_time), Duration::ZERO);
+                });
                 self.head.get_or_insert(Head { sources, relay: None });
                 self.take_tokens(now, tokens)?
             }
@@ -439,6 +455,7 @@ impl Request {
             return Action::Wait;
         };
         let sent = router.query(|pool, query| {
+            attempt.delivered_by = query.delivered_by(slot);
             let from = from.min(query.keys.len());
             let tokens = (query.tokens - from * BLOCK_TOKENS) as u32;
             let (standing, network) = ticket.look(now, priority, tokens);
@@ -455,8 +472,11 @@ impl Request {
         if !(self.demands.output.len().min(1)..=self.demands.output.len()).contains(&tokens.len()) {
             return Err(AttemptError::Failed);
         }
-        let token_time = self.attempt.as_ref().and_then(|it| it.token_time).unwrap_or_default();
-        self.allow(now, token_time.saturating_mul(tokens.len() as u32));
+        if let Some(Attempt { token_time: Some(each), decoded, .. }) = &mut self.attempt {
+            let own =
+                each.saturating_mul(tokens.len() as u32).saturating_sub(std::mem::take(decoded));
+            self.allow(now, own);
+        }
         self.demands.output.start += tokens.len() as u32;
         self.set_stranded(false);
         self.refusals = 0;

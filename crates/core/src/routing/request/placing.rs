@@ -41,7 +41,10 @@ impl Request {
                 self.full = Some(slot).filter(|_| self.refusals > CHOOSY_REFUSALS)
             }
             // A client could otherwise go ahead of every tenant by not reading.
-            AttemptError::Unread => self.demands.share.priority = Priority::Batch,
+            AttemptError::Unread => {
+                self.demands.share.priority = Priority::Batch;
+                self.set_stranded(false);
+            }
             _ => {
                 self.failed.push(slot);
                 self.displace();
@@ -99,7 +102,9 @@ impl Request {
         };
         let route = router.query(|pool, query| {
             let enter = || pool.door.enter(now, query.tenant.tag(), share.weight);
-            pool.route(query, search, self.ticket.get_or_insert_with(enter), is_wanted)
+            let route =
+                pool.route(query, search, self.ticket.get_or_insert_with(enter), is_wanted)?;
+            Ok((query.delivered_by(route.slot), route))
         });
         // While links keep going down, a worker that looks reachable may not be.
         if self.head.is_some()
@@ -107,7 +112,7 @@ impl Request {
         {
             self.set_stranded(true);
         }
-        let route = route?;
+        let (delivered_by, route) = route?;
         let (slot, own, is_sheddable) = (route.slot, Duration::ZERO, !self.is_blamed(now));
         self.attempt = Some(Attempt {
             slot,
@@ -116,6 +121,8 @@ impl Request {
             is_sheddable,
             own,
             token_time: None,
+            decoded: Duration::ZERO,
+            delivered_by,
         });
         self.obstacle = None;
         Ok(route)
@@ -123,7 +130,7 @@ impl Request {
 
     pub(super) fn place(&mut self, router: &mut impl Surroundings) -> Action {
         let full = self.full.take();
-        match self.route(router, |it| Some(it.slot) != full) {
+        match self.route(router, |it| full.is_none_or(|slot| it.slot != slot && it.can_pin_all)) {
             Ok(route) => Action::Start(route),
             Err((obstacle, tokens)) => self.hold(obstacle, tokens, router),
         }
@@ -160,7 +167,10 @@ impl Request {
                 return Action::Refuse(Refusal::Held(obstacle));
             }
             Obstacle::NoWorker | Obstacle::Stranded => 0.0,
-            _ if ticket.hold(now, tokens) >= Overload::PATIENCE && self.is_blamed(now) => {
+            _ if ticket.hold(now, tokens) >= Overload::PATIENCE
+                && self.is_blamed(now)
+                && ticket.is_in_touch(now) =>
+            {
                 return Action::Refuse(Refusal::Shed(obstacle));
             }
             // The queue shortens as fast as the wait that the request will accept grows.
@@ -206,11 +216,28 @@ impl Request {
 
     pub(super) fn leave_silent(&mut self, router: &mut impl Surroundings) -> Step {
         let now = router.now();
-        let Attempt { slot, heard, .. } =
+        let Attempt { slot, heard, delivered_by, .. } =
             *self.attempt.as_ref().expect("only an attempt falls silent");
+        if now < delivered_by + SILENCE
+            && router.query(|_, query| query.leases.is_responsive(slot, now))
+        {
+            self.retry_at = now + Duration::from_secs_f32(PAUSE_S[0]);
+            return Step { ended: None, action: Action::Wait };
+        }
         router.query(|pool, _| pool.suspect(now, slot));
         self.displace();
         self.leave(AttemptError::Silent, router, |it| !it.is_suspect || now - heard >= 2 * SILENCE)
+    }
+
+    /// The job's worker has since taken more urgent work, for which it would `wait` this long.
+    pub(super) fn leave_queue(&mut self, wait: Duration, router: &mut impl Surroundings) -> Step {
+        if self.attempt.is_none() {
+            return Step { ended: None, action: Action::Wait };
+        }
+        self.leave(AttemptError::Slow, router, |it| {
+            !it.is_suspect
+                && 2.0 * (it.estimate.wait() + it.estimate.copy.seconds) < wait.as_secs_f32()
+        })
     }
 
     /// `left` is the delay that the worker expects, if the job stays.

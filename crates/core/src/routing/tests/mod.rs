@@ -2,6 +2,7 @@
 
 mod engine;
 mod request;
+mod waits;
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 

@@ -13,7 +13,8 @@ pub(super) struct Router {
     pub now: Time,
     pub pool: Pool,
     index: Index,
-    leases: Leases,
+    pub leases: Leases,
+    pub keys: Vec<BlockKey>,
     /// Those that answer probes.
     pub workers: Range<u32>,
 }
@@ -28,10 +29,11 @@ impl Surroundings for Router {
     }
 
     fn query<T>(&mut self, ask: impl FnOnce(&Pool, &Query<'_>) -> T) -> T {
-        let Self { now, pool, index, leases, workers } = self;
+        let Self { now, pool, index, leases, keys, workers } = self;
         workers.clone().for_each(|slot| leases.answered(Slot(slot), *now));
-        let (tenant, lookup) = (&Tenant::new("tenant"), &index.lookup(&[]));
-        ask(pool, &Query { now: *now, tenant, keys: &[], tokens: 15, lookup, leases })
+        let (tenant, lookup) = (&Tenant::new("tenant"), &index.lookup(keys));
+        let tokens = keys.len() * BLOCK_TOKENS + 15;
+        ask(pool, &Query { now: *now, tenant, keys, tokens, lookup, leases })
     }
 }
 
@@ -40,8 +42,8 @@ pub(super) struct Rig {
     pub request: Request,
 }
 
-fn request(arrived: Time, extra_wait: Duration) -> Request {
-    let (rank, share, needs) = Default::default();
+pub(super) fn request(arrived: Time, extra_wait: Duration) -> Request {
+    let (rank, (share, needs)) = (Rank(1), Default::default());
     Request::new(
         arrived,
         Demands { rank, share, extra_wait, output: 0..1000, is_streamed: false, needs },
@@ -52,11 +54,11 @@ pub(super) fn at_pace(share: f32) -> Load {
     Load { paces: Paces::stand_in(share), ..Load::default() }
 }
 
-fn full() -> Load {
+pub(super) fn full() -> Load {
     Load { memory: Occupancy::new(11, 10), ..at_pace(1.0) }
 }
 
-fn began(token_time: Duration) -> Update {
+pub(super) fn began(token_time: Duration) -> Update {
     let (sources, tokens) = (TokenSources::default(), vec![Seed([0; 32]).token(0)]);
     Update::Began { sources, tokens, token_time, own: Duration::ZERO }
 }
@@ -70,9 +72,30 @@ impl Rig {
         }
         let request = request(Time::ZERO, Duration::ZERO);
         Self {
-            router: Router { now: Time::ZERO, pool, index, leases, workers: 0..workers },
+            router: Router {
+                now: Time::ZERO,
+                pool,
+                index,
+                leases,
+                keys: Vec::new(),
+                workers: 0..workers,
+            },
             request,
         }
+    }
+
+    /// The index may be believed about every worker, so their work in flight counts.
+    pub fn with_prompt(mut self, tokens: usize) -> Self {
+        self.router.keys = BlockKey([1; 16]).chain(&vec![0; tokens]).collect();
+        for slot in self.router.workers.clone().map(Slot) {
+            self.router.leases.credit_until(slot, Time::ZERO + 100 * SECOND);
+        }
+        self
+    }
+
+    pub fn report_now(&self, load: &Load) {
+        let Router { now, pool, workers, .. } = &self.router;
+        workers.clone().for_each(|slot| pool.report(*now, Slot(slot), load.clone()));
     }
 
     pub fn report_all(&self, load: &Load) {
@@ -157,9 +180,11 @@ fn requests_are_shed_only_once_their_queue_has_grown_for_two_seconds() {
     while !held.iter_mut().any(|it: &mut Request| is_shed(it.step(Input::Timer, &mut rig.router))) {
         held.push(request(rig.router.now, Duration::ZERO));
         rig.router.now += SECOND / 20;
+        rig.report_now(&full());
     }
     assert!((2 * SECOND..2 * SECOND + SECOND / 4).contains(&(rig.router.now - Time::ZERO)));
     for _ in 0..3 {
+        rig.report_now(&full());
         assert!(!is_shed(patient.step(Input::Timer, &mut rig.router)));
         rig.router.now += SECOND / 4;
     }

@@ -7,14 +7,16 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::{Arrival, Delays, SILENCE, Source, Sources, keys_from};
-use crate::wire::{FetchId, Member, Rank, ToPeer};
+use crate::wire::{FetchId, Member, Paces, Rank, ToPeer};
 use crate::worker::outbox::{Outbox, Output};
+use crate::worker::pace::time_for;
 use crate::{BLOCK_TOKENS, CHUNK_BLOCKS, Span, Time};
 
 /// A peer that works on a fetch says so at least this often.
 pub const KEEPALIVE: Duration = Duration::from_millis(100);
-/// A fetch that makes no progress for this long is given up, at either end.
-pub const PEER_STALL: Duration = Duration::from_secs(4);
+/// A peer that falls this far behind its pace is given up. That leaves a job which has moved for a
+/// worker's silence the time to read the longest prompt from the store.
+const MOST_LAG: Duration = Duration::from_secs(3);
 /// A peer may send so many seconds of the link ahead of what the link has taken. It bounds what
 /// an abandoned fetch leaves in the network.
 const WINDOW_S: f32 = 0.1;
@@ -32,7 +34,13 @@ pub struct PeerFetch {
     allowed_to: usize,
     end: usize,
     heard: Time,
-    stalled_at: Time,
+    /// The peer sends the blocks from this position on as they are computed.
+    pub computing_from: usize,
+    /// The time that the job has waited for records, less that which they should have taken, and
+    /// when its present wait began.
+    lag: Duration,
+    awaited_since: Option<Time>,
+    paces: Paces,
     record_bytes: usize,
 }
 
@@ -62,7 +70,10 @@ impl PeerFetch {
             allowed_to,
             end: span.end(),
             heard: now,
-            stalled_at: now + PEER_STALL,
+            computing_from: usize::MAX,
+            lag: Duration::ZERO,
+            awaited_since: None,
+            paces: sources.paces,
             record_bytes: sources.record_bytes,
         }
     }
@@ -74,9 +85,11 @@ impl PeerFetch {
         let blocks = (records.len() / self.record_bytes).min(self.end - *next);
         let passed = self.position.saturating_sub(*next).min(blocks);
         *next += blocks;
-        if blocks > 0 {
-            self.stalled_at = now + PEER_STALL;
-        }
+        let computed = next.saturating_sub(self.computing_from).min(blocks);
+        let due = time_for(computed * BLOCK_TOKENS, self.paces.compute)
+            + time_for((blocks - computed) * BLOCK_TOKENS, self.paces.peer);
+        let waited = self.awaited_since.take().map_or(Duration::ZERO, |since| now - since);
+        self.lag = (self.lag + waited).saturating_sub(due);
         if passed < blocks {
             self.arrived
                 .push_back(records.slice(passed * self.record_bytes..blocks * self.record_bytes));
@@ -88,20 +101,25 @@ impl PeerFetch {
     }
 
     /// Lets the peer send more, once half of the window is free.
-    pub fn ask(&mut self, now: Time, sources: &Sources<'_>, out: &mut Outbox) {
+    pub fn ask(&mut self, sources: &Sources<'_>, out: &mut Outbox) {
         let window = window(sources);
         if self.next.is_some() && self.allowed_to < self.end.min(self.position + window / 2) {
             self.allowed_to = self.position + window;
-            self.stalled_at = now + PEER_STALL;
             let more = ToPeer::More { id: self.id, to: self.allowed_to as u32 };
             out.send(Output::ToPeer(self.peer.clone(), more));
         }
     }
 
     /// Until when more records are worth waiting for, if the peer has not ended.
-    pub fn awaited_until(&self, delays: &Delays) -> Option<Time> {
+    pub fn awaited_until(&mut self, now: Time, delays: &Delays) -> Option<Time> {
         let silent_at = self.heard + delays.peer.patience(self.heard, SILENCE);
-        self.next.map(|_| silent_at.min(self.stalled_at))
+        let late_at = *self.awaited_since.get_or_insert(now) + MOST_LAG.saturating_sub(self.lag);
+        self.next.map(|_| silent_at.min(late_at))
+    }
+
+    /// Whether it has cost the job so much time that there is none for another peer.
+    pub fn was_slow(&self) -> bool {
+        self.lag > MOST_LAG / 2
     }
 
     /// The position after the last record, once the peer has ended.

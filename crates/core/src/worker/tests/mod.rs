@@ -2,6 +2,7 @@
 
 mod eviction;
 mod restore;
+mod waits;
 
 use std::time::Duration;
 

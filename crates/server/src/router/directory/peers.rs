@@ -24,10 +24,8 @@ use crate::link::{Network, STALL_LIMIT, Sender};
 
 /// Twice the holders that routing weighs, since it also looks up workers that it samples.
 const ROUTING_HOLDERS: u32 = 16;
-/// The next peer is asked too after the first of these. The second is long, since a request that is
-/// placed with no answer misses the cache, and peers are slow just when the fleet is busy.
+/// The next peer is asked too after this long.
 const HEDGE_AFTER: Duration = Duration::from_millis(50);
-const PATIENCE: Duration = Duration::from_millis(1200);
 /// An answer serves the requests that arrived up to the first of these after its question, until it
 /// is as old as the second. So a request that waits for a worker does not keep asking.
 const FRESH: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(1)];
@@ -162,6 +160,10 @@ impl Peers {
 }
 
 impl Directory {
+    /// The longest wait for peers' answers. It is long, since a request that is placed with no answer
+    /// misses the cache, and peers are slow just when the fleet is busy.
+    pub const PATIENCE: Duration = Duration::from_millis(1200);
+
     /// Makes sure that [`lookup`](Self::lookup) knows who holds the prompt of a request that `arrived`
     /// then. Call it shortly before. It returns at once unless another router has to be asked.
     pub async fn locate(&self, keys: &[BlockKey], arrived: Time) {
@@ -191,7 +193,8 @@ impl Directory {
         peers.asked.inc();
         let stores = self.followed.coverage().partitions == Partitions::NONE;
         let (wanted, asked) = (Wanted { most_workers, stores }, clock::now());
-        let holders = timeout(PATIENCE, peers.ask_any(&sources, keys, wanted)).await.ok().flatten();
+        let holders =
+            timeout(Self::PATIENCE, peers.ask_any(&sources, keys, wanted)).await.ok().flatten();
         // A router that wakes from a pause may find an old answer waiting.
         let Some(holders) = holders.filter(|_| clock::now() - asked < BELIEVED) else {
             peers.unanswered.inc();

@@ -20,6 +20,7 @@ use super::models::{InUse, Model};
 use super::workers::Attempt;
 use crate::clock;
 use crate::router::api::{Answer, Credit, Piece, Refusal, RefusalKind, Request};
+use crate::router::directory::Directory;
 
 pub struct Driver {
     state: routing::Request,
@@ -32,6 +33,8 @@ pub struct Driver {
     first: Option<Piece>,
     /// The client has been sent tokens since the last piece was asked for.
     was_delivered: bool,
+    /// How much longer it may wait for other routers' lookups before its next token.
+    lookup_time: Duration,
 }
 
 struct Context {
@@ -77,8 +80,17 @@ impl Driver {
         let state = routing::Request::new(arrived, demands);
         let (attempt, spare, worker, credit, first, was_delivered) = Default::default();
         let context = Context { shared, model: InUse::new(model), request };
-        let mut driver =
-            Self { state, context, attempt, spare, worker, credit, first, was_delivered };
+        let mut driver = Self {
+            state,
+            context,
+            attempt,
+            spare,
+            worker,
+            credit,
+            first,
+            was_delivered,
+            lookup_time: Directory::PATIENCE,
+        };
         driver.first = driver.advance().await?;
         Ok(driver)
     }
@@ -96,10 +108,13 @@ impl Driver {
                 self.attempt = self.spare.take();
                 continue;
             }
-            if may_route(&input) && !self.state.is_in_line() {
+            if may_route(&input) && !self.state.is_in_line() && !self.lookup_time.is_zero() {
                 let Context { shared, request, .. } = &self.context;
                 let locating = shared.directory.locate(request.prompt.keys(), request.arrived);
-                _ = tokio::time::timeout(self.state.deadline() - clock::now(), locating).await;
+                let asked = clock::now();
+                let patience = self.lookup_time.min(self.state.deadline() - asked);
+                _ = tokio::time::timeout(patience, locating).await;
+                self.lookup_time = self.lookup_time.saturating_sub(clock::now() - asked);
             }
             let Context { shared, model, request } = &self.context;
             if model.spec.is_engine()
@@ -159,6 +174,7 @@ impl Driver {
                 attempt.is_over = self.state.is_finished();
                 self.worker.get_or_insert_with(|| attempt.worker.name.clone());
             }
+            self.lookup_time = Directory::PATIENCE;
             return Ok(piece);
         }
         Ok(None)

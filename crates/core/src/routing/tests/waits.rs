@@ -1,0 +1,147 @@
+//! Requests that could be held, cut or refused while the fleet has room.
+
+use super::request::{Rig, SECOND, at_pace, began, full, request};
+use super::*;
+use crate::model::Seed;
+use crate::scheduler::Occupancy;
+use crate::wire::Update;
+
+impl Rig {
+    /// Its answer has begun, and returns on which worker.
+    fn begin_answer(&mut self, is_accepted: bool) -> Slot {
+        let slot = self.start(Input::Timer).slot;
+        self.step(Input::Update(began(Duration::ZERO)));
+        if is_accepted {
+            self.request.delivered(self.router.now);
+        }
+        slot
+    }
+
+    fn places_a_new_request(&mut self) -> bool {
+        let mut new = request(self.router.now, Duration::ZERO);
+        matches!(new.step(Input::Timer, &mut self.router).action, Action::Start(_))
+    }
+
+    /// Half a second passes, after which the job's worker says this, and so do the workers' reports.
+    fn hear(&mut self, update: Update) -> Action {
+        self.router.now += SECOND / 2;
+        self.report_now(&at_pace(1.0));
+        match self.step(Input::Timer) {
+            Action::Wait => self.step(Input::Update(update)),
+            action => action,
+        }
+    }
+}
+
+#[test]
+fn an_answer_that_is_not_accepted_holds_back_neither_itself_nor_others_after_a_cut() {
+    for (is_accepted, input) in [(false, Input::LinkLost), (true, Input::Overrun)] {
+        let mut rig = Rig::new(2);
+        rig.begin_answer(is_accepted);
+        (rig.router.workers, rig.router.now) = (0..0, Time::ZERO + 3 * SECOND);
+        assert!(matches!(rig.step(input), Action::Wait));
+        rig.router.workers = 0..2;
+        assert!(rig.places_a_new_request());
+        assert!(matches!(rig.wake(), Action::Start(_)));
+    }
+}
+
+#[test]
+fn a_moved_stream_holds_new_requests_only_until_its_worker_speaks_over_sound_links() {
+    let mut rig = Rig::new(8);
+    rig.begin_answer(true);
+    rig.router.now += 2 * SECOND;
+    rig.report_now(&at_pace(1.0));
+    rig.start(Input::LinkLost);
+    for reports in 1..20 {
+        assert!(matches!(rig.hear(Update::Progress(SECOND / 2 * reports)), Action::Wait));
+        assert_eq!(rig.places_a_new_request(), reports >= 8, "after {reports} reports");
+        (0..8).for_each(|slot| rig.router.pool.pong(rig.router.now, Slot(slot), rig.router.now));
+    }
+}
+
+#[test]
+fn a_token_may_take_longer_to_decode_than_a_request_may_wait() {
+    let mut rig = Rig::new(1);
+    rig.start(Input::Timer);
+    rig.step(Input::Update(began(20 * SECOND)));
+    for _ in 0..39 {
+        assert!(matches!(rig.hear(Update::Progress(Duration::ZERO)), Action::Wait));
+    }
+    assert!(matches!(rig.hear(Update::Tokens(vec![Seed([0; 32]).token(1)])), Action::Tokens(_)));
+    while let Action::Wait = rig.hear(Update::Progress(Duration::ZERO)) {}
+    assert_eq!((rig.router.now - Time::ZERO).as_secs(), 20 + 20 + 9);
+}
+
+#[test]
+fn a_job_that_is_overtaken_moves_only_to_a_worker_that_is_much_sooner() {
+    let mut rig = Rig::new(2);
+    let first = rig.start(Input::Timer).slot;
+    let overtaken = || Input::Update(Update::Overtaken(SECOND));
+    rig.report_all(&Load { latency: 0.6, ..at_pace(1.0) });
+    assert!(matches!(rig.step(overtaken()), Action::Wait));
+    rig.report_all(&at_pace(1.0));
+    assert_ne!(rig.start(overtaken()).slot, first);
+}
+
+#[test]
+fn a_request_that_its_holders_cannot_pin_goes_to_a_worker_with_room_for_all_of_it() {
+    for holders in [2, 50] {
+        let mut rig = Rig::new(holders + 1).with_prompt(100_000);
+        let keys = &rig.router.keys;
+        let in_flight = Vec::from_iter(crate::wire::InFlightPrefix::of(Rank(0), keys));
+        let holding = Load { memory: Occupancy::new(2_000, 8_000), in_flight, ..at_pace(1.0) };
+        let empty = Load { memory: Occupancy::new(0, 8_000), crowding: 1.0, ..at_pace(1.0) };
+        let mut action = Action::Wait;
+        for _ in 0..20 {
+            rig.report_now(&holding);
+            rig.router.pool.report(rig.router.now, Slot(holders), empty.clone());
+            action = match action {
+                Action::Start(route) if route.slot == Slot(holders) => Action::Start(route),
+                Action::Start(_) => rig.step(Input::Update(Update::Refused(Box::default()))),
+                _ => rig.wake(),
+            };
+        }
+        assert!(matches!(action, Action::Start(route) if route.slot == Slot(holders)));
+    }
+}
+
+#[test]
+fn a_large_order_gets_the_round_trips_that_it_needs_while_its_worker_answers_probes() {
+    for (round_trip_ms, is_frozen, moved_s) in [(700, false, 6), (1, false, 2), (700, true, 2)] {
+        let mut rig = Rig::new(2).with_prompt(120_000);
+        let round_trip = Duration::from_millis(round_trip_ms);
+        for slot in [Slot(0), Slot(1)] {
+            rig.router.leases.echoed(slot, Time::ZERO, Time::ZERO + round_trip);
+        }
+        let other = 1 - rig.start(Input::Timer).slot.0;
+        if is_frozen {
+            rig.router.workers = other..other + 1;
+        }
+        assert!(matches!(rig.wake(), Action::Start(_)));
+        assert_eq!((rig.router.now - Time::ZERO).as_secs(), moved_s);
+    }
+}
+
+#[test]
+fn a_router_that_is_cut_off_while_it_sheds_does_not_call_the_fleet_busy() {
+    let (mut rig, mut held) = (Rig::new(2), Vec::new());
+    let (cut, mut causes) = (Time::ZERO + 4 * SECOND, [Vec::new(), Vec::new()]);
+    while rig.router.now < cut + 4 * SECOND {
+        let now = rig.router.now;
+        rig.router.workers = if now < cut { 0..2 } else { 0..0 };
+        rig.report_now(&full());
+        held.push((now, request(now, Duration::ZERO)));
+        held.retain_mut(|(sent, it)| match it.step(Input::Timer, &mut rig.router).action {
+            Action::Refuse(cause) => {
+                causes[usize::from(*sent >= cut)].push(cause);
+                false
+            }
+            _ => true,
+        });
+        rig.router.now += SECOND / 20;
+    }
+    assert!(matches!(causes[0][0], Refusal::Shed(_)));
+    causes[1].dedup();
+    assert_eq!(causes[1], [Refusal::Held(Obstacle::NoWorker)]);
+}
