@@ -133,3 +133,19 @@ def test_a_store_from_another_cluster_brings_no_purge(nodes):
     store.start(*flags, "--routers", live.listen)
     nodes.ready()
     assert cached(live, "a", PROMPT) == WHOLE
+
+
+def test_a_stream_can_be_resumed_after_a_purge(nodes):
+    list_keys(nodes, acme=["a"])
+    router, _ = nodes.router(), nodes.worker()
+    nodes.ready()
+    text = " ".join(map(str, range(2000)))
+    whole = send(router, "a", text, 8, stream=True)
+    assert purge(router, "acme").returncode == 0
+    digest = whole.events[0][1].split(":")[0]
+    resumed = {"headers": {"last-event-id": f"{digest}:3"}, "stream": True}
+    # The second time, most of the prompt comes from the router's memo.
+    for _ in range(2):
+        rest = send(router, "a", text, 8, **resumed)
+        assert rest.is_whole and rest.text and whole.text.endswith(rest.text), rest
+    assert send(router, "a", "another " + text, 8, **resumed).status == 400

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from clients import prompt_of
 from cluster import eventually, request
 from fleet import metric
-from tenancy import cached, list_keys
+from tenancy import cached, list_keys, send
 
 PROMPT = prompt_of(1, 1025)
 WHOLE = 1024
@@ -86,6 +86,18 @@ def test_a_key_is_revoked_while_the_file_keeps_changing(nodes):
         return not takes(router, "leaked")
 
     eventually(is_refused_after_an_edit, "the key to be refused", 5)
+
+
+def test_a_router_that_wakes_reads_its_file_before_it_checks_a_key(nodes):
+    list_keys(nodes, acme=["good", "leaked"])
+    router, _ = nodes.router(), nodes.worker()
+    nodes.ready()
+    with ThreadPoolExecutor(10) as pool:
+        with router.paused():
+            list_keys(nodes, acme=["good"])
+            asked = [pool.submit(send, router, key, [1]) for key in ["leaked", "good"] * 5]
+            time.sleep(1)
+        assert [it.result().status for it in asked] == [401, 200] * 5
 
 
 def test_a_new_cluster_secret_does_not_make_a_router_forget_its_tenants(nodes):

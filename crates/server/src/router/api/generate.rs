@@ -186,7 +186,7 @@ impl<B: Backend> Service<B> {
         let room = tally.room.insert(self.api.accounts.reserve(head.tenant()?, connection)?);
         let received = self.receive(head.tenant()?, body, room).await?;
         // Again, since the key may have been revoked, or the tenant purged, while the body came.
-        let (tenant, arrived) = (head.tenant_now(&self.api.tenants)?, received.arrived);
+        let (tenant, arrived) = (head.tenant_now(&self.api.tenants).await?, received.arrived);
         tally.watch = Some(self.api.tenants.watch(&tenant));
         let (mut asked, prompt) = self.prepare(shape, head, tenant, received, room).await?;
         let weight = Relay::weight(asked.engine_body.len(), prompt.keys().len());
@@ -309,8 +309,8 @@ impl Admitted {
         let (mut sink, mut resumed_at, stop) =
             (Sink::default(), 0, std::mem::take(&mut asked.stop));
         if asked.is_streamed {
-            let root = || asked.namespace.root(&asked.model);
-            let digest = Digest::new(*shape, root, prompt, max_tokens, &stop);
+            let resumed = head.last_event_id.as_deref();
+            let digest = Digest::new(*shape, asked, prompt, max_tokens, &stop, resumed);
             sink = Sink::resumable(digest.as_str());
             if let Some(id) = &head.last_event_id {
                 resumed_at = digest.position(id, max_tokens)?;

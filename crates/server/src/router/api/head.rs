@@ -33,7 +33,7 @@ pub struct Head {
 }
 
 impl Head {
-    pub fn read(request: &Parts, tenants: &Tenants) -> Self {
+    pub fn read(request: &Parts) -> Self {
         let headers = &request.headers;
         let given = |name: HeaderName| {
             headers.get(name).map(HeaderValue::as_bytes).filter(|v| !v.is_empty())
@@ -63,7 +63,7 @@ impl Head {
             trace.push((REQUEST_ID, header_value(format!("{answer_id:016x}"))));
         }
         Self {
-            tenant: tenants.identify(key),
+            tenant: None,
             key: key.map(Box::from),
             dialect,
             last_event_id: given(LAST_EVENT_ID).map(Box::from),
@@ -72,6 +72,11 @@ impl Head {
             session: (SESSION_HEADERS.iter())
                 .find_map(|name| Some(headers.get(*name)?.to_str().ok()?.to_owned())),
         }
+    }
+
+    pub async fn identify(&mut self, tenants: &Tenants) {
+        tenants.fresh().await;
+        self.tenant = tenants.identify(self.key.as_deref());
     }
 
     pub fn request_id(&self) -> &str {
@@ -96,7 +101,8 @@ impl Head {
         self.tenant.as_ref().ok_or_else(|| self.unauthorised())
     }
 
-    pub fn tenant_now(&self, tenants: &Tenants) -> Result<Tenant, ApiError> {
+    pub async fn tenant_now(&self, tenants: &Tenants) -> Result<Tenant, ApiError> {
+        tenants.fresh().await;
         tenants.enrol(self.key.as_deref()).ok_or_else(|| self.unauthorised())
     }
 

@@ -89,12 +89,13 @@ impl<B: Backend> http::Handler for Service<B> {
             false => Endpoint::at(request.uri().path(), request.method()),
         };
         let (parts, body) = request.into_parts();
-        let head = Head::read(&parts, &self.api.tenants);
+        let mut head = Head::read(&parts);
         let is_http1 = parts.version != Version::HTTP_2;
         let mut body = Upload::new(&parts, body);
         let (is_notice, dialect) = (matches!(endpoint, Ok(Endpoint::Prefetch(_))), head.dialect);
         let closing = is_notice.then(|| self.api.metering.closing.child_token());
         let responding = Box::pin(async move {
+            head.identify(&self.api.tenants).await;
             let response = self.serve(endpoint, &head, &mut body, &connection).await;
             let mut response = response.unwrap_or_else(|error| error.response(head.dialect));
             // A body that is left unread ends the connection. Say so, or the client might send its

@@ -1,10 +1,12 @@
 //! Event ids, which let a client resume a broken stream at any router.
 
-use quillpath_core::{BLOCK_TOKENS, BlockKey};
+use hex::FromHex;
+use quillpath_core::{BLOCK_TOKENS, BlockKey, Namespace};
 use quillpath_prompt::{Day, Prompt};
 
 use crate::router::api::error::ApiError;
 use crate::router::api::format::Shape;
+use crate::router::api::prepare::Asked;
 
 /// Names a request by all that decides its answer, and by nothing else.
 ///
@@ -23,25 +25,37 @@ pub fn day_of(event_id: &[u8]) -> Option<Day> {
 }
 
 impl Digest {
-    /// The prompt's last key covers the model, the tenant and the salt. So does `root`, which
-    /// serves for a prompt shorter than a block.
+    /// The prompt's last key covers the model, the tenant and the salt. It also covers the tenant's
+    /// seed, which a purge changes and no answer depends on. So the hash's second half gives way to
+    /// that seed, and a stream that is resumed keeps the one that it began with.
     pub fn new(
         shape: Shape,
-        root: impl FnOnce() -> BlockKey,
+        Asked { namespace, model, .. }: &Asked,
         prompt: &Prompt,
         max_tokens: u32,
         stops: &[String],
+        last_event_id: Option<&[u8]>,
     ) -> Self {
         let (_, tail) = prompt.tail();
         let unkeyed = &tail[tail.len() - prompt.token_count() % BLOCK_TOKENS..];
         let mut stops: Vec<_> = stops.iter().collect();
         stops.sort_unstable();
         stops.dedup();
-        let last_key = prompt.keys().last().copied().unwrap_or_else(root).0;
+        let earlier = last_event_id.and_then(|id| id.get(HASH_DIGITS / 2..HASH_DIGITS));
+        let earlier = earlier.and_then(|digits| FromHex::from_hex(digits).ok());
+        let seed = earlier.map_or(namespace.tenant.seed(), u64::from_be_bytes);
+        let BlockKey(last_key) = match prompt.keys().last() {
+            Some(&key) if seed == namespace.tenant.seed() => key,
+            _ => {
+                let tenant = namespace.tenant.clone().seeded(seed);
+                let root = Namespace { tenant, salt: namespace.salt.clone() }.root(model);
+                root.chain(&prompt.all_tokens()).last().unwrap_or(root)
+            }
+        };
         let fields = ("quillpath-request-1", shape as u8, last_key, unkeyed, max_tokens, stops);
         let encoded = postcard::to_stdvec(&fields).expect("plain data can be encoded");
         let hash = <sha2::Sha256 as sha2::Digest>::digest(encoded);
-        let mut digits = hex::encode(&hash[..HASH_DIGITS / 2]);
+        let mut digits = hex::encode([&hash[..HASH_DIGITS / 4], &seed.to_be_bytes()].concat());
         digits.extend(prompt.day().map(|Day(day)| format!("{day:04x}")));
         Self(digits)
     }
