@@ -1,5 +1,7 @@
 # What a name stands for
 
+What this says of tenants has since been [replaced](bugs/name_handed_over_between_reads.md).
+
 **The problem.** Two names had no fixed meaning.
 
 - A model's name meant whatever the first worker to reach a router offered. One worker with the wrong

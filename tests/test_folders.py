@@ -27,3 +27,9 @@ def test_up_refuses_a_folder_whose_data_it_would_leave_behind(tmp_path):
     flags = ["--dir", tmp_path, "--port", 0, "--ready-timeout", 5, "--advertise", "127.0.0.1"]
     refused = quillpath("up", *SMALL, *flags, "--worker-arg=--no-such-flag")
     assert refused.returncode == 1 and "stores/store-0" in refused.stderr, refused
+
+
+def test_up_does_not_replace_a_link_to_a_secret_that_is_away(tmp_path):
+    (tmp_path / "cluster.secret").symlink_to(tmp_path / "volume/secret")
+    refused = quillpath("up", *SMALL, "--dir", tmp_path, "--port", 0, "--worker-arg=--no-such-flag")
+    assert refused.returncode == 1 and (tmp_path / "cluster.secret").is_symlink()

@@ -145,7 +145,8 @@ impl Folder {
     /// The file of a lasting secret, which is made on first use.
     pub fn secret(&self, name: &str) -> anyhow::Result<PathBuf> {
         let path = self.path.join(name);
-        if !path.exists() {
+        // A link to a volume that is not mounted yet must not be replaced.
+        if path.symlink_metadata().is_err_and(|error| error.kind() == ErrorKind::NotFound) {
             let mut secret = [0; 32];
             aws_lc_rs::rand::fill(&mut secret).ok().context("the system has no randomness")?;
             self.write(&path, format!("{}\n", hex::encode(secret)).as_bytes())?;
