@@ -5,18 +5,17 @@ import json
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 from clients import expected, quillpath
-from cluster import binary, eventually, up
+from cluster import ROOT, binary, eventually, up
 from fleet import Fleet, ask, known_bug, live_at, promise, status_of
 
 PROMPT = list(range(1, 40))
 RIGHT = expected(PROMPT, tenant="default")
 #: Longer than a new model's first worker must wait.
 HEARING = 2.5
-VOCABULARY = Path(__file__).parents[1] / "crates/prompt/vocabulary"
+VOCABULARY = ROOT / "crates/prompt/vocabulary"
 
 
 def outcomes(router, seconds=HEARING):
@@ -251,3 +250,30 @@ def test_a_router_joins_every_address_of_a_name(nodes, tmp_path):
     program.chmod(0o755)
     new = nodes.router("--join", f"routers:{port}", listen=f"{own}:{port}", program=program)
     assert ask(new.answers("/ready"), PROMPT).text == RIGHT
+
+
+@pytest.fixture
+def fast_clock(tmp_path):
+    """The environment of a node whose wall clock is ten minutes ahead."""
+    library = tmp_path / "skew.so"
+    source = ROOT / "bench/faults/skew.c"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source, "-ldl"], check=True)
+    return {"LD_PRELOAD": str(library), "SKEW_MS": "600000"}
+
+
+@pytest.mark.parametrize("by", ["workers", "an operator"])
+def test_a_fast_clock_does_not_decide_between_definitions_that_were_made_apart(
+    nodes, fast_clock, by
+):
+    """The earlier of two proposals wins, and the later of two orders."""
+    profiles = ["light", "full"] if by == "workers" else ["full", "light"]
+    for profile, env in zip(profiles, [fast_clock, None], strict=True):
+        router = nodes.router(env=env)
+        worker = nodes.worker("--routers", router.listen, "--profile", profile).answers("/ready")
+        if by == "an operator":
+            router.call("/redefine", {"like": worker.name})
+    nodes.store()
+    (odd,) = (it for it in nodes.of("worker") if "full" in it.argv)
+    eventually(lambda: "turned this node away" in odd.log(), "the odd worker to lose", 15)
+    for router in nodes.of("router"):
+        answers_rightly(router)

@@ -49,9 +49,12 @@ impl SharedLedger {
 
     /// Takes in what another node knows. Subscribers wake only if some of it is new.
     pub fn merge(&self, heard: &Ledger) {
-        let news = heard.news_for(&self.get());
+        let mut news = heard.news_for(&self.get());
         if !news.is_empty() {
-            self.change(|ledger| ledger.merge(&news));
+            self.change(|ledger| {
+                news.correct_dates(ledger, unix_time());
+                ledger.merge(&news);
+            });
         }
     }
 
@@ -144,6 +147,12 @@ pub fn note_heritage_in(folder: &Path) -> Result<()> {
         true => Ok(()),
         false => StateFile::new(folder, FILE).save(&serde_json::json!({"tenants": {}})),
     }
+}
+
+/// A ledger as it is sent, with this node's time.
+pub fn dated(mut ledger: Ledger) -> Box<Ledger> {
+    ledger.note_sending(unix_time());
+    ledger.into()
 }
 
 pub fn unix_time() -> Duration {

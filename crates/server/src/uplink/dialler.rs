@@ -19,6 +19,7 @@ use tracing::{info, warn};
 use super::reporter::Reporter;
 use super::{Holder, LinkedRouter, RouterId, RouterLink, Shared};
 use crate::clock;
+use crate::ledger::dated;
 use crate::link::{Receiver, STALL_LIMIT, Sender, Urgency};
 
 const SHORTEST_REDIAL: Duration = Duration::from_millis(25);
@@ -160,7 +161,7 @@ impl Dialler {
             role,
             incarnation: shared.incarnation,
             block_secret: shared.block_secret.get().copied(),
-            ledger: Ledger::clone(&told).into(),
+            ledger: dated(Ledger::clone(&told)),
         });
         let _ = jobs.send(&ToRouter::Jobs(ticket));
         let id = RouterId(self.next_id.fetch_add(1, Ordering::Relaxed));
@@ -205,7 +206,7 @@ impl Dialler {
         let mut ledger = self.shared.ledger.subscribe();
         loop {
             let current = ledger.wait_for(|current| !Arc::ptr_eq(current, &told)).await?.clone();
-            let _ = sender.send(&ToRouter::Ledger(current.news_for(&told).into()));
+            let _ = sender.send(&ToRouter::Ledger(dated(current.news_for(&told))));
             told = current;
         }
     }

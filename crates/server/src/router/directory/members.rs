@@ -14,6 +14,7 @@ use quillpath_core::wire::{
 use tokio_util::sync::CancellationToken;
 
 use super::Departure;
+use crate::ledger::dated;
 use crate::link::{Frame, Sender};
 
 /// A router is listed for this long after a node last vouched for it, which nodes do every 10 s.
@@ -51,7 +52,7 @@ impl Node {
     /// nothing it must confirm, since it may still be erasing.
     fn catch_up(&mut self, ours: &Ledger, theirs: &Ledger) {
         self.unconfirmed.push_back(0);
-        let _ = self.sender.send(&FromRouter::Ledger(ours.news_for(theirs).into()));
+        let _ = self.sender.send(&FromRouter::Ledger(dated(ours.news_for(theirs))));
     }
 }
 
@@ -205,7 +206,7 @@ impl Members {
             return false;
         }
         self.edition += 1;
-        let frame = Frame::new(&FromRouter::Ledger(ledger.news_for(&self.told_ledger).into()));
+        let frame = Frame::new(&FromRouter::Ledger(dated(ledger.news_for(&self.told_ledger))));
         for node in self.nodes.values_mut() {
             node.unconfirmed.push_back(self.edition);
             match &frame {

@@ -17,7 +17,7 @@ use super::joining::RETRY_INTERVAL;
 use super::members::Members;
 use super::{CHORE_INTERVAL, Directory, Watcher};
 use crate::clock;
-use crate::ledger::{SharedLedger, unix_time};
+use crate::ledger::{SharedLedger, dated, unix_time};
 use crate::link::{Network, STALL_LIMIT};
 
 /// How long an operator's command waits for the nodes to confirm it.
@@ -113,7 +113,7 @@ impl Directory {
     /// Gives another router this one's ledger, and takes what that has beyond it.
     pub(super) async fn trade_ledgers(&self, network: &Network, router: &str) -> Result<()> {
         let (sender, mut receiver) = network.dial(router).await?;
-        let _ = sender.send(&ToRouter::Ledger(Ledger::clone(&self.ledger.get()).into()));
+        let _ = sender.send(&ToRouter::Ledger(dated(Ledger::clone(&self.ledger.get()))));
         let Ok(Some(FromRouter::Ledger(news))) = timeout(STALL_LIMIT, receiver.recv()).await else {
             bail!("{router} did not answer: is it a router's --listen address?");
         };

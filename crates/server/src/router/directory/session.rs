@@ -20,6 +20,7 @@ use super::indexer::{Input, Queue};
 use super::members::Node;
 use super::{Directory, Watcher, WorkerLink, pace};
 use crate::clock;
+use crate::ledger::dated;
 use crate::link::{Receiver, STALL_LIMIT, Sender, Urgency};
 
 /// Nodes are probed in this many groups. One waking serves a group, and a request may have to wait
@@ -104,7 +105,7 @@ impl Reception {
             Ok(Some(ToRouter::Ledger(theirs))) => {
                 let ledger = &self.directory.ledger;
                 ledger.merge(&theirs);
-                let _ = link.0.send(&FromRouter::Ledger(ledger.get().news_for(&theirs).into()));
+                let _ = link.0.send(&FromRouter::Ledger(dated(ledger.get().news_for(&theirs))));
             }
             _ => {}
         }

@@ -1,11 +1,14 @@
 //! What the ledger says of models: what each name stands for, and which other names it has.
 
+mod dating;
+
 use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use self::dating::Dating;
 use super::table::{Entry, Table, merge, news};
 use super::{Ledger, Listing, after};
 use crate::model::{Definition, ModelSpec};
@@ -23,6 +26,8 @@ struct Model {
     tokenizer: Option<(Reverse<u64>, TokenizerId)>,
     #[serde(default)]
     names: Table<Listing>,
+    #[serde(default)]
+    dating: Option<Dating>,
 }
 
 /// With the time, in milliseconds.
@@ -38,8 +43,9 @@ enum Origin {
 pub struct TokenizerId(pub u64);
 
 impl Model {
-    fn new(origin: Origin, spec: &ModelSpec) -> Self {
-        Self { origin, definition: spec.definition(), tokenizer: None, names: Table::new() }
+    fn new(origin: Origin, spec: &ModelSpec, dating: Dating) -> Self {
+        let (definition, dating) = (spec.definition(), Some(dating));
+        Self { origin, definition, tokenizer: None, names: Table::new(), dating }
     }
 
     /// The greater one wins.
@@ -56,6 +62,9 @@ impl Model {
 
 impl Entry for Model {
     fn merge(&mut self, other: &Self) {
+        if other.origin > self.origin {
+            self.dating = other.dating;
+        }
         (self.origin, self.definition, self.tokenizer) = self.meaning().max(other.meaning());
         merge(&mut self.names, &other.names);
     }
@@ -102,16 +111,16 @@ impl Ledger {
     /// Defines a new name by what its workers offer. It loses to any earlier definition.
     pub fn propose(&mut self, spec: &ModelSpec, unix_time: Duration) {
         let origin = Origin::Proposed(Reverse(unix_time.as_millis() as u64));
-        self.models.0.entry(spec.name.as_str().into()).or_insert(Model::new(origin, spec));
+        let proposal = Model::new(origin, spec, Dating::new(unix_time, None));
+        self.models.0.entry(spec.name.as_str().into()).or_insert(proposal);
     }
 
     /// An operator's word on what a name means, which overrules all that came before.
     pub fn define(&mut self, spec: &ModelSpec, unix_time: Duration) {
-        let last = match self.models.0.get(spec.name.as_str()) {
-            Some(&Model { origin: Origin::Defined(time), .. }) => time,
-            _ => 0,
-        };
-        let defined = Model::new(Origin::Defined(after(last, unix_time)), spec);
+        let old = self.models.0.get(spec.name.as_str()).map(|it| it.origin);
+        let last = if let Some(Origin::Defined(time)) = old { time } else { 0 };
+        let origin = Origin::Defined(after(last, unix_time));
+        let defined = Model::new(origin, spec, Dating::new(unix_time, old));
         merge(&mut self.models.0, &[(spec.name.as_str().into(), defined)].into());
     }
 
