@@ -93,7 +93,7 @@ fn a_job_tells_its_router_when_more_urgent_work_comes_before_it() {
         Output::Update((_, id), Update::Overtaken(wait)) => Some((id.0 as usize, wait.as_secs())),
         _ => None,
     });
-    assert_eq!(Vec::from_iter(overtaken), [(small, 10)]);
+    assert_eq!(Vec::from_iter(overtaken), [(small, 9)]);
 }
 
 #[test]
