@@ -7,12 +7,17 @@ use crate::Time;
 
 /// An engine whose scheduler has not run for this long is sent a request that makes it.
 const IDLE: Duration = Duration::from_secs(1);
-/// A scheduler has hung if it is silent for this long, beyond the work that it was given.
-const HUNG: Duration = Duration::from_secs(3);
-/// The same for one that may be decoding unseen.
-const HUNG_UNSEEN: Duration = Duration::from_secs(300);
-/// The work may take so many times as long as predicted, since a long context slows it.
-const SLACK: u32 = 4;
+/// A scheduler that is silent for this long has stalled, whatever work it was given.
+const STALLED: Duration = Duration::from_secs(3);
+/// After so long its bridge takes no more requests, even if no other engine would.
+const DOWN: Duration = Duration::from_secs(30);
+/// After so long it is taken to have hung, and loses its answers. A step that compiles a kernel
+/// takes 15 s on a CPU.
+pub const LONGEST_STALL: Duration = Duration::from_secs(90);
+/// An engine that may idle is left alone for so much longer, and only has to step for its requests.
+const UNSTIRRED_GRACE: Duration = Duration::from_secs(2);
+/// A longer gap between two ticks is a pause of the bridge itself.
+const PAUSE: Duration = Duration::from_secs(1);
 /// An engine that has been killed may go on accepting connections for so long.
 const DYING: Duration = Duration::from_secs(1);
 
@@ -20,36 +25,39 @@ const DYING: Duration = Duration::from_secs(1);
 ///
 /// Its HTTP server and its replay socket both answer while its scheduler is idle, paused or hung.
 /// But only the scheduler publishes, after a *step*, so a reset of the cache stays unpublished until
-/// the next one. Any token, new batch of events or rise in the engine's counters shows a step.
+/// the next one. Any token, new batch of events or change in the engine's counters shows a step.
+///
+/// Nothing here rests on how long a step should take. A lack of steps ends credit and steers
+/// requests away, while only a lack of answers, or [`LONGEST_STALL`], fails any.
+#[derive(Default)]
 pub struct Pulse {
     /// Without requests to an idle engine, a lack of steps says nothing.
     is_stirred: bool,
     answered: Option<Time>,
     stepped: Time,
+    published: Time,
     /// Its last health check failed outright, as when it is dead or shutting down.
     declines: bool,
-    /// How long the next step may take.
-    allowance: Duration,
-    /// It has answers in hand, and no counters that would show their steps.
-    may_decode_unseen: bool,
     /// When its latest run of failed requests began.
     failed: Option<Time>,
     was_away: bool,
+    /// When the bridge last ran, and last woke from a pause of its own.
+    ticked: Time,
+    woke: Time,
 }
 
 impl Pulse {
     pub fn new(now: Time, is_stirred: bool) -> Self {
-        let (answered, declines, allowance, may_decode_unseen, failed) = Default::default();
-        let (stepped, was_away) = (now, false);
-        Self {
-            is_stirred,
-            answered,
-            stepped,
-            declines,
-            allowance,
-            may_decode_unseen,
-            failed,
-            was_away,
+        Self { is_stirred, stepped: now, ticked: now, ..Self::default() }
+    }
+
+    /// Call it several times a second, and before judging the engine.
+    pub fn tick(&mut self, now: Time, has_requests: bool) {
+        if now - std::mem::replace(&mut self.ticked, now) > PAUSE {
+            self.woke = now;
+        }
+        if !self.is_stirred && !has_requests && self.stalled_for(now).is_none() {
+            self.stepped = now;
         }
     }
 
@@ -85,21 +93,39 @@ impl Pulse {
     }
 
     pub fn stepped(&mut self, now: Time) {
-        self.heard(now);
-        (self.stepped, self.allowance) = (now, Duration::ZERO);
+        self.stepped_since(now, now);
     }
 
-    /// Notes the time that the engine should need for the prompts that it was `given`. A prompt
-    /// that is withdrawn still takes its step.
-    pub fn expect(&mut self, given: Duration, may_decode_unseen: bool) {
-        self.allowance = self.allowance.max(SLACK * given);
-        self.may_decode_unseen = may_decode_unseen;
+    /// Notes a step that is known only to have come after `then`.
+    pub fn stepped_since(&mut self, then: Time, now: Time) {
+        self.heard(now);
+        self.stepped = self.stepped.max(then);
+    }
+
+    /// The same for a step that has published events.
+    pub fn published(&mut self, then: Time, now: Time) {
+        self.stepped_since(then, now);
+        self.published = now;
+    }
+
+    pub(super) fn stepped_at(&self) -> Time {
+        self.stepped
+    }
+
+    pub(super) fn published_at(&self) -> Time {
+        self.published
+    }
+
+    /// For how long before `then` it had owed a step.
+    fn silence(&self, then: Time) -> Duration {
+        let grace = if self.is_stirred { Duration::ZERO } else { UNSTIRRED_GRACE };
+        (then - self.stepped).saturating_sub(grace)
     }
 
     /// Whether its last step was so long before `then` that it had already stopped. An idle engine
     /// is made to take one about every second.
     pub fn had_hung_by(&self, then: Time) -> bool {
-        self.is_stirred && then - self.stepped > IDLE + IDLE / 2
+        self.silence(then) > IDLE + IDLE / 2
     }
 
     /// Notes that a request has failed. Returns whether an earlier one had just failed when it
@@ -111,35 +137,73 @@ impl Pulse {
     }
 
     pub fn is_idle(&self, now: Time) -> bool {
-        now - self.stepped > IDLE
+        self.silence(now) > IDLE
     }
 
-    /// When a dead, frozen or hung engine last showed life.
-    pub fn silent_since(&self, now: Time) -> Option<Time> {
-        let limit = if self.may_decode_unseen { HUNG_UNSEEN } else { HUNG };
-        match self.answered {
-            None => Some(Time::ZERO),
-            Some(_) if self.is_stirred && now - self.stepped > limit + self.allowance => {
-                Some(self.stepped)
-            }
-            Some(answered) => (now - answered >= PROOF_LIFE).then_some(answered),
-        }
+    /// For how long its scheduler has been silent while the bridge was awake, if that is a stall.
+    pub fn stalled_for(&self, now: Time) -> Option<Duration> {
+        Some(self.silence(now).min(now - self.woke)).filter(|&time| time > STALLED)
+    }
+
+    /// Whether it answers at all, as a dead or frozen engine does not.
+    pub fn is_answering(&self, now: Time) -> bool {
+        self.answered.is_some_and(|answered| now - answered < PROOF_LIFE)
+    }
+
+    /// Whether it has not answered for so long, or has hung.
+    pub fn is_lost(&self, now: Time, patience: Duration) -> bool {
+        let unanswered = now - self.answered.unwrap_or_default().max(self.woke);
+        unanswered >= patience.max(PROOF_LIFE) || self.stalled_for(now) > Some(LONGEST_STALL)
     }
 
     pub fn declines(&self) -> bool {
         self.declines
     }
 
-    /// Whether the engine has published all but its last [`PROOF_LIFE`] of changes, or is in the
-    /// step that it will publish next.
+    pub fn takes_requests(&self, now: Time) -> bool {
+        !self.declines && self.stalled_for(now) < Some(DOWN)
+    }
+
+    /// Whether the engine has published all but its last [`PROOF_LIFE`] of changes.
     pub fn has_published(&self, now: Time) -> bool {
-        !self.is_stirred || now - self.stepped < PROOF_LIFE.max(self.allowance)
+        self.silence(now) < PROOF_LIFE
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn second(second: u64) -> Time {
+        Time::ZERO + Duration::from_secs(second)
+    }
+
+    #[test]
+    fn a_stall_ends_credit_at_once_and_answers_only_at_its_bound() {
+        for (is_stirred, grace) in [(true, 0), (false, 2)] {
+            let mut pulse = Pulse::new(second(0), is_stirred);
+            pulse.checked(second(0), true);
+            for at in 1..100 {
+                let now = second(at);
+                pulse.tick(now, true);
+                pulse.responded(now);
+                assert_eq!(pulse.has_published(now), at < 2 + grace);
+                assert_eq!(pulse.stalled_for(now).is_some(), at > 3 + grace);
+                assert_eq!(pulse.is_lost(now, Duration::ZERO), at > 90 + grace);
+            }
+        }
+    }
+
+    #[test]
+    fn a_pause_of_the_bridge_ends_credit_and_is_not_held_against_the_engine() {
+        let mut pulse = Pulse::new(second(0), true);
+        pulse.checked(second(0), true);
+        pulse.tick(second(8), true);
+        assert!(!pulse.has_published(second(8)) && pulse.stalled_for(second(8)).is_none());
+        assert!(
+            !pulse.is_lost(second(9), Duration::ZERO) && pulse.is_lost(second(10), Duration::ZERO)
+        );
+    }
 
     #[test]
     fn a_request_that_is_sent_again_to_a_dying_engine_is_not_its_cause() {

@@ -33,7 +33,11 @@ fn present<'de, D: Deserializer<'de>>(field: D) -> Result<Option<Cow<'de, str>>,
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the engine aborted the answer")]
-pub struct Aborted;
+pub enum Aborted {
+    /// As when it is paused or shuts down. It did not fail.
+    OnPurpose,
+    Otherwise,
+}
 
 #[derive(Default)]
 pub struct Choices {
@@ -46,7 +50,7 @@ impl Choices {
     /// reasons of its own, as when it shuts down.
     pub fn read(&mut self, json: &[u8]) -> Result<(), Aborted> {
         if json == b"[DONE]" && self.gives_reasons && !self.have_finished() {
-            return Err(Aborted);
+            return Err(Aborted::Otherwise);
         }
         let Ok(Message { choices }) = serde_json::from_slice(json) else { return Ok(()) };
         for Choice { index, finish_reason, matched_stop } in choices {
@@ -55,8 +59,10 @@ impl Choices {
             // vLLM's `repetition` is a stop that the request asked for.
             let is_known =
                 matches!(&*reason, "" | "repetition") || Finish::of(&reason, None).is_some();
-            if !is_known || matched_stop == BROKEN_MODEL {
-                return Err(Aborted);
+            if reason == "abort" {
+                return Err(Aborted::OnPurpose);
+            } else if !is_known || matched_stop == BROKEN_MODEL {
+                return Err(Aborted::Otherwise);
             }
             *self.has_finished.entry(index.unwrap_or(0)).or_default() |= !reason.is_empty();
         }
@@ -66,6 +72,22 @@ impl Choices {
     pub fn have_finished(&self) -> bool {
         !self.has_finished.is_empty() && self.has_finished.values().all(|&has| has)
     }
+}
+
+/// Whether a stream's message has nothing of an answer, like the one that only gives the role.
+pub fn says_nothing(json: &[u8]) -> bool {
+    fn is_blank(value: &Value) -> bool {
+        match value {
+            Value::String(text) => text.is_empty(),
+            Value::Array(items) => items.iter().all(is_blank),
+            Value::Object(fields) => {
+                fields.iter().all(|(name, it)| matches!(&**name, "index" | "role") || is_blank(it))
+            }
+            other => other.is_null(),
+        }
+    }
+    let message: Value = serde_json::from_slice(json).unwrap_or_default();
+    message.get("choices").is_some_and(is_blank)
 }
 
 #[cfg(test)]
@@ -83,16 +105,16 @@ mod tests {
     #[test]
     fn every_choice_must_finish_for_a_known_reason() {
         let (going, done) = (r#"{"index":1,"finish_reason":null}"#, r#"{"finish_reason":"stop"}"#);
-        assert_eq!(outcome(&[going, done]), Err(Aborted));
+        assert_eq!(outcome(&[going, done]), Err(Aborted::Otherwise));
         assert_eq!(outcome(&[going, done, r#"{"index":1,"finish_reason":"length"}"#, ""]), Ok(()));
-        assert_eq!(outcome(&[r#"{"finish_reason":"abort"}"#]), Err(Aborted));
+        assert_eq!(outcome(&[r#"{"finish_reason":"abort"}"#]), Err(Aborted::OnPurpose));
         assert_eq!(outcome(&[r#"{"text":"an engine that gives no reasons"}"#]), Ok(()));
     }
 
     #[test]
     fn a_model_that_broke_down_has_not_met_a_stop_string() {
         let ending = |stop| format!(r#"{{"finish_reason":"stop","matched_stop":{stop}}}"#);
-        assert_eq!(outcome(&[&ending(r#""NaN happened""#)]), Err(Aborted));
+        assert_eq!(outcome(&[&ending(r#""NaN happened""#)]), Err(Aborted::Otherwise));
         assert_eq!(outcome(&[&ending(r#""END""#), &ending("2")]), Ok(()));
     }
 }

@@ -1,5 +1,6 @@
 //! The tasks that keep watch on the engine's health, its models and its load.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::ensure;
@@ -73,9 +74,6 @@ impl Bridge {
                 state.pulse.checked(now(), result.is_ok());
                 if result.is_err() {
                     state.mirror.doubt(now());
-                } else if state.listing.kind.is_sglang() {
-                    // It answers only once its scheduler has put something out.
-                    state.pulse.stepped(now());
                 }
                 drop(state);
                 self.refresh();
@@ -96,7 +94,9 @@ impl Bridge {
     }
 
     pub(super) async fn read_gauges(&self) {
+        let mut asked = now();
         loop {
+            let asked_before = std::mem::replace(&mut asked, now());
             let kind = self.state.lock().listing.kind;
             // llama.cpp loads its model again for any page but those of the health checks.
             let may_sleep = self.args.let_engine_idle && kind == EngineKind::LlamaCpp;
@@ -111,15 +111,20 @@ impl Bridge {
                     let mut gauges = state.with_slots(gauges);
                     if let Some(gauges) = &mut gauges {
                         gauges.max_running = gauges.max_running.or(self.args.engine_seats);
-                        gauges.waiting = gauges.waiting.saturating_sub(loading);
+                        let probes = Arc::strong_count(&state.probes) as u32 - 1;
+                        gauges.waiting = gauges.waiting.saturating_sub(loading + probes);
                     }
                     if state.isolation.check() == SaltCheck::Pending {
                         // Only the trial's own requests wait, which says nothing of seats.
                         gauges.iter_mut().for_each(|gauges| gauges.waiting = 0);
                     }
-                    let progress = [state.queue.gauges(), gauges].map(|it| it?.progress);
-                    if matches!(progress, [Some(before), Some(after)] if after > before) {
-                        state.pulse.stepped(now());
+                    // Only the scheduler moves these. SGLang's health check may be answered for
+                    // another rank's, or for none.
+                    if let Some((before, after)) = state.queue.gauges().zip(gauges)
+                        && (after.progress > before.progress
+                            || after.memory_share != before.memory_share)
+                    {
+                        state.pulse.stepped_since(asked_before, now());
                     }
                     state.pulse.responded(now());
                     state.queue.observe(now(), gauges);
@@ -179,9 +184,8 @@ impl Bridge {
         prompt: &[u32],
     ) -> anyhow::Result<Option<u32>> {
         let (sent, tokens) = (now(), prompt.len() as u32);
-        let admitted = self.change(|state| {
-            state.pulse.expect(state.queue.time_for(tokens), false);
-            state.jobs.is_empty().then_some(state.admitted)
+        let (admitted, _probe) = self.change(|state| {
+            (state.jobs.is_empty().then_some(state.admitted), state.probes.clone())
         });
         let hit = self.engine.prefill(&self.name_at_engine(), salt, prompt, None).await?;
         self.change(|state| {

@@ -4,11 +4,12 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, ensure};
 use bytes::Bytes;
 use hyper::Method;
 use hyper_util::client;
-use quillpath_core::engine::{Barred, SaltCheck, Stamp, Ticket, Turn};
+use quillpath_core::Time;
+use quillpath_core::engine::{Advice, Barred, SaltCheck, Stamp, Ticket, Turn, WHOLE_PATIENCE};
 use quillpath_core::wire::{JobId, PROGRESS_INTERVAL, Relay, Update};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_blocking;
@@ -26,9 +27,6 @@ use crate::uplink::RouterLink;
 const TOKENS_WAIT: Duration = Duration::from_millis(500);
 /// How long a stream waits for an engine that shows no life. No other engine can finish it.
 const STREAM_PATIENCE: Duration = Duration::from_secs(9);
-/// An unstreamed answer can begin again elsewhere, so it waits only as long as that would cost,
-/// and leaves time for it.
-const WHOLE_PATIENCE: Duration = Duration::from_secs(6);
 const TRIAL_PATIENCE: Duration = Duration::from_secs(5);
 /// Work on more bytes than this would hold up the bridge's one thread, and every answer with it.
 const LIGHT_BYTES: usize = 32 << 10;
@@ -56,6 +54,7 @@ pub struct RelayJob {
     pub bridge: Arc<Bridge>,
     pub router: RouterLink,
     pub id: JobId,
+    pub came: Time,
     pub ticket: Ticket,
     pub stamp: Stamp,
     /// When its prefix was last served, if its credit rests on that.
@@ -88,9 +87,7 @@ impl Bridge {
     pub(super) async fn try_passing(&self, salt: &str) {
         let Some(tokens) = self.change(|state| {
             let longest = state.listing.window.map_or(u32::MAX, |window| window / 2);
-            let tokens = state.queue.trial_tokens()?.min(longest);
-            state.pulse.expect(state.queue.time_for(tokens), false);
-            Some(tokens)
+            Some(state.queue.trial_tokens()?.min(longest))
         }) else {
             return;
         };
@@ -116,7 +113,6 @@ impl Bridge {
 impl RelayJob {
     /// The router keeps the deadline, and cancels the job when that passes.
     pub async fn run(self, inbox: Inbox) {
-        let came = now();
         let outcome = tokio::select! {
             biased;
             outcome = self.serve(inbox) => outcome,
@@ -127,17 +123,13 @@ impl RelayJob {
             // Routers hold a failure against the request, so one that cannot have caused it is
             // handed back instead: it never reached the engine, or came when that had stopped.
             let mut state = self.bridge.state.lock();
-            let was_dying = state.pulse.fails_again(now(), came);
+            let was_dying = state.pulse.fails_again(now(), self.came);
             let unanswered = error.downcast_ref::<client::legacy::Error>();
             let is_blameless = state.turns.contains_key(&self.ticket)
-                || state.pulse.had_hung_by(came)
+                || state.pulse.had_hung_by(self.came)
                 || unanswered.is_some_and(|it| it.is_connect() || was_dying);
             drop(state);
-            if is_blameless {
-                Update::Refused(self.bridge.current_load().into())
-            } else {
-                Update::Failed
-            }
+            if is_blameless { self.hand_back() } else { Update::Failed }
         });
         self.bridge.metrics.ended(&last);
         // The wait for the link is no silence.
@@ -156,22 +148,27 @@ impl RelayJob {
             } else {
                 sleep(TICK).await;
             }
-            let mut state = self.bridge.state.lock();
+            let (mut state, now) = (self.bridge.state.lock(), now());
             let is_streaming = state.streaming.contains(&self.ticket);
             let patience = if is_streaming { STREAM_PATIENCE } else { own.min(WHOLE_PATIENCE) };
-            match state.pulse.silent_since(now()) {
-                Some(since) if now() - since > patience => bail!("the engine stopped answering"),
-                Some(_) if !is_streaming => {}
-                _ => own = state.queue.own_time(now(), self.ticket),
+            state.pulse.tick(now, true);
+            ensure!(!state.pulse.is_lost(now, patience), "the engine stopped answering");
+            if is_streaming || state.pulse.is_answering(now) {
+                own = state.queue.own_time(now, self.ticket);
             }
-            if state.queue.is_in_the_way(now(), self.ticket) {
+            if !is_streaming && state.queue.is_in_the_way(now, self.ticket) {
                 drop(state);
-                return Ok(Update::Refused(self.bridge.current_load().into()));
+                return Ok(self.hand_back());
             }
-            let lag = state.queue.lag(now(), self.ticket);
+            let stall = state.pulse.stalled_for(now).filter(|_| !is_streaming);
+            let news = match stall.and_then(|it| state.queue.advice(now, self.ticket, it)) {
+                Some(Advice::AskAnother) => Some(Update::Stalled),
+                Some(Advice::Move(lag)) => Some(Update::Lagging(lag)),
+                None => state.queue.lag(now, self.ticket).map(Update::Lagging),
+            };
             drop(state);
             self.router.send(self.id, Update::Progress(own));
-            lag.into_iter().for_each(|lag| self.router.send(self.id, Update::Lagging(lag)));
+            news.into_iter().for_each(|news| self.router.send(self.id, news));
         }
     }
 

@@ -129,7 +129,7 @@ impl Metrics {
 
     pub fn ended(&self, last: &Update) {
         let outcome = match last {
-            Update::Refused(_) => "refused",
+            Update::Refused(_) | Update::Declined(_) => "refused",
             Update::Failed | Update::EngineError(_) => "failed",
             _ => "relayed",
         };
@@ -157,7 +157,8 @@ impl Metrics {
         let any = |holds: &dyn Fn(&State) -> bool| states.iter().any(|state| holds(state));
         let gauges = |state: &State| state.queue.gauges().unwrap_or_default();
         let count = states.len() as f64;
-        self.up.set(ranks.iter().all(|rank| *rank.is_up.borrow()).into());
+        let is_answering = ranks.iter().all(|rank| *rank.is_up.borrow());
+        self.up.set((is_answering && !any(&|it| it.queue.is_stalled())).into());
         self.moves.is_moving.set(any(&|it| it.queue.moves_blocks()).into());
         self.blocks.set(sum(&|it| it.mirror.credited_blocks() as f64) as i64);
         self.jobs.set(sum(&|it| it.jobs.len() as f64) as i64);

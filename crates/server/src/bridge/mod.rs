@@ -106,8 +106,8 @@ pub struct Args {
     #[arg(long, value_name = "DIR")]
     pub tokenizer: Option<PathBuf>,
 
-    /// Send an idle engine no requests. A reset of its cache then goes unseen until the next one,
-    /// and a hung scheduler costs each request its ten seconds
+    /// Send an idle engine no requests. A reset of its cache, or a hung scheduler, then goes unseen
+    /// until the next one
     #[arg(long)]
     pub let_engine_idle: bool,
 
@@ -235,7 +235,7 @@ impl Bridge {
             () = self.read_gauges() => {}
             () = self.check_salts() => {}
             () = self.keep_time() => {}
-            () = self.stir(), if !self.args.let_engine_idle => {}
+            () = self.stir() => {}
         }
         Ok(())
     }
@@ -290,7 +290,10 @@ async fn serve_admin(
         }
     };
     let is_ready = move || {
-        let serves = |it: &Arc<Bridge>| it.takes_jobs(&it.state.lock()) && it.uplink.is_ready();
+        let serves = |it: &Arc<Bridge>| {
+            let state = it.state.lock();
+            it.takes_jobs(&state) && !state.queue.is_stalled() && it.uplink.is_ready()
+        };
         watched.get().is_some_and(|joined| joined.ranks.iter().all(serves))
     };
     let routes = axum::Router::new().route("/explain", axum::routing::any(explain));

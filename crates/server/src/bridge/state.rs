@@ -66,6 +66,10 @@ pub struct State {
     /// Until the first probe, the salts that requests should carry are not known.
     pub has_probed: bool,
     pub is_stopping: bool,
+    /// The engine has lately shown all its signs of life.
+    is_vouched: bool,
+    /// Each of the bridge's own requests holds a clone while it is in the engine.
+    pub probes: Arc<()>,
 }
 
 /// Dropping it cancels the job.
@@ -85,7 +89,8 @@ impl State {
             _ => Evidence::Served,
         };
         Self {
-            mirror: Mirror::new(model.clone(), version, evidence, fastrand::u64(..)),
+            mirror: Mirror::new(model.clone(), version, evidence, fastrand::u64(..))
+                .of_radix_tree(kind.is_sglang()),
             queue: Queue::default(),
             alarm: Alarm::default(),
             agreements: HashMap::new(),
@@ -99,6 +104,8 @@ impl State {
             counts_hits: false,
             has_probed: !has_events,
             is_stopping: false,
+            is_vouched: false,
+            probes: Arc::default(),
         }
     }
 
@@ -167,13 +174,14 @@ impl Bridge {
         let now = now();
         let moved_blocks = state.queue.moves_blocks();
         state.queue.set_load_speeds(load_speeds);
-        let State { queue, pulse, mirror, .. } = &mut *state;
-        let shows_decoding = queue.gauges().is_some_and(|gauges| gauges.progress.is_some());
-        // Without events a hit is a guess.
-        let given = if mirror.has_events() { queue.given() } else { queue.given_uncached() };
-        pulse.expect(given, queue.answers() > 0 && !shows_decoding);
-        let is_up = state.has_probed && state.pulse.silent_since(now).is_none();
+        let was = (state.is_vouched, state.queue.is_stalled());
+        let State { queue, pulse, jobs, .. } = &mut *state;
+        pulse.tick(now, !jobs.is_empty());
+        queue.review(now, pulse);
+        let is_up = state.has_probed && state.pulse.is_answering(now);
         let is_vouched = is_up && !state.pulse.declines() && state.pulse.has_published(now);
+        state.is_vouched = is_vouched;
+        let is_stalled = state.queue.is_stalled();
         let credit_changed = state.mirror.expire(now, is_vouched);
         drop(state);
         let up_changed = self.is_up.send_if_modified(|up| std::mem::replace(up, is_up) != is_up);
@@ -182,7 +190,13 @@ impl Bridge {
             (true, false) => tracing::warn!("the engine has stopped answering"),
             (false, _) => {}
         }
-        if credit_changed || up_changed || moved_blocks != load_speeds.is_some() {
+        match (was.1, is_stalled) {
+            (false, true) if is_up => tracing::warn!("the engine has stalled"),
+            (true, false) => tracing::info!("the engine is taking steps"),
+            _ => {}
+        }
+        let pulse_changed = up_changed || was != (is_vouched, is_stalled);
+        if credit_changed || pulse_changed || moved_blocks != load_speeds.is_some() {
             self.uplink.changed_urgently();
         }
     }
@@ -196,7 +210,7 @@ impl Bridge {
 
     fn is_serving(&self, state: &State) -> bool {
         let is_tried = state.isolation.check() != SaltCheck::Pending;
-        *self.is_up.borrow() && is_tried && !state.pulse.declines()
+        *self.is_up.borrow() && is_tried && state.pulse.takes_requests(now())
     }
 
     pub fn takes_jobs(&self, state: &State) -> bool {
@@ -216,11 +230,13 @@ impl Bridge {
             session_percent: self.args.session_percent,
             moves_blocks: state.queue.moves_blocks(),
         };
+        let mut load = state.queue.load(now());
+        load.in_flight.retain(|_| state.is_vouched);
         Load {
             offer: Some(offer.into()),
             down: !self.is_serving(&state),
             draining: state.is_stopping,
-            ..state.queue.load(now())
+            ..load
         }
     }
 
@@ -275,7 +291,8 @@ impl Bridge {
         }
         drop(state);
         let (router, permit) = (router.clone(), self.issue_permit(ticket, &relay));
-        let job = RelayJob { bridge, router, id, ticket, stamp, relied_on, permit, relay };
+        let came = now();
+        let job = RelayJob { bridge, router, id, came, ticket, stamp, relied_on, permit, relay };
         tokio::spawn(async move {
             tokio::select! {
                 () = job.run(Inbox { turns, tokens }) => {}

@@ -28,6 +28,8 @@ pub struct Cache {
     /// The cache group with full attention that is followed. Any others evict alike.
     group: Option<u64>,
     windows: Windows,
+    /// The engine holds each block once, however often it announces it.
+    pub is_radix_tree: bool,
     pub block_size: usize,
     pub tree: Tree,
     pub served: Served,
@@ -85,7 +87,11 @@ impl Cache {
     pub fn apply(&mut self, event: &EngineEvent, salts: &Salts) {
         match event {
             EngineEvent::Stored(stored) => {
-                if *self.group.get_or_insert(stored.group) == stored.group {
+                // A connector's copies do not say of which kind their group is.
+                if stored.medium == Medium::Device {
+                    self.group.get_or_insert(stored.group);
+                }
+                if self.group == Some(stored.group) {
                     self.store(stored, salts);
                 }
             }
@@ -180,7 +186,7 @@ impl Cache {
                 match &mut block.copies[event.medium as usize] {
                     copies @ 0 => *copies = 1,
                     // Only the device holds a block twice.
-                    _ if !on_device => {}
+                    _ if !on_device || self.is_radix_tree => {}
                     // vLLM announces a hit again from its root. But so it stores a prompt that it
                     // computed again on purpose, as for `prompt_logprobs`.
                     _ if event.parent.is_none() => block.doubtful += 1,

@@ -132,6 +132,12 @@ impl Mirror {
         }
     }
 
+    /// For SGLang, which holds each block once however often it announces it.
+    pub fn of_radix_tree(mut self, is_radix_tree: bool) -> Self {
+        self.cache.is_radix_tree = is_radix_tree;
+        self
+    }
+
     /// The `cache_salt` to send the engine, if any.
     pub fn salt(&mut self, namespace: &Namespace) -> Option<String> {
         self.salts.for_engine(namespace)

@@ -120,6 +120,26 @@ fn a_block_stored_twice_is_credited_until_its_second_removal() {
 }
 
 #[test]
+fn a_node_that_a_radix_tree_announces_again_goes_with_its_one_removal() {
+    let (rig, prompt) = (Rig::new(), tokens(32));
+    let mut rig = Rig { mirror: rig.mirror.of_radix_tree(true), ..rig };
+    rig.publish(stored(&[1, 2], None, &prompt));
+    rig.publish(stored(&[2], Some(1), &prompt[16..]));
+    rig.publish(removed(&[2]));
+    assert_eq!(rig.credit(&prompt), 16);
+}
+
+#[test]
+fn an_offloaded_copy_does_not_choose_the_group_that_is_followed() {
+    let (mut rig, prompt) = (Rig::new(), tokens(32));
+    rig.publish(with(with(stored(&[9], None, &[]), "medium", "CPU"), "group_idx", 0));
+    rig.publish(with(stored(&[1, 2], None, &prompt), "group_idx", 1));
+    assert_eq!(rig.credit(&prompt), 32);
+    rig.publish(with(removed(&[2, 1]), "group_idx", 1));
+    assert_eq!(rig.credit(&prompt), 0);
+}
+
+#[test]
 fn a_hit_announced_again_is_not_a_second_copy() {
     let (mut rig, prompt) = (Rig::new(), tokens(32));
     rig.publish(stored(&[1, 2], None, &prompt));

@@ -51,6 +51,8 @@ pub struct QueuedJob {
     /// It takes no turn until this is known.
     pub form: Option<Form>,
     pub had_slice: bool,
+    /// The seats that it takes: one for each of its answers.
+    pub seats: u32,
     /// The tokens before this position are expected from the shared tier.
     pub fetch_to: u32,
     pub turn: Option<Running>,
@@ -89,6 +91,9 @@ pub struct Running {
     pub may_read: bool,
     /// Nothing but computing has held it up, so its time shows the engine's speed.
     pub is_timed: bool,
+    /// It waits while the engine runs nothing, as for its grammar or its pictures, and so is in
+    /// nobody's way.
+    pub is_aside: bool,
 }
 
 impl QueuedJob {
@@ -134,7 +139,22 @@ pub struct Answer {
     /// As in [`QueuedJob`], until it began.
     pub own: Duration,
     pub tokens: u32,
+    pub seats: u32,
     pub timing: Option<Timing>,
+    pub hidden: Option<Hidden>,
+}
+
+/// What is known of an unstreamed answer, which may not have begun at all.
+#[derive(Clone, Copy)]
+pub struct Hidden {
+    pub sent: Time,
+    /// As for its prompt.
+    pub most_allowed: Duration,
+    pub patience: Duration,
+    /// The time since it was due in which the engine was taken to be at work on it.
+    pub served: Duration,
+    /// The engine's count of waiting requests includes it.
+    pub is_waiting: bool,
 }
 
 /// A turn that can be learnt from once the engine says how much of it hit.

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use super::job::{CHUNK_TOKENS, QueuedJob, Running, Timing};
+use super::job::{CHUNK_TOKENS, Running, Timing};
 use super::slicing::ALIGNMENT;
 use super::speed::{SharedTier, Votes};
 use super::{Entry, Gauges, Queue, Ticket, seconds};
@@ -13,67 +13,16 @@ use crate::{ShortHash, Time};
 
 /// A turn is overdue once it has taken twice its predicted time and this much more.
 const OVERDUE: Duration = Duration::from_millis(300);
-/// A job that has waited this long is taken to have as long again to go. Moving it any sooner would
-/// set off recomputes over every cold prompt.
-const HELD_UP: Duration = Duration::from_secs(3);
-/// A first token is due within the deadline, its compute included, unless the prompt has more
-/// tokens to compute than this or the engine was known to need longer for them.
-const LARGE: (u32, f32) = (45_000, 4.0);
-/// A prompt's own time may be so many times the prediction. Beyond that it is waiting.
-const MOST_OVERRUN: f32 = 10.0;
 /// A trial's prompt takes about so long. It must span several of the engine's steps.
 const TRIAL_S: f32 = 0.8;
 const TRIAL_TOKENS: Range<u32> = 4096..131_072;
 
-/// The part of a job's time so far that does not count against its deadline.
-pub fn allowance(job: &QueuedJob) -> Duration {
-    let ((tokens, predicted), own) = (job.size, job.own.as_secs_f32());
-    let own = own.min(job.proven.as_secs_f32() + MOST_OVERRUN * predicted);
-    if tokens > LARGE.0 || predicted > LARGE.1 { seconds(own) } else { Duration::ZERO }
-}
-
 impl Queue {
-    /// The time so far in which a request was not waiting, as [`Update::Progress`] reports it.
-    ///
-    /// [`Update::Progress`]: crate::wire::Update::Progress
-    pub fn own_time(&mut self, now: Time, ticket: Ticket) -> Duration {
-        self.accrue(now);
-        let answering = self.answers.get(&ticket).map(|answer| answer.own + (now - answer.began));
-        answering.or(self.jobs.get(&ticket).map(allowance)).unwrap_or_default()
-    }
-
-    /// How long a job is expected to take yet, if it is waiting for a seat or behind long prompts.
-    pub fn lag(&self, now: Time, ticket: Ticket) -> Option<Duration> {
-        let held_up = self.jobs.get(&ticket).map(|job| self.held_up(now, job));
-        self.seat_lag(now, ticket).or(held_up.filter(|&time| time > HELD_UP))
-    }
-
-    /// The time for which others' long prompts have kept a job from being computed.
-    fn held_up(&self, now: Time, job: &QueuedJob) -> Duration {
-        let is_behind = |sent| self.turns().any(|it| it.is_long && it.sent < sent);
-        match job.turn {
-            // Between slices its turn may come at any moment, and it would lose its place by moving.
-            None if self.free_at() - now > HELD_UP => (now - job.arrived).saturating_sub(job.own),
-            Some(turn) if !turn.is_long && !turn.may_read && is_behind(turn.sent) => {
-                now - turn.sent
-            }
-            _ => Duration::ZERO,
-        }
-    }
-
-    fn seat_lag(&self, now: Time, ticket: Ticket) -> Option<Duration> {
-        let is_barred = |job: &QueuedJob| job.turn.is_none() && self.is_barred(now, job.answers());
-        let job = self.jobs.get(&ticket).filter(|job| self.seats.is_full || is_barred(job))?;
-        let ahead = self.jobs.range(..ticket).filter(|(_, it)| it.claim() <= job.claim());
-        let wait = self.seat_wait(now, ahead.count());
-        Some(seconds(wait + self.speed.seconds(job.remaining())).max(now - job.arrived))
-    }
-
     /// Takes the engine's gauges, if it has any. Call it a few times a second.
     pub fn observe(&mut self, now: Time, gauges: Option<Gauges>) {
         self.accrue(now);
         self.seats.gauges = gauges;
-        let (answers, turns) = (self.answers.len() as u32, self.turns().count() as u32);
+        let (answers, turns) = (self.decoding(), self.beginning(|_| true));
         let is_overdue = |turn: Running| now - turn.sent > 2 * (turn.due - turn.sent) + OVERDUE;
         let is_stuck = self.turns().any(is_overdue);
         let seems_full = match gauges {
@@ -85,16 +34,20 @@ impl Queue {
         let is_at_limit = |it: Gauges| it.waiting > 0 && self.seats.limit() == Some(it.running);
         let is_full = seems_full && seemed_full || gauges.is_some_and(is_at_limit);
         self.seats.observe(now, gauges.map_or(answers, |it| it.running), is_full);
-        if !seems_full && !is_full {
+        // A stall steers requests by itself, and says nothing of the rate at which the engine goes on.
+        if !seems_full && !is_full && !self.is_stalled {
             self.bound_rate(now);
         }
         let has_none_waiting = gauges.is_some_and(|it| it.waiting == 0);
+        let runs_none = gauges.is_some_and(|it| it.running == 0 && it.waiting > 0);
         let is_held = self.jobs.len() > turns as usize;
         for job in self.jobs.values_mut() {
             // With no first token to correct it, a rate that is too low would starve the engine.
-            let is_early = has_none_waiting && is_held && job.hidden_turn().is_some();
+            let is_early =
+                has_none_waiting && is_held && !self.is_stalled && job.hidden_turn().is_some();
             if let Some(turn) = &mut job.turn {
-                turn.is_timed &= !self.seats.is_full;
+                turn.is_aside |= runs_none && is_overdue(*turn);
+                turn.is_timed &= !self.seats.is_full && !turn.is_aside;
                 turn.due = if is_early && now - turn.sent > OVERDUE { now } else { turn.due };
             }
         }

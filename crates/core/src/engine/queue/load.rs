@@ -50,7 +50,7 @@ impl Queue {
     /// The seconds until a seat is free for a request with so many `ahead` of it.
     pub(super) fn seat_wait(&self, now: Time, ahead: usize) -> f32 {
         let Some(limit) = self.seats.limit() else { return 0.0 };
-        let lacking = (self.answers.len() + ahead + 1).saturating_sub(limit as usize);
+        let lacking = (self.decoding() as usize + ahead + 1).saturating_sub(limit as usize);
         let ages = self.answers.values().map(|answer| (now - answer.began).as_secs_f32());
         let age = ages.sum::<f32>() / self.answers.len().max(1) as f32;
         let answer_time =
@@ -78,8 +78,8 @@ impl Queue {
         let blocked = if is_blocking { (self.free_at() - now).as_secs_f32() } else { 0.0 };
 
         // The engine may have clients that do not come through the bridge.
-        let seated =
-            (self.jobs.len() + self.answers.len()).max((gauges.running + gauges.waiting) as usize);
+        let seated = (self.jobs.len() + self.decoding() as usize)
+            .max((gauges.running + gauges.waiting) as usize);
         let capacity = gauges.memory_tokens.unwrap_or(0) as usize / BLOCK_TOKENS;
         let pinned = (gauges.memory_share * capacity as f32) as usize;
         let held_back = self.owing().filter(|(job, _)| job.turn.is_none());
@@ -126,6 +126,10 @@ impl Queue {
             rank: entry.terms.rank,
             chunk_hashes: entry.ahead().to_vec(),
         };
-        Load { in_flight: long.map(prefix).collect(), ..self.backlog(now) }
+        Load {
+            in_flight: long.map(prefix).collect(),
+            stalled: self.is_stalled,
+            ..self.backlog(now)
+        }
     }
 }

@@ -8,6 +8,7 @@
 mod job;
 mod learning;
 mod load;
+mod progress;
 mod seats;
 mod slicing;
 mod speed;
@@ -20,7 +21,8 @@ use std::time::Duration;
 use foldhash::{HashMap, HashSet};
 
 pub use self::job::Entry;
-use self::job::{Answer, Form, QueuedJob, Running};
+use self::job::{Answer, Form, Hidden, QueuedJob, Running};
+pub use self::progress::{Advice, WHOLE_PATIENCE};
 pub use self::seats::Gauges;
 use self::seats::Seats;
 use self::slicing::{ALIGNMENT, BRIEF_TOKENS, Slicing};
@@ -45,6 +47,8 @@ const MOST_TINY_TURNS: usize = 20;
 const SHARED_FOR: Duration = Duration::from_secs(3600);
 /// Two long prompts may run side by side for so long.
 const LASTING: Duration = Duration::from_millis(1200);
+/// More than any engine has, and few enough to add up.
+const MOST_SEATS: u32 = 1 << 16;
 const MAX_WAITING_BYTES: usize = 256 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -86,6 +90,9 @@ pub struct Queue {
     computed: u64,
     /// When jobs' own times were last brought up to date.
     accrued: Time,
+    reviewed: Time,
+    /// The engine takes no steps. Whatever it is not yet given can still move at no risk.
+    is_stalled: bool,
 }
 
 impl Queue {
@@ -120,8 +127,18 @@ impl Queue {
         let remaining = entry.prompt_tokens.saturating_sub(entry.cached.max(fetch_to));
         let size = (remaining, self.speed.seconds(remaining));
         let (own, proven, form, had_slice, turn) = Default::default();
-        let job =
-            QueuedJob { entry, arrived: now, size, own, proven, form, had_slice, fetch_to, turn };
+        let job = QueuedJob {
+            entry,
+            arrived: now,
+            size,
+            seats: 1,
+            own,
+            proven,
+            form,
+            had_slice,
+            fetch_to,
+            turn,
+        };
         self.tickets += 1;
         self.jobs.insert(Ticket(self.tickets), job);
         Some(Ticket(self.tickets))
@@ -151,6 +168,22 @@ impl Queue {
         let cold = self.jobs.values().filter(|job| job.remaining() >= SHORT_TOKENS);
         let expects_hits = now < self.shared_until && cold.count() > waiters;
         self.slicing.slice(now, job.remaining(), waiters, expects_hits, &self.speed)
+    }
+
+    /// Notes that a request asks for so many answers, as with `n` or a batch of prompts.
+    pub fn set_seats(&mut self, ticket: Ticket, seats: u32) {
+        self.jobs.entry(ticket).and_modify(|job| job.seats = seats.clamp(1, MOST_SEATS));
+    }
+
+    /// The seats that answers have or wait for in the engine.
+    fn decoding(&self) -> u32 {
+        self.answers.values().map(|answer| answer.seats).sum()
+    }
+
+    /// The same for some of the jobs whose turns are in it.
+    fn beginning(&self, is_counted: impl Fn(&QueuedJob) -> bool) -> u32 {
+        let jobs = self.jobs.values().filter(|job| job.turn.is_some() && is_counted(job));
+        jobs.map(|job| job.seats).sum()
     }
 
     /// Lets a job take turns, or take another after a slice that failed.
@@ -184,6 +217,7 @@ impl Queue {
         let longs = self.turns().filter(|turn| turn.is_long).count();
         let done_before = (done * self.speed.rate()) as u32;
         let slice = self.slice(now, ticket, waiters);
+        let is_timed = self.seats.limit().is_none_or(|limit| self.decoding() < limit);
         let job = self.jobs.get_mut(&ticket)?;
         let (cached, remaining) = (job.entry.cached, job.remaining());
         let (to, turn) = match slice.filter(|_| job.form.is_some_and(|form| form.is_sliceable)) {
@@ -212,7 +246,8 @@ impl Queue {
             ends: Time::ZERO,
             may_read: SharedTier::may_add(cached, job.entry.cached_anywhere)
                 && self.shared.is_hitting(job.entry.is_evicted) != Some(false),
-            is_timed: self.seats.limit().is_none_or(|limit| self.answers.len() < limit as usize),
+            is_aside: false,
+            is_timed,
         });
         Some((ticket, turn))
     }
@@ -235,11 +270,13 @@ impl Queue {
     }
 
     fn choose(&self, now: Time) -> Option<Ticket> {
-        if !self.seats.takes_more((self.answers.len() + self.turns().count()) as u32) {
+        let in_engine = self.decoding() + self.beginning(|_| true);
+        if self.is_stalled || !self.seats.takes_more(in_engine) {
             return None;
         }
         let tokens = |is_long| {
-            self.turns().filter(move |turn| turn.is_long == is_long).map(|turn| turn.tokens)
+            let turns = self.turns().filter(move |turn| turn.is_long == is_long && !turn.is_aside);
+            turns.map(|turn| turn.tokens)
         };
         let window = WINDOW_S + 2.0 * self.speed.latency();
         if self.speed.seconds(tokens(false).sum()) >= window {
@@ -253,9 +290,9 @@ impl Queue {
             }
         }
         let waiting = self.jobs.iter().filter(|(_, job)| job.turn.is_none() && job.form.is_some());
-        let is_barred =
-            [Answers::Brief, Answers::Unknown, Answers::Lasting].map(|it| self.is_barred(now, it));
-        let waiting = waiting.filter(|(_, job)| !is_barred[job.answers() as usize]);
+        let open =
+            [Answers::Brief, Answers::Unknown, Answers::Lasting].map(|it| self.open_seats(now, it));
+        let waiting = waiting.filter(|(_, job)| job.seats <= open[job.answers() as usize]);
         let ready = waiting.filter_map(|(&ticket, job)| {
             let (first, waiters) = job.entry.ahead().first().map_or((ticket, 1), |it| crowds[it]);
             let work = Work { waiters, ..self.work(now, job, job.remaining()) };
@@ -283,12 +320,17 @@ impl Queue {
         scheduler::next(ready.filter(|(_, work)| !work.is_long)).map(|(ticket, _)| ticket)
     }
 
-    /// Whether the seats that are left are kept for briefer answers than these.
-    fn is_barred(&self, now: Time, answers: Answers) -> bool {
-        let coming =
-            self.jobs.values().filter(|job| job.turn.is_some() && job.answers() != Answers::Brief);
-        let is_taken = |open| self.answers.len() + coming.count() >= open as usize;
-        now < self.shared_until && self.seats.open_to(now, answers).is_some_and(is_taken)
+    /// The seats that are left and are not kept for briefer answers than these. A request for more
+    /// than there ever are gets an empty engine.
+    fn open_seats(&self, now: Time, answers: Answers) -> u32 {
+        let taken = self.decoding() + self.beginning(|job| job.answers() != Answers::Brief);
+        let open =
+            self.seats.open_to(now, answers).filter(|_| now < self.shared_until && taken > 0);
+        open.map_or(u32::MAX, |open| open.saturating_sub(taken))
+    }
+
+    fn is_barred(&self, now: Time, job: &QueuedJob) -> bool {
+        job.seats > self.open_seats(now, job.answers())
     }
 
     /// Whether to take a request back from the engine, where it waits for a seat that a quiet
@@ -296,8 +338,7 @@ impl Queue {
     pub fn is_in_the_way(&self, now: Time, ticket: Ticket) -> bool {
         let job = self.jobs.get(&ticket).filter(|job| job.turn.is_some_and(|it| !it.is_long));
         let is_passed = |job: &QueuedJob| self.jobs.values().any(|it| it.claim() < job.claim());
-        self.seats.is_full
-            && job.is_some_and(|job| self.is_barred(now, job.answers()) && is_passed(job))
+        self.seats.is_full && job.is_some_and(|job| self.is_barred(now, job) && is_passed(job))
     }
 
     fn work(&self, now: Time, job: &QueuedJob, tokens: u32) -> Work {
@@ -312,26 +353,8 @@ impl Queue {
         self.jobs.values().filter_map(|job| job.turn)
     }
 
-    /// Counts the time since the last call as their own for the job whose turn is the oldest, and
-    /// for those that wait for its blocks. An engine that lets prompts pass computes all its turns.
-    fn accrue(&mut self, now: Time) {
-        let passed = now - std::mem::replace(&mut self.accrued, now);
-        let running = self.jobs.iter().filter_map(|(&ticket, job)| Some((job.turn?.sent, ticket)));
-        let Some((_, oldest)) = running.min().filter(|_| !self.seats.is_full) else { return };
-        let chunk_hashes = self.jobs[&oldest].entry.ahead().to_vec();
-        let passes = self.slicing.lets_hits_pass();
-        for (&ticket, job) in &mut self.jobs {
-            if ticket == oldest
-                || passes && job.turn.is_some()
-                || job.entry.ahead().first().is_some_and(|it| chunk_hashes.contains(it))
-            {
-                job.own += passed;
-            }
-        }
-    }
-
     /// The engine has begun on a job's turn with so many of its own tokens cached. A load that fell
-    /// short leaves more to compute, and the engine must not be taken for hung meanwhile.
+    /// short leaves more to compute, which is the job's own time.
     pub fn starts_from(&mut self, now: Time, ticket: Ticket, cached: u32) {
         let cached = (cached as f32 / self.speed.scale()) as u32;
         let Some(job) = self.jobs.get_mut(&ticket) else { return };
@@ -366,10 +389,18 @@ impl Queue {
     }
 
     fn begin_answer(&mut self, now: Time, ticket: Ticket, was_seen: bool) {
-        let Some((_, timing)) = self.end_turn(now, ticket, was_seen) else { return };
+        let Some((turn, timing)) = self.end_turn(now, ticket, was_seen) else { return };
         let Some(job) = self.jobs.remove(&ticket) else { return };
-        let (own, tokens) = (learning::allowance(&job), job.entry.prompt_tokens);
-        self.answers.insert(ticket, Answer { began: now, own, tokens, timing });
+        let (own, tokens) = (job.allowance(), job.entry.prompt_tokens);
+        let hidden = (!was_seen).then(|| Hidden {
+            sent: turn.sent,
+            most_allowed: job.most_allowed(),
+            patience: job.patience(),
+            served: Duration::ZERO,
+            is_waiting: false,
+        });
+        self.answers
+            .insert(ticket, Answer { began: now, own, tokens, seats: job.seats, timing, hidden });
     }
 
     pub fn leave(&mut self, now: Time, ticket: Ticket) {
@@ -383,13 +414,8 @@ impl Queue {
     }
 
     /// How long the engine should need for all that it has been given.
-    pub fn given(&self) -> Duration {
+    fn given(&self) -> Duration {
         self.time_for(self.turns().map(|turn| turn.tokens).sum())
-    }
-
-    /// The same if none of it hits.
-    pub fn given_uncached(&self) -> Duration {
-        self.time_for(self.turns().map(|turn| turn.to).sum())
     }
 
     pub fn time_for(&self, tokens: u32) -> Duration {
@@ -422,11 +448,6 @@ impl Queue {
 
     pub fn gauges(&self) -> Option<Gauges> {
         self.seats.gauges
-    }
-
-    /// The requests that the engine is answering.
-    pub fn answers(&self) -> usize {
-        self.answers.len()
     }
 }
 

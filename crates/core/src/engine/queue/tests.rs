@@ -3,7 +3,7 @@ use std::collections::VecDeque;
 use super::job::CHUNK_TOKENS;
 use super::*;
 use crate::Tenant;
-use crate::engine::Counts;
+use crate::engine::{Counts, Pulse};
 use crate::scheduler::Answers;
 use crate::wire::Terms;
 
@@ -246,7 +246,7 @@ fn fill_seats(rig: &mut Rig, seconds: u64, has_quiet_tenant: bool) -> usize {
             rig.send(entry("quiet", 101), 5);
         }
         rig.run(100);
-        fewest = if step < 10 { fewest.min(rig.queue.answers()) } else { fewest };
+        fewest = if step < 10 { fewest.min(rig.queue.answers.len()) } else { fewest };
     }
     fewest
 }
@@ -291,7 +291,7 @@ fn newcomers_leave_half_of_the_reserved_seats_to_tenants_that_are_known_to_be_qu
             rig.send(entry, 1000);
         }
         rig.run(3000);
-        assert_eq!(rig.queue.answers(), seated);
+        assert_eq!(rig.queue.answers.len(), seated);
     }
 }
 
@@ -367,7 +367,7 @@ fn a_crowd_on_one_cold_prefix_counts_as_one_cold_prompt_and_waits_for_it() {
     queue.began(at(7000), crowd[0]);
     let cached = 60 * CHUNK_TOKENS;
     assert_eq!(queue.next_turn(at(7000), |_| true), Some((crowd[1], Turn::Whole { cached })));
-    assert_eq!([queue.given(), queue.given_uncached()].map(|it| it.as_secs()), [0, 6]);
+    assert_eq!(queue.given().as_secs(), 0);
 }
 
 #[test]
@@ -404,6 +404,9 @@ fn unstreamed_requests_make_way_when_their_first_token_is_due() {
     assert_eq!(queue.next_turn(at(0), |_| false), None);
     assert_eq!(queue.wake_at(at(0)), Some(at(1000)));
     assert_eq!(queue.next_turn(at(1000), |_| false).unwrap().0, second);
+    let mut pulse = Pulse::new(at(0), true);
+    pulse.stepped(at(61_000));
+    queue.review(at(61_000), &pulse);
     assert_eq!(queue.own_time(at(61_000), first).as_secs(), 60);
 }
 
@@ -519,4 +522,98 @@ fn jobs_that_a_long_prompt_holds_up_may_move_unless_they_wait_for_its_blocks() {
         Vec::from_iter(tickets.iter().map(|&it| queue.lag(at(now), it).is_some()))
     };
     assert_eq!([lags(2000), lags(4000)], [[false; 4], [false, false, true, true]]);
+}
+
+/// Sends a request at the start, and returns its own time after each of 200 seconds.
+fn own_times(
+    tokens: u32,
+    is_streamed: bool,
+    engine: impl Fn(&mut Pulse, Time) -> Option<Gauges>,
+) -> Vec<u64> {
+    let (mut queue, mut pulse) = (Queue::default(), Pulse::new(at(0), true));
+    let ticket = queue.admit(at(0), entry("acme", tokens)).unwrap();
+    queue.ready(ticket, false, is_streamed);
+    let second = |second: u64| {
+        let now = at(1000 * second);
+        queue.next_turn(now, |_| false);
+        queue.observe(now, engine(&mut pulse, now));
+        queue.review(now, &pulse);
+        queue.own_time(now, ticket).as_secs()
+    };
+    (0..=200).map(second).collect()
+}
+
+fn counts(running: u32, waiting: u32) -> Option<Gauges> {
+    Some(Gauges { running, waiting, progress: Some(0), ..Gauges::default() })
+}
+
+#[test]
+fn a_hung_scheduler_earns_a_small_request_no_time_and_a_large_one_a_bounded_time() {
+    for is_streamed in [false, true] {
+        for gauges in [None, counts(1, 0)] {
+            assert_eq!(own_times(1000, is_streamed, |_, _| gauges)[200], 0);
+            assert_eq!(own_times(250_000, is_streamed, |_, _| gauges)[200], 90);
+        }
+    }
+}
+
+#[test]
+fn an_unstreamed_request_waits_for_as_long_as_the_engine_counts_it_as_waiting() {
+    let times = own_times(1000, false, |pulse, now| {
+        pulse.stepped(now);
+        // Once it has its seat, the engine's other clients wait.
+        counts(8, u32::from(!(at(20_000)..at(25_000)).contains(&now)))
+    });
+    assert_eq!((times[19], times[60]), (0, 41));
+}
+
+#[test]
+fn a_prompt_that_routers_cannot_count_has_its_time_set_aside_while_the_engine_publishes() {
+    let publishing = |gauges| {
+        move |pulse: &mut Pulse, now| {
+            pulse.published(now, now);
+            gauges
+        }
+    };
+    assert_eq!(own_times(20, true, publishing(None))[30], 30);
+    assert_eq!(own_times(20, true, publishing(counts(1, 0)))[30], 30);
+    assert_eq!(own_times(20, true, publishing(counts(1, 1)))[30], 0);
+}
+
+#[test]
+fn requests_that_wait_in_an_idle_engine_for_their_grammars_hold_up_no_others() {
+    let mut queue = Queue::default();
+    for _ in 0..4 {
+        let ticket = queue.admit(at(0), entry("acme", 1500)).unwrap();
+        queue.ready(ticket, false, true);
+    }
+    let mut turns = |now, gauges| {
+        queue.observe(at(now), gauges);
+        std::iter::from_fn(|| queue.next_turn(at(now), |_| false)).count()
+    };
+    let given = [turns(0, counts(0, 0)), turns(950, counts(1, 1)), turns(1000, counts(0, 2))];
+    assert_eq!(given, [2, 0, 2]);
+}
+
+/// A shared engine, and the seats that a busy tenant's requests are then given in it.
+fn seats_taken(gauges: Gauges, requests: u32, seats: u32) -> u32 {
+    let mut queue = Queue::default();
+    queue.observe(at(0), Some(gauges));
+    let quiet = queue.admit(at(0), entry("quiet", 10)).unwrap();
+    queue.leave(at(0), quiet);
+    for _ in 0..requests {
+        let mut entry = entry("busy", 10);
+        entry.terms.standing.answers = Answers::Lasting;
+        let Some(ticket) = queue.admit(at(0), entry) else { break };
+        queue.set_seats(ticket, seats);
+        queue.ready(ticket, false, true);
+        queue.next_turn(at(0), |_| false).inspect(|(ticket, _)| queue.began(at(0), *ticket));
+    }
+    queue.decoding()
+}
+
+#[test]
+fn each_answer_of_a_request_counts_against_the_seats_that_are_kept_for_quiet_tenants() {
+    let gauges = Gauges { max_running: Some(26), ..Gauges::default() };
+    assert_eq!([1, 8, 10, 40].map(|seats| seats_taken(gauges, 26, seats)), [24, 24, 20, 40]);
 }

@@ -72,7 +72,7 @@ impl Bridge {
             let batch = batch(message).context("the message is not an engine's")?;
             self.metrics.live_batches.inc();
             let is_in_turn = self.change(|state| {
-                state.pulse.stepped(now());
+                state.pulse.published(now(), now());
                 state.mirror.receive(&batch)
             });
             if !is_in_turn {
@@ -83,8 +83,9 @@ impl Bridge {
 
     async fn probe(&self, endpoint: &str) {
         let (mut socket, mut was_failing) = (None, false);
-        let mut unheard = (0, 0);
+        let (mut unheard, mut asked) = ((0, 0), now());
         loop {
+            let asked_before = std::mem::replace(&mut asked, now());
             let probe = self.state.lock().mirror.probe(now());
             let reply = replay(&mut socket, endpoint, probe.from).await;
             if let (Err(error), false) = (&reply, was_failing) {
@@ -96,7 +97,7 @@ impl Bridge {
                 let (batches, is_whole) = reply.ok()?;
                 let verdict = state.mirror.replayed(probe, &batches, is_whole);
                 if matches!(verdict, Verdict::Current { recovered: 1.. }) {
-                    state.pulse.stepped(now());
+                    state.pulse.published(asked_before, now());
                 }
                 Some(verdict)
             });

@@ -115,15 +115,16 @@ async fn an_idle_engine_is_made_to_publish_a_withheld_reset() {
 }
 
 #[tokio::test]
-async fn a_hung_scheduler_behind_a_healthy_server_loses_its_credit_and_its_requests() {
+async fn a_hung_scheduler_behind_a_healthy_server_loses_its_credit_and_lets_its_requests_go_elsewhere()
+ {
     let mut rig = Rig::start(&[]).await;
     rig.store(1).await;
     *rig.metrics_page.lock() = "vllm:generation_tokens_total 7".into();
     rig.relay(&open(), &json!({"max_tokens": 1000}), 10, 0);
     let _unanswered = (rig.call().await, rig.call().await);
     rig.expect_credit(1, 0).await;
-    assert_eq!(rig.update().await, Update::Failed);
-    eventually("routers hear of it", async || !rig.takes_jobs()).await;
+    assert_eq!(rig.update().await, Update::Stalled);
+    eventually("routers hear of it", async || rig.is_stalled()).await;
 }
 
 #[tokio::test]
@@ -194,7 +195,12 @@ async fn an_answer_that_the_engine_aborts_does_not_look_whole() {
             assert_eq!(relayed, "data: 1\n\n");
             rig.relay(&open(), &json!({}), 10, 0);
             rig.call().await.1.send(aborted.into_response()).unwrap();
-            assert_eq!(rig.response().await, (None, String::new(), Update::Failed));
+            let (status, relayed, end) = rig.response().await;
+            assert_eq!((status, &*relayed), (None, ""));
+            match reason {
+                r#""abort""# => assert!(matches!(end, Update::Declined(it) if it.status == 503)),
+                _ => assert_eq!(end, Update::Failed),
+            }
         }
     }
 }
@@ -314,17 +320,16 @@ async fn a_client_sees_no_usage_event_that_it_did_not_ask_for() {
 #[tokio::test]
 async fn a_clients_error_is_relayed_and_an_engines_error_fails_the_job() {
     let mut rig = Rig::start(QUIET).await;
-    let erred = |status| {
-        let (content_type, body) = Default::default();
-        Update::EngineError(EngineResponse { status, content_type, body })
-    };
+    let response = |status| EngineResponse { status, content_type: "".into(), body: "".into() };
+    let erred = |status| Update::EngineError(response(status));
     let in_stream = "data: {\"error\":{\"code\":400}}\n\n";
     for (status, body, expected) in [
         (400, "too long", (Some(400), "too long", ENDED)),
         (200, in_stream, (Some(400), "{\"error\":{\"code\":400}}", ENDED)),
         (404, "no such model", (None, "", erred(502))),
         (500, "broken", (None, "", erred(500))),
-        (503, "full", (None, "", Update::Refused(Box::default()))),
+        (429, "full", (None, "", Update::Refused(Box::default()))),
+        (503, "full", (None, "", Update::Declined(response(503)))),
     ] {
         rig.relay(&open(), &json!({"stream": true}), 10, 0);
         let status = StatusCode::from_u16(status).unwrap();

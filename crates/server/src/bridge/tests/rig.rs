@@ -267,6 +267,10 @@ impl Rig {
         self.spy.0.lock().load.as_ref().is_some_and(|load| !load.down)
     }
 
+    pub fn is_stalled(&self) -> bool {
+        self.spy.0.lock().load.as_ref().is_some_and(|load| load.stalled)
+    }
+
     /// The tokens of a prompt that the router credits.
     pub fn credit(&self, namespace: &Namespace, tokens: &[u32]) -> usize {
         let slot = self.spy.0.lock().worker.as_ref().unwrap().0;
@@ -348,6 +352,10 @@ impl Rig {
                 Update::EngineError(mut response) => {
                     (response.content_type, response.body) = Default::default();
                     return (head, body, Update::EngineError(response));
+                }
+                Update::Declined(mut response) => {
+                    (response.content_type, response.body) = Default::default();
+                    return (head, body, Update::Declined(response));
                 }
                 last => return (head, body, last),
             }

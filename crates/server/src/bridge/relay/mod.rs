@@ -1,22 +1,23 @@
 //! Passing an engine's response on to the router, and learning from it.
 
+mod sse;
+mod stream;
+
 use std::time::Duration;
 
-use anyhow::{bail, ensure};
-use bytes::{Bytes, BytesMut};
-use http_body_util::BodyExt;
+use bytes::Bytes;
 use hyper::Response;
 use hyper::body::Incoming;
 use hyper::header::CONTENT_TYPE;
 use quillpath_core::engine::Counts;
 use quillpath_core::wire::{EngineResponse, EngineUsage, Update};
 use serde_json::json;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::blocks::{Found, Permit};
-use super::body::{Usage, streamed_error, with_trailing_fields};
-use super::ending::Choices;
-use super::engine::{MAX_REPLY_BYTES, TooLong, read_whole};
+use super::body::Usage;
+use super::ending::{Aborted, Choices};
+use super::engine::{TooLong, read_whole};
 use super::job::{RelayJob, work_on};
 use crate::clock::now;
 
@@ -63,83 +64,17 @@ impl RelayJob {
             let corrected = (forecast.sliced > 0).then(|| usage.without_slices(forecast.sliced));
             anyhow::Ok((Some(Counted::of(&usage)), corrected.map_or(body, Bytes::from)))
         });
-        let (usage, body) = reading.await??;
+        let (usage, body) = match reading.await? {
+            Err(error) if error.downcast_ref() == Some(&Aborted::OnPurpose) => {
+                return Ok(self.aborted());
+            }
+            read => read?,
+        };
         let cached = self.review(usage.as_ref(), forecast).unwrap_or(self.cached(forecast));
         self.release_slot().await;
         self.send_head(200, content_type, cached.saturating_sub(forecast.sliced));
         usage.inspect(|usage| self.send_usage(usage, forecast));
         Ok(Update::RelayEnd(body))
-    }
-
-    pub(super) async fn relay_stream(
-        &self,
-        response: Response<Incoming>,
-        forecast: Forecast,
-        wants_usage: bool,
-    ) -> anyhow::Result<Update> {
-        let mut head = Some(content_type(&response));
-        let mut events = Events { body: response.into_body(), buffer: BytesMut::new() };
-        let (mut last_usage, mut choices) = (None, Choices::default());
-        let mut last_chunk = None::<Bytes>;
-        loop {
-            let mut event = events.next().await?;
-            if let Some(chunk) = last_chunk.take() {
-                let usage = event.strip_prefix(b"data:").filter(|it| Usage::find(it).is_some());
-                let chunk = usage.and_then(|it| with_trailing_fields(&chunk, it)).unwrap_or(chunk);
-                self.router.send_in_turn(self.id, Update::RelayBody(chunk)).await;
-            }
-            let Some(data) = event.strip_prefix(b"data:").map(<[u8]>::trim_ascii) else {
-                // A keep-alive comes from the engine's server, and shows nothing of its scheduler.
-                if head.is_none() {
-                    self.router.send_in_turn(self.id, Update::RelayBody(event)).await;
-                }
-                continue;
-            };
-            choices.read(data)?;
-            if let Some(status) = streamed_error(data) {
-                if head.is_some() {
-                    return Ok(self.judge_error(status, JSON.into(), event.slice_ref(data)));
-                }
-                self.note_engine_error(status);
-                return Ok(Update::RelayEnd([b"event: error\n", &event[..]].concat().into()));
-            }
-            if let Some(content_type) = head.take() {
-                let cached = self.cached(forecast).saturating_sub(forecast.sliced);
-                self.send_head(200, content_type, cached);
-                self.bridge.change(|state| {
-                    state.streaming.insert(self.ticket);
-                    // Requests that share the prompt need not wait for the end of this answer.
-                    if !state.agrees_on(&self.relay) || !state.mirror.has_events() {
-                        state.mirror.served(&self.relay.short_hashes, self.stamp);
-                    }
-                    state.queue.began(now(), self.ticket);
-                });
-            }
-            self.bridge.state.lock().pulse.stepped(now());
-            if choices.have_finished() || data == b"[DONE]" {
-                self.release_slot().await;
-            }
-            if data == b"[DONE]" {
-                self.review(last_usage.as_ref(), forecast);
-                last_usage.inspect(|usage| self.send_usage(usage, forecast));
-                // Reading to the end lets the connection be used again.
-                let _ = timeout(Duration::from_millis(100), events.body.frame()).await;
-                return Ok(Update::RelayEnd(event));
-            }
-            if let Some(usage) = Usage::find(data) {
-                last_usage = Some(Counted::of(&usage));
-                if usage.stands_alone() && !wants_usage {
-                    continue;
-                } else if forecast.sliced > 0 {
-                    let data = usage.without_slices(forecast.sliced);
-                    event = [b"data: ", &data[..], b"\n\n"].concat().into();
-                }
-            } else if !wants_usage && choices.have_finished() {
-                last_chunk = Some(event);
-                continue;
-            }
-            self.router.send_in_turn(self.id, Update::RelayBody(event)).await;
-        }
     }
 
     /// A prompt in a slot earns credit only as its answer ends, and an agent's next turn follows
@@ -159,7 +94,10 @@ impl RelayJob {
     fn judge_error(&self, status: u16, content_type: String, body: Bytes) -> Update {
         match status {
             // It is full or shutting down, which says nothing of the request.
-            408 | 429 | 503 => Update::Refused(self.bridge.current_load().into()),
+            408 | 429 => self.hand_back(),
+            503 if self.bridge.state.lock().pulse.declines() => self.hand_back(),
+            // SGLang says the same of a request that it will never serve.
+            503 => Update::Declined(EngineResponse { status, content_type, body }),
             // The key, the path and the model are not the client's to get wrong here.
             401 | 403 | 404 => {
                 self.note_engine_error(status);
@@ -178,6 +116,15 @@ impl RelayJob {
                 Update::EngineError(EngineResponse { status, content_type, body })
             }
         }
+    }
+
+    pub(super) fn hand_back(&self) -> Update {
+        Update::Refused(self.bridge.current_load().into())
+    }
+
+    fn aborted(&self) -> Update {
+        let body = error_body(&Aborted::OnPurpose.to_string(), "server_error");
+        self.judge_error(503, JSON.into(), body)
     }
 
     /// The error itself may quote the prompt.
@@ -258,26 +205,4 @@ fn error_body(message: &str, kind: &str) -> Bytes {
 fn content_type(response: &Response<Incoming>) -> String {
     let value = response.headers().get(CONTENT_TYPE).and_then(|value| value.to_str().ok());
     value.unwrap_or(JSON).to_owned()
-}
-
-/// Cuts a stream into whole events, so that an error can always follow what has been relayed.
-struct Events {
-    body: Incoming,
-    buffer: BytesMut,
-}
-
-impl Events {
-    async fn next(&mut self) -> anyhow::Result<Bytes> {
-        let mut searched = 0;
-        loop {
-            let rest = &self.buffer[searched..];
-            if let Some(end) = rest.windows(2).position(|pair| pair == b"\n\n") {
-                return Ok(self.buffer.split_to(searched + end + 2).freeze());
-            }
-            ensure!(self.buffer.len() < MAX_REPLY_BYTES, "an event is too long");
-            searched = self.buffer.len().saturating_sub(1);
-            let Some(frame) = self.body.frame().await else { bail!("the stream ended early") };
-            self.buffer.extend_from_slice(&frame?.into_data().unwrap_or_default());
-        }
-    }
 }

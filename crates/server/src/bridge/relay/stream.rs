@@ -1,0 +1,175 @@
+//! Passing an engine's stream on. Until its head is sent, another engine can still be asked.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use hyper::Response;
+use hyper::body::Incoming;
+use quillpath_core::routing::PROMISED_WAIT;
+use quillpath_core::wire::Update;
+use tokio::time::timeout;
+
+use super::sse::{Event, Events, data_event};
+use super::{Counted, Forecast, JSON, content_type, error_body};
+use crate::bridge::body::{Usage, streamed_error, with_trailing_fields};
+use crate::bridge::ending::{Aborted, Choices, says_nothing};
+use crate::bridge::job::RelayJob;
+use crate::clock::now;
+
+/// vLLM gives the role before it looks at how a request has ended, and a parser may then be silent
+/// for long. So such messages are held back until the job is this old, and for at least the second.
+const HOLD: [Duration; 2] = [Duration::from_secs(5), Duration::from_millis(250)];
+
+struct Stream<'a> {
+    job: &'a RelayJob,
+    forecast: Forecast,
+    /// `None` once the head is sent.
+    content_type: Option<String>,
+    held: Vec<u8>,
+    has_begun: bool,
+    /// The job's own time at the last keep-alive.
+    own: Duration,
+}
+
+impl Stream<'_> {
+    async fn send(&mut self, event: Option<Bytes>) {
+        let Self { job, forecast, .. } = *self;
+        if let Some(content_type) = self.content_type.take() {
+            job.send_head(200, content_type, job.cached(forecast).saturating_sub(forecast.sliced));
+            job.bridge.state.lock().streaming.insert(job.ticket);
+        }
+        let held = Some(Bytes::from(std::mem::take(&mut self.held))).filter(|it| !it.is_empty());
+        for bytes in held.into_iter().chain(event) {
+            job.router.send_in_turn(job.id, Update::RelayBody(bytes)).await;
+        }
+    }
+
+    /// Notes a message, which shows that the prompt is computed.
+    fn step(&mut self) {
+        let job = self.job;
+        if !std::mem::replace(&mut self.has_begun, true) {
+            job.bridge.change(|state| {
+                // Requests that share the prompt need not wait for the end of this answer.
+                if !state.agrees_on(&job.relay) || !state.mirror.has_events() {
+                    state.mirror.served(&job.relay.short_hashes, job.stamp);
+                }
+                state.queue.began(now(), job.ticket);
+            });
+        }
+        job.bridge.state.lock().pulse.stepped(now());
+    }
+
+    /// A keep-alive comes from the engine's server, and shows nothing of its scheduler. So before
+    /// the first message it passes only for a prompt that has long been computed, and still is.
+    async fn keep_alive(&mut self, event: Bytes) {
+        let own = self.job.bridge.state.lock().queue.own_time(now(), self.job.ticket);
+        if self.has_begun || std::mem::replace(&mut self.own, own) < own && own >= PROMISED_WAIT {
+            self.send(Some(event)).await;
+        }
+    }
+
+    fn fail(&self, status: u16, error: Bytes) -> Update {
+        if self.content_type.is_some() {
+            return self.job.judge_error(status, JSON.into(), error);
+        }
+        self.job.note_engine_error(status);
+        Update::RelayEnd([&b"event: error\n"[..], &data_event(&error)].concat().into())
+    }
+}
+
+/// An error's status and body, in whichever way the stream gave it.
+fn named_error(data: Bytes) -> (u16, Bytes) {
+    let body = match serde_json::from_slice::<serde_json::Value>(&data) {
+        Ok(error) if error.get("error").is_some() => data,
+        Ok(error) if error.is_object() => serde_json::json!({"error": error}).to_string().into(),
+        _ => error_body(&String::from_utf8_lossy(&data), "server_error"),
+    };
+    (streamed_error(&body).unwrap_or(500), body)
+}
+
+impl RelayJob {
+    /// Returns the job's last update, which it has not sent.
+    pub(in crate::bridge) async fn relay_stream(
+        &self,
+        response: Response<Incoming>,
+        forecast: Forecast,
+        wants_usage: bool,
+    ) -> anyhow::Result<Update> {
+        let content_type = Some(content_type(&response));
+        let (held, has_begun, own) = Default::default();
+        let mut stream = Stream { job: self, forecast, content_type, held, has_begun, own };
+        let mut events = Events::new(response.into_body());
+        let (mut last_usage, mut choices) = (None, Choices::default());
+        let (mut last_chunk, mut held_until) = (None::<Bytes>, None);
+        loop {
+            let event = match held_until.filter(|_| !stream.held.is_empty()) {
+                Some(until) if until <= now() => None,
+                Some(until) => timeout(until - now(), events.next()).await.ok(),
+                None => Some(events.next().await),
+            };
+            let Some(event) = event.transpose()? else {
+                stream.send(None).await;
+                continue;
+            };
+            if let Some(chunk) = last_chunk.take() {
+                let whole = match &event {
+                    Event::Data(data) if Usage::find(data).is_some() => {
+                        with_trailing_fields(&chunk, data)
+                    }
+                    _ => None,
+                };
+                stream.send(Some(whole.unwrap_or(chunk))).await;
+            }
+            let data = match event {
+                Event::Data(data) => data,
+                Event::Error(data) => {
+                    let (status, error) = named_error(data);
+                    return Ok(stream.fail(status, error));
+                }
+                Event::KeepAlive(event) => {
+                    stream.keep_alive(event).await;
+                    continue;
+                }
+            };
+            match choices.read(&data) {
+                Err(Aborted::OnPurpose) if stream.content_type.is_some() => {
+                    return Ok(self.aborted());
+                }
+                read => read?,
+            }
+            if let Some(status) = streamed_error(&data) {
+                return Ok(stream.fail(status, data));
+            }
+            stream.step();
+            let mut event = data_event(&data);
+            if choices.have_finished() || data == "[DONE]" {
+                self.release_slot().await;
+            }
+            if data == "[DONE]" {
+                stream.send(None).await;
+                self.review(last_usage.as_ref(), forecast);
+                last_usage.inspect(|usage| self.send_usage(usage, forecast));
+                // Reading to the end lets the connection be used again.
+                let _ = timeout(Duration::from_millis(100), events.next()).await;
+                return Ok(Update::RelayEnd(event));
+            }
+            if let Some(usage) = Usage::find(&data) {
+                last_usage = Some(Counted::of(&usage));
+                if usage.stands_alone() && !wants_usage {
+                    continue;
+                } else if forecast.sliced > 0 {
+                    event = data_event(&usage.without_slices(forecast.sliced));
+                }
+            } else if !wants_usage && choices.have_finished() {
+                last_chunk = Some(event);
+                continue;
+            }
+            if stream.content_type.is_some() && says_nothing(&data) {
+                stream.held.extend_from_slice(&event);
+                held_until.get_or_insert((self.came + HOLD[0]).max(now() + HOLD[1]));
+            } else {
+                stream.send(Some(event)).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,150 @@
+"""Engines that are slow, stalled or hung. Predictions steer requests, and only facts fail them."""
+
+import random
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from cluster import eventually
+from engine import words
+from fleet import ask, credit, in_background, status_of
+
+
+@pytest.fixture
+def pool():
+    with ThreadPoolExecutor(128) as pool:
+        yield pool
+
+
+def ids(seed, count):
+    return random.Random(seed).choices(range(300, 7000), k=count)
+
+
+def bridged(nodes, count, *flags, **settings):
+    router, engines = nodes.router(), [nodes.engine(**settings) for _ in range(count)]
+    for engine in engines:
+        nodes.bridge(engine, *flags)
+    nodes.ready()
+    return router, engines
+
+
+def stall(rank, seconds):
+    """One step that takes so long."""
+    with rank.computing:
+        rank.awake.clear()
+        time.sleep(seconds)
+        rank.awake.set()
+
+
+def has_answered(answer, tokens):
+    return answer.is_whole and answer.text == "".join(words(tokens))
+
+
+def test_a_slow_step_cuts_no_answer_and_its_request_reaches_two_engines_at_most(nodes, pool):
+    def compile_kernel(handler, body):
+        if "logprobs" in body:
+            stall(handler.rank, 13)
+
+    router, engines = bridged(nodes, 4, on_request=compile_kernel)
+    answers = [
+        pool.submit(ask, router, ids(number, 300), max_tokens=200, stream=number % 3 > 0)
+        for number in range(12)
+    ]
+    eventually(lambda: sum(len(it.seen) for it in engines) == 12, "the answers to begin")
+    time.sleep(1)
+    slow = pool.submit(ask, router, ids(12, 300), logprobs=5, stream=True)
+    time.sleep(7)
+    assert has_answered(ask(router, ids(13, 300), stream=True), 4)
+    assert slow.result().status == 429 and slow.result().ended < 10
+    assert all(has_answered(it.result(), 200) for it in answers)
+    assert sum(any("logprobs" in body for body in it.seen) for it in engines) == 2
+
+
+@pytest.mark.parametrize("count", [1, 2])
+def test_a_prompt_that_takes_far_longer_than_predicted_is_answered(nodes, count):
+    router, _ = bridged(nodes, count, on_request=lambda handler, body: handler.answer(body, 7))
+    assert has_answered(ask(router, ids(1, 1900), stream=True), 4)
+
+
+def test_a_request_that_comes_during_a_stall_of_the_only_engine_waits_for_it(nodes):
+    router, [engine] = bridged(nodes, 1)
+    in_background(stall, engine.ranks[0], 10)
+    time.sleep(5)
+    assert has_answered(ask(router, ids(1, 300), stream=True), 4)
+
+
+def test_a_hung_rank_of_sglang_loses_its_credit_and_its_sessions(nodes):
+    router, [engine] = bridged(nodes, 1, owner="sglang", rank_count=2)
+    prompt = ids(1, 8000)
+    holder = ask(router, prompt).worker
+    eventually(lambda: holder in credit(router, prompt), "credit")
+    engine.ranks[int(holder[-1])].awake.clear()
+    eventually(lambda: not credit(router, prompt), "the credit to end", 5)
+    eventually(lambda: status_of(nodes["bridge-0"].admin + "/ready") != 200, "it not to be ready")
+    answer = ask(router, prompt, stream=True)
+    assert has_answered(answer, 4) and answer.worker != holder
+
+
+def test_an_engine_that_stops_in_a_long_prompt_loses_all_credit_within_five_seconds(nodes, pool):
+    router, [engine] = bridged(nodes, 1, pace=10_000)
+    held, long = ids(1, 2000), ids(2, 100_000)
+
+    def stop_at_long_prompt(handler, body):
+        if body["prompt"][:100] == long[:100]:
+            handler.rank.awake.clear()
+
+    def in_flight():
+        question = {"tenant": "default", "prompt": long[:8192]}
+        return router.call("/explain", question).json()["in_flight"]
+
+    ask(router, held)
+    eventually(lambda: credit(router, held), "credit")
+    engine.on_request = engine.on_probe = stop_at_long_prompt
+    pool.submit(ask, router, long, stream=True, timeout=8)
+    eventually(lambda: not engine.ranks[0].awake.is_set() and in_flight(), "it to be in flight")
+    eventually(lambda: not credit(router, held) and not in_flight(), "all credit to end", 5)
+
+
+@pytest.mark.parametrize("owner", ["vllm", "other"])
+def test_a_hung_scheduler_holds_no_request_past_ten_seconds(nodes, pool, owner):
+    router, [engine] = bridged(nodes, 1, owner=owner)
+    engine.on_request = lambda handler, _: handler.rank.awake.clear()
+    answers = [pool.submit(ask, router, ids(it, 300), stream=it) for it in (False, True)]
+    assert all(it.result().status == 429 and it.result().ended < 10 for it in answers)
+
+
+@pytest.mark.parametrize("flags", [[], ["--let-engine-idle"]])
+def test_the_requests_in_a_hung_scheduler_are_answered_by_another_engine(nodes, pool, flags):
+    router, engines = bridged(nodes, 2, *flags)
+    engines[0].on_request = lambda handler, _: handler.rank.awake.clear()
+    answers = [pool.submit(ask, router, ids(it, 3000), stream=it % 2 > 0) for it in range(10)]
+    assert all(has_answered(it.result(), 4) for it in answers) and engines[0].seen
+
+
+def test_a_stream_on_a_frozen_engine_ends_within_ten_seconds(nodes):
+    router, [engine] = bridged(nodes, 1)
+    answer = ask(
+        router, [1, 2], stream=True, max_tokens=999, on_event=lambda _: engine.thawed.clear()
+    )
+    *_, (last_token, _, _), (ended, _, error) = answer.events
+    assert error["error"]["code"] == "engine_lost" and ended - last_token < 10
+
+
+def test_an_unstreamed_request_does_not_queue_in_an_engine_past_ten_seconds(nodes):
+    def wait_for_a_seat(handler, _):
+        handler.rank.waiting.add(threading.get_ident())
+        time.sleep(15)
+
+    router, _ = bridged(nodes, 1, on_request=wait_for_a_seat)
+    answer = ask(router, ids(1, 300))
+    assert answer.status == 429 and answer.ended < 10
+
+
+def test_an_unstreamed_answer_outlives_a_pause_of_the_only_bridge(nodes, pool):
+    router, [engine] = bridged(nodes, 1)
+    answer = pool.submit(ask, router, ids(1, 300), max_tokens=400)
+    time.sleep(2.5)
+    with nodes["bridge-0"].paused():
+        time.sleep(3.5)
+    assert has_answered(answer.result(), 400) and len(engine.seen) == 1
