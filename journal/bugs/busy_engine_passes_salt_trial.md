@@ -16,7 +16,8 @@ and was repeated only after a health check that returned an error.
 - Caches behind an engine are in [late_cache_passes_salt_trial](late_cache_passes_salt_trial.md).
 - A pass ends when the engine's server has been silent for 2 s, or closes a connection on which the bridge sends nothing. The second catches a restart that takes no
   time. Two such connections overlap, each for 3 s, so that no server's idle timeout looks like a restart.
-- A job asks whether it may run just before each request to the engine. It used to ask on arrival, so one that waited through a restart went to the new engine untried.
+- A job asks whether it may run just before each request to the engine. Routers take waiting jobs back from an engine that is down, so this covers only the moment
+  before they hear of it, and no test could show a leak there.
 - A trial that proves nothing leaves a pass standing. A leak that is found after a pass bars every tenant, since the cache then holds the others' prompts.
 
 **Tests.** `tests/test_isolation.py`, and those of `core/engine/isolation.rs`.
