@@ -9,12 +9,14 @@ that knew of a purge.
 **Cause.** The guard ended after a trade with any router at all, or once the ledger held anything at all.
 
 **Fix.** A router defines nothing until its ledger has some model, or it has reached every address of `--join` and each
-of those routers has reached all of its own. "Until it meets a router that is no stranger" is simpler, but new routers
+of those routers has reached all of its own, and so on. "Until it meets a router that is no stranger" is simpler, but new routers
 that join each other would wait for ever. The routers of a plain `up` are marked `--founder`, and need only one peer.
 
-The check goes two steps deep. A router that joins only a router that joins only a third, which is cut off, is not covered.
+Each router tells those that join it for how many steps that holds, and six are enough. The first version went two steps, which a chain of
+three new routers passed. Passing on the set of routers that still wait would be exact, but one that vanished while waiting would block the rest.
 
 **Tests.** `test_a_joining_router_defines_nothing_while_its_cluster_is_out_of_reach` and
 `test_new_routers_that_join_each_other_define_a_model`.
 
-**Cost.** A new cluster whose routers all have `--join` serves nothing until all are up, or someone runs `redefine`.
+**Cost.** A new cluster whose routers all have `--join` serves nothing until all are up, or someone runs `redefine`, and then
+waits about 1.5 s more.

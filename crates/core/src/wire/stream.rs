@@ -256,10 +256,10 @@ pub enum FromRouter {
     /// What the router can be asked about. It is sent several times a second.
     Coverage(Coverage),
     Answer(Answer),
-    /// To a router that joins this one. If this one has yet to reach those that it joins, its ledger
-    /// may lack their models.
+    /// To a router that joins this one. Routers within `steps` of `--join` from this one have reached
+    /// all that they join. Beyond that, some may have models that its ledger lacks.
     Met {
         address: Arc<str>,
-        has_reached_all: bool,
+        steps: u8,
     },
 }

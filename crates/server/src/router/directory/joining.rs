@@ -3,7 +3,7 @@
 //! A router that is cut off from its cluster cannot tell a misconfigured worker from a new model's
 //! first. So it defines no name until it knows that none has been defined.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,47 +24,43 @@ const ANNOUNCE_INTERVAL: Duration = Duration::from_secs(2);
 /// Routers that start together miss each other at first.
 const QUIET_FAILURES: u32 = 8;
 pub(super) const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// How far it must be known that the routers which are joined have reached those that they join.
+/// New routers that join each other gain a step at each meeting, so that takes them over a second.
+const STEPS: u8 = 6;
 
 pub struct Joining {
-    entries: Vec<String>,
     is_founder: bool,
-    heard: Mutex<Heard>,
-}
-
-/// Entries of `--join`. An entry counts once every router that it resolves to does.
-#[derive(Default)]
-struct Heard {
-    reached: BTreeSet<String>,
-    /// Those routers had also reached all of their own entries.
-    settled: BTreeSet<String>,
+    /// For each entry of `--join` whose routers have all answered, the least of their steps.
+    entries: Mutex<BTreeMap<String, Option<u8>>>,
 }
 
 impl Joining {
     pub fn new(args: &DirectoryArgs) -> Self {
-        let entries = BTreeSet::from_iter(args.join.iter().cloned()).into_iter().collect();
-        Self { entries, is_founder: args.is_founder(), heard: Mutex::default() }
+        let entries = args.join.iter().map(|entry| (entry.clone(), None)).collect();
+        Self { is_founder: args.is_founder(), entries: Mutex::new(entries) }
     }
 
-    /// Founders start together, so one of them speaks for all.
-    fn is_enough(&self, heard: &BTreeSet<String>) -> bool {
-        heard.len() == self.entries.len() || self.is_founder && !heard.is_empty()
-    }
-
-    pub fn has_reached_all(&self) -> bool {
-        self.is_enough(&self.heard.lock().reached)
+    /// No router within so many steps of `--join` from here has an entry that it has not reached.
+    pub fn steps(&self) -> u8 {
+        let entries = self.entries.lock();
+        // Founders start together, so one of them speaks for all.
+        if self.is_founder && entries.values().any(Option::is_some) {
+            return STEPS;
+        }
+        let steps = entries.values().map(|it| it.map_or(0, |steps| steps.saturating_add(1)));
+        steps.fold(STEPS, u8::min)
     }
 }
 
 impl Directory {
     /// Whether a name may stand for something in a part of the cluster that it has not heard from.
     pub(super) fn is_stranger(&self) -> bool {
-        !self.ledger.get().has_models()
-            && !self.joining.is_enough(&self.joining.heard.lock().settled)
+        !self.ledger.get().has_models() && self.joining.steps() < STEPS
     }
 
     /// Makes this router and the others known to each other, so that the nodes of each find all.
     pub(super) fn join_others(self: &Arc<Self>, network: &Network) {
-        for entry in &self.joining.entries {
+        for entry in self.joining.entries.lock().keys() {
             tokio::spawn(self.clone().announce(network.clone(), entry.clone()));
         }
     }
@@ -72,27 +68,30 @@ impl Directory {
     async fn announce(self: Arc<Self>, network: Network, entry: String) {
         let mut failures = 0;
         loop {
-            let outcome = self.meet_all(&network, &entry).await;
-            failures = if outcome.is_ok() { 0 } else { failures + 1 };
-            match &outcome {
-                Ok(is_settled) => {
-                    let heard = &mut *self.joining.heard.lock();
-                    heard.reached.insert(entry.clone());
-                    heard.settled.extend(is_settled.then(|| entry.clone()));
+            let outcomes = self.meet_all(&network, &entry).await.unwrap_or_else(|it| vec![Err(it)]);
+            let is_answered = outcomes.iter().any(Result::is_ok);
+            match outcomes.into_iter().try_fold(STEPS, |least, it| anyhow::Ok(least.min(it?))) {
+                Ok(steps) => {
+                    failures = 0;
+                    self.joining.entries.lock().insert(entry.clone(), Some(steps));
                 }
-                Err(error) if failures == QUIET_FAILURES => warn!(
-                    "--join: {error:#}. A new router defines no model until it has heard of one, \
-                     or has reached every address"
-                ),
-                Err(_) => {}
+                Err(error) => {
+                    failures += 1;
+                    if failures == QUIET_FAILURES {
+                        warn!(
+                            "--join: {error:#}. A new router defines no model until it has heard \
+                             of one, or has reached every address"
+                        );
+                    }
+                }
             }
-            sleep(if matches!(outcome, Ok(true)) { ANNOUNCE_INTERVAL } else { RETRY_INTERVAL })
-                .await;
+            let is_urgent = !is_answered || self.is_stranger();
+            sleep(if is_urgent { RETRY_INTERVAL } else { ANNOUNCE_INTERVAL }).await;
         }
     }
 
     /// A name may stand for every router, and a resolver puts the host's own address first.
-    async fn meet_all(&self, network: &Network, entry: &str) -> Result<bool> {
+    async fn meet_all(&self, network: &Network, entry: &str) -> Result<Vec<Result<u8>>> {
         let found = lookup_host(entry).await.with_context(|| format!("cannot resolve {entry}"))?;
         let addresses = BTreeSet::from_iter(found);
         let outcomes = join_all(addresses.iter().map(|it| self.meet(network, it))).await;
@@ -103,22 +102,22 @@ impl Directory {
         };
         let is_spare = |it: &SocketAddr| !answers_in(it.is_ipv4()) && answers_in(!it.is_ipv4());
         let spare = Vec::from_iter(addresses.iter().map(is_spare));
-        let mut outcomes = outcomes.into_iter().zip(spare).filter(|(_, is_spare)| !is_spare);
-        outcomes.try_fold(true, |all, (outcome, _)| Ok(outcome? && all))
+        let outcomes = outcomes.into_iter().zip(spare).filter(|(_, is_spare)| !is_spare);
+        Ok(outcomes.map(|(outcome, _)| outcome).collect())
     }
 
-    /// Says whether that router has reached all of its own entries.
-    async fn meet(&self, network: &Network, router: &SocketAddr) -> Result<bool> {
+    /// Returns that router's [steps](Joining::steps).
+    async fn meet(&self, network: &Network, router: &SocketAddr) -> Result<u8> {
         let router = &router.to_string();
         self.trade_ledgers(network, router).await?;
         let (sender, mut receiver) = network.dial(router).await?;
         let _ = sender.send(&ToRouter::Routers(vec![network.advertised()]));
-        let Ok(Some(FromRouter::Met { address, has_reached_all })) =
+        let Ok(Some(FromRouter::Met { address, steps })) =
             timeout(STALL_LIMIT, receiver.recv()).await
         else {
             bail!("{router} did not answer: is it a router's --listen address?");
         };
         self.members.lock().vouch(vec![address], clock::now());
-        Ok(has_reached_all)
+        Ok(steps)
     }
 }

@@ -94,10 +94,8 @@ impl Reception {
             },
             Ok(Some(ToRouter::Routers(routers))) => {
                 self.directory.members.lock().vouch(routers, clock::now());
-                let has_reached_all = self.directory.joining.has_reached_all();
-                let _ = link
-                    .0
-                    .send(&FromRouter::Met { address: self.address.clone(), has_reached_all });
+                let steps = self.directory.joining.steps();
+                let _ = link.0.send(&FromRouter::Met { address: self.address.clone(), steps });
             }
             Ok(Some(ToRouter::Purge { names, news })) => {
                 self.directory.answer_purge(&names, &news, link.0).await
