@@ -3,13 +3,14 @@
 import contextlib
 import http.client
 import json
+import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
 import pytest
 from cluster import eventually
-from fleet import ask, metric
+from fleet import ask, known_bug, metric, promise
 
 QUESTION = {"role": "user", "content": "Go on."}
 MIB = 1 << 20
@@ -135,3 +136,36 @@ def test_a_job_is_cancelled_as_soon_as_too_much_is_unread(nodes):
             return metric(worker, "worker_open_jobs") == 0
 
         eventually(has_ended, "the job to end", 90)
+
+
+def test_a_stopped_bridge_waits_until_its_router_has_the_last_answer(nodes):
+    has_come, may_end = threading.Event(), threading.Event()
+
+    def on_request(*_):
+        has_come.set()
+        may_end.wait(20)
+
+    router, engine = nodes.router(), nodes.engine(on_request=on_request)
+    proxy = nodes.proxy(router.listen)
+    bridge = nodes.bridge(engine, "--routers", proxy.address)
+    nodes.ready()
+    with ThreadPoolExecutor(1) as pool:
+        answer = pool.submit(ask, router, "Hi", max_tokens=1)
+        assert has_come.wait(20)
+        bridge.process.terminate()
+        with proxy.cut():
+            may_end.set()
+            with pytest.raises(subprocess.TimeoutExpired):
+                bridge.process.wait(1)
+        assert answer.result().is_whole
+    assert bridge.process.wait(5) == 0
+
+
+@known_bug("small_router_refuses_legal_body")
+def test_a_small_router_serves_a_body_that_it_has_room_for(nodes):
+    router = nodes.router("--request-mib", 64)
+    nodes.bridge(nodes.engine())
+    nodes.ready()
+    answer = ask(router, "Some plain words. " * 70_000, max_tokens=1)
+    assert answer.status in (200, 413), answer.body
+    promise(answer.status == 200, answer.body)

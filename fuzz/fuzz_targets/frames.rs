@@ -1,13 +1,13 @@
 //! Any bytes on a link are an error, a wait for more, or a message that survives a round trip.
 #![no_main]
 
-use quillpath_core::wire::frame::{decode, encode};
+use quillpath_core::wire::frame::{Item, Reader, decode, encode, encode_piece};
 use quillpath_core::wire::{FromPeer, FromRouter, FromStore, ToPeer, ToRouter, ToStore};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 fn check<T: Serialize + DeserializeOwned>(bytes: &[u8]) {
-    let _ = decode::<T>(bytes);
+    read_all::<T>(bytes);
     let framed = [&(bytes.len() as u32).to_le_bytes(), bytes].concat();
     let Ok(decoded) = decode::<T>(&framed) else { return };
     let (message, length) = decoded.expect("the frame is whole");
@@ -17,6 +17,27 @@ fn check<T: Serialize + DeserializeOwned>(bytes: &[u8]) {
     encode(&message, &mut once).unwrap();
     encode(&decode::<T>(&once).unwrap().unwrap().0, &mut twice).unwrap();
     assert_eq!(once, twice);
+    assert_eq!(through_pieces::<T>(&once, bytes.len() % 7 + 1), once);
+}
+
+/// Sends `frame` in pieces of `size`, after a part of it that is withdrawn, and encodes what arrives.
+fn through_pieces<T: Serialize + DeserializeOwned>(frame: &[u8], size: usize) -> Vec<u8> {
+    let (mut sent, mut arrived) = (Vec::new(), Vec::new());
+    let pieces = [&frame[..frame.len() / 2], &[]].into_iter().chain(frame.chunks(size));
+    pieces.for_each(|piece| encode_piece(piece, &mut sent));
+    read_all::<T>(&sent).iter().for_each(|message| encode(message, &mut arrived).unwrap());
+    arrived
+}
+
+fn read_all<T: DeserializeOwned>(mut bytes: &[u8]) -> Vec<T> {
+    let (mut reader, mut messages) = (Reader::default(), Vec::new());
+    while let Ok(Some((item, length))) = reader.read(bytes) {
+        if let Item::Message(message) = item {
+            messages.push(message);
+        }
+        bytes = &bytes[length..];
+    }
+    messages
 }
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {

@@ -44,7 +44,7 @@ pub struct Body {
     pub stream: bool,
     /// From 1 to [`MAX_OUTPUT_TOKENS`]. An engine is sent the client's own number.
     pub max_tokens: Option<u32>,
-    /// None of them is empty. A list that a stand-in would refuse is left out.
+    /// None of them is empty. An engine may be given more, or longer ones, than a stand-in takes.
     pub stop: Vec<String>,
     /// Empty if there is none.
     pub cache_salt: String,
@@ -330,12 +330,12 @@ impl Reader<'_> {
         });
         let stop = stop?.unwrap_or_default();
         let fits = |text: &&str| (1..=MAX_STOP_BYTES).contains(&text.len());
-        if stop.len() <= MAX_STOP_STRINGS && stop.iter().all(fits) {
-            return Ok(stop.into_iter().map(str::to_owned).collect());
+        if stop.len() > MAX_STOP_STRINGS || !stop.iter().all(fits) {
+            let limit =
+                format!("at most {MAX_STOP_STRINGS} strings of 1 to {MAX_STOP_BYTES} bytes");
+            self.object(Fault::new(format_args!("must be {limit}")).at(name));
         }
-        let limit = format!("at most {MAX_STOP_STRINGS} strings of 1 to {MAX_STOP_BYTES} bytes");
-        self.object(Fault::new(format_args!("must be {limit}")).at(name));
-        Ok(Vec::new())
+        Ok(stop.into_iter().filter(|text| !text.is_empty()).map(str::to_owned).collect())
     }
 }
 

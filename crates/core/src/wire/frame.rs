@@ -1,7 +1,8 @@
 //! A frame is a message's length, as four little-endian bytes, and then the message in postcard.
 //!
 //! A long frame may travel in *pieces*, between which other frames pass. A piece has a header too,
-//! with the top bit set. An empty piece withdraws the frame that was begun.
+//! with the top bit set. An empty piece withdraws the frame that was begun. Two headers that no
+//! piece could have stand alone, and ask for a receipt and give one.
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -10,6 +11,9 @@ use serde::de::DeserializeOwned;
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
 const HEADER_BYTES: usize = size_of::<u32>();
 const PIECE: u32 = 1 << 31;
+/// The other end answers this with [`RECEIPT`] once it has taken every message before it.
+pub const RECEIPT_WANTED: [u8; HEADER_BYTES] = u32::MAX.to_le_bytes();
+pub const RECEIPT: [u8; HEADER_BYTES] = (u32::MAX - 1).to_le_bytes();
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -55,6 +59,14 @@ pub fn encode_piece(piece: &[u8], bytes: &mut Vec<u8>) {
     bytes.extend_from_slice(piece);
 }
 
+pub enum Item<T> {
+    Message(T),
+    /// A piece that completes no message.
+    Piece,
+    ReceiptWanted,
+    Receipt,
+}
+
 /// Reads frames, whether they come whole or in pieces.
 #[derive(Default)]
 pub struct Reader {
@@ -62,15 +74,19 @@ pub struct Reader {
 }
 
 impl Reader {
-    /// The length of the first frame or piece in `bytes`, and the message that it completes, if
-    /// any. `None` if more bytes must come.
+    /// The first item in `bytes` and its length, or `None` if more bytes must come.
     pub fn read<T: DeserializeOwned>(
         &mut self,
         bytes: &[u8],
-    ) -> Result<Option<(Option<T>, usize)>, Error> {
+    ) -> Result<Option<(Item<T>, usize)>, Error> {
         let Some((header, rest)) = bytes.split_first_chunk() else { return Ok(None) };
+        match *header {
+            RECEIPT_WANTED => return Ok(Some((Item::ReceiptWanted, HEADER_BYTES))),
+            RECEIPT => return Ok(Some((Item::Receipt, HEADER_BYTES))),
+            _ => {}
+        }
         let Some(length) = u32::from_le_bytes(*header).checked_sub(PIECE) else {
-            return Ok(decode(bytes)?.map(|(message, length)| (Some(message), length)));
+            return Ok(decode(bytes)?.map(|(message, length)| (Item::Message(message), length)));
         };
         let total = self.begun.len() + length as usize;
         if total > HEADER_BYTES + MAX_FRAME_BYTES {
@@ -85,6 +101,6 @@ impl Reader {
         if message.is_some() || piece.is_empty() {
             self.begun = Vec::new();
         }
-        Ok(Some((message, HEADER_BYTES + piece.len())))
+        Ok(Some((message.map_or(Item::Piece, Item::Message), HEADER_BYTES + piece.len())))
     }
 }

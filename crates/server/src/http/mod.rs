@@ -1,10 +1,10 @@
 //! Serves HTTP/1.1 and HTTP/2, with a bound on everything that a connection can hold.
 
 mod connections;
-mod departure;
 mod frames;
 mod linger;
 mod origin;
+mod socket;
 mod streams;
 
 use std::convert::Infallible;
@@ -12,7 +12,7 @@ use std::future::{pending, poll_fn};
 use std::io;
 use std::net::SocketAddr;
 use std::path::Path;
-use std::pin::{Pin, pin};
+use std::pin::pin;
 use std::sync::Arc;
 use std::task::{self, Poll};
 use std::time::Duration;
@@ -31,7 +31,6 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
-use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::rustls::crypto::aws_lc_rs;
@@ -45,8 +44,8 @@ pub use self::linger::Lingering;
 pub use self::origin::is_from_another_site;
 
 use self::connections::Connections;
-use self::departure::Socket;
 use self::frames::{Paced, Traffic};
+use self::socket::Socket;
 use self::streams::{StreamTasks, Watched};
 
 /// The longest request body, for clients and the admin API alike.
@@ -194,17 +193,12 @@ impl<H: Handler> Server<H> {
         }
     }
 
-    fn timed(&self, socket: &Socket) -> Pin<Box<TimeoutWriter<Socket>>> {
-        let mut socket = TimeoutWriter::new(socket.clone());
-        socket.set_timeout(Some(self.limits.write_time));
-        Box::pin(socket)
-    }
-
     async fn plain(self: &Arc<Self>, socket: TcpStream, connection: &Arc<Connection>) {
         let mut opening = [0; 4];
         if self.opening(socket.peek(&mut opening), connection).await.is_some() {
-            let socket = Socket::new(socket);
-            self.converse(self.timed(&socket), &socket, opening == *b"PRI ", connection).await;
+            let socket = Socket::new(socket, self.limits.write_time);
+            let closed = socket.closed();
+            self.converse(socket, closed, opening == *b"PRI ", connection).await;
         }
     }
 
@@ -214,10 +208,11 @@ impl<H: Handler> Server<H> {
         tls: TlsAcceptor,
         connection: &Arc<Connection>,
     ) {
-        let socket = Socket::new(socket);
-        if let Some(session) = self.opening(tls.accept(self.timed(&socket)), connection).await {
+        let socket = Socket::new(socket, self.limits.write_time);
+        let closed = socket.closed();
+        if let Some(session) = self.opening(tls.accept(socket), connection).await {
             let is_http2 = session.get_ref().1.alpn_protocol() == Some(b"h2");
-            self.converse(Box::new(session), &socket, is_http2, connection).await;
+            self.converse(Box::new(session), closed, is_http2, connection).await;
         }
     }
 
@@ -239,7 +234,7 @@ impl<H: Handler> Server<H> {
     async fn converse(
         self: &Arc<Self>,
         mut socket: impl AsyncRead + AsyncWrite + Unpin + Send,
-        underlying: &Socket,
+        closed: impl Future<Output = ()>,
         is_http2: bool,
         connection: &Arc<Connection>,
     ) {
@@ -297,7 +292,7 @@ impl<H: Handler> Server<H> {
                 protocol.as_mut().poll(cx)
             };
             let departed = async {
-                underlying.closed().await;
+                closed.await;
                 sleep(LAST_INPUT_TIME).await;
             };
             tokio::select! {

@@ -12,10 +12,11 @@ use std::time::Duration;
 use hyper::Response;
 use hyper::body::{Body, Frame, SizeHint};
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::Instant;
 use tokio_util::task::TaskTracker;
 
 use super::Connection;
+use super::socket::wait_out;
 
 /// Short responses, such as errors, that may wait on one connection. Nobody is charged for them.
 const UNCLAIMED_RESPONSES: usize = 16;
@@ -49,15 +50,8 @@ impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for StreamT
         let write_time = self.write_time;
         let stalled = async move {
             let since = || WAITING.with(Cell::get).unwrap_or_else(Instant::now);
-            // The last part is waited out afresh. A router that wakes from a pause has yet to read
-            // the client's word that it has room.
-            let last_part = write_time / 16;
-            loop {
-                sleep_until(since() + write_time - last_part).await;
-                sleep(last_part).await;
-                if since().elapsed() >= write_time {
-                    break;
-                }
+            while since().elapsed() < write_time {
+                wait_out(since(), write_time).await;
             }
         };
         super::spawn(self.running.track_future(WAITING.scope(Cell::new(None), async {

@@ -12,7 +12,7 @@ use std::{fmt, io};
 use futures_util::task::AtomicWaker;
 use parking_lot::Mutex;
 use quillpath_core::Time;
-use quillpath_core::wire::frame::{self, MAX_FRAME_BYTES};
+use quillpath_core::wire::frame::{self, Item, MAX_FRAME_BYTES};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWriteExt, ReadBuf, ReadHalf, WriteHalf};
@@ -45,6 +45,7 @@ struct Outbox {
     line_moved: Time,
     /// Bytes that the writer has taken, and not yet given to the kernel.
     writing: usize,
+    receipts_owed: usize,
     /// Every sender is gone.
     finished: bool,
     closed: bool,
@@ -63,7 +64,7 @@ struct Shared {
     outbox: Mutex<Outbox>,
     writer: AtomicWaker,
     reader: AtomicWaker,
-    /// The outbox has emptied, or the link has closed.
+    /// The outbox has emptied, a receipt has come, or the link has closed.
     drained: Notify,
 }
 
@@ -73,6 +74,26 @@ impl Shared {
         self.writer.wake();
         self.reader.wake();
         self.drained.notify_waiters();
+    }
+
+    async fn until(&self, is_over: impl Fn(&Outbox) -> bool) {
+        loop {
+            let drained = pin!(self.drained.notified());
+            if is_over(&self.outbox.lock()) {
+                return;
+            }
+            drained.await;
+        }
+    }
+
+    fn signal(&self, header: &[u8], count: impl FnOnce(&mut usize)) {
+        let mut outbox = self.outbox.lock();
+        if !outbox.closed {
+            outbox.queued.extend_from_slice(header);
+            count(&mut outbox.receipts_owed);
+        }
+        drop(outbox);
+        self.writer.wake();
     }
 
     /// Waits, in the writer's task, until `take` gives a value.
@@ -292,13 +313,14 @@ impl<T> Sender<T> {
 
     /// Waits until the backlog is at most `bytes`, as it is once the link has closed.
     pub async fn drain_to(&self, bytes: usize) {
-        loop {
-            let drained = pin!(self.handle.0.drained.notified());
-            if self.backlog() <= bytes {
-                return;
-            }
-            drained.await;
-        }
+        self.handle.0.until(|outbox| outbox.backlog() <= bytes).await;
+    }
+
+    /// Waits until the other end has taken all that was sent, or the link has closed. Someone must
+    /// be reading this end's receiver meanwhile.
+    pub async fn delivered(&self) {
+        self.handle.0.signal(&frame::RECEIPT_WANTED, |owed| *owed += 1);
+        self.handle.0.until(|outbox| outbox.receipts_owed == 0).await;
     }
 
     /// Ends the link in both directions at once, and drops what is queued.
@@ -343,13 +365,19 @@ impl<T: DeserializeOwned> Receiver<T> {
         }
         loop {
             match self.frames.read(&self.buffer[self.consumed..]) {
-                Ok(Some((message, length))) => {
+                Ok(Some((item, length))) => {
                     self.consumed += length;
                     if self.consumed == self.buffer.len() {
                         (self.buffer, self.consumed) = (Vec::new(), 0);
                     }
-                    if message.is_some() {
-                        return Poll::Ready(message);
+                    match item {
+                        Item::Message(message) => return Poll::Ready(Some(message)),
+                        Item::Piece => {}
+                        Item::ReceiptWanted => self.shared.signal(&frame::RECEIPT, |_| {}),
+                        Item::Receipt => {
+                            self.shared.signal(&[], |owed| *owed = owed.saturating_sub(1));
+                            self.shared.drained.notify_waiters();
+                        }
                     }
                 }
                 Ok(None) if ready!(self.poll_fill(cx)) => {}

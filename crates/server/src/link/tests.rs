@@ -75,6 +75,18 @@ async fn messages_of_every_size_arrive_in_order_and_before_the_close() {
 }
 
 #[tokio::test]
+async fn a_receipt_comes_only_once_the_other_end_has_read_on() {
+    let ((sender, mut ours), (_sender, mut theirs)) = pair(network(None, None)).await;
+    tokio::spawn(async move { ours.recv().await });
+    sender.send(&Bytes::from("last")).unwrap();
+    let mut delivered = std::pin::pin!(sender.delivered());
+    assert!(timeout(Duration::from_millis(100), &mut delivered).await.is_err());
+    tokio::spawn(async move { while theirs.recv().await.is_some() {} });
+    delivered.await;
+    assert!(!sender.is_closed());
+}
+
+#[tokio::test]
 async fn closing_wakes_both_ends() {
     let ((sender, mut ours), (_sender, mut theirs)) = pair(network(None, None)).await;
     let waiting = tokio::spawn(async move { (ours.recv().await, ours) });

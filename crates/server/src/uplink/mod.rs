@@ -198,10 +198,15 @@ impl Uplink {
         self.0.batches_to_drop.fetch_add(count, Ordering::AcqRel);
     }
 
-    /// Waits, for a second at most, until all job updates are with the kernel. Call before exiting.
+    /// Waits until every router has all job updates, or its link has ended. What is only with the
+    /// kernel may be lost when the process exits. Call before that.
     pub async fn flush(&self) {
         let senders: Vec<_> = self.0.links.borrow().iter().map(|link| link.jobs.clone()).collect();
-        let drained = futures_util::future::join_all(senders.iter().map(|link| link.drain_to(0)));
-        let _ = tokio::time::timeout(Duration::from_secs(1), drained).await;
+        let delivered = futures_util::future::join_all(senders.iter().map(Sender::delivered));
+        match &self.0.role {
+            Role::Worker(model) if model.is_engine() => _ = delivered.await,
+            // Another worker can finish a stand-in's answers.
+            _ => _ = tokio::time::timeout(Duration::from_secs(1), delivered).await,
+        }
     }
 }

@@ -76,7 +76,8 @@ async fn unread_errors_wait_for_their_window_but_do_not_pile_up_without_end() {
         let count = refusals.len();
         refusals.extend(join_all(burst).await.into_iter().flatten());
         assert!(refusals.len() > count);
-        assert!(refusals.len() < 10_000);
+        // Up to half of a burst passes for the responses of its requests that are still in flight.
+        assert!(refusals.len() < 20_000);
     }
     assert!(refusals.len() > 1000 && refusals.iter().all(|it| it.status() == 400));
 }

@@ -1,0 +1,128 @@
+//! A client's socket, which gives up on one that does not read, and notices one that has gone.
+
+use std::io::{self, IoSlice};
+use std::net::Shutdown;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use socket2::SockRef;
+use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::time::{Instant, sleep, sleep_until};
+
+pub(super) struct Socket {
+    tcp: Arc<TcpStream>,
+    write_time: Duration,
+    /// While a write waits, the end of that wait.
+    stall: Option<BoxFuture<'static, ()>>,
+}
+
+/// Waits out a client's time to read, the last part afresh. A router that wakes from a pause has
+/// yet to learn that the client made room meanwhile.
+pub(super) async fn wait_out(since: Instant, write_time: Duration) {
+    let last_part = write_time / 16;
+    sleep_until(since + write_time - last_part).await;
+    sleep(last_part).await;
+}
+
+impl Socket {
+    pub fn new(tcp: TcpStream, write_time: Duration) -> Self {
+        Self { tcp: tcp.into(), write_time, stall: None }
+    }
+
+    /// Resolves once the client has closed its end. hyper looks for that only while it has no unread
+    /// input, such as a line break after a body or a second request.
+    pub fn closed(&self) -> impl Future<Output = ()> + Send + use<> {
+        let tcp = self.tcp.clone();
+        // The socket is not registered for urgent data, so only its end makes it ready for that.
+        async move { _ = tcp.ready(Interest::PRIORITY).await }
+    }
+
+    fn write(
+        &mut self,
+        cx: &mut Context<'_>,
+        write: impl Fn(&TcpStream) -> io::Result<usize>,
+    ) -> Poll<io::Result<usize>> {
+        let written = attempt(|| self.tcp.poll_write_ready(cx), || write(&self.tcp));
+        if written.is_pending() {
+            let stall = || wait_out(Instant::now(), self.write_time).boxed();
+            ready!(self.stall.get_or_insert_with(stall).poll_unpin(cx));
+        }
+        self.stall = None;
+        if written.is_ready() { written } else { Poll::Ready(Err(io::ErrorKind::TimedOut.into())) }
+    }
+}
+
+/// Tries `operation` whenever `is_ready` says so, until it does not have to wait.
+fn attempt(
+    mut is_ready: impl FnMut() -> Poll<io::Result<()>>,
+    mut operation: impl FnMut() -> io::Result<usize>,
+) -> Poll<io::Result<usize>> {
+    loop {
+        ready!(is_ready())?;
+        match operation() {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+            outcome => return Poll::Ready(outcome),
+        }
+    }
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        attempt(|| self.tcp.poll_read_ready(cx), || self.tcp.try_read_buf(buffer)).map_ok(drop)
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.get_mut().write(cx, |tcp| tcp.try_write(bytes))
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        self.get_mut().write(cx, |tcp| tcp.try_write_vectored(slices))
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(SockRef::from(&*self.tcp).shutdown(Shutdown::Write))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_pause_of_the_router_does_not_use_up_a_clients_time() {
+        let write_time = Duration::from_secs(32);
+        let mut waiting = wait_out(Instant::now(), write_time).boxed();
+        assert!((&mut waiting).now_or_never().is_none());
+        tokio::time::advance(2 * write_time).await;
+        let woke = Instant::now();
+        waiting.await;
+        assert_eq!(woke.elapsed(), Duration::from_secs(2));
+    }
+}
