@@ -28,6 +28,7 @@ enum Fault {
     Lie,
     EndEarly,
     BreakMidStream,
+    OnlyPing,
 }
 
 struct Mock {
@@ -49,13 +50,17 @@ async fn answer(State(mock): State<Arc<Mock>>, headers: HeaderMap, body: Bytes) 
     let seed = ModelSpec::light("stand-in").recompute(&Namespace::new(tenant, ""), &prompt);
     let count = body.max_tokens.unwrap();
     let usage = json!({"prompt_tokens": prompt.len(), "completion_tokens": count});
-    let chunk = |text: &str| json!({"choices": [{"text": text, "finish_reason": "length"}], "usage": usage});
+    let chunk = |text: &str, is_last: bool| {
+        let choice = json!({"text": text, "finish_reason": is_last.then_some("length")});
+        json!({"choices": [choice], "usage": usage})
+    };
     if !body.stream {
-        return chunk(&seed.text(count)).to_string().into_response();
+        return chunk(&seed.text(count), true).to_string().into_response();
     }
     let event = |i| {
         let text = seed.token(i).text();
-        Ok(format!("id: d:{}\ndata: {}\n\n", i + 1, chunk(str::from_utf8(&text).unwrap())))
+        let data = chunk(str::from_utf8(&text).unwrap(), i + 1 == count);
+        Ok(format!("id: d:{}\ndata: {data}\n\n", i + 1))
     };
     let mut events: Vec<_> = (resumed.unwrap_or(0)..count).map(event).collect();
     match fault {
@@ -63,8 +68,13 @@ async fn answer(State(mock): State<Arc<Mock>>, headers: HeaderMap, body: Bytes) 
         Fault::BreakMidStream => events[2] = Err(std::io::Error::other("cut")),
         _ => events.push(Ok("data: [DONE]\n\n".into())),
     }
-    let paced = stream::iter(events).then(async |event| {
-        tokio::time::sleep(Duration::from_millis(1)).await;
+    let mut pause = Duration::from_millis(1);
+    if fault == Fault::OnlyPing {
+        events.splice(..0, (0..60).map(|_| Ok(": ping\n\n".into())));
+        pause = Duration::from_secs(1);
+    }
+    let paced = stream::iter(events).then(move |event| async move {
+        tokio::time::sleep(pause).await;
         event
     });
     Body::from_stream(paced).into_response()
@@ -122,6 +132,11 @@ async fn refusals_short_answers_and_wrong_ones_are_each_counted() {
     assert_eq!(endings(&report(Fault::Refuse, "").await), [32, 8, 0, 0]);
     assert_eq!(endings(&report(Fault::EndEarly, "").await), [32, 0, 8, 0]);
     assert_eq!(endings(&report(Fault::Lie, "").await), [32, 0, 0, 8]);
+}
+
+#[tokio::test]
+async fn comments_do_not_keep_a_stream_without_tokens_alive() {
+    assert_eq!(endings(&report(Fault::OnlyPing, "").await), [32, 0, 8, 0]);
 }
 
 #[tokio::test]

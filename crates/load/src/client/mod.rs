@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use quillpath_core::Tenant;
 use quillpath_core::wire::TokenSources;
 use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use tokio::time::{timeout, timeout_at};
 
 pub use self::accounts::{Accounts, bearer};
 use self::reply::Reply;
@@ -226,8 +226,10 @@ impl Client {
         progress.sources = progress.sources.or(sources);
         let mut body = response.into_body();
         let reply = &mut progress.reply;
+        // Only text is progress, since a server that hangs may still send comments.
+        let mut deadline = Instant::now() + patience;
         while let Some(frame) =
-            timeout(patience, body.frame()).await.map_err(|_| self.after_silence())?
+            timeout_at(deadline.into(), body.frame()).await.map_err(|_| self.after_silence())?
         {
             let frame = match frame {
                 Err(_) if reply.saw_done => break,
@@ -235,9 +237,12 @@ impl Client {
             };
             reply.push(frame.data_ref().map_or(&[], |data| data)).map_err(failed)?;
             if self.stream {
+                let before = reply.text_bytes();
                 reply.read_events().map_err(failed)?;
-                if progress.first_token.is_none() && reply.has_text() {
-                    progress.first_token = Some(Instant::now());
+                if reply.text_bytes() > before {
+                    let now = Instant::now();
+                    progress.first_token.get_or_insert(now);
+                    deadline = now + patience;
                 }
             }
         }

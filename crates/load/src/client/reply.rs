@@ -45,7 +45,7 @@ struct Usage {
 #[derive(Default)]
 pub struct Reply {
     text: String,
-    ended_at_length: bool,
+    finish_reason: Option<String>,
     usage: Option<(u32, u32)>,
     /// The id of the last whole event that had one.
     pub last_event_id: Option<String>,
@@ -57,8 +57,8 @@ pub struct Reply {
 }
 
 impl Reply {
-    pub fn has_text(&self) -> bool {
-        !self.text.is_empty()
+    pub fn text_bytes(&self) -> usize {
+        self.text.len()
     }
 
     pub fn push(&mut self, bytes: &[u8]) -> Result<(), String> {
@@ -107,13 +107,14 @@ impl Reply {
 
     pub fn answer(&self, must_have_usage: bool) -> Answer {
         let usage = self.usage.or(must_have_usage.then_some((0, 0)));
-        Answer::new(&self.text, self.ended_at_length, usage)
+        Answer::new(&self.text, self.finish_reason.as_deref() == Some("length"), usage)
     }
 
     fn end_event(&mut self) -> Result<(), String> {
         let mut data = std::mem::take(&mut self.event_data);
         match &data[..] {
             b"" => {}
+            _ if self.saw_done => return Err("the stream went on after [DONE]".into()),
             b"[DONE]" => self.saw_done = true,
             json => self.read_chunk(json)?,
         }
@@ -132,10 +133,14 @@ impl Reply {
             return Err(format!("the answer ended in an error: {}", error_message(json)));
         }
         for choice in chunk.choices {
-            self.text += &choice.text.or(choice.delta.and_then(|d| d.content)).unwrap_or_default();
-            if let Some(reason) = choice.finish_reason {
-                self.ended_at_length = reason == "length";
+            let text = choice.text.or(choice.delta.and_then(|d| d.content)).unwrap_or_default();
+            // A stream that is resumed after its last token gives the same reason again.
+            let reason = choice.finish_reason.or_else(|| self.finish_reason.clone());
+            if self.finish_reason.is_some() && (!text.is_empty() || reason != self.finish_reason) {
+                return Err("the answer went on after its finish_reason".into());
             }
+            self.text += &text;
+            self.finish_reason = reason;
         }
         self.usage = chunk.usage.map(|u| (u.prompt_tokens, u.completion_tokens)).or(self.usage);
         Ok(())
@@ -185,6 +190,19 @@ mod tests {
             reply.read_events().unwrap();
             assert!(reply.saw_done);
             assert_eq!(reply.answer(true), Answer::new("a b ", true, Some((7, 2))), "cut at {cut}");
+        }
+    }
+
+    #[test]
+    fn nothing_may_follow_the_end_of_an_answer() {
+        let [first, last, done] = EVENTS;
+        let stop = "data: {\"choices\":[{\"finish_reason\":\"stop\"}]}\n\n";
+        for events in
+            [[first, done, last], [first, stop, last], [last, first, done], [last, stop, done]]
+        {
+            let mut reply = Reply::default();
+            reply.push(events.concat().as_bytes()).unwrap();
+            assert!(reply.read_events().unwrap_err().contains("went on after"), "{events:?}");
         }
     }
 
