@@ -3,6 +3,7 @@
 mod cli;
 mod client;
 mod demo;
+mod logs;
 mod names;
 mod process;
 mod status;
@@ -17,7 +18,10 @@ fn main() -> ExitCode {
     // Before anything is allocated, which is before the subcommand is known.
     process::allow_huge_pages(false);
     let cli = cli::Cli::read(std::env::args_os()).unwrap_or_else(|error| error.exit());
-    match process::prepare(&cli.log).and_then(|()| cli.command.run()) {
+    let log = logs::start(&cli.log);
+    let outcome = process::prepare().and_then(|()| cli.command.run());
+    drop(log);
+    match outcome {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");

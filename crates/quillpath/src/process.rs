@@ -1,54 +1,17 @@
-//! What every subcommand's process sets up: logs, limits and a runtime.
+//! What every subcommand's process sets up: limits and a runtime.
 
 use std::cell::Cell;
-use std::io::{IsTerminal, stderr};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use rustix::process::{self, Pid, Resource, Rlimit, Signal};
 use tokio::runtime::Builder;
-use tracing_subscriber::filter::{LevelFilter, Targets};
-use tracing_subscriber::prelude::*;
 
 /// Holds the pid of the `up` that started this node. It is not a flag, so that a node started
 /// again from its `argv` outlives whoever started it.
 pub const LAUNCHER_VARIABLE: &str = "QUILLPATH_LAUNCHER_PID";
 
-#[derive(clap::Args)]
-#[command(next_help_heading = "Logs")]
-pub struct LogArgs {
-    /// What to log to standard error: a level, or a list such as warn,quillpath_server=debug
-    #[arg(long, global = true, value_name = "FILTER", default_value = "warn,quillpath=info")]
-    #[arg(value_parser = log_filter)]
-    log: Targets,
-
-    /// How to write each event
-    #[arg(long, global = true, value_enum, value_name = "FORMAT", default_value = "text")]
-    log_format: LogFormat,
-}
-
-#[derive(Clone, Copy, clap::ValueEnum)]
-enum LogFormat {
-    Text,
-    Json,
-}
-
-/// A misspelt level would pass for the name of a module, and silence every other.
-fn log_filter(text: &str) -> anyhow::Result<Targets> {
-    for word in text.split(',').filter(|word| !word.contains('=')) {
-        let is_known = word.starts_with("quillpath") || word.parse::<LevelFilter>().is_ok();
-        ensure!(is_known, "the levels are off, error, warn, info, debug and trace");
-    }
-    Ok(text.parse()?)
-}
-
-pub fn prepare(args: &LogArgs) -> anyhow::Result<()> {
-    let lines = tracing_subscriber::fmt::layer().with_writer(stderr);
-    let lines = match args.log_format {
-        LogFormat::Text => lines.with_ansi(stderr().is_terminal()).boxed(),
-        LogFormat::Json => lines.json().flatten_event(true).boxed(),
-    };
-    tracing_subscriber::registry().with(lines).with(args.log.clone()).init();
+pub fn prepare() -> anyhow::Result<()> {
     raise_open_files_limit()?;
     die_with_launcher()
 }

@@ -6,8 +6,9 @@ use std::ffi::OsString;
 
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
-use crate::process::{self, LogArgs};
-use crate::{demo, names, status, up};
+pub use self::variables::absolute;
+use crate::logs::LogArgs;
+use crate::{demo, names, process, status, up};
 
 /// A prefix-aware request router and tiered cache for model fleets
 #[derive(Parser)]
@@ -96,6 +97,11 @@ impl Cli {
     /// Parses a command line, taking the flags that it lacks from the environment.
     pub fn read(argv: impl IntoIterator<Item = OsString>) -> Result<Self, clap::Error> {
         Self::from_arg_matches(&variables::parse(Self::command(), &Vec::from_iter(argv))?)
+    }
+
+    /// A command line that means in any folder, and without variables, what `argv` means here.
+    pub fn self_contained(argv: Vec<String>) -> anyhow::Result<Vec<String>> {
+        variables::spell_out(Self::command(), argv)
     }
 }
 

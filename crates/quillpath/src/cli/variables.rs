@@ -3,12 +3,13 @@
 use std::env;
 use std::ffi::OsString;
 use std::os::unix::process::CommandExt;
+use std::path::Path;
 
 use anyhow::Context;
 use clap::builder::BoolishValueParser;
 use clap::error::{ContextKind, ContextValue};
 use clap::parser::ValueSource;
-use clap::{Arg, ArgAction, ArgMatches, Command};
+use clap::{Arg, ArgAction, ArgMatches, Command, ValueHint};
 
 const PREFIX: &str = "QUILLPATH_";
 
@@ -20,6 +21,53 @@ pub fn parse(command: Command, argv: &[OsString]) -> Result<ArgMatches, clap::Er
         command = command.mut_subcommand(name, |subcommand| with_variables(subcommand, typed));
     }
     command.try_get_matches_from(argv).map_err(name_variable)
+}
+
+/// Adds the flags that variables set for a subcommand, and makes its paths absolute.
+pub fn spell_out(mut command: Command, mut argv: Vec<String>) -> anyhow::Result<Vec<String>> {
+    let matches = parse(command.clone(), &Vec::from_iter(argv.iter().map(OsString::from)))?;
+    let (name, matches) = matches.subcommand().context("the command line has no subcommand")?;
+    // This gives each subcommand the global flags.
+    command.build();
+    for arg in command.find_subcommand(name).into_iter().flat_map(Command::get_arguments) {
+        let (id, Some(long)) = (arg.get_id().as_str(), arg.get_long()) else { continue };
+        let flag = format!("--{long}");
+        if variable_set_for(long).is_some()
+            && matches.value_source(id) == Some(ValueSource::EnvVariable)
+        {
+            if arg.get_action().takes_values() {
+                for value in matches.get_raw(id).into_iter().flatten() {
+                    let value = value.to_str().with_context(|| format!("{flag} is not UTF-8"))?;
+                    argv.push(format!("{flag}={value}"));
+                }
+            } else if matches.get_flag(id) {
+                argv.push(flag.clone());
+            }
+        }
+        anchor_paths(arg, &flag, &mut argv)?;
+    }
+    Ok(argv)
+}
+
+fn anchor_paths(arg: &Arg, flag: &str, argv: &mut [String]) -> anyhow::Result<()> {
+    let usage = arg.get_value_names().and_then(<[_]>::first).map_or("", |name| name.as_str());
+    let is_named = usage.ends_with("=DIR");
+    if !is_named && arg.get_value_hint() != ValueHint::AnyPath {
+        return Ok(());
+    }
+    for at in 1..argv.len() {
+        let joined = argv[at].strip_prefix(flag).and_then(|rest| rest.strip_prefix('='));
+        let Some(value) = joined.or((argv[at - 1] == flag).then_some(&argv[at])) else { continue };
+        let path = value.split_once('=').filter(|_| is_named).map_or(value, |(_, path)| path);
+        argv[at] = argv[at][..argv[at].len() - path.len()].to_owned() + &absolute(path.as_ref())?;
+    }
+    Ok(())
+}
+
+/// A path that works from any folder. Links are kept, as their targets may be swapped later.
+pub fn absolute(path: &Path) -> anyhow::Result<String> {
+    let path = std::path::absolute(path)?;
+    path.to_str().map(String::from).with_context(|| format!("{} is not UTF-8", path.display()))
 }
 
 /// A flag wins over its own variable, and over those of the flags that it excludes.

@@ -9,6 +9,7 @@ use anyhow::Context;
 use super::folder::Folder;
 use super::ports::{self, Ports};
 use super::{Args, Node, Role, capacity};
+use crate::cli::{Cli, absolute};
 
 const LOOPBACK: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 
@@ -62,7 +63,8 @@ pub fn plan(args: &Args, folder: &Folder) -> anyhow::Result<(Vec<Node>, Ports)> 
             nodes.push(Node {
                 role,
                 pid: 0,
-                argv: argv.0,
+                argv: Cli::self_contained(argv.0)
+                    .with_context(|| format!("cannot start {name}"))?,
                 url: http.map(|port| clients.url(port)),
                 admin: admins.url(admin),
                 address,
@@ -185,10 +187,4 @@ impl Argv {
         self.optional(name, path.map(absolute).transpose()?);
         Ok(())
     }
-}
-
-/// A path that works from any folder. Links are kept, as their targets may be swapped later.
-fn absolute(path: &Path) -> anyhow::Result<String> {
-    let path = std::path::absolute(path)?;
-    path.to_str().map(String::from).with_context(|| format!("{} is not UTF-8", path.display()))
 }
