@@ -1,6 +1,8 @@
+import subprocess
+
 import pytest
 from clients import KEYS
-from cluster import up
+from cluster import ROOT, up
 from fleet import Fleet
 
 
@@ -22,3 +24,12 @@ def nodes(tmp_path):
     """A fleet with no node yet."""
     with Fleet(tmp_path) as fleet:
         yield fleet
+
+
+@pytest.fixture
+def fast_clock(tmp_path):
+    """The environment of a node whose wall clock is ten minutes ahead."""
+    library = tmp_path / "skew.so"
+    source = ROOT / "bench/faults/skew.c"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source, "-ldl"], check=True)
+    return {"LD_PRELOAD": str(library), "SKEW_MS": "600000"}

@@ -252,15 +252,6 @@ def test_a_router_joins_every_address_of_a_name(nodes, tmp_path):
     assert ask(new.answers("/ready"), PROMPT).text == RIGHT
 
 
-@pytest.fixture
-def fast_clock(tmp_path):
-    """The environment of a node whose wall clock is ten minutes ahead."""
-    library = tmp_path / "skew.so"
-    source = ROOT / "bench/faults/skew.c"
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source, "-ldl"], check=True)
-    return {"LD_PRELOAD": str(library), "SKEW_MS": "600000"}
-
-
 @pytest.mark.parametrize("by", ["workers", "an operator"])
 def test_a_fast_clock_does_not_decide_between_definitions_that_were_made_apart(
     nodes, fast_clock, by

@@ -67,9 +67,10 @@ def test_a_purge_waits_for_a_silent_router_and_not_for_one_that_has_stopped(node
     assert purge(near, "acme").returncode == 0
 
 
-def test_a_purge_ends_a_cache_that_its_router_had_not_heard_of(nodes):
+def test_a_purge_ends_a_cache_that_its_router_had_not_heard_of(nodes, fast_clock):
     list_keys(nodes, acme=["a"])
-    first, second, worker, store = nodes.router(), nodes.router(), nodes.worker(), nodes.store()
+    first, second = nodes.router(env=fast_clock), nodes.router()
+    worker, store = nodes.worker(), nodes.store()
     nodes.ready()
     second.kill()
     assert purge(first, "acme").returncode == 0
@@ -149,3 +150,25 @@ def test_a_stream_can_be_resumed_after_a_purge(nodes):
         rest = send(router, "a", text, 8, **resumed)
         assert rest.is_whole and rest.text and whole.text.endswith(rest.text), rest
     assert send(router, "a", "another " + text, 8, **resumed).status == 400
+
+
+def test_a_purge_fails_at_an_engine_that_ignores_salts_and_locks_nobody_out(nodes):
+    list_keys(nodes, acme=["a"])
+    router = nodes.router()
+    ignoring = nodes.bridge(nodes.engine(honours_salts=False), "--tenant", "acme")
+    nodes.ready()
+    cached(router, "a", PROMPT)
+    failed = purge(router, "acme")
+    assert failed.returncode == 1 and f"{ignoring.name} ignore salts" in failed.stderr, failed
+    assert purge(router, "another").returncode == 0
+    assert send(router, "a", PROMPT).status == 200
+    assert send(router, "a", PROMPT, cache_salt="project").status == 403
+
+    list_keys(nodes, acme=["b"])
+    eventually(lambda: send(router, "b", PROMPT).status == 403, "the next holder to be barred")
+    honouring = nodes.bridge(nodes.engine())
+    nodes.ready()
+    eventually(lambda: send(router, "b", [1]).status == 200, "the other engine to be used")
+    for seed in range(20):
+        answer = send(router, "b", prompt_of(seed, 64), cache_salt="project" if seed % 2 else None)
+        assert (answer.status, answer.worker) == (200, honouring.name)

@@ -11,6 +11,9 @@ revoked 3 s before.
 against a reading that began over 0.5 s ago: the request waits for the next. If the disk hangs, requests wait one second, once, and
 the earlier tenants stay, as for a bad file.
 
+At first a blank file got no more patience than any other. A mistake that was saved in place on a busy disk then revoked every key, since the blank
+reading was the last good one. A blank file is now looked at for up to 180 ms.
+
 **Cost.** Two looks at the clock for each request.
 
 **Tests.** `test_a_key_is_revoked_while_the_file_keeps_changing` and `test_a_router_that_wakes_reads_its_file_before_it_checks_a_key` in

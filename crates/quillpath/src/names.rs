@@ -47,8 +47,9 @@ pub async fn purge(PurgeArgs { tenant, routers }: PurgeArgs) -> anyhow::Result<(
     let PurgeReceipt { receipt, cannot_forget, unowned } = receipt;
     ensure!(
         cannot_forget.is_empty(),
-        "the engines of {} ignore salts, so the tenant's blocks stay within its reach until you \
-         empty their caches. The other nodes have been told to erase theirs",
+        "the engines of {} ignore salts, or have yet to pass their trial. So the tenant's blocks \
+         may stay within its reach until you empty their caches. The other nodes have been told \
+         to erase theirs",
         cannot_forget.join(", ")
     );
     check(&receipt)?;

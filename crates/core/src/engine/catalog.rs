@@ -10,11 +10,17 @@ pub struct Catalog {
     pub kind: EngineKind,
     /// Whether any engine's blocks go to the store.
     pub moves_blocks: bool,
+    /// Whether any engine honours salts.
+    pub takes_salts: bool,
 }
 
 impl Catalog {
     pub fn of(offer: &Offer) -> Self {
-        Self { kind: offer.kind, moves_blocks: offer.moves_blocks }
+        Self {
+            kind: offer.kind,
+            moves_blocks: offer.moves_blocks,
+            takes_salts: !offer.ignores_salts,
+        }
     }
 
     pub fn sum<'a>(engines: impl Iterator<Item = &'a Self> + Clone) -> Self {
@@ -24,6 +30,7 @@ impl Catalog {
         Self {
             kind: kind.unwrap_or_default(),
             moves_blocks: engines.clone().any(|it| it.moves_blocks),
+            takes_salts: engines.clone().any(|it| it.takes_salts),
         }
     }
 }

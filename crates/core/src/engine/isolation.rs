@@ -3,6 +3,7 @@
 //! Some engines, and some caches behind engines, accept `cache_salt` and ignore it. Nothing that
 //! they report says so. A bridge therefore sends one prompt under two salts and looks at the hits.
 
+use crate::ledger::Ledger;
 use crate::{Namespace, Tenant};
 
 /// What the trials have shown.
@@ -89,8 +90,27 @@ impl Isolation {
 
     /// The name of the only tenant that the engine serves, if it does not serve all.
     pub fn only_tenant(&self) -> Option<&str> {
-        let serves_one = !matches!(self.check, SaltCheck::Honoured | SaltCheck::Pending);
-        (serves_one || self.reserved_for.is_some()).then(|| self.one_tenant())
+        (self.ignores_salts() || self.reserved_for.is_some()).then(|| self.one_tenant())
+    }
+
+    /// The name whose old blocks a new salt, as after a purge, may leave within reach.
+    pub fn unforgotten(&self) -> Option<&str> {
+        (self.check != SaltCheck::Honoured).then(|| self.one_tenant())
+    }
+
+    pub fn ignores_salts(&self) -> bool {
+        !matches!(self.check, SaltCheck::Honoured | SaltCheck::Pending)
+    }
+
+    pub fn holder(&self) -> Option<&Tenant> {
+        self.holder.as_ref()
+    }
+
+    /// Routers that were cut off from each other may have known one holder by two ids.
+    pub fn recognise(&mut self, tenant: &Tenant, ledger: &Ledger) {
+        if self.holder.as_ref().is_some_and(|it| it != tenant && ledger.is_one_holder(it, tenant)) {
+            self.holder = Some(tenant.clone());
+        }
     }
 
     fn one_tenant(&self) -> &str {
@@ -109,7 +129,7 @@ impl Isolation {
             Err(Barred::Mixed)
         } else if !salt.is_empty() {
             Err(Barred::Salt)
-        } else if self.holder.get_or_insert_with(|| tenant.clone()) != tenant {
+        } else if !self.holder.get_or_insert_with(|| tenant.clone()).has_holder_of(tenant) {
             Err(Barred::Predecessor)
         } else {
             Ok(())

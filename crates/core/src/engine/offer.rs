@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Tenant;
+use crate::{Namespace, Tenant};
 
 /// Engines turn one request into different tokens.
 #[derive(
@@ -37,6 +37,10 @@ pub struct Offer {
     pub adapters: BTreeSet<String>,
     /// The name of the one tenant that it serves, if it does not serve all.
     pub only_tenant: Option<String>,
+    /// It has one cache for all that it serves. So it takes no salt, and no other holder of its
+    /// tenant's name than the one that it has served.
+    pub ignores_salts: bool,
+    pub holder: Option<Tenant>,
     /// The operator's name for its weights.
     pub version: Option<String>,
     /// The percentage of sessions that engines of this version are to take. Those that name none
@@ -49,6 +53,11 @@ pub struct Offer {
 impl Offer {
     pub(crate) fn share(&self) -> Option<(&str, u8)> {
         self.version.as_deref().zip(self.session_percent)
+    }
+
+    pub fn keeps_apart(&self, Namespace { tenant, salt }: &Namespace) -> bool {
+        !self.ignores_salts
+            || salt.is_empty() && self.holder.as_ref().is_none_or(|it| it.has_holder_of(tenant))
     }
 
     pub fn serves(&self, tenant: &Tenant) -> bool {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::book::{Book, Founding, Heritage};
 use super::holder::{Holder, KeyId, Keys};
-use super::tenure::{Tenure, heir_of, holder_bits};
+use super::tenure::{Tenure, heir_of};
 use super::{Ledger, millis};
 use crate::{Generation, Tenant, TenantTag};
 
@@ -76,11 +76,10 @@ impl Ledger {
 
     /// Whether two tenants differ only by purges, or are rival caches of one holder.
     pub fn is_one_holder(&self, one: &Tenant, other: &Tenant) -> bool {
-        let (tenure, both) = (self.tenure(one.as_str()), [one, other].map(Tenant::generation));
-        one.as_str() == other.as_str()
-            && (holder_bits(both[0]) == holder_bits(both[1])
-                || matches!(both.map(|it| tenure.holder_in(it)),
-                    [Some(one), Some(other)] if one.has_any(&other.keys().collect())))
+        let holders = [one, other].map(|it| self.tenure(it.as_str()).holder_in(it.generation()));
+        one.has_holder_of(other)
+            || one.as_str() == other.as_str()
+                && matches!(holders, [Some(one), Some(other)] if one.has_any(&other.keys().collect()))
     }
 
     /// Whether a holder of any name has had this key.

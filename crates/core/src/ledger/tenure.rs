@@ -27,8 +27,16 @@ pub(super) fn heir_of(generation: Generation) -> u64 {
 }
 
 /// What the generations of one holder have in common.
-pub(super) fn holder_bits(generation: Generation) -> u64 {
+fn holder_bits(generation: Generation) -> u64 {
     HOLDER_BITS & if generation.0 & MARK == 0 { heir_of(generation) } else { generation.0 }
+}
+
+impl Tenant {
+    /// Whether the two differ at most by purges.
+    pub fn has_holder_of(&self, other: &Self) -> bool {
+        self.as_str() == other.as_str()
+            && holder_bits(self.generation()) == holder_bits(other.generation())
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -26,6 +26,8 @@ pub struct Wish {
 pub struct Needs {
     pub alias: Option<String>,
     pub adapter: Option<String>,
+    /// What an engine must keep apart. It is left out if none could, so that one words the refusal.
+    pub namespace: Option<Namespace>,
     wish: Wish,
     /// The version that its session falls to, or `Some(None)` for any that sets no share.
     version: Option<Option<String>>,
@@ -37,6 +39,7 @@ impl Needs {
         let version = offer.share().map(|(version, _)| version);
         self.alias.as_ref().is_none_or(|name| offer.aliases.contains(name))
             && self.adapter.as_ref().is_none_or(|name| offer.adapters.contains(name))
+            && self.namespace.as_ref().is_none_or(|namespace| offer.keeps_apart(namespace))
             && self.version.as_ref().is_none_or(|wanted| wanted.as_deref() == version)
             && offer.window.is_none_or(|window| window >= self.window)
     }
@@ -75,7 +78,14 @@ impl Served {
     pub fn needs(&self, wish: Wish, tenant: &Tenant) -> Needs {
         let named = |sense| (self.sense == sense).then(|| self.name.to_string());
         let (version, window) = self.choose(wish, tenant);
-        Needs { alias: named(Sense::Alias), adapter: named(Sense::Adapter), wish, version, window }
+        Needs {
+            alias: named(Sense::Alias),
+            adapter: named(Sense::Adapter),
+            namespace: None,
+            wish,
+            version,
+            window,
+        }
     }
 
     /// The version and the least window. Engines that are out of reach count too, so that a request

@@ -8,8 +8,9 @@ use quillpath_core::engine::{
     Agreement, Alarm, EngineKind, Entry, Evidence, Isolation, Mirror, Offer, Pulse, Queue,
     SaltCheck, Ticket, Turn,
 };
+use quillpath_core::ledger::Retired;
 use quillpath_core::model::ModelSpec;
-use quillpath_core::wire::{Event, JobId, Load, Order, Plan, Relay, Update};
+use quillpath_core::wire::{Event, JobId, Load, Order, Plan, Relay, Remains, Update};
 use quillpath_core::{BLOCK_TOKENS, CHUNK_BLOCKS};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
@@ -226,6 +227,8 @@ impl Bridge {
             aliases,
             adapters,
             only_tenant: state.isolation.only_tenant().map(str::to_owned),
+            ignores_salts: state.isolation.ignores_salts(),
+            holder: state.isolation.holder().cloned(),
             version: self.args.weights_version.clone(),
             session_percent: self.args.session_percent,
             moves_blocks: state.queue.moves_blocks(),
@@ -243,6 +246,7 @@ impl Bridge {
     fn start(&self, router: &RouterLink, id: JobId, relay: Box<Relay>) {
         let bridge = self.this.upgrade().expect("the bridge is in use");
         let mut state = self.state.lock();
+        state.isolation.recognise(&relay.namespace.tenant, &self.uplink.ledger().get());
         let (held, relied_on) = state.mirror.expect(&relay.short_hashes);
         // The queue has jobs wait for the blocks that another is computing.
         let shareable = if state.mirror.shares_blocks() { &relay.short_hashes[..] } else { &[] };
@@ -333,6 +337,19 @@ impl Holder for Bridge {
             Order::Run(_) => router.send(id, Update::Failed),
             Order::Plan(_) => {}
         }
+    }
+
+    fn retire(&self, _: &Retired) {
+        self.mover.iter().for_each(|mover| mover.scrub());
+    }
+
+    fn is_retiring(&self) -> bool {
+        self.mover.as_ref().is_some_and(|mover| mover.is_scrubbing())
+    }
+
+    fn remains(&self) -> Remains {
+        let isolation = &self.state.lock().isolation;
+        isolation.unforgotten().map_or(Remains::Nothing, |name| Remains::Cached(name.into()))
     }
 
     fn router_lost(&self, router: RouterId) {

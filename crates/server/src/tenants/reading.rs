@@ -23,6 +23,8 @@ pub(super) const READING_INTERVAL: Duration = Duration::from_millis(250);
 const LONGEST_GAP: Duration = Duration::from_millis(500);
 /// A file that has changed is read again after this, so that a quick rewrite refuses nobody's key.
 const SECOND_LOOK: Duration = Duration::from_millis(20);
+/// A busy disk can keep a file blank for this long between its opening and its first write.
+const LONGEST_TRUNCATION: Duration = Duration::from_millis(180);
 /// After this a file that does not answer counts as a bad one, and the earlier tenants stay.
 const HUNG_DISK: Duration = Duration::from_secs(1);
 const ROSTER_FILE: &str = "roster.json";
@@ -44,6 +46,21 @@ type Contents = Result<Vec<u8>, String>;
 
 async fn read(path: &Path) -> Contents {
     tokio::fs::read(path).await.map_err(|error| error.to_string())
+}
+
+fn is_blank(contents: &Contents) -> bool {
+    contents.as_ref().is_ok_and(|bytes| bytes.trim_ascii().is_empty())
+}
+
+async fn second_look(path: &Path) -> Contents {
+    let began = Instant::now();
+    loop {
+        sleep(SECOND_LOOK).await;
+        let contents = read(path).await;
+        if !is_blank(&contents) || began.elapsed() >= LONGEST_TRUNCATION {
+            return contents;
+        }
+    }
 }
 
 async fn parse(path: &Path, contents: Contents) -> Result<Listing> {
@@ -93,14 +110,9 @@ impl Tenants {
             let gap = began - *self.freshness.read_at.borrow();
             let watched = if is_evidence { gap.min(LONGEST_GAP) } else { Duration::ZERO };
             if last.as_ref() != Some(&contents) {
-                sleep(SECOND_LOOK).await;
-                let second = read(path).await;
-                let is_blank = second.as_ref().is_ok_and(|it| it.trim_ascii().is_empty());
-                let mut parsed = parse(path, second.clone()).await;
-                is_evidence = parsed.is_ok() && !is_blank;
-                if parsed.is_err() && second != contents {
-                    parsed = parse(path, contents).await.or(parsed);
-                }
+                let second = second_look(path).await;
+                let parsed = parse(path, second.clone()).await;
+                is_evidence = parsed.is_ok() && !is_blank(&second);
                 match parsed {
                     Ok(new) => self.replace(listing, new, watched),
                     Err(error) => error!("the earlier tenants stay in force: {error:#}"),

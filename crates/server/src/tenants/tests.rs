@@ -196,6 +196,15 @@ async fn a_file_that_keeps_changing_or_has_no_tenant_revokes_keys() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_bad_file_that_was_blank_for_a_moment_leaves_the_earlier_tenants() {
+    let router = Router::listing(OTHER);
+    sleep(READING_INTERVAL * 4 / 5).await;
+    router.hold("", READING_INTERVAL / 2).await;
+    router.hold("[tenants.half", 4 * READING_INTERVAL).await;
+    assert!(router.takes("other"));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_file_that_is_not_being_read_holds_requests_up_once() {
     let tenants = open(OTHER).unwrap();
     sleep(Duration::from_secs(5)).await;

@@ -144,6 +144,15 @@ impl Mover {
         self.plugin.lock().clone()
     }
 
+    /// Staging memory does not know whose blocks it has held, so all of them go.
+    pub fn scrub(&self) {
+        self.plugin().inspect(|plugin| plugin.staging.scrub());
+    }
+
+    pub fn is_scrubbing(&self) -> bool {
+        self.plugin().is_some_and(|plugin| plugin.staging.is_scrubbing())
+    }
+
     fn has_stores(&self) -> bool {
         !self.stores.borrow().is_empty()
     }

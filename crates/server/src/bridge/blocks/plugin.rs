@@ -215,4 +215,20 @@ mod tests {
         plugin.remember(&Chain { layout: base, label, keys: keys.clone() }, &one_hash());
         assert_eq!([base, old].map(|layout| plugin.hashes_of(layout, &keys).len()), [1, 0]);
     }
+
+    #[tokio::test]
+    async fn a_scrub_zeroes_every_used_slot_once_the_engine_has_let_go_of_it() {
+        let ((plugin, _sent), now) = (plugin(3), Instant::now());
+        let mut slots = plugin.staging.take(3, now);
+        slots.iter_mut().for_each(|slot| slot.bytes_mut().fill(7));
+        slots.truncate(1);
+        plugin.staging.scrub();
+        assert!(plugin.staging.is_scrubbing() && slots[0].bytes() == [7; 100]);
+        drop(slots);
+        while plugin.staging.is_scrubbing() {
+            tokio::task::yield_now().await;
+        }
+        let slots = plugin.staging.take(3, now);
+        assert!(slots.len() == 3 && slots.iter().all(|slot| slot.bytes() == [0; 100]));
+    }
 }

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use memmap2::{MmapOptions, MmapRaw};
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::fs::{SealFlags, fcntl_get_seals};
 
 pub struct Staging {
@@ -21,6 +21,16 @@ struct Free {
     /// The last is the likeliest to be in the processor's cache.
     slots: Vec<usize>,
     is_closed: bool,
+    /// For every slot, free or not.
+    contents: Vec<Contents>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Contents {
+    Zeros,
+    Block,
+    /// A block that may be a retired tenant's.
+    Condemned,
 }
 
 /// The sole right to one slot. The engine touches a slot only while its lease holds this.
@@ -29,13 +39,24 @@ pub struct Slot {
     pub index: usize,
 }
 
+impl Free {
+    /// Once closed, the engine may still be reading a slot whose lease is gone.
+    fn is_condemned(&self, index: usize) -> bool {
+        self.contents[index] == Contents::Condemned && !self.is_closed
+    }
+}
+
 impl Staging {
     pub fn map(file: &File, slots: usize, block_bytes: usize) -> Result<Arc<Self>> {
         // Touching a page that was cut off would kill the bridge.
         ensure!(fcntl_get_seals(file)?.contains(SealFlags::SHRINK), "its memory may shrink");
         let memory = MmapOptions::new().populate().map_raw(file)?;
         ensure!(slots.checked_mul(block_bytes) == Some(memory.len()), "its slots do not add up");
-        let free = Mutex::new(Free { slots: (0..slots).rev().collect(), is_closed: false });
+        let free = Mutex::new(Free {
+            slots: (0..slots).rev().collect(),
+            is_closed: false,
+            contents: vec![Contents::Zeros; slots],
+        });
         Ok(Arc::new(Self { memory, block_bytes, slots, free, freed: Condvar::new() }))
     }
 
@@ -60,7 +81,35 @@ impl Staging {
         let is_short = |free: &mut Free| usable(free) < wanted && !free.is_closed;
         self.freed.wait_while_until(&mut free, is_short, deadline);
         let from = free.slots.len() - if free.is_closed { 0 } else { usable(&free) };
-        free.slots.drain(from..).rev().map(|index| Slot { staging: self.clone(), index }).collect()
+        let Free { slots, contents, .. } = &mut *free;
+        let take = |index| {
+            if contents[index] == Contents::Zeros {
+                contents[index] = Contents::Block;
+            }
+            Slot { staging: self.clone(), index }
+        };
+        slots.drain(from..).rev().map(take).collect()
+    }
+
+    /// Begins to overwrite every block that has been here. A slot that is in use follows when it is
+    /// freed.
+    pub fn scrub(self: &Arc<Self>) {
+        let mut free = self.free.lock();
+        let used = free.contents.iter_mut().filter(|it| **it == Contents::Block);
+        used.for_each(|it| *it = Contents::Condemned);
+        let staging = self.clone();
+        tokio::task::spawn_blocking(move || while staging.take_condemned().is_some() {});
+    }
+
+    fn take_condemned(self: &Arc<Self>) -> Option<Slot> {
+        let mut free = self.free.lock();
+        let at = free.slots.iter().rposition(|&index| free.is_condemned(index))?;
+        Some(Slot { staging: self.clone(), index: free.slots.remove(at) })
+    }
+
+    pub fn is_scrubbing(&self) -> bool {
+        let free = self.free.lock();
+        (0..self.slots).any(|index| free.is_condemned(index))
     }
 
     /// Gives out no more slots.
@@ -96,7 +145,13 @@ impl Slot {
 
 impl Drop for Slot {
     fn drop(&mut self) {
-        self.staging.free.lock().slots.push(self.index);
-        self.staging.freed.notify_all();
+        let staging = self.staging.clone();
+        let mut free = staging.free.lock();
+        if free.is_condemned(self.index) {
+            MutexGuard::unlocked(&mut free, || self.bytes_mut().fill(0));
+            free.contents[self.index] = Contents::Zeros;
+        }
+        free.slots.push(self.index);
+        staging.freed.notify_all();
     }
 }
