@@ -7,7 +7,7 @@ from pathlib import Path
 
 from clients import prompt_of
 from cluster import eventually, up
-from fleet import ask, in_background, metric
+from fleet import ask, in_background, metric, promise
 
 TOKENS = 16 * 64 * 8
 
@@ -111,3 +111,22 @@ def test_a_store_that_takes_files_back_returns_to_its_size(nodes):
         aside.rename(path)
     eventually(lambda: metric(store, "store_evicted_blocks_total") >= 2_560, "the eviction")
     assert metric(store, "store_blocks") == 2_048
+
+
+def test_a_worker_with_another_block_secret_spoils_no_stored_block(nodes):
+    router, stores = start(nodes, 1)
+    sound = [*nodes.of("worker"), nodes.worker("--speed", 100)]
+    nodes.ready()
+    prompts = save(router, stores, 12)
+    (nodes.folder / "other.secret").write_text("a secret that no other worker has been given")
+    odd = nodes.worker("--speed", 100, "--block-secret-file", nodes.folder / "other.secret")
+    nodes.ready()
+
+    def odd_one_answers():
+        for worker in sound:
+            worker.call("/reset_prefix_cache", {})
+        return odd.name in {ask(router, it, max_tokens=1).worker for it in prompts}
+
+    eventually(odd_one_answers, "work for the odd worker")
+    odd.stop()
+    promise(not metric(stores[0], "store_replaced_blocks_total"), "good records were replaced")

@@ -72,7 +72,13 @@ fn hundreds_of_starts_leave_a_bounded_number_of_segments_and_every_block() {
     for file in files(aside.path()) {
         fs::rename(&file, dir.path().join(file.file_name().unwrap())).unwrap();
     }
-    (300..303).for_each(|start| Stepped::open(dir.path(), 10_000_000).write(start..start + 1));
+    for start in 300..303 {
+        let mut store = Stepped::open(dir.path(), 10_000_000);
+        // This makes the open segment the smallest.
+        store.store.write(&chunk(start, 0, 8));
+        store.drain();
+        store.write(start..start + 1);
+    }
     assert_eq!(Stepped::open(dir.path(), 10_000_000).count(0..303), 303);
     assert!(segments(dir.path()).len() <= 257);
 }
