@@ -7,7 +7,7 @@ from pathlib import Path
 
 from clients import prompt_of
 from cluster import eventually, up
-from fleet import ask, in_background, metric, promise
+from fleet import ask, in_background, metric
 
 TOKENS = 16 * 64 * 8
 
@@ -129,4 +129,4 @@ def test_a_worker_with_another_block_secret_spoils_no_stored_block(nodes):
 
     eventually(odd_one_answers, "work for the odd worker")
     odd.stop()
-    promise(not metric(stores[0], "store_replaced_blocks_total"), "good records were replaced")
+    assert not metric(stores[0], "store_replaced_blocks_total")

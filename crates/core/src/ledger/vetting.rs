@@ -3,7 +3,7 @@
 //! A worker is used only if the ledger says that its model's name means what it offers. A new name
 //! is proposed once its workers have had time to arrive, and only if they all agree.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -84,6 +84,19 @@ impl Vetting {
     /// What is wrong with each worker, by name, as of the last review.
     pub fn problems(&self) -> &BTreeMap<Arc<str>, String> {
         &self.problems
+    }
+
+    /// The stand-in workers whose block secret is not their model's most common one. They would take
+    /// the others' stored blocks for damaged, and write over them.
+    pub fn outvoted(&self) -> BTreeSet<Slot> {
+        let mut models: BTreeMap<&str, Vec<_>> = BTreeMap::new();
+        for (&slot, (worker, _)) in self.linked.iter().filter(|(_, it)| !it.0.spec.is_engine()) {
+            models.entry(&worker.spec.name).or_default().push((slot, worker.block_secret));
+        }
+        let odd = |workers: Vec<(Slot, _)>| {
+            minority(workers.iter().map(|it| it.1)).into_iter().map(move |(at, _)| workers[at].0)
+        };
+        models.into_values().flat_map(odd).collect()
     }
 
     /// What the worker of this name offers, even if it was turned away.

@@ -75,6 +75,8 @@ pub struct Members {
     routers: BTreeMap<Arc<str>, Time>,
     /// What every node has been told.
     told: Fleet,
+    /// The workers that are told of no stores, because their block secret is not the others'.
+    outvoted: BTreeSet<Slot>,
     told_ledger: Arc<Ledger>,
     /// How often that has changed.
     pub edition: u64,
@@ -117,7 +119,8 @@ impl Members {
         if let Some(worker) = applicant {
             self.vetting.joined(slot, worker, now);
         }
-        let _ = node.sender.send(&FromRouter::Fleet(self.told.clone()));
+        self.count_secrets();
+        let _ = node.sender.send(&self.fleet_for(slot));
         self.slots.insert(node.member.name.clone(), slot);
         self.nodes.insert(slot, node);
         self.newcomers.insert(slot, true);
@@ -134,11 +137,27 @@ impl Members {
         if let Some(node) = self.nodes.remove(&slot) {
             self.slots.remove(&node.member.name);
             node.gone.cancel();
+            self.count_secrets();
             if self.departures.len() < MAX_SLOTS as usize {
                 self.departures
                     .push(Departure { name: node.member.name, was_planned: node.is_leaving });
             }
         }
+    }
+
+    fn count_secrets(&mut self) {
+        let before = std::mem::replace(&mut self.outvoted, self.vetting.outvoted());
+        for slot in before.symmetric_difference(&self.outvoted) {
+            self.nodes.get(slot).inspect(|node| _ = node.sender.send(&self.fleet_for(*slot)));
+        }
+    }
+
+    fn fleet_for(&self, slot: Slot) -> FromRouter {
+        let mut fleet = self.told.clone();
+        if self.outvoted.contains(&slot) {
+            fleet.stores.clear();
+        }
+        FromRouter::Fleet(fleet)
     }
 
     pub fn free(&mut self, slot: Slot) {
@@ -255,8 +274,14 @@ impl Members {
         if fleet != self.told
             && let Ok(frame) = Frame::new(&FromRouter::Fleet(fleet.clone()))
         {
-            self.nodes.values().for_each(|node| _ = node.sender.send_frame(&frame));
             self.told = fleet;
+            for (&slot, node) in &self.nodes {
+                if self.outvoted.contains(&slot) {
+                    let _ = node.sender.send(&self.fleet_for(slot));
+                } else {
+                    let _ = node.sender.send_frame(&frame);
+                }
+            }
         }
     }
 }
