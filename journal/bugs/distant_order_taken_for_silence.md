@@ -12,8 +12,11 @@ for that order, and each move began again on another such link.
 start needs for the prompt, at up to 0.8 s each, for as long as the worker goes on answering probes. So a frozen worker
 is still left when its lease ends. The job link's own pings could not give the figure, since an idle link has none.
 
+At first this counted the whole prompt, and not only the tokens that the order carries. Every job of a long session then
+stayed longer on a congested link, and the simulated shortage took 4 s to recover from, where it had taken 1.
+
 **Tests.** `a_large_order_gets_the_round_trips_that_it_needs_while_its_worker_answers_probes` in
 `routing/tests/waits.rs`.
 
-**Cost.** A distant worker that answers probes but not jobs keeps a long job for up to 5.6 s more. Nearby it is a few
+**Cost.** A distant worker that answers probes but not jobs keeps a long job for up to 4.8 s more. Nearby it is a few
 milliseconds.

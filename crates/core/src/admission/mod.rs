@@ -302,6 +302,9 @@ impl Ticket {
                 let is_long = entry.waits_as == Some(true);
                 shares.hold_long(now, entry.tenant, is_long.into());
                 *held += 1;
+                if !entry.is_charged {
+                    overload.held_new(now);
+                }
                 if !window.is_measuring(now) {
                     overload.held(now, entry.tenant, *entry.excess.insert(FIXED_TOKENS + tokens));
                 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
 
+use crate::routing::PROMISED_WAIT;
 use crate::{TenantTag, Time};
 
 /// A queue is overloaded once it has grown in so many periods in a row.
@@ -16,15 +17,38 @@ const LEAST_GROWTH: (i32, f32) = (4, 0.1);
 const LEAST_TOTAL: i32 = 24;
 /// Another router's blame counts while so many of this router's latest requests were held.
 const HELD_SHARE: f32 = 0.2;
+/// What a router lets in when it wakes is gone by its deadline.
+const MOST_EXCUSE: Duration = PROMISED_WAIT;
 
 /// Routers share the workers, so the first to shed can stop the others' queues from growing, and
-/// leave them long. So each also goes by what the others have found.
+/// leave them long. So each also goes by what the others have found. The finder may be alone with its
+/// trouble, so that counts only once new requests have kept being held here too.
 #[derive(Default)]
 pub struct Overload {
     own: Growth,
     /// When a worker last had a job of a tenant that some router blames.
     reported: HashMap<TenantTag, Time>,
     held_share: f32,
+    holding: Spell,
+    excusing: Spell,
+}
+
+/// When something began to happen again and again, and when it last did.
+#[derive(Default)]
+struct Spell(Option<(Time, Time)>);
+
+impl Spell {
+    /// It happens now. A longer `gap` since the last time begins a new spell.
+    fn note(&mut self, now: Time, gap: Duration) {
+        let going_on = self.0.filter(|&(_, last)| now - last < gap);
+        self.0 = Some((going_on.map_or(now, |(first, _)| first), now));
+    }
+
+    /// How long it has lasted, or nothing once it has not happened for `gap`.
+    fn length(&self, now: Time, gap: Duration) -> Duration {
+        let going_on = self.0.filter(|&(_, last)| now - last < gap);
+        going_on.map_or(Duration::ZERO, |(first, last)| last - first)
+    }
 }
 
 impl Overload {
@@ -38,13 +62,24 @@ impl Overload {
         self.own.held(now, tenant, work);
     }
 
+    /// The request that has begun to wait has not been at a worker yet.
+    pub fn held_new(&mut self, now: Time) {
+        self.holding.note(now, PERIOD);
+    }
+
     pub fn passed(&mut self, now: Time, tenant: TenantTag, work: u32, was_held: bool) {
         self.held_share -= if was_held { 0.0 } else { self.held_share / 64.0 };
         self.own.passed(now, tenant, work, was_held);
     }
 
+    /// A router that stalls again and again must not keep the others from ever shedding. So excuses
+    /// run out, until there has been a gap in which an overload could have been found.
     pub fn excuse(&mut self, now: Time) {
-        self.own.excuse(now);
+        let gap = (PERIODS + 1) * PERIOD;
+        self.excusing.note(now, gap);
+        if self.excusing.length(now, gap) < MOST_EXCUSE {
+            self.own.excuse(now);
+        }
     }
 
     pub fn hear_blame(&mut self, now: Time, tenant: TenantTag) {
@@ -57,7 +92,8 @@ impl Overload {
     pub fn blames(&mut self, now: Time, tenant: TenantTag) -> bool {
         self.own.advance(now);
         let is_reported = || self.reported.get(&tenant).is_some_and(|&at| now - at < PERIOD);
-        self.has_found(tenant) || self.held_share > HELD_SHARE && is_reported()
+        let has_lasted = self.holding.length(now, PERIOD) >= PERIODS * PERIOD;
+        self.has_found(tenant) || has_lasted && self.held_share > HELD_SHARE && is_reported()
     }
 
     /// Whether this router's own queue showed that, when it was last asked.

@@ -174,13 +174,23 @@ fn a_few_silent_links_show_a_cut_and_a_single_one_does_not() {
 
 #[test]
 fn a_queue_behind_a_woken_routers_requests_is_an_overload_only_once_those_are_served() {
+    assert_eq!(overload_found_after(5000 * STEP), 7000 * STEP);
+}
+
+#[test]
+fn a_router_that_keeps_stalling_does_not_stop_others_shedding_for_ever() {
+    assert_eq!(overload_found_after(100_000 * STEP), 12_000 * STEP);
+}
+
+/// When a growing queue is an overload, if workers report a woken router's requests for so long.
+fn overload_found_after(belated_for: Duration) -> Duration {
     let (door, mut now, mut held) = (Door::default(), Time::ZERO, Vec::new());
     let standing = Standing { is_belated: true, ..Standing::default() };
     let belated = std::iter::once(Work::new(TenantTag(1), standing, 1.0, 1.0));
     let load = Load { compute: Backlog::new(belated, 0.0), ..Load::default() };
     while held.first().is_none_or(|first: &Ticket| !first.is_blamed(now)) {
         now += 10 * STEP;
-        if now - Time::ZERO <= 5000 * STEP {
+        if now - Time::ZERO <= belated_for {
             door.observe(now, &load);
         }
         let ticket = door.enter(now, TenantTag(0), 1.0);
@@ -188,7 +198,7 @@ fn a_queue_behind_a_woken_routers_requests_is_an_overload_only_once_those_are_se
         ticket.hold(now, 200);
         held.push(ticket);
     }
-    assert_eq!(now - Time::ZERO, 7000 * STEP);
+    now - Time::ZERO
 }
 
 #[test]
@@ -203,25 +213,26 @@ fn a_cut_that_no_ping_met_is_remembered_from_the_gap_in_reports() {
 }
 
 #[test]
-fn another_routers_blame_counts_while_many_requests_wait_and_is_not_passed_on() {
+fn another_routers_blame_counts_once_many_requests_have_kept_waiting_and_is_not_passed_on() {
     let (loud, quiet) = (TenantTag(0), TenantTag(1));
     let standing = Standing { is_blamed: true, ..Standing::default() };
     let compute = Backlog::new([Work::new(loud, standing, 1.0, 1.0)].into_iter(), 0.0);
     let load = Load { compute, ..Load::default() };
-    for (held_of_20, is_blamed) in [(2, false), (8, true)] {
-        let door = Door::default();
+    for (held_of_20, gap_ms, is_blamed) in [(2, 15, false), (8, 15, true), (20, 5, false)] {
+        let (door, mut now) = (Door::default(), Time::ZERO);
         let open = [loud, quiet].map(|tenant| door.enter(Time::ZERO, tenant, 1.0));
         for request in 0..200 {
-            let ticket = door.enter(Time::ZERO, loud, 1.0);
+            now += gap_ms * STEP;
+            let ticket = door.enter(now, loud, 1.0);
             if request % 20 < held_of_20 {
-                ticket.hold(Time::ZERO, 200);
+                ticket.hold(now, 200);
             }
-            ticket.sent(Time::ZERO, 200, 0.01, None);
+            ticket.sent(now, 200, 0.01, None);
         }
-        door.observe(Time::ZERO, &load);
-        assert_eq!(open.each_ref().map(|it| it.is_blamed(Time::ZERO)), [is_blamed, false]);
-        assert!(!open[0].look(Time::ZERO, Priority::Interactive, 200).0.is_blamed);
-        assert!(!open[0].is_blamed(Time::ZERO + 1100 * STEP));
+        door.observe(now, &load);
+        assert_eq!(open.each_ref().map(|it| it.is_blamed(now)), [is_blamed, false]);
+        assert!(!open[0].look(now, Priority::Interactive, 200).0.is_blamed);
+        assert!(!open[0].is_blamed(now + 1100 * STEP));
     }
 }
 

@@ -255,8 +255,11 @@ impl Network {
     /// A link counts only if it is much slower than the rest, or chance would move sessions about.
     /// A copy slows everything else down, so it is made only for a large gain.
     pub fn penalty_s(&self, now: Time, link: &LinkDelay, tokens: TokenSources) -> f32 {
-        let copied = (tokens.peer + tokens.store) as f32;
         (link.seconds(now) - self.distance_s - TARGET_S / 2.0 - 2.0 * self.delay_s).max(0.0)
-            + (self.delay_s - NOISE_S).max(0.0) * copied / TOKENS_PER_DELAY
+            + self.copy_penalty_s(tokens.peer + tokens.store)
+    }
+
+    pub fn copy_penalty_s(&self, tokens: u32) -> f32 {
+        (self.delay_s - NOISE_S).max(0.0) * tokens as f32 / TOKENS_PER_DELAY
     }
 }

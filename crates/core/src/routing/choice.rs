@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::endpoints::{Endpoint, Unacknowledged};
-use super::score::JOINING_S;
+use super::score::{JOINING_S, reading_s};
 use super::survey::Survey;
-use super::{Candidate, Common, Pool, Query, Route};
+use super::{Candidate, Common, DEADLINE, Pool, Query, Route};
 use crate::admission::{Network, Ticket};
 use crate::index::Slot;
 use crate::names::Needs;
@@ -23,6 +23,9 @@ const SAMPLES: [usize; 2] = [4, 96];
 /// A new request is sent to wait at a worker for this long, beyond the time of its own service. What
 /// would wait longer stays at the door, so an overload leaves little at workers to drain.
 pub(super) const QUEUE_S: f32 = 0.7;
+/// A tenant that may wait for longer gains no more than this from being held, until its deadline is
+/// as near as others'. Its whole backlog would otherwise reach the workers, and age there.
+const MOST_GAIN: Duration = Duration::from_secs(2);
 /// A worker hands a job back if it would wait this much longer than the router predicted.
 const SURPRISE_S: f32 = 0.4;
 /// A prompt that takes no longer than this to compute is due by its deadline with that included.
@@ -65,7 +68,8 @@ impl Search<'_> {
     /// The longest wait at a worker that is worth beginning now. It grows as the request is held,
     /// so that newer requests cannot keep passing it.
     fn max_wait_s(&self, estimate: &Estimate) -> f32 {
-        let patience_s = QUEUE_S + estimate.service() + self.waited.as_secs_f32();
+        let gain = self.waited.min(MOST_GAIN.max(DEADLINE.saturating_sub(self.left)));
+        let patience_s = QUEUE_S + estimate.service() + gain.as_secs_f32();
         patience_s.min(self.left_s(estimate))
     }
 
@@ -203,9 +207,14 @@ impl Choice<'_> {
         }
         if pool.catalog().is_some() {
             pool.popularity.lock().reprice(query, &self.survey, &mut candidates, search.is_first);
+        } else if !candidates
+            .iter()
+            .any(|it| it.can_pin_all || it.estimate.has_room && is_wanted(it))
+        {
+            self.claim_memory(&candidates);
         }
         candidates.retain(|it| it.estimate.has_room && is_wanted(it));
-        let memory = pool.common.lock().memory;
+        let Common { memory, claim, .. } = *pool.common.lock();
         let first_new = query.keys.get(self.survey.store_to as usize).map(|key| key.short_hash());
         for it in &mut candidates {
             let penalty = |to: &Endpoint| {
@@ -213,6 +222,8 @@ impl Choice<'_> {
                 Some(
                     network.penalty_s(query.now, &to.delay, it.tokens)
                         + memory.penalty_s(it, &to.load)
+                        + claim.penalty_s(query.now, search.rank, it.slot)
+                        + reading_s(&to.load, query.tokens, network)
                         - if joins { JOINING_S } else { 0.0 },
                 )
             };
@@ -227,6 +238,19 @@ impl Choice<'_> {
         let excess = |it: &Candidate| it.estimate.wait() - search.max_wait_s(&it.estimate);
         let excess_s = best.clone().map(excess).next().unwrap_or(0.0);
         best.copied().find(|it| search.takes(it)).ok_or(Obstacle::Workers { excess_s })
+    }
+
+    fn claim_memory(&self, candidates: &[Candidate]) {
+        let Self { pool, query, search, .. } = self;
+        let used = |it: &Candidate| {
+            pool.endpoints.read(it.slot, |to| Some((to.load.memory.used, it.slot)))
+        };
+        let emptiest = candidates.iter().filter_map(used).min_by_key(|&(used, _)| used);
+        if let Some((_, slot)) =
+            emptiest.filter(|_| search.standing.priority <= Priority::Interactive)
+        {
+            pool.common.lock().claim.make(query.now, search.rank, slot);
+        }
     }
 
     /// A sample can miss the few workers that have room. A search of all takes about a tenth of a

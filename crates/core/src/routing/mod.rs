@@ -1,6 +1,7 @@
 //! Choosing a worker for a request, and where that worker should get the blocks that it lacks.
 
 mod choice;
+mod claim;
 mod endpoints;
 mod history;
 mod in_flight;
@@ -29,6 +30,7 @@ pub use request::{
 pub use score::Candidate;
 pub use stalls::Stalls;
 
+use self::claim::Claim;
 use self::endpoints::{Endpoint, Endpoints};
 use self::history::History;
 use self::in_flight::InFlight;
@@ -69,11 +71,12 @@ impl Query<'_> {
         workers.iter_mut().filter(|it| !self.is_credited(it.0)).for_each(|it| it.1 = 0);
     }
 
-    /// By when a worker should have the prompt, if it is sent now. On a link that was idle, TCP
-    /// begins with ten packets and doubles that in each round trip.
-    fn delivered_by(&self, slot: Slot) -> Time {
+    /// By when a worker should have the prompt from block `from` on, if that is sent now. On a link that was idle, TCP
+    /// begins with ten packets and doubles that in each round trip. The first is in every wait.
+    fn delivered_by(&self, slot: Slot, from: usize) -> Time {
         const FIRST_FLIGHT_BYTES: usize = 14_000;
-        let flights = (1 + self.tokens * size_of::<u32>() / FIRST_FLIGHT_BYTES).ilog2() + 1;
+        let bytes = (self.tokens - from * BLOCK_TOKENS) * size_of::<u32>();
+        let flights = (1 + bytes / FIRST_FLIGHT_BYTES).ilog2();
         self.now + self.leases.round_trip(slot).min(MOST_DISTANCE) * flights
     }
 
@@ -134,6 +137,7 @@ struct Common {
     /// The whole fleet is not searched again before this.
     search_at: Time,
     memory: MemoryShortage,
+    claim: Claim,
 }
 
 impl Pool {
@@ -144,6 +148,7 @@ impl Pool {
             rng: fastrand::Rng::with_seed(seed),
             search_at: Time::ZERO,
             memory: MemoryShortage::default(),
+            claim: Claim::default(),
         });
         Self {
             endpoints,

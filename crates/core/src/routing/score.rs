@@ -5,6 +5,7 @@
 //! on the rest. Long jobs then run at nearly full pace, and no worker idles while one waits.
 
 use crate::BLOCK_TOKENS;
+use crate::admission::Network;
 use crate::index::Slot;
 use crate::scheduler::{Demand, Estimate};
 use crate::wire::{Load, TokenSources};
@@ -33,6 +34,15 @@ const SLIGHT_TOKENS: u32 = 8192;
 /// many tokens of other sessions, which have to be read back.
 fn engine_copy_s(tokens: u32) -> f32 {
     if tokens == 0 { 0.0 } else { 0.15 + tokens as f32 / 75_000.0 }
+}
+
+/// The price of a worker that is busy with reading. One request never gains enough to pay for the
+/// copy of a long prompt, so this outgrows that price, with the network's part in it, while the
+/// holder still has CPU to spare.
+pub(super) fn reading_s(load: &Load, tokens: usize, network: &Network) -> f32 {
+    load.reading
+        * (2.0 * MOVING * tokens as f32 / load.paces.peer.max(1.0)
+            + network.copy_penalty_s(tokens as u32))
 }
 
 /// One worker that a request could go to.

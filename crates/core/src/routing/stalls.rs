@@ -11,24 +11,44 @@ use crate::Time;
 const GAP: Duration = Duration::from_millis(400);
 /// No request is aged by more than this, so a fresh one still has time for an answer.
 const MOST_AGEING: Duration = Duration::from_secs(5);
+/// A router has read what gathered in its sockets once its ticks have come no later than the first
+/// of these for as long as the second.
+const PUNCTUAL: Duration = Duration::from_millis(50);
+const CALM: Duration = Duration::from_millis(500);
 
-/// Something must call [`woke`](Self::woke) every [`Self::TICK`].
+/// Something that queues with the requests must call [`tick`](Self::tick) every [`Self::TICK`].
 pub struct Stalls {
     seen: AtomicU64,
     began: AtomicU64,
     ended: AtomicU64,
+    /// The last tick, the last that was late, and the first after a stall at which it was calm.
+    ticked: AtomicU64,
+    was_late: AtomicU64,
+    caught_up: AtomicU64,
 }
 
 impl Stalls {
     pub const TICK: Duration = Duration::from_millis(100);
 
     pub fn new(now: Time) -> Self {
-        Self { seen: now.as_nanos().into(), began: 0.into(), ended: 0.into() }
+        let [began, ended, ticked, was_late, caught_up] = Default::default();
+        Self { seen: now.as_nanos().into(), began, ended, ticked, was_late, caught_up }
+    }
+
+    pub fn tick(&self, now: Time) {
+        let woke = self.woke(now).end;
+        let last = Time::from_nanos(self.ticked.swap(now.as_nanos(), Ordering::Relaxed));
+        if now - last > Self::TICK + PUNCTUAL {
+            self.was_late.store(now.as_nanos(), Ordering::Relaxed);
+        }
+        if now - time(&self.was_late) >= CALM && time(&self.caught_up) < woke {
+            self.caught_up.store(now.as_nanos(), Ordering::Release);
+        }
     }
 
     /// The latest stall. Whoever runs first after one notices it.
     pub fn woke(&self, now: Time) -> Range<Time> {
-        let seen = Time::from_nanos(self.seen.load(Ordering::Acquire));
+        let seen = time(&self.seen);
         if now - seen > GAP {
             self.began.store(seen.as_nanos(), Ordering::Release);
             self.ended.fetch_max(now.as_nanos(), Ordering::Release);
@@ -36,8 +56,8 @@ impl Stalls {
         if now - seen >= Self::TICK {
             self.seen.fetch_max(now.as_nanos(), Ordering::Release);
         }
-        let ended = Time::from_nanos(self.ended.load(Ordering::Acquire));
-        Time::from_nanos(self.began.load(Ordering::Acquire))..ended
+        let ended = time(&self.ended);
+        time(&self.began)..ended
     }
 
     /// When a request that was `read` at that time may really have arrived.
@@ -46,8 +66,13 @@ impl Stalls {
         let stall = (woke - began).min(MOST_AGEING);
         // The first may be read before the stall is noticed. Those that waited in socket buffers are
         // all read in less time than they took to come.
-        if read - began <= GAP || read - woke > stall { read } else { read - stall }
+        let is_fresh = read - woke > stall || (woke..read).contains(&time(&self.caught_up));
+        if read - began <= GAP || is_fresh { read } else { read - stall }
     }
+}
+
+fn time(nanos: &AtomicU64) -> Time {
+    Time::from_nanos(nanos.load(Ordering::Acquire))
 }
 
 #[cfg(test)]
@@ -70,5 +95,24 @@ mod tests {
             assert_eq!(stalls.woke(ms(tick * 200)).end, ms(13_200));
         }
         assert_eq!(stalls.arrival(ms(18_000), ms(18_000)), ms(18_000));
+    }
+
+    /// Whether a request is aged that is read so long after a pause of 13 s, with ticks so far apart.
+    fn is_aged(after_ms: u64, tick_ms: usize) -> bool {
+        let (stalls, read) = (Stalls::new(ms(1_000)), ms(14_000 + after_ms));
+        (14_000..14_000 + after_ms).step_by(tick_ms).for_each(|now| stalls.tick(ms(now)));
+        stalls.arrival(read, read) < read
+    }
+
+    #[test]
+    fn requests_are_aged_only_until_the_router_has_caught_up() {
+        assert!(!is_aged(600, 101) && is_aged(3_000, 200));
+    }
+
+    /// Nothing tells this request from one that waited in a socket.
+    #[test]
+    #[should_panic(expected = "aged_after_long_pause")]
+    fn a_request_that_is_sent_just_after_a_pause_is_not_aged() {
+        assert!(!is_aged(300, 101), "aged_after_long_pause");
     }
 }

@@ -56,6 +56,9 @@ pub struct Load {
     pub seat_wait: [f32; 2],
     /// The seconds that one more answer would take from the others in its batch.
     pub crowding: f32,
+    /// How far the verifying and reading of held blocks has lately gone past a modest rate, as a
+    /// multiple of that rate. No queue above shows that work.
+    pub reading: f32,
     /// The seconds that peers have lately taken to reply.
     pub fetch_delay: f32,
     pub in_flight: Vec<InFlightPrefix>,
@@ -102,6 +105,7 @@ impl Load {
             self.seat_wait[0],
             self.seat_wait[1],
             self.crowding,
+            self.reading,
             self.fetch_delay,
             self.outbound,
         ]

@@ -9,6 +9,8 @@ use crate::{BLOCK_TOKENS, ShortHash, Time};
 /// The most jobs that may wait for their first token, and the most answers in progress.
 const MAX_JOBS: usize = 1024;
 const MAX_ANSWERS: usize = 65_536;
+/// Reading prompts at so many times the pace of computing takes about a sixth of a core.
+const MODEST_READING: f32 = 400.0;
 
 impl PrefillJob {
     /// What it still needs, by the source that is expected to give it.
@@ -71,6 +73,7 @@ impl<K: Kernel> Worker<K> {
             latency: 0.0,
             seat_wait: [0.0; 2],
             crowding: 0.0,
+            reading: (self.reading.share(now) / MODEST_READING - 1.0).max(0.0),
             fetch_delay: self.delays.peer.get(now).as_secs_f32(),
             in_flight: jobs().filter_map(PrefillJob::in_flight).collect(),
             next_blocks: jobs().filter_map(PrefillJob::next_computed).collect(),

@@ -74,6 +74,8 @@ pub struct Worker<K> {
     lane_is_eager: bool,
     /// The compute that short jobs have lately asked for.
     short_work: Meter,
+    /// The whole prompts of the latest jobs, in the seconds that computing them would take.
+    reading: Meter,
     efficiency: Efficiency,
     inbound: Paced<Transfer>,
     delays: Delays,
@@ -103,6 +105,7 @@ impl<K: Kernel> Worker<K> {
             lane: Paced::default(),
             lane_is_eager: false,
             short_work: Meter::default(),
+            reading: Meter::default(),
             efficiency: Efficiency::default(),
             inbound: Paced::default(),
             delays: Delays::default(),

@@ -65,6 +65,7 @@ impl<K: Kernel> Worker<K> {
             return self.out.update(ticket, Update::Refused(Box::new(self.load(now))));
         }
         self.short_work.add_short(now, &estimate.compute);
+        self.reading.add(now, (job.end() * BLOCK_TOKENS) as f32 / self.paces.compute);
         self.out.counts.jobs_taken += 1;
         self.load_changed = true;
         self.is_urgent |= job.in_flight().is_some();

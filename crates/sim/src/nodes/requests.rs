@@ -127,7 +127,7 @@ impl Requests {
                 post.remind(post.now, Message::StallTick);
             }
             Message::StallTick => {
-                self.stalls.woke(post.now);
+                self.stalls.tick(post.now);
                 post.remind(post.now + Stalls::TICK, Message::StallTick);
             }
             Message::Ask(ask, prompt, output) => {

@@ -455,8 +455,8 @@ impl Request {
             return Action::Wait;
         };
         let sent = router.query(|pool, query| {
-            attempt.delivered_by = query.delivered_by(slot);
             let from = from.min(query.keys.len());
+            attempt.delivered_by = query.delivered_by(slot, from);
             let tokens = (query.tokens - from * BLOCK_TOKENS) as u32;
             let (standing, network) = ticket.look(now, priority, tokens);
             let send =

@@ -104,7 +104,9 @@ impl Request {
             let enter = || pool.door.enter(now, query.tenant.tag(), share.weight);
             let route =
                 pool.route(query, search, self.ticket.get_or_insert_with(enter), is_wanted)?;
-            Ok((query.delivered_by(route.slot), route))
+            // An engine is sent all of it.
+            let from = pool.catalog().map_or(route.compute_from as usize, |_| 0);
+            Ok((query.delivered_by(route.slot, from), route))
         });
         // While links keep going down, a worker that looks reachable may not be.
         if self.head.is_some()

@@ -4,7 +4,7 @@ use super::request::{Rig, SECOND, at_pace, began, full, request};
 use super::*;
 use crate::model::Seed;
 use crate::scheduler::Occupancy;
-use crate::wire::Update;
+use crate::wire::{InFlightPrefix, Update};
 
 impl Rig {
     /// Its answer has begun, and returns on which worker.
@@ -89,7 +89,7 @@ fn a_request_that_its_holders_cannot_pin_goes_to_a_worker_with_room_for_all_of_i
     for holders in [2, 50] {
         let mut rig = Rig::new(holders + 1).with_prompt(100_000);
         let keys = &rig.router.keys;
-        let in_flight = Vec::from_iter(crate::wire::InFlightPrefix::of(Rank(0), keys));
+        let in_flight = Vec::from_iter(InFlightPrefix::of(Rank(0), keys));
         let holding = Load { memory: Occupancy::new(2_000, 8_000), in_flight, ..at_pace(1.0) };
         let empty = Load { memory: Occupancy::new(0, 8_000), crowding: 1.0, ..at_pace(1.0) };
         let mut action = Action::Wait;
@@ -107,8 +107,46 @@ fn a_request_that_its_holders_cannot_pin_goes_to_a_worker_with_room_for_all_of_i
 }
 
 #[test]
+fn a_long_prompt_is_copied_once_its_holder_is_busy_with_reading() {
+    for (reading, chosen) in [(0.0, 0), (1.0, 1)] {
+        let mut rig = Rig::new(2).with_prompt(260_000);
+        let in_flight = Vec::from_iter(InFlightPrefix::of(Rank(0), &rig.router.keys));
+        rig.router.pool.report(Time::ZERO, Slot(0), Load { reading, in_flight, ..at_pace(1.0) });
+        assert_eq!(rig.start(Input::Timer).slot, Slot(chosen));
+    }
+}
+
+#[test]
+fn newer_requests_leave_one_worker_to_a_prompt_that_fits_nowhere_unless_they_must_use_it() {
+    let mut rig = Rig::new(2).with_prompt(150_000);
+    let using = |blocks| Load { memory: Occupancy::new(blocks, 10_000), ..at_pace(1.0) };
+    rig.router.pool.report(Time::ZERO, Slot(0), using(1_000));
+    rig.router.pool.report(Time::ZERO, Slot(1), using(2_000));
+    assert!(matches!(rig.step(Input::Timer), Action::Wait));
+    rig.router.keys.truncate(100);
+    for (used, chosen) in [(2_000, 1), (10_000, 0)] {
+        rig.router.pool.report(Time::ZERO, Slot(1), using(used));
+        let search = Search { rank: Rank(2), left: DEADLINE, ..Search::default() };
+        let route = rig.router.query(|pool, query| {
+            pool.route(query, search, &pool.door.enter(query.now, query.tenant.tag(), 1.0), |_| {
+                true
+            })
+        });
+        assert_eq!(route.unwrap().slot, Slot(chosen));
+    }
+}
+
+#[test]
+fn a_patient_tenants_request_joins_a_long_queue_only_when_its_deadline_is_near() {
+    let mut rig = Rig { request: request(Time::ZERO, 100 * SECOND), ..Rig::new(1) };
+    rig.report_all(&Load { latency: 4.0, ..at_pace(1.0) });
+    assert!(matches!(rig.wake(), Action::Start(_)));
+    assert_eq!((rig.router.now - Time::ZERO).as_secs(), 103);
+}
+
+#[test]
 fn a_large_order_gets_the_round_trips_that_it_needs_while_its_worker_answers_probes() {
-    for (round_trip_ms, is_frozen, moved_s) in [(700, false, 6), (1, false, 2), (700, true, 2)] {
+    for (round_trip_ms, is_frozen, moved_s) in [(700, false, 5), (1, false, 2), (700, true, 2)] {
         let mut rig = Rig::new(2).with_prompt(120_000);
         let round_trip = Duration::from_millis(round_trip_ms);
         for slot in [Slot(0), Slot(1)] {

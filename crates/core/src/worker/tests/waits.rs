@@ -35,6 +35,21 @@ fn a_crowd_is_answered_a_few_at_a_time_wherever_its_prompt_ends() {
 }
 
 #[test]
+fn a_worker_reports_reading_only_when_it_does_much_of_it() {
+    for (gap_ms, is_busy) in [(100, false), (2, true)] {
+        let mut fleet = Fleet::warm(1, &prompt(&[(1, 100_000)]));
+        for _ in 0..400 {
+            fleet.now += Duration::from_millis(gap_ms);
+            fleet.send(0, "acme", &prompt(&[(1, 100_000)]), 96, Plan::default());
+            fleet.workers[0].router_lost(fleet.now, ROUTER);
+            fleet.requests.clear();
+        }
+        let reading = fleet.workers[0].load(fleet.now).reading;
+        assert!(if is_busy { reading > 1.0 } else { reading == 0.0 }, "{reading}");
+    }
+}
+
+#[test]
 fn a_slow_peer_costs_at_most_three_seconds_more_than_the_store() {
     let prompt = prompt(&[(1, 240_000)]);
     let mut fleet = Fleet::new(5, 200_000);

@@ -99,7 +99,7 @@ impl Dispatcher {
 async fn keep_watch(shared: Arc<Shared>, held: Gauge) {
     loop {
         tokio::time::sleep(Stalls::TICK).await;
-        shared.stalls.woke(clock::now());
+        shared.stalls.tick(clock::now());
         held.set(shared.held() as i64);
     }
 }

@@ -1,0 +1,20 @@
+# A tenant with a long `max_wait_s` got a quiet one refused
+
+**Found by** an earlier check of the promises (by a model).
+
+**How it showed.** One tenant sent 90 s of the fleet's work at once, with `max_wait_s = 150`. Another's cold prompts, a
+sixth of the fleet's pace, were refused.
+
+**Cause.** A request may queue at a worker for as long as it has been held. So the whole backlog reached the workers,
+where its labels faded and its jobs aged, and the quiet tenant no longer passed them.
+
+**Fix.** Being held gains a request only 2 s, until its deadline is as near as other tenants' are. Nothing changes for a
+tenant with the usual limit. The backlog stays at the door, and none of either tenant's requests was refused.
+
+This is partly fixed. A backlog that does reach a worker and ages there still goes ahead of a quiet tenant's cold
+prompt, as under fifty floods, and weights are still inexact. That needs another order at the workers.
+
+**Tests.** `a_patient_tenants_request_joins_a_long_queue_only_when_its_deadline_is_near` in `routing/tests/waits.rs`.
+`a_quiet_tenants_prompt_passes_a_backlog_that_has_aged_at_a_worker` in `scheduler/tests.rs` is expected to fail.
+
+**Cost.** While other tenants keep every queue above 3 s, a patient tenant's request waits until its last 7 s.

@@ -1,0 +1,84 @@
+"""Waits that come from faults of routers and their links."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from clients import expected, prompt_of
+from cluster import eventually
+from fleet import ask, known_bug, metric, promise
+
+
+@pytest.fixture
+def pool():
+    with ThreadPoolExecutor(200) as pool:
+        yield pool
+
+
+def open_jobs(worker):
+    return metric(worker, "worker_open_jobs")
+
+
+def test_slow_links_between_routers_cost_a_request_one_wait(nodes):
+    """The prompts take 1 s, and their jobs ask for a new plan six times."""
+    proxies = []
+    for _ in range(8):
+        listen = nodes.address()
+        proxies.append(nodes.proxy(listen))
+        flags = ["--advertise", proxies[-1].address, "--partition-from-workers", 1]
+        nodes.router(*flags, listen=listen)
+    nodes.worker()
+    nodes.ready()
+    routers = nodes.of("router")
+    eventually(lambda: sum(metric(it, "index_partitions") for it in routers) == 768, "partitions")
+    for proxy in proxies:
+        proxy.delay = 0.65
+    for seed in range(20):
+        answer = ask(routers[0], prompt_of(seed, 15_000), cache_salt=f"{seed}", max_tokens=1)
+        assert answer.status == 200 and answer.ended < 5
+        if metric(routers[0], "lookups_asked_total"):
+            return
+    pytest.fail("no peer was asked")
+
+
+@known_bug("accepted_stream_behind_new_work")
+def test_a_stream_at_a_router_that_is_cut_off_finishes_while_another_takes_new_work(nodes, pool):
+    listen = nodes.address()
+    proxy = nodes.proxy(listen)
+    cut_off, sound = nodes.router("--advertise", proxy.address, listen=listen), nodes.router()
+    nodes.worker("--routers", f"{proxy.address},{sound.listen}", "--decode-tokens-per-s", 20)
+    nodes.ready()
+    prompt, seen = prompt_of(1, 100), []
+    stream = pool.submit(ask, cut_off, prompt, max_tokens=200, stream=True, on_event=seen.append)
+    eventually(lambda: seen, "a token")
+    with proxy.cut():
+        assert ask(sound, prompt, max_tokens=1).status == 200
+        promise(stream.result().text == expected(prompt, 200, "default"))
+
+
+@known_bug("frozen_router_refuses_late")
+def test_a_router_that_gets_no_cpu_at_a_deadline_refuses_in_time(nodes, pool):
+    router, worker = nodes.router(), nodes.worker()
+    nodes.ready()
+    answer = pool.submit(ask, router, prompt_of(1, 45_000), max_tokens=1)
+    eventually(lambda: open_jobs(worker), "the job")
+    worker.call("/test/speed", {"speed": 0.01})
+    with router.paused():
+        time.sleep(10.5)
+    promise(answer.result().ended <= 10)
+
+
+@known_bug("long_prompt_starved_of_memory")
+def test_a_long_prompt_is_not_passed_for_ever_by_another_routers_small_ones(nodes, pool):
+    busy, quiet = nodes.router(), nodes.router()
+    for _ in range(2):
+        nodes.worker("--blocks-per-worker", 10_000, "--speed", 4, "--decode-tokens-per-s", 12.5)
+    nodes.ready()
+    small, long = [], None
+    while not (long and long.done()):
+        small.append(pool.submit(ask, busy, prompt_of(len(small), 3_000), max_tokens=150))
+        if not long and all(open_jobs(it) > 4 for it in nodes.of("worker")):
+            long = pool.submit(ask, quiet, prompt_of(-1, 155_000), max_tokens=1)
+        assert len(small) < 600
+        time.sleep(1 / 6)
+    promise(long.result().status == 200)
