@@ -310,7 +310,7 @@ impl Session<'_> {
             ReportBody::Batch(_) if self.queue.is_full() => {}
             ReportBody::Batch(_) => self.queue.push(self.slot, Input::Report(report, None)),
             ReportBody::Echo(sent) => {
-                self.directory.leases.answered(self.slot, sent.min(clock::now()));
+                self.directory.leases.echoed(self.slot, sent, clock::now());
                 self.queue.push(self.slot, Input::Report(report, None));
             }
             ReportBody::Snapshot { .. } => {
