@@ -137,6 +137,16 @@ def test_a_silent_versions_sessions_go_to_the_other(nodes):
         assert ask(router, PROMPT).worker == old.name
 
 
+def test_the_sessions_of_a_version_whose_scheduler_hangs_go_to_the_other(nodes):
+    router, hung = nodes.router(), nodes.engine()
+    old = nodes.bridge(nodes.engine(), "--weights-version", "old")
+    new = nodes.bridge(hung, "--weights-version", "new", "--session-percent", 100)
+    nodes.ready()
+    hung.ranks[0].awake.clear()
+    eventually(lambda: status_of(f"{new.admin}/ready") == 503, "the hang to be seen")
+    assert ask(router, PROMPT).worker == old.name
+
+
 def test_a_request_whose_version_dies_under_it_goes_to_the_other(nodes):
     router, slow = nodes.router(), nodes.engine(token_time=5)
     old = nodes.bridge(nodes.engine(), "--weights-version", "old")

@@ -41,7 +41,8 @@ pub struct Report {
 
 impl Report {
     pub fn of(load: &Load) -> Self {
-        Self { offer: load.offer.clone(), is_up: !load.down, is_draining: load.draining }
+        let is_up = !load.down && !load.stalled;
+        Self { offer: load.offer.clone(), is_up, is_draining: load.draining }
     }
 }
 
