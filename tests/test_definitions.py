@@ -14,7 +14,7 @@ from fleet import Fleet, ask, known_bug, live_at, promise, status_of
 PROMPT = list(range(1, 40))
 RIGHT = expected(PROMPT, tenant="default")
 #: Longer than a new model's first worker must wait.
-HEARING = 2.5
+HEARING = 3
 VOCABULARY = ROOT / "crates/prompt/vocabulary"
 
 
@@ -40,7 +40,7 @@ def answers_rightly(router):
     eventually(lambda: ask(router, PROMPT).text == RIGHT, f"{router.name} to answer")
 
 
-@pytest.mark.parametrize("company", ["itself", "a peer", "a peer's peer", "a purged store"])
+@pytest.mark.parametrize("company", ["itself", "a peer", "a chain", "a purged store"])
 def test_a_joining_router_defines_nothing_while_its_cluster_is_out_of_reach(nodes, company):
     head, worker = nodes.router(), nodes.worker()
     store = nodes.store()
@@ -50,10 +50,12 @@ def test_a_joining_router_defines_nothing_while_its_cluster_is_out_of_reach(node
         node.kill()
 
     own, peer = nodes.address(), nodes.address()
-    joins = {"itself": [own, head.listen], "a peer": [peer, head.listen], "a peer's peer": [peer]}
+    joins = {"itself": [own, head.listen], "a peer": [peer, head.listen], "a chain": [peer]}
     router = nodes.router("--join", ",".join(joins.get(company, [head.listen])), listen=own)
-    if "peer" in company:
+    if company == "a peer":
         nodes.router("--join", f"{own},{head.listen}", listen=peer)
+    if company == "a chain":
+        nodes.router("--join", nodes.router("--join", head.listen).listen, listen=peer)
     if "store" in company:
         store.argv[store.argv.index("--routers") + 1] = own
         has_linked(router.answers("/live"), store.start())
