@@ -85,8 +85,8 @@ def test_an_answer_whose_model_broke_down_is_an_error(nodes):
 def test_llama_cpp_does_not_give_a_prefill_back(nodes):
     router = answering(nodes, {"content": "The capital of France"}, owner="llamacpp")
     messages = [QUESTION, {"role": "assistant", "content": "The capital of"}]
-    answer = messages_of(router).create(model=MODEL, max_tokens=9, messages=messages)
-    assert answer.content[0].text == " France"
+    answer = ask(router, path="/v1/messages", max_tokens=9, messages=messages)
+    assert json.loads(answer.body)["content"][0]["text"] == " France"
 
 
 def test_no_tokens_are_given_or_counted_that_only_the_engine_knows(nodes):
