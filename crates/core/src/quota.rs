@@ -1,9 +1,9 @@
 //! Tenants' limits, held across routers.
 //!
 //! Each tenant has one *arbiter* among the routers, which every router asks before it starts one of
-//! that tenant's requests. A router keeps its own part of the usage, with a copy at the arbiter
-//! and at the next in rank, and sends it anew when those change. A router that has stopped cannot,
-//! so routers pass [`Replica`]s of what they hold to each other and to their disks. Nothing is agreed on.
+//! that tenant's requests. A router keeps its own part of the usage and sends each change to every
+//! other, so that any can take over. A router that has stopped cannot, so routers also pass
+//! [`Replica`]s of what they hold to each other and to their disks. Nothing is agreed on.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -68,6 +68,10 @@ impl Second {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RequestId(pub u64);
 
+/// Orders the changes that one router has made.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Version(pub u64);
+
 /// What one tenant has lately used through one router.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Usage {
@@ -75,7 +79,10 @@ pub struct Usage {
     seconds: VecDeque<(Second, Amounts)>,
     total: Amounts,
     open: BTreeSet<RequestId>,
-    /// Its router is not known to keep it up to date, so a fuller replica may replace it.
+    /// That of the last change. A refund makes a later count the smaller one.
+    #[serde(default)]
+    version: Version,
+    /// Its router is not known to keep it up to date, so a later replica may replace it.
     #[serde(skip)]
     is_second_hand: bool,
 }
@@ -104,13 +111,16 @@ impl Replica {
 /// A change to a [`Usage`].
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Change {
+    /// It comes twice to the arbiter, which has made it already when it let the request start.
     Open(RequestId, Second, Amounts),
+    /// Undoes an `Open` that an arbiter may have made, but whose verdict was not waited for.
+    Withdraw(RequestId, Second, Amounts),
     Add(Second, Amounts),
     Close(RequestId),
 }
 
 impl Usage {
-    pub fn apply(&mut self, change: Change) {
+    fn apply(&mut self, change: Change) {
         let (second, amounts) = match change {
             Change::Close(id) => {
                 self.open.remove(&id);
@@ -118,8 +128,12 @@ impl Usage {
             }
             Change::Add(second, amounts) => (second, amounts),
             Change::Open(id, second, amounts) => {
-                self.open.insert(id);
-                (second, amounts)
+                let is_new = self.open.insert(id);
+                (second, amounts.map(|amount| amount * i64::from(is_new)))
+            }
+            Change::Withdraw(id, second, amounts) => {
+                let was_open = self.open.remove(&id);
+                (second, amounts.map(|amount| -amount * i64::from(was_open)))
             }
         };
         let at = self.seconds.binary_search_by_key(&second, |&(it, _)| it).unwrap_or_else(|at| {
@@ -133,7 +147,7 @@ impl Usage {
     }
 
     /// Says whether anything is left.
-    pub fn expire(&mut self, now: Time) -> bool {
+    fn expire(&mut self, now: Time) -> bool {
         while let Some((_, gone)) = self.seconds.pop_front_if(|(it, _)| it.expiry() <= now) {
             self.total = std::array::from_fn(|measure| self.total[measure] - gone[measure]);
         }
@@ -159,10 +173,9 @@ pub enum Call {
         second: Second,
         estimate: Amounts,
     },
-    Change(Arc<str>, Change),
-    /// All of the sender's usage, in place of whatever the arbiter has.
-    Replace(Arc<str>, Usage),
-    /// Sent when a link opens, and when the replica's router leaves.
+    Change(Arc<str>, Version, Change),
+    /// Sent when a link opens, and when the replica's router leaves. The sender's own replaces
+    /// whatever the arbiter has.
     Replica(Replica),
     /// Follows the replicas that open a link.
     Informed,
@@ -170,7 +183,9 @@ pub enum Call {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Reply {
-    Hello(Incarnation),
+    /// A router is no tenant's arbiter until the others have informed it. Meanwhile this is its
+    /// reply to a question too.
+    Hello { router: Incarnation, is_informed: bool },
     Verdict(RequestId, Verdict),
 }
 
@@ -187,7 +202,7 @@ pub fn rank(tenant: &str, router: Incarnation) -> u64 {
     xxhash_rust::xxh3::xxh3_64_with_seed(tenant.as_bytes(), router.0)
 }
 
-/// The usage of the tenants that one router is the arbiter of.
+/// All usage, as one router knows it.
 #[derive(Default)]
 pub struct Arbiter {
     routers: BTreeMap<Incarnation, Router>,
@@ -209,34 +224,34 @@ impl Router {
 impl Arbiter {
     /// Each router's calls must come in order.
     pub fn handle(&mut self, now: Time, from: Incarnation, call: Call) -> Option<Verdict> {
-        let (tenant, change, verdict) = match call {
-            Call::Hello(_, clock) => {
-                self.routers.entry(from).or_default().clocks = (now, clock);
-                return None;
+        match call {
+            Call::Hello(_, clock) => self.routers.entry(from).or_default().clocks = (now, clock),
+            Call::Replica(own) if own.router == from => {
+                self.routers.entry(from).or_default().tenants.extend(own.tenants);
             }
-            Call::Replace(tenant, usage) => {
-                self.routers.entry(from).or_default().tenants.insert(tenant, usage);
-                return None;
+            Call::Replica(replica) => self.take_in(now, replica),
+            Call::Informed => {}
+            Call::Change(tenant, version, change) => {
+                let usage = self.usage(from, tenant);
+                (usage.version, usage.is_second_hand) = (version, false);
+                usage.apply(change);
             }
-            Call::Replica(replica) => {
-                self.take_in(now, replica);
-                return None;
-            }
-            Call::Informed => return None,
-            Call::Change(tenant, change) => (tenant, change, None),
             Call::Ask { tenant, limits, id, second, estimate } => {
                 let verdict = self.judge(now, &tenant, limits, estimate);
-                if verdict.refusal.is_some() {
-                    return Some(verdict);
+                if verdict.refusal.is_none() {
+                    self.usage(from, tenant).apply(Change::Open(id, second, estimate));
                 }
-                (tenant, Change::Open(id, second, estimate), Some(verdict))
+                return Some(verdict);
             }
-        };
-        self.routers.entry(from).or_default().tenants.entry(tenant).or_default().apply(change);
-        verdict
+        }
+        None
     }
 
-    /// A router has died, or has turned to other arbiters. What it used still counts.
+    fn usage(&mut self, router: Incarnation, tenant: Arc<str>) -> &mut Usage {
+        self.routers.entry(router).or_default().tenants.entry(tenant).or_default()
+    }
+
+    /// A router has died, or has lost its link. What it used still counts.
     pub fn left(&mut self, router: Incarnation) {
         let tenants = self.routers.get_mut(&router).map(|router| router.tenants.values_mut());
         tenants.into_iter().flatten().for_each(Usage::lose_touch);
@@ -261,7 +276,9 @@ impl Arbiter {
             theirs.lose_touch();
             theirs.expire(clock);
             let ours = router.tenants.entry(tenant).or_default();
-            if !ours.expire(clock) || ours.is_second_hand && ours.total < theirs.total {
+            let is_empty = !ours.expire(clock);
+            let is_older = (ours.version, ours.total) < (theirs.version, theirs.total);
+            if is_empty || ours.is_second_hand && is_older {
                 *ours = theirs;
             }
         }
@@ -389,6 +406,44 @@ mod tests {
         assert_eq!(refusal, Some((Measure::Requests, Duration::from_secs(31))));
         let refusal = ask(&mut first, 10_001, 2, limits, [1, 0, 0]).refusal;
         assert_eq!(refusal.unwrap().0, Measure::OpenRequests);
+    }
+
+    #[test]
+    fn a_refund_outlasts_a_replica_that_was_made_before_it() {
+        let (mut arbiter, limits) = (Arbiter::default(), Limits([None, None, Some(50), None]));
+        ask(&mut arbiter, 0, 0, limits, [1, 0, 50]);
+        let stale = arbiter.replicas(at(0)).remove(0);
+        let refund = Change::Add(Second(0), [0, 0, -45]);
+        arbiter.handle(at(1), Incarnation(0), Call::Change("acme".into(), Version(1), refund));
+        arbiter.left(Incarnation(0));
+        arbiter.take_in(at(2), stale);
+        assert_eq!(ask(&mut arbiter, 3, 1, limits, [1, 0, 20]).remaining[2], 25);
+    }
+
+    #[test]
+    fn a_grant_counts_once_if_it_is_confirmed_and_not_at_all_if_it_is_withdrawn() {
+        let (mut arbiter, limits) = (Arbiter::default(), Limits([Some(9), None, None, Some(9)]));
+        ask(&mut arbiter, 0, 0, limits, [1, 0, 0]);
+        ask(&mut arbiter, 1, 0, limits, [1, 0, 0]);
+        for change in [
+            Change::Open(RequestId(0), Second(0), [1, 0, 0]),
+            Change::Withdraw(RequestId(1), Second(0), [1, 0, 0]),
+            Change::Withdraw(RequestId(77), Second(0), [1, 0, 0]),
+        ] {
+            arbiter.handle(at(2), Incarnation(0), Call::Change("acme".into(), Version(1), change));
+        }
+        let [requests, .., open] = ask(&mut arbiter, 3, 1, limits, [1, 0, 0]).remaining;
+        assert_eq!((requests, open), (7, 7));
+    }
+
+    #[test]
+    fn usage_that_was_saved_without_versions_still_counts() {
+        let saved = r#"{"router":1,"clock":CLOCK,"tenants":{"acme":
+            {"seconds":[[0,[3,0,0]]],"total":[3,0,0],"open":[]}}}"#;
+        let saved = saved.replace("CLOCK", &serde_json::to_string(&at(0)).unwrap());
+        let (mut arbiter, limits) = (Arbiter::default(), Limits([Some(9), None, None, None]));
+        arbiter.take_in(at(0), serde_json::from_str(&saved).unwrap());
+        assert_eq!(ask(&mut arbiter, 1, 2, limits, [1, 0, 0]).remaining[0], 5);
     }
 
     #[test]

@@ -4,21 +4,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
+use quillpath_core::Time;
 use quillpath_core::quota::{Call, Replica, Reply};
 use quillpath_core::wire::{FromRouter, Incarnation, ToRouter};
-use tokio::time::{Instant, interval, sleep, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{LinkId, Quotas};
+use super::{INFORMING_TIME, LinkId, Peer, Quotas, State};
 use crate::clock;
 use crate::link::{Network, Receiver, Sender};
 
-/// How often a router looks for peers, greets them, and moves usage.
+/// How often a router looks for peers and greets them.
 const TICK: Duration = Duration::from_millis(250);
 /// A link that is silent for this long is closed, and its router's open requests are given back.
 const SILENCE: Duration = Duration::from_secs(2);
-/// How long a router that has started waits to hear from the others, some of which may be dead.
-const INFORMING_TIME: Duration = Duration::from_secs(3);
 
 impl Quotas {
     /// Keeps a link to each address that `routers` gives. It says too whether they are all known.
@@ -28,15 +27,11 @@ impl Quotas {
         routers: impl Fn() -> (Vec<Arc<str>>, bool),
     ) -> ! {
         let mut dialling: HashMap<Arc<str>, AbortOnDropHandle<_>> = HashMap::default();
-        let started = Instant::now();
         loop {
             dialling.retain(|_, task| !task.is_finished());
             let (mut others, are_known) = routers();
             others.retain(|it| *it != network.advertised());
-            let has_heard_all = are_known && self.state.lock().informants.len() >= others.len();
-            if has_heard_all || started.elapsed() >= INFORMING_TIME {
-                self.informed.cancel();
-            }
+            self.state.lock().tick(are_known.then_some(others.len()));
             for address in others {
                 dialling.entry(address.clone()).or_insert_with(|| {
                     AbortOnDropHandle::new(tokio::spawn(
@@ -44,7 +39,6 @@ impl Quotas {
                     ))
                 });
             }
-            self.keep_house();
             sleep(TICK).await;
         }
     }
@@ -56,6 +50,7 @@ impl Quotas {
             (state.me, LinkId(state.next_id()))
         };
         let (mut greetings, mut heard_at) = (interval(TICK), Instant::now());
+        greetings.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             let message = tokio::select! {
                 message = receiver.recv() => message,
@@ -67,21 +62,17 @@ impl Quotas {
             heard_at = Instant::now();
             match message {
                 Some(FromRouter::Quota(Reply::Verdict(id, verdict))) => self.heard(id, verdict),
-                Some(FromRouter::Quota(Reply::Hello(router))) if !sender.is_closed() => {
-                    let mut state = self.state.lock();
-                    if state.peers.insert(link, (router, sender.clone())).is_none() {
-                        let replicas = state.arbiter.replicas(clock::now());
-                        for replica in replicas.into_iter().flat_map(Replica::parts) {
-                            state.call(link, Call::Replica(replica));
-                        }
-                        state.call(link, Call::Informed);
-                    }
+                Some(FromRouter::Quota(Reply::Hello { router, is_informed: may_judge })) => {
+                    let (sender, heard_at) = (sender.clone(), clock::now());
+                    self.state.lock().greeted(link, Peer { router, sender, heard_at, may_judge });
                 }
                 _ => break,
             }
         }
         sender.close();
-        self.state.lock().lose(link);
+        let mut state = self.state.lock();
+        state.peers.remove(&link);
+        state.pass_over(link);
     }
 
     /// Serves a link that another router has opened with `hello`.
@@ -107,29 +98,59 @@ impl Quotas {
             state.callers.remove(&from);
             state.informants.remove(&from);
             state.arbiter.left(from);
-            // It can no longer tell whichever routers become its tenants' arbiters.
+            // Its last changes may not have reached everyone.
             let replica = state.arbiter.replica(clock::now(), from);
             for replica in replica.into_iter().flat_map(Replica::parts) {
-                for peer in Vec::from_iter(state.peers.keys().copied()) {
-                    state.call(peer, Call::Replica(replica.clone()));
-                }
+                state.call_others(Call::Replica(replica));
             }
         }
     }
 
-    /// Gives nothing if a newer link has replaced this one.
+    /// Gives nothing if the link is to be closed.
     fn arbitrate(&self, from: Incarnation, link: LinkId, call: Call) -> Option<Option<Reply>> {
         let mut state = self.state.lock();
-        state.callers.get(&from).filter(|latest| **latest == link)?;
-        if call == Call::Informed {
-            state.informants.insert(from);
-        }
-        let (is_hello, asked) = match call {
-            Call::Ask { id, .. } => (false, Some(id)),
-            _ => (matches!(call, Call::Hello(..)), None),
+        state.note_running();
+        state.callers.get(&from).filter(|&&it| it == link && it > state.last_stale_link)?;
+        let is_informed = state.is_informed();
+        let hello = Reply::Hello { router: state.me, is_informed };
+        let (reply, asked) = match &call {
+            Call::Ask { .. } if !is_informed => return Some(Some(hello)),
+            Call::Ask { id, .. } => (None, Some(*id)),
+            Call::Hello(..) => (Some(hello), None),
+            // Nobody knows this router's usage better than it does.
+            Call::Replica(replica) if replica.router == state.me => return Some(None),
+            Call::Informed => {
+                state.informants.insert(from);
+                (None, None)
+            }
+            Call::Replica(_) | Call::Change(..) => (None, None),
         };
         let verdict = asked.zip(state.arbiter.handle(clock::now(), from, call));
-        let verdict = verdict.map(|(id, verdict)| Reply::Verdict(id, verdict));
-        Some(verdict.or(is_hello.then_some(Reply::Hello(state.me))))
+        Some(verdict.map(|(id, verdict)| Reply::Verdict(id, verdict)).or(reply))
+    }
+}
+
+impl State {
+    /// `others` is the number of other routers, once it is known.
+    fn tick(&mut self, others: Option<usize>) {
+        self.note_running();
+        let heard = self.peers.values().filter(|it| self.informants.contains(&it.router)).count();
+        let has_heard_all = !self.slept_long && others.is_some_and(|others| heard >= others);
+        let is_over = |since: &mut Time| has_heard_all || clock::now() - *since >= INFORMING_TIME;
+        self.uninformed_since.send_if_modified(|since| since.take_if(is_over).is_some());
+        self.keep_house();
+    }
+
+    fn greeted(&mut self, link: LinkId, peer: Peer) {
+        let may_judge = peer.may_judge;
+        if self.peers.insert(link, peer).is_none() {
+            for replica in self.arbiter.replicas(clock::now()).into_iter().flat_map(Replica::parts) {
+                self.call(link, Call::Replica(replica));
+            }
+            self.call(link, Call::Informed);
+        }
+        if !may_judge {
+            self.pass_over(link);
+        }
     }
 }

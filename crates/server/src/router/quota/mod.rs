@@ -8,51 +8,63 @@ use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
-use quillpath_core::Tenant;
 use quillpath_core::quota::{
-    Amounts, Arbiter, Call, Change, Limits, Measure, RequestId, Second, Usage, Verdict, rank,
+    Amounts, Arbiter, Call, Change, Limits, Measure, RequestId, Second, Verdict, Version, rank,
 };
 use quillpath_core::wire::{Incarnation, ToRouter};
-use tokio::sync::oneshot;
+use quillpath_core::{Tenant, Time};
+use tokio::sync::{oneshot, watch};
 use tokio::time::timeout;
-use tokio_util::sync::CancellationToken;
 
 use crate::clock;
 use crate::link::Sender;
 
-/// An arbiter that takes longer is passed over, until it answers on a new link.
+/// An arbiter that is silent for this long is passed over, until it is heard again. So a router
+/// that has itself stood still for this long may have missed something.
 const ANSWER_TIME: Duration = Duration::from_millis(500);
+/// A router that has had no verdict for this long gives its own.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// How long a router waits to be informed by the others, some of which may be dead.
+const INFORMING_TIME: Duration = Duration::from_secs(3);
+const LONG_SLEEP: Duration = Duration::from_secs(10);
 
 pub struct Quotas {
     state: Mutex<State>,
-    /// The other routers have said what was used before this one started, or have had time to.
-    informed: CancellationToken,
 }
 
 /// Names one link, so that a router which is reached again is sent all usage again.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct LinkId(u64);
 
-/// This router's way to itself.
-const LOCAL: LinkId = LinkId(0);
-
-/// A tenant's arbiter, and the router that would follow it.
-type Holders = [Option<LinkId>; 2];
-
 struct State {
     me: Incarnation,
-    /// For requests and links.
+    /// For requests, links and versions.
     last_id: u64,
     arbiter: Arbiter,
     /// The latest link from each router that asks this one.
     callers: HashMap<Incarnation, LinkId>,
     /// The callers that have sent their replicas.
     informants: HashSet<Incarnation>,
+    /// It last stood still for so long that its list of routers may have lapsed.
+    slept_long: bool,
     /// The other routers that answer.
-    peers: HashMap<LinkId, (Incarnation, Sender<ToRouter>)>,
-    /// This router's part of each tenant's usage, and the routers that have a copy.
-    own: HashMap<Arc<str>, (Usage, Holders)>,
+    peers: HashMap<LinkId, Peer>,
     waiting: HashMap<RequestId, Question>,
+    /// When this router started or woke, until the others have said what was used before that, or
+    /// have had time to.
+    uninformed_since: watch::Sender<Option<Time>>,
+    /// When it was last seen to run.
+    awake_at: Time,
+    /// Callers' links up to this one were open when it stood still.
+    last_stale_link: LinkId,
+}
+
+struct Peer {
+    router: Incarnation,
+    sender: Sender<ToRouter>,
+    heard_at: Time,
+    /// It is informed, and has not been passed over.
+    may_judge: bool,
 }
 
 struct Question {
@@ -78,13 +90,22 @@ pub struct Permit {
 
 impl Quotas {
     pub fn new() -> Arc<Self> {
-        let (arbiter, callers, informants, peers, own, waiting) = Default::default();
-        let me = Incarnation(fastrand::u64(..));
-        let state =
-            State { me, last_id: LOCAL.0, arbiter, callers, informants, peers, own, waiting };
-        let quotas = Arc::new(Self { state: state.into(), informed: CancellationToken::new() });
-        quotas.keep_house();
-        quotas
+        let (arbiter, callers, informants, peers, waiting) = Default::default();
+        let mut state = State {
+            me: Incarnation(fastrand::u64(..)),
+            last_id: 0,
+            arbiter,
+            callers,
+            informants,
+            slept_long: false,
+            peers,
+            waiting,
+            uninformed_since: watch::Sender::new(Some(clock::now())),
+            awake_at: clock::now(),
+            last_stale_link: LinkId(0),
+        };
+        state.keep_house();
+        Arc::new(Self { state: state.into() })
     }
 
     pub async fn ask(
@@ -94,63 +115,69 @@ impl Quotas {
         estimate: Amounts,
     ) -> Decision {
         let tenant: Arc<str> = tenant.as_str().into();
-        self.informed.cancelled().await;
-        // A round fails only if the set of routers changes, and this one always answers itself.
+        let mut first_asked = None;
         loop {
-            let (answer, answered) = oneshot::channel();
-            let (id, link, verdict) = {
+            self.be_informed().await;
+            let until = *first_asked.get_or_insert_with(clock::now) + PATIENCE;
+            let (answer, mut answered) = oneshot::channel();
+            let link = {
                 let mut state = self.state.lock();
                 let (id, second) = (RequestId(state.next_id()), Second::of(clock::now()));
-                let link = state.follow_arbiter(&tenant);
+                let call = Call::Ask { tenant: tenant.clone(), limits, id, second, estimate };
+                let Some(link) = state.arbiter_of(&tenant).filter(|_| clock::now() < until) else {
+                    let verdict = state.call_itself(call).expect("a question gets a verdict");
+                    return self.decide(&mut state, tenant, (id, second, estimate), verdict);
+                };
                 let question = Question { link, tenant: tenant.clone(), second, estimate, answer };
                 state.waiting.insert(id, question);
-                let call = Call::Ask { tenant: tenant.clone(), limits, id, second, estimate };
-                (id, link, state.call(link, call))
+                state.call(link, call);
+                link
             };
-            verdict.into_iter().for_each(|verdict| self.heard(id, verdict));
-            match timeout(ANSWER_TIME, answered).await {
-                Ok(Ok(decision)) => return decision,
-                Ok(Err(_)) => {}
-                Err(_) => self.state.lock().lose(link),
+            loop {
+                match timeout(ANSWER_TIME, &mut answered).await {
+                    Ok(Ok(decision)) => return decision,
+                    Ok(Err(_)) => break,
+                    Err(_) => self.state.lock().pass_over_if_late(link, until),
+                }
             }
         }
+    }
+
+    async fn be_informed(&self) {
+        let mut uninformed_since = {
+            let mut state = self.state.lock();
+            state.note_running();
+            if state.is_informed() {
+                return;
+            }
+            state.uninformed_since.subscribe()
+        };
+        _ = timeout(INFORMING_TIME, uninformed_since.wait_for(Option::is_none)).await;
     }
 
     fn heard(self: &Arc<Self>, id: RequestId, verdict: Verdict) {
         let mut state = self.state.lock();
         let Some(question) = state.waiting.remove(&id) else { return };
         let Question { tenant, second, estimate, answer, .. } = question;
-        let Some((usage, [_, deputy])) = state.own.get_mut(&tenant) else { return };
-        let open = verdict.refusal.is_none().then_some(Change::Open(id, second, estimate));
-        open.into_iter().for_each(|open| usage.apply(open));
-        if let (Some(open), Some(deputy)) = (open, *deputy) {
-            state.call(deputy, Call::Change(tenant.clone(), open));
-        }
-        let permit = open.map(|_| Permit {
-            quotas: self.clone(),
-            tenant,
-            id: Some(id),
-            second,
-            charged: estimate,
-        });
+        let decision = self.decide(&mut state, tenant, (id, second, estimate), verdict);
         drop(state);
-        if let Err((_, Some(mut unwanted))) = answer.send((verdict, permit)) {
+        if let Err((_, Some(mut unwanted))) = answer.send(decision) {
             unwanted.refund();
         }
     }
 
-    /// Moves the usage of tenants whose arbiter has changed, and frees what no longer counts.
-    fn keep_house(&self) {
-        let (mut state, now) = (self.state.lock(), clock::now());
-        let State { me, arbiter, own, waiting, .. } = &mut *state;
-        arbiter.handle(now, *me, Call::Hello(*me, now));
-        arbiter.sweep(now);
-        own.retain(|tenant, (usage, _)| {
-            usage.expire(now) || waiting.values().any(|question| question.tenant == *tenant)
+    fn decide(
+        self: &Arc<Self>,
+        state: &mut State,
+        tenant: Arc<str>,
+        (id, second, charged): (RequestId, Second, Amounts),
+        verdict: Verdict,
+    ) -> Decision {
+        let permit = verdict.refusal.is_none().then(|| {
+            state.change(&tenant, Change::Open(id, second, charged));
+            Permit { quotas: self.clone(), tenant, id: Some(id), second, charged }
         });
-        for tenant in Vec::from_iter(own.keys().cloned()) {
-            state.follow_arbiter(&tenant);
-        }
+        (verdict, permit)
     }
 }
 
@@ -160,50 +187,70 @@ impl State {
         self.last_id
     }
 
-    /// Only this router's own verdict comes at once.
-    fn call(&mut self, link: LinkId, call: Call) -> Option<Verdict> {
-        if link == LOCAL {
-            return self.arbiter.handle(clock::now(), self.me, call);
-        }
-        _ = self.peers.get(&link)?.1.send(&ToRouter::Quota(call.into()));
-        None
+    fn call(&self, link: LinkId, call: Call) {
+        self.peers.get(&link).map(|peer| peer.sender.send(&ToRouter::Quota(call.into())));
     }
 
-    /// The tenant's arbiter. A router that has become one of its holders is first sent its usage.
-    fn follow_arbiter(&mut self, tenant: &Arc<str>) -> LinkId {
-        let peers = self.peers.iter().map(|(&link, &(router, _))| (link, router));
-        let mut best = [None; 2];
-        for (link, router) in peers.chain([(LOCAL, self.me)]) {
-            let ranked = Some((rank(tenant, router), link));
-            best = [best[0].max(ranked), best[1].max(best[0].min(ranked))];
+    fn call_others(&self, call: Call) {
+        let message = ToRouter::Quota(call.into());
+        self.peers.values().for_each(|peer| _ = peer.sender.send(&message));
+    }
+
+    fn call_itself(&mut self, call: Call) -> Option<Verdict> {
+        self.arbiter.handle(clock::now(), self.me, call)
+    }
+
+    /// Frees what no longer counts.
+    fn keep_house(&mut self) {
+        self.call_itself(Call::Hello(self.me, clock::now()));
+        self.arbiter.sweep(clock::now());
+    }
+
+    fn is_informed(&self) -> bool {
+        self.uninformed_since.borrow().is_none()
+    }
+
+    /// A router that has stood still has the others open new links, and so inform it again.
+    fn note_running(&mut self) {
+        let now = clock::now();
+        let gap = now - std::mem::replace(&mut self.awake_at, now);
+        if gap >= ANSWER_TIME {
+            self.slept_long = gap >= LONG_SLEEP || self.slept_long && !self.is_informed();
+            self.last_stale_link = LinkId(self.last_id);
+            self.informants.clear();
+            self.uninformed_since.send_replace(Some(now));
         }
-        let holders = best.map(|ranked| ranked.map(|(_, link)| link));
-        let (usage, known) = self.own.entry(tenant.clone()).or_default();
-        if *known != holders {
-            let (usage, former) = (usage.clone(), std::mem::replace(known, holders));
-            for link in former.into_iter().filter(|it| !holders.contains(it)).flatten() {
-                self.call(link, Call::Replace(tenant.clone(), Usage::default()));
-            }
-            // Even one that stays on may have granted a request that will now be asked again.
-            for link in holders.into_iter().flatten() {
-                self.call(link, Call::Replace(tenant.clone(), usage.clone()));
-            }
-            self.waiting.retain(|_, question| question.tenant != *tenant);
-        }
-        holders[0].unwrap_or(LOCAL)
+    }
+
+    /// The link to the tenant's arbiter, unless that is this router.
+    fn arbiter_of(&self, tenant: &str) -> Option<LinkId> {
+        let judges = self.peers.iter().filter(|(_, peer)| peer.may_judge);
+        let (best, link) = judges.map(|(&link, peer)| (rank(tenant, peer.router), link)).max()?;
+        (best > rank(tenant, self.me)).then_some(link)
     }
 
     fn change(&mut self, tenant: &Arc<str>, change: Change) {
-        let Some((usage, holders)) = self.own.get_mut(tenant) else { return };
-        usage.apply(change);
-        for link in (*holders).into_iter().flatten() {
-            self.call(link, Call::Change(tenant.clone(), change));
+        let call = Call::Change(tenant.clone(), Version(self.next_id()), change);
+        self.call_itself(call.clone());
+        self.call_others(call);
+    }
+
+    /// An arbiter that is only far away keeps greeting, and is waited for `until` then.
+    fn pass_over_if_late(&mut self, link: LinkId, until: Time) {
+        let now = clock::now();
+        let is_heard = |peer: &Peer| now - peer.heard_at < ANSWER_TIME;
+        if now >= until || !self.peers.get(&link).is_some_and(is_heard) {
+            self.pass_over(link);
         }
     }
 
-    fn lose(&mut self, link: LinkId) {
-        self.peers.remove(&link).inspect(|(_, sender)| sender.close());
-        self.waiting.retain(|_, question| question.link != link);
+    /// Has the questions that wait on this link asked elsewhere.
+    fn pass_over(&mut self, link: LinkId) {
+        self.peers.entry(link).and_modify(|peer| peer.may_judge = false);
+        let questions = Vec::from_iter(self.waiting.extract_if(|_, it| it.link == link));
+        for (id, Question { tenant, second, estimate, .. }) in questions {
+            self.change(&tenant, Change::Withdraw(id, second, estimate));
+        }
     }
 }
 

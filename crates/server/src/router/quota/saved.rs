@@ -4,6 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
+use quillpath_core::Time;
 use quillpath_core::quota::Replica;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -24,7 +25,23 @@ const LAST_WRITE_TIME: Duration = Duration::from_secs(1);
 #[derive(Default, Serialize, Deserialize)]
 struct Saved {
     unix_time: Duration,
+    /// The host's boot, and the time since. Unlike the wall clock, nobody can step that.
+    #[serde(default)]
+    boot: Option<(String, Time)>,
     replicas: Vec<Replica>,
+}
+
+impl Saved {
+    fn age(&self) -> Duration {
+        match (&self.boot, boot()) {
+            (Some((then, saved_at)), Some((this, now))) if *then == this => now - *saved_at,
+            _ => unix_time().saturating_sub(self.unix_time),
+        }
+    }
+}
+
+fn boot() -> Option<(String, Time)> {
+    Some((std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?, clock::now()))
 }
 
 pub struct UsageFile(StateFile);
@@ -34,7 +51,7 @@ impl Quotas {
     pub fn restore(&self, folder: &Path) -> Result<UsageFile> {
         let file = StateFile::new(folder, FILE);
         let saved: Saved = file.load()?;
-        let age = unix_time().saturating_sub(saved.unix_time);
+        let age = saved.age();
         for replica in saved.replicas {
             self.state.lock().arbiter.take_in(clock::now(), replica.aged(age));
         }
@@ -57,7 +74,7 @@ impl Quotas {
                 let replicas = self.state.lock().arbiter.replicas(clock::now());
                 // What the file has expires by itself.
                 if !replicas.is_empty() {
-                    let saved = Saved { unix_time: unix_time(), replicas };
+                    let saved = Saved { unix_time: unix_time(), boot: boot(), replicas };
                     let outcome = file.save_in_background(saved).await;
                     if let (Err(error), false) = (&outcome, is_failing) {
                         tracing::error!("a restart may forget tenants' usage: {error:#}");
