@@ -127,6 +127,23 @@ def incident(router):
     return status
 
 
+def test_the_prompt_box_names_a_slip_in_json_and_keeps_pasted_line_ends(page, router):
+    prompt = "".join(f"line {number}\r\n" for number in range(200))
+    worker = complete(router, prompt).headers["x-quillpath-worker"]
+    eventually(lambda: any(h["node"] == worker for h in router.holders("acme", prompt)), "credit")
+    page.goto(router.admin)
+    explain(page, "acme", '{"prompt": "a",}')
+    expect(page.locator("#verdict")).to_contain_text("it is not JSON")
+    paste = """(box, text) => {
+        const clipboardData = new DataTransfer();
+        clipboardData.setData("text/plain", text);
+        box.dispatchEvent(new ClipboardEvent("paste", { clipboardData }));
+    }"""
+    page.locator("#prompt").evaluate(paste, prompt)
+    explain(page, "acme", prompt)
+    expect(page.locator("#holders")).to_contain_text(f"{worker}fast")
+
+
 def test_it_plots_the_hit_rate_and_names_lost_cache_and_not_a_tenant(page, router):
     status = incident(router)
     page.route("**/status", lambda route: route.fulfill(json=status))

@@ -185,7 +185,10 @@ pub enum Call {
 pub enum Reply {
     /// A router is no tenant's arbiter until the others have informed it. Meanwhile this is its
     /// reply to a question too.
-    Hello { router: Incarnation, is_informed: bool },
+    Hello {
+        router: Incarnation,
+        is_informed: bool,
+    },
     Verdict(RequestId, Verdict),
 }
 

@@ -14,12 +14,12 @@ impl Secret {
     pub fn read(flag: &str, path: &Path) -> Result<Self> {
         let flag = format!("{flag} {}", path.display());
         let contents = std::fs::read(path).with_context(|| format!("cannot read {flag}"))?;
-        let secret = contents.trim_ascii();
+        let secret = Self(contents.trim_ascii().to_vec());
         ensure!(
-            secret.len() >= MIN_BYTES,
+            secret.unmarked().unwrap_or(secret.as_saved()).len() >= MIN_BYTES,
             "{flag} must hold at least {MIN_BYTES} bytes, such as `openssl rand -hex 32` prints"
         );
-        Ok(Self(secret.to_vec()))
+        Ok(secret)
     }
 
     /// With its byte-order mark, if it has one. Blocks that release 0.1.0 stored depend on that.

@@ -109,6 +109,9 @@ pub enum Update {
     Cancelled {
         computed: u32,
     },
+    /// The prompt tokens that have been computed for the job so far, which count even if its worker
+    /// dies. It is for the router's accounts, and no input to the request.
+    Computed(u32),
 }
 
 impl Update {
@@ -120,15 +123,6 @@ impl Update {
             | Self::Declined(EngineResponse { body, .. })
             | Self::EngineError(EngineResponse { body, .. }) => body.len(),
             _ => 0,
-        }
-    }
-
-    /// The prompt tokens that were computed for the job, if this update tells.
-    pub fn computed(&self) -> Option<u32> {
-        match self {
-            Self::Began { sources, .. } | Self::RelayHead { sources, .. } => Some(sources.computed),
-            Self::Cancelled { computed } => Some(*computed),
-            _ => None,
         }
     }
 }

@@ -27,6 +27,8 @@ const SLICE: Duration = Duration::from_millis(8);
 /// A long job's blocks go to the store so many at a time, a quarter of a second's worth. If its worker is
 /// lost, there would be no time to compute a whole large prompt again.
 const UNSAVED_BLOCKS: usize = 256;
+/// A job's router is told whenever so many more of its tokens have been computed.
+const UNREPORTED_TOKENS: u32 = 1024;
 
 /// What the lane is computing.
 pub struct Slice {
@@ -259,7 +261,11 @@ impl<K: Kernel> Worker<K> {
             Some(Source::Store) => self.out.counts.tokens_store += tokens,
             None => {}
         }
+        let reports = job.got.computed / UNREPORTED_TOKENS;
         job.note_blocks(start, piece);
+        if job.got.computed / UNREPORTED_TOKENS > reports {
+            self.out.update(job.ticket, Update::Computed(job.got.computed));
+        }
         if job.unsaved_from.is_some_and(|from| job.position() >= from + UNSAVED_BLOCKS) {
             let (chunks, is_repair) = (job.take_unsaved(&self.cache), job.store_is_damaged);
             self.save(now, chunks, is_repair);

@@ -49,7 +49,7 @@ impl Report {
                 let (x, is_apart) = (step.summary.offer.rate, has_whole && !is_whole(step));
                 Some(Point { x, waits: waits(step.answered_waits?), is_apart })
             };
-            let points: Vec<_> = by_rate.iter().filter_map(point).collect();
+            let points: Vec<_> = by_rate.iter().map(point).collect();
             plot_waits(&points, rates.clone(), "Requests a second", label)
         };
         let area_against_load = |value: fn(&Summary) -> f64, look| {
@@ -62,7 +62,7 @@ impl Report {
             let point = |m: &Moment| {
                 Some(Point { x: m.second as f64, waits: m.answered_waits?.extra_wait, is_apart: false })
             };
-            let waits: Vec<_> = timeline.iter().filter_map(point).collect();
+            let waits: Vec<_> = timeline.iter().map(point).collect();
             let seconds = 0.0..span(timeline.iter().map(|m| m.second as f64)).end;
             let over_time = |value: fn(&Moment) -> f64, look| {
                 let points: Vec<_> = timeline.iter().map(|m| (m.second as f64, value(m))).collect();
@@ -106,8 +106,9 @@ fn span(mut values: impl DoubleEndedIterator<Item = f64>) -> Range<f64> {
     0.95 * first..1.05 * values.next_back().unwrap_or(first).max(1.0)
 }
 
+/// The lines break wherever nothing was answered.
 fn plot_waits(
-    points: &[Point],
+    points: &[Option<Point>],
     xs: Range<f64>,
     x_label: &str,
     y_label: &str,
@@ -124,12 +125,14 @@ fn plot_waits(
         let picks: [fn(&Quantiles) -> f64; 3] = [|q| q.p50, |q| q.p90, |q| q.p99];
         for (pick, colour) in picks.into_iter().zip(COLOURS) {
             let place = |p: &Point| (p.x, (1e3 * pick(&p.waits)).clamp(WAITS.start, WAITS.end));
-            let apart = points.iter().filter(|point| point.is_apart);
+            let apart = points.iter().flatten().filter(|point| point.is_apart);
             chart.draw_series(apart.map(|point| Circle::new(place(point), 4, colour)))?;
-            let line = points.iter().filter(|point| !point.is_apart).map(place);
             let style = colour.filled().stroke_width(2);
-            let dot = if points.len() < 30 { 4 } else { 0 };
-            chart.draw_series(LineSeries::new(line, style).point_size(dot))?;
+            for run in points.split(Option::is_none).filter(|run| !run.is_empty()) {
+                let line = run.iter().flatten().filter(|point| !point.is_apart).map(place);
+                let dot = if points.len() < 30 || run.len() == 1 { 4 } else { 0 };
+                chart.draw_series(LineSeries::new(line, style).point_size(dot))?;
+            }
         }
     }
     Ok(svg)

@@ -120,6 +120,8 @@ impl Report {
         for step in &mut steps {
             // Each warning so far means that the run is no fair measurement.
             step.summary.sustained &= warnings.is_empty();
+            step.summary.sustained &=
+                step.sessions.is_none() || step.summary.offer.seconds >= SESSIONS_RUN_S;
         }
         if steps.iter().any(|step| step.lateness.p99 > 0.05) {
             warnings
@@ -138,7 +140,7 @@ impl Report {
             sustained_step: best.map(|(index, _)| index),
             sustained_sessions: steps
                 .iter()
-                .filter(|it| it.summary.sustained && it.summary.offer.seconds >= SESSIONS_RUN_S)
+                .filter(|it| it.summary.sustained)
                 .filter_map(|it| it.sessions)
                 .max(),
             checked: run.checked,

@@ -17,6 +17,10 @@ fn minute_of(
     tenant: &str,
     mishap: impl Fn(u64) -> Option<Outcome>,
 ) -> Report {
+    Report::of(run_of(fast_tiers, tenant, mishap))
+}
+
+fn run_of(fast_tiers: FastTiers, tenant: &str, mishap: impl Fn(u64) -> Option<Outcome>) -> Run {
     let answered = Outcome::Answered { first_token: Duration::from_millis(40), sources: None };
     let record = |number: u64| Record {
         at: Duration::from_millis(100 * number),
@@ -33,8 +37,8 @@ fn minute_of(
         stream: true,
     };
     let (duration, records) = (Duration::from_secs(60), (0..600).map(record).collect());
-    let steps = vec![Step { duration, records, sessions: Some(100), ..Step::default() }];
-    Report::of(Run { fast_tiers, steps, ..Run::new(setup, Shard::WHOLE) })
+    let steps = vec![Step { duration, records, ..Step::default() }];
+    Run { fast_tiers, steps, ..Run::new(setup, Shard::WHOLE) }
 }
 
 #[test]
@@ -44,8 +48,33 @@ fn a_rate_is_sustained_only_if_the_fast_tiers_were_seen_to_be_full() {
     assert_eq!([FastTiers::NotFull, FastTiers::Unverified].map(rate), [None; 2]);
 
     let report = minute(FastTiers::Full, "a", 0);
-    assert_eq!(report.sustained_sessions, None, "a minute is too short for sessions");
     assert!(!step_line(&report.steps[0].summary).contains("sustained"));
+}
+
+#[test]
+fn a_minute_is_too_short_for_sessions() {
+    let mut run = run_of(FastTiers::Full, "a", |_| None);
+    run.steps[0].sessions = Some(100);
+    let report = Report::of(run);
+    assert_eq!((report.sustained_sessions, report.sustained_rate), (None, None));
+}
+
+#[test]
+fn a_search_that_sustains_no_rate_says_so() {
+    let refused = || run_of(FastTiers::Full, "a", |_| Some(Outcome::Refused));
+    let mut run = refused();
+    run.steps.extend(refused().steps);
+    assert!(Report::of(run).to_string().contains("none of the rates that were tried"));
+}
+
+#[test]
+fn no_wait_is_drawn_through_an_outage() {
+    let lines = |outage: std::ops::Range<u64>| {
+        let report =
+            minute_of(FastTiers::Full, "a", |n| outage.contains(&n).then_some(Outcome::Refused));
+        report.html().unwrap().matches(r#"stroke-width="2" points"#).count()
+    };
+    assert_eq!(lines(200..400), lines(0..0) + 3);
 }
 
 #[test]

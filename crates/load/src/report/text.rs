@@ -71,6 +71,9 @@ impl Report {
     /// Labelled figures of the main step and of the run.
     pub(super) fn rows(&self) -> Vec<(&'static str, String)> {
         let mut rows = self.main_step().map_or(Vec::new(), StepReport::rows);
+        if self.steps.len() > 1 && self.sustained_rate.is_none() {
+            rows.insert(0, ("Sustained", "none of the rates that were tried".to_owned()));
+        }
         let fast_tiers = match self.fast_tiers {
             FastTiers::Full => "full on every worker",
             FastTiers::NotFull => "not full",

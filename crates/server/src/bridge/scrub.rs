@@ -57,6 +57,8 @@ const REMOVED: &[&str] = &[
     "kv_cache",
     // This writes to the operator's metrics.
     "custom_labels",
+    // This packs tokens into fewer events, by which a stream that is cancelled is charged.
+    "stream_interval",
 ];
 
 /// The names under which vLLM and SGLang look media up without reading it.

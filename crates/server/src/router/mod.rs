@@ -105,6 +105,8 @@ pub async fn run(args: Args) -> Result<()> {
     };
     admin::serve(&args.node, parts, registry).await?;
     tracing::info!("serving clients on {}", api.address());
+    let leaving = monitor.clone();
+    let stop = stop.map(move |()| leaving.note_leaving());
     monitor.run_while(quotas.saving(usage_file, api.serve(dispatcher, metrics, stop))).await;
     Ok(())
 }

@@ -105,6 +105,8 @@ struct Shared {
     /// Names and addresses on which the node's first try has not yet ended.
     untried: Mutex<HashSet<Arc<str>>>,
     started: AtomicBool,
+    /// The node is stopping, which routers that it links to later are told too.
+    is_leaving: AtomicBool,
 }
 
 struct LinkedRouter {
@@ -138,6 +140,7 @@ impl Uplink {
             stores: watch::Sender::default(),
             links: watch::Sender::default(),
             started: AtomicBool::new(false),
+            is_leaving: AtomicBool::new(false),
         }))
     }
 
@@ -149,6 +152,7 @@ impl Uplink {
     /// Waits for `stop`, and then tells the routers, so that they do not report this node as lost.
     pub async fn leave_at(&self, stop: impl Future<Output = ()>) {
         stop.await;
+        self.0.is_leaving.store(true, Ordering::SeqCst);
         self.0.links.borrow().iter().for_each(|link| _ = link.jobs.send(&ToRouter::Leaving));
     }
 

@@ -136,6 +136,8 @@ impl Holder {
         let number = |member: Member| member.address.parse().expect("addresses are numbers");
         for output in worker.take_outputs() {
             match output {
+                // Simulated routers keep no accounts.
+                Output::Update(_, quillpath_core::wire::Update::Computed(_)) => {}
                 Output::Update((Caller(router), job), update) => {
                     post.send((router / POOLS) as NodeId, Message::Update(job, update));
                 }

@@ -107,7 +107,7 @@ pub async fn serve(node: &NodeArgs, parts: Parts, mut registry: Registry) -> any
         .merge(names::routes(&parts))
         .route("/explain", admin::explain_with(move |question| explained.explain(question)))
         .route("/status", get(status));
-    admin::serve(node, registry, move || parts.dispatcher.is_ready(), routes).await
+    admin::serve(node, registry, move || parts.monitor.is_ready(), routes).await
 }
 
 impl Parts {

@@ -49,7 +49,7 @@ impl Parts {
             address: self.monitor.address(),
             version: env!("CARGO_PKG_VERSION").into(),
             time,
-            ready: self.dispatcher.is_ready(),
+            ready: self.monitor.is_ready(),
             health,
             models: cluster.models.iter().map(|model| model.name.clone()).collect(),
             cluster,

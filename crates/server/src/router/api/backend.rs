@@ -96,6 +96,11 @@ pub trait Answer: Send + 'static {
         None
     }
 
+    /// Whether an engine's last piece has come.
+    fn is_finished(&self) -> bool {
+        false
+    }
+
     /// A stream's client has been sent tokens. Those held back for a stop string do not count.
     fn delivered(&mut self) {}
 

@@ -26,6 +26,7 @@ use super::body::{self, Reply};
 use super::error::ApiError;
 use super::format::{Shape, Sink, Usage};
 use super::head::{Head, header_value};
+use super::metering::batches::DoubtfulBatch;
 use super::metering::limits;
 use super::metering::tally::Tally;
 use super::prepare::Asked;
@@ -80,12 +81,14 @@ impl<B: Backend> Service<B> {
             let mut plan = admitted.plan(head)?;
             tally.hold_more(admitted.answer_bytes())?;
             let (wanted, output_tokens) = match &plan {
-                Plan::StandIn { output, .. } => {
-                    (output.wanted(), admitted.max_tokens() - output.resumed_at())
+                Plan::StandIn { output, replay, .. } => {
+                    let left_out = if replay.is_some() { 0 } else { output.resumed_at() };
+                    (output.wanted(), admitted.max_tokens() - left_out)
                 }
                 _ => (0..admitted.max_tokens(), admitted.likely_engine_tokens()),
             };
             let mut request = self.request(&mut admitted, head, wanted);
+            self.check_countable(&admitted.asked, &mut tally)?;
             standing = self.ask_limits(&mut request, output_tokens, head, &mut tally).await?;
             let earlier = self.replay(&mut plan, &request, &admitted.account);
             let ((answer, usage), earlier) =
@@ -154,7 +157,7 @@ impl<B: Backend> Service<B> {
         if request.model.is_engine() {
             // Without a plug-in, an engine has no slower tier that a bridge could fetch from.
             if !self.backend.catalog(&request.model).is_some_and(|it| it.moves_blocks) {
-                tally.end(Outcome::Answered);
+                tally.record(Outcome::Answered).await;
                 return counts(0);
             }
             // The head of the engine's response is all that is wanted.
@@ -166,7 +169,7 @@ impl<B: Backend> Service<B> {
                 tally.refuse(engine_error(status, b"the engine refused this prompt"))
             }
             Ok((answer, usage)) => {
-                tally.end(Outcome::Answered);
+                tally.record(Outcome::Answered).await;
                 let mut response = counts(usage.cached_tokens);
                 response.headers_mut().extend(source_headers(&answer));
                 response
@@ -223,6 +226,17 @@ impl<B: Backend> Service<B> {
             unread: Unread { share: account.memory.clone(), reserved },
             meter: None,
         }
+    }
+
+    fn check_countable(&self, asked: &Asked, tally: &mut Tally) -> Result<(), ApiError> {
+        let has_limits = || self.api.tenants.limits(&asked.namespace.tenant).is_some();
+        if asked.answers > 1
+            && tally.meter(has_limits()).is_some()
+            && let Some(catalog) = self.backend.catalog(&asked.model)
+        {
+            tally.batch = DoubtfulBatch::at(catalog.kind, asked.max_tokens)?;
+        }
+        Ok(())
     }
 
     /// Charges the request's estimates to its tenant, and gives the headers that say what is left.

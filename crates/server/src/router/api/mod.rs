@@ -40,7 +40,7 @@ pub use alias::Alias;
 pub use backend::{Answer, Backend, Credit, Piece, Request};
 pub use format::Finish;
 pub use generate::UNREAD_UPDATES;
-pub use metering::meter::Meter;
+pub use metering::meter::{JobMeter, Meter};
 pub use metering::observer::{Dispatched, Observer, Outcome, Served, Start};
 pub use prepare::suit_engines;
 
@@ -257,7 +257,7 @@ impl Api {
         let connections = tokio::select! {
             left = http::serve(listener, self.tls.clone(), self.limits, service, stop) => left,
             never = self.tenants.follow() => never,
-            never = self.metering.keep_writing() => never,
+            never = self.metering.watch_log() => never,
         };
         self.metering.close(|| drop(connections)).await;
     }

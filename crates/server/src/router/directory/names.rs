@@ -134,6 +134,7 @@ impl Directory {
                     members.vetting.review_by(now + RETRY_INTERVAL);
                 }
                 Verdict::TurnAway(slot, reason) => {
+                    members.note_leaving(slot);
                     if let Some(node) = members.get(slot) {
                         let _ = node.sender.send(&FromRouter::TurnedAway(reason));
                     }

@@ -338,6 +338,10 @@ impl Answer for Driver {
         self.state.usage()
     }
 
+    fn is_finished(&self) -> bool {
+        self.state.is_finished()
+    }
+
     fn delivered(&mut self) {
         self.was_delivered = true;
     }

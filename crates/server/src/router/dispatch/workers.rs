@@ -17,7 +17,7 @@ use super::naming::Naming;
 use crate::clock;
 use crate::ledger::SharedLedger;
 use crate::link::InLine;
-use crate::router::api::{Meter, Request};
+use crate::router::api::{JobMeter, Request};
 use crate::router::directory::{Watcher, WorkerLink};
 
 pub struct Worker {
@@ -29,7 +29,7 @@ pub struct Worker {
     /// `None` once the worker has left.
     jobs: Mutex<Option<HashMap<JobId, Inbox>>>,
     /// Of the jobs whose computed tokens it has yet to report. These outlast a cancellation.
-    meters: Mutex<HashMap<JobId, Meter>>,
+    meters: Mutex<HashMap<JobId, JobMeter>>,
 }
 
 impl Worker {
@@ -63,7 +63,7 @@ impl Workers {
         let id = JobId(self.jobs_begun.fetch_add(1, Ordering::Relaxed));
         let (inbox, updates) = inbox::open(request);
         worker.jobs.lock().as_mut()?.insert(id, inbox);
-        worker.meters.lock().extend(request.meter.clone().map(|meter| (id, meter)));
+        worker.meters.lock().extend(request.meter.as_ref().map(|meter| (id, meter.open_job())));
         let mut attempt = Attempt { worker, id, updates, in_line: Vec::new(), is_over: false };
         attempt.send(order);
         Some(attempt)
@@ -115,9 +115,18 @@ impl Watcher for Workers {
         if let Update::Refused(load) = &update {
             worker.model.pool.handed_back(clock::now(), slot, Load::clone(load));
         }
-        if let Some(computed) = update.computed() {
-            let meter = worker.meters.lock().remove(&id);
-            meter.inspect(|meter| meter.add(computed));
+        match update {
+            Update::Computed(tokens) => {
+                worker.meters.lock().entry(id).and_modify(|meter| meter.raise(tokens));
+                return;
+            }
+            Update::Cancelled { computed } => {
+                worker.meters.lock().remove(&id).iter_mut().for_each(|it| it.raise(computed));
+            }
+            Update::Began { sources, .. } | Update::RelayHead { sources, .. } => {
+                worker.meters.lock().remove(&id).iter_mut().for_each(|it| it.set(sources.computed));
+            }
+            _ => {}
         }
         if let Some(jobs) = &mut *worker.jobs.lock()
             && jobs.get(&id).is_some_and(|job| !job.put(update))
@@ -138,6 +147,7 @@ impl Watcher for Workers {
             self.naming.change(|census| census.leave(slot));
             self.by_slot.write().remove(&slot);
             *worker.jobs.lock() = None;
+            worker.meters.lock().clear();
         }
     }
 }

@@ -90,6 +90,9 @@ impl From<TokenSources> for Tokens {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ModelCounts {
     pub requests: Requests,
+    /// Those of the cancelled whose clients had waited long, and in vain, for a first token.
+    #[serde(default)]
+    pub timed_out: u64,
     pub prompt_tokens: Tokens,
     pub computed_tokens: Misses,
     /// Computed tokens, by the number of cached tokens that came before them.
@@ -154,6 +157,7 @@ impl Counts {
         for (name, theirs) in &other.models {
             let ours = slot(&mut self.models, name);
             ours.requests += theirs.requests;
+            ours.timed_out += theirs.timed_out;
             ours.prompt_tokens += theirs.prompt_tokens;
             ours.computed_tokens += theirs.computed_tokens;
             theirs.breaks.iter().for_each(|(&at, n)| *ours.breaks.entry(at).or_default() += n);

@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
+use quillpath_core::wire::Paces;
 use quillpath_core::{Tenant, Time};
 use serde::{Deserialize, Serialize};
 
@@ -36,8 +37,10 @@ pub const HISTORY_SAMPLES: usize = 120;
 const RECENT_SAMPLES: usize = 10;
 /// Served prompts that may wait for a sample. Any more are counted, but not by cause.
 const MAX_TRACES: usize = 200_000;
-/// Prompts of up to so many tokens are promised a first token within so long.
-const PROMISE: (usize, Duration) = (45_000, Duration::from_secs(10));
+/// Prompts of up to so many tokens are promised a first token within their tenant's limit.
+const SMALL_PROMPT: usize = 45_000;
+/// A client that leaves after so much more than its whole prompt's compute has timed out.
+const LONG_WAIT_S: f32 = 2.0;
 
 pub struct Metrics {
     /// All that requests touch. What takes longer is left to the next sample.
@@ -194,7 +197,8 @@ impl Observer for Metrics {
         if job.shows_first_token {
             let wait = start.at - job.arrived;
             counts.first_token.count(wait.as_secs_f64());
-            counts.late += u64::from(job.prompt.token_count() <= PROMISE.0 && wait > PROMISE.1);
+            counts.late +=
+                u64::from(job.prompt.token_count() <= SMALL_PROMPT && wait > job.max_wait);
             let slowest = &mut tenant.totals.slowest_first_token_seconds;
             *slowest = slowest.max(wait.as_secs_f32());
         }
@@ -230,7 +234,12 @@ impl Observer for Metrics {
         let tenant = tenants.of(tenant.as_str());
         tenant.totals.requests.count(outcome);
         if let Some(job) = job {
-            slot(&mut counts.models, &job.model.name).requests.count(outcome);
+            let model = slot(&mut counts.models, &job.model.name);
+            model.requests.count(outcome);
+            let own_s = job.prompt.token_count() as f32 / Paces::stand_in(1.0).compute;
+            let is_long = |wait: Duration| wait.as_secs_f32() >= own_s + LONG_WAIT_S;
+            model.timed_out +=
+                u64::from(job.shows_first_token && job.left_after.is_some_and(is_long));
             let used = tenant.of(&job.model);
             used.open_requests -= 1;
             used.open_tokens -= job.prompt.token_count() as u64;

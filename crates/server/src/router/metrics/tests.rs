@@ -50,7 +50,9 @@ impl Router {
             model,
             prompt,
             arrived: at(self.second),
+            max_wait: Duration::from_secs(10),
             shows_first_token: true,
+            left_after: None,
         }
     }
 
@@ -128,6 +130,7 @@ fn a_long_wait_is_shown_to_within_a_second_and_is_late_only_if_promised() {
     assert!((5.0..6.0).contains(&waits.p99));
 
     wait(router.job("huge", 1, 200_000), 14.0);
+    wait(Dispatched { max_wait: Duration::from_secs(60), ..router.job("patient", 1, 100) }, 30.0);
     assert!(router.scrape().contains("late_first_tokens_total 0\n"));
     wait(router.job("late", 1, 100), 10.5);
     assert!(router.scrape().contains("late_first_tokens_total 1\n"));

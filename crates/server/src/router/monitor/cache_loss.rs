@@ -2,10 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::router::metrics::Misses;
+use crate::router::metrics::{Misses, TenantTraffic};
 
 /// With this share of its compute spent again, a fleet at the advised saturation of 0.7 is full.
 const NOTABLE_SHARE: f32 = 0.3;
+/// A tenant with this share of all tenants' compute has itself evicted what it computes again.
+const FLOOD_SHARE: f32 = 0.75;
 
 /// Much of what is computed had been cached. That overloads a fleet with no change in its traffic,
 /// and the refusals then fall on the largest tenants, who did not cause it.
@@ -25,6 +27,12 @@ impl CacheLoss {
         let share = causes().map(|it| it.1).sum::<u64>() as f32 / misses.total().max(1) as f32;
         let (cause, _) = causes().max_by_key(|it| it.1)?;
         (share >= NOTABLE_SHARE).then(|| Self { share, cause: cause.into() })
+    }
+
+    pub(super) fn is_due_to_one_of(&self, tenants: &[TenantTraffic]) -> bool {
+        let shares = || tenants.iter().map(|tenant| tenant.share.compute);
+        let is_flood = |share| share > FLOOD_SHARE * shares().sum::<f32>();
+        self.cause == "evicted" && tenants.len() > 1 && shares().any(is_flood)
     }
 
     /// It completes "Requests are refused, mostly because".

@@ -103,16 +103,17 @@ impl Health {
     }
 }
 
-/// The requests that were refused or failed, if they are many.
+/// The requests that were refused, failed or timed out, if they are many.
 fn unserved(cluster: &Cluster) -> Vec<(Level, String)> {
     let (requests, mut causes) = (cluster.recent.requests, cluster.recent.refusals.clone());
     // A tenant that meets its own limit is no fault of the cluster's.
     causes.remove(RefusalKind::TenantLimit.name());
     let limited = cluster.recent.refusals.get(RefusalKind::TenantLimit.name()).copied();
     let refused = requests.refused().saturating_sub(limited.unwrap_or(0));
-    let share =
-        |count| count as f64 / (requests.answered + refused + requests.failed).max(1) as f64;
-    let level = match share(refused + requests.failed) {
+    let timed_out: u64 = cluster.models.iter().map(|model| model.timed_out).sum();
+    let unserved = refused + requests.failed + timed_out;
+    let share = |count| count as f64 / (requests.answered + unserved).max(1) as f64;
+    let level = match share(unserved) {
         OUTAGE_SHARE.. => Level::Outage,
         DEGRADED_SHARE.. => Level::Degraded,
         _ => return Vec::new(),
@@ -129,6 +130,7 @@ fn unserved(cluster: &Cluster) -> Vec<(Level, String)> {
     let texts = [
         (refused, format!("{}% of requests are refused{why}.", percent(refused))),
         (requests.failed, format!("{}% of requests fail.", percent(requests.failed))),
+        (timed_out, format!("{}% of requests time out before a first token.", percent(timed_out))),
     ];
     texts.into_iter().filter(|(count, _)| *count > 0).map(|(_, text)| (level, text)).collect()
 }

@@ -121,6 +121,15 @@ impl Monitor {
         self.network.advertised()
     }
 
+    /// From now on the router takes no new connections.
+    pub fn note_leaving(&self) {
+        self.is_leaving.store(true, Ordering::Relaxed);
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.dispatcher.is_ready() && !self.is_leaving.load(Ordering::Relaxed)
+    }
+
     /// Samples and shares until `serving` ends, and then tells the other routers that it was meant to.
     pub async fn run_while(self: Arc<Self>, serving: impl Future<Output = ()>) {
         let (mut outbox, mut ticks) =
@@ -142,7 +151,7 @@ impl Monitor {
             () = serving => {}
             () = sharing => {}
         }
-        self.is_leaving.store(true, Ordering::Relaxed);
+        self.note_leaving();
         share().await;
         outbox.close().await;
     }
@@ -194,7 +203,7 @@ impl Monitor {
             name: self.name.clone(),
             address: self.network.advertised(),
             version: env!("CARGO_PKG_VERSION").into(),
-            is_ready: self.dispatcher.is_ready(),
+            is_ready: self.is_ready(),
             is_leaving: self.is_leaving.load(Ordering::Relaxed),
             workers: fleets.values().map(|fleet| fleet.workers).sum(),
             sample: self.metrics.sample(now.time, &fleets, &roster.losses()),
@@ -245,7 +254,8 @@ impl Monitor {
         let cluster = Cluster {
             in_flight: peers.answering(now.time).map(|router| router.sample.in_flight).sum(),
             held: peers.answering(now.time).map(|router| router.held).sum(),
-            cache_loss: CacheLoss::of(&interval.computed_tokens),
+            cache_loss: CacheLoss::of(&interval.computed_tokens)
+                .filter(|loss| !loss.is_due_to_one_of(&tenants)),
             recent: interval,
             history: history.clone(),
             routers: peers.statuses(now),

@@ -7,7 +7,7 @@ use crate::router::metrics::{Capacity, Misses, ModelCounts, Requests, Shares, To
 
 /// Queued work counts as the load that would clear it in this long, which is the longest wait.
 pub(super) const CLEARING_S: f32 = 10.0;
-/// What refused requests would have cost is a guess, so they at most double the figure.
+/// What unserved requests would have cost is a guess, so they at most double the figure.
 const MOST_UNMET: f32 = 2.0;
 const LISTED_BREAKS: usize = 3;
 
@@ -21,6 +21,9 @@ pub struct ModelStatus {
     #[serde(default)]
     pub is_lost: bool,
     pub requests: Requests,
+    /// Those of the cancelled whose clients had waited long, and in vain, for a first token.
+    #[serde(default)]
+    pub timed_out: u64,
     pub prompt_tokens: Tokens,
     pub computed_tokens: Misses,
     /// Where computing most often began.
@@ -57,8 +60,8 @@ impl ModelStatus {
             demand += waiting.times(1.0 / capacity.workers.max(1) as f32);
         }
         let requests = counts.requests;
-        let unmet =
-            requests.refused() as f32 / (requests.total() - requests.refused()).max(1) as f32;
+        let unserved = requests.refused() + counts.timed_out;
+        let unmet = unserved as f32 / (requests.total() - unserved).max(1) as f32;
         let demand = demand.times((1.0 + unmet).min(MOST_UNMET));
         let is_stranded = capacity.workers == 0 && requests.refused() > 0;
         let breaks = counts.worst_breaks(LISTED_BREAKS).into_iter().filter(|it| it.1 > 0);
@@ -67,6 +70,7 @@ impl ModelStatus {
             workers: capacity.workers,
             is_lost: false,
             requests,
+            timed_out: counts.timed_out,
             prompt_tokens: counts.prompt_tokens,
             computed_tokens: counts.computed_tokens,
             breaks: breaks

@@ -173,14 +173,19 @@ async fn keep_told(
     address: Arc<str>,
     mut latest: watch::Receiver<Option<Arc<Frame<ToRouter>>>>,
 ) {
-    let Ok((sender, _receiver)) = network.dial::<ToRouter, FromRouter>(&address).await else {
+    let Ok((sender, mut receiver)) = network.dial::<ToRouter, FromRouter>(&address).await else {
         return sleep(SAMPLE_INTERVAL / 2).await;
     };
     loop {
         let frame = latest.borrow_and_update().clone();
         let is_sent = frame.is_none_or(|frame| sender.send_frame(&frame).is_ok());
         sender.drain_to(0).await;
-        if !is_sent || latest.changed().await.is_err() {
+        // The other router sends nothing, but gives a link up after a long pause of either.
+        let has_more = tokio::select! {
+            changed = latest.changed() => changed.is_ok(),
+            _ = receiver.recv() => false,
+        };
+        if !(is_sent && has_more) {
             return sender.close();
         }
     }

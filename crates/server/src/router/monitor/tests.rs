@@ -93,6 +93,22 @@ fn refusals_after_a_loss_of_cache_are_not_put_down_to_a_tenant() {
 }
 
 #[test]
+fn evictions_are_put_down_to_a_tenant_only_if_it_takes_most_of_the_compute() {
+    let is_due_to_one = |misses, shares: [f32; 3]| {
+        let tenants = shares.map(|compute| {
+            let mut tenant = TenantTraffic::default();
+            tenant.share.compute = compute;
+            tenant
+        });
+        CacheLoss::of(&misses).unwrap().is_due_to_one_of(&tenants)
+    };
+    let evicted = Misses { evicted: 9, ..Misses::default() };
+    assert!(is_due_to_one(evicted, [1.6, 0.1, 0.1]));
+    assert!(!is_due_to_one(evicted, [0.6, 0.3, 0.3]));
+    assert!(!is_due_to_one(Misses { lost_with_node: 9, ..Misses::default() }, [1.6, 0.1, 0.1]));
+}
+
+#[test]
 fn a_store_that_crashed_still_explains_misses_once_it_is_back() {
     let store = |name| directory::NodeStatus { role: Role::Store, ..worker(name, true) };
     let lost_until = |names: &[&'static str], was_planned| {

@@ -4,21 +4,24 @@ import { $, SOURCES, bar, clock, element, fill, percent, plural, sum, table, tim
 
 const APIS = { completions: "a completion", chat: "a chat request", messages: "a Messages request", responses: "a Responses request" };
 
-/** The box's content as the text of a request's body. */
+/** A text area turns CRLF into LF, which makes another prompt, so the last paste is kept as it came. */
+let pasted = "";
+$("prompt").onpaste = (event) => (pasted = event.clipboardData.getData("text/plain"));
+
+/** The box's content as the text of a request's body, and what is wrong with it if it looks like JSON. */
 function request() {
-  const text = $("prompt").value;
+  const text = $("prompt").value.replace(pasted.replace(/\r\n?/g, "\n"), () => pasted);
+  const plain = JSON.stringify({ prompt: text });
   try {
     const json = JSON.parse(text);
-    if (Array.isArray(json)) return `{"${typeof json[0] === "object" ? "messages" : "prompt"}": ${text}}`;
-    if (json.prompt || json.messages || json.input) return text;
-  } catch {
-    // It is plain text.
+    if (Array.isArray(json)) return { text: `{"${typeof json[0] === "object" ? "messages" : "prompt"}": ${text}}` };
+    return { text: json?.prompt || json?.messages || json?.input ? text : plain };
+  } catch (error) {
+    return { text: plain, slip: /^\s*[[{]/.test(text) && error.message };
   }
-  return JSON.stringify({ prompt: text });
 }
 
-function question() {
-  const text = request();
+function question(text) {
   const body = JSON.parse(text);
   const fields = {
     tenant: $("tenant").value.trim().replace(/^Bearer\s+/i, "") || body.tenant || "default",
@@ -71,8 +74,10 @@ export async function explain(call) {
   getSelection().removeAllRanges();
   let subject = "Asked";
   try {
-    const answer = await call("explain", question());
+    const { text, slip } = request();
+    const answer = await call("explain", question(text));
     showExplanation(answer);
+    if (slip) $("verdict").prepend(element("b", "bad", `This was read as plain text, since it is not JSON: ${slip}. `));
     subject = `Read as ${APIS[answer.api]} of the tenant ${answer.tenant},`;
   } catch (error) {
     fill("verdict", element("span", "bad", error.message));

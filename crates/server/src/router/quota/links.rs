@@ -144,7 +144,8 @@ impl State {
     fn greeted(&mut self, link: LinkId, peer: Peer) {
         let may_judge = peer.may_judge;
         if self.peers.insert(link, peer).is_none() {
-            for replica in self.arbiter.replicas(clock::now()).into_iter().flat_map(Replica::parts) {
+            for replica in self.arbiter.replicas(clock::now()).into_iter().flat_map(Replica::parts)
+            {
                 self.call(link, Call::Replica(replica));
             }
             self.call(link, Call::Informed);

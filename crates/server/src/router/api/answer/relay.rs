@@ -56,6 +56,7 @@ pub async fn collect(answer: &mut impl Answer, tally: &mut Tally) -> Result<Vec<
         tally.hold_more(bytes.len())?;
         body.extend_from_slice(&bytes);
     }
+    tally.batch.iter().try_for_each(|batch| batch.check(&body))?;
     Ok(body)
 }
 
@@ -74,7 +75,7 @@ pub async fn respond(
     } else {
         match collect(&mut answer, &mut tally).await {
             Ok(body) => {
-                tally.outcome = Outcome::of(status);
+                tally.record(Outcome::of(status)).await;
                 long_json(body, tally)
             }
             Err(error) => return tally.refuse(error),
@@ -94,18 +95,22 @@ fn streamed(answer: impl Answer, tally: Tally, batching: &Batching) -> Response<
         match next_relayed(&mut answer, &mut tally).await {
             Ok(Some(bytes)) => {
                 if bytes.starts_with(b"event: error") {
-                    tally.outcome = Outcome::Failed;
+                    tally.record_failure("engine_error").await;
                     return Some((bytes, None));
+                }
+                if answer.is_finished() {
+                    tally.record(Outcome::Answered).await;
                 }
                 let between_events = bytes.ends_with(b"\n\n");
                 Some((bytes, Some((answer, tally, between_events))))
             }
             Ok(None) => {
-                tally.outcome = Outcome::Answered;
+                tally.record(Outcome::Answered).await;
                 None
             }
             Err(error) => {
-                tally.outcome = Outcome::Failed;
+                drop(answer);
+                tally.record_failure(error.cause()).await;
                 // The error must not be read as the rest of a half-sent event.
                 let separator = if between_events { "" } else { "\n\n" };
                 Some(((separator.to_owned() + &error.event(Dialect::OpenAi)).into(), None))

@@ -95,7 +95,7 @@ pub async fn respond(
             Err(error) => return tally.refuse(error),
         }
     };
-    tally.outcome = Outcome::Answered;
+    tally.record(Outcome::Answered).await;
     long_json(writer.format.whole(writer.blocks.unwrap_or_default(), &ending), tally)
 }
 
@@ -107,11 +107,13 @@ fn events(source: impl Source, writer: Writer, tally: Tally) -> impl Stream<Item
             Ok(None) => {}
             Ok(Some(ending)) => {
                 writer.format.close(&mut writer.out, &ending);
-                (*source, tally.outcome) = (None, Outcome::Answered);
+                *source = None;
+                tally.record(Outcome::Answered).await;
             }
             Err(error) => {
                 writer.format.fail(&mut writer.out, &error);
-                (*source, tally.outcome) = (None, Outcome::Failed);
+                *source = None;
+                tally.record_failure(error.cause()).await;
             }
         }
         Some((writer.out.take(), state))

@@ -1,36 +1,38 @@
 //! The request log: one line of JSON for each request, with no prompt and no key.
 
 use std::fs::{File, OpenOptions};
-use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::io::{self, Seek, Write};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use rustix::fs::{OFlags, fcntl_setfl};
 use serde::Serialize;
-use tokio::time::{sleep, timeout};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
 use tracing::error;
 
-use crate::state::on_own_thread;
-
+/// How often a write that has failed is tried again, and trouble is looked for.
 const INTERVAL: Duration = Duration::from_millis(250);
-/// A write that takes longer is reported as hanging.
+/// A write that takes longer hangs, and no answer waits for it.
 const WRITE_TIME: Duration = Duration::from_secs(1);
 /// A failure is reported again this often, for as long as it lasts.
 const REMINDER: Duration = Duration::from_secs(5);
 /// How long a router that stops waits for its last lines to be written.
 const LAST_WRITE_TIME: Duration = Duration::from_secs(3);
-/// Five seconds of a busy router's lines. A slow disk may lose lines, and never delays a request.
+/// Five seconds of a busy router's lines.
 const MAX_UNWRITTEN_BYTES: usize = 64 << 20;
 
+/// A thread of its own writes all the lines that have come since its last write.
 pub struct RequestLog {
     path: PathBuf,
     unwritten: Mutex<Unwritten>,
-    /// Held while writing, so that lines stay in order.
-    writing: Mutex<()>,
+    has_lines: Condvar,
+    /// How many lines have been written.
+    written: watch::Sender<u64>,
 }
 
 #[derive(Default)]
@@ -38,8 +40,20 @@ struct Unwritten {
     lines: Vec<u8>,
     /// The size of those that a write has taken.
     taken: usize,
+    /// How many lines have been added, written or not.
+    added: u64,
     /// The lines dropped since a write last succeeded.
     dropped: u64,
+    writing_since: Option<Instant>,
+    /// Of the last write.
+    failure: Option<String>,
+}
+
+impl Unwritten {
+    fn trouble(&self) -> Option<String> {
+        let hangs = self.writing_since.is_some_and(|since| since.elapsed() >= WRITE_TIME);
+        if hangs { Some("a write hangs".into()) } else { self.failure.clone() }
+    }
 }
 
 fn open(path: &Path) -> io::Result<File> {
@@ -49,7 +63,11 @@ fn open(path: &Path) -> io::Result<File> {
 impl RequestLog {
     pub fn open(path: &Path) -> anyhow::Result<Arc<Self>> {
         open(path).with_context(|| format!("cannot write --request-log {}", path.display()))?;
-        Ok(Arc::new(Self { path: path.into(), unwritten: Mutex::default(), writing: ().into() }))
+        let (unwritten, has_lines, written) = Default::default();
+        let log = Arc::new(Self { path: path.into(), unwritten, has_lines, written });
+        let writer = log.clone();
+        std::thread::Builder::new().name("request-log".into()).spawn(move || writer.write())?;
+        Ok(log)
     }
 
     pub fn add(&self, entry: &impl Serialize) {
@@ -58,7 +76,10 @@ impl RequestLog {
         line.push(b'\n');
         let mut unwritten = self.unwritten.lock();
         if unwritten.taken + unwritten.lines.len() < MAX_UNWRITTEN_BYTES {
-            return unwritten.lines.extend_from_slice(&line);
+            unwritten.lines.extend_from_slice(&line);
+            unwritten.added += 1;
+            self.has_lines.notify_one();
+            return;
         }
         unwritten.dropped += 1;
         if unwritten.dropped == 1 {
@@ -67,31 +88,31 @@ impl RequestLog {
         }
     }
 
-    pub async fn keep_writing(self: &Arc<Self>) -> ! {
-        loop {
-            sleep(INTERVAL).await;
-            if self.unwritten.lock().lines.is_empty() {
-                continue;
-            }
-            let (mut flush, mut patience) = (pin!(self.flush()), WRITE_TIME);
-            let written = loop {
-                match timeout(patience, &mut flush).await {
-                    Ok(written) => break written,
-                    Err(_) => self.report("a write hangs"),
-                }
-                patience = REMINDER;
-            };
-            if let Err(error) = written {
-                self.report(&error.to_string());
-                sleep(REMINDER).await;
-            }
+    /// Waits until the lines so far would outlast this process, unless the disk fails or hangs.
+    pub async fn flush(&self) {
+        if self.unwritten.lock().trouble().is_none() {
+            self.is_written_within(WRITE_TIME).await;
         }
     }
 
-    pub async fn close(self: &Arc<Self>) {
-        let written = timeout(LAST_WRITE_TIME, self.flush()).await;
-        if let Err(error) = written.unwrap_or_else(|elapsed| Err(elapsed.into())) {
-            self.report(&format!("{error}; the router stops, and the lines that wait are lost"));
+    async fn is_written_within(&self, time: Duration) -> bool {
+        let (added, mut written) = (self.unwritten.lock().added, self.written.subscribe());
+        timeout(time, written.wait_for(|&written| written >= added)).await.is_ok()
+    }
+
+    /// Reports writes that fail or hang.
+    pub async fn watch(&self) -> ! {
+        loop {
+            let trouble = self.unwritten.lock().trouble();
+            trouble.iter().for_each(|problem| self.report(problem));
+            sleep(if trouble.is_some() { REMINDER } else { INTERVAL }).await;
+        }
+    }
+
+    pub async fn close(&self) {
+        if !self.is_written_within(LAST_WRITE_TIME).await {
+            let problem = self.unwritten.lock().trouble().unwrap_or("the disk is slow".into());
+            self.report(&format!("{problem}; the router stops, and the lines that wait are lost"));
         }
     }
 
@@ -105,42 +126,62 @@ impl RequestLog {
     }
 
     /// Lines that cannot be written are kept for the next time.
-    async fn flush(self: &Arc<Self>) -> io::Result<()> {
-        let log = self.clone();
-        on_own_thread(move || log.write()).await?
-    }
-
-    fn write(&self) -> io::Result<()> {
-        let _writing = self.writing.lock();
-        let mut lines = {
+    fn write(&self) -> ! {
+        loop {
             let mut unwritten = self.unwritten.lock();
-            unwritten.taken = unwritten.lines.len();
-            std::mem::take(&mut unwritten.lines)
-        };
-        let written = self.append(&mut lines);
-        let mut unwritten = self.unwritten.lock();
-        unwritten.taken = 0;
-        unwritten.lines.splice(..0, lines);
-        written?;
-        let dropped_lines = std::mem::take(&mut unwritten.dropped);
-        drop(unwritten);
-        if dropped_lines > 0 {
-            error!(dropped_lines, "the request log is written again, but has lost lines");
-        }
-        Ok(())
-    }
-
-    /// Removes from `lines` what it writes. The file is opened each time, so that it can be rotated
-    /// by renaming.
-    fn append(&self, lines: &mut Vec<u8>) -> io::Result<()> {
-        while !lines.is_empty() {
-            match open(&self.path)?.write(lines)? {
-                0 => return Err(io::ErrorKind::WriteZero.into()),
-                written => _ = lines.drain(..written),
+            self.has_lines.wait_while(&mut unwritten, |it| it.lines.is_empty());
+            let (mut lines, added) = (std::mem::take(&mut unwritten.lines), unwritten.added);
+            (unwritten.taken, unwritten.writing_since) = (lines.len(), Some(Instant::now()));
+            let outcome = MutexGuard::unlocked(&mut unwritten, || self.append(&mut lines));
+            (unwritten.taken, unwritten.writing_since) = (0, None);
+            unwritten.failure = outcome.as_ref().err().map(io::Error::to_string);
+            if outcome.is_err() {
+                unwritten.lines.splice(..0, lines);
+                drop(unwritten);
+                std::thread::sleep(INTERVAL);
+                continue;
+            }
+            let dropped_lines = std::mem::take(&mut unwritten.dropped);
+            drop(unwritten);
+            self.written.send_replace(added);
+            if dropped_lines > 0 {
+                error!(dropped_lines, "the request log is written again, but has lost lines");
             }
         }
-        Ok(())
     }
+
+    /// Removes from `lines` those that it writes whole. The file is opened each time, so that it can
+    /// be rotated by renaming.
+    fn append(&self, lines: &mut Vec<u8>) -> io::Result<()> {
+        let mut file = open(&self.path)?;
+        let written = file.write(lines)?;
+        if written == lines.len() {
+            return Ok(());
+        }
+        if !file.metadata()?.is_file() {
+            return file.write_all(&lines[written..]);
+        }
+        let whole = lines[..written].iter().rposition(|&byte| byte == b'\n').map_or(0, |at| at + 1);
+        lines.drain(..whole);
+        if written > whole {
+            take_back(&mut file, written - whole)?;
+        }
+        Err(io::ErrorKind::StorageFull.into())
+    }
+}
+
+/// Turns the part of a line that was just written into spaces at the end of the line before it.
+/// Cutting the file could take another router's lines too, so that is only for a disk that has no
+/// room even to overwrite.
+fn take_back(file: &mut File, bytes: usize) -> io::Result<()> {
+    let start = file.stream_position()? - bytes as u64;
+    fcntl_setfl(&*file, OFlags::empty())?;
+    let padding = " ".repeat(bytes);
+    match start.checked_sub(1) {
+        Some(line_end) => file.write_all_at((padding + "\n").as_bytes(), line_end),
+        None => file.write_all_at(padding.as_bytes(), 0),
+    }
+    .or_else(|_| file.set_len(start))
 }
 
 #[cfg(test)]
@@ -153,10 +194,10 @@ mod tests {
         let log = RequestLog::open(&folder.path().join("log")).unwrap();
         std::fs::remove_dir_all(&folder).unwrap();
         log.add(&1);
-        assert!(log.flush().await.is_err());
+        assert!(!log.is_written_within(INTERVAL).await);
         log.add(&2);
         std::fs::create_dir(&folder).unwrap();
-        log.flush().await.unwrap();
+        assert!(log.is_written_within(Duration::from_secs(60)).await);
         assert_eq!(std::fs::read_to_string(&log.path).unwrap(), "1\n2\n");
     }
 }

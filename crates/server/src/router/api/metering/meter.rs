@@ -1,44 +1,73 @@
 //! Adds up what workers compute for a request, which may be known only after it has ended.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
 
 use parking_lot::Mutex;
-use tokio_util::task::task_tracker::TaskTrackerToken;
+use tokio::sync::Notify;
 
-/// A backend keeps a clone for each job until its worker has said what it computed. The request is
-/// settled when the last clone is dropped.
-#[derive(Clone)]
-pub struct Meter(Arc<Reading>);
+#[derive(Clone, Default)]
+pub struct Meter(Arc<Shared>);
 
-type Settlement = Box<dyn FnOnce(u32) + Send>;
+#[derive(Default)]
+struct Shared {
+    reading: Mutex<Reading>,
+    job_closed: Notify,
+}
 
+#[derive(Default)]
 struct Reading {
-    computed: AtomicU32,
-    settle: Mutex<Option<Settlement>>,
-    _unsettled: TaskTrackerToken,
+    computed: u32,
+    open_jobs: u32,
+}
+
+/// One job's part. A backend keeps it for as long as the job's worker may have more to report.
+pub struct JobMeter {
+    meter: Meter,
+    computed: u32,
 }
 
 impl Meter {
-    pub(super) fn new(unsettled: TaskTrackerToken) -> Self {
-        let (computed, settle) = Default::default();
-        Self(Arc::new(Reading { computed, settle, _unsettled: unsettled }))
+    pub fn open_job(&self) -> JobMeter {
+        self.0.reading.lock().open_jobs += 1;
+        JobMeter { meter: self.clone(), computed: 0 }
     }
 
-    pub fn add(&self, computed_tokens: u32) {
-        self.0.computed.fetch_add(computed_tokens, Ordering::Relaxed);
+    pub(super) fn computed(&self) -> u32 {
+        self.0.reading.lock().computed
     }
 
-    /// Calls `settle` with the total, once no job can add to it.
-    pub(super) fn finally(self, settle: impl FnOnce(u32) + Send + 'static) {
-        *self.0.settle.lock() = Some(Box::new(settle));
+    pub(super) fn is_settled(&self) -> bool {
+        self.0.reading.lock().open_jobs == 0
+    }
+
+    pub(super) async fn settled(&self) {
+        loop {
+            let job_closed = self.0.job_closed.notified();
+            if self.is_settled() {
+                return;
+            }
+            job_closed.await;
+        }
     }
 }
 
-impl Drop for Reading {
+impl JobMeter {
+    /// Replaces the job's count.
+    pub fn set(&mut self, computed: u32) {
+        let mut reading = self.meter.0.reading.lock();
+        reading.computed = (reading.computed - self.computed).saturating_add(computed);
+        self.computed = computed;
+    }
+
+    /// A worker that has forgotten the job reports less than it did before.
+    pub fn raise(&mut self, computed: u32) {
+        self.set(self.computed.max(computed));
+    }
+}
+
+impl Drop for JobMeter {
     fn drop(&mut self) {
-        if let Some(settle) = self.settle.get_mut().take() {
-            settle(*self.computed.get_mut());
-        }
+        self.meter.0.reading.lock().open_jobs -= 1;
+        self.meter.0.job_closed.notify_waiters();
     }
 }

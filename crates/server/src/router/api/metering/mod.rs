@@ -1,5 +1,6 @@
 //! Accounts for each request's work, in its tenant's limits, the metrics and the log.
 
+pub mod batches;
 pub mod limits;
 mod log;
 pub mod meter;
@@ -24,17 +25,20 @@ pub struct Metering {
     unsettled: TaskTracker,
     /// The router has stopped waiting for its requests.
     pub closing: CancellationToken,
+    /// It has stopped waiting for workers' counts too.
+    closed: CancellationToken,
 }
 
 impl Metering {
     pub fn new(log: Option<&Path>) -> anyhow::Result<Arc<Self>> {
-        let (unsettled, closing) = Default::default();
-        Ok(Arc::new(Self { log: log.map(RequestLog::open).transpose()?, unsettled, closing }))
+        let (unsettled, closing, closed) = Default::default();
+        let log = log.map(RequestLog::open).transpose()?;
+        Ok(Arc::new(Self { log, unsettled, closing, closed }))
     }
 
-    pub async fn keep_writing(&self) -> ! {
+    pub async fn watch_log(&self) -> ! {
         let Some(log) = &self.log else { std::future::pending().await };
-        log.keep_writing().await
+        log.watch().await
     }
 
     /// Has the requests that are still open `cut_off`, and accounts for them.
@@ -42,6 +46,8 @@ impl Metering {
         self.closing.cancel();
         cut_off();
         self.unsettled.close();
+        _ = timeout(SETTLING_TIME, self.unsettled.wait()).await;
+        self.closed.cancel();
         _ = timeout(SETTLING_TIME, self.unsettled.wait()).await;
         if let Some(log) = &self.log {
             log.close().await;

@@ -1,6 +1,7 @@
 //! What the API tells metrics about each request for an answer.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use hyper::StatusCode;
 use quillpath_core::model::ModelSpec;
@@ -50,8 +51,12 @@ pub struct Dispatched {
     pub prompt: Arc<Prompt>,
     /// When its last byte was read.
     pub arrived: Time,
+    /// Its tenant's limit on the wait for a token.
+    pub max_wait: Duration,
     /// False for a prefetch, and for an engine's unstreamed answer, which begins only as it ends.
     pub shows_first_token: bool,
+    /// How long its client had waited, if it left before the answer began.
+    pub left_after: Option<Duration>,
 }
 
 impl Dispatched {
@@ -62,6 +67,8 @@ impl Dispatched {
             model: model.clone(),
             prompt: prompt.clone(),
             arrived: *arrived,
+            max_wait: request.max_wait,
+            left_after: None,
             shows_first_token: !output.is_empty() && (*is_streamed || !model.is_engine()),
         }
     }

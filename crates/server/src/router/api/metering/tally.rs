@@ -1,6 +1,7 @@
 //! One request's account, from its head to its last byte.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use hyper::Response;
 use quillpath_core::model::ModelSpec;
@@ -9,8 +10,11 @@ use quillpath_core::wire::{EngineUsage, TokenSources};
 use quillpath_core::{Tenant, Time};
 use serde::Serialize;
 use sha2::{Digest, Sha256};
+use tokio::time::timeout;
+use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use super::Metering;
+use super::batches::DoubtfulBatch;
 use super::meter::Meter;
 use crate::clock;
 use crate::router::api::admission::account::Reservation;
@@ -24,6 +28,8 @@ use crate::tenants::Watch;
 
 /// How far an answer may outrun its estimate before the arbiter is told.
 const UNCHARGED_TOKENS: i64 = 256;
+/// How long an answer's end waits for the last count of a worker that the request has left.
+const REPORT_TIME: Duration = Duration::from_millis(100);
 
 /// Reports a request's end when dropped, so that one whose client leaves is counted too.
 pub struct Tally {
@@ -32,13 +38,15 @@ pub struct Tally {
     dialect: Dialect,
     tenant: Option<Tenant>,
     job: Option<Dispatched>,
+    has_begun: bool,
     /// Kept until an engine has given its own counts.
     unserved: Option<Start>,
     pub outcome: Outcome,
     sources: TokenSources,
     /// The sources are only a prediction, until an engine gives its own counts.
     is_predicted: bool,
-    meter: Option<Meter>,
+    /// A router that stops waits for the token.
+    meter: Option<(Meter, TaskTrackerToken)>,
     /// The part of the meter's total that came with the answer, and so is among the sources.
     announced: u32,
     output_tokens: u32,
@@ -50,6 +58,7 @@ pub struct Tally {
     pub room: Option<Reservation>,
     pub watch: Option<Watch>,
     pub permit: Option<Permit>,
+    pub batch: Option<DoubtfulBatch>,
 }
 
 /// A line of the log.
@@ -89,11 +98,12 @@ impl Tally {
         });
         Self {
             observer: service.observer.clone(),
-            meter: entry.is_some().then(|| Meter::new(metering.unsettled.token())),
+            meter: entry.is_some().then(|| (Meter::default(), metering.unsettled.token())),
             metering,
             dialect: head.dialect,
             tenant: head.tenant.clone(),
             job: None,
+            has_begun: false,
             unserved: None,
             outcome: Outcome::Cancelled,
             sources: TokenSources::default(),
@@ -105,15 +115,16 @@ impl Tally {
             room: None,
             watch: None,
             permit: None,
+            batch: None,
         }
     }
 
     /// The request's meter, if its tenant `has_limits` or there is a log.
     pub fn meter(&mut self, has_limits: bool) -> Option<Meter> {
         if has_limits {
-            self.meter.get_or_insert_with(|| Meter::new(self.metering.unsettled.token()));
+            self.meter.get_or_insert_with(|| (Meter::default(), self.metering.unsettled.token()));
         }
-        self.meter.clone()
+        self.meter.as_ref().map(|(meter, _)| meter.clone())
     }
 
     pub async fn unless_removed<T>(&self, work: impl Future<Output = T>) -> Result<T, ApiError> {
@@ -149,7 +160,7 @@ impl Tally {
 
     pub fn began(&mut self, answer: &impl Answer) {
         self.count_prompt(answer.sources());
-        self.announced = self.sources.computed;
+        (self.has_begun, self.announced) = (true, self.sources.computed);
         if let Some(job) = &self.job {
             self.is_predicted = job.model.is_engine();
             self.observer.began(job, self.unserved.insert(Start::of(answer)));
@@ -199,8 +210,40 @@ impl Tally {
         self.count_output(usage.completion);
     }
 
-    pub fn end(mut self, outcome: Outcome) {
+    /// Writes the request's line. The response's last bytes are sent after this, so that no client
+    /// has an answer which the log of a killed router lacks.
+    pub async fn record(&mut self, outcome: Outcome) {
         self.outcome = outcome;
+        let meter = self.meter(false).filter(|_| self.entry.is_some());
+        let Some((meter, log)) = meter.zip(self.metering.log.clone()) else { return };
+        if !meter.is_settled() {
+            _ = timeout(REPORT_TIME, meter.settled()).await;
+        }
+        self.forget_if_refused();
+        let prompt_tokens = all_sources(self.sources, self.announced, &meter);
+        if let Some(entry) = self.finished_entry() {
+            log.add(&Entry { prompt_tokens, ..entry });
+        }
+        log.flush().await;
+    }
+
+    /// Like [`Self::record`], for a stream that ends with an error event.
+    pub async fn record_failure(&mut self, cause: &'static str) {
+        self.entry.iter_mut().for_each(|entry| entry.cause = Some(cause));
+        self.record(Outcome::Failed).await;
+    }
+
+    /// Says whether it was. It is then not charged for output, or for a mere prediction.
+    fn forget_if_refused(&mut self) -> bool {
+        let was_refused =
+            matches!(self.outcome, Outcome::Busy | Outcome::NoWorker | Outcome::Invalid);
+        if was_refused {
+            self.output_tokens = 0;
+        }
+        if was_refused && self.is_predicted {
+            self.sources = TokenSources::default();
+        }
+        was_refused
     }
 
     pub fn refuse(mut self, error: ApiError) -> Response<Reply> {
@@ -231,26 +274,29 @@ impl Tally {
     }
 }
 
+/// The answer's `sources`, and what other workers than its own have computed.
+fn all_sources(sources: TokenSources, announced: u32, meter: &Meter) -> TokenSources {
+    let elsewhere = meter.computed().saturating_sub(announced);
+    TokenSources { computed: sources.computed + elsewhere, ..sources }
+}
+
 impl Drop for Tally {
     fn drop(&mut self) {
         if self.outcome == Outcome::Cancelled && self.metering.closing.is_cancelled() {
             self.outcome = Outcome::Failed;
             self.entry.iter_mut().for_each(|entry| entry.cause = Some("router_stopped"));
         }
-        let was_refused =
-            matches!(self.outcome, Outcome::Busy | Outcome::NoWorker | Outcome::Invalid);
-        if was_refused {
-            self.output_tokens = 0;
-        } else {
+        let was_refused = self.forget_if_refused();
+        if !was_refused {
             self.served();
         }
-        if was_refused && self.is_predicted {
-            self.sources = TokenSources::default();
+        if self.outcome == Outcome::Cancelled && !self.has_begun {
+            self.job.iter_mut().for_each(|job| job.left_after = Some(clock::now() - job.arrived));
         }
         let (tenant, job) = (self.tenant.as_ref(), self.job.as_ref());
         self.observer.ended(tenant, job, self.outcome, self.output_tokens);
 
-        let Some(meter) = self.meter.take() else { return };
+        let Some((meter, _unsettled)) = self.meter.take() else { return };
         let mut permit = self.permit.take();
         if let Some(permit) = &mut permit {
             permit.close();
@@ -262,15 +308,23 @@ impl Drop for Tally {
             }
         }
         let line = self.finished_entry().zip(self.metering.log.clone());
-        let (mut sources, announced) = (self.sources, self.announced);
-        meter.finally(move |computed| {
-            sources.computed += computed.saturating_sub(announced);
+        let (sources, announced) = (self.sources, self.announced);
+        let settle = move |meter: &Meter| {
+            let prompt_tokens = all_sources(sources, announced, meter);
             if let Some(permit) = &mut permit {
-                permit.charge(Measure::ComputedTokens, sources.computed.into());
+                permit.charge(Measure::ComputedTokens, prompt_tokens.computed.into());
             }
             if let Some((entry, log)) = line {
-                log.add(&Entry { prompt_tokens: sources, ..entry });
+                log.add(&Entry { prompt_tokens, ..entry });
             }
+        };
+        if meter.is_settled() {
+            return settle(&meter);
+        }
+        let closed = self.metering.closed.clone();
+        self.metering.unsettled.spawn(async move {
+            closed.run_until_cancelled(meter.settled()).await;
+            settle(&meter);
         });
     }
 }

@@ -1,0 +1,13 @@
+# The page and the load report misled in five ways
+
+**Found by** an independent test in a browser (by a model).
+
+**How it showed.** A fleet whose clients nearly all timed out was healthy. A flood was blamed on lost cache. Two routers called each other lost for 11 s after one woke. The prompt box found nothing for JSON with a slip, or for CRLF. The report drew waits through an outage, and did not say that a search had sustained nothing.
+
+**Cause.** In that order: cancelled requests were left out of the verdict; evictions always counted as a loss; the sender of summaries never read its link, and so missed that the other end had closed it; bad JSON was silently plain text, and a text area turns CRLF into LF; and a line joined whatever points there were.
+
+**Fix.** A client that leaves after a long wait for its first token counts as unserved, in the verdict and in saturation. Evictions are no loss while one tenant takes three quarters of the compute, which is a rule of thumb. The sender reads its link. The box names the slip and keeps the last paste. Lines break, and the report says so.
+
+**Test.** `test_clients_that_time_out_make_an_outage` and `test_routers_hear_each_other_soon_after_one_wakes` in `tests/test_monitoring.py`. The box's test is in `tests/test_page.py`, and the others are beside the monitor and the report.
+
+**Cost.** Users who cancel slow requests now count against health.

@@ -1,0 +1,248 @@
+"""Limits and the request log hold while routers and workers are slow, paused, stopped or killed."""
+
+import itertools
+import json
+import resource
+import time
+from concurrent.futures import ThreadPoolExecutor
+from zlib import crc32
+
+import pytest
+from clients import prompt_of
+from cluster import binary, eventually
+from engine import MODEL
+from fleet import ask, in_background, known_bug, metric, promise
+
+#: So many, that each router is the arbiter of some.
+TENANTS = [f"t{number}" for number in range(24)]
+
+
+def limited(nodes, count, limit="requests_per_minute = 1", flags=lambda _: []):
+    nodes.list_tenants(**dict.fromkeys(TENANTS, limit))
+    addresses = [nodes.address() for _ in range(count)]
+    routers = [nodes.router(*flags(address), listen=address) for address in addresses]
+    nodes.worker("--decode-tokens-per-s", 50)
+    nodes.ready()
+    return routers
+
+
+def ask_all(routers):
+    """One small request of each tenant, all at once."""
+    with ThreadPoolExecutor(len(TENANTS)) as pool:
+        pairs = zip(itertools.cycle(routers), TENANTS)
+        return list(pool.map(lambda it: ask(it[0], [1], it[1], max_tokens=1, timeout=15), pairs))
+
+
+def statuses(*routers):
+    return {answer.status for answer in ask_all(routers)}
+
+
+def test_far_routers_hold_no_request_for_long_and_still_share_one_limit(nodes):
+    proxies = []
+
+    def behind_proxy(address):
+        proxies.append(nodes.proxy(address))
+        return ["--advertise", proxies[-1].address]
+
+    routers = limited(nodes, 12, "requests_per_minute = 2", behind_proxy)
+    assert statuses(*routers) == {200}
+    for proxy in proxies:
+        proxy.delay = 0.3
+    for status in (200, 429):
+        routers = routers[1:] + routers[:1]
+        answers = ask_all(routers)
+        assert {it.status for it in answers} == {status} and max(it.ended for it in answers) < 10
+        # The sudden delay is a silence, in which routers judge apart. Their news has to travel.
+        time.sleep(1)
+
+
+def test_usage_outlasts_two_routers_that_die_together(nodes):
+    *doomed, survivor = limited(nodes, 3)
+    assert statuses(*doomed) == {200}
+    assert statuses(*doomed) == {429}
+    for router in doomed:
+        router.process.kill()
+    assert statuses(survivor) == {429}
+
+
+@pytest.mark.parametrize("seconds", [1, 3, pytest.param(30, marks=pytest.mark.long)])
+def test_a_router_that_wakes_knows_what_was_used_meanwhile(nodes, seconds):
+    awake, *_, sleeper = limited(nodes, 4)
+    with ThreadPoolExecutor(1) as pool:
+        with sleeper.paused():
+            time.sleep(seconds)
+            assert statuses(awake) == {200}
+            second = pool.submit(statuses, sleeper)
+            time.sleep(0.2)
+        assert second.result() == {429}
+
+
+def test_a_router_that_starts_judges_nobody_before_it_has_heard_all(nodes):
+    # Routers that start apart also dial a new one at different times.
+    served, *asking, restarted = limited(nodes, 5, flags=lambda _: time.sleep(0.06) or [])
+    assert statuses(served) == {200}
+    with ThreadPoolExecutor(1) as pool:
+        for turn in range(4):
+            restart = pool.submit(restarted.restart, "--data", nodes.folder / f"empty-{turn}")
+            ready = pool.submit(lambda: statuses(restarted.answers("/ready")))
+            while not ready.done():
+                assert statuses(*asking) == {429}
+            assert restart.result() and ready.result() == {429}
+
+
+def test_a_step_of_the_wall_clock_across_a_restart_gives_no_fresh_minute(nodes):
+    (router,) = limited(nodes, 1)
+    assert statuses(router) == {200}
+    router.stop()
+    file = nodes.folder / router.name / "usage.json"
+    saved = json.loads(file.read_text())["contents"]
+    saved["unix_time"]["secs"] -= 120
+    text = json.dumps(saved)
+    file.write_text(f'{{"crc32":{crc32(text.encode())},"contents":{text}}}')
+    router.start()
+    nodes.ready()
+    assert statuses(router) == {429}
+
+
+def ids_logged(nodes, router):
+    return [line["id"] for line in nodes.logged(router)]
+
+
+def test_a_router_that_stops_logs_the_requests_that_a_paused_worker_had(nodes):
+    router, frozen = nodes.router(), nodes.worker()
+    nodes.ready()
+    prompt = prompt_of(1, 4096)
+    assert ask(router, prompt).is_whole
+    nodes.worker()
+    nodes.ready()
+    with frozen.paused():
+        in_background(lambda: ask(router, prompt, headers={"x-request-id": "left"}, timeout=0.3))
+        assert ask(router, prompt, headers={"x-request-id": "moved"}).is_whole
+        router.stop()
+    assert sorted(ids_logged(nodes, router)[1:]) == ["left", "moved"]
+
+
+@pytest.mark.parametrize("kind", ["stand-in", "engine"])
+def test_a_line_is_in_the_file_before_its_client_has_the_whole_answer(nodes, kind):
+    router = nodes.router()
+    nodes.bridge(nodes.engine(token_time=0)) if kind == "engine" else nodes.worker()
+    nodes.ready()
+    for number in range(40):
+        name, lines = f"request-{number}", []
+
+        def at_end(answer, lines=lines):
+            return answer.is_whole and not lines.extend(ids_logged(nodes, router))
+
+        options = {"headers": {"x-request-id": name}, "on_event": at_end}
+        assert ask(router, [number], max_tokens=2, stream=number % 2 == 1, **options).is_whole
+        assert name in (lines or ids_logged(nodes, router))
+
+
+def test_what_a_killed_worker_had_computed_is_logged(nodes):
+    router, workers = nodes.router(), [nodes.worker(), nodes.worker()]
+    nodes.ready()
+
+    def computed(worker):
+        return metric(worker, 'worker_tokens_total{source="computed"}')
+
+    client = in_background(ask, router, prompt_of(2, 60_000))
+    first = eventually(lambda: [it for it in workers if computed(it) > 10_000], "progress")[0]
+    first.kill()
+    client.join()
+    (line,) = eventually(lambda: nodes.logged(router), "the line")
+    assert line["outcome"] == "answered" and line["prompt_tokens"]["computed"] > 68_000
+
+
+def test_a_write_that_is_cut_short_tears_no_line(nodes):
+    # A limit on the size of files cuts a write as a full disk does.
+    program = nodes.folder / "quillpath"
+    program.write_text(f'#!/bin/sh\ntrap "" XFSZ\nexec "{binary()}" "$@"\n')
+    program.chmod(0o700)
+    router, log = nodes.router(program=program), nodes.folder / "router-0.requests"
+    nodes.worker()
+    nodes.ready()
+    assert ask(router, [1]).is_whole
+    room = eventually(lambda: log.stat().st_size, "the first line") + 100
+    resource.prlimit(router.pid, resource.RLIMIT_FSIZE, (room, -1))
+    assert ask(router, [2]).is_whole
+    eventually(lambda: log.stat().st_size == room, "the file to be full")
+    rotated = log.rename(nodes.folder / "rotated")
+    resource.prlimit(router.pid, resource.RLIMIT_FSIZE, (-1, -1))
+    router.stop()
+    lines = rotated.read_text().splitlines() + log.read_text().splitlines()
+    assert [json.loads(line)["outcome"] for line in lines] == ["answered"] * 2
+
+
+def test_a_stream_that_fails_is_logged_with_its_cause(nodes):
+    router, worker = nodes.router(), nodes.worker("--decode-tokens-per-s", 50)
+    nodes.ready()
+    ask(router, [1], max_tokens=5000, stream=True, on_event=lambda _: worker.process.kill())
+    (line,) = eventually(lambda: nodes.logged(router), "the line")
+    assert (line["outcome"], line["cause"]) == ("failed", "no_worker")
+
+
+def test_text_that_a_resumed_stream_repeats_is_counted(nodes):
+    router, _ = nodes.router(), nodes.worker()
+    nodes.ready()
+    body = {"path": "/v1/responses", "input": "a", "max_output_tokens": 100, "stream": True}
+    digest = ask(router, **body).events[-1][1].split(":")[0]
+    assert ask(router, headers={"last-event-id": f"{digest}:99"}, **body).status == 200
+    lines = eventually(lambda: nodes.logged(router)[1:], "the second line")
+    assert lines[0]["output_tokens"] == 100
+
+
+def with_engine(nodes, *bridge_flags, **settings):
+    nodes.list_tenants(acme="output_tokens_per_minute = 1000")
+    router, engine = nodes.router(), nodes.engine(**settings)
+    nodes.bridge(engine, *bridge_flags)
+    nodes.ready()
+    return router, engine
+
+
+def test_a_batch_that_the_engine_would_not_count_is_refused(nodes):
+    router, _ = with_engine(nodes, "--tenant", "acme", owner="llamacpp")
+    assert ask(router, "a", "acme", model=MODEL).status == 200
+    for batch in ({"prompt": ["a", "b"]}, {"prompt": "a", "n": 2}):
+        refusal = ask(router, tenant="acme", model=MODEL, **batch)
+        assert refusal.status == 400 and "batch" in refusal.body
+
+
+def test_so_is_one_that_an_unknown_engine_is_seen_to_count_as_one_answer(nodes):
+    def on_request(handler, body):
+        choices = [{"index": n, "text": "abcde", "finish_reason": "length"} for n in range(2)]
+        usage = {"prompt_tokens": 1, "completion_tokens": body["seed"]}
+        return handler.reply({"choices": choices, "usage": usage})
+
+    settings = {"owner": "unknown", "has_events": False, "on_request": on_request}
+    router, _ = with_engine(nodes, "--tenant", "acme", **settings)
+    answers = [ask(router, "a", "acme", n=2, max_tokens=5, seed=counted) for counted in (10, 5)]
+    assert [it.status for it in answers] == [200, 400]
+
+
+def test_no_client_can_have_its_tokens_packed_into_fewer_events(nodes):
+    router, engine = with_engine(nodes)
+    assert ask(router, [1], "acme", stream=True, stream_interval=2000).is_whole
+    assert "stream_interval" not in engine.seen[0]
+
+
+@known_bug("stream_interval_dodges_limit")
+def test_a_cancelled_stream_is_charged_for_every_token_of_its_events(nodes):
+    packed = " ".join(["word"] * 50)
+    router, engine = with_engine(nodes)
+    engine.words = lambda count: [packed] * count
+    answer = ask(router, [1], "acme", max_tokens=5000, stream=True, on_event=lambda _: True)
+    assert answer.text == packed
+    (line,) = eventually(lambda: nodes.logged(router), "the line")
+    promise(line["output_tokens"] >= 50, line)
+
+
+@known_bug("burst_of_long_answers")
+def test_a_burst_of_long_answers_stays_within_the_limit(nodes):
+    router, engine = with_engine(nodes, token_time=0)
+    for _ in range(30):
+        assert ask(router, [1], "acme", max_tokens=1).is_whole
+    engine.token_time = 0.01
+    with ThreadPoolExecutor(8) as pool:
+        answers = list(pool.map(lambda n: ask(router, [n], "acme", max_tokens=300), range(8)))
+    assert {it.status for it in answers} <= {200, 429}
+    promise(300 * sum(it.status == 200 for it in answers) <= 1000)

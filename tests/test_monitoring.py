@@ -1,0 +1,129 @@
+"""What `/ready` and `/status` say while nodes stop, pause or cannot keep up."""
+
+import contextlib
+import itertools
+import os
+import signal
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from clients import prompt_of, quillpath
+from cluster import eventually, up
+from fleet import ask, known_bug, live_at, promise, status_of
+
+
+def status(router):
+    return router.call("/status").json()
+
+
+def routers_at(router):
+    return {it["name"]: it["state"] for it in status(router)["cluster"]["routers"]}
+
+
+def keep_open(pool, router):
+    """Begins a long answer. It is cancelled once something is added to the list."""
+    events, over = [], []
+
+    def on_event(_):
+        events.append(True)
+        return over
+
+    pool.submit(ask, router, [1], max_tokens=3000, stream=True, on_event=on_event)
+    eventually(lambda: events, "the answer to begin")
+    return over
+
+
+def test_a_draining_router_is_called_so_and_is_not_ready(nodes):
+    draining, other = nodes.router(), nodes.router()
+    nodes.worker("--decode-tokens-per-s", 50)
+    nodes.ready()
+    with ThreadPoolExecutor(1) as pool:
+        over = keep_open(pool, draining)
+        draining.process.send_signal(signal.SIGTERM)
+        for it in (draining, other):
+            eventually(lambda it=it: routers_at(it).get(draining.name) == "draining", "the news")
+        assert status_of(draining.admin + "/ready") == 503 and not status(draining)["ready"]
+        over.append(True)
+
+
+def test_a_worker_that_drains_while_a_router_restarts_is_not_lost(nodes):
+    serving, restarted = nodes.router(), nodes.router()
+    worker = nodes.worker("--decode-tokens-per-s", 50)
+    nodes.ready()
+    with ThreadPoolExecutor(1) as pool:
+        over = keep_open(pool, serving)
+        worker.process.send_signal(signal.SIGTERM)
+        restarted.restart().answers("/ready")
+        eventually(lambda: status(restarted)["nodes"], "the worker to link again")
+        over.append(True)
+    (gone,) = eventually(lambda: status(restarted)["gone"], "the worker to go")
+    assert gone["state"] == "left"
+
+
+def test_a_worker_that_a_new_definition_turns_away_is_not_lost(nodes):
+    router, old = nodes.router(), nodes.worker()
+    nodes.ready()
+    new = nodes.worker("--profile", "full")
+    eventually(lambda: new.name in status(router)["misconfigured"], "it to be turned away")
+    assert quillpath("redefine", "--like", new.name, "--admin", router.admin).returncode == 0
+    eventually(lambda: new.name in live_at(router), "the new worker to join")
+    eventually(lambda: old.name not in str(status(router)["nodes"]), "the old one to be dropped")
+    old.stop()
+    eventually(lambda: status(router)["health"]["level"] == "healthy", "a healthy cluster")
+
+
+def test_clients_that_time_out_make_an_outage(nodes):
+    router, _ = nodes.router(), nodes.worker()
+    nodes.ready()
+    seeds, verdicts = itertools.count(), []
+
+    def client(_):
+        while not verdicts:
+            ask(router, prompt_of(next(seeds), 12_000), max_tokens=1, timeout=3.5)
+
+    with ThreadPoolExecutor(8) as pool:
+        pool.map(client, range(8))
+        try:
+            eventually(lambda: "time out" in str(status(router)["health"]), "the verdict")
+        finally:
+            verdicts.append(True)
+
+
+def test_routers_hear_each_other_soon_after_one_wakes(nodes):
+    routers = [nodes.router(), nodes.router()]
+    nodes.worker()
+    nodes.ready()
+
+    def all_live():
+        return all(list(routers_at(it).values()) == ["live"] * 2 for it in routers)
+
+    eventually(all_live, "the routers to meet")
+    with routers[0].paused():
+        time.sleep(12)
+    # What was sent during the pause is read first, and is fresh for 4 s.
+    time.sleep(5)
+    eventually(all_live, "the routers to meet again", 3)
+
+
+@known_bug("restarted_node_outlives_up")
+def test_a_node_that_was_restarted_by_its_argv_ends_with_up(nodes):
+    with up("--workers", 1, "--stores", 0, "--profile", "light") as cluster:
+        (worker,) = cluster.workers
+        os.kill(worker.pid, signal.SIGKILL)
+        eventually(lambda: not os.path.exists(f"/proc/{worker.pid}"), "its end")
+        again = nodes.enter_context(subprocess.Popen(worker.argv))
+        nodes.callback(again.kill)
+        eventually(lambda: status_of(worker.admin + "/ready") == 200, "its return")
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        again.wait(5)
+    promise(again.poll() is not None, "the worker runs on")
+
+
+@pytest.mark.parametrize("secret", [b"0123456789abc", b" " * 12 + b"x"])
+def test_a_byte_order_mark_does_not_lengthen_a_secret(nodes, secret):
+    nodes.router()
+    nodes.block_secret.write_bytes("\ufeff".encode() + secret)
+    worker = nodes.worker()
+    assert worker.process.wait(20) != 0 and "at least 16 bytes" in worker.log()
