@@ -19,7 +19,7 @@ def replace(data: Path, source: Path | None = None) -> None:
 
 def damage(data: Path, rng: random.Random) -> None:
     """Scribbles on the files. Sometimes it spares the first page, and sometimes it cuts them."""
-    for path in data.iterdir():
+    for path in filter(Path.is_file, data.rglob("*")):
         size = path.stat().st_size
         with path.open("r+b") as file:
             for _ in range(rng.choice([5, 300]) if size else 0):
