@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from clients import prompt_of
 from cluster import eventually
-from fleet import metric
+from fleet import known_bug, metric, promise
 from tenancy import cached, list_keys, purge, send
 
 PROMPT = prompt_of(1, 1025)
@@ -172,3 +172,17 @@ def test_a_purge_fails_at_an_engine_that_ignores_salts_and_locks_nobody_out(node
     for seed in range(20):
         answer = send(router, "b", prompt_of(seed, 64), cache_salt="project" if seed % 2 else None)
         assert (answer.status, answer.worker) == (200, honouring.name)
+
+
+@known_bug("full_restart_leaks_engine_cache")
+def test_a_purge_of_requests_without_a_key_outlasts_every_ledger(nodes):
+    router, bridge = nodes.router(), nodes.bridge(nodes.engine())
+    nodes.ready()
+    cached(router, "", PROMPT)
+    assert purge(router, "default").returncode == 0
+    router.kill()
+    bridge.kill()
+    router.start("--data", nodes.folder / "empty")
+    bridge.start()
+    nodes.ready()
+    promise(cached(router, "", PROMPT) == 0)

@@ -1,11 +1,12 @@
 """A name's next holder gets no cache, and a key that has left the file stops working."""
 
+import contextlib
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 from clients import prompt_of
 from cluster import eventually, request
-from fleet import metric
+from fleet import known_bug, metric, promise
 from tenancy import cached, list_keys, send
 
 PROMPT = prompt_of(1, 1025)
@@ -133,3 +134,34 @@ def test_short_absences_cost_nothing_whatever_is_purged_meanwhile(nodes):
         list(pool.map(lambda it: router.call("/purge", {"tenant": f"trial-{it}"}), range(40)))
     change(nodes, router, "a")
     assert cached(router, "a", PROMPT) == WHOLE
+
+
+@known_bug("purge_on_one_tenant_engine")
+def test_a_bridge_that_restarts_still_bars_the_next_holder_from_an_engine_without_salts(nodes):
+    list_keys(nodes, acme=["old"])
+    router = nodes.router()
+    bridge = nodes.bridge(nodes.engine(honours_salts=False), "--tenant", "acme")
+    nodes.ready()
+    cached(router, "old", PROMPT)
+    change(nodes, router, "new")
+    assert send(router, "new", PROMPT).status == 403
+    bridge.restart()
+    nodes.ready()
+    answer = send(router, "new", PROMPT)
+    promise(f'"cached_tokens":{WHOLE}' not in answer.body.replace(" ", ""), answer)
+
+
+@known_bug("new_router_misses_removal")
+def test_a_tenant_that_is_deleted_as_the_routers_folder_is_lost_is_erased(nodes):
+    list_keys(nodes, acme=["a"], other=["o"])
+    router, _, store = nodes.router(), nodes.worker(), nodes.store()
+    nodes.ready()
+    cached(router, "a", PROMPT)
+    eventually(lambda: metric(store, "store_blocks "), "the blocks to be stored")
+    router.kill()
+    list_keys(nodes, other=["o"])
+    router.start("--data", nodes.folder / "empty")
+    nodes.ready()
+    with contextlib.suppress(TimeoutError):
+        eventually(lambda: not metric(store, "store_blocks "), "the blocks to be erased", 10)
+    promise(not metric(store, "store_blocks "))
