@@ -7,8 +7,9 @@ import subprocess
 import time
 
 import pytest
-from clients import quillpath
+from clients import prompt_of, quillpath
 from cluster import binary, eventually, up
+from fleet import ask, known_bug, metric, promise
 
 SMALL = ["--routers", 2, "--workers", 2, "--profile", "light", "--blocks-per-worker", 20_000]
 
@@ -99,3 +100,34 @@ def test_the_demo_ends_by_itself_and_shows_a_saving_whatever_variables_are_set()
     assert "live page is at http://" in demo.stdout
     assert " 0 wrong" in demo.stdout
     assert "Routing saved" in demo.stdout
+
+
+@known_bug("load_waits_for_longest_answer")
+def test_an_interrupted_run_reports_the_answers_that_it_has(tmp_path):
+    lines = (
+        {"timestamp": number, "segments": [[number, 100]], "output_length": length}
+        for number, length in enumerate([2, 2, 2, 16_000])
+    )
+    trace = tmp_path / "trace.jsonl"
+    trace.write_text("".join(json.dumps(line) + "\n" for line in lines))
+    with up("--workers", 1, "--profile", "light", "--decode-tokens-per-s", 50) as cluster:
+        router, argv = cluster.routers[0], command(cluster, "--trace", trace)
+        with subprocess.Popen(argv, stdout=subprocess.PIPE, text=True) as client:
+            # One more is the first request, which finds a wrong profile.
+            answered = 'requests_total{outcome="answered"}'
+            eventually(lambda: metric(router, answered) == 4, "the short answers")
+            client.send_signal(signal.SIGINT)
+            promise("checked" in client.communicate(timeout=30)[0], "nothing was reported")
+
+
+@known_bug("load_leaves_workers_at_other_speed")
+def test_workers_have_their_own_speed_again_after_a_run():
+    with up("--workers", 1, "--profile", "light", "--speed", 0.2, "--test-hooks") as cluster:
+        router, worker = cluster.routers[0], cluster.workers[0]
+        flags = ["--url", router.url, "--worker-admin", worker.admin, "--profile", "light"]
+        flags += ["--blocks-per-worker", 20_000, "--speed", 20, "--no-fill"]
+        run = quillpath("load", *flags, "--rate", 2, "--duration", 1)
+        assert run.returncode == 0, run.stderr
+        answer = ask(router, prompt_of(1, 15_000))
+        assert answer.is_whole
+        promise(answer.ended > 4.9, f"5 s of compute took {answer.ended} s")
