@@ -1,9 +1,11 @@
 """Engines that are slow, stalled or hung. Predictions steer requests, and only facts fail them."""
 
+import itertools
 import random
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import pytest
 from cluster import eventually
@@ -148,3 +150,76 @@ def test_an_unstreamed_answer_outlives_a_pause_of_the_only_bridge(nodes, pool):
     with nodes["bridge-0"].paused():
         time.sleep(3.5)
     assert has_answered(answer.result(), 400) and len(engine.seen) == 1
+
+
+def test_an_engine_that_returns_with_more_ranks_still_serves_every_tenant(nodes):
+    def in_turn(handler, _):
+        if "x-data-parallel-rank" not in handler.headers:
+            handler.rank = engine.ranks[next(turns) % len(engine.ranks)]
+
+    nodes.list_tenants("acme")
+    turns, router, engine = itertools.count(), nodes.router(), nodes.engine(owner="sglang")
+    engine.on_probe, bridge = in_turn, nodes.bridge(engine)
+    nodes.ready()
+    engine.stop()
+    eventually(lambda: status_of(bridge.admin + "/ready") != 200, "the bridge to notice")
+    engine.rank_count = 2
+    engine.start()
+    nodes.ready()
+    assert has_answered(ask(router, ids(1, 300), "acme"), 4)
+
+
+def awkward(handler, body):
+    """Each kind of request that makes a healthy engine slower than it could be predicted to be."""
+    kind, engine = body["user"], handler.engine
+    if kind == "kernel" and not any(it["user"] == kind for it in engine.seen[:-1]):
+        stall(handler.rank, 2.5)
+    if kind == "grammar":
+        time.sleep(1.5)
+    if kind == "silent call" and body["stream"]:
+        handler.open_stream()
+        handler.say("w0 ")
+        time.sleep(11)
+        handler.say("".join(words(body["max_tokens"])[1:]), "length")
+        return handler.close_stream()
+    return handler.answer(body, 1 if kind == "adapter" else 0)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("seed", [1, 2])
+def test_whatever_an_engine_answers_directly_is_answered_through_a_router(nodes, pool, seed):
+    """Each awkward request is short enough to be begun again after a stall, wherever it lands."""
+    draw = random.Random(seed)
+    router, routed = bridged(nodes, 3, on_request=awkward)
+    direct = [nodes.engine(on_probe=lambda *call: as_clients(*call)) for _ in routed]
+
+    def as_clients(handler, body):
+        handler.engine.seen.append(body)
+        return awkward(handler, body)
+
+    def stall_in_turn(engines, stalls):
+        for pause, number, seconds in stalls:
+            time.sleep(pause)
+            stall(engines[number].ranks[0], seconds)
+
+    lengths = draw.sample([2, 4, 6, 12], 4)
+    stalls = [(draw.uniform(1, 3), draw.randrange(3), seconds) for seconds in lengths]
+    for engines in (routed, direct):
+        in_background(stall_in_turn, engines, stalls)
+    kinds = {"plain": 30, "grammar": 3, "silent call": 2, "adapter": 1, "kernel": 1}
+    pairs = []
+    for number in range(90):
+        time.sleep(draw.expovariate(3))
+        prompt = ids(draw.randrange(4), 2000) + ids(100 + number, draw.choice([20, 500, 9000]))
+        body = {"max_tokens": draw.choice([2, 30, 300]), "stream": draw.random() < 0.7}
+        body["user"] = draw.choices(list(kinds), list(kinds.values()))[0]
+        engine = SimpleNamespace(url=f"http://{direct[number % 3].address}")
+        pairs.append((body, *(pool.submit(ask, it, prompt, **body) for it in (engine, router))))
+    owed = [
+        (body, through.result())
+        for body, straight, through in pairs
+        if has_answered(straight.result(), body["max_tokens"]) and straight.result().began < 10
+    ]
+    assert len(owed) > 60
+    lost = [(body, it.body[-200:]) for body, it in owed if not has_answered(it, body["max_tokens"])]
+    assert not lost

@@ -47,6 +47,14 @@ pub struct Outgoing {
     pub stream: bool,
     /// Whether the client itself asked for the stream's usage event.
     pub wants_usage: bool,
+    /// How many answers the engine is to decode: `n` for each prompt of a batch.
+    pub answers: u32,
+}
+
+/// The length of a batch, without reading a lone prompt's ids.
+fn count_prompts(prompt: &RawValue) -> Option<u32> {
+    prompt.get().strip_prefix('[')?.trim_start().strip_prefix(['[', '"'])?;
+    serde_json::from_str::<Vec<&RawValue>>(prompt.get()).ok()?.len().try_into().ok()
 }
 
 /// What a bridge puts in a request.
@@ -89,7 +97,9 @@ impl Outgoing {
             set(&mut options, "include_usage", &true)?;
             set(&mut fields, "stream_options", &options)?;
         }
-        Ok(Self { body: serde_json::to_vec(&fields)?.into(), stream, wants_usage })
+        let prompts = given.get("prompt").and_then(|it| count_prompts(it)).unwrap_or(1);
+        let answers = prompts.saturating_mul(field(&given, "n").unwrap_or(1));
+        Ok(Self { body: serde_json::to_vec(&fields)?.into(), stream, wants_usage, answers })
     }
 }
 
@@ -162,6 +172,15 @@ mod tests {
     fn sent(body: &str, salt: Option<&str>) -> Value {
         let changes = Changes { salt, ..Changes::default() };
         serde_json::from_slice(&Outgoing::new(body.as_bytes(), changes).unwrap().body).unwrap()
+    }
+
+    #[test]
+    fn each_prompt_of_a_batch_has_n_answers() {
+        let answers =
+            |body: &str| Outgoing::new(body.as_bytes(), Changes::default()).unwrap().answers;
+        let bodies =
+            [r#"{"prompt":[1,2,3]}"#, r#"{"prompt":[ [1],[2]],"n":3}"#, r#"{"prompt":["a","b"]}"#];
+        assert_eq!(bodies.map(answers), [1, 6, 2]);
     }
 
     #[test]

@@ -57,6 +57,14 @@ impl Bridge {
                     if was_failing || listed_at.is_none() {
                         settings = self.engine.settings(listing.kind).await?;
                     }
+                    if was_failing
+                        && self.engine.rank.is_none()
+                        && self.engine.gauges(listing.kind).await?.len() > 1
+                    {
+                        tracing::warn!(
+                            "the engine has gained ranks; restart its bridge to use them"
+                        );
+                    }
                     self.offer(listing.refined(&settings));
                     listed_at = Some(Instant::now());
                 }

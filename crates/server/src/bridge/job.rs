@@ -194,6 +194,7 @@ impl RelayJob {
             Ok(request) => request,
             Err(error) => return Ok(self.reject(400, &format!("the body is not valid: {error:#}"))),
         };
+        self.bridge.state.lock().queue.set_seats(self.ticket, request.answers);
         let forecast = self.take_turns(inbox, salt.as_deref(), request.stream).await?;
         let headers = Vec::from_iter(headers.iter().cloned().map(with_own_id));
         let response = self.bridge.engine.send(Method::POST, path, &headers, request.body).await?;

@@ -580,3 +580,15 @@ fn versions_of_the_weights_share_no_salt() {
     let salts = HashSet::from([None, Some("a"), Some("b"), Some("a")].map(salt));
     assert_eq!(salts.len(), 3);
 }
+
+#[test]
+#[should_panic(expected = "credit_in_a_hybrid_chain")]
+fn a_prompt_that_ends_where_a_hybrid_model_has_evicted_its_state_has_no_credit() {
+    let (mut rig, prompt) = (Rig::new(), tokens(96));
+    rig.publish(in_group(stored(&[2, 6], None, &[]), 1, "mamba", 0));
+    rig.publish(stored(&[1, 2, 3, 4, 5, 6], None, &prompt));
+    rig.publish(with(removed(&[2]), "group_idx", 1));
+    rig.probe();
+    assert_eq!(rig.credit(&prompt), 96);
+    assert_eq!(rig.credit(&prompt[..32]), 0, "credit_in_a_hybrid_chain");
+}

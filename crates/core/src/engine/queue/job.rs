@@ -94,6 +94,8 @@ pub struct Running {
     /// It waits while the engine runs nothing, as for its grammar or its pictures, and so is in
     /// nobody's way.
     pub is_aside: bool,
+    /// The engine's count of waiting requests does not reach it, so it lacks no seat.
+    pub is_taken: bool,
 }
 
 impl QueuedJob {

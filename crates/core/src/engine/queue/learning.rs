@@ -21,7 +21,10 @@ impl Queue {
     /// Takes the engine's gauges, if it has any. Call it a few times a second.
     pub fn observe(&mut self, now: Time, gauges: Option<Gauges>) {
         self.accrue(now);
-        self.seats.gauges = gauges;
+        let before = std::mem::replace(&mut self.seats.gauges, gauges);
+        // A full engine decodes. In one that does not, requests wait for a slow step.
+        let [before, after] = [before, gauges].map(|it| it?.progress);
+        let is_still = after.is_some() && before == after;
         let (answers, turns) = (self.decoding(), self.beginning(|_| true));
         let is_overdue = |turn: Running| now - turn.sent > 2 * (turn.due - turn.sent) + OVERDUE;
         let is_stuck = self.turns().any(is_overdue);
@@ -32,7 +35,7 @@ impl Queue {
         };
         let seemed_full = std::mem::replace(&mut self.seats.seemed_full, seems_full);
         let is_at_limit = |it: Gauges| it.waiting > 0 && self.seats.limit() == Some(it.running);
-        let is_full = seems_full && seemed_full || gauges.is_some_and(is_at_limit);
+        let is_full = seems_full && seemed_full && !is_still || gauges.is_some_and(is_at_limit);
         self.seats.observe(now, gauges.map_or(answers, |it| it.running), is_full);
         // A stall steers requests by itself, and says nothing of the rate at which the engine goes on.
         if !seems_full && !is_full && !self.is_stalled {

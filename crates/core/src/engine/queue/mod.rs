@@ -93,6 +93,8 @@ pub struct Queue {
     reviewed: Time,
     /// The engine takes no steps. Whatever it is not yet given can still move at no risk.
     is_stalled: bool,
+    /// It may be about to stall, and any request in it may be the cause.
+    is_quiet: bool,
 }
 
 impl Queue {
@@ -247,6 +249,7 @@ impl Queue {
             may_read: SharedTier::may_add(cached, job.entry.cached_anywhere)
                 && self.shared.is_hitting(job.entry.is_evicted) != Some(false),
             is_aside: false,
+            is_taken: false,
             is_timed,
         });
         Some((ticket, turn))

@@ -10,6 +10,7 @@ use super::{Queue, Ticket, seconds};
 use crate::Time;
 use crate::engine::pulse::{LONGEST_STALL, Pulse};
 use crate::routing::PROMISED_WAIT;
+use crate::scheduler::Priority;
 
 /// A first token is due within the deadline, its compute included, unless the prompt has more
 /// tokens to compute than this, or is predicted or seen to need more seconds.
@@ -25,6 +26,8 @@ const SEATED: Duration = Duration::from_secs(2);
 /// An unstreamed answer can begin again elsewhere, so it waits for an engine only as long as that
 /// would cost, up to this.
 pub const WHOLE_PATIENCE: Duration = Duration::from_secs(6);
+/// Two readings of the gauges fit in this, so an engine that decodes has shown a step.
+const QUIET: Duration = Duration::from_millis(900);
 const REVIEW_INTERVAL: Duration = Duration::from_millis(50);
 
 /// What a request is to do about a stall.
@@ -79,6 +82,7 @@ impl Queue {
     /// Sets the engine's signs of life against the requests that it has. Call it often.
     pub fn review(&mut self, now: Time, pulse: &Pulse) {
         self.is_stalled = pulse.stalled_for(now).is_some();
+        self.is_quiet = now - pulse.stepped_at() > QUIET;
         if now - self.reviewed < REVIEW_INTERVAL {
             return;
         }
@@ -109,6 +113,12 @@ impl Queue {
                 && pulse.published_at() > last.max(*sent)
             {
                 job.proven = job.own;
+            }
+        }
+        for (&ticket, job) in &mut self.jobs {
+            if let Some(turn) = &mut job.turn {
+                turn.is_taken =
+                    gauges.is_some() && taken.binary_search(&(turn.sent, ticket)).is_ok();
             }
         }
         let may_decode_unseen = self.may_decode_unseen();
@@ -152,16 +162,30 @@ impl Queue {
         }
         Some(match job.turn {
             Some(_) => Advice::AskAnother,
-            None => Advice::Move(PROMISED_WAIT + seconds(job.size.1)),
+            None => Advice::Move(LONGEST_STALL),
         })
     }
 
     /// How long a job is expected to take yet, if it is waiting for a seat or behind long prompts.
     pub fn lag(&self, now: Time, ticket: Ticket) -> Option<Duration> {
+        // Such moves are not counted, so a request that stalls engines would reach them all.
+        if self.is_quiet && self.jobs.get(&ticket).is_none_or(|job| job.turn.is_some()) {
+            return None;
+        }
         let held_up = self.jobs.get(&ticket).map(|job| self.held_up(now, job));
         let hidden = self.answers.get(&ticket).and_then(|answer| answer.hidden);
         let queued = hidden.filter(|it| it.is_waiting).map(|it| now - it.sent);
-        self.seat_lag(now, ticket).or(held_up.or(queued).filter(|&time| time > HELD_UP))
+        let lag = held_up.or(queued).filter(|&time| time > HELD_UP);
+        self.seat_lag(now, ticket).or(self.last_chance(now, ticket)).or(lag)
+    }
+
+    /// A job that has lost half its time to others' turns, and is still losing it, is better off at
+    /// any engine that could begin it, however slow that is predicted to be.
+    fn last_chance(&self, now: Time, ticket: Ticket) -> Option<Duration> {
+        let job = self.jobs.get(&ticket).filter(|job| job.turn.is_none())?;
+        let is_patient = job.entry.terms.standing.priority == Priority::Batch;
+        let waited = (now - job.arrived).saturating_sub(job.own);
+        (!is_patient && waited > PROMISED_WAIT / 2).then_some(LONGEST_STALL)
     }
 
     /// The time for which others' long prompts have kept a job from being computed.
@@ -180,6 +204,9 @@ impl Queue {
     fn seat_lag(&self, now: Time, ticket: Ticket) -> Option<Duration> {
         let is_barred = |job: &QueuedJob| job.turn.is_none() && self.is_barred(now, job);
         let job = self.jobs.get(&ticket).filter(|job| self.seats.is_full || is_barred(job))?;
+        if job.turn.is_some_and(|turn| turn.is_taken) {
+            return None;
+        }
         let ahead = self.jobs.range(..ticket).filter(|(_, it)| it.claim() <= job.claim());
         let wait = self.seat_wait(now, ahead.count());
         Some(seconds(wait + self.speed.seconds(job.remaining())).max(now - job.arrived))

@@ -617,3 +617,34 @@ fn each_answer_of_a_request_counts_against_the_seats_that_are_kept_for_quiet_ten
     let gauges = Gauges { max_running: Some(26), ..Gauges::default() };
     assert_eq!([1, 8, 10, 40].map(|seats| seats_taken(gauges, 26, seats)), [24, 24, 20, 40]);
 }
+
+#[test]
+fn a_job_that_has_lost_half_its_time_may_move_to_an_engine_that_is_thought_far_slower() {
+    let mut queue = Queue::default();
+    let tickets = [(); 2].map(|()| queue.admit(at(0), entry("acme", 20_000)).unwrap());
+    tickets.into_iter().for_each(|ticket| queue.ready(ticket, false, true));
+    queue.next_turn(at(0), |_| false);
+    queue.accrue(at(6000));
+    assert_eq!(
+        tickets.map(|it| queue.lag(at(6000), it) > Some(Duration::from_secs(60))),
+        [false, true]
+    );
+}
+
+#[test]
+fn a_slow_step_is_not_taken_for_a_lack_of_seats() {
+    for gauges in [counts(1, 1), counts(1, 1).map(|it| Gauges { progress: None, ..it })] {
+        let mut queue = Queue::default();
+        let [answer, slow] = [(); 2].map(|()| queue.admit(at(0), entry("acme", 100)).unwrap());
+        for ticket in [answer, slow] {
+            queue.ready(ticket, false, true);
+            queue.next_turn(at(0), |_| false).unwrap();
+        }
+        queue.began(at(0), answer);
+        for now in [400, 800, 1200].map(at) {
+            queue.observe(now, gauges);
+            queue.review(now, &Pulse::new(at(0), true));
+        }
+        assert_eq!(queue.lag(at(1200), slow), None);
+    }
+}

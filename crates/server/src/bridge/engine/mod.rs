@@ -4,6 +4,9 @@ mod listing;
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
@@ -35,6 +38,8 @@ pub struct Engine {
     authorization: Option<HeaderValue>,
     /// Which of its data-parallel ranks requests go to, counting from 0, if it has several.
     pub rank: Option<u16>,
+    /// It last reported several ranks, though it may have had only one when the bridge started.
+    has_ranks: Arc<AtomicBool>,
     client: Client<HttpConnector, Full<Bytes>>,
 }
 
@@ -59,7 +64,13 @@ impl Engine {
             .build(connector);
         let url = url.to_string();
         let base = url.trim_end_matches('/').trim_end_matches("/v1").to_owned();
-        Ok(Self { base, authorization: authorization.transpose()?, rank: None, client })
+        Ok(Self {
+            base,
+            authorization: authorization.transpose()?,
+            rank: None,
+            has_ranks: Arc::default(),
+            client,
+        })
     }
 
     /// Dropping the future or the response closes the connection, which stops the engine's work.
@@ -76,7 +87,7 @@ impl Engine {
         }
         let mut request = request.body(Full::new(body))?;
         request.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
-        if let Some(rank) = self.rank {
+        if let Some(rank) = self.rank.or(self.has_ranks.load(Relaxed).then_some(0)) {
             request.headers_mut().insert("x-data-parallel-rank", rank.into());
         }
         if let Some(authorization) = &self.authorization {
@@ -123,7 +134,9 @@ impl Engine {
             false => ("/metrics", gauges::from_metrics),
         };
         let response = self.send(Method::GET, path, &[], Bytes::new()).await?;
-        Ok(parse(&read_whole(response.into_body()).await?))
+        let ranks: BTreeMap<_, _> = parse(&read_whole(response.into_body()).await?);
+        self.has_ranks.store(ranks.len() > 1, Relaxed);
+        Ok(ranks)
     }
 
     /// Fails if the engine has no completions at all. One that is merely busy passes.
