@@ -21,6 +21,8 @@ import web
 from watch import Endpoint
 
 HTTP, ADMIN, LINK = 8000, 8001, 8002
+# That of the stock engines. Without it, routers do not tokenise for clients.
+VOCABULARY = Path(__file__).resolve().parents[2] / "crates/prompt/vocabulary"
 TENANTS = ["acme", "globex", "initech", "umbrella"]
 HOG, LEAVER = "hog", "leaver"
 """Tenants that send nothing unless a fault has them do so."""
@@ -278,6 +280,8 @@ class Fleet:
             flags |= {"tls-cert": cert, "tls-key": key}
         if node.role == "router":
             flags |= {"http": f"{node.ip}:{HTTP}", "tenants": self.tenants}
+            if self.design.is_bridged:
+                flags["tokenizer"] = VOCABULARY
             return flags | {"memo-mib": 32} | ({"join": ",".join(routers)} if node.is_spare else {})
         if node.role == "store":
             flags |= {"data": self.disk(node) / "data", "store-blocks": self.store_blocks}

@@ -648,3 +648,20 @@ fn a_slow_step_is_not_taken_for_a_lack_of_seats() {
         assert_eq!(queue.lag(at(1200), slow), None);
     }
 }
+
+#[test]
+#[should_panic(expected = "slow_grammar_blocks_others")]
+fn slow_grammars_beside_answers_are_not_taken_for_a_lack_of_seats() {
+    let mut queue = Queue::default();
+    let tickets = [(); 5].map(|()| queue.admit(at(0), entry("acme", 1000)).unwrap());
+    tickets.into_iter().for_each(|ticket| queue.ready(ticket, false, true));
+    queue.next_turn(at(0), |_| false).unwrap();
+    queue.began(at(100), tickets[0]);
+    let waiting = std::iter::from_fn(|| queue.next_turn(at(100), |_| false)).count() as u32;
+    for now in [1200, 1600, 2000] {
+        let (progress, max_running) = (Some(now), Some(256));
+        let gauges = Gauges { running: 1, waiting, progress, max_running, ..Gauges::default() };
+        queue.observe(at(now), Some(gauges));
+    }
+    assert!(queue.next_turn(at(2000), |_| false).is_some(), "slow_grammar_blocks_others");
+}
