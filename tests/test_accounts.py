@@ -153,6 +153,21 @@ def test_what_a_killed_worker_had_computed_is_logged(nodes):
     assert line["outcome"] == "answered" and line["prompt_tokens"]["computed"] > 68_000
 
 
+@known_bug("log_loses_billed_work")
+def test_what_a_killed_bridges_engine_had_computed_is_logged(nodes):
+    router, engines = nodes.router(), [nodes.engine(pace=2000), nodes.engine(pace=2000)]
+    bridges = [nodes.bridge(engine) for engine in engines]
+    nodes.ready()
+    client = in_background(ask, router, prompt_of(3, 4000))
+    (first,) = eventually(lambda: [at for at, it in enumerate(engines) if it.seen], "the request")
+    time.sleep(1)
+    bridges[first].kill()
+    client.join()
+    (line,) = eventually(lambda: nodes.logged(router), "the line")
+    assert line["outcome"] == "answered"
+    promise(line["prompt_tokens"]["computed"] > 4000, line)
+
+
 def test_a_write_that_is_cut_short_tears_no_line(nodes):
     # A limit on the size of files cuts a write as a full disk does.
     program = nodes.folder / "quillpath"
