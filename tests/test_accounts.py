@@ -4,6 +4,7 @@ import itertools
 import json
 import resource
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from zlib import crc32
 
@@ -54,6 +55,16 @@ def test_far_routers_hold_no_request_for_long_and_still_share_one_limit(nodes):
         assert {it.status for it in answers} == {status} and max(it.ended for it in answers) < 10
         # The sudden delay is a silence, in which routers judge apart. Their news has to travel.
         time.sleep(1)
+
+
+def test_a_burst_while_a_router_starts_gets_one_limit(nodes):
+    *others, restarted = limited(nodes, 4, "requests_per_minute = 40")
+    turns = itertools.product(range(60), TENANTS, others)
+    with ThreadPoolExecutor(24) as pool:
+        restart = pool.submit(restarted.restart)
+        answers = pool.map(lambda it: (it[1], ask(it[2], [1], it[1], max_tokens=1).status), turns)
+        served = Counter(tenant for tenant, status in answers if status == 200)
+    assert restart.result() and set(served.values()) == {40}
 
 
 def test_usage_outlasts_two_routers_that_die_together(nodes):

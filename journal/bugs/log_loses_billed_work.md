@@ -8,6 +8,6 @@
 
 **Fix.** One thread writes lines as they come, as many at a time as wait, and an answer's last bytes wait for its line. They do not wait while the disk fails or hangs. A stand-in reports its count every 1,024 tokens. A bridge does not: an engine never says how far it is, and billing a dead engine's whole prompt would be an invention.
 
-**Test.** `test_a_line_is_in_the_file_before_its_client_has_the_whole_answer` and `test_what_a_killed_worker_had_computed_is_logged` in `tests/test_accounts.py`.
+**Test.** `test_a_line_is_in_the_file_before_its_client_has_the_whole_answer` and `test_what_a_killed_worker_had_computed_is_logged` in `tests/test_accounts.py`. The bridge's case is the expected failure `test_what_a_killed_bridges_engine_had_computed_is_logged`.
 
 **Cost.** With a log, each answer's end waits for one open and write on another thread, up to 1 s on a slow disk. An engine's batched stream may end one batch later. Lines are not synced, so a power cut can still lose them. A busy stand-in sends 15 more small messages a second.

@@ -62,9 +62,11 @@ impl Quotas {
             heard_at = Instant::now();
             match message {
                 Some(FromRouter::Quota(Reply::Verdict(id, verdict))) => self.heard(id, verdict),
-                Some(FromRouter::Quota(Reply::Hello { router, is_informed: may_judge })) => {
+                Some(FromRouter::Quota(Reply::Hello { router, is_informed })) => {
                     let (sender, heard_at) = (sender.clone(), clock::now());
-                    self.state.lock().greeted(link, Peer { router, sender, heard_at, may_judge });
+                    let peer =
+                        Peer { router, sender, heard_at, is_informed, is_passed_over: false };
+                    self.state.lock().greeted(link, peer);
                 }
                 _ => break,
             }
@@ -72,7 +74,7 @@ impl Quotas {
         sender.close();
         let mut state = self.state.lock();
         state.peers.remove(&link);
-        state.pass_over(link);
+        state.withdraw_questions(link);
     }
 
     /// Serves a link that another router has opened with `hello`.
@@ -142,7 +144,7 @@ impl State {
     }
 
     fn greeted(&mut self, link: LinkId, peer: Peer) {
-        let may_judge = peer.may_judge;
+        let is_informed = peer.is_informed;
         if self.peers.insert(link, peer).is_none() {
             for replica in self.arbiter.replicas(clock::now()).into_iter().flat_map(Replica::parts)
             {
@@ -150,8 +152,8 @@ impl State {
             }
             self.call(link, Call::Informed);
         }
-        if !may_judge {
-            self.pass_over(link);
+        if !is_informed {
+            self.withdraw_questions(link);
         }
     }
 }

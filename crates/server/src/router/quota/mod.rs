@@ -14,7 +14,7 @@ use quillpath_core::quota::{
 use quillpath_core::wire::{Incarnation, ToRouter};
 use quillpath_core::{Tenant, Time};
 use tokio::sync::{oneshot, watch};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::clock;
 use crate::link::Sender;
@@ -24,6 +24,8 @@ use crate::link::Sender;
 const ANSWER_TIME: Duration = Duration::from_millis(500);
 /// A router that has had no verdict for this long gives its own.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// How often it looks whether an arbiter has been informed.
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// How long a router waits to be informed by the others, some of which may be dead.
 const INFORMING_TIME: Duration = Duration::from_secs(3);
 const LONG_SLEEP: Duration = Duration::from_secs(10);
@@ -63,8 +65,9 @@ struct Peer {
     router: Incarnation,
     sender: Sender<ToRouter>,
     heard_at: Time,
-    /// It is informed, and has not been passed over.
-    may_judge: bool,
+    is_informed: bool,
+    /// Until its next greeting.
+    is_passed_over: bool,
 }
 
 struct Question {
@@ -119,6 +122,11 @@ impl Quotas {
         loop {
             self.be_informed().await;
             let until = *first_asked.get_or_insert_with(clock::now) + PATIENCE;
+            // Routers hear of that at different times, and would ask different arbiters meanwhile.
+            if clock::now() + ANSWER_TIME < until && self.state.lock().awaits_arbiter(&tenant) {
+                sleep(RETRY_PAUSE).await;
+                continue;
+            }
             let (answer, mut answered) = oneshot::channel();
             let link = {
                 let mut state = self.state.lock();
@@ -222,11 +230,20 @@ impl State {
         }
     }
 
-    /// The link to the tenant's arbiter, unless that is this router.
-    fn arbiter_of(&self, tenant: &str) -> Option<LinkId> {
-        let judges = self.peers.iter().filter(|(_, peer)| peer.may_judge);
-        let (best, link) = judges.map(|(&link, peer)| (rank(tenant, peer.router), link)).max()?;
+    /// The one of highest rank among the peers that are `fit`, unless this router's is higher.
+    fn first_for(&self, tenant: &str, fit: impl Fn(&Peer) -> bool) -> Option<LinkId> {
+        let peers = self.peers.iter().filter(|(_, peer)| !peer.is_passed_over && fit(peer));
+        let (best, link) = peers.map(|(&link, peer)| (rank(tenant, peer.router), link)).max()?;
         (best > rank(tenant, self.me)).then_some(link)
+    }
+
+    fn arbiter_of(&self, tenant: &str) -> Option<LinkId> {
+        self.first_for(tenant, |peer| peer.is_informed)
+    }
+
+    /// Whether another router will be the tenant's arbiter as soon as it is informed.
+    fn awaits_arbiter(&self, tenant: &str) -> bool {
+        self.first_for(tenant, |_| true).is_some_and(|link| !self.peers[&link].is_informed)
     }
 
     fn change(&mut self, tenant: &Arc<str>, change: Change) {
@@ -240,13 +257,13 @@ impl State {
         let now = clock::now();
         let is_heard = |peer: &Peer| now - peer.heard_at < ANSWER_TIME;
         if now >= until || !self.peers.get(&link).is_some_and(is_heard) {
-            self.pass_over(link);
+            self.peers.entry(link).and_modify(|peer| peer.is_passed_over = true);
+            self.withdraw_questions(link);
         }
     }
 
-    /// Has the questions that wait on this link asked elsewhere.
-    fn pass_over(&mut self, link: LinkId) {
-        self.peers.entry(link).and_modify(|peer| peer.may_judge = false);
+    /// Has the questions that wait on this link asked again.
+    fn withdraw_questions(&mut self, link: LinkId) {
         let questions = Vec::from_iter(self.waiting.extract_if(|_, it| it.link == link));
         for (id, Question { tenant, second, estimate, .. }) in questions {
             self.change(&tenant, Change::Withdraw(id, second, estimate));
