@@ -210,4 +210,15 @@ mod tests {
             assert!(holds, "{trial:?}\n{findings}");
         }
     }
+
+    #[test]
+    #[should_panic(expected = "shedding_outlasts_shortage")]
+    fn a_fleet_with_little_headroom_stops_shedding_when_a_shortage_ends() {
+        for seed in 1..=3 {
+            let (role, scarce) = (Role::Workers, Scarce::Network);
+            let trial =
+                Trial { role, scarce, seconds: 8, headroom: 1.25, hosts: 2, rate: 24.0, seed };
+            assert!(trial.run().recovery_s <= 3, "shedding_outlasts_shortage");
+        }
+    }
 }
