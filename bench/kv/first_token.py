@@ -103,6 +103,8 @@ def measure(quick: bool, ranks: int = 1) -> dict[str, Any]:
         engines.await_plugins(fleet)
         engines.warm_up(fleet, TOKENS)
         load("the store, restarted", "engine-0")
+    if shared > trials:
+        raise RuntimeError(f"{shared} loads shared a step, so too few were compared exactly")
     recompute = median(times["a recompute"])
     print(f"{'First token from':<30}{'median':>8}{'least':>8}{'most':>8}{'sooner':>8}")
     for route, seconds in times.items():

@@ -26,6 +26,7 @@ but from then on no exact comparison ran on an engine that batches.
 | May have shared a step | Be within 0.5 at its first token, as in the hazards |
 | Either | Leave blocks on which a lone local hit is exact. This is new |
 
+A second reader (a model) found the first row as strict as the original, and the second looser, with no bound on how many loads it could take. A run now fails if over a third shared a step.
 Simply taking the flag out was no fix: the old comparison failed two local hits against each other, 8 times in 12, when one shared a step.
 
 **Test.** `test_only_a_load_that_shared_a_step_may_differ_and_never_its_blocks`. On live vLLM 0.32.0 and 9bb35fe, `--quick` had nine exact loads, none of which shared a step,
