@@ -2,6 +2,7 @@
 
 import time
 
+import pytest
 import reference_model
 from clients import KEYS, complete, expected, prompt_of, sources, text_of
 from cluster import eventually, up
@@ -27,6 +28,8 @@ def assert_strangers_miss(router, prompt, salt):
         assert text_of(response) == expected(prompt, tenant=tenant, cache_salt=cache_salt)
 
 
+# A worker that is short of CPU loses its job to the other, so this needs the machine to itself.
+@pytest.mark.long
 def test_a_cold_long_prompt_is_computed_and_its_repeat_is_a_hit():
     prompt = prompt_of("full", 30_000)
     with up("--workers", 2, "--store-blocks", 20_000, tenants=KEYS) as cluster:
