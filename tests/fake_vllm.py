@@ -260,7 +260,8 @@ class Handler(BaseHTTPRequestHandler):
     def do_GET(self):
         names = ("small", args.name)
         cards = [{"id": name, "owned_by": "vllm", "max_model_len": 4096} for name in names]
-        cards += [{"id": name, "parent": "small"} for name in adapters]
+        listed = (name for name, (folder, _) in adapters.items() if Path(folder).exists())
+        cards += [{"id": name, "parent": "small"} for name in listed]
         sizes = f'num_gpu_blocks="{len(engine.shards[0])}",block_size="{BLOCK_TOKENS}"'
         metrics = f"vllm:cache_config_info{{{sizes}}} 1\n"
         metrics += f"vllm:external_prefix_cache_queries_total {engine.queries}\n"
@@ -301,12 +302,15 @@ if __name__ == "__main__":
         parser.add_argument(f"--{flag}")
     for flag in ["port", "tokens", "ranks", "stages"]:
         parser.add_argument(f"--{flag}", type=int, default=1)
-    for flag in ["development", "second-connector"]:
+    for flag in ["development", "second-connector", "old-plugin"]:
         parser.add_argument(f"--{flag}", action="store_true")
     parser.add_argument("--set", action="append", default=[], metavar="PART.NAME=TEXT")
     args = parser.parse_args()
     config, cache = configuration(args)
     connector = config.connector(args.development)
+    if args.old_plugin:
+        sys.modules["quillpath_vllm.scheduler"].PROTOCOL = 1
+        connector.request_finished_all_groups = lambda *_: (False, None)
     if args.second_connector:
         connector = functools.partial(MultiConnector().make, connector)
     weights = (weights_in(args.weights), args.dtype)

@@ -8,7 +8,7 @@ import time
 
 import pytest
 from cluster import eventually
-from engine import MODEL
+from engine import MODEL, removed
 from fleet import ask, credit, metric, pair
 
 GREETING = b"\xff" + bytes(8) + b"\x7f\x03\x00NULL" + bytes(48)
@@ -95,12 +95,16 @@ def test_an_engine_that_is_replaced_behind_a_held_port_is_tried_again(nodes, sig
         engine.thawed.set()
     else:
         engine.honours_salts = False
-        # Only connections that have carried nothing close, so no request or check fails.
-        for near in proxy.sockets[::2]:
-            if near.fileno() >= 0 and not bytes_received(near):
-                near.shutdown(socket.SHUT_RDWR)
+        close_silent_connections(proxy)
     eventually(lambda: verdict(bridge) == ["ignored"], "another trial")
     assert statuses(router) == [403, 403]
+
+
+def close_silent_connections(proxy):
+    """Only those that have carried nothing close, so no request or check fails."""
+    for near in proxy.sockets[::2]:
+        if near.fileno() >= 0 and not bytes_received(near):
+            near.shutdown(socket.SHUT_RDWR)
 
 
 def bytes_received(end):
@@ -131,7 +135,8 @@ def test_a_field_that_would_change_the_answer_is_refused_by_name(nodes):
         assert answer.status == 400 and f"`{name}`" in answer.body
     assert not engine.seen
     assert ask(router, None, "acme", **chat, lora_path=None, priority=-1).status == 200
-    assert not {"lora_path", "priority"} & set(engine.seen[0])
+    assert ask(router, None, "acme", **chat, lora=[], lora_path="", session_params={}).status == 200
+    assert not {*fields, "priority", "session_params"} & {*engine.seen[0], *engine.seen[1]}
 
 
 def test_no_id_of_a_picture_reaches_the_engine(nodes):
@@ -163,6 +168,15 @@ def test_a_frame_of_any_length_on_the_events_port_costs_only_its_connection(node
         while link.recv(1024):
             pass
     assert statuses(router) == [200, 200] and bridge.is_running
+
+
+def test_credit_goes_on_after_a_batch_that_is_too_large_to_read(nodes):
+    engine = nodes.engine()
+    router, bridge = serve(nodes, engine)
+    engine.ranks[0].publish(removed([bytes(32)] * (1 << 20)))
+    eventually(lambda: metric(bridge, "bridge_event_losses"), "the batch to be given up")
+    prompt = tokens(320)
+    eventually(lambda: ask(router, prompt, "acme") and credit(router, prompt, "acme"), "credit")
 
 
 def test_events_arrive_live_from_an_engine_that_connects_to_its_bridge(nodes):

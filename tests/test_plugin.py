@@ -134,17 +134,29 @@ def test_blocks_serve_only_what_would_have_computed_the_same(start, tmp_path, di
 
 
 def test_an_adapters_blocks_are_neither_saved_nor_lent_nor_loaded(start, tmp_path):
-    adapter = folder_of_weights(tmp_path / "adapter", "first")
-    with start(*2 * [[f"--adapter={adapter}"]]) as fleet:
-        prompt = stored(fleet)
-        for _ in range(8):
-            ask(fleet.url, "tuned", token_ids(300))
-        tuned = ask(fleet.url, "tuned", prompt)
-        assert (tuned.sources, tuned.text) == (sources(), right(fleet, prompt, model="tuned"))
-        bridges = fleet.bridges.values()
-        eventually(lambda: not any(metric(it, "bridge_open_saves") for it in bridges), "the saves")
-        assert sum(metric(it, "bridge_saved_blocks") for it in bridges) == LOADED / 128
-        assert sum(metric(it, "bridge_lent_blocks") for it in bridges) == 0
+    folders = {it: folder_of_weights(tmp_path / it, "first") for it in ("engine-0", "engine-1")}
+    with start(*([f"--adapter={it}"] for it in folders.values())) as fleet:
+        prompt, bridges = stored(fleet), fleet.bridges.values()
+
+        def moved():
+            eventually(lambda: not any(metric(it, "bridge_open_saves") for it in bridges), "saves")
+            names = ("bridge_saved_blocks", "bridge_lent_blocks")
+            return [128 * sum(metric(it, name) for it in bridges) for name in names]
+
+        def from_the_other_engine():
+            answer = ask(fleet.url, "tuned", prompt)
+            return answer if answer.worker not in ("", first.worker) else None
+
+        # Its engine keeps the blocks but stops listing the adapter, so the prompt has to move.
+        first = ask(fleet.url, "tuned", prompt)
+        folders[first.worker].rename(tmp_path / "unlisted")
+        second = eventually(from_the_other_engine, "the adapter's prompt to move")
+        expected = (sources(), right(fleet, prompt, model="tuned"))
+        assert [(it.sources, it.text) for it in (first, second)] == [expected] * 2
+        assert moved() == [LOADED, 0]
+        # The base model's blocks do move between these engines.
+        assert ask(fleet.url, "engine-1", stored(fleet)).sources == sources(peer=LOADED)
+        assert moved()[1] == LOADED
 
 
 def test_blocks_from_an_image_on_stay_in_their_engine(start):
@@ -158,6 +170,7 @@ def test_blocks_from_an_image_on_stay_in_their_engine(start):
     "flag, name",
     [
         ("--stages=2", "pipeline parallelism"),
+        ("--old-plugin", "a plug-in of another release"),
         ("--weights=/dev", "without files of weights"),
         ("--development", "development mode"),
         ("--set=scheduler_config.policy=priority", "the scheduling policy priority"),
@@ -198,7 +211,13 @@ def test_weights_that_are_switched_during_the_start_are_declined(
     (tmp_path / "serve/model").symlink_to("../current/model")
     flags = [f"--weights={tmp_path}/serve/model", f"--after-loading=cd {tmp_path} && {change}"]
     with start(flags) as fleet:
-        (bridge,) = fleet.bridges.values()
+        prompt, (bridge,) = token_ids(TOKENS), fleet.bridges.values()
+        answers = [ask(fleet.url, "small", prompt) for _ in range(2)]
+        assert [it.cached for it in answers] == [0, LOADED]
+        assert {it.text for it in answers} == {right(fleet, prompt)}
+        if not is_declined:
+            await_saves(fleet, prompt)
+        assert (metric(bridge, "bridge_saved_blocks") == 0) == is_declined
         assert metric(bridge, "bridge_moves_blocks") != is_declined
         assert ("changed since the engine started" in bridge.log.read_text()) == is_declined
 

@@ -18,4 +18,5 @@ Its socket could not say so in time, since it first reads the weights. An engine
 **Rejected.** Proving the other cache needs the owner to hit *there*, and vLLM can be made to forget its own copy only in development mode. Calling every silent engine unproven
 would confine all other OpenAI servers to one tenant.
 
-**Left.** A cache that its engine does not announce, that ignores salts while the engine honours them, and that is over 2 s late, still leaks until the next trial.
+**Left.** A cache that its engine does not announce, that ignores salts while the engine honours them, and that is over 2 s late, still leaks until the next trial. One with longer chunks than the bait
+is never found. `test_no_unannounced_cache_serves_one_tenant_from_anothers_prompt` shows both, and is expected to fail.

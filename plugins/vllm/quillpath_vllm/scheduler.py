@@ -86,7 +86,7 @@ class Scheduler:
 
     def decline(self, reason: str) -> None:
         self.found, self.open, self.prefilling = reason, {}, {}
-        self.link.send("declined", reason=reason)
+        self.link.send("declined", protocol=PROTOCOL, reason=reason)
 
     def match(self, request: Any, cached: int) -> int | None:
         """The tokens after `cached` that are ready to load, or None while the bridge looks."""

@@ -51,8 +51,8 @@ pub enum Barred {
     )]
     Predecessor,
     #[error(
-        "this model's engine was found to ignore salts after it had served several tenants. Empty \
-         its caches and restart its bridge"
+        "this model's engine has served several tenants, and is no longer known to keep them \
+         apart. Empty its caches and restart its bridge"
     )]
     Mixed,
 }
@@ -65,7 +65,8 @@ pub struct Isolation {
     reserved_for: Option<String>,
     /// The name's holder who was served, since a removed tenant's name can be given out again.
     holder: Option<Tenant>,
-    /// Whether this run of the engine has been given what its one tenant could not have sent.
+    /// Whether the engine has been given what that holder could not have sent. A retrial does not
+    /// end that, since a cache behind an engine outlives even its restart.
     is_mixed: bool,
 }
 
@@ -83,9 +84,13 @@ impl Isolation {
     pub fn record(&mut self, check: SaltCheck) {
         match (self.check, check) {
             (SaltCheck::Ignored, _) | (SaltCheck::Honoured, SaltCheck::Unproven) => {}
-            (_, SaltCheck::Pending) => (self.check, self.is_mixed) = (check, false),
             _ => self.check = check,
         }
+    }
+
+    /// The engine's predecessors are known to have left no prompt within its reach.
+    pub fn unmix(&mut self) {
+        self.is_mixed = false;
     }
 
     /// The name of the only tenant that the engine serves, if it does not serve all.
@@ -117,19 +122,25 @@ impl Isolation {
         self.reserved_for.as_deref().unwrap_or(super::mirror::OPEN_TENANT)
     }
 
+    /// Whether this is the name's first holder to be served.
+    fn hold(&mut self, tenant: &Tenant) -> bool {
+        self.holder.get_or_insert_with(|| tenant.clone()).has_holder_of(tenant)
+    }
+
     /// Must be asked just before each request goes to the engine, once no trial is pending.
     pub fn admit(&mut self, Namespace { tenant, salt }: &Namespace) -> Result<(), Barred> {
         let serves_all = self.check == SaltCheck::Honoured && self.reserved_for.is_none();
         if !serves_all && tenant.as_str() != self.one_tenant() {
             Err(Barred::Tenant(tenant.clone()))
         } else if self.check == SaltCheck::Honoured {
-            self.is_mixed |= !salt.is_empty() || tenant.as_str() != self.one_tenant();
+            self.is_mixed |=
+                !salt.is_empty() || tenant.as_str() != self.one_tenant() || !self.hold(tenant);
             Ok(())
-        } else if self.is_mixed && self.check == SaltCheck::Ignored {
+        } else if self.is_mixed {
             Err(Barred::Mixed)
         } else if !salt.is_empty() {
             Err(Barred::Salt)
-        } else if !self.holder.get_or_insert_with(|| tenant.clone()).has_holder_of(tenant) {
+        } else if !self.hold(tenant) {
             Err(Barred::Predecessor)
         } else {
             Ok(())
@@ -173,12 +184,31 @@ mod tests {
     }
 
     #[test]
-    fn a_cache_that_holds_several_tenants_prompts_serves_nobody_once_it_is_seen_to_leak() {
+    fn a_cache_that_holds_several_tenants_prompts_serves_nobody_once_its_pass_has_ended() {
+        use SaltCheck::*;
+        for checks in [
+            &[Ignored][..],
+            &[Backed],
+            &[Pending, Ignored],
+            &[Pending, Backed],
+            &[Pending, Unproven],
+            &[Pending, Honoured, Ignored],
+        ] {
+            let mut isolation = Isolation::new(None);
+            isolation.record(Honoured);
+            assert_eq!(served(&mut isolation), [true; 4]);
+            checks.iter().for_each(|&check| isolation.record(check));
+            assert_eq!(served(&mut isolation), [false; 4], "{checks:?}");
+        }
+    }
+
+    #[test]
+    fn a_cache_that_holds_only_its_one_tenants_prompts_goes_on_serving_that() {
         let mut isolation = Isolation::new(None);
         isolation.record(SaltCheck::Honoured);
-        assert_eq!(served(&mut isolation), [true; 4]);
+        assert_eq!(isolation.admit(&Namespace::new("default", "")), Ok(()));
         isolation.record(SaltCheck::Ignored);
-        assert_eq!(served(&mut isolation), [false; 4]);
+        assert_eq!(served(&mut isolation), [true, false, false, false]);
     }
 
     #[test]

@@ -11,7 +11,7 @@ use serde_json::Value;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Bridge;
-use super::engine::Listing;
+use super::engine::{Listing, Unsuccessful};
 use super::state::State;
 use crate::clock::now;
 
@@ -41,7 +41,7 @@ impl Bridge {
     pub(super) async fn check_health(&self) {
         let (mut was_failing, mut listed_at) = (false, None::<Instant>);
         // The engine's own name for the model. SGLang answers to any, so --model may differ.
-        let (mut first_name, mut settings) = (None, Value::Null);
+        let (mut first_name, mut settings) = (None, None);
         loop {
             // SGLang takes a second over each check, so the pause counts from its start.
             let next = Instant::now() + INTERVAL;
@@ -54,8 +54,14 @@ impl Bridge {
                         first.clone_from(&listing.name);
                     }
                     ensure!(listing.name == *first, "it now serves {}, not {first}", listing.name);
-                    if was_failing || listed_at.is_none() {
-                        settings = self.engine.settings(listing.kind).await?;
+                    if was_failing || settings.is_none() {
+                        settings = match self.engine.settings(listing.kind).await {
+                            // An engine can serve without that page, so it is only asked again.
+                            Err(it) if Unsuccessful::status(&it).is_some_and(|it| it != 503) => {
+                                None
+                            }
+                            settings => Some(settings?),
+                        };
                     }
                     if was_failing
                         && self.engine.rank.is_none()
@@ -65,7 +71,7 @@ impl Bridge {
                             "the engine has gained ranks; restart its bridge to use them"
                         );
                     }
-                    self.offer(listing.refined(&settings));
+                    self.offer(listing.refined(settings.as_ref().unwrap_or(&Value::Null)));
                     listed_at = Some(Instant::now());
                 }
                 self.engine.check_health().await

@@ -175,8 +175,14 @@ impl RelayJob {
     /// Returns the job's last update.
     async fn serve(&self, inbox: Inbox) -> anyhow::Result<Update> {
         let Relay { namespace, path, headers, body, adapter, alias, is_notice, .. } = &*self.relay;
+        let waits = self.bridge.state.lock().isolation.check() == SaltCheck::Pending;
         if let Err(barred) = self.admit().await {
-            return Ok(self.reject(403, &barred.to_string()));
+            // Its router could not know this verdict, and may have another engine.
+            return Ok(if waits {
+                self.hand_back()
+            } else {
+                self.reject(403, &barred.to_string())
+            });
         }
         let (salt, model) = {
             let mut state = self.bridge.state.lock();

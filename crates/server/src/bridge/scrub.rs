@@ -73,6 +73,13 @@ fn has_any(name: &str, list: &[&str]) -> bool {
     })
 }
 
+/// Clients that send every field give these for one that is not set.
+fn is_empty(value: &RawValue) -> bool {
+    let text = value.get();
+    let inside = text.strip_prefix(['[', '{']).and_then(|it| it.strip_suffix([']', '}']));
+    matches!(text, "null" | r#""""#) || inside.is_some_and(|it| it.trim().is_empty())
+}
+
 /// Whether a field goes to the engine. One that can neither go nor be left out is an error.
 pub fn passes(name: &str, value: &RawValue) -> Result<bool> {
     // Such a field only asks for more in the response.
@@ -80,7 +87,7 @@ pub fn passes(name: &str, value: &RawValue) -> Result<bool> {
         return Ok(true);
     }
     let is_refused = has_any(name, REFUSED);
-    if is_refused && value.get() != "null" {
+    if is_refused && !is_empty(value) {
         bail!(
             "`{name:.100}` cannot be passed to the engine. Give the input as `prompt` or \
              `messages`, and name an adapter as the `model`"

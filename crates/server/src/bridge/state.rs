@@ -55,6 +55,12 @@ pub struct State {
     /// By the path of the requests.
     pub agreements: HashMap<String, Agreement>,
     pub isolation: Isolation,
+    /// The pending trial is of an engine that had passed and is still up, so jobs wait for it.
+    pub is_retried: bool,
+    /// Every run of the engine has said that no cache lies behind it.
+    pub was_never_backed: bool,
+    /// The shortest of the trials' prompts that this run of the engine has refused for its length.
+    pub refused_tokens: Option<u32>,
     pub pulse: Pulse,
     pub listing: Listing,
     pub jobs: HashMap<(RouterId, JobId), Handle>,
@@ -96,6 +102,9 @@ impl State {
             alarm: Alarm::default(),
             agreements: HashMap::new(),
             isolation: Isolation::new(args.tenant.clone()),
+            is_retried: false,
+            was_never_backed: true,
+            refused_tokens: None,
             pulse: Pulse::new(now(), !args.let_engine_idle),
             listing: Listing::default(),
             jobs: HashMap::new(),
@@ -204,13 +213,21 @@ impl Bridge {
 
     /// Another process may now stand behind the engine's address, with other settings.
     pub fn engine_replaced(&self) {
-        self.state.lock().isolation.record(SaltCheck::Pending);
+        self.try_again(false);
+    }
+
+    pub(super) fn try_again(&self, jobs_wait: bool) {
+        let mut state = self.state.lock();
+        state.isolation.record(SaltCheck::Pending);
+        state.is_retried = jobs_wait;
+        state.refused_tokens = None;
+        drop(state);
         self.signals.replaced.notify_waiters();
         self.uplink.changed_urgently();
     }
 
     fn is_serving(&self, state: &State) -> bool {
-        let is_tried = state.isolation.check() != SaltCheck::Pending;
+        let is_tried = state.is_retried || state.isolation.check() != SaltCheck::Pending;
         *self.is_up.borrow() && is_tried && state.pulse.takes_requests(now())
     }
 
@@ -238,6 +255,8 @@ impl Bridge {
         Load {
             offer: Some(offer.into()),
             down: !self.is_serving(&state),
+            // Routers then prefer any other engine.
+            stalled: load.stalled || state.is_retried,
             draining: state.is_stopping,
             ..load
         }

@@ -210,10 +210,13 @@ mod tests {
     #[test]
     fn a_block_is_not_lent_under_the_name_that_an_earlier_release_gave_it() {
         let (plugin, _) = plugin(2);
-        let (base, old) = (plugin.layout, Layout::new(br#"["","",null,""]"#, 16, 100).unwrap());
+        let base = plugin.layout;
+        // An earlier release's identity, and today's without the plug-in's version.
+        let others = [r#"["","",null,""]"#, r#"["","",null]"#];
+        let [old, bare] = others.map(|it| Layout::new(it.as_bytes(), 16, 100).unwrap());
         let (label, keys) = (Label { owner: None, reused: false }, vec![BlockKey([1; 16])]);
         plugin.remember(&Chain { layout: base, label, keys: keys.clone() }, &one_hash());
-        assert_eq!([base, old].map(|layout| plugin.hashes_of(layout, &keys).len()), [1, 0]);
+        assert_eq!([base, old, bare].map(|it| plugin.hashes_of(it, &keys).len()), [1, 0, 0]);
     }
 
     #[tokio::test]

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
 use hyper::body::Incoming;
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
-use hyper::{Method, Request, Response, Uri};
+use hyper::{Method, Request, Response, StatusCode, Uri};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
@@ -31,6 +31,25 @@ pub const MAX_REPLY_BYTES: usize = 16 << 20;
 #[derive(Debug, thiserror::Error)]
 #[error("the engine's response is over the limit of {} MiB; ask for a stream", MAX_REPLY_BYTES >> 20)]
 pub struct TooLong;
+
+/// The engine has answered a request of the bridge's own with an error.
+#[derive(Debug, thiserror::Error)]
+#[error("{path} answered {status}")]
+pub struct Unsuccessful {
+    path: &'static str,
+    status: StatusCode,
+}
+
+impl Unsuccessful {
+    /// The status with which the engine has refused a request for good, if it has.
+    pub fn refusal(error: &anyhow::Error) -> Option<u16> {
+        Self::status(error).filter(|it| !matches!(it, 408 | 429 | 500 | 502..))
+    }
+
+    pub fn status(error: &anyhow::Error) -> Option<u16> {
+        Some(error.downcast_ref::<Self>()?.status.as_u16())
+    }
+}
 
 #[derive(Clone)]
 pub struct Engine {
@@ -97,12 +116,25 @@ impl Engine {
     }
 
     /// Makes a request of the bridge's own, which must succeed.
-    async fn call(&self, method: Method, path: &str, body: Bytes) -> anyhow::Result<Bytes> {
+    async fn call(&self, method: Method, path: &'static str, body: Bytes) -> anyhow::Result<Bytes> {
         let response = self.send(method, path, &[], body).await?;
         let status = response.status();
         let body = read_whole(response.into_body()).await?;
-        ensure!(status.is_success(), "{path} answered {status}");
+        ensure!(status.is_success(), Unsuccessful { path, status });
         Ok(body)
+    }
+
+    /// Asks what not every engine knows. A refusal is an empty answer, and any other error is none.
+    pub async fn ask(
+        &self,
+        method: Method,
+        path: &'static str,
+        body: Bytes,
+    ) -> anyhow::Result<Bytes> {
+        match self.call(method, path, body).await {
+            Err(error) if Unsuccessful::refusal(&error).is_some() => Ok(Bytes::new()),
+            reply => reply,
+        }
     }
 
     pub async fn check_health(&self) -> anyhow::Result<()> {
@@ -122,9 +154,8 @@ impl Engine {
             EngineKind::LlamaCpp => "/props",
             EngineKind::Vllm | EngineKind::Other => return Ok(Value::Null),
         };
-        let response = self.send(Method::GET, path, &[], Bytes::new()).await?;
-        ensure!(response.status() != 503, "{path} answered {}", response.status());
-        Ok(serde_json::from_slice(&read_whole(response.into_body()).await?).unwrap_or_default())
+        let reply = self.ask(Method::GET, path, Bytes::new()).await?;
+        Ok(serde_json::from_slice(&reply).unwrap_or_default())
     }
 
     /// Each rank's load. There is none if the engine does not report it.

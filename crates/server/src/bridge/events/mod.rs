@@ -10,7 +10,7 @@ use futures_util::{StreamExt, stream};
 use quillpath_core::engine::{Batch, Verdict};
 use tokio::time::{sleep, timeout};
 
-use self::zmtp::{Connection, Listener};
+use self::zmtp::{Connection, Excess, Listener};
 use super::Bridge;
 use super::health::INTERVAL;
 use crate::clock::now;
@@ -65,7 +65,7 @@ impl Bridge {
         let mut connection = timeout(PATIENCE, Connection::subscriber(stream)).await??;
         loop {
             let message = tokio::select! {
-                message = connection.receive() => message?,
+                message = connection.receive(Excess::Refuse) => message?,
                 // The connection may be half open.
                 () = self.signals.deaf.notified() => return Ok(()),
             };
@@ -168,7 +168,8 @@ async fn replay(
     timeout(PATIENCE, socket.send(&[&[], &from.to_be_bytes()])).await??;
     let (mut batches, mut bytes) = (Vec::new(), 0);
     while bytes < MAX_REPLY_BYTES || batches.len() < 2 {
-        let message = match timeout(PATIENCE, socket.receive()).await {
+        // The mirror finds a batch that was cut unreadable, and goes on after it.
+        let message = match timeout(PATIENCE, socket.receive(Excess::Cut)).await {
             // Older engines drop the end of a long reply.
             Err(_) if batches.len() > 1 => break,
             message => message.context("no reply")??,

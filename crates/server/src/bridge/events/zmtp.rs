@@ -4,12 +4,14 @@
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, BufStream};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufStream, copy_buf, sink};
 use tokio::net::{TcpListener, TcpStream, UnixStream, lookup_host};
 use tokio_util::either::Either;
 use zeromq::Endpoint;
 
 const MAX_MESSAGE_BYTES: u64 = 32 << 20;
+/// What a replay keeps of a longer frame: enough for the time by which a batch is known again.
+const STUMP_BYTES: u64 = 32;
 /// An engine's messages have up to four.
 const MAX_FRAMES: usize = 8;
 
@@ -63,6 +65,14 @@ impl Listener {
     }
 }
 
+/// What becomes of a message that is over the limit.
+#[derive(Clone, Copy)]
+pub enum Excess {
+    Refuse,
+    /// Only the start of its long frame is kept, so the messages after it can still be read.
+    Cut,
+}
+
 /// It must be dropped after an error, or once one of its calls has been cancelled.
 pub struct Connection(BufStream<Stream>);
 
@@ -93,7 +103,7 @@ impl Connection {
         let ready = [b"\x05READY\x0bSocket-Type", &length[..], socket_type.as_bytes()].concat();
         this.write_frame(COMMAND, &ready).await?;
         this.0.flush().await?;
-        let (flags, command) = this.read_frame(MAX_MESSAGE_BYTES).await?;
+        let (flags, command) = this.read_frame(MAX_MESSAGE_BYTES, Excess::Refuse).await?;
         ensure!(flags & COMMAND != 0 && command.starts_with(b"\x05READY"), "it has refused");
         Ok(this)
     }
@@ -106,10 +116,10 @@ impl Connection {
         Ok(self.0.flush().await?)
     }
 
-    pub async fn receive(&mut self) -> Result<Vec<Bytes>> {
+    pub async fn receive(&mut self, excess: Excess) -> Result<Vec<Bytes>> {
         let (mut frames, mut room) = (Vec::new(), MAX_MESSAGE_BYTES);
         while frames.len() < MAX_FRAMES {
-            let (flags, frame) = self.read_frame(room).await?;
+            let (flags, frame) = self.read_frame(room, excess).await?;
             if flags & COMMAND == 0 {
                 room -= frame.len() as u64;
                 frames.push(frame);
@@ -127,16 +137,23 @@ impl Connection {
     }
 
     /// Takes memory only as the bytes arrive.
-    async fn read_frame(&mut self, room: u64) -> Result<(u8, Bytes)> {
+    async fn read_frame(&mut self, room: u64, excess: Excess) -> Result<(u8, Bytes)> {
         let flags = self.0.read_u8().await.context("it has closed the connection")?;
         let length = match flags & LONG {
             0 => self.0.read_u8().await?.into(),
             _ => self.0.read_u64().await?,
         };
-        ensure!(length <= room, "a message is over the limit of {} MiB", MAX_MESSAGE_BYTES >> 20);
+        let kept = match excess {
+            _ if length <= room => length,
+            Excess::Cut => STUMP_BYTES.min(room),
+            Excess::Refuse => {
+                bail!("a message is over the limit of {} MiB", MAX_MESSAGE_BYTES >> 20)
+            }
+        };
         let mut body = Vec::new();
-        (&mut self.0).take(length).read_to_end(&mut body).await?;
-        ensure!(body.len() as u64 == length, "it has closed the connection");
+        (&mut self.0).take(kept).read_to_end(&mut body).await?;
+        let skipped = copy_buf(&mut (&mut self.0).take(length - kept), &mut sink()).await?;
+        ensure!(body.len() as u64 + skipped == length, "it has closed the connection");
         Ok((flags, body.into()))
     }
 }

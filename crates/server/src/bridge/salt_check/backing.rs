@@ -3,13 +3,20 @@
 //! A trial can show that such a cache leaks, but never that it does not: it may keep only longer
 //! chunks than the trial's, or be written later.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use hyper::Method;
 use quillpath_core::engine::EngineKind;
 use serde_json::{Value, json};
+use tokio::time::sleep;
 
+use super::ATTEMPTS;
 use crate::bridge::Bridge;
-use crate::bridge::engine::read_whole;
+use crate::bridge::engine::Unsuccessful;
+
+/// In this time a plug-in that has just taken a step has greeted its bridge.
+const GREETING_TIME: Duration = Duration::from_millis(200);
 
 /// vLLM counts here the tokens for which it has asked a KV connector.
 const QUERIES: &str = "vllm:external_prefix_cache_queries";
@@ -27,6 +34,8 @@ pub enum Backing {
     Sound,
     Foreign,
     Unknown,
+    /// There is a plug-in of an earlier release, which cannot say whether it is alone.
+    OldPlugin,
 }
 
 impl Bridge {
@@ -35,10 +44,10 @@ impl Bridge {
         if kind.is_sglang() {
             return Ok(of_sglang(&self.engine.settings(kind).await?));
         }
-        let response = self.engine.send(Method::GET, "/metrics", &[], Bytes::new()).await?;
-        anyhow::ensure!(!response.status().is_server_error(), "/metrics has failed");
-        Ok(match of_vllm(&String::from_utf8_lossy(&read_whole(response.into_body()).await?)) {
+        let metrics = self.engine.ask(Method::GET, "/metrics", Bytes::new()).await?;
+        Ok(match of_vllm(&String::from_utf8_lossy(&metrics)) {
             Backing::Foreign if self.has_only_our_plugin().await? => Backing::Sound,
+            Backing::Foreign if self.has_old_plugin().await => Backing::OldPlugin,
             backing => backing,
         })
     }
@@ -47,11 +56,24 @@ impl Bridge {
     async fn has_only_our_plugin(&self) -> anyhow::Result<bool> {
         let question = json!({"model": self.name_at_engine(), "prompt": [1], "max_tokens": 1,
             "kv_transfer_params": {"quillpath": "alone?"}});
-        let body = question.to_string().into();
-        let response = self.engine.send(Method::POST, "/v1/completions", &[], body).await?;
-        let reply = read_whole(response.into_body()).await?;
-        let reply: Value = serde_json::from_slice(&reply).unwrap_or_default();
-        Ok(reply["kv_transfer_params"]["quillpath"] == "alone")
+        let body = Bytes::from(question.to_string());
+        for _ in 0..ATTEMPTS {
+            match self.engine.ask(Method::POST, "/v1/completions", body.clone()).await {
+                // Another connector may fail at this question every time.
+                Err(error) if Unsuccessful::status(&error) == Some(500) => {}
+                reply => {
+                    let reply: Value = serde_json::from_slice(&reply?).unwrap_or_default();
+                    return Ok(reply["kv_transfer_params"]["quillpath"] == "alone");
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    async fn has_old_plugin(&self) -> bool {
+        let Some(mover) = &self.mover else { return false };
+        sleep(GREETING_TIME).await;
+        mover.has_old_plugin()
     }
 }
 

@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use self::backing::Backing;
 use super::Bridge;
+use super::engine::Unsuccessful;
 use super::health::TICK;
 
 /// Two whole chunks of LMCache's, and then longer prompts for larger chunks and blocks.
@@ -75,13 +76,31 @@ impl Bridge {
 
     /// `bait` is a prompt that has lain in the engine without leaking, if it has passed.
     async fn try_salts(&self, bait: &mut Option<Planted>) -> anyhow::Result<Infallible> {
+        // Asking for the bait caches it, so it is kept only once it has hit.
         let finding = match bait.take() {
             Some(old) if is_hit(self.hit(&old.salt, &old.prompt).await?) => {
-                let finding = self.prove(None).await?;
-                *bait = (finding == SaltCheck::Honoured).then_some(old);
+                let old = bait.insert(old);
+                let finding = if self.leaks(old).await? {
+                    SaltCheck::Ignored
+                } else if self.trusted_backing().await?.is_none() {
+                    SaltCheck::Backed
+                } else {
+                    self.prove(None).await?
+                };
+                bait.take_if(|_| finding != SaltCheck::Honoured);
                 finding
             }
-            _ => self.examine(bait).await?,
+            _ => {
+                let was_never_backed = self.state.lock().was_never_backed;
+                let finding = self.examine(bait).await?;
+                // Earlier prompts then lay only in the cache of a process that kept them apart.
+                let isolation = &mut self.state.lock().isolation;
+                let is_new = isolation.check() == SaltCheck::Pending;
+                if was_never_backed && is_new && finding != SaltCheck::Honoured {
+                    isolation.unmix();
+                }
+                finding
+            }
         };
         self.record(finding);
         let mut pause = PAUSES[0];
@@ -90,9 +109,7 @@ impl Bridge {
             pause = PAUSES[1].min(2 * pause);
             let check = self.state.lock().isolation.check();
             let finding = match &bait {
-                _ if matches!(check, SaltCheck::Ignored | SaltCheck::Backed) => {
-                    self.plant().await.map(|_| check)?
-                }
+                _ if check == SaltCheck::Ignored => self.plant().await.map(|_| check)?,
                 Some(bait) if self.leaks(bait).await? => SaltCheck::Ignored,
                 Some(_) => self.prove(None).await?,
                 None => self.examine(bait).await?,
@@ -113,12 +130,12 @@ impl Bridge {
         if kind == EngineKind::LlamaCpp || check == SaltCheck::Ignored {
             return Ok(SaltCheck::Ignored);
         }
-        let Some(planted) = planted else { return Ok(SaltCheck::Unproven) };
-        let backing = timeout(PATIENCE, self.backing(kind)).await.context("no answer")??;
+        let Some(planted) = planted else {
+            return Ok(if check == SaltCheck::Backed { check } else { SaltCheck::Unproven });
+        };
+        let Some(backing) = self.trusted_backing().await? else { return Ok(SaltCheck::Backed) };
         let mut bait = planted.clone();
-        if backing == Backing::Foreign && !self.args.trust_engine_cache {
-            return Ok(SaltCheck::Backed);
-        } else if backing != Backing::Sound {
+        if backing != Backing::Sound {
             bait = self.plant_bait().await?;
             sleep(WRITE_TIME).await;
             if self.leaks(&bait).await? {
@@ -128,6 +145,21 @@ impl Bridge {
         let finding = self.prove(Some(planted)).await?;
         *kept = (finding == SaltCheck::Honoured).then_some(bait);
         Ok(finding)
+    }
+
+    /// What lies behind the engine, unless that rules out a pass. An error says nothing either way.
+    async fn trusted_backing(&self) -> anyhow::Result<Option<Backing>> {
+        let (kind, check) = self.change(|state| (state.listing.kind, state.isolation.check()));
+        let backing = timeout(PATIENCE, self.backing(kind)).await.context("no answer").flatten();
+        let is_trusted = self.args.trust_engine_cache;
+        let backing = if is_trusted { backing.unwrap_or(Backing::Unknown) } else { backing? };
+        self.state.lock().was_never_backed &= backing == Backing::Sound;
+        Ok(match backing {
+            _ if is_trusted => Some(backing),
+            Backing::Foreign => None,
+            Backing::Unknown if check == SaltCheck::Backed => None,
+            backing => Some(backing),
+        })
     }
 
     /// A miss proves something only if the prompt was cached at the time. So the owner extends its
@@ -182,7 +214,9 @@ impl Bridge {
 
     /// Those of [`PROMPT_TOKENS`], cut so that so many `times` each fit the engine's window.
     fn prompt_lengths(&self, times: u32) -> Vec<u32> {
-        let window = self.state.lock().listing.window.unwrap_or(u32::MAX);
+        let state = self.state.lock();
+        let limits = [state.listing.window, state.refused_tokens.map(|tokens| tokens / 2)];
+        let window = limits.into_iter().flatten().min().unwrap_or(u32::MAX);
         let longest = (window.saturating_sub(BLOCK_TOKENS as u32) / times).max(1);
         let mut lengths = PROMPT_TOKENS.map(|tokens| tokens.min(longest)).to_vec();
         lengths.dedup();
@@ -201,15 +235,17 @@ impl Bridge {
         loop {
             sleep(PAUSES[0]).await;
             let state = self.state.lock();
-            // Nothing can undo these verdicts, and each trial displaces a prompt in llama.cpp.
-            let is_final =
-                matches!(state.isolation.check(), SaltCheck::Ignored | SaltCheck::Backed);
+            let check = state.isolation.check();
+            // Nothing can undo this verdict, and each trial displaces a prompt in llama.cpp.
+            let is_final = check == SaltCheck::Ignored;
+            // It connects only once it has read the weights.
+            let has_old_plugin = self.mover.as_ref().is_some_and(|it| it.has_old_plugin());
             let is_due = Instant::now() >= due && !is_final;
             let is_wanted = match state.jobs.is_empty() {
                 true if self.args.let_engine_idle => false,
                 is_idle => is_due || is_idle && state.queue.doubts_rate(),
             };
-            if is_wanted {
+            if is_wanted || has_old_plugin && check == SaltCheck::Backed {
                 return;
             }
         }
@@ -221,14 +257,25 @@ impl Bridge {
     }
 
     async fn reported_hit(&self, salt: &str, prompt: &[u32]) -> anyhow::Result<Option<u32>> {
-        timeout(PATIENCE, self.time_prefill(Some(salt), prompt)).await.context("no answer")?
+        let send = async |prompt| {
+            timeout(PATIENCE, self.time_prefill(Some(salt), prompt)).await.context("no answer")?
+        };
+        let reply = send(prompt).await;
+        // Not every engine tells its window. If it takes one token, the length was at fault.
+        if let Err(error) = &reply
+            && matches!(Unsuccessful::refusal(error), Some(400 | 413 | 422))
+            && send(&prompt[..1]).await.is_ok()
+        {
+            self.state.lock().refused_tokens = Some(prompt.len() as u32);
+        }
+        reply
     }
 
     /// The process that passed the trial may have gone.
     pub(super) fn doubt_trial(&self) {
         if self.state.lock().isolation.check() == SaltCheck::Honoured {
             tracing::info!("the engine may have been replaced, so its salts are tried again");
-            self.engine_replaced();
+            self.try_again(true);
         }
     }
 
@@ -236,6 +283,7 @@ impl Bridge {
         self.change(|state| {
             let before = state.isolation.check();
             state.isolation.record(check);
+            state.is_retried = false;
             let tenant = state.isolation.only_tenant();
             match state.isolation.check() {
                 now if now == before => {}

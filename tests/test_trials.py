@@ -1,0 +1,179 @@
+"""The trial of salts over an engine's life: when it is repeated, and when the engine fails it."""
+
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from cluster import binary, eventually
+from engine import Engine, Handler
+from fleet import ask, known_bug, promise
+from test_isolation import close_silent_connections, serve, statuses, tokens, usage, verdict
+
+
+class HiddenCache:
+    """A cache behind an engine, which ignores salts. Nothing hits there until `is_written`."""
+
+    def __init__(self, chunk=256, is_written=False):
+        self.chunk, self.is_written, self.openings = chunk, is_written, set()
+        self.settings = {"is_backed": None, "on_probe": self.look_up, "on_request": self.look_up}
+
+    def look_up(self, handler, body):
+        prompt = body["prompt"]
+        opening = tuple(prompt[: self.chunk])
+        if len(opening) == self.chunk and self.is_written and opening in self.openings:
+            return handler.reply(usage(prompt, len(prompt) // self.chunk * self.chunk))
+        self.openings.add(opening)
+
+
+def is_served_from_cache(answer):
+    return answer.status == 200 and '"cached_tokens":0' not in answer.body.replace(" ", "")
+
+
+def first_verdict(bridge):
+    """The gauge lags a little behind the bridge's readiness."""
+    return eventually(lambda: {*verdict(bridge)} - {"pending"}, "a verdict").pop()
+
+
+def retrials(bridge):
+    return bridge.log().count("tried again")
+
+
+def freeze(engine, bridge):
+    """Has the engine fall silent until its bridge doubts it."""
+    before = retrials(bridge)
+    engine.thawed.clear()
+    eventually(lambda: "stopped answering" in bridge.log(), "the silence to be noticed")
+    engine.thawed.set()
+    eventually(lambda: retrials(bridge) > before, "another trial")
+
+
+@pytest.mark.parametrize("is_backed", [None, False], ids=["unannounced", "denied"])
+def test_a_retrial_does_not_forget_that_a_cache_holds_other_tenants_prompts(nodes, is_backed):
+    cache, secret = HiddenCache(), tokens(1100)
+    engine = nodes.engine(**cache.settings | {"is_backed": is_backed})
+    router, bridge = nodes.router(), nodes.bridge(engine)
+    nodes.ready()
+    assert ask(router, secret, "acme").status == 200
+    freeze(engine, bridge)
+    cache.is_written = True
+    eventually(lambda: verdict(bridge) == ["ignored"], "the leak to be found")
+    assert ask(router, secret).status == 403
+
+
+@pytest.mark.parametrize("was_backed, status", [(None, 403), (False, 200)])
+def test_a_restart_empties_only_an_engine_with_nothing_behind_it(nodes, was_backed, status):
+    engine = nodes.engine(is_backed=was_backed)
+    router, bridge = nodes.router(), nodes.bridge(engine)
+    nodes.ready()
+    assert statuses(router) == [200, 200]
+    engine.stop()
+    engine.honours_salts = False
+    engine.start()
+    eventually(lambda: verdict(bridge) == ["ignored"], "another trial")
+    answer = eventually(lambda: (it := ask(router, tokens(40))).status != 503 and it, "an answer")
+    assert answer.status == status
+
+
+def test_a_leak_that_is_found_late_bars_a_names_next_holder(nodes):
+    cache, secret = HiddenCache(), tokens(1100)
+    router, bridge = serve(nodes, nodes.engine(**cache.settings), "--tenant=acme")
+    assert ask(router, secret, "acme").status == 200
+    nodes.list_tenants("globex")
+    eventually(lambda: ask(router, [1], "acme").status == 401, "the removal")
+    subprocess.run([binary(), "purge", "acme", "--admin", router.admin], check=True)
+    cache.is_written = True
+    eventually(lambda: verdict(bridge) == ["ignored"], "the leak to be found")
+    nodes.tenants.write_text(nodes.tenants.read_text() + '[tenants.acme]\nkeys = ["sk-next-1"]\n')
+    answer = eventually(lambda: (it := ask(router, secret, "next")).status != 401 and it, "the key")
+    assert answer.status == 403
+
+
+def test_retrials_in_quick_succession_still_find_a_late_cache(nodes):
+    """Only the first trial's long prompt shows this cache."""
+    cache = HiddenCache(chunk=2048)
+    engine = nodes.engine(has_events=False, **cache.settings)
+    proxy = nodes.proxy(engine.address)
+    _, bridge = serve(nodes, engine, f"--engine=http://{proxy.address}", "--let-engine-idle")
+    cache.is_written = True
+    close_silent_connections(proxy)
+    # With this flag, no trial comes by the clock.
+    eventually(lambda: verdict(bridge) == ["ignored"], "the leak to be found", 10)
+
+
+@pytest.mark.parametrize("status", [429, 500])
+def test_an_error_is_not_taken_for_having_no_store(nodes, status):
+    has_computed, errors = [], [status]
+
+    def fail_once(handler):
+        if handler.path == "/server_info" and has_computed and errors:
+            return handler.reply({}, errors.pop())
+
+    def note(handler, body):
+        has_computed.extend(body["prompt"][1:2])
+
+    engine = nodes.engine(owner="sglang", is_backed=True, on_get=fail_once, on_probe=note)
+    router, bridge = serve(nodes, engine)
+    assert (errors, first_verdict(bridge), statuses(router)) == ([], "backed", [403, 403])
+
+
+@pytest.mark.parametrize(
+    "errors, result", [([503], "honoured"), ([500], "honoured"), ([500] * 99, "backed")]
+)
+def test_only_a_lasting_error_is_taken_for_a_foreign_connector(nodes, errors, result):
+    errors = list(errors)
+
+    def plugin(handler, body):
+        if "kv_transfer_params" in body:
+            answer = usage([1], 0) | {"kv_transfer_params": {"quillpath": "alone"}}
+            return handler.reply({}, errors.pop()) if errors else handler.reply(answer)
+
+    _, bridge = serve(nodes, nodes.engine(is_backed=True, on_probe=plugin))
+    assert first_verdict(bridge) == result
+
+
+@pytest.mark.parametrize("window", [1024, 8192])
+def test_an_engine_that_does_not_tell_its_window_is_tried_within_it(nodes, window):
+    class Untold(Engine):
+        def cards(self):
+            return [{"id": self.model, "owned_by": "another"}]
+
+        def on_probe(self, handler, body):
+            return len(body["prompt"]) >= window and handler.reply({}, 400)
+
+    router, _ = serve(nodes, nodes.engine(Untold, owner="other", has_events=False))
+    assert statuses(router) == [200, 200]
+
+
+def test_requests_wait_for_the_retrial_of_a_slow_engine(nodes):
+    engine = nodes.engine(pace=800)
+    router, bridge = serve(nodes, engine)
+    freeze(engine, bridge)
+    with ThreadPoolExecutor() as clients:
+        answers = clients.map(lambda _: ask(router, tokens(32), "acme"), range(4))
+        eventually(lambda: verdict(bridge) == ["pending"], "the trial to be under way")
+        assert [it.status for it in answers] == [200] * 4
+
+
+def test_a_server_that_soon_closes_silent_connections_is_not_tried_without_end(nodes, monkeypatch):
+    monkeypatch.setattr(Handler, "timeout", 2)
+    router, bridge = serve(nodes, nodes.engine())
+    end = time.monotonic() + 9
+    while time.monotonic() < end:
+        assert statuses(router) == [200, 200]
+    assert retrials(bridge) <= 2
+
+
+@known_bug("late_cache_passes_salt_trial")
+@pytest.mark.parametrize(
+    "chunk, is_prompt", [(256, False), (16_384, True)], ids=["late", "in long chunks"]
+)
+def test_no_unannounced_cache_serves_one_tenant_from_anothers_prompt(nodes, chunk, is_prompt):
+    cache, secret = HiddenCache(chunk, is_prompt), tokens(chunk + 100)
+    # No trial comes between the two requests, since the engine is idle then.
+    router, _ = serve(nodes, nodes.engine(**cache.settings), "--let-engine-idle")
+    first = ask(router, secret, "acme", max_tokens=1)
+    cache.is_written = True
+    second = ask(router, secret, "globex", max_tokens=1)
+    assert {first.status, second.status} <= {200, 403} and not is_served_from_cache(first)
+    promise(not is_served_from_cache(second), second.body)
