@@ -8,8 +8,7 @@ holder hit the old holder's prompts, and a purged tenant hit its own.
 **Cause.** With no ledger, every tenant had the first generation again, and so its first salt. An engine keeps whatever it was given.
 
 **Fix.** A holder's id covers its keys ([more](name_handed_over_between_reads.md)) and a nonce that exists only in the ledger. When the last
-copy is lost, every cache starts cold. Each router draws a nonce, and the one that wins is one that has been used, and then the oldest. So a
-new router with a slow clock changes nothing, and a recorded holder keeps its id whichever nonce wins.
+copy is lost, every cache starts cold. Each router draws a nonce, and where several have been used, [the one in use stays](foreign_disk_empties_caches.md).
 
 **What cannot be fixed.**
 - An engine has no call that erases one salt's blocks, so they stay in its memory, out of reach.

@@ -16,7 +16,7 @@ ledger at all, a stranger's keys therefore lead elsewhere, and what routers see 
 - Each key has a rank, above those that the holder had when it was added. A file with a later key and without an earlier one shows that the
   earlier was dropped, even to a router that saw no edit. So A, AB, B and then A misses.
 - A holder is recorded at its first request. Routers that know the same derive the same id, so they do not race. If two that were cut off
-  each begin one, the older wins, and the other is only a colder cache of the same keys.
+  each begin one, [one is chosen](foreign_disk_empties_caches.md), and the other is only a colder cache of the same keys.
 - Replacing every key drops the old ones, and is no removal. A router that slept through "A, AB, B" sees just that edit, and its word must
   lose to the router that saw B added.
 

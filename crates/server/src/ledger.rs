@@ -1,6 +1,7 @@
 //! A node's copy of the cluster's [`Ledger`], and the file in which routers and stores keep it.
 
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -22,11 +23,20 @@ pub const OLD_ROSTER_FILE: &str = "tenants.json";
 const STRAGGLERS: Duration = Duration::from_secs(12);
 const SAVE_RETRY: Duration = Duration::from_secs(1);
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct SharedLedger {
     current: watch::Sender<Arc<Ledger>>,
     /// What the file holds, if there is one.
     saved: Arc<OnceLock<watch::Receiver<Arc<Ledger>>>>,
+    started: Instant,
+    is_store: Arc<AtomicBool>,
+}
+
+impl Default for SharedLedger {
+    fn default() -> Self {
+        let (current, saved, is_store) = Default::default();
+        Self { current, saved, started: Instant::now(), is_store }
+    }
 }
 
 impl SharedLedger {
@@ -53,8 +63,17 @@ impl SharedLedger {
         if !news.is_empty() {
             self.change(|ledger| {
                 news.correct_dates(ledger, unix_time());
-                ledger.merge(&news);
+                ledger.learn(&news, self.weight());
             });
+        }
+    }
+
+    /// How much this node's word counts between rival caches. A store serves no requests, so it
+    /// cannot tell which are in use.
+    fn weight(&self) -> u64 {
+        match self.is_store.load(Ordering::Relaxed) {
+            true => 0,
+            false => 1 + self.started.elapsed().as_millis() as u64,
         }
     }
 
@@ -83,10 +102,18 @@ impl SharedLedger {
         self.keep(folder, std::convert::identity)
     }
 
-    /// The same for a store, which believes its folder only about tenants. The disk may have come
+    /// The same for a node that believes its folder only about tenants. The disk may have come
     /// from another cluster, whose definitions would turn every worker away.
     pub fn keep_tenants_in(&self, folder: &Path) -> Result<()> {
         self.keep(folder, Ledger::without_models)
+    }
+
+    /// As [`keep_tenants_in`](Self::keep_tenants_in), for a node that keeps blocks there too.
+    pub fn keep_in_store(&self, folder: &Path) -> Result<()> {
+        self.keep_tenants_in(folder)?;
+        self.is_store.store(true, Ordering::Relaxed);
+        self.change(Ledger::note_store);
+        Ok(())
     }
 
     fn keep(&self, folder: &Path, believed: fn(Ledger) -> Ledger) -> Result<()> {

@@ -1,30 +1,19 @@
 //! What the ledger says of the tenants of one cluster.
 
-use std::cmp::Reverse;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use super::holder::{Holder, Keys};
+use super::origins::Origins;
 use super::shards::Shards;
-use super::tenure::{Tenure, hash, heir_of};
+use super::tenure::{Tenure, hash};
 use crate::{Tenant, TenantTag};
 
 /// A dead holder is remembered so that a node that was down erases its blocks. It is forgotten once
 /// it has been dead for this long, and so many others have died since.
 const SHORTEST_MEMORY: Duration = Duration::from_secs(24 * 3600);
 pub(super) const REMEMBERED_DEAD: usize = 10_000;
-
-/// Goes into the id of every new holder, and is lost with the last copy of the ledger. So a cache
-/// whose purge or removal has been forgotten is out of reach too, even in an engine.
-///
-/// Each router draws one, and the greatest wins. One that loses changes no holder that is recorded.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Founding {
-    pub is_used: bool,
-    pub time: Reverse<u64>,
-    pub nonce: u64,
-}
 
 /// Whether an earlier release has left blocks, which it filed by their tenant's name alone.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -38,7 +27,7 @@ pub(super) enum Heritage {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Book {
-    pub founding: Option<Founding>,
+    pub origins: Origins,
     pub heritage: Heritage,
     pub has_purge: bool,
     /// Holders that died before this time are forgotten.
@@ -48,7 +37,7 @@ pub(super) struct Book {
 
 impl Book {
     pub fn merge(&mut self, other: &Self) {
-        self.founding = self.founding.max(other.founding);
+        self.origins.merge(&other.origins);
         self.heritage = self.heritage.max(other.heritage);
         self.has_purge |= other.has_purge;
         self.forget_before(other.horizon);
@@ -68,12 +57,12 @@ impl Book {
                 tenures.update(tag, |news: &mut Tenure| *news = ours.clone());
             }
         }
-        let is_news = self.founding > known.founding
+        let is_news = self.origins.adds_to(&known.origins)
             || self.heritage > known.heritage
             || self.has_purge && !known.has_purge
             || self.horizon > known.horizon
             || tenures.iter().next().is_some();
-        is_news.then_some(Self { tenures, ..*self })
+        is_news.then_some(Self { tenures, origins: self.origins.clone(), ..*self })
     }
 
     /// The holder that `keys` begin if the name has none with any of them. Routers that know the
@@ -81,21 +70,29 @@ impl Book {
     pub fn newcomer(&self, tenure: &Tenure, keys: &Keys, now: u64) -> Holder {
         let had_one = |holder: &&Holder| keys.iter().any(|&key| holder.has_had(key));
         let earlier: Vec<_> = tenure.holders.iter().filter(had_one).map(|it| it.id).collect();
-        Holder::new(hash(&(self.nonce(), self.horizon, keys, earlier)), None, now, keys)
+        let origin = self.origins.current().unwrap_or_default();
+        Holder::new(hash(&(origin, self.horizon, keys, earlier)), origin, now, keys)
     }
 
     /// Without a tenants file a name has one holder for good, who needs no record.
     pub fn keyless(&self, name: &str, tenure: &Tenure) -> Holder {
         // The open tenant's heritage is what its engine cached before it had a bridge.
+        let origin = self.origins.current();
         let has_heritage =
-            self.heritage != Heritage::None || name == Tenant::OPEN || self.founding.is_none();
-        let inherited = (has_heritage && tenure.holders.is_empty()).then(|| tenure.floor());
-        let id = inherited.map_or_else(|| hash(&self.nonce()), heir_of);
-        Holder::new(id, inherited, 0, &Keys::new())
+            self.origins.prefers_heritage() || name == Tenant::OPEN || origin.is_none();
+        match has_heritage && tenure.holders.is_empty() {
+            true => Holder::heir(tenure.floor(), &Keys::new()),
+            false => Holder::new(hash(&origin), origin.unwrap_or_default(), 0, &Keys::new()),
+        }
     }
 
-    fn nonce(&self) -> Option<u64> {
-        self.founding.map(|founding| founding.nonce)
+    /// Of several holders with the same keys, the least is served.
+    pub fn precedence(&self, holder: &Holder) -> (usize, u64) {
+        (self.origins.rank(holder.origin), holder.born)
+    }
+
+    pub fn holder_of<'a>(&self, tenure: &'a Tenure, keys: &Keys) -> Option<&'a Holder> {
+        tenure.living().filter(|it| it.has_any(keys)).min_by_key(|it| self.precedence(it))
     }
 
     /// Applies `change` to each holder of a name, and notes the time in those that it changes.

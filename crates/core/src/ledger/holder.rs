@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+use super::origins::Origin;
+use super::tenure::heir_of;
 use crate::Generation;
 
 /// Part of a bearer key's hash.
@@ -37,6 +39,7 @@ struct Standing {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Holder {
     pub id: u64,
+    pub origin: Origin,
     /// The generation under which an earlier release kept its blocks.
     pub inherited: Option<Generation>,
     /// Unix times in milliseconds. They choose between caches of one holder, and say which dead
@@ -49,9 +52,15 @@ pub(super) struct Holder {
 }
 
 impl Holder {
-    pub fn new(id: u64, inherited: Option<Generation>, born: u64, keys: &Keys) -> Self {
+    pub fn new(id: u64, origin: Origin, born: u64, keys: &Keys) -> Self {
         let keys = keys.iter().map(|&key| (key, Standing { rank: 0, is_dropped: false })).collect();
-        Self { id, inherited, born, changed: born, is_removed: false, keys }
+        Self { id, origin, inherited: None, born, changed: born, is_removed: false, keys }
+    }
+
+    /// The holder of what an earlier release kept under `generation`.
+    pub fn heir(generation: Generation, keys: &Keys) -> Self {
+        let holder = Self::new(heir_of(generation), Origin::Heritage, 0, keys);
+        Self { inherited: Some(generation), ..holder }
     }
 
     pub fn merge(&mut self, other: &Self) {

@@ -9,6 +9,7 @@ mod holder;
 mod legacy;
 mod listing;
 mod models;
+mod origins;
 mod retired;
 mod roster;
 mod saved;

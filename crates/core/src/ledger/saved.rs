@@ -33,6 +33,7 @@ impl Saved {
         if let Some(tenants) = self.tenants {
             let book = ledger.book_mut();
             book.heritage = Heritage::Unclaimed;
+            book.origins.note_heritage();
             for (name, old) in tenants {
                 book.has_purge |= old.purged;
                 book.tenures.update(TenantTag::of(&name), |tenure| tenure.former = old.former());

@@ -1,12 +1,11 @@
 //! Which cache a tenant's name and keys lead to, and the changes to that.
 
-use std::cmp::Reverse;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use super::book::{Book, Founding, Heritage};
+use super::book::{Book, Heritage};
 use super::holder::{Holder, KeyId, Keys};
-use super::tenure::{Tenure, heir_of};
+use super::tenure::Tenure;
 use super::{Ledger, millis};
 use crate::{Generation, Tenant, TenantTag};
 
@@ -27,16 +26,29 @@ impl Ledger {
     }
 
     /// A router calls it once it has read its folder. `nonce` is random, and new for each process.
-    pub fn found(&mut self, nonce: u64, unix_time: Duration) {
-        let founding = Founding { is_used: false, time: Reverse(millis(unix_time)), nonce };
-        self.book_mut().founding.get_or_insert(founding);
+    pub fn found(&mut self, nonce: u64) {
+        self.book_mut().origins.draw(nonce);
         self.writer = nonce;
+    }
+
+    /// A store calls it once it has read its folder.
+    pub fn note_store(&mut self) {
+        self.book_mut().origins.has_store = true;
+    }
+
+    /// Merges what another node has told this one, and keeps the caches that were in use here.
+    /// Where two nodes do that for rival caches, the one with more `weight` prevails.
+    pub fn learn(&mut self, news: &Self, weight: u64) {
+        if let Some(book) = news.books.get(&self.cluster) {
+            self.book_mut().origins.stand_against(&book.origins, weight);
+        }
+        self.merge(news);
     }
 
     /// The tenant that has `name` and these `keys`. There are none without a tenants file.
     pub fn tenant(&self, name: Arc<str>, keys: &Keys) -> Tenant {
         let (book, tenure) = (self.book(), self.tenure(&name));
-        let unrecorded = match tenure.holder_of(keys) {
+        let unrecorded = match book.holder_of(tenure, keys) {
             Some(holder) => return tenure.tenant(name, holder),
             None if keys.is_empty() => book.keyless(&name, tenure),
             None => book.newcomer(tenure, keys, 0),
@@ -47,8 +59,8 @@ impl Ledger {
     /// If not, [`enrol`](Self::enrol) the tenant before anything is cached for it.
     pub fn is_enrolled(&self, name: &str, keys: &Keys) -> bool {
         match keys.is_empty() {
-            true => self.book().founding.is_none_or(|founding| founding.is_used),
-            false => self.tenure(name).holder_of(keys).is_some(),
+            true => self.book().origins.is_settled(),
+            false => self.book().holder_of(self.tenure(name), keys).is_some(),
         }
     }
 
@@ -58,14 +70,14 @@ impl Ledger {
             let holder = self.book().newcomer(self.tenure(name), keys, millis(unix_time));
             self.book_mut().tenures.update(TenantTag::of(name), |tenure| tenure.enter(&holder));
         }
-        self.book_mut().founding.iter_mut().for_each(|founding| founding.is_used = true);
+        self.book_mut().origins.settle(millis(unix_time));
     }
 
-    /// The tenants that `name` may now stand for, the oldest first, to a node that lacks its keys.
+    /// The tenants that `name` may now stand for, the preferred first, to a node that lacks its keys.
     pub fn tenants(&self, name: &str) -> Vec<Tenant> {
         let (tenure, keyless) = (self.tenure(name), self.tenant(name.into(), &Keys::new()));
         let mut living: Vec<_> = tenure.living().collect();
-        living.sort_by_key(|holder| holder.born);
+        living.sort_by_key(|holder| self.book().precedence(holder));
         let recorded = living.into_iter().map(|holder| tenure.tenant(name.into(), holder));
         recorded.chain([keyless]).collect()
     }
@@ -116,7 +128,7 @@ impl Ledger {
                 if tenure.holders.iter().all(|holder| holder.has_any(keys)) {
                     let former = tenure.former.as_ref();
                     let old = former.map_or(Generation::FIRST, |it| it.generation_of(keys));
-                    tenure.enter(&Holder::new(heir_of(old), Some(old), 0, keys));
+                    tenure.enter(&Holder::heir(old, keys));
                 }
             });
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use super::holder::{Holder, Keys};
+use super::holder::Holder;
 use super::legacy::Former;
 use crate::{Generation, Tenant};
 
@@ -92,11 +92,6 @@ impl Tenure {
 
     pub fn living(&self) -> impl Iterator<Item = &Holder> {
         self.holders.iter().filter(|holder| !self.is_over(holder))
-    }
-
-    /// Routers that were cut off from each other may each have begun one. The oldest has cached most.
-    pub fn holder_of(&self, keys: &Keys) -> Option<&Holder> {
-        self.living().filter(|holder| holder.has_any(keys)).min_by_key(|holder| holder.born)
     }
 
     pub fn holder_in(&self, generation: Generation) -> Option<&Holder> {

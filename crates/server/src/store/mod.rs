@@ -124,7 +124,7 @@ pub async fn run(args: Args) -> Result<()> {
     };
     let start = async {
         let shard = once_readable(&args.data, open).await?;
-        once_readable(&args.data, || uplink.ledger().keep_tenants_in(&args.data)).await?;
+        once_readable(&args.data, || uplink.ledger().keep_in_store(&args.data)).await?;
         anyhow::Ok(shard)
     };
     let shard = tokio::select! {

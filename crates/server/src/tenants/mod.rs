@@ -85,7 +85,7 @@ impl Tenants {
 
     /// Makes changes of keys known to the cluster, those made while this router was down among them.
     pub fn in_cluster(mut self, ledger: SharedLedger, data: Option<&Path>) -> Result<Self> {
-        ledger.change(|ledger| ledger.found(fastrand::u64(..), unix_time()));
+        ledger.change(|ledger| ledger.found(fastrand::u64(..)));
         (self.ledger, self.folder) = (ledger, data.map(Path::to_owned));
         self.recall()?;
         Ok(self)

@@ -74,6 +74,8 @@ impl World {
         if at < ROUTERS {
             self.nodes[at] = Node::new(self.rng.u64(..), clock);
             self.read(at, self.versions[at]);
+        } else {
+            self.nodes[at].ledger.note_store();
         }
     }
 

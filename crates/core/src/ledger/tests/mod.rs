@@ -1,5 +1,6 @@
 mod edits;
 mod faults;
+mod rivals;
 mod upgrade;
 
 use std::collections::BTreeMap;
@@ -34,12 +35,14 @@ struct Node {
     roster: Roster,
     file: File,
     clock: Duration,
+    /// Stands for how long it has been running.
+    weight: u64,
 }
 
 impl Node {
     fn new(nonce: u64, clock: Duration) -> Self {
         let mut node = Self { clock, ..Self::default() };
-        node.ledger.found(nonce, clock);
+        node.ledger.found(nonce);
         node
     }
 
@@ -53,7 +56,7 @@ impl Node {
         let saved = serde_json::to_string(&(&self.ledger, &self.roster)).unwrap();
         let (saved, roster): (Saved, _) = serde_json::from_str(&saved).unwrap();
         (self.ledger, self.roster) = (saved.in_cluster(cluster), roster);
-        self.ledger.found(nonce, self.clock);
+        self.ledger.found(nonce);
     }
 
     fn read(&mut self, text: &str) -> Vec<Movement> {
@@ -65,6 +68,7 @@ impl Node {
         let mut movements = Vec::new();
         for _ in 0..time.div_duration_f32(READING) as u32 {
             self.clock += READING;
+            self.weight += 1;
             let file = self.file.iter().collect();
             movements.extend(self.roster.read(&file, READING, &mut self.ledger, self.clock));
         }
@@ -73,7 +77,7 @@ impl Node {
 
     fn hear(&mut self, other: &Ledger) {
         let news = postcard::to_stdvec(&other.news_for(&self.ledger)).unwrap();
-        self.ledger.merge(&postcard::from_bytes(&news).unwrap());
+        self.ledger.learn(&postcard::from_bytes(&news).unwrap(), self.weight);
         assert!(other.news_for(&self.ledger).is_empty(), "the news would go round for ever");
     }
 

@@ -11,13 +11,13 @@ const LEDGER: &str = r#"{"models":{},"tenants":{
          "absence":{"successor":20,"keys":[52],"has_returned":false},
          "losses":{"router-0":{"revision":5,"holders":[[52]]}}}}}"#;
 
-fn old_store() -> Ledger {
+pub(super) fn old_store() -> Ledger {
     serde_json::from_str::<Saved>(LEDGER).unwrap().in_cluster(ClusterId::default())
 }
 
 fn upgraded(roster: &str, text: &str) -> Node {
     let mut node = Node { ledger: old_store(), ..Node::default() };
-    node.ledger.found(1, START);
+    node.ledger.found(1);
     let old = serde_json::from_str(roster).unwrap();
     node.roster = Roster::upgrade(old, &file(text).iter().collect(), &mut node.ledger);
     node.read(text);

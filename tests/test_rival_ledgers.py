@@ -1,0 +1,61 @@
+"""Nodes meet whose ledgers were begun apart, and have caches for the same keys."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+from clients import prompt_of
+from cluster import eventually
+from fleet import credit, known_bug, metric, promise
+from tenancy import cached, list_keys
+
+PROMPT, WHOLE = prompt_of(1, 1025), 1024
+
+
+def disk_of_an_earlier_cluster(nodes):
+    """Its ledger is all that is left of a cluster with the same secrets and keys."""
+    router, _, store = nodes.router(), nodes.worker(), nodes.store()
+    nodes.ready()
+    cached(router, "a", PROMPT)
+    eventually(lambda: metric(store, "store_blocks ") == WHOLE // 16, "the blocks to be stored")
+    while nodes.nodes:
+        nodes.nodes.pop().stop()
+    shutil.rmtree(nodes.folder / router.name)
+    return Path(store.data).rename(nodes.folder / "earlier")
+
+
+def disk_of_an_earlier_release(nodes):
+    shutil.unpack_archive(Path(__file__).parent / "releases/9bb35fe.tar.gz", nodes.folder / "old")
+    return nodes.folder / "old/stores/store-0"
+
+
+def hit_after_joining(nodes, disk, stores):
+    router, _ = nodes.router(), nodes.worker()
+    for _ in range(stores):
+        nodes.store()
+    nodes.ready()
+    prompt = prompt_of(2, 1025)
+    assert [cached(router, "a", prompt) for _ in range(2)] == [0, WHOLE]
+    nodes.store("--data", disk)
+    nodes.ready()
+    return cached(router, "a", prompt)
+
+
+@pytest.mark.parametrize("has_file", [True, False])
+@pytest.mark.parametrize("disk", [disk_of_an_earlier_cluster, disk_of_an_earlier_release])
+def test_a_store_with_a_foreign_disk_leaves_caches_warm(nodes, disk, has_file):
+    if has_file:
+        list_keys(nodes, acme=["a"])
+    assert hit_after_joining(nodes, disk(nodes), stores=1) == WHOLE
+
+
+@known_bug("foreign_disk_empties_caches")
+def test_a_first_store_with_a_foreign_disk_leaves_caches_warm(nodes):
+    list_keys(nodes, acme=["a"])
+    promise(hit_after_joining(nodes, disk_of_an_earlier_cluster(nodes), stores=0) == WHOLE)
+
+
+def test_a_store_that_is_late_after_a_restart_brings_its_caches_back(nodes):
+    list_keys(nodes, acme=["a"])
+    hit_after_joining(nodes, disk_of_an_earlier_cluster(nodes), stores=0)
+    eventually(lambda: credit(nodes["router-0"], PROMPT, "acme"), "the stored blocks' credit")
