@@ -37,7 +37,7 @@ class Cache:
 
 async def serve_vllm(port: int) -> None:
     cache, sequence = Cache(), itertools.count()
-    events = zmq.Context.instance().socket(zmq.PUB)
+    events: zmq.Socket[bytes] = zmq.Context.instance().socket(zmq.PUB)
     events.bind(f"tcp://127.0.0.1:{port + EVENT_PORT_OFFSET}")
 
     async def complete(request: Any) -> Any:
