@@ -7,7 +7,7 @@ from pathlib import Path
 import anthropic
 import pytest
 from engine import MODEL
-from fleet import ask
+from fleet import ask, known_bug, promise
 
 QUESTION = {"role": "user", "content": "Go."}
 VOCABULARY = Path(__file__).parents[1] / "crates/prompt/vocabulary/tokenizer.json"
@@ -117,3 +117,13 @@ def test_a_dated_stream_is_resumed_in_another_time_zone(nodes, tmp_path):
     day = int(fourth[32:36], 16)
     other = ask(east, headers={"last-event-id": f"{fourth[:32]}{day - 1:04x}:4"}, **chat)
     assert "another request" in json.loads(other.body)["error"]["message"]
+
+
+@known_bug("older_codex_is_refused")
+def test_a_codex_that_sends_no_metadata_may_offer_its_routine_search(nodes):
+    router = answering(nodes, {"content": "Done."})
+    tools = [{"type": "web_search", "external_web_access": False}]
+    head = {"path": "/v1/responses", "headers": {"originator": "codex_exec"}}
+    answer = ask(router, **head, model=MODEL, input="Go.", tools=tools, stream=True)
+    assert answer.status == 200 or "web_search" in answer.body
+    promise(answer.status == 200, answer.body)
