@@ -37,15 +37,34 @@ def test_a_nodes_argv_brings_it_back_with_what_variables_and_relative_paths_mean
     assert (elsewhere / "log").read_text().startswith("{")
 
 
+def restart_on_a_full_pipe(nodes, node):
+    """Returns the end from which the node's output can be read."""
+    node.kill()
+    reading, writing = os.pipe()
+    os.write(writing, b"\n" * fcntl.fcntl(writing, fcntl.F_GETPIPE_SZ))
+    node.process = subprocess.Popen(node.argv, stdout=writing, stderr=writing)
+    os.close(writing)
+    return nodes.enter_context(os.fdopen(reading, "rb", buffering=0))
+
+
+def overflow_log(router):
+    """Each response is a line at the level `debug`."""
+    for _ in range(4200):
+        request(f"{router.url}/v1/models")
+
+
+def test_a_router_whose_log_nobody_reads_still_stops(nodes):
+    router, _ = nodes.router("--log=debug"), nodes.worker()
+    restart_on_a_full_pipe(nodes, router)
+    nodes.ready()
+    overflow_log(router)
+    assert router.stop() == 0
+
+
 def test_a_router_whose_log_nobody_reads_serves_on_and_then_says_what_it_dropped(nodes):
     nodes.list_tenants("acme", "globex")
     router, doomed, _ = nodes.router("--log=trace"), nodes.worker(), nodes.worker()
-    router.kill()
-    reading, writing = os.pipe()
-    os.write(writing, b"\n" * fcntl.fcntl(writing, fcntl.F_GETPIPE_SZ))
-    router.process = subprocess.Popen(router.argv, stderr=writing)
-    os.close(writing)
-    log = nodes.enter_context(os.fdopen(reading, "rb", buffering=0))
+    log = restart_on_a_full_pipe(nodes, router)
     nodes.ready()
 
     doomed.kill()
@@ -54,10 +73,8 @@ def test_a_router_whose_log_nobody_reads_serves_on_and_then_says_what_it_dropped
     eventually(lambda: ask(router, PROMPT, "initech").status == 200, "the edit to be seen")
     assert ask(router, PROMPT, "acme").text == expected(PROMPT)
 
-    # Each response is a line at this level.
-    for _ in range(4200):
-        request(f"{router.url}/v1/models")
-    os.set_blocking(reading, False)
+    overflow_log(router)
+    os.set_blocking(log.fileno(), False)
     read = bytearray()
 
     def tells_of_loss():

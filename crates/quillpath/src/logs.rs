@@ -1,7 +1,9 @@
 //! The log on standard error. A thread of its own writes it, so a reader that stalls holds up nothing.
 
 use std::io::{self, IsTerminal, Write, stderr};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, mpsc};
+use std::thread;
+use std::time::Duration;
 
 use anyhow::ensure;
 use tracing_appender::non_blocking::{ErrorCounter, NonBlockingBuilder, WorkerGuard};
@@ -10,6 +12,7 @@ use tracing_subscriber::prelude::*;
 
 /// Enough for a line about each node of a large fleet at once.
 const WAITING_LINES: usize = 4096;
+const LAST_LINES: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Logs")]
@@ -39,7 +42,6 @@ fn log_filter(text: &str) -> anyhow::Result<Targets> {
     Ok(text.parse()?)
 }
 
-/// Dropping the guard writes the lines that are still waiting, for a second at most.
 pub fn start(args: &LogArgs) -> WorkerGuard {
     let dropped = Arc::new(OnceLock::new());
     let sink = Sink { dropped: dropped.clone(), reported: 0 };
@@ -53,6 +55,20 @@ pub fn start(args: &LogArgs) -> WorkerGuard {
     };
     tracing_subscriber::registry().with(lines).with(args.log.clone()).init();
     guard
+}
+
+/// Writes the lines that are still waiting, and then the error. Either can block, so the process
+/// waits for them only briefly.
+pub fn finish(guard: WorkerGuard, error: Option<anyhow::Error>) {
+    let (written, wait) = mpsc::channel();
+    thread::spawn(move || {
+        drop(guard);
+        if let Some(error) = error {
+            eprintln!("error: {error:#}");
+        }
+        written.send(())
+    });
+    wait.recv_timeout(LAST_LINES).ok();
 }
 
 struct Sink {

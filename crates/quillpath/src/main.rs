@@ -20,12 +20,7 @@ fn main() -> ExitCode {
     let cli = cli::Cli::read(std::env::args_os()).unwrap_or_else(|error| error.exit());
     let log = logs::start(&cli.log);
     let outcome = process::prepare().and_then(|()| cli.command.run());
-    drop(log);
-    match outcome {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("error: {error:#}");
-            ExitCode::FAILURE
-        }
-    }
+    let code = if outcome.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE };
+    logs::finish(log, outcome.err());
+    code
 }
