@@ -3,6 +3,7 @@
 import itertools
 import json
 import resource
+import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -19,7 +20,7 @@ TENANTS = [f"t{number}" for number in range(24)]
 
 
 def limited(nodes, count, limit="requests_per_minute = 1", flags=lambda _: []):
-    nodes.list_tenants(**dict.fromkeys(TENANTS, limit))
+    nodes.list_tenants(warm=limit and "open_requests = 99", **dict.fromkeys(TENANTS, limit))
     addresses = [nodes.address() for _ in range(count)]
     routers = [nodes.router(*flags(address), listen=address) for address in addresses]
     nodes.worker("--decode-tokens-per-s", 50)
@@ -38,23 +39,115 @@ def statuses(*routers):
     return {answer.status for answer in ask_all(routers)}
 
 
-def test_far_routers_hold_no_request_for_long_and_still_share_one_limit(nodes):
+def proxied(nodes, count, limit="requests_per_minute = 1"):
+    """Routers that have linked, and the proxies through which they reach each other."""
     proxies = []
 
     def behind_proxy(address):
         proxies.append(nodes.proxy(address))
         return ["--advertise", proxies[-1].address]
 
-    routers = limited(nodes, 12, "requests_per_minute = 2", behind_proxy)
-    assert statuses(*routers) == {200}
+    routers = limited(nodes, count, limit, behind_proxy)
+    for router in routers:
+        assert ask(router, [1], "warm", max_tokens=1).status == 200
+    return routers, proxies
+
+
+def delay(proxies, seconds):
     for proxy in proxies:
-        proxy.delay = 0.3
-    for status in (200, 429):
-        routers = routers[1:] + routers[:1]
-        answers = ask_all(routers)
-        assert {it.status for it in answers} == {status} and max(it.ended for it in answers) < 10
-        # The sudden delay is a silence, in which routers judge apart. Their news has to travel.
+        proxy.delay = seconds
+
+
+def served_at_once(routers):
+    """Each tenant asks three routers at the same time. Gives how often tenants were served."""
+    with ThreadPoolExecutor(3) as pool:
+        rounds = list(pool.map(lambda turn: ask_all(routers[turn:] + routers[:turn]), range(3)))
+    assert all(it.status in (200, 429) and it.ended < 10 for answers in rounds for it in answers)
+    return {sum(it.status == 200 for it in answers) for answers in zip(*rounds, strict=True)}
+
+
+@pytest.mark.parametrize("settling_s", [0, 2])
+def test_far_routers_hold_no_request_for_long_and_still_share_one_limit(nodes, settling_s):
+    routers, proxies = proxied(nodes, 12, "requests_per_minute = 2")
+    assert statuses(*routers) == {200}
+    delay(proxies, 0.3)
+    time.sleep(settling_s)
+    assert served_at_once(routers) == {1}
+    assert served_at_once(routers[1:] + routers[:1]) == {0}
+
+
+@known_bug("sudden_delay_splits_limit")
+def test_a_sudden_delay_of_seconds_gives_no_tenant_more_than_its_limit(nodes):
+    routers, proxies = proxied(nodes, 3)
+    delay(proxies, 1)
+    promise(served_at_once(routers) == {1})
+
+
+@pytest.mark.parametrize("seconds", [1, 3])
+def test_a_router_that_wakes_reads_the_last_news_of_one_that_has_stopped(nodes, seconds):
+    (leaving, staying), _ = proxied(nodes, 2, "output_tokens_per_minute = 1000")
+    hang_up, begun = threading.Event(), set()
+
+    def stream(tenant):
+        def on_event(_):
+            return begun.add(tenant) or hang_up.is_set()
+
+        ask(leaving, [1], tenant, max_tokens=1000, stream=True, on_event=on_event)
+
+    clients = [in_background(stream, tenant) for tenant in TENANTS]
+    eventually(lambda: len(begun) == len(TENANTS), "the streams")
+    assert statuses(staying) == {429}
+    with staying.paused():
+        hang_up.set()
+        for client in clients:
+            client.join()
+        assert leaving.stop() == 0
+        time.sleep(seconds)
+    assert statuses(staying) == {200}
+
+
+def test_a_far_router_that_keeps_stalling_answers_in_time(nodes):
+    (router, *_), proxies = proxied(nodes, 4, "requests_per_minute = 1000")
+    delay(proxies, 0.7)
+    time.sleep(3)
+    with ThreadPoolExecutor(48) as pool:
+        asked = []
+        while len(asked) < 48 or not all(it.done() for it in asked):
+            with router.paused():
+                time.sleep(0.9)
+            for _ in range(6):
+                if len(asked) < 48:
+                    tenant = TENANTS[len(asked) % len(TENANTS)]
+                    asked.append(pool.submit(ask, router, [1], tenant, max_tokens=1, timeout=15))
+                time.sleep(1 / 6)
+    assert {(it.result().status, it.result().ended < 10) for it in asked} == {(200, True)}
+
+
+def test_a_far_router_that_wakes_waits_for_those_that_are_on_their_way(nodes):
+    (awake, _, sleeper), proxies = proxied(nodes, 3)
+    delay(proxies, 0.4)
+    with sleeper.paused():
+        time.sleep(3)
+        assert statuses(awake) == {200}
         time.sleep(1)
+    assert statuses(sleeper) == {429}
+
+
+def test_a_files_first_limit_is_shared_from_its_first_request(nodes):
+    routers, served, refusing = limited(nodes, 4, ""), [], set()
+
+    def client(router):
+        while len(refusing) < len(routers):
+            answer = ask(router, [1], "t0", max_tokens=1)
+            if answer.status != 200:
+                refusing.add(router.name)
+            elif "x-ratelimit-limit-requests" in answer.headers:
+                served.append(router.name)
+
+    with ThreadPoolExecutor(len(routers)) as pool:
+        pool.map(client, routers)
+        nodes.list_tenants(t0="requests_per_minute = 5")
+    assert len(served) == 5
 
 
 def test_a_burst_while_a_router_starts_gets_one_limit(nodes):
@@ -207,6 +300,25 @@ def test_a_stream_that_fails_is_logged_with_its_cause(nodes):
     assert (line["outcome"], line["cause"]) == ("failed", "no_worker")
 
 
+def test_an_engines_error_is_logged_with_its_cause_and_as_no_token(nodes):
+    def refuse(handler, body):
+        if body["seed"]:
+            return handler.reply({"error": {"message": "no"}}, body["seed"])
+        handler.open_stream()
+        handler.say("a")
+        time.sleep(0.1)
+        handler.data({"error": {"message": "no", "code": 500}})
+        return handler.close_stream()
+
+    router, engine = with_engine(nodes)
+    engine.on_request = refuse
+    for status in (400, 500, 0):
+        ask(router, [1], "acme", max_tokens=2, stream=True, seed=status)
+    eventually(lambda: len(nodes.logged(router)) == 3, "the lines")
+    lines = [(it["cause"], it["output_tokens"]) for it in nodes.logged(router)]
+    assert lines == [("invalid_request", 0), ("engine_error", 0), ("engine_error", 1)]
+
+
 def test_text_that_a_resumed_stream_repeats_is_counted(nodes):
     router, _ = nodes.router(), nodes.worker()
     nodes.ready()
@@ -228,7 +340,8 @@ def with_engine(nodes, *bridge_flags, **settings):
 def test_a_batch_that_the_engine_would_not_count_is_refused(nodes):
     router, _ = with_engine(nodes, "--tenant", "acme", owner="llamacpp")
     assert ask(router, "a", "acme", model=MODEL).status == 200
-    for batch in ({"prompt": ["a", "b"]}, {"prompt": "a", "n": 2}):
+    batches = [{"prompt": ["a", second]} for second in ("b", [1, 2])]
+    for batch in (*batches, {"prompt": "a", "n": 2}, {"prompt": "a", "n_cmpl": 2}):
         refusal = ask(router, tenant="acme", model=MODEL, **batch)
         assert refusal.status == 400 and "batch" in refusal.body
 

@@ -48,6 +48,20 @@ def test_a_draining_router_is_called_so_and_is_not_ready(nodes):
         over.append(True)
 
 
+@pytest.mark.parametrize("fate", ["left", "lost"])
+def test_a_router_has_left_only_if_it_finished_its_drain(nodes, fate):
+    draining, other = nodes.router(), nodes.router()
+    nodes.worker("--decode-tokens-per-s", 50)
+    nodes.ready()
+    with ThreadPoolExecutor(1) as pool:
+        over = keep_open(pool, draining)
+        draining.process.send_signal(signal.SIGTERM)
+        eventually(lambda: routers_at(other).get(draining.name) == "draining", "the news")
+        draining.kill() if fate == "lost" else over.append(True)
+    eventually(lambda: routers_at(other)[draining.name] in ("left", "lost"), "its end", 20)
+    assert routers_at(other)[draining.name] == fate
+
+
 def test_a_worker_that_drains_while_a_router_restarts_is_not_lost(nodes):
     serving, restarted = nodes.router(), nodes.router()
     worker = nodes.worker("--decode-tokens-per-s", 50)
@@ -74,8 +88,21 @@ def test_a_worker_that_a_new_definition_turns_away_is_not_lost(nodes):
     eventually(lambda: status(router)["health"]["level"] == "healthy", "a healthy cluster")
 
 
-def test_clients_that_time_out_make_an_outage(nodes):
-    router, _ = nodes.router(), nodes.worker()
+def test_clients_that_leave_during_their_own_compute_have_not_timed_out(nodes):
+    router = nodes.router()
+    nodes.bridge(nodes.engine(pace=3000))
+    nodes.ready()
+    assert ask(router, prompt_of(0, 3000), max_tokens=1, stream=True).is_whole
+    for seed in (1, 2):
+        ask(router, prompt_of(seed, 12_000), max_tokens=1, stream=True, timeout=3)
+    eventually(lambda: status(router)["cluster"]["recent"]["requests"]["cancelled"] == 2, "both")
+    assert status(router)["health"]["level"] == "healthy"
+
+
+@pytest.mark.parametrize("kind", ["stand-in", "engine"])
+def test_clients_that_time_out_make_an_outage(nodes, kind):
+    router = nodes.router()
+    nodes.bridge(nodes.engine(pace=15_000)) if kind == "engine" else nodes.worker()
     nodes.ready()
     seeds, verdicts = itertools.count(), []
 

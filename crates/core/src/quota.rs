@@ -177,8 +177,9 @@ pub enum Call {
     /// Sent when a link opens, and when the replica's router leaves. The sender's own replaces
     /// whatever the arbiter has.
     Replica(Replica),
-    /// Follows the replicas that open a link.
-    Informed,
+    /// Follows the replicas, and all else that was sent before the arbiter was known to have woken
+    /// at this time.
+    Informed(Time),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -188,6 +189,8 @@ pub enum Reply {
     Hello {
         router: Incarnation,
         is_informed: bool,
+        /// When it started or last stood still, by its own clock.
+        woke_at: Time,
     },
     Verdict(RequestId, Verdict),
 }
@@ -233,7 +236,7 @@ impl Arbiter {
                 self.routers.entry(from).or_default().tenants.extend(own.tenants);
             }
             Call::Replica(replica) => self.take_in(now, replica),
-            Call::Informed => {}
+            Call::Informed(_) => {}
             Call::Change(tenant, version, change) => {
                 let usage = self.usage(from, tenant);
                 (usage.version, usage.is_second_hand) = (version, false);

@@ -196,6 +196,8 @@ impl Reader<'_> {
         if choices != 1 {
             self.object(Fault::new("only 1 is supported").at("n"));
         }
+        // llama.cpp's own name for `n`.
+        let choices = choices.max(fields.read("n_cmpl", integer)?.unwrap_or(1));
         let option = |name| Ok(fields.read_inner(["stream_options", name], flag)?.unwrap_or(false));
         let user = || fields.get("metadata").and_then(Record::of)?.get("user_id");
         let session = fields.get("prompt_cache_key").or_else(user);
@@ -246,10 +248,10 @@ impl Reader<'_> {
         let input = match self.kind == Kind::Chat || self.kind == Kind::Tokenize && has_messages {
             true => openai::chat(self.fields, self.parser, &mut self.objection)
                 .map(|chat| Input::Chat(chat.into())),
-            false => self.fields.need("prompt", openai::prompts).map(|(input, count)| {
-                *prompts = count;
-                input
-            }),
+            false => {
+                *prompts = self.fields.get("prompt").map_or(1, openai::count_prompts);
+                self.fields.need("prompt", openai::prompts)
+            }
         };
         if *prompts > 1 {
             self.object(Fault::new("expected one prompt, not a batch").at("prompt"));

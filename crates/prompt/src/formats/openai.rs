@@ -11,26 +11,33 @@ use crate::json::read::{self, Read, each, flag, object, string, text};
 use crate::json::{self, Parser, Record, Writer, Written, list, typed};
 use crate::text::{Text, utf8};
 
-/// A completion's `prompt`, and how many prompts it holds. Those of a batch are joined, so that the
-/// first decides where it goes and all count as work.
-pub(crate) fn prompts(prompt: &Value) -> Read<(Input, usize)> {
+/// How many prompts an engine may take `prompt` for, whether or not it can be read here. llama.cpp
+/// takes any list with no bare id in it for a batch.
+pub(crate) fn count_prompts(prompt: &Value) -> usize {
+    let batch = read::items(prompt).ok().filter(|items| !items.iter().any(Value::is_integer));
+    batch.map_or(1, |items| items.len())
+}
+
+/// A completion's `prompt`. Those of a batch are joined, so that the first decides where it goes and
+/// all count as work.
+pub(crate) fn prompts(prompt: &Value) -> Read<Input> {
     let ids = |value| {
         let id = |id: &Value| id.as_i64().filter(|_| id.is_integer())?.try_into().ok();
         read::items(value)?.iter().map(|item| id(item).ok_or_else(|| bad_id(item))).collect()
     };
     if let Some(text) = Text::of(prompt) {
-        return Ok((Input::Text(text), 1));
+        return Ok(Input::Text(text));
     }
     let items = read::items(prompt)
         .map_err(|_| read::expected("a string or a list of token ids", prompt))?;
     Ok(match items.first() {
         Some(first) if first.as_str().is_some() => {
-            (Input::Text(Text::join(&each::<_, Vec<_>>(prompt, text)?, "")), items.len())
+            Input::Text(Text::join(&each::<_, Vec<_>>(prompt, text)?, ""))
         }
         Some(first) if read::items(first).is_ok() => {
-            (Input::Ids(each::<Vec<u32>, Vec<_>>(prompt, ids)?.concat()), items.len())
+            Input::Ids(each::<Vec<u32>, Vec<_>>(prompt, ids)?.concat())
         }
-        _ => (Input::Ids(ids(prompt)?), 1),
+        _ => Input::Ids(ids(prompt)?),
     })
 }
 

@@ -79,8 +79,9 @@ pub async fn run(args: Args) -> Result<()> {
     let mut registry = crate::admin::registry();
     let dispatcher = Arc::new(Dispatcher::new(directory.clone(), &mut registry));
     directory.start(network.clone(), dispatcher.workers()).await?;
-    let (limited, members) = (api.clone(), directory.clone());
-    let peers = move || match limited.tenants().has_limits() {
+    // The file may get a limit at any moment, and the links must be there by then.
+    let (may_have_limits, members) = (args.api.tenants.is_some(), directory.clone());
+    let peers = move || match may_have_limits {
         true => (members.routers(), members.is_ready()),
         false => (Vec::new(), true),
     };

@@ -186,11 +186,6 @@ impl Tenants {
         (limits != Limits::default()).then_some(limits)
     }
 
-    pub fn has_limits(&self) -> bool {
-        let Some((_, listing)) = &self.file else { return false };
-        listing.read().tenants.values().any(|tenant| tenant.limits != Limits::default())
-    }
-
     /// False only if there is a file, and `name` is not in it.
     pub fn admits(&self, name: &str) -> bool {
         self.file.as_ref().is_none_or(|(_, listing)| listing.read().tenants.contains_key(name))

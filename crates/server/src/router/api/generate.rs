@@ -92,7 +92,7 @@ impl<B: Backend> Service<B> {
             standing = self.ask_limits(&mut request, output_tokens, head, &mut tally).await?;
             let earlier = self.replay(&mut plan, &request, &admitted.account);
             let ((answer, usage), earlier) =
-                try_join(self.start(request, &mut tally), earlier).await?;
+                try_join(self.start(request, output_tokens, &mut tally), earlier).await?;
             Ok((admitted.asked, plan, answer, usage, earlier))
         };
         let (
@@ -163,7 +163,7 @@ impl<B: Backend> Service<B> {
             // The head of the engine's response is all that is wanted.
             request.is_streamed = true;
         }
-        match self.start(request, &mut tally).await {
+        match self.start(request, 0, &mut tally).await {
             Ok((answer, _)) if let Some((status @ 400.., _)) = answer.relay_head() => {
                 let status = StatusCode::from_u16(status).unwrap_or(StatusCode::BAD_GATEWAY);
                 tally.refuse(engine_error(status, b"the engine refused this prompt"))
@@ -254,7 +254,9 @@ impl<B: Backend> Service<B> {
         let estimate =
             [1, self.backend.uncached_tokens(request).await, output_tokens].map(i64::from);
         let verdict;
-        (verdict, tally.permit) = self.api.quotas.ask(tenant, limits, estimate).await;
+        let unknown = || ApiError::unavailable("this router has stood still, and is catching up");
+        (verdict, tally.permit) =
+            self.api.quotas.ask(tenant, limits, estimate).await.ok_or_else(unknown)?;
         let headers = limits::headers(limits, verdict, head.dialect);
         match verdict.refusal {
             Some(refusal) => Err(limits::refusal(limits, refusal).with_headers(headers)),
@@ -287,10 +289,11 @@ impl<B: Backend> Service<B> {
     async fn start(
         &self,
         request: Request,
+        likely_tokens: u32,
         tally: &mut Tally,
     ) -> Result<(B::Answer, Usage), ApiError> {
         let prompt_tokens = request.prompt.token_count() as u32;
-        tally.sent(&request);
+        tally.sent(&request, likely_tokens);
         let answer = tally.unless_removed(self.backend.start(request)).await??;
         tally.began(&answer);
         let cached_tokens = answer.sources().cached();

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use quillpath_core::wire::Paces;
+use quillpath_core::routing::PROMISED_WAIT;
 use quillpath_core::{Tenant, Time};
 use serde::{Deserialize, Serialize};
 
@@ -39,8 +39,10 @@ const RECENT_SAMPLES: usize = 10;
 const MAX_TRACES: usize = 200_000;
 /// Prompts of up to so many tokens are promised a first token within their tenant's limit.
 const SMALL_PROMPT: usize = 45_000;
-/// A client that leaves after so much more than its whole prompt's compute has timed out.
+/// A client that leaves after so much more than its request's own work has timed out.
 const LONG_WAIT_S: f32 = 2.0;
+/// The pace that is assumed for an answer that an engine shows only at its end.
+const UNSEEN_TOKENS_PER_S: f32 = 50.0;
 
 pub struct Metrics {
     /// All that requests touch. What takes longer is left to the next sample.
@@ -58,6 +60,8 @@ struct Live {
     counts: Counts,
     traces: Vec<Trace>,
     tenants: Accounts,
+    /// By model, as of the last sample.
+    fleets: HashMap<String, Capacity>,
 }
 
 struct Past {
@@ -128,6 +132,7 @@ impl Metrics {
         let mut past = self.past.lock();
         let seconds = (now - past.sampled_at).as_secs_f32().max(f32::EPSILON);
         let mut live = self.live.lock();
+        live.fleets.clone_from(fleets);
         let activities =
             live.tenants.sample(seconds, |model| fleets.get(model).copied().unwrap_or_default());
         let (mut latest, in_flight) =
@@ -178,6 +183,15 @@ impl Metrics {
     }
 }
 
+fn has_timed_out(job: &Dispatched, fleets: &HashMap<String, Capacity>) -> bool {
+    let Some((waited, unseen)) = job.left_after.zip(job.unseen_tokens) else { return false };
+    let fleet = fleets.get(&job.model.name).copied().unwrap_or_default();
+    let own_s =
+        fleet.compute_seconds(job.prompt.token_count()) + unseen as f32 / UNSEEN_TOKENS_PER_S;
+    let allowed = job.max_wait.saturating_sub(PROMISED_WAIT);
+    waited.saturating_sub(allowed).as_secs_f32() >= own_s + LONG_WAIT_S
+}
+
 impl Observer for Metrics {
     fn received(&self) {
         self.live.lock().in_flight += 1;
@@ -226,7 +240,7 @@ impl Observer for Metrics {
         outcome: Outcome,
         output: u32,
     ) {
-        let Live { in_flight, counts, tenants, .. } = &mut *self.live.lock();
+        let Live { in_flight, counts, tenants, fleets, .. } = &mut *self.live.lock();
         *in_flight -= 1;
         counts.requests.count(outcome);
         counts.output_tokens += u64::from(output);
@@ -236,10 +250,7 @@ impl Observer for Metrics {
         if let Some(job) = job {
             let model = slot(&mut counts.models, &job.model.name);
             model.requests.count(outcome);
-            let own_s = job.prompt.token_count() as f32 / Paces::stand_in(1.0).compute;
-            let is_long = |wait: Duration| wait.as_secs_f32() >= own_s + LONG_WAIT_S;
-            model.timed_out +=
-                u64::from(job.shows_first_token && job.left_after.is_some_and(is_long));
+            model.timed_out += u64::from(has_timed_out(job, fleets));
             let used = tenant.of(&job.model);
             used.open_requests -= 1;
             used.open_tokens -= job.prompt.token_count() as u64;

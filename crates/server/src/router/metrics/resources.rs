@@ -66,6 +66,11 @@ impl Capacity {
         self.seats += load.seats.limit as f32;
     }
 
+    /// The seconds in which a worker of the mean pace computes so many tokens.
+    pub fn compute_seconds(&self, tokens: usize) -> f32 {
+        ratio((tokens * self.workers) as f32, self.paces.compute)
+    }
+
     /// The shares that getting these tokens in so many seconds takes.
     pub fn of_work(&self, tokens: &Tokens, seconds: f32) -> Shares {
         let time = |tokens: u64, pace| ratio(tokens as f32, pace * seconds);

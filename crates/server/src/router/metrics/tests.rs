@@ -52,6 +52,7 @@ impl Router {
             arrived: at(self.second),
             max_wait: Duration::from_secs(10),
             shows_first_token: true,
+            unseen_tokens: Some(0),
             left_after: None,
         }
     }

@@ -111,6 +111,8 @@ fn unserved(cluster: &Cluster) -> Vec<(Level, String)> {
     let limited = cluster.recent.refusals.get(RefusalKind::TenantLimit.name()).copied();
     let refused = requests.refused().saturating_sub(limited.unwrap_or(0));
     let timed_out: u64 = cluster.models.iter().map(|model| model.timed_out).sum();
+    // One user who changes their mind says nothing of the cluster.
+    let timed_out = if timed_out > 1 { timed_out } else { 0 };
     let unserved = refused + requests.failed + timed_out;
     let share = |count| count as f64 / (requests.answered + unserved).max(1) as f64;
     let level = match share(unserved) {

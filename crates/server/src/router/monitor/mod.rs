@@ -135,16 +135,16 @@ impl Monitor {
         let (mut outbox, mut ticks) =
             (Outbox::new(self.network.clone()), interval(SAMPLE_INTERVAL));
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut share = async || {
+        let mut share = async |has_left| {
             let monitor = self.clone();
             if let Ok(summary) = tokio::task::spawn_blocking(move || monitor.sample()).await {
-                outbox.send(&summary, self.directory.routers());
+                outbox.send(&Summary { has_left, ..summary }, self.directory.routers());
             }
         };
         let sharing = async {
             loop {
                 ticks.tick().await;
-                share().await;
+                share(false).await;
             }
         };
         tokio::select! {
@@ -152,7 +152,7 @@ impl Monitor {
             () = sharing => {}
         }
         self.note_leaving();
-        share().await;
+        share(true).await;
         outbox.close().await;
     }
 
@@ -205,6 +205,7 @@ impl Monitor {
             version: env!("CARGO_PKG_VERSION").into(),
             is_ready: self.is_ready(),
             is_leaving: self.is_leaving.load(Ordering::Relaxed),
+            has_left: false,
             workers: fleets.values().map(|fleet| fleet.workers).sum(),
             sample: self.metrics.sample(now.time, &fleets, &roster.losses()),
             tenants: notable(self.metrics.tenants(), SHARED_TENANTS),

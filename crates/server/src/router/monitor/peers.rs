@@ -30,6 +30,9 @@ pub(super) struct Summary {
     pub version: String,
     pub is_ready: bool,
     pub is_leaving: bool,
+    /// Its drain has ended, and this is its last summary.
+    #[serde(default)]
+    pub has_left: bool,
     /// The workers that it can send requests to.
     pub workers: usize,
     pub sample: Sample,
@@ -107,9 +110,9 @@ impl Peers {
                 (true, true) => State::Draining,
                 (true, false) if summary.is_ready => State::Live,
                 (true, false) => State::Resyncing,
-                (false, true) => State::Left,
-                (false, false) if age < LOST_AFTER => State::Silent,
-                (false, false) => State::Lost,
+                (false, _) if summary.has_left => State::Left,
+                (false, _) if age < LOST_AFTER => State::Silent,
+                (false, _) => State::Lost,
             };
             let up_seconds = if is_heard { sample.up_seconds as u64 } else { 0 };
             RouterStatus {

@@ -10,14 +10,12 @@ use quillpath_core::wire::{FromRouter, Incarnation, ToRouter};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{INFORMING_TIME, LinkId, Peer, Quotas, State};
+use super::{Caller, FAR_INFORMING_TIME, INFORMING_TIME, LinkId, Peer, Quotas, SILENCE, State};
 use crate::clock;
 use crate::link::{Network, Receiver, Sender};
 
 /// How often a router looks for peers and greets them.
 const TICK: Duration = Duration::from_millis(250);
-/// A link that is silent for this long is closed, and its router's open requests are given back.
-const SILENCE: Duration = Duration::from_secs(2);
 
 impl Quotas {
     /// Keeps a link to each address that `routers` gives. It says too whether they are all known.
@@ -62,10 +60,10 @@ impl Quotas {
             heard_at = Instant::now();
             match message {
                 Some(FromRouter::Quota(Reply::Verdict(id, verdict))) => self.heard(id, verdict),
-                Some(FromRouter::Quota(Reply::Hello { router, is_informed })) => {
-                    let (sender, heard_at) = (sender.clone(), clock::now());
+                Some(FromRouter::Quota(Reply::Hello { router, is_informed, woke_at })) => {
+                    let (sender, heard_at, is_passed_over) = (sender.clone(), clock::now(), false);
                     let peer =
-                        Peer { router, sender, heard_at, is_informed, is_passed_over: false };
+                        Peer { router, sender, heard_at, is_informed, woke_at, is_passed_over };
                     self.state.lock().greeted(link, peer);
                 }
                 _ => break,
@@ -84,21 +82,17 @@ impl Quotas {
         (sender, mut receiver): (Sender<FromRouter>, Receiver<ToRouter>),
     ) {
         let Call::Hello(from, _) = hello else { return };
-        let link = LinkId(self.state.lock().next_id());
-        self.state.lock().callers.insert(from, link);
+        let link = self.state.lock().called_by(from);
         let mut call = hello;
         while let Some(reply) = self.arbitrate(from, link, call) {
             reply.map(|reply| sender.send(&FromRouter::Quota(reply)));
-            let Ok(Some(ToRouter::Quota(next))) = timeout(SILENCE, receiver.recv()).await else {
-                break;
-            };
+            let Some(ToRouter::Quota(next)) = self.next_call(&mut receiver).await else { break };
             call = *next;
         }
         sender.close();
         let mut state = self.state.lock();
-        if state.callers.get(&from) == Some(&link) {
+        if state.callers.get(&from).is_some_and(|it| it.link == link) {
             state.callers.remove(&from);
-            state.informants.remove(&from);
             state.arbiter.left(from);
             // Its last changes may not have reached everyone.
             let replica = state.arbiter.replica(clock::now(), from);
@@ -108,21 +102,34 @@ impl Quotas {
         }
     }
 
-    /// Gives nothing if the link is to be closed.
+    /// Gives nothing if the caller has gone or is silent. What it sent while this router stood still
+    /// is read first, since it may never send that again.
+    async fn next_call(&self, receiver: &mut Receiver<ToRouter>) -> Option<ToRouter> {
+        loop {
+            let began = clock::now();
+            match timeout(SILENCE, receiver.recv()).await {
+                Err(_) if self.state.lock().note_running() > began => {}
+                outcome => return outcome.ok()?,
+            }
+        }
+    }
+
+    /// Gives nothing if a newer link has replaced this one.
     fn arbitrate(&self, from: Incarnation, link: LinkId, call: Call) -> Option<Option<Reply>> {
         let mut state = self.state.lock();
-        state.note_running();
-        state.callers.get(&from).filter(|&&it| it == link && it > state.last_stale_link)?;
+        let woke_at = state.note_running();
+        state.callers.get(&from).filter(|it| it.link == link)?;
         let is_informed = state.is_informed();
-        let hello = Reply::Hello { router: state.me, is_informed };
+        let hello = Reply::Hello { router: state.me, is_informed, woke_at };
         let (reply, asked) = match &call {
             Call::Ask { .. } if !is_informed => return Some(Some(hello)),
             Call::Ask { id, .. } => (None, Some(*id)),
             Call::Hello(..) => (Some(hello), None),
             // Nobody knows this router's usage better than it does.
             Call::Replica(replica) if replica.router == state.me => return Some(None),
-            Call::Informed => {
-                state.informants.insert(from);
+            &Call::Informed(informed_to) => {
+                state.callers.insert(from, Caller { link, informed_to });
+                state.review_informing();
                 (None, None)
             }
             Call::Replica(_) | Call::Change(..) => (None, None),
@@ -136,24 +143,67 @@ impl State {
     /// `others` is the number of other routers, once it is known.
     fn tick(&mut self, others: Option<usize>) {
         self.note_running();
-        let heard = self.peers.values().filter(|it| self.informants.contains(&it.router)).count();
-        let has_heard_all = !self.slept_long && others.is_some_and(|others| heard >= others);
-        let is_over = |since: &mut Time| has_heard_all || clock::now() - *since >= INFORMING_TIME;
-        self.uninformed_since.send_if_modified(|since| since.take_if(is_over).is_some());
+        self.others = others;
+        self.review_informing();
         self.keep_house();
     }
 
+    fn review_informing(&mut self) {
+        let now = clock::now();
+        let alive = self.callers.keys().chain(self.peers.values().map(|it| &it.router));
+        let told = alive.map(|it| self.callers.get(it).map_or(Time::ZERO, |it| it.informed_to));
+        let mut time = told.min().unwrap_or(self.woke_at);
+        let may_have_lapsed = self.unlisted_at.is_some_and(|at| now - at < INFORMING_TIME);
+        if may_have_lapsed || self.others.is_none_or(|others| self.peers.len() < others) {
+            time = time.min(now - INFORMING_TIME);
+        }
+        let time = time.max(now - FAR_INFORMING_TIME).min(self.woke_at);
+        self.informed_to.send_if_modified(|old| std::mem::replace(old, time.max(*old)) < time);
+    }
+
+    fn called_by(&mut self, router: Incarnation) -> LinkId {
+        // A `Close` may be lost with an earlier link. The replicas say what is still open.
+        self.arbiter.left(router);
+        let link = LinkId(self.next_id());
+        self.callers.insert(router, Caller { link, informed_to: Time::ZERO });
+        link
+    }
+
     fn greeted(&mut self, link: LinkId, peer: Peer) {
-        let is_informed = peer.is_informed;
-        if self.peers.insert(link, peer).is_none() {
+        let Peer { is_informed, woke_at, .. } = peer;
+        if self.peers.insert(link, peer).is_none_or(|before| before.woke_at != woke_at) {
             for replica in self.arbiter.replicas(clock::now()).into_iter().flat_map(Replica::parts)
             {
                 self.call(link, Call::Replica(replica));
             }
-            self.call(link, Call::Informed);
+            self.call(link, Call::Informed(woke_at));
         }
         if !is_informed {
             self.withdraw_questions(link);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quillpath_core::quota::{Change, Limits, RequestId, Second, Version};
+
+    use super::*;
+
+    #[test]
+    fn a_request_whose_end_was_lost_with_a_link_is_not_open_on_the_next() {
+        let (quotas, caller) = (Quotas::new(), Incarnation(1));
+        let (mut state, second) = (quotas.state.lock(), Second::of(clock::now()));
+        let is_refused = |state: &mut State| {
+            let (tenant, limits) = ("acme".into(), Limits([None, None, None, Some(1)]));
+            let call = Call::Ask { tenant, limits, id: RequestId(2), second, estimate: [0; 3] };
+            state.call_itself(call).unwrap().refusal.is_some()
+        };
+        state.called_by(caller);
+        let open = Change::Open(RequestId(1), second, [0; 3]);
+        state.arbiter.handle(clock::now(), caller, Call::Change("acme".into(), Version(1), open));
+        assert!(is_refused(&mut state));
+        state.called_by(caller);
+        assert!(!is_refused(&mut state));
     }
 }

@@ -6,7 +6,7 @@ mod saved;
 use std::sync::Arc;
 use std::time::Duration;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use parking_lot::Mutex;
 use quillpath_core::quota::{
     Amounts, Arbiter, Call, Change, Limits, Measure, RequestId, Second, Verdict, Version, rank,
@@ -19,15 +19,24 @@ use tokio::time::{sleep, timeout};
 use crate::clock;
 use crate::link::Sender;
 
-/// An arbiter that is silent for this long is passed over, until it is heard again. So a router
-/// that has itself stood still for this long may have missed something.
-const ANSWER_TIME: Duration = Duration::from_millis(500);
+/// An arbiter that is silent for this long is passed over, until it is heard again. Routers then
+/// judge apart, so this allows for a sudden round trip of 0.8 s between two greetings.
+const ANSWER_TIME: Duration = Duration::from_millis(1250);
+/// A link that is silent for this long is closed, and its router's open requests are given back.
+const SILENCE: Duration = Duration::from_secs(2);
+/// A router that has stood still for this long may have missed something.
+const STANDSTILL: Duration = Duration::from_millis(500);
 /// A router that has had no verdict for this long gives its own.
-const PATIENCE: Duration = Duration::from_secs(2);
-/// How often it looks whether an arbiter has been informed.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// All of one request's waits end after this long, which leaves a worker time to answer.
+const DECISION_TIME: Duration = Duration::from_secs(7);
+/// How often it looks whether an arbiter has been informed, or has fallen silent.
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// How long a router waits to be informed by the others, some of which may be dead.
 const INFORMING_TIME: Duration = Duration::from_secs(3);
+/// How long it waits for those that show life, and so are only far away.
+const FAR_INFORMING_TIME: Duration = Duration::from_secs(6);
+/// After standing still for this long, its list of routers may have lapsed.
 const LONG_SLEEP: Duration = Duration::from_secs(10);
 
 pub struct Quotas {
@@ -44,21 +53,26 @@ struct State {
     last_id: u64,
     arbiter: Arbiter,
     /// The latest link from each router that asks this one.
-    callers: HashMap<Incarnation, LinkId>,
-    /// The callers that have sent their replicas.
-    informants: HashSet<Incarnation>,
-    /// It last stood still for so long that its list of routers may have lapsed.
-    slept_long: bool,
+    callers: HashMap<Incarnation, Caller>,
+    /// The number of other routers, once it is known.
+    others: Option<usize>,
     /// The other routers that answer.
     peers: HashMap<LinkId, Peer>,
     waiting: HashMap<RequestId, Question>,
-    /// When this router started or woke, until the others have said what was used before that, or
-    /// have had time to.
-    uninformed_since: watch::Sender<Option<Time>>,
+    /// When this router started, or last woke.
+    woke_at: Time,
+    /// When it last woke from a sleep that ended its links, and from a `LONG_SLEEP`.
+    unlinked_at: Time,
+    unlisted_at: Option<Time>,
+    /// The others have said what was used before this time, or have had time to.
+    informed_to: watch::Sender<Time>,
     /// When it was last seen to run.
     awake_at: Time,
-    /// Callers' links up to this one were open when it stood still.
-    last_stale_link: LinkId,
+}
+
+struct Caller {
+    link: LinkId,
+    informed_to: Time,
 }
 
 struct Peer {
@@ -66,6 +80,7 @@ struct Peer {
     sender: Sender<ToRouter>,
     heard_at: Time,
     is_informed: bool,
+    woke_at: Time,
     /// Until its next greeting.
     is_passed_over: bool,
 }
@@ -93,35 +108,41 @@ pub struct Permit {
 
 impl Quotas {
     pub fn new() -> Arc<Self> {
-        let (arbiter, callers, informants, peers, waiting) = Default::default();
+        let (arbiter, callers, peers, waiting) = Default::default();
         let mut state = State {
             me: Incarnation(fastrand::u64(..)),
             last_id: 0,
             arbiter,
             callers,
-            informants,
-            slept_long: false,
+            others: None,
             peers,
             waiting,
-            uninformed_since: watch::Sender::new(Some(clock::now())),
+            woke_at: clock::now(),
+            unlinked_at: Time::ZERO,
+            unlisted_at: None,
+            informed_to: watch::Sender::new(Time::ZERO),
             awake_at: clock::now(),
-            last_stale_link: LinkId(0),
         };
         state.keep_house();
         Arc::new(Self { state: state.into() })
     }
 
+    /// Gives nothing if this router has stood still so often that it cannot be informed in time.
     pub async fn ask(
         self: &Arc<Self>,
         tenant: &Tenant,
         limits: Limits,
         estimate: Amounts,
-    ) -> Decision {
+    ) -> Option<Decision> {
         let tenant: Arc<str> = tenant.as_str().into();
-        let mut first_asked = None;
+        let (began, mut first_asked) = (clock::now(), None);
+        let deadline = began + DECISION_TIME;
+        // What is used during a later short stall is concurrent with this request. To wait for that
+        // too might never end.
+        let woke_at = self.state.lock().note_running();
         loop {
-            self.be_informed().await;
-            let until = *first_asked.get_or_insert_with(clock::now) + PATIENCE;
+            self.be_informed(woke_at, deadline).await?;
+            let until = deadline.min(*first_asked.get_or_insert_with(clock::now) + PATIENCE);
             // Routers hear of that at different times, and would ask different arbiters meanwhile.
             if clock::now() + ANSWER_TIME < until && self.state.lock().awaits_arbiter(&tenant) {
                 sleep(RETRY_PAUSE).await;
@@ -134,7 +155,7 @@ impl Quotas {
                 let call = Call::Ask { tenant: tenant.clone(), limits, id, second, estimate };
                 let Some(link) = state.arbiter_of(&tenant).filter(|_| clock::now() < until) else {
                     let verdict = state.call_itself(call).expect("a question gets a verdict");
-                    return self.decide(&mut state, tenant, (id, second, estimate), verdict);
+                    return Some(self.decide(&mut state, tenant, (id, second, estimate), verdict));
                 };
                 let question = Question { link, tenant: tenant.clone(), second, estimate, answer };
                 state.waiting.insert(id, question);
@@ -142,8 +163,8 @@ impl Quotas {
                 link
             };
             loop {
-                match timeout(ANSWER_TIME, &mut answered).await {
-                    Ok(Ok(decision)) => return decision,
+                match timeout(RETRY_PAUSE, &mut answered).await {
+                    Ok(Ok(decision)) => return Some(decision),
                     Ok(Err(_)) => break,
                     Err(_) => self.state.lock().pass_over_if_late(link, until),
                 }
@@ -151,16 +172,18 @@ impl Quotas {
         }
     }
 
-    async fn be_informed(&self) {
-        let mut uninformed_since = {
+    async fn be_informed(&self, woke_at: Time, deadline: Time) -> Option<()> {
+        let (wanted, mut informed_to) = {
             let mut state = self.state.lock();
             state.note_running();
-            if state.is_informed() {
-                return;
+            let wanted = woke_at.max(state.unlinked_at);
+            if *state.informed_to.borrow() >= wanted {
+                return Some(());
             }
-            state.uninformed_since.subscribe()
+            (wanted, state.informed_to.subscribe())
         };
-        _ = timeout(INFORMING_TIME, uninformed_since.wait_for(Option::is_none)).await;
+        let informed = informed_to.wait_for(|&time| time >= wanted);
+        timeout(deadline - clock::now(), informed).await.ok().map(drop)
     }
 
     fn heard(self: &Arc<Self>, id: RequestId, verdict: Verdict) {
@@ -215,19 +238,23 @@ impl State {
     }
 
     fn is_informed(&self) -> bool {
-        self.uninformed_since.borrow().is_none()
+        *self.informed_to.borrow() >= self.woke_at
     }
 
-    /// A router that has stood still has the others open new links, and so inform it again.
-    fn note_running(&mut self) {
+    /// Gives the time at which it last woke. Its greetings name that, and the others then inform it.
+    fn note_running(&mut self) -> Time {
         let now = clock::now();
         let gap = now - std::mem::replace(&mut self.awake_at, now);
-        if gap >= ANSWER_TIME {
-            self.slept_long = gap >= LONG_SLEEP || self.slept_long && !self.is_informed();
-            self.last_stale_link = LinkId(self.last_id);
-            self.informants.clear();
-            self.uninformed_since.send_replace(Some(now));
+        if gap >= STANDSTILL {
+            self.woke_at = now;
         }
+        if gap >= SILENCE {
+            self.unlinked_at = now;
+        }
+        if gap >= LONG_SLEEP {
+            self.unlisted_at = Some(now);
+        }
+        self.woke_at
     }
 
     /// The one of highest rank among the peers that are `fit`, unless this router's is higher.
@@ -254,8 +281,9 @@ impl State {
 
     /// An arbiter that is only far away keeps greeting, and is waited for `until` then.
     fn pass_over_if_late(&mut self, link: LinkId, until: Time) {
-        let now = clock::now();
-        let is_heard = |peer: &Peer| now - peer.heard_at < ANSWER_TIME;
+        // Its own standstill is no silence of the arbiter's.
+        let (woke_at, now) = (self.note_running(), clock::now());
+        let is_heard = |peer: &Peer| now - peer.heard_at.max(woke_at) < ANSWER_TIME;
         if now >= until || !self.peers.get(&link).is_some_and(is_heard) {
             self.peers.entry(link).and_modify(|peer| peer.is_passed_over = true);
             self.withdraw_questions(link);

@@ -9,6 +9,7 @@ use hyper::{Response, StatusCode};
 
 use super::batch::Batching;
 use super::reply::{broken_off, next_piece};
+use super::translate::engine_error;
 use crate::router::api::body::{EVENT_STREAM, Reply, event_stream, long_json};
 use crate::router::api::error::{ApiError, Dialect, hint_retry};
 use crate::router::api::metering::tally::Tally;
@@ -16,6 +17,7 @@ use crate::router::api::{Answer, Outcome, Piece};
 
 /// The longest unstreamed response that is taken from an engine.
 const MAX_RELAYED_BYTES: usize = 64 << 20;
+const ERROR_EVENT: &[u8] = b"event: error";
 
 pub fn head(answer: &impl Answer) -> Result<(StatusCode, HeaderValue), ApiError> {
     let head = answer.relay_head().and_then(|(status, content_type)| {
@@ -43,7 +45,8 @@ pub async fn next_relayed(
 }
 
 fn count_events(bytes: &[u8]) -> u32 {
-    bytes.split(|&byte| byte == b'\n').filter(|line| line.starts_with(b"data: {")).count() as u32
+    let lines = bytes.split(|&byte| byte == b'\n').take_while(|&line| line != ERROR_EVENT);
+    lines.filter(|line| line.starts_with(b"data: {")).count() as u32
 }
 
 pub async fn collect(answer: &mut impl Answer, tally: &mut Tally) -> Result<Vec<u8>, ApiError> {
@@ -75,6 +78,9 @@ pub async fn respond(
     } else {
         match collect(&mut answer, &mut tally).await {
             Ok(body) => {
+                if Outcome::of(status) != Outcome::Answered {
+                    tally.note_cause(engine_error(status, &body).cause());
+                }
                 tally.record(Outcome::of(status)).await;
                 long_json(body, tally)
             }
@@ -94,7 +100,7 @@ fn streamed(answer: impl Answer, tally: Tally, batching: &Batching) -> Response<
         let (mut answer, mut tally, between_events) = state?;
         match next_relayed(&mut answer, &mut tally).await {
             Ok(Some(bytes)) => {
-                if bytes.starts_with(b"event: error") {
+                if bytes.starts_with(ERROR_EVENT) {
                     tally.record_failure("engine_error").await;
                     return Some((bytes, None));
                 }

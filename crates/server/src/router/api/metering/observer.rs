@@ -55,13 +55,16 @@ pub struct Dispatched {
     pub max_wait: Duration,
     /// False for a prefetch, and for an engine's unstreamed answer, which begins only as it ends.
     pub shows_first_token: bool,
+    /// The tokens that are likely to be made before the client sees any. `None` for a prefetch.
+    pub unseen_tokens: Option<u32>,
     /// How long its client had waited, if it left before the answer began.
     pub left_after: Option<Duration>,
 }
 
 impl Dispatched {
-    pub(in crate::router::api) fn of(request: &Request) -> Self {
+    pub(in crate::router::api) fn of(request: &Request, likely_tokens: u32) -> Self {
         let Request { namespace, model, prompt, output, is_streamed, arrived, .. } = request;
+        let is_seen = *is_streamed || !model.is_engine();
         Self {
             tenant: namespace.tenant.clone(),
             model: model.clone(),
@@ -69,7 +72,8 @@ impl Dispatched {
             arrived: *arrived,
             max_wait: request.max_wait,
             left_after: None,
-            shows_first_token: !output.is_empty() && (*is_streamed || !model.is_engine()),
+            shows_first_token: !output.is_empty() && is_seen,
+            unseen_tokens: (!output.is_empty()).then_some(if is_seen { 0 } else { likely_tokens }),
         }
     }
 }

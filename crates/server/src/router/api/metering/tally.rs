@@ -154,8 +154,8 @@ impl Tally {
         }
     }
 
-    pub fn sent(&mut self, request: &Request) {
-        self.observer.sent(self.job.insert(Dispatched::of(request)));
+    pub fn sent(&mut self, request: &Request, likely_tokens: u32) {
+        self.observer.sent(self.job.insert(Dispatched::of(request, likely_tokens)));
     }
 
     pub fn began(&mut self, answer: &impl Answer) {
@@ -229,8 +229,12 @@ impl Tally {
 
     /// Like [`Self::record`], for a stream that ends with an error event.
     pub async fn record_failure(&mut self, cause: &'static str) {
-        self.entry.iter_mut().for_each(|entry| entry.cause = Some(cause));
+        self.note_cause(cause);
         self.record(Outcome::Failed).await;
+    }
+
+    pub fn note_cause(&mut self, cause: &'static str) {
+        self.entry.iter_mut().for_each(|entry| entry.cause = Some(cause));
     }
 
     /// Says whether it was. It is then not charged for output, or for a mere prediction.
@@ -249,9 +253,7 @@ impl Tally {
     pub fn refuse(mut self, error: ApiError) -> Response<Reply> {
         self.outcome = error.outcome();
         error.refusal.inspect(|refusal| self.observer.refused(refusal.kind));
-        if let Some(entry) = &mut self.entry {
-            entry.cause = Some(error.cause());
-        }
+        self.note_cause(error.cause());
         error.response(self.dialect)
     }
 
@@ -284,7 +286,7 @@ impl Drop for Tally {
     fn drop(&mut self) {
         if self.outcome == Outcome::Cancelled && self.metering.closing.is_cancelled() {
             self.outcome = Outcome::Failed;
-            self.entry.iter_mut().for_each(|entry| entry.cause = Some("router_stopped"));
+            self.note_cause("router_stopped");
         }
         let was_refused = self.forget_if_refused();
         if !was_refused {
