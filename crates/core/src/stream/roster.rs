@@ -55,7 +55,7 @@ impl Roster {
     /// The live stores in order of name, if they have changed since the last call.
     ///
     /// A store is live while any router that is itself alive lists it. With no settled router to
-    /// say otherwise, known stores stay.
+    /// say otherwise, known stores stay, unless this node is outvoted.
     pub fn changed_stores(&mut self, now: Time) -> Option<&[Member]> {
         for source in self.sources.values_mut() {
             let standing = if now - source.heard > LEASE {
@@ -71,8 +71,9 @@ impl Roster {
             return None;
         }
         let settled = self.sources.values().any(|source| source.standing == Standing::Settled);
-        let kept = if settled { &[] } else { &self.stores[..] };
         let alive = self.sources.values().filter(|source| source.standing != Standing::Silent);
+        let is_outvoted = alive.clone().any(|source| source.fleet.is_outvoted);
+        let kept = if settled || is_outvoted { &[] } else { &self.stores[..] };
         let listed = kept.iter().chain(alive.flat_map(|source| &source.fleet.stores));
         let by_name: BTreeMap<_, _> = listed.map(|store| (&store.name, store)).collect();
         let stores: Vec<_> = by_name.into_values().cloned().collect();

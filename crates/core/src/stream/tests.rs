@@ -440,6 +440,15 @@ mod roster {
     }
 
     #[test]
+    fn a_worker_that_a_new_router_outvotes_forgets_the_stores_at_once() {
+        let mut roster = Roster::default();
+        roster.told(NEW, fleet(&["a"]), at(0));
+        assert_eq!(change(&mut roster, 0).unwrap(), "a");
+        roster.told(NEW, Fleet { is_outvoted: true, ..fleet(&[]) }, at(1));
+        assert_eq!(change(&mut roster, 1).unwrap(), "");
+    }
+
+    #[test]
     fn a_frozen_routers_list_does_not_keep_a_dead_store() {
         let mut roster = Roster::default();
         for router in [OLD, NEW] {

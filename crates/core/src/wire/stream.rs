@@ -132,6 +132,8 @@ pub struct Fleet {
     pub routers: Vec<Arc<str>>,
     /// The stores that answer this router.
     pub stores: Vec<Member>,
+    /// The node must forget the stores that it knows, because its block secret is outvoted.
+    pub is_outvoted: bool,
 }
 
 /// Asks another router who holds a prompt.

@@ -156,6 +156,7 @@ impl Members {
         let mut fleet = self.told.clone();
         if self.outvoted.contains(&slot) {
             fleet.stores.clear();
+            fleet.is_outvoted = true;
         }
         FromRouter::Fleet(fleet)
     }
@@ -270,6 +271,7 @@ impl Members {
             size: FleetSize::of(self.nodes.len()),
             routers: self.routers(),
             stores: self.stores.iter().cloned().collect(),
+            is_outvoted: false,
         };
         if fleet != self.told
             && let Ok(frame) = Frame::new(&FromRouter::Fleet(fleet.clone()))
