@@ -4,9 +4,11 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
 use tokio::net::TcpStream;
+use tokio_rustls::rustls::client::WebPkiServerVerifier;
+use tokio_rustls::rustls::client::danger::ServerCertVerifier;
 use tokio_rustls::rustls::crypto::aws_lc_rs::default_provider;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use tokio_rustls::rustls::version::TLS13;
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
@@ -45,7 +47,13 @@ impl Tls {
             roots.add(authority).context("cannot use --cluster-tls-ca")?;
         }
 
-        let provider = Arc::new(default_provider());
+        let (provider, roots) = (Arc::new(default_provider()), Arc::new(roots));
+        // Routers dial no store or worker, so one that nobody could reach would seem healthy.
+        let name = CERTIFICATE_NAME.try_into()?;
+        WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone())
+            .build()?
+            .verify_server_cert(&chain[0], &chain[1..], &name, &[], UnixTime::now())
+            .context("nodes that trust --cluster-tls-ca would refuse this --cluster-tls-cert")?;
         let client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])?
             .with_root_certificates(roots)
@@ -71,5 +79,32 @@ impl Tls {
             let session = tls.get_ref().1.export_keying_material([0; 32], EXPORTER_LABEL, None)?;
             (Stream::Right(Box::new(tls.into())), session)
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_certificate_that_the_nodes_own_authority_did_not_sign_is_refused() {
+        let dir = tempfile::tempdir().unwrap();
+        let make = || rcgen::generate_simple_self_signed([CERTIFICATE_NAME.into()]).unwrap();
+        let file = |name: &str, contents: String| {
+            std::fs::write(dir.path().join(name), contents).unwrap();
+            Some(dir.path().join(name))
+        };
+        let own = make();
+        let load = |authority: String| {
+            Tls::load(&LinkArgs {
+                cluster_tls_cert: file("cert", own.cert.pem()),
+                cluster_tls_key: file("key", own.signing_key.serialize_pem()),
+                cluster_tls_ca: file("ca", authority),
+                ..LinkArgs::default()
+            })
+        };
+        assert!(load(own.cert.pem()).is_ok());
+        let error = load(make().cert.pem()).err().unwrap().to_string();
+        assert!(error.contains("would refuse this --cluster-tls-cert"), "{error}");
     }
 }
