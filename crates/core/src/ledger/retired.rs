@@ -1,5 +1,7 @@
 //! Whose blocks a cache must drop, and never take again.
 
+use xxhash_rust::xxh3::xxh3_64;
+
 use super::Ledger;
 use super::book::Book;
 use super::tenure::Tenure;
@@ -43,6 +45,17 @@ impl Retired {
     /// Whether an operator has ever purged a tenant. Blocks of unknown owners may then have to go.
     pub fn has_purge(&self) -> bool {
         self.0.book().has_purge
+    }
+
+    /// Changes whenever the covered owners do, and is the same in every process. It is 0 for none.
+    pub fn digest(&self) -> u64 {
+        let digests = self.0.books.iter().flat_map(|(cluster, book)| {
+            book.tenures.iter().filter(|(_, it)| it.has_endings()).map(move |(tag, tenure)| {
+                let bytes = postcard::to_stdvec(&(cluster, tag, tenure.endings()));
+                xxh3_64(&bytes.expect("these are plain numbers"))
+            })
+        });
+        digests.fold(0, u64::wrapping_add)
     }
 
     fn agrees_with(&self, other: &Self) -> bool {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::wire::{ChunkWrite, Label, ShortKey};
+use crate::wire::{BlockName, ChunkWrite, Label, ShortKey};
 use crate::{BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, ShortHash};
 
 const CHUNK_TOKENS: usize = CHUNK_BLOCKS * BLOCK_TOKENS;
@@ -106,10 +106,18 @@ impl Chain {
     /// Names the blocks of `last`'s chunk, up to and with it. Those who give another `secret_id`
     /// do not find them, and so never take them for damaged.
     pub fn names(&self, last: usize, secret_id: u64) -> Vec<ShortKey> {
+        let names = (self.layout.chunk_start(last)..=last).map(self.namer(secret_id));
+        names.flat_map(|it| std::iter::repeat_n(it.name, self.layout.keys_per_block())).collect()
+    }
+
+    /// Names a block by its place in the chain.
+    pub fn namer(&self, secret_id: u64) -> impl Fn(usize) -> BlockName + '_ {
         let seed = xxh3_64(&self.scope()) ^ secret_id;
-        let name = |key: &BlockKey| ShortKey(xxh3_64_with_seed(&key.0, seed).to_le_bytes());
-        let names = self.keys[self.layout.chunk_start(last)..=last].iter().map(name);
-        names.flat_map(|name| std::iter::repeat_n(name, self.layout.keys_per_block())).collect()
+        move |block| {
+            let key = self.keys[block];
+            let name = ShortKey(xxh3_64_with_seed(&key.0, seed).to_le_bytes());
+            BlockName { last: key.short_hash(), name }
+        }
     }
 
     /// The write of one block. Its bytes travel apart from it.

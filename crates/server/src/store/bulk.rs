@@ -5,9 +5,8 @@ use std::io::{self, ErrorKind};
 use std::time::Duration;
 
 use parking_lot::Condvar;
-use quillpath_core::ShortHash;
 use quillpath_core::store::{Extract, Filed, Layout, Written};
-use quillpath_core::wire::{ChunkName, ChunkRead, ChunkWrite, ToBulk};
+use quillpath_core::wire::{BlockName, ChunkRead, ChunkWrite, ToBulk};
 use rustix::io::Errno;
 
 use super::files::Unused;
@@ -41,8 +40,8 @@ impl Shard {
                     link.receive_file(file, DIGEST_BYTES.min(record_bytes as usize))
                 })
             }
-            ToBulk::Damaged(last) => {
-                self.filed(last).inspect(|run| self.lose(run.run));
+            ToBulk::Damaged(block) => {
+                self.filed(block).inspect(|run| self.lose(run.run));
                 Ok(())
             }
             ToBulk::Copy { .. } => Err(ErrorKind::Unsupported.into()),
@@ -56,9 +55,8 @@ impl Shard {
         counts
     }
 
-    fn filed(&self, last: ShortHash) -> Option<Extract> {
-        let run = self.state.lock().catalog.locate(&ChunkName::Last(last)).pop();
-        run.filter(|run| run.file.is_some())
+    fn filed(&self, block: BlockName) -> Option<Extract> {
+        self.state.lock().catalog.filed(block)
     }
 
     /// A run's file and its size. If that was deleted or has another size, the run is given up.
@@ -82,10 +80,10 @@ impl Shard {
         None
     }
 
-    fn send_files(&self, link: &mut Bulk, blocks: &[ShortHash], bytes: u32) -> io::Result<()> {
-        for &last in blocks {
+    fn send_files(&self, link: &mut Bulk, blocks: &[BlockName], bytes: u32) -> io::Result<()> {
+        for &block in blocks {
             link.extend_deadline();
-            let run = self.filed(last).filter(|run| run.file.is_some_and(|it| it.bytes == bytes));
+            let run = self.filed(block).filter(|run| run.file.is_some_and(|it| it.bytes == bytes));
             let Some((file, run)) = run.and_then(|run| Some((self.open_file(&run)?.0, run))) else {
                 return link.send_bytes(&[0]);
             };
@@ -97,6 +95,7 @@ impl Shard {
                     self.lose(run.run);
                 }
             })?;
+            self.state.lock().unreadable.remove(&run.run);
             self.metrics.read_blocks.inc_by(run.blocks.len() as u64);
             self.metrics.engine_read_bytes.inc_by(bytes.into());
         }
@@ -194,6 +193,15 @@ impl Shard {
         if is_provisional && (lacks_bytes || lacks_inodes) {
             return Err(full());
         }
+        // What is evicted from the log becomes free disk only when its segment is cleaned. So if
+        // the file does not fit as things are, only other files can make way for it.
+        let bytes = u64::from(bytes);
+        let lacking =
+            (self.room.least_free() + arriving.bytes).saturating_sub(free.bytes).min(bytes);
+        if lacking > 0 && self.state.lock().bytes_in_files() < lacking {
+            self.note_shortage("space");
+            return Err(full());
+        }
         let mut deleted = 0;
         if lacks_inodes {
             deleted += u64::from(self.free_inode()?.ok_or_else(full)?.bytes);
@@ -202,8 +210,10 @@ impl Shard {
             return Ok(());
         }
         self.note_shortage("space");
-        // What is evicted from the log becomes free disk only when its segment is cleaned.
-        let (bytes, mut given_up) = (u64::from(bytes), deleted);
+        while deleted < lacking {
+            deleted += u64::from(self.give_up_file()?.ok_or_else(full)?.bytes);
+        }
+        let mut given_up = deleted;
         while given_up < bytes {
             let mut evicted = 0;
             let file = self.delete_file(|state| {
@@ -213,11 +223,9 @@ impl Shard {
             if file.is_none() && evicted == 0 {
                 break;
             }
-            deleted += file.map_or(0, |file| u64::from(file.bytes));
             given_up += file.map_or(evicted, |file| file.bytes.into());
         }
-        let fits = free.bytes + deleted >= self.room.least_free() + arriving.bytes;
-        if deleted >= bytes || fits { Ok(()) } else { Err(full()) }
+        Ok(())
     }
 
     /// Returns whether the file has become a run's.

@@ -180,7 +180,7 @@ impl Cleaner {
     }
 }
 
-fn delete(shard: &Shard, log: &mut Log, number: u32) -> Result<()> {
+pub(super) fn delete(shard: &Shard, log: &mut Log, number: u32) -> Result<()> {
     let purge = shard.state.lock().purge();
     log.delete(number, purge.as_ref())?;
     let file = shard.state.lock().files.remove(&number);

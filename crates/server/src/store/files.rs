@@ -11,10 +11,11 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use foldhash::HashMap;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use quillpath_core::Owner;
 use quillpath_core::store::{Catalog, Filed};
 
+use super::awaited::Awaited;
 use super::segment::{options, sync_part, unless_deleted, zero_all_but};
 use super::shard::{Shard, State};
 
@@ -33,11 +34,23 @@ pub struct Files {
     next: AtomicU64,
     /// Shared by the threads that have taken a file off the list and not yet deleted it.
     deleting: RwLock<()>,
+    /// A bit for each folder that has been there.
+    known_folders: AtomicU64,
+    /// A folder had to be made again, so the files below this number may be in one that is away.
+    remade_at: AtomicU64,
+    pub awaited: Mutex<Awaited>,
+}
+
+/// How far the numbers of runs and of files jump at an opening. Whatever is away has numbers that
+/// nothing in the folder tells of, and a random jump misses them all but certainly.
+pub fn jump() -> u64 {
+    fastrand::u64(1 << 30..1 << 36) * FOLDERS
 }
 
 impl Files {
     pub fn new(path: PathBuf) -> Self {
-        Self { path, next: AtomicU64::new(0), deleting: RwLock::new(()) }
+        let (next, deleting, known_folders, remade_at, awaited) = Default::default();
+        Self { path, next, deleting, known_folders, remade_at, awaited }
     }
 
     fn folder(&self, number: u64) -> PathBuf {
@@ -54,12 +67,31 @@ impl Files {
 
     /// Whether a file that cannot be found has been deleted. Otherwise its whole folder is away.
     pub fn has_folder_of(&self, file: Filed) -> bool {
-        self.folder(file.number).is_dir()
+        self.folder(file.number).is_dir() && file.number >= self.remade_at.load(Ordering::SeqCst)
+    }
+
+    fn note_folder(&self, number: u64) {
+        self.known_folders.fetch_or(1 << (number % FOLDERS), Ordering::SeqCst);
+    }
+
+    /// Whether some file that was missing is there again.
+    pub fn has_returns(&self) -> bool {
+        let numbers = self.awaited.lock().next_look();
+        numbers.into_iter().any(|number| self.path(Filed { number, bytes: 0 }).exists())
     }
 
     pub fn open_to_write(&self, file: Filed) -> io::Result<File> {
         let open = || options().create(true).truncate(false).open(self.path(file));
-        open().or_else(|_| fs::create_dir_all(self.folder(file.number)).and_then(|()| open()))
+        let folder = self.folder(file.number);
+        let was_known =
+            self.known_folders.load(Ordering::SeqCst) & 1 << (file.number % FOLDERS) != 0;
+        let opened = open().or_else(|_| {
+            if was_known && !folder.is_dir() {
+                self.remade_at.fetch_max(self.next.load(Ordering::Relaxed), Ordering::SeqCst);
+            }
+            fs::create_dir_all(&folder).and_then(|()| open())
+        });
+        opened.inspect(|_| self.note_folder(file.number))
     }
 
     pub fn sync(&self, files: &BTreeSet<Filed>) -> io::Result<()> {
@@ -76,8 +108,8 @@ impl Files {
         folders.try_for_each(|it| unless_deleted(File::open(it).and_then(|it| it.sync_all())))
     }
 
-    /// Drops the runs whose files are missing, apart from those that others hang from. Returns the
-    /// files that have no run.
+    /// Drops the runs whose files are missing, with those that hang from them, and awaits the files.
+    /// Returns the files that have no run.
     pub fn reconcile(&self, catalog: &mut Catalog) -> io::Result<Vec<Unused>> {
         let mut is_taken = HashMap::default();
         for folder in 0..FOLDERS {
@@ -85,6 +117,7 @@ impl Files {
                 Err(error) if error.kind() == ErrorKind::NotFound => continue,
                 entries => entries?,
             };
+            self.note_folder(folder);
             for entry in entries {
                 let number = entry?.file_name().to_str().and_then(number_in);
                 is_taken.extend(number.filter(|it| it % FOLDERS == folder).map(|it| (it, false)));
@@ -92,16 +125,23 @@ impl Files {
         }
         let mut runs: Vec<_> = catalog.files().collect();
         let last = runs.iter().map(|(_, file)| &file.number).chain(is_taken.keys()).max();
-        self.next.fetch_max(last.map_or(0, |last| last.saturating_add(1)), Ordering::Relaxed);
+        let next = last.map_or(0, |last| last.saturating_add(1)).min(u64::MAX / 2);
+        self.next.fetch_max(next + jump(), Ordering::Relaxed);
+        let mut awaited = self.awaited.lock();
+        awaited.forget(|number| is_taken.contains_key(number));
         // A crash can bring back a run whose file a later one has taken over.
         runs.sort_unstable();
         for (run, file) in runs.into_iter().rev() {
             match is_taken.get_mut(&file.number) {
                 Some(is_taken @ false) => *is_taken = true,
                 Some(true) => _ = catalog.discard(run),
-                None => catalog.discard_leaf(run),
+                None => {
+                    catalog.discard(run);
+                    awaited.add(file.number, false);
+                }
             }
         }
+        drop(awaited);
         catalog.files().for_each(|(_, file)| _ = is_taken.remove(&file.number));
         let unused = |number| {
             let file = Filed { number, bytes: 0 };
@@ -140,9 +180,13 @@ impl Shard {
         Ok(true)
     }
 
-    /// Deletes an unused file, for which it evicts a block if there is none.
     pub(super) fn free_inode(&self) -> io::Result<Option<Filed>> {
         self.note_shortage("inodes");
+        self.give_up_file()
+    }
+
+    /// Deletes an unused file, for which it evicts a block if there is none.
+    pub(super) fn give_up_file(&self) -> io::Result<Option<Filed>> {
         self.delete_file(|state| {
             if state.pending.unused.is_empty() {
                 state.catalog.evict_file();
@@ -164,8 +208,19 @@ impl Shard {
             Some((unused, state.is_purging || unused.owner.is_none()))
         });
         let Some((unused, must_erase)) = next else { return Ok(None) };
-        unless_deleted(self.folder.files.delete(unused.file, must_erase))
-            .inspect_err(|_| self.state.lock().pending.unused.push_back(unused))?;
+        let files = &self.folder.files;
+        match files.delete(unused.file, must_erase) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                // A file that was refused has no owner, and may never have been made.
+                let is_away = !files.has_folder_of(unused.file);
+                if is_away || unused.owner.is_some() {
+                    files.awaited.lock().add(unused.file.number, is_away && unused.owner.is_some());
+                }
+            }
+            outcome => {
+                outcome.inspect_err(|_| self.state.lock().pending.unused.push_back(unused))?
+            }
+        }
         Ok(Some(unused.file))
     }
 }

@@ -2,19 +2,20 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 
 use super::files::Files;
 use super::room::Room;
-use super::segment::unless_deleted;
+use super::segment::{options, unless_deleted};
 use crate::state::create_folder;
 
 /// A format's version is in its files' names, where damage to a file cannot change it.
 const ANY_FORMAT: &str = "blocks-v";
 const SEGMENT: &str = "blocks-v2-";
+const MAX_SEGMENTS: u32 = u32::MAX / 2;
 /// The folder of engines' blocks. Every store has it, which keeps out releases up to 4998ff3: they
 /// would misread those blocks' heads, and delete converted blocks.
 const FILES: &str = "blocks-v3";
@@ -24,6 +25,15 @@ const OVERLAPS: &str = "blocks-v4";
 const DATABASE: &str = "blocks-v1.sqlite";
 /// The database, and then the files that SQLite keeps beside it.
 const DATABASE_SUFFIXES: [&str; 4] = ["", "-wal", "-shm", "-journal"];
+
+/// A number that a store remembers through restarts, in a small file.
+#[derive(Clone, Copy)]
+pub enum Mark {
+    /// Above the number of every segment so far, including those that are away.
+    NextSegment,
+    /// The digest of the owners that were gone when a purge last ended.
+    LastPurge,
+}
 
 /// What the disk has left.
 #[derive(Clone, Copy)]
@@ -88,7 +98,30 @@ impl Folder {
             let number = name[SEGMENT.len()..].split_once('.')?.0.parse().ok()?;
             self.segment_files(number).contains(&self.path.join(name)).then_some(number)
         };
-        Ok(self.names(SEGMENT)?.iter().filter_map(number).filter(|&it| it < u32::MAX / 2).collect())
+        Ok(self.names(SEGMENT)?.iter().filter_map(number).filter(|&it| it < MAX_SEGMENTS).collect())
+    }
+
+    fn mark_file(&self, mark: Mark) -> PathBuf {
+        self.path.join(match mark {
+            Mark::NextSegment => "next-segment",
+            Mark::LastPurge => "last-purge",
+        })
+    }
+
+    pub fn mark(&self, mark: Mark) -> Option<u64> {
+        fs::read_to_string(self.mark_file(mark)).ok()?.trim().parse().ok()
+    }
+
+    /// It writes in place, which a full disk allows. Neither writes nor purges wait for a mark.
+    pub fn set_mark(&self, mark: Mark, value: u64) {
+        let file = options().create(true).truncate(false).open(self.mark_file(mark));
+        _ = file.and_then(|mut file| file.write_all(format!("{value:020}\n").as_bytes()));
+    }
+
+    /// A number that no segment has had. `found` are the [`segments`](Self::segments).
+    pub fn next_segment(&self, found: &BTreeSet<u32>) -> u32 {
+        let marked = self.mark(Mark::NextSegment).filter(|&it| it < MAX_SEGMENTS.into());
+        found.last().map_or(0, |last| last + 1).max(marked.unwrap_or(0) as u32)
     }
 
     pub fn database(&self) -> PathBuf {

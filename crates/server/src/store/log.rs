@@ -10,14 +10,14 @@ use bytes::Bytes;
 use quillpath_core::store::{Head, Place, RunId, Size};
 use rustix::io::Errno;
 
-use super::folder::Folder;
+use super::folder::{Folder, Mark};
 use super::segment::{Records, Segment};
 use super::shard::Gone;
 
 /// About the most that a power cut loses.
 const UNSYNCED_BYTES: u64 = 32 << 20;
 /// For this long after the opening, what seems to be missing may still be put back.
-const DOUBT: Duration = Duration::from_secs(600);
+pub const DOUBT: Duration = Duration::from_secs(600);
 
 /// A little more than a run takes on disk, its head included.
 pub fn cost(size: Size) -> u64 {
@@ -77,6 +77,8 @@ pub struct Log {
     inherited: BTreeSet<u32>,
     /// Places that runs have left. They are noted as free once the new ones are durable.
     vacated: Vec<Place>,
+    /// The digest of the last purge that has ended, be it before the opening.
+    last_purge: Option<u64>,
 }
 
 impl Log {
@@ -114,13 +116,14 @@ impl Log {
             }
         }
         Ok(Self {
+            // An old segment may end in heads whose records were lost, so none is appended to.
+            newest: folder.next_segment(&numbers),
+            last_purge: folder.mark(Mark::LastPurge),
             folder,
             segment_bytes,
             inherited: segments.keys().copied().collect(),
             segments,
             opened: Instant::now(),
-            // An old segment may end in heads whose records were lost, so none is appended to.
-            newest: numbers.last().map_or(0, |last| last + 1),
             unread,
             unsynced: BTreeSet::new(),
             unsynced_bytes: 0,
@@ -133,9 +136,26 @@ impl Log {
         self.unread.is_empty()
     }
 
+    /// Whether what was missing at the opening may still be put back.
+    pub fn is_in_doubt(&self) -> bool {
+        self.opened.elapsed() < DOUBT
+    }
+
+    /// Whether what has no known owner may stay for now. A purge that has ended left nothing of its
+    /// tenants, so that is likely to be another's, whose heads are on their way back.
+    pub fn spares_strays(&self, gone: &Gone) -> bool {
+        self.is_in_doubt() && self.last_purge == Some(gone.digest)
+    }
+
+    pub fn note_purged(&mut self, gone: &Gone) {
+        if self.last_purge.replace(gone.digest) != Some(gone.digest) {
+            self.folder.set_mark(Mark::LastPurge, gone.digest);
+        }
+    }
+
     /// Whether heads that are missing may still be put back.
     pub fn may_lack_heads(&self) -> bool {
-        self.opened.elapsed() < DOUBT && self.segments.values().any(|held| held.segment.is_torn)
+        self.is_in_doubt() && self.segments.values().any(|held| held.segment.is_torn)
     }
 
     /// The lengths of each segment's records and heads that this log has synced.
@@ -152,7 +172,7 @@ impl Log {
     pub fn is_outdated(&self) -> bool {
         let Ok(numbers) = self.folder.segments() else { return false };
         let has_news = |&number: &u32| match self.segments.get(&number) {
-            Some(held) => held.segment.is_torn && held.segment.has_grown(),
+            Some(held) => held.segment.has_grown() || held.segment.is_replaced(),
             None => Segment::open(&self.folder, number, |_, _| ()).is_ok(),
         };
         numbers.iter().any(has_news) || self.unread.iter().any(|it| !numbers.contains(it))
@@ -163,9 +183,9 @@ impl Log {
         matches!(self.segments.get(&place.segment).map(read), Some(Ok(Some(_))))
     }
 
-    /// Above the ids in all segments so far, read or not, as none takes 2^32 of them.
-    pub fn unused_id(&self) -> RunId {
-        RunId(u64::from(self.newest) << 32)
+    /// A segment whose name now belongs to another file.
+    pub fn replaced(&self) -> Option<u32> {
+        self.segments.iter().find(|(_, held)| held.segment.is_replaced()).map(|it| *it.0)
     }
 
     /// The size of the files.
@@ -201,6 +221,7 @@ impl Log {
             self.folder.create()?;
             let segment = Segment::create(&self.folder, number)
                 .inspect_err(|error| self.newest += u32::from(!is_out_of_files(error)))?;
+            self.folder.set_mark(Mark::NextSegment, u64::from(number) + 1);
             self.segments.insert(number, Held { segment, live: 0, dead: 0, has_shelved: false });
         }
         let held = self.segments.get_mut(&number).expect("it was just opened");
@@ -246,8 +267,9 @@ impl Log {
     /// Notes changes on disk. Those of a tainted segment wait until it has been scrubbed: after a
     /// crash it would seem empty, and be deleted before the store had heard of the purge.
     pub fn write_notes(&mut self, purge: Option<&Gone>) {
+        let spares_strays = purge.is_some_and(|gone| self.spares_strays(gone));
         for Held { segment, .. } in self.segments.values_mut() {
-            if !purge.is_some_and(|gone| segment.is_tainted(|owner| gone.covers(owner))) {
+            if !purge.is_some_and(|gone| segment.is_tainted(gone, spares_strays)) {
                 segment.write_notes();
             }
         }
@@ -293,7 +315,7 @@ impl Log {
     }
 
     pub fn usage(&self) -> impl Iterator<Item = Usage> + Clone + '_ {
-        let may_doubt = self.opened.elapsed() < DOUBT;
+        let may_doubt = self.is_in_doubt();
         self.segments.iter().map(move |(&number, held)| Usage {
             number,
             live: held.live.min(held.segment.bytes()),
@@ -325,7 +347,7 @@ impl Log {
             self.sync()?;
         }
         let segment = &self.segments[&number].segment;
-        if purge.is_some_and(|gone| segment.is_tainted(|owner| gone.covers(owner))) {
+        if purge.is_some_and(|gone| segment.is_tainted(gone, false)) {
             segment.wipe()?;
         }
         segment.delete()?;
@@ -336,9 +358,9 @@ impl Log {
 
     /// Wipes the owners that are gone from one segment. Returns whether any had them.
     pub fn scrub(&mut self, gone: &Gone) -> io::Result<bool> {
-        let is_gone = |owner| gone.covers(owner);
+        let (is_gone, spares_strays) = (|owner| gone.covers(owner), self.spares_strays(gone));
         let mut segments = self.segments.values_mut().map(|held| &mut held.segment);
-        let tainted = segments.find(|segment| segment.is_tainted(is_gone));
+        let tainted = segments.find(|segment| segment.is_tainted(gone, spares_strays));
         tainted.map_or(Ok(false), |segment| segment.scrub(is_gone).map(|()| true))
     }
 }

@@ -3,6 +3,7 @@
 //! The catalog in memory decides everything, and the disk only keeps each run's records. A store
 //! holds no block secret, so records are opaque here and workers check them.
 
+mod awaited;
 mod bulk;
 mod cleaning;
 mod files;

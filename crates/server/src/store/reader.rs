@@ -97,7 +97,12 @@ impl Shard {
             }
             let cached = chunk.pieces.iter().map(|piece| piece.records(Records::read_cached));
             match cached.collect::<Option<_>>() {
-                Some(records) => reply(self.answer(id, &chunk, records)),
+                Some(records) => {
+                    let mut state = self.state.lock();
+                    chunk.pieces.iter().for_each(|it| _ = state.unreadable.remove(&it.extract.run));
+                    drop(state);
+                    reply(self.answer(id, &chunk, records));
+                }
                 None => slow.push(chunk),
             }
         }
@@ -154,6 +159,9 @@ impl Shard {
             piece.records(|file, it| file.read(it).map_err(|error| failure = Some(error)).ok()?);
         if let Some(error) = failure.filter(|error| !self.stays_unreadable(run, error)) {
             return Err(error);
+        }
+        if records.is_some() {
+            self.state.lock().unreadable.remove(&run);
         }
         // A run that has moved meanwhile has a good copy, whatever has become of the old one.
         let place = || self.state.lock().catalog.whole(run).map(|now| now.place);

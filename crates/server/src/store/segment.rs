@@ -6,7 +6,7 @@
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, ErrorKind, IoSliceMut, Read};
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -19,6 +19,7 @@ use rustix::io::{ReadWriteFlags, preadv2};
 use serde::{Deserialize, Serialize};
 
 use super::folder::Folder;
+use super::shard::Gone;
 
 const CHECKSUM_BYTES: usize = 4;
 /// More than the longest entry. It bounds the search for the next entry after damage.
@@ -276,6 +277,13 @@ impl Segment {
             || length_of(&self.paths[1]) > Some(self.heads_bytes)
     }
 
+    /// Whether somebody has put other records in the place of those that are open.
+    pub fn is_replaced(&self) -> bool {
+        let identity = |file: io::Result<fs::Metadata>| file.ok().map(|it| (it.dev(), it.ino()));
+        let named = identity(fs::metadata(&self.paths[0]));
+        named.zip(identity(self.records.0.metadata())).is_some_and(|(named, open)| named != open)
+    }
+
     fn read_heads(&self) -> io::Result<Heads> {
         let mut bytes = Vec::new();
         self.heads()?.read_to_end(&mut bytes)?;
@@ -330,6 +338,9 @@ impl Segment {
 
     /// Opened for each use, which halves a large store's open files.
     fn heads(&self) -> io::Result<File> {
+        if self.is_replaced() {
+            return Err(io::Error::new(ErrorKind::NotFound, "the segment has been replaced"));
+        }
         open(&self.paths[1])
     }
 
@@ -377,8 +388,8 @@ impl Segment {
     }
 
     /// Whether the files may have records of an owner that is gone.
-    pub fn is_tainted(&self, is_gone: impl Fn(Option<Owner>) -> bool) -> bool {
-        self.has_strays || self.owners.iter().any(|&owner| is_gone(owner))
+    pub fn is_tainted(&self, gone: &Gone, spares_strays: bool) -> bool {
+        self.has_strays && !spares_strays || self.owners.iter().any(|&owner| gone.covers(owner))
     }
 
     /// Overwrites with zeros all but the runs of the owners that stay.
@@ -420,6 +431,9 @@ impl Segment {
 
     /// The heads are emptied first, so that a crash never leaves what looks like half a segment.
     pub fn delete(&self) -> io::Result<()> {
+        if self.is_replaced() {
+            return Ok(());
+        }
         unless_deleted(self.heads().and_then(|heads| heads.set_len(0)))?;
         self.paths.iter().try_for_each(|path| unless_deleted(fs::remove_file(path)))
     }
@@ -442,7 +456,7 @@ fn write_again(file: &File, bytes: Range<u64>) {
 }
 
 fn length_of(path: &Path) -> Option<u64> {
-    fs::metadata(path).ok().map(|file| file.len())
+    fs::metadata(path).ok().filter(fs::Metadata::is_file).map(|file| file.len())
 }
 
 /// A file that somebody has deleted needs no more care, and must not hold up the others for good.

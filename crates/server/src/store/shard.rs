@@ -91,6 +91,12 @@ impl State {
     pub fn purge(&self) -> Option<Gone> {
         self.is_purging.then(|| self.gone.clone())
     }
+
+    /// Of the engines' files, held or waiting to be deleted.
+    pub fn bytes_in_files(&self) -> u64 {
+        let unused = self.pending.unused.iter().map(|it| u64::from(it.file.bytes));
+        self.catalog.file_bytes() + unused.sum::<u64>()
+    }
 }
 
 /// Whose blocks the store must not keep.
@@ -98,6 +104,8 @@ impl State {
 pub(super) struct Gone {
     retired: Arc<Retired>,
     unowned: bool,
+    /// Stands for the other two on disk.
+    pub digest: u64,
 }
 
 impl Gone {
@@ -322,7 +330,8 @@ impl Holder for Shard {
 
     fn retire(&self, retired: &Retired) {
         let unowned = self.settings.purges_unowned && retired.has_purge();
-        let gone = Gone { retired: Arc::new(retired.clone()), unowned };
+        let digest = retired.digest() ^ u64::from(unowned);
+        let gone = Gone { retired: Arc::new(retired.clone()), unowned, digest };
         self.update(|state| {
             state.is_purging |= std::mem::replace(&mut state.gone, gone.clone()) != gone
         });

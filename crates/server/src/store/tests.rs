@@ -1,5 +1,6 @@
 mod losses;
 mod model;
+mod returns;
 mod shortage;
 
 use std::fs;
@@ -294,6 +295,11 @@ fn a_read_that_fails_loses_its_run_only_if_the_error_lasts() {
     assert!(store.read(&keys, 0).is_empty() && store.read(&keys, 0).is_empty());
     swap();
     assert_eq!(store.read(&keys, 0), records(&keys));
+    assert!(store.0.state.lock().unreadable.is_empty());
+    swap();
+    // The timer also ends if nobody asks while the disk is sound.
+    assert!(store.read(&keys, 0).is_empty());
+    swap();
     wait_until(|| store.0.state.lock().unreadable.is_empty());
     swap();
     assert!(store.read(&keys, 0).is_empty() && store.held(&keys) == 64);

@@ -6,11 +6,12 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use foldhash::HashMap;
 use parking_lot::MutexGuard;
-use quillpath_core::store::{Catalog, Filed, Head, Restore, RunId, RunRef};
+use quillpath_core::store::{Catalog, Head, Restore, RunId, RunRef};
 
-use super::cleaning::Cleaner;
-use super::files::Unused;
+use super::cleaning::{self, Cleaner};
+use super::files::{Unused, jump};
 use super::log::Log;
 use super::migrate;
 use super::pending::Pending;
@@ -36,8 +37,10 @@ pub(super) struct Disk {
     /// After an error, cleaning rests until then.
     pub cleans_from: Instant,
     pub checked: Instant,
-    /// Some of the engines' files that were missing at the opening.
-    missing: Vec<Filed>,
+    /// The engines' files whose runs were shelved at the opening. They stay while the log is in doubt.
+    shelved: Vec<Unused>,
+    /// The log was in doubt at the last look.
+    was_in_doubt: bool,
     /// The engines' files that no head named at the opening. They stay while heads may come back.
     unclaimed: Vec<Unused>,
     /// Files have come back, so the folder is read again once the queue is empty.
@@ -165,16 +168,43 @@ impl Shard {
         let is_quiet = !state.pending.has_changes() && state.arriving.is_empty();
         drop(state);
         if disk.is_outdated && is_quiet {
+            self.leave_replaced_segments(&mut disk.log)?;
             self.flush(&mut disk.log)?;
             *disk = self.open_disk()?;
         }
         if !disk.unclaimed.is_empty() && !disk.log.may_lack_heads() {
             self.state.lock().pending.unused.extend(disk.unclaimed.drain(..));
         }
+        if !disk.log.is_in_doubt() && std::mem::take(&mut disk.was_in_doubt) {
+            let mut state = self.state.lock();
+            state.pending.unused.extend(disk.shelved.drain(..));
+            // For the strays that have been spared.
+            state.is_purging |= state.gone != <_>::default();
+        }
         if disk.checked.elapsed() >= SECOND {
-            disk.checked = Instant::now();
-            let is_back = |&file: &Filed| self.folder.files.path(file).exists();
-            disk.is_outdated |= disk.log.is_outdated() || disk.missing.iter().any(is_back);
+            self.look_for_returns(disk);
+        }
+        Ok(())
+    }
+
+    fn look_for_returns(&self, disk: &mut Disk) {
+        disk.checked = Instant::now();
+        disk.is_outdated |= disk.log.is_outdated() || self.folder.files.has_returns();
+    }
+
+    /// Moves the runs out of the files that have lost their names to others.
+    fn leave_replaced_segments(&self, log: &mut Log) -> Result<()> {
+        while let Some(number) = log.replaced() {
+            log.finish(number);
+            let mut runs = self.state.lock().catalog.runs_in(number).into_iter();
+            while runs.len() > 0 {
+                let state = self.state.lock();
+                let held = runs.by_ref().filter_map(|(head, at)| state.catalog.run_at(&head, at));
+                let batch = self.batch(&state, held);
+                drop(state);
+                self.append(log, batch, true)?;
+            }
+            cleaning::delete(self, log, number)?;
         }
         Ok(())
     }
@@ -280,7 +310,8 @@ impl Shard {
     }
 
     /// Takes a step towards wiping the tenants that are gone. Returns whether more are needed.
-    pub(super) fn purge(&self, Disk { log, unclaimed, .. }: &mut Disk) -> Result<bool> {
+    pub(super) fn purge(&self, disk: &mut Disk) -> Result<bool> {
+        let Disk { log, unclaimed, shelved, .. } = disk;
         let Some(gone) = self.state.lock().purge() else { return Ok(false) };
         let is_gone = |owner| gone.covers(owner);
         if self.update(|state| state.catalog.purge(is_gone, RUNS_PER_STEP)) {
@@ -290,7 +321,11 @@ impl Shard {
         if self.state.lock().arriving.iter().any(|&(owner, _)| is_gone(owner)) {
             return Ok(false);
         }
-        self.state.lock().pending.unused.extend(unclaimed.drain(..));
+        let theirs = shelved.extract_if(.., |it| is_gone(it.owner));
+        self.state.lock().pending.unused.extend(theirs);
+        if !log.spares_strays(&gone) {
+            self.state.lock().pending.unused.extend(unclaimed.drain(..));
+        }
         if self.delete_files(FILE_BYTES_PER_STEP, 0)? {
             return Ok(true);
         }
@@ -303,6 +338,15 @@ impl Shard {
         // Segments that were deleted must not come back either.
         self.folder.sync()?;
         self.folder.files.sync_names()?;
+        ensure!(
+            !self.folder.files.awaited.lock().holds_up_purges(),
+            "files that must be erased are away with their folder, and have ten minutes to return"
+        );
+        self.look_for_returns(disk);
+        if disk.is_outdated {
+            return Ok(false);
+        }
+        disk.log.note_purged(&gone);
         self.update(|state| state.is_purging = state.gone != gone);
         Ok(false)
     }
@@ -315,8 +359,8 @@ impl Shard {
         let found = |head, place| restore.add(head, place);
         let mut log = Log::open(self.folder.clone(), self.room.segment(), found)?;
         self.metrics.damaged_runs.inc_by(log.damaged_segments() as u64);
+        restore.skip_ids(jump());
         if !log.is_whole() {
-            restore.reserve_ids_below(log.unused_id());
             self.metrics.disk_failures.inc();
         }
         let mut catalog = restore.finish_checking(|run| {
@@ -332,17 +376,18 @@ impl Shard {
         }
         let mut unclaimed = self.folder.files.reconcile(&mut catalog)?;
         let removed = catalog.take_removed();
-        let files = removed.iter().filter_map(|run| run.file);
-        let mut missing: Vec<_> =
-            files.filter(|&it| !self.folder.files.path(it).exists()).collect();
-        fastrand::shuffle(&mut missing);
-        missing.truncate(RUNS_PER_STEP);
+        let owners: HashMap<_, _> =
+            removed.iter().filter_map(|run| Some((run.file?.number, run.owner))).collect();
+        let is_named = |it: &mut Unused| owners.contains_key(&it.file.number);
+        let with_owner = |it: Unused| Unused { owner: owners[&it.file.number], ..it };
+        let mut shelved: Vec<_> = unclaimed.extract_if(.., is_named).map(with_owner).collect();
         // Otherwise they keep their room, since their parents may be in a segment that was not read.
         if log.is_whole() {
             let places = removed.iter().filter_map(|run| Some((run.place?, run.size)));
             places.for_each(|(place, size)| log.shelve(place, size));
         } else {
             unclaimed.clear();
+            shelved.clear();
         }
         let cleaner = Cleaner::new(self, &log, catalog.file_bytes())?;
         let _replaced = self.update(|state| {
@@ -361,7 +406,8 @@ impl Shard {
             cleaning,
             cleans_from: now,
             checked: now,
-            missing,
+            shelved,
+            was_in_doubt: true,
             unclaimed,
             is_outdated,
         })

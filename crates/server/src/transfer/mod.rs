@@ -213,9 +213,10 @@ impl Transfer {
         deadline: Instant,
     ) -> bool {
         let keys = slots.iter().map(|(at, _)| chain.keys[*at]);
+        let name = chain.namer(self.sealer.id);
         let request = match holder {
             Holder::Stores => ToBulk::Read {
-                blocks: keys.map(|key| key.short_hash()).collect(),
+                blocks: slots.iter().map(|(at, _)| name(*at)).collect(),
                 record_bytes: record_bytes(chain),
             },
             Holder::Peer(_) => ToBulk::Copy {
@@ -253,7 +254,7 @@ impl Transfer {
         end.fetch_min(failed, Relaxed);
         if let (true, Holder::Stores) = (is_damaged, holder) {
             _ = self.links.with_lively_link(&node.address, (deadline, SILENCE), |link| {
-                link.send(&ToBulk::Damaged(chain.keys[failed].short_hash()))?;
+                link.send(&ToBulk::Damaged(name(failed)))?;
                 // Once the block has gone, the next write replaces it.
                 link.flush()
             });

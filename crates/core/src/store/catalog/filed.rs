@@ -2,11 +2,11 @@
 
 use foldhash::HashMap;
 
-use super::{Catalog, Rejected, Written};
+use super::{Catalog, Extract, Rejected, Written};
 use crate::BlockKey;
 use crate::store::eviction::MAX_WEIGHT;
 use crate::store::{Filed, RunRef};
-use crate::wire::ChunkWrite;
+use crate::wire::{BlockName, ChunkWrite};
 
 /// What a file takes beyond its bytes: the rest of its last page, its name and its head.
 const FILE_OVERHEAD: u64 = 8 << 10;
@@ -61,6 +61,13 @@ impl Catalog {
             return Err(Rejected::Full);
         }
         self.admit(write, Some(file), is_provisional)
+    }
+
+    /// The run of an engine's block. This is not a use.
+    pub fn filed(&self, BlockName { last, name }: BlockName) -> Option<Extract> {
+        let is_it = |&slot: &u32| self.runs[slot].first == name && self.files.of(slot).is_some();
+        let slot = self.runs.all_ending_with(last).filter(is_it).max_by_key(|&it| self.runs[it].id);
+        self.whole(self.runs.reference(slot?))
     }
 
     pub fn file_bytes(&self) -> u64 {

@@ -291,14 +291,17 @@ impl Catalog {
         // true chain, can have filed it otherwise.
         let mut slots = path.iter().map(|&(slot, _)| slot);
         let wrong_size = slots.find(|&slot| self.runs[slot].record_bytes != record_bytes);
-        let misplaced = || self.runs.ending_with(last).filter(|_| held < keys.len());
-        if let Some(wrong) = wrong_size.or_else(misplaced) {
+        let same_end = self.runs.ending_with(last).filter(|_| held < keys.len());
+        // An engine's block has a name for each layout and secret, and all of them end alike.
+        let misplaced = same_end.filter(|&slot| file.or(self.files.of(slot)).is_none());
+        if let Some(wrong) = wrong_size.or(misplaced) {
             self.remove(wrong);
             return self.admit(write, file, is_provisional);
         }
         if held < skip.into() {
             return Err(Rejected::Detached { held: held as u8 });
         }
+        self.found_overlaps |= same_end.is_some();
         let replaced = self.extracts(&path, skip);
         let was_missed = !is_provisional && self.ghosts.count(&keys[held..]) > 0;
         label.reused |= was_missed;

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use super::{Catalog, Extract, Removed};
-use crate::store::{Head, Origin, Place, RunId};
+use crate::store::{Head, Origin, Place};
 
 /// A catalog that is being read from disk. Heads arrive in any order and go straight to their
 /// slots, so a restart needs hardly more memory than the running store did.
@@ -28,9 +28,9 @@ impl Restore {
         }
     }
 
-    /// Keeps new runs from taking the ids of runs that could not be read.
-    pub fn reserve_ids_below(&mut self, id: RunId) {
-        self.0.next_id = self.0.next_id.max(id.0);
+    /// Leaves so many ids unused after the last that was added. Runs that are away may have them.
+    pub fn skip_ids(&mut self, count: u64) {
+        self.0.next_id += count;
     }
 
     pub fn finish(self) -> Catalog {
@@ -70,7 +70,7 @@ impl Restore {
 }
 
 impl Catalog {
-    /// Whether the restart found some blocks in more than one run.
+    /// Whether some blocks have been in more than one run since the restart.
     pub fn found_overlaps(&self) -> bool {
         self.found_overlaps
     }

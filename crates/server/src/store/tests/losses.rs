@@ -47,11 +47,11 @@ impl Stepped {
     }
 }
 
-fn segments(data: &Path) -> Vec<PathBuf> {
+pub fn segments(data: &Path) -> Vec<PathBuf> {
     files(data).into_iter().filter(|it| it.extension().is_some_and(|it| it == "records")).collect()
 }
 
-fn has(bytes: &[u8], keys: &[BlockKey]) -> bool {
+pub fn has(bytes: &[u8], keys: &[BlockKey]) -> bool {
     memchr::memmem::find(bytes, &keys[30].0).is_some()
 }
 

@@ -54,3 +54,21 @@ fn a_shortage_of_open_files_is_never_damage() {
     store.0.state.lock().unreadable.insert(run, Instant::now() - UNREADABLE_FOR);
     assert!(!store.0.stays_unreadable(run, &rustix::io::Errno::MFILE.into()));
 }
+
+#[test]
+fn a_file_that_would_be_refused_evicts_nothing() {
+    let dir = tempdir().unwrap();
+    let mut stepped = super::losses::Stepped::open(dir.path(), 1_000_000);
+    (0..300).for_each(|family| stepped.store.write(&chunk(family, 0, 64)));
+    stepped.drain();
+    let (store, arriving) = (&stepped.store, Free { bytes: BYTES.into(), inodes: 1 });
+    let short = Free { bytes: store.0.room.least_free(), inodes: u64::MAX };
+    store.0.make_disk(BYTES, arriving, short, false).unwrap_err();
+    assert_eq!(store.0.metrics.evicted_blocks.get(), 0);
+
+    // Only a file frees disk at once, so it goes before older blocks in the log.
+    let file = add_file(store, 300);
+    store.0.make_disk(BYTES, arriving, short, false).unwrap();
+    assert!(!store.0.folder.files.path(file).exists());
+    assert!((0..300).all(|family| store.held(&chunk(family, 0, 64)) == 64));
+}

@@ -62,11 +62,23 @@ fn a_restart_drops_runs_without_files_and_erases_files_without_runs() {
     write(&client, &blocks);
     drop(store);
     let files = rig.files("a");
+    let missing = fs::read(&files[5]).unwrap();
     fs::rename(&files[5], files[5].with_file_name("69")).unwrap();
-    let _store = rig.store("a", 100);
-    // Until it is read, the file may still come back.
-    assert_eq!((read(&client, &blocks), client.held(&blocks, 0, 0, patiently())), (5, 5));
-    wait_until(|| rig.files("a") == files[..5]);
+    let store = rig.store("a", 100);
+    assert!(store.holder().snapshot().1.is_empty());
+    assert_eq!((client.held(&blocks, 0, 0, patiently()), read(&client, &blocks)), (5, 5));
+    // The later blocks' files stay for now, because the missing one may come back.
+    wait_until(|| rig.files("a") == [&files[..5], &files[6..]].concat());
+    fs::write(&files[5], &missing).unwrap();
+    wait_until(|| read(&client, &blocks) == 8);
+
+    drop(store);
+    fs::remove_file(&files[5]).unwrap();
+    let (store, mut ledger) = (rig.store("a", 100), Ledger::default());
+    ledger.purge("t", Duration::ZERO);
+    store.holder().retire(&ledger.retired());
+    wait_until(|| !store.holder().is_retiring());
+    assert!(rig.files("a").is_empty());
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use quillpath_core::ledger::Ledger;
-use quillpath_core::store::Chain;
+use quillpath_core::store::{Chain, Layout};
 use quillpath_core::wire::Event;
 
 use super::rig::*;
@@ -50,9 +50,7 @@ fn shares_and_purges_know_each_blocks_tenant_after_a_restart() {
     prompts("flood", 10..30).iter().for_each(|it| assert_eq!(write(&client, it), 4));
     assert_eq!((read_all(&client, &quiet), read_all(&client, &gone)), (vec![4], vec![4]));
 
-    let mut ledger = Ledger::default();
-    ledger.purge("gone", Duration::ZERO);
-    store.holder().retire(&ledger.retired());
+    purge(&store, "gone");
     wait_until(|| !store.holder().is_retiring());
     let is_erased = |file| std::io::read_to_string(file).unwrap().bytes().all(|byte| byte == 0);
     assert!(opened.len() == 4 && opened.iter().all(is_erased));
@@ -110,4 +108,66 @@ fn a_folder_of_files_that_is_away_costs_no_block() {
     let _store = rig.store("a", 20);
     fs::rename(aside, files).unwrap();
     wait_until(|| read_all(&client, &prompts) == [4; 2]);
+}
+
+fn purge(store: &Node, tenant: &str) {
+    let mut ledger = Ledger::default();
+    ledger.purge(tenant, Duration::ZERO);
+    store.holder().retire(&ledger.retired());
+}
+
+#[test]
+fn a_purge_waits_for_a_folder_of_files_that_is_away() {
+    let rig = Rig::new();
+    let (store, client) = (rig.store("a", 20), rig.client());
+    assert_eq!(write(&client, &chain("t", 1, 1, 8)), 8);
+    wait_until(|| store.is_settled());
+    let (files, aside) = (rig.data("a/blocks-v3"), rig.data("aside"));
+    fs::rename(&files, &aside).unwrap();
+    purge(&store, "t");
+    wait_until(|| store.ranges(&prompt(1, 1, 8)).is_empty() && store.is_settled());
+    assert!(store.holder().is_retiring());
+    fs::rename(aside, files).unwrap();
+    wait_until(|| !store.holder().is_retiring());
+    assert!(rig.files("a").is_empty());
+}
+
+#[test]
+fn saves_while_the_folder_of_files_is_away_cost_none_of_its_blocks() {
+    let (rig, old) = (Rig::new(), prompts("t", 0..2));
+    let (store, client) = (rig.store("a", 100), rig.client());
+    old.iter().for_each(|it| assert_eq!(write(&client, it), 4));
+    let (paths, files, aside) = (rig.files("a"), rig.data("a/blocks-v3"), rig.data("aside"));
+    fs::rename(&files, &aside).unwrap();
+    // These make every folder anew.
+    assert_eq!(write(&client, &chain("t", 9, 9, 64)), 64);
+    assert_eq!(read_all(&client, &old), [0; 2]);
+    for path in paths {
+        fs::rename(aside.join(path.strip_prefix(&files).unwrap()), path).unwrap();
+    }
+    assert_eq!(read_all(&client, &old), [4; 2]);
+    purge(&store, "t");
+    wait_until(|| !store.holder().is_retiring());
+    assert!(rig.files("a").is_empty());
+}
+
+#[test]
+fn saves_with_another_layout_or_secret_replace_nothing() {
+    let (rig, blocks) = (Rig::new(), chain("t", 1, 1, 9));
+    let mut store = rig.store("a", 100);
+    let layout = Layout::new(b"two ranks", 128, BLOCK_BYTES).unwrap();
+    let engines = [
+        (rig.client(), blocks.clone()),
+        (rig.client(), Chain { layout, ..blocks.clone() }),
+        (rig.client_with(b"another secret"), blocks),
+    ];
+    engines.iter().for_each(|(client, chain)| assert_eq!(write(client, chain), 9));
+    for _ in 0..2 {
+        assert_eq!(engines.each_ref().map(|(client, chain)| read(client, chain)), [9; 3]);
+        assert!(
+            matches!(&store.holder().snapshot().1[..], [Event::ChunksStored(it)] if it.len() == 1)
+        );
+        drop(store);
+        store = rig.store("a", 100);
+    }
 }

@@ -1,0 +1,92 @@
+//! What a store does while a segment is away must not spoil the segment's return.
+
+use super::losses::{has, segments};
+use super::*;
+
+/// Forty chunks of `acme`'s, in one segment that is the newest.
+fn fill(data: &Path) -> Vec<Vec<BlockKey>> {
+    let store = Store::open(data, 100_000);
+    let chunks: Vec<_> = (0..40).map(|family| chunk(family, 0, 64)).collect();
+    chunks.iter().for_each(|keys| store.write_for("acme", keys));
+    chunks
+}
+
+/// Cuts a file in two, and returns what puts it back.
+fn halve(path: PathBuf) -> impl FnOnce() {
+    let bytes = fs::read(&path).unwrap();
+    fs::write(&path, &bytes[..bytes.len() / 2]).unwrap();
+    move || fs::write(path, bytes).unwrap()
+}
+
+fn await_whole(store: &Store, chunks: &[Vec<BlockKey>]) {
+    wait_until(|| chunks.iter().all(|keys| store.held(keys) == 64));
+    assert!(chunks.iter().all(|keys| store.read(keys, 0) == records(keys)));
+}
+
+fn is_on_disk(data: &Path, keys: &[BlockKey]) -> bool {
+    files(data).iter().flat_map(fs::read).any(|bytes| has(&bytes, keys))
+}
+
+#[test]
+fn writes_beside_a_half_restored_file_cost_none_of_its_runs() {
+    for kind in ["records", "heads"] {
+        let dir = tempdir().unwrap();
+        let mut chunks = fill(dir.path());
+        let restore = halve(segments(dir.path())[0].with_extension(kind));
+        let store = Store::open(dir.path(), 100_000);
+        chunks.extend((40..80).map(|family| chunk(family, 0, 64)));
+        chunks[40..].iter().for_each(|keys| store.write(keys));
+        store.settle();
+        restore();
+        await_whole(&store, &chunks);
+    }
+}
+
+#[test]
+fn only_a_new_purge_erases_the_records_behind_half_restored_heads() {
+    for (purged, is_kept) in [("globex", true), ("initech", false)] {
+        let dir = tempdir().unwrap();
+        let store = Store::open(dir.path(), 100_000);
+        store.purge("globex");
+        store.settle();
+        drop(store);
+        let chunks = fill(dir.path());
+        let restore = halve(segments(dir.path())[0].with_extension("heads"));
+        let store = Store::open(dir.path(), 100_000);
+        store.purge(purged);
+        store.settle();
+        assert_eq!(is_on_disk(dir.path(), &chunks[39]), is_kept);
+        if is_kept {
+            restore();
+            await_whole(&store, &chunks);
+        }
+    }
+}
+
+#[test]
+fn the_newest_segment_comes_back_whole_after_writes_and_a_purge_reaches_it() {
+    // Earlier releases left no mark, so there the new segment does take the absent one's number.
+    for has_mark in [true, false] {
+        let dir = tempdir().unwrap();
+        let (old, aside) = (fill(dir.path()), tempdir().unwrap());
+        let records = segments(dir.path()).remove(0);
+        let paths = [records.with_extension("heads"), records];
+        let away = |path: &Path| aside.path().join(path.file_name().unwrap());
+        paths.iter().for_each(|path| fs::rename(path, away(path)).unwrap());
+        if !has_mark {
+            fs::remove_file(dir.path().join("next-segment")).unwrap();
+        }
+        let (store, new) = (Store::open(dir.path(), 100_000), [50, 51].map(|it| chunk(it, 0, 64)));
+        store.write_for("globex", &new[0]);
+        store.settle();
+        assert_eq!(paths[1].exists(), !has_mark);
+        paths.iter().rev().for_each(|path| fs::rename(away(path), path).unwrap());
+        await_whole(&store, &old);
+        store.write_for("globex", &new[1]);
+        store.purge("acme");
+        store.settle();
+        assert!(!old.iter().any(|keys| is_on_disk(dir.path(), keys)));
+        drop(store);
+        await_whole(&Store::open(dir.path(), 100_000), &new);
+    }
+}
