@@ -10,7 +10,7 @@ from urllib.parse import urlsplit
 
 import pytest
 from cluster import eventually
-from fleet import ask, known_bug, metric, promise
+from fleet import ask, in_background, known_bug, metric, promise
 
 QUESTION = {"role": "user", "content": "Go on."}
 MIB = 1 << 20
@@ -88,6 +88,37 @@ def test_a_burst_of_large_responses_waits_for_the_link(nodes):
     with open_stream(router, engine, respond):
         answers = at_once(16, lambda number: ask(router, f"Task {number}"))
     assert [(it.status, len(it.body)) for it in answers] == [(200, len(response))] * 16
+
+
+@pytest.mark.parametrize("tenant", ["busy", "quiet"])
+def test_a_large_event_is_not_held_back_by_lighter_responses_that_keep_coming(nodes, tenant):
+    def on_request(handler, body):
+        if not body.get("stream"):
+            return handler.reply({"choices": [{"text": "x" * 600_000, "finish_reason": "stop"}]})
+        handler.open_stream()
+        handler.say("x" * 2 * MIB, "stop")
+        return handler.close_stream()
+
+    nodes.list_tenants("busy", "quiet")
+    router, is_over, statuses = nodes.router("--request-mib", 8192), threading.Event(), []
+    link = nodes.proxy(router.listen, delay=0.5)
+    nodes.bridge(nodes.engine(on_request=on_request), "--routers", link.address)
+    nodes.ready()
+
+    def keep_busy():
+        while not is_over.is_set():
+            statuses.append(ask(router, "Hi", "busy").status)
+
+    threads = [in_background(keep_busy) for _ in range(100)]
+    try:
+        eventually(lambda: len(statuses) > 100, "the link to be full", 30)
+        answer = ask(router, "Hi", tenant, stream=True, timeout=20)
+    finally:
+        is_over.set()
+    for thread in threads:
+        thread.join()
+    assert answer.is_whole, answer.body[-200:]
+    assert set(statuses) == {200}
 
 
 def begin_stream(router, **body):

@@ -11,8 +11,8 @@ use std::{fmt, io};
 
 use futures_util::task::AtomicWaker;
 use parking_lot::Mutex;
-use quillpath_core::Time;
 use quillpath_core::wire::frame::{self, Item, MAX_FRAME_BYTES};
+use quillpath_core::{TenantTag, Time};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWriteExt, ReadBuf, ReadHalf, WriteHalf};
@@ -226,7 +226,7 @@ impl<T: Serialize> Sender<T> {
 impl<T: Serialize + Send + 'static> Sender<T> {
     /// Sends a message whose size, about `weight` bytes, or whose frequency a client decides. If
     /// the link has no room it waits in line, and later messages pass it until it has left.
-    pub fn send_in_turn(&self, message: T, weight: usize) -> Option<InLine> {
+    pub fn send_in_turn(&self, tenant: TenantTag, message: T, weight: usize) -> Option<InLine> {
         let shared = &self.handle.0;
         let mut outbox = shared.outbox.lock();
         if outbox.closed || outbox.backlog() + weight <= ROOM_BYTES {
@@ -236,7 +236,7 @@ impl<T: Serialize + Send + 'static> Sender<T> {
         }
         let (gone, left) = oneshot::channel();
         let encode = Box::new(move |bytes: &mut Vec<u8>| frame::encode(&message, bytes));
-        let place = outbox.line.join(weight, Waiting { encode, gone });
+        let place = outbox.line.join(tenant, Waiting { weight, encode, gone });
         drop(outbox);
         shared.writer.wake();
         Some(InLine { link: self.handle.clone(), place, left })

@@ -1,6 +1,7 @@
 use std::path::Path;
 
 use bytes::Bytes;
+use quillpath_core::TenantTag;
 use quillpath_core::wire::VERSION;
 use quillpath_core::wire::frame::MAX_FRAME_BYTES;
 use tempfile::TempDir;
@@ -13,6 +14,7 @@ type Link = (Sender<Bytes>, Receiver<Bytes>);
 
 const SECRET: &str = "0123456789abcdef0123456789abcdef";
 const GREETING_BYTES: usize = 47;
+const TENANT: TenantTag = TenantTag(1);
 
 fn file(dir: &Path, name: &str, contents: &str) -> Option<PathBuf> {
     std::fs::write(dir.join(name), contents).unwrap();
@@ -109,7 +111,7 @@ async fn large_messages_wait_their_turn_while_small_ones_pass() {
     let ((sender, _receiver), (_sender, mut receiver)) = pair(network(None, None)).await;
     let large = Bytes::from(vec![7; 12 << 20]);
     let count = 2 * MAX_BACKLOG_BYTES / large.len();
-    let send = |message: &Bytes| sender.send_in_turn(message.clone(), message.len());
+    let send = |message: &Bytes| sender.send_in_turn(TENANT, message.clone(), message.len());
     let _waiting = Vec::from_iter((0..count).map(|_| send(&large).unwrap()));
     assert!(receiver.recv().await.unwrap() == large);
     let _lighter = send(&large.slice(..2 << 20)).unwrap();
@@ -125,7 +127,8 @@ async fn large_messages_wait_their_turn_while_small_ones_pass() {
 #[tokio::test]
 async fn a_withdrawn_message_never_follows_a_later_one() {
     let ((sender, _receiver), (_sender, mut receiver)) = pair(network(None, None)).await;
-    let send = |byte| sender.send_in_turn(Bytes::from(vec![byte; 30 << 20]), 30 << 20).unwrap();
+    let send =
+        |byte| sender.send_in_turn(TENANT, Bytes::from(vec![byte; 30 << 20]), 30 << 20).unwrap();
     let (begun, not_begun) = (send(1), send(2));
     while begun.moved_at() == quillpath_core::Time::ZERO {
         tokio::task::yield_now().await;

@@ -12,6 +12,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use quillpath_core::TenantTag;
 use quillpath_core::ledger::Retired;
 use quillpath_core::wire::{
     Event, Incarnation, JobId, Load, Member, Order, Remains, Role, SecretId, ToRouter, Update,
@@ -76,11 +77,16 @@ impl RouterLink {
         let _ = self.sender.send(&ToRouter::Job(id, update));
     }
 
+    /// For an update that counts as no tenant's.
+    pub async fn send_in_turn(&self, id: JobId, update: Update) {
+        self.send_as(TenantTag(0), id, update).await;
+    }
+
     /// Like [`send`](Self::send), but waits until the link has room. Dropping the future withdraws
     /// the update.
-    pub async fn send_in_turn(&self, id: JobId, update: Update) {
+    pub async fn send_as(&self, tenant: TenantTag, id: JobId, update: Update) {
         let weight = size_of::<Update>() + update.weight();
-        if let Some(waiting) = self.sender.send_in_turn(ToRouter::Job(id, update), weight) {
+        if let Some(waiting) = self.sender.send_in_turn(tenant, ToRouter::Job(id, update), weight) {
             waiting.left().await;
         }
     }

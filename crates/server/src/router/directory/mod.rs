@@ -26,12 +26,12 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
-use quillpath_core::Time;
 use quillpath_core::index::partition::Ownership;
 use quillpath_core::index::{Index, Slot};
 use quillpath_core::model::ModelSpec;
 use quillpath_core::stream::{Leases, Progress};
 use quillpath_core::wire::{FromRouter, Incarnation, JobId, Load, Member, Order, Role, Update};
+use quillpath_core::{TenantTag, Time};
 
 use self::indexer::{QUEUES, Queue};
 use self::joining::Joining;
@@ -142,9 +142,9 @@ impl WorkerLink {
         self.0.send(&FromRouter::Job(id, order))
     }
 
-    pub fn send_in_turn(&self, id: JobId, order: Order) -> Option<InLine> {
+    pub fn send_in_turn(&self, tenant: TenantTag, id: JobId, order: Order) -> Option<InLine> {
         let weight = size_of::<Order>() + order.weight();
-        self.0.send_in_turn(FromRouter::Job(id, order), weight)
+        self.0.send_in_turn(tenant, FromRouter::Job(id, order), weight)
     }
 
     pub fn ping(&self, now: Time) -> Result<(), Closed> {

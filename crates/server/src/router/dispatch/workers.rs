@@ -5,11 +5,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
-use quillpath_core::Time;
 use quillpath_core::index::Slot;
 use quillpath_core::model::ModelSpec;
 use quillpath_core::names::Report;
 use quillpath_core::wire::{JobId, Load, Member, Order, Update};
+use quillpath_core::{TenantTag, Time};
 
 use super::inbox::{self, Inbox, Updates};
 use super::models::{Model, Models};
@@ -64,7 +64,8 @@ impl Workers {
         let (inbox, updates) = inbox::open(request);
         worker.jobs.lock().as_mut()?.insert(id, inbox);
         worker.meters.lock().extend(request.meter.as_ref().map(|meter| (id, meter.open_job())));
-        let mut attempt = Attempt { worker, id, updates, in_line: Vec::new(), is_over: false };
+        let (tenant, in_line) = (request.namespace.tenant.tag(), Vec::new());
+        let mut attempt = Attempt { worker, id, tenant, updates, in_line, is_over: false };
         attempt.send(order);
         Some(attempt)
     }
@@ -156,6 +157,7 @@ impl Watcher for Workers {
 pub struct Attempt {
     pub worker: Arc<Worker>,
     id: JobId,
+    tenant: TenantTag,
     /// They end when the worker is lost, or too many are unread.
     pub updates: Updates,
     /// Its orders that wait for the link.
@@ -171,7 +173,7 @@ impl Attempt {
 
     /// If the link has closed, the updates end.
     pub fn send(&mut self, order: Order) {
-        self.in_line.extend(self.worker.link.send_in_turn(self.id, order));
+        self.in_line.extend(self.worker.link.send_in_turn(self.tenant, self.id, order));
     }
 
     /// When the worker last took bytes from its link, if an order has been waiting for that since
