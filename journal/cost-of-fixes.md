@@ -1,0 +1,32 @@
+# What the fixes cost
+
+Each file in [bugs/](bugs/) says what its own fix adds. This page has their sum on a request's path. The fixes were not timed one by one.
+
+## 2b317ec against 9bb35fe
+
+The two ran in turn, three times each, alone on a 32-core AMD EPYC virtual machine. Both were built without link-time optimisation. Every run is shown, in order.
+
+    bench/run api --quick --only PATTERN
+    bench/run sustained --workload steady --rate 770 --no-search --seed 9621 --load='--duration 30'
+
+| CPU | 9bb35fe | 2b317ec | Medians |
+|---|---|---|--:|
+| Router, a chat of 100 tokens, ms | 0.165, 0.182, 0.186 | 0.206, 0.184, 0.176 | +1% |
+| Router, a chat of 36,000 tokens, ms | 0.404, 0.398, 0.442 | 0.570, 0.510, 0.492 | **+26%** |
+| Router, 36,000 token ids, ms | 0.397, 0.368, 0.389 | 0.521, 0.471, 0.450 | **+21%** |
+| Router, the same never seen, ms | 1.90, 1.78, 2.04 | 2.08, 1.77, 1.69 | -7% |
+| Router, 200 tool calls as Messages, ms | 3.28, 2.71, 3.39 | 3.53, 2.79, 2.79 | -15% |
+| Router, a token of 1,000 paced streams, µs | 21.7, 20.7, 23.6 | 28.0, 22.6, 22.3 | +4% |
+| Worker, 36,000 token ids, ms | 0.545, 0.521, 0.519 | 0.624, 0.560, 0.562 | **+8%** |
+| Worker, the same never seen, ms | 9.8, 9.5, 10.8 | 13.0, 11.0, 11.9 | **+22%** |
+| Both commands, all processes, s | 227, 216, 236 | 247, 241, 244 | **+7%** |
+
+Bold marks the rows whose ranges do not overlap. We did not profile them, so which fix costs a long hit its tenth of a millisecond is not known.
+
+| 24 workers at 96% of their ceiling | 9bb35fe | 2b317ec |
+|---|---|---|
+| Refused, failed or wrong, of 23,030 | 0, 0, 0 | 0, 0, 0 |
+| Extra wait at p90, ms | 73, 74, 70 | 74, 73, 72 |
+| Extra wait at p99, s | 0.58, 0.53, 0.56 | 0.57, 0.56, 0.61 |
+
+These steps of 30 s are too short to be called sustained. Bridges, limits, the request log and stores' own throughput were not timed, though fixes touched them all.
