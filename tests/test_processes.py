@@ -6,7 +6,7 @@ import signal
 import subprocess
 
 from clients import expected, prompt_of
-from cluster import eventually, request, up
+from cluster import binary, eventually, request, up
 from fleet import ask, live_at, status_of
 
 PROMPT = prompt_of(1, 100)
@@ -16,12 +16,13 @@ def test_a_nodes_argv_brings_it_back_with_what_variables_and_relative_paths_mean
     nodes, tmp_path, monkeypatch
 ):
     nodes.list_tenants("acme")
+    program = binary()
     with monkeypatch.context() as launch:
         launch.chdir(tmp_path)
         launch.setenv("QUILLPATH_REQUEST_LOG", "requests.jsonl")
         launch.setenv("QUILLPATH_LOG_FORMAT", "json")
         flags = ["--workers=1", "--stores=0", "--profile=light", "--router-arg=--tenants"]
-        cluster = nodes.enter_context(up(*flags, "--router-arg=tenants.toml"))
+        cluster = nodes.enter_context(up(*flags, "--router-arg=tenants.toml", program=program))
     router = cluster.routers[0]
     os.kill(router.pid, signal.SIGKILL)
     eventually(lambda: status_of(f"{router.admin}/live") is None, "the router to die")
