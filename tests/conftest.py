@@ -1,4 +1,5 @@
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from clients import KEYS
@@ -24,6 +25,12 @@ def nodes(tmp_path):
     """A fleet with no node yet."""
     with Fleet(tmp_path) as fleet:
         yield fleet
+
+
+@pytest.fixture
+def pool():
+    with ThreadPoolExecutor(200) as pool:
+        yield pool
 
 
 @pytest.fixture

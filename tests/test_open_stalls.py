@@ -1,4 +1,4 @@
-"""Known bugs in how bridges share out seats and in how long credit lasts."""
+"""Known bugs in how bridges share out seats, meet slow engines and end credit."""
 
 import threading
 import time
@@ -7,8 +7,16 @@ from pathlib import Path
 
 import pytest
 from cluster import eventually
-from fleet import ask, credit, in_background, known_bug, promise
-from test_stalls import bridged, ids
+from fleet import Fleet, ask, credit, in_background, known_bug, promise
+from test_stalls import (
+    bridged,
+    has_answered,
+    ids,
+    lost_of_a_mix,
+    passed_over,
+    stall,
+    without_signs,
+)
 
 
 @known_bug("long_answers_refuse_quiet")
@@ -82,3 +90,50 @@ def test_credit_ends_when_a_stores_records_are_damaged(nodes):
             records.write(bytes(file.stat().st_size))
     time.sleep(5)
     promise(store.name not in credit(router, prompt))
+
+
+@pytest.mark.long
+@known_bug("second_ask_blocks_next_request")
+def test_a_mix_with_long_delays_is_answered_as_it_is_directly(tmp_path, pool):
+    """The first delays lose a request only now and then, and the last lose several in every run."""
+    first, longer = {"kernel": 3.5, "adapter": 2.5}, {"kernel": 6, "adapter": 5}
+    lost = {}
+    for seed, delays in [(1, first), (2, first), (3, longer)]:
+        (folder := tmp_path / str(seed)).mkdir()
+        with Fleet(folder) as nodes:
+            lost[seed] = lost_of_a_mix(nodes, pool, seed, grammar=4, **delays)
+    promise(not any(lost.values()), lost)
+
+
+@known_bug("second_ask_blocks_next_request")
+def test_two_slow_requests_are_answered_by_two_engines(nodes, pool):
+    router, _ = bridged(nodes, 2, on_request=lambda handler, body: handler.answer(body, 7.5))
+    first = pool.submit(ask, router, ids(1, 300), stream=True)
+    time.sleep(4.5)
+    second = ask(router, ids(2, 300), stream=True)
+    promise(has_answered(first.result(), 4) and has_answered(second, 4), second.body)
+
+
+@known_bug("bystanders_follow_slow_request")
+def test_a_request_that_is_in_the_slow_steps_of_two_engines_is_answered_by_a_third(nodes):
+    def share_a_slow_step(handler, _):
+        if sum(bool(it.seen) for it in engines) <= 2:
+            stall(handler.rank, 13)
+
+    router, engines = bridged(nodes, 3, on_request=share_a_slow_step)
+    answer = ask(router, ids(1, 300), stream=True)
+    promise(has_answered(answer, 4), answer.body)
+
+
+@known_bug("decoding_answer_taken_for_waiting")
+def test_an_unstreamed_request_that_an_unstreamed_answer_has_passed_waits_ten_seconds(nodes, pool):
+    router, waits = passed_over(nodes, pool, tenant="acme")
+    pool.submit(ask, router, ids(1, 300), "acme", max_tokens=600)
+    promise(waits.result().status == 429 and waits.result().ended < 11)
+
+
+@known_bug("one_seat_engine_loses_long_answers")
+def test_a_hung_engine_without_signs_holds_no_unstreamed_request_past_ten_seconds(nodes):
+    router, [engine] = without_signs(nodes, 8)
+    engine.on_request = lambda handler, _: handler.rank.awake.clear()
+    promise(ask(router, ids(1, 300), timeout=11).status == 429)

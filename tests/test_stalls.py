@@ -4,19 +4,12 @@ import itertools
 import random
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 import pytest
 from cluster import eventually
 from engine import words
 from fleet import ask, credit, in_background, status_of
-
-
-@pytest.fixture
-def pool():
-    with ThreadPoolExecutor(128) as pool:
-        yield pool
 
 
 def ids(seed, count):
@@ -43,11 +36,12 @@ def has_answered(answer, tokens):
     return answer.is_whole and answer.text == "".join(words(tokens))
 
 
-def test_a_slow_step_cuts_no_answer_and_its_request_reaches_two_engines_at_most(nodes, pool):
-    def compile_kernel(handler, body):
-        if "logprobs" in body:
-            stall(handler.rank, 13)
+def compile_kernel(handler, body):
+    if "logprobs" in body:
+        stall(handler.rank, 13)
 
+
+def test_a_slow_step_cuts_no_answer_and_its_request_reaches_two_engines_at_most(nodes, pool):
     router, engines = bridged(nodes, 4, on_request=compile_kernel)
     answers = [
         pool.submit(ask, router, ids(number, 300), max_tokens=200, stream=number % 3 > 0)
@@ -169,33 +163,131 @@ def test_an_engine_that_returns_with_more_ranks_still_serves_every_tenant(nodes)
     assert has_answered(ask(router, ids(1, 300), "acme"), 4)
 
 
-def awkward(handler, body):
+@pytest.mark.parametrize("owner", ["vllm", "sglang", "other"])
+def test_a_hang_in_an_unstreamed_prompt_beside_an_answer_holds_it_no_longer(nodes, owner):
+    def hang_in_prompt(handler, body):
+        if not body.get("stream"):
+            time.sleep(0.3)
+            handler.rank.running.add(threading.get_ident())
+            handler.rank.awake.clear()
+
+    router, [engine] = bridged(nodes, 1, owner=owner, on_request=hang_in_prompt)
+    in_background(lambda: ask(router, ids(1, 300), stream=True, max_tokens=2000))
+    eventually(lambda: engine.seen, "the stream to begin")
+    answer = ask(router, ids(2, 300), timeout=15)
+    assert answer.status == 429 and answer.ended < 11
+
+
+def test_an_unstreamed_answer_that_has_begun_outlives_a_slow_step_of_the_only_engine(nodes, pool):
+    router, [engine] = bridged(nodes, 1)
+    before = engine.ranks[0].generated
+    answer = pool.submit(ask, router, ids(1, 300), max_tokens=200)
+    eventually(lambda: engine.ranks[0].generated > before + 100, "two seconds of the answer")
+    stall(engine.ranks[0], 12)
+    assert has_answered(answer.result(), 200)
+
+
+def pass_over(handler, body):
+    """Keeps some requests waiting, as for an adapter's slot, and lets later ones pass."""
+    if body.get("user") == "waits":
+        handler.rank.waiting.add(threading.get_ident())
+        time.sleep(30)
+
+
+def passed_over(nodes, pool, **body):
+    """A router, and the answer to a request that its engine keeps waiting."""
+    nodes.list_tenants("acme", patient="max_wait_s = 60")
+    router, [engine] = bridged(nodes, 1, on_request=pass_over)
+    answer = pool.submit(ask, router, ids(0, 300), user="waits", timeout=16, **body)
+    eventually(lambda: engine.seen, "the request to wait")
+    time.sleep(1)
+    return router, answer
+
+
+def test_other_requests_earn_a_waiting_one_no_time(nodes, pool):
+    router, waits = passed_over(nodes, pool, tenant="acme", stream=True)
+    seeds = itertools.count(1)
+    while not waits.done():
+        pool.submit(ask, router, ids(next(seeds), 3000), "acme", stream=True, max_tokens=20)
+        time.sleep(0.1)
+    assert waits.result().status == 429 and waits.result().ended < 10.5
+
+
+@pytest.mark.parametrize("stream", [True, False])
+def test_an_unstreamed_answer_that_has_passed_a_waiting_request_is_kept(nodes, pool, stream):
+    router, _ = passed_over(nodes, pool, tenant="patient", stream=stream)
+    assert has_answered(ask(router, ids(1, 300), "acme", max_tokens=600), 600)
+
+
+def without_signs(nodes, seats):
+    """An engine with no gauges and no events, in which a probe needs a seat too."""
+    free = threading.Semaphore(seats)
+
+    def seated(handler, body):
+        with free:
+            return handler.answer(body)
+
+    hooks = {"on_request": seated, "on_probe": seated}
+    return bridged(nodes, 1, owner="other", has_events=False, token_time=0.1, **hooks)
+
+
+def test_an_unstreamed_answer_in_the_only_seat_of_an_engine_without_signs_is_kept(nodes):
+    router, _ = without_signs(nodes, 1)
+    assert has_answered(ask(router, ids(1, 300), max_tokens=120), 120)
+
+
+@pytest.mark.long
+def test_unstreamed_answers_that_fill_an_engine_without_signs_are_no_hang(nodes, pool):
+    router, _ = without_signs(nodes, 2)
+    answers = [pool.submit(ask, router, ids(it, 300), max_tokens=950, timeout=150) for it in (1, 2)]
+    assert all(has_answered(it.result(), 950) for it in answers)
+
+
+def test_a_request_that_five_engines_turn_down_is_answered_by_the_sixth(nodes):
+    router, engines = bridged(nodes, 6)
+    for engine in engines[:5]:
+        engine.on_request = lambda handler, _: handler.reply({"error": {"message": "full"}}, 503)
+    assert all(has_answered(ask(router, ids(it, 300), stream=True), 4) for it in range(20))
+
+
+def test_requests_behind_a_slow_one_are_answered_though_they_follow_it(nodes, pool):
+    router, engines = bridged(nodes, 4, on_request=compile_kernel)
+    opening, answers = ids(0, 6000), []
+    ask(router, opening)
+    eventually(lambda: credit(router, opening), "credit")
+    pool.submit(ask, router, opening + ids(1, 20), stream=True, logprobs=5)
+    for seed in range(2, 22):
+        time.sleep(0.3)
+        answers.append(pool.submit(ask, router, opening + ids(seed, 20), stream=True))
+    assert all(has_answered(it.result(), 4) for it in answers)
+    assert sum(any("logprobs" in body for body in it.seen) for it in engines) == 2
+
+
+def awkward(handler, body, delays):
     """Each kind of request that makes a healthy engine slower than it could be predicted to be."""
     kind, engine = body["user"], handler.engine
     if kind == "kernel" and not any(it["user"] == kind for it in engine.seen[:-1]):
-        stall(handler.rank, 2.5)
+        stall(handler.rank, delays[kind])
     if kind == "grammar":
-        time.sleep(1.5)
+        time.sleep(delays[kind])
     if kind == "silent call" and body["stream"]:
         handler.open_stream()
         handler.say("w0 ")
         time.sleep(11)
         handler.say("".join(words(body["max_tokens"])[1:]), "length")
         return handler.close_stream()
-    return handler.answer(body, 1 if kind == "adapter" else 0)
+    return handler.answer(body, delays[kind] if kind == "adapter" else 0)
 
 
-@pytest.mark.long
-@pytest.mark.parametrize("seed", [1, 2])
-def test_whatever_an_engine_answers_directly_is_answered_through_a_router(nodes, pool, seed):
-    """Each awkward request is short enough to be begun again after a stall, wherever it lands."""
+def lost_of_a_mix(nodes, pool, seed, **delays):
+    """The requests that round robin answers and a router does not, under the same stalls."""
     draw = random.Random(seed)
-    router, routed = bridged(nodes, 3, on_request=awkward)
+    router, routed = bridged(nodes, 3, on_request=lambda *call: awkward(*call, delays))
     direct = [nodes.engine(on_probe=lambda *call: as_clients(*call)) for _ in routed]
 
     def as_clients(handler, body):
         handler.engine.seen.append(body)
-        return awkward(handler, body)
+        return awkward(handler, body, delays)
 
     def stall_in_turn(engines, stalls):
         for pause, number, seconds in stalls:
@@ -221,5 +313,14 @@ def test_whatever_an_engine_answers_directly_is_answered_through_a_router(nodes,
         if has_answered(straight.result(), body["max_tokens"]) and straight.result().began < 10
     ]
     assert len(owed) > 60
-    lost = [(body, it.body[-200:]) for body, it in owed if not has_answered(it, body["max_tokens"])]
-    assert not lost
+    return [(body, it.body[-200:]) for body, it in owed if not has_answered(it, body["max_tokens"])]
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("seed", [1, 2])
+def test_whatever_an_engine_answers_directly_is_answered_through_a_router(nodes, pool, seed):
+    """Each awkward request is short enough to be begun again after a stall, wherever it lands.
+
+    tests/test_open_stalls.py has the same mix with longer delays.
+    """
+    assert not lost_of_a_mix(nodes, pool, seed, grammar=1.5, kernel=2.5, adapter=1)

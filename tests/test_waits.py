@@ -1,18 +1,11 @@
 """Waits that come from faults of routers and their links."""
 
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from clients import expected, prompt_of
 from cluster import eventually
 from fleet import ask, known_bug, metric, promise
-
-
-@pytest.fixture
-def pool():
-    with ThreadPoolExecutor(200) as pool:
-        yield pool
 
 
 def open_jobs(worker):

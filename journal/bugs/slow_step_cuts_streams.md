@@ -22,4 +22,4 @@
 
 **What the seeded mix found.** Requests that waited behind a slow step made the engine look full. The slow request was then moved for want of a seat, which is not counted, and reached three engines of three. Now an engine whose counter stands still is not full, a request that the engine has taken is not moved for a seat, and nothing in a quiet engine moves except by the counted way.
 
-**What it cannot show.** The first mix had grammars of 4 s, kernels of 3.5 s and adapters of 2.5 s. Over six seeds of 90 requests it lost 5 to 7 that round robin happened to answer, and 1 after those changes. A grammar whose engine stalls just before it is compiled needs 4 + 3 + 4 s, wherever it was sent, so that comparison rests on luck. The test has 1.5, 2.5 and 1 s, which leave time to begin again.
+**What it cannot show.** The first mix had grammars of 4 s, kernels of 3.5 s and adapters of 2.5 s. Over six seeds of 90 requests it lost 5 to 7 that round robin happened to answer, and 1 after those changes. A grammar whose engine stalls just before it is compiled needs 4 + 3 + 4 s, wherever it was sent, so that comparison rests on luck. One test has 1.5, 2.5 and 1 s, which leave time to begin again. The first mix is [an expected failure](second_ask_blocks_next_request.md).

@@ -14,6 +14,8 @@ const DOWN: Duration = Duration::from_secs(30);
 /// After so long it is taken to have hung, and loses its answers. A step that compiles a kernel
 /// takes 15 s on a CPU.
 pub const LONGEST_STALL: Duration = Duration::from_secs(90);
+/// The same for one that may be decoding, with no way to show it and no seat for a probe.
+const LONGEST_UNSEEN: Duration = Duration::from_secs(300);
 /// An engine that may idle is left alone for so much longer, and only has to step for its requests.
 const UNSTIRRED_GRACE: Duration = Duration::from_secs(2);
 /// A longer gap between two ticks is a pause of the bridge itself.
@@ -41,6 +43,7 @@ pub struct Pulse {
     /// When its latest run of failed requests began.
     failed: Option<Time>,
     was_away: bool,
+    may_decode_unseen: bool,
     /// When the bridge last ran, and last woke from a pause of its own.
     ticked: Time,
     woke: Time,
@@ -59,6 +62,10 @@ impl Pulse {
         if !self.is_stirred && !has_requests && self.stalled_for(now).is_none() {
             self.stepped = now;
         }
+    }
+
+    pub fn set_may_decode_unseen(&mut self, may: bool) {
+        self.may_decode_unseen = may;
     }
 
     pub fn checked(&mut self, now: Time, is_healthy: bool) {
@@ -153,7 +160,11 @@ impl Pulse {
     /// Whether it has not answered for so long, or has hung.
     pub fn is_lost(&self, now: Time, patience: Duration) -> bool {
         let unanswered = now - self.answered.unwrap_or_default().max(self.woke);
-        unanswered >= patience.max(PROOF_LIFE) || self.stalled_for(now) > Some(LONGEST_STALL)
+        unanswered >= patience.max(PROOF_LIFE) || self.has_stalled_past(now, LONGEST_STALL)
+    }
+
+    fn has_stalled_past(&self, now: Time, limit: Duration) -> bool {
+        self.stalled_for(now) > Some(if self.may_decode_unseen { LONGEST_UNSEEN } else { limit })
     }
 
     pub fn declines(&self) -> bool {
@@ -161,7 +172,7 @@ impl Pulse {
     }
 
     pub fn takes_requests(&self, now: Time) -> bool {
-        !self.declines && self.stalled_for(now) < Some(DOWN)
+        !self.declines && !self.has_stalled_past(now, DOWN)
     }
 
     /// Whether the engine has published all but its last [`PROOF_LIFE`] of changes.
@@ -191,6 +202,19 @@ mod tests {
                 assert_eq!(pulse.stalled_for(now).is_some(), at > 3 + grace);
                 assert_eq!(pulse.is_lost(now, Duration::ZERO), at > 90 + grace);
             }
+        }
+    }
+
+    #[test]
+    fn an_engine_that_may_be_decoding_unseen_has_five_minutes() {
+        let mut pulse = Pulse::new(second(0), true);
+        pulse.checked(second(0), true);
+        pulse.set_may_decode_unseen(true);
+        for at in 1..310 {
+            pulse.tick(second(at), true);
+            pulse.responded(second(at));
+            assert_eq!(pulse.is_lost(second(at), Duration::ZERO), at > 300);
+            assert_eq!(pulse.takes_requests(second(at)), at <= 300);
         }
     }
 

@@ -101,7 +101,10 @@ pub enum Update {
     /// The engine turned the job down or aborted it, perhaps only for now. It is over.
     Declined(EngineResponse),
     /// The job's engine has taken no step for longer than expected. It may yet go on.
-    Stalled,
+    /// A job that came when the step had begun cannot be the cause.
+    Stalled {
+        may_be_cause: bool,
+    },
     /// The worker cannot finish the job, or its engine failed with it. It is over.
     Failed,
     /// Answers every [`Order::Cancel`], with the prompt tokens that were computed for the job if its

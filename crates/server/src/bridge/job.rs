@@ -160,9 +160,10 @@ impl RelayJob {
                 drop(state);
                 return Ok(self.hand_back());
             }
-            let stall = state.pulse.stalled_for(now).filter(|_| !is_streaming);
-            let news = match stall.and_then(|it| state.queue.advice(now, self.ticket, it)) {
-                Some(Advice::AskAnother) => Some(Update::Stalled),
+            let advice = state.queue.advice(now, self.ticket, &state.pulse);
+            let news = match advice.filter(|_| !is_streaming) {
+                Some(Advice::AskAnother) => Some(Update::Stalled { may_be_cause: true }),
+                Some(Advice::AskOthers) => Some(Update::Stalled { may_be_cause: false }),
                 Some(Advice::Move(lag)) => Some(Update::Lagging(lag)),
                 None => state.queue.lag(now, self.ticket).map(Update::Lagging),
             };

@@ -188,6 +188,7 @@ impl Bridge {
         let State { queue, pulse, jobs, .. } = &mut *state;
         pulse.tick(now, !jobs.is_empty());
         queue.review(now, pulse);
+        pulse.set_may_decode_unseen(queue.may_decode_unseen());
         let is_up = state.has_probed && state.pulse.is_answering(now);
         let is_vouched = is_up && !state.pulse.declines() && state.pulse.has_published(now);
         state.is_vouched = is_vouched;

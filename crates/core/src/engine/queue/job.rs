@@ -7,6 +7,8 @@ use crate::wire::Terms;
 use crate::{BLOCK_TOKENS, CHUNK_BLOCKS, ShortHash, TenantTag, Time};
 
 pub const CHUNK_TOKENS: u32 = (CHUNK_BLOCKS * BLOCK_TOKENS) as u32;
+/// A turn is overdue once it has taken twice its predicted time and this much more.
+pub const OVERDUE: Duration = Duration::from_millis(300);
 
 /// What the queue needs to know of a request.
 pub struct Entry {
@@ -94,8 +96,40 @@ pub struct Running {
     /// It waits while the engine runs nothing, as for its grammar or its pictures, and so is in
     /// nobody's way.
     pub is_aside: bool,
-    /// The engine's count of waiting requests does not reach it, so it lacks no seat.
-    pub is_taken: bool,
+    pub sighting: Sighting,
+}
+
+impl Running {
+    pub fn is_overdue(&self, now: Time) -> bool {
+        now - self.sent > 2 * (self.due - self.sent) + OVERDUE
+    }
+}
+
+/// Where the engine's count of waiting requests puts one that has shown no token.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Place {
+    #[default]
+    Unknown,
+    Waiting,
+    /// Either it waits, or a later one does.
+    Passed,
+    Taken,
+}
+
+/// What the last reading of the gauges showed of a request.
+#[derive(Clone, Copy, Default)]
+pub struct Sighting {
+    pub read: Time,
+    pub place: Place,
+    /// The first of an unbroken run of readings that counted it as running.
+    pub running_since: Option<Time>,
+}
+
+impl Sighting {
+    /// One reading may still count a request that has just ended, so this takes two.
+    pub fn runs(&self) -> bool {
+        self.running_since.is_some_and(|since| since < self.read)
+    }
 }
 
 impl QueuedJob {
@@ -153,10 +187,13 @@ pub struct Hidden {
     /// As for its prompt.
     pub most_allowed: Duration,
     pub patience: Duration,
-    /// The time since it was due in which the engine was taken to be at work on it.
+    /// When it was due, or was last counted as waiting.
+    pub since: Time,
+    /// The time since then in which the engine was taken to be at work on it.
     pub served: Duration,
-    /// The engine's count of waiting requests includes it.
-    pub is_waiting: bool,
+    /// The engine has been seen to take steps with it, so a stall is no wait for its first token.
+    pub has_begun: bool,
+    pub sighting: Sighting,
 }
 
 /// A turn that can be learnt from once the engine says how much of it hit.

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use super::job::{CHUNK_TOKENS, Running, Timing};
+use super::job::{CHUNK_TOKENS, OVERDUE, Running, Timing};
 use super::slicing::ALIGNMENT;
 use super::speed::{SharedTier, Votes};
 use super::{Entry, Gauges, Queue, Ticket, seconds};
@@ -11,8 +11,6 @@ use crate::engine::Counts;
 use crate::scheduler::SHORT_TOKENS;
 use crate::{ShortHash, Time};
 
-/// A turn is overdue once it has taken twice its predicted time and this much more.
-const OVERDUE: Duration = Duration::from_millis(300);
 /// A trial's prompt takes about so long. It must span several of the engine's steps.
 const TRIAL_S: f32 = 0.8;
 const TRIAL_TOKENS: Range<u32> = 4096..131_072;
@@ -22,12 +20,12 @@ impl Queue {
     pub fn observe(&mut self, now: Time, gauges: Option<Gauges>) {
         self.accrue(now);
         let before = std::mem::replace(&mut self.seats.gauges, gauges);
+        self.find_places(now, before);
         // A full engine decodes. In one that does not, requests wait for a slow step.
         let [before, after] = [before, gauges].map(|it| it?.progress);
         let is_still = after.is_some() && before == after;
         let (answers, turns) = (self.decoding(), self.beginning(|_| true));
-        let is_overdue = |turn: Running| now - turn.sent > 2 * (turn.due - turn.sent) + OVERDUE;
-        let is_stuck = self.turns().any(is_overdue);
+        let is_stuck = self.turns().any(|turn| turn.is_overdue(now));
         let seems_full = match gauges {
             // A request also waits while the engine computes the prompt before it.
             Some(it) => it.waiting > turns || is_stuck && it.running <= answers && it.waiting > 0,
@@ -49,7 +47,7 @@ impl Queue {
             let is_early =
                 has_none_waiting && is_held && !self.is_stalled && job.hidden_turn().is_some();
             if let Some(turn) = &mut job.turn {
-                turn.is_aside |= runs_none && is_overdue(*turn);
+                turn.is_aside |= runs_none && turn.is_overdue(now);
                 turn.is_timed &= !self.seats.is_full && !turn.is_aside;
                 turn.due = if is_early && now - turn.sent > OVERDUE { now } else { turn.due };
             }
@@ -119,6 +117,8 @@ impl Queue {
     pub fn finished(&mut self, now: Time, ticket: Ticket, usage: Counts, output_tokens: u32) {
         self.begin_answer(now, ticket, false);
         let Some(answer) = self.answers.get_mut(&ticket) else { return };
+        self.latest_served =
+            answer.hidden.iter().fold(self.latest_served, |at, it| at.max(it.sent));
         let scale = (usage.prompt as f32 / answer.tokens.max(1) as f32).clamp(0.1, 10.0);
         // Lengths differ by a template's few tokens too, which says nothing of longer prompts.
         if usage.prompt >= CHUNK_TOKENS {
@@ -146,6 +146,9 @@ impl Queue {
         }
         let job = self.jobs.get_mut(&ticket)?;
         let turn = job.turn.take()?;
+        if was_seen {
+            self.latest_served = self.latest_served.max(turn.sent);
+        }
         let Entry { cached, cached_anywhere, is_evicted, .. } = job.entry;
         let others = ((self.computed - turn.ended_before) as u32).saturating_sub(turn.done_before);
         self.computed += u64::from(turn.tokens);

@@ -8,6 +8,7 @@
 mod job;
 mod learning;
 mod load;
+mod places;
 mod progress;
 mod seats;
 mod slicing;
@@ -21,7 +22,7 @@ use std::time::Duration;
 use foldhash::{HashMap, HashSet};
 
 pub use self::job::Entry;
-use self::job::{Answer, Form, Hidden, QueuedJob, Running};
+use self::job::{Answer, Form, Hidden, QueuedJob, Running, Sighting};
 pub use self::progress::{Advice, WHOLE_PATIENCE};
 pub use self::seats::Gauges;
 use self::seats::Seats;
@@ -91,6 +92,10 @@ pub struct Queue {
     /// When jobs' own times were last brought up to date.
     accrued: Time,
     reviewed: Time,
+    /// When the latest turn that was seen to end had been sent.
+    latest_served: Time,
+    /// A request has left the engine since the gauges were last read.
+    has_freed_seats: bool,
     /// The engine takes no steps. Whatever it is not yet given can still move at no risk.
     is_stalled: bool,
     /// It may be about to stall, and any request in it may be the cause.
@@ -249,7 +254,7 @@ impl Queue {
             may_read: SharedTier::may_add(cached, job.entry.cached_anywhere)
                 && self.shared.is_hitting(job.entry.is_evicted) != Some(false),
             is_aside: false,
-            is_taken: false,
+            sighting: Sighting::default(),
             is_timed,
         });
         Some((ticket, turn))
@@ -400,7 +405,9 @@ impl Queue {
             most_allowed: job.most_allowed(),
             patience: job.patience(),
             served: Duration::ZERO,
-            is_waiting: false,
+            since: now,
+            has_begun: false,
+            sighting: turn.sighting,
         });
         self.answers
             .insert(ticket, Answer { began: now, own, tokens, seats: job.seats, timing, hidden });
@@ -408,6 +415,7 @@ impl Queue {
 
     pub fn leave(&mut self, now: Time, ticket: Ticket) {
         self.accrue(now);
+        self.has_freed_seats = true;
         if let Some(answer) = self.answers.remove(&ticket) {
             self.answer_time.add(now, (now - answer.began).as_secs_f32(), 1.0);
         }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use super::job::{Answer, QueuedJob};
+use super::job::{Answer, Place, QueuedJob};
 use super::{Queue, Ticket, seconds};
 use crate::Time;
 use crate::engine::pulse::{LONGEST_STALL, Pulse};
@@ -20,9 +20,8 @@ const MOST_OVERRUN: f32 = 10.0;
 /// A job that has waited this long is taken to have as long again to go. Moving it any sooner would
 /// set off recomputes over every cold prompt.
 const HELD_UP: Duration = Duration::from_secs(3);
-/// An unstreamed answer that the engine has not counted as waiting for so long has its seat. Those
-/// who wait later may be its other clients.
-const SEATED: Duration = Duration::from_secs(2);
+/// A request that is sent so long after a step has begun has no part in it.
+const NEXT_STEP: Duration = Duration::from_millis(100);
 /// An unstreamed answer can begin again elsewhere, so it waits for an engine only as long as that
 /// would cost, up to this.
 pub const WHOLE_PATIENCE: Duration = Duration::from_secs(6);
@@ -35,6 +34,8 @@ const REVIEW_INTERVAL: Duration = Duration::from_millis(50);
 pub enum Advice {
     /// It is in the engine, and may be the cause.
     AskAnother,
+    /// It came to the engine after the stall had begun, and may ask any number of others.
+    AskOthers,
     /// It has not reached the engine, and is expected to lose so much time by staying.
     Move(Duration),
 }
@@ -88,48 +89,33 @@ impl Queue {
         }
         self.accrue(now);
         let last = std::mem::replace(&mut self.reviewed, now);
-        let turns = self.jobs.iter().filter_map(|(&ticket, job)| Some((job.turn?.sent, ticket)));
-        let hidden = self.answers.iter().filter_map(|(&ticket, answer)| {
-            answer.hidden.filter(|it| it.served < SEATED).map(|it| (it.sent, ticket))
-        });
-        let mut unseated = Vec::from_iter(turns.chain(hidden));
-        unseated.sort_unstable();
-        // Engines take requests in order, so those that they count as waiting are the latest.
-        let gauges = self.seats.gauges;
-        let mut count = gauges.map_or(0, |it| it.waiting);
-        let is_counted = |(_, ticket): &&(Time, Ticket)| {
-            let seats =
-                self.jobs.get(ticket).map_or_else(|| self.answers[ticket].seats, |it| it.seats);
-            count.checked_sub(seats).inspect(|&left| count = left).is_some()
-        };
-        let waiting = unseated.iter().rev().take_while(is_counted).count();
-        let (taken, waiting) = unseated.split_at(unseated.len() - waiting);
-        // Answers publish blocks too, so then the engine must count the prompts as running.
-        let is_running =
-            self.answers.is_empty() || gauges.is_some_and(|it| it.running > self.decoding());
-        for (sent, ticket) in taken {
-            if let Some(job) = self.jobs.get_mut(ticket)
-                && is_running
-                && pulse.published_at() > last.max(*sent)
-            {
+        let (has_gauges, has_answers) = (self.seats.gauges.is_some(), !self.answers.is_empty());
+        for job in self.jobs.values_mut() {
+            // Others publish blocks too. So the engine must count it as running, or have shown no
+            // work on anything else.
+            let Some(turn) = job.turn else { continue };
+            let is_first = !has_answers && turn.sent >= self.latest_served;
+            let runs = if has_gauges { turn.sighting.runs() } else { is_first };
+            if runs && pulse.published_at() > last.max(turn.sent) {
                 job.proven = job.own;
             }
         }
-        for (&ticket, job) in &mut self.jobs {
-            if let Some(turn) = &mut job.turn {
-                turn.is_taken =
-                    gauges.is_some() && taken.binary_search(&(turn.sent, ticket)).is_ok();
+        let (stepped, may_decode_unseen) = (pulse.stepped_at(), self.may_decode_unseen());
+        let has_counter = self.seats.gauges.is_some_and(|it| it.progress.is_some());
+        let (is_alone, published) = (self.may_have_one_seat(), pulse.published_at());
+        for hidden in self.answers.values_mut().filter_map(|answer| answer.hidden.as_mut()) {
+            if has_gauges && hidden.sighting.place == Place::Waiting {
+                continue;
             }
-        }
-        let may_decode_unseen = self.may_decode_unseen();
-        for (ticket, answer) in &mut self.answers {
-            let Some(hidden) = &mut answer.hidden else { continue };
-            hidden.is_waiting = waiting.binary_search(&(hidden.sent, *ticket)).is_ok();
-            let has_stepped = pulse.stepped_at() > hidden.sent
-                || may_decode_unseen && !pulse.had_hung_by(hidden.sent);
-            if hidden.served >= SEATED || has_stepped && !hidden.is_waiting {
-                hidden.served += now - last.max(answer.began);
-            }
+            let running_since =
+                hidden.sighting.running_since.or((!has_gauges).then_some(hidden.since));
+            hidden.has_begun |= !has_counter
+                && running_since.is_some_and(|since| stepped > since.max(hidden.since) + QUIET);
+            // An engine that publishes would have shown the prompt of its only request.
+            let is_missed = is_alone && published > Time::ZERO && published <= hidden.sent;
+            let is_unseen = may_decode_unseen && !is_missed && !pulse.had_hung_by(hidden.sent);
+            let until = if hidden.has_begun || is_unseen { now } else { stepped };
+            hidden.served = hidden.served.max(until - hidden.since);
         }
     }
 
@@ -138,32 +124,51 @@ impl Queue {
     }
 
     /// Whether the engine may be too full to take a probe, and has no counter to show its steps.
-    fn may_decode_unseen(&self) -> bool {
+    pub fn may_decode_unseen(&self) -> bool {
         let answers = self.decoding();
         match self.seats.gauges {
             Some(gauges) if gauges.progress.is_some() => false,
             Some(gauges) if gauges.max_running.is_some() => gauges.max_running <= Some(answers),
-            _ => answers > 1,
+            // A stream would show its steps.
+            _ => answers > 0 && self.answers.values().all(|answer| answer.hidden.is_some()),
         }
     }
 
+    /// Its one answer may keep out a probe, though a hang is the likelier reason.
+    fn may_have_one_seat(&self) -> bool {
+        self.seats.gauges.is_none() && self.decoding() == 1
+    }
+
     /// What a request with no token is to do, now that the engine has been silent for so long.
-    pub fn advice(&self, now: Time, ticket: Ticket, silence: Duration) -> Option<Advice> {
+    pub fn advice(&self, now: Time, ticket: Ticket, pulse: &Pulse) -> Option<Advice> {
+        let silence = pulse.stalled_for(now)?;
         if let Some(answer) = self.answers.get(&ticket) {
             let Some(hidden) = answer.hidden else { return Some(Advice::AskAnother) };
-            let invested = hidden.served.saturating_sub(silence).min(WHOLE_PATIENCE);
-            let is_full = self.seats.limit().is_some() && self.may_decode_unseen();
+            let invested =
+                (pulse.stepped_at() - hidden.since).min(hidden.served).min(WHOLE_PATIENCE);
+            let is_full = self.seats.limit().is_some()
+                && self.may_decode_unseen()
+                && !self.may_have_one_seat();
             let is_over = silence.min(now - hidden.sent) > hidden.patience.max(invested);
-            return (is_over && !is_full).then_some(Advice::AskAnother);
+            return (is_over && !is_full).then(|| self.blame(hidden.sent, pulse));
         }
         let job = self.jobs.get(&ticket)?;
         if self.computing()(ticket, job) && silence.min(job.own) <= job.patience() {
             return None;
         }
         Some(match job.turn {
-            Some(_) => Advice::AskAnother,
+            Some(turn) => self.blame(turn.sent, pulse),
             None => Advice::Move(LONGEST_STALL),
         })
+    }
+
+    /// The advice for a request that was sent at this time to an engine that has now stalled.
+    fn blame(&self, sent: Time, pulse: &Pulse) -> Advice {
+        // The step had begun if an earlier stream was waiting for it, and is still.
+        let streams = self.jobs.values().filter(|job| job.hidden_turn().is_none());
+        let began = streams.filter_map(|job| Some(job.turn?.sent.max(pulse.stepped_at()))).min();
+        let is_later = pulse.had_hung_by(sent) || began.is_some_and(|it| sent > it + NEXT_STEP);
+        if is_later { Advice::AskOthers } else { Advice::AskAnother }
     }
 
     /// How long a job is expected to take yet, if it is waiting for a seat or behind long prompts.
@@ -174,7 +179,8 @@ impl Queue {
         }
         let held_up = self.jobs.get(&ticket).map(|job| self.held_up(now, job));
         let hidden = self.answers.get(&ticket).and_then(|answer| answer.hidden);
-        let queued = hidden.filter(|it| it.is_waiting).map(|it| now - it.sent);
+        let queued =
+            hidden.filter(|it| it.sighting.place == Place::Waiting).map(|it| now - it.sent);
         let lag = held_up.or(queued).filter(|&time| time > HELD_UP);
         self.seat_lag(now, ticket).or(self.last_chance(now, ticket)).or(lag)
     }
@@ -204,7 +210,7 @@ impl Queue {
     fn seat_lag(&self, now: Time, ticket: Ticket) -> Option<Duration> {
         let is_barred = |job: &QueuedJob| job.turn.is_none() && self.is_barred(now, job);
         let job = self.jobs.get(&ticket).filter(|job| self.seats.is_full || is_barred(job))?;
-        if job.turn.is_some_and(|turn| turn.is_taken) {
+        if job.turn.is_some_and(|turn| turn.sighting.place == Place::Taken) {
             return None;
         }
         let ahead = self.jobs.range(..ticket).filter(|(_, it)| it.claim() <= job.claim());

@@ -531,10 +531,12 @@ fn own_times(
     engine: impl Fn(&mut Pulse, Time) -> Option<Gauges>,
 ) -> Vec<u64> {
     let (mut queue, mut pulse) = (Queue::default(), Pulse::new(at(0), true));
-    let ticket = queue.admit(at(0), entry("acme", tokens)).unwrap();
+    // It has events. With no sign at all, a hang looks like an answer in its only seat.
+    pulse.published(at(1), at(1));
+    let ticket = queue.admit(at(1), entry("acme", tokens)).unwrap();
     queue.ready(ticket, false, is_streamed);
     let second = |second: u64| {
-        let now = at(1000 * second);
+        let now = at(1000 * second + 1);
         queue.next_turn(now, |_| false);
         queue.observe(now, engine(&mut pulse, now));
         queue.review(now, &pulse);

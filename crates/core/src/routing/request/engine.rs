@@ -14,7 +14,7 @@ use crate::routing::Route;
 use crate::wire::{EngineResponse, TokenSources, Update};
 
 /// After each time that a request is turned down, the pause before an engine that has done so is
-/// asked again. The client gets the next refusal as it is.
+/// asked again. After these, only engines that have not been asked are.
 const PAUSES: [Duration; 3] =
     [Duration::from_millis(500), Duration::from_secs(2), Duration::from_secs(4)];
 
@@ -42,7 +42,7 @@ impl Request {
                 self.allow(now, more);
                 Spare::Kept
             }
-            (Some(Update::Stalled | Update::Lagging(_) | Update::NeedTokens), Some(_)) => {
+            (Some(Update::Stalled { .. } | Update::Lagging(_) | Update::NeedTokens), Some(_)) => {
                 Spare::Kept
             }
             (Some(Update::RelayHead { .. }), Some(_)) => {
@@ -74,20 +74,20 @@ impl Request {
         self.ticket.iter().for_each(|ticket| ticket.step_aside(now));
     }
 
-    /// The request may be what stalled its engine, so that counts as one of its faults.
-    pub(super) fn stalled(&mut self, router: &mut impl Surroundings) -> Step {
+    /// If the request may be what stalled its engine, that counts as one of its faults.
+    pub(super) fn stalled(&mut self, may_be_cause: bool, router: &mut impl Surroundings) -> Step {
         let stay = Step { ended: None, action: Action::Wait };
         let Some(attempt) = &mut self.attempt else { return stay };
         attempt.heard = router.now();
         let attempt = *attempt;
-        if self.head.is_some() || self.faults.len() + 1 >= MAX_FAULTS {
+        if self.head.is_some() || self.faults.len() + usize::from(may_be_cause) >= MAX_FAULTS {
             return stay;
         }
         self.displace();
         let step = self.leave(AttemptError::Slow, router, |it| !it.is_suspect);
         if step.ended.is_some() {
-            self.faults.push(attempt.slot);
-            self.spare = Some(attempt);
+            self.faults.extend(may_be_cause.then_some(attempt.slot));
+            self.spare.get_or_insert(attempt);
         }
         step
     }
@@ -115,16 +115,15 @@ impl Request {
         response: EngineResponse,
         router: &mut impl Surroundings,
     ) -> Step {
-        let Some(&pause) = PAUSES.get(self.declined_by.len()) else {
-            return Step { ended: None, action: self.pass_on(response) };
-        };
+        let pause = PAUSES.get(self.declined_by.len());
         self.declined_by.extend(self.attempt.take().map(|attempt| attempt.slot));
-        self.excuse = Some(response);
-        self.retry_at = router.now() + pause;
         let route = self.route_past(&self.declined_by.clone(), router);
-        if route.is_some() {
-            self.retry_at = Time::ZERO;
-        }
+        self.retry_at = match (&route, pause) {
+            (Some(_), _) => Time::ZERO,
+            (None, Some(&pause)) => router.now() + pause,
+            (None, None) => return Step { ended: None, action: self.pass_on(response) },
+        };
+        self.excuse = Some(response);
         Step {
             ended: Some(AttemptError::Refused),
             action: route.map_or(Action::Wait, Action::Start),

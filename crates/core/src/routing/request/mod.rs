@@ -313,7 +313,9 @@ impl Request {
             Input::Update(Update::Overtaken(wait)) => return self.leave_queue(wait, router),
             Input::Update(Update::EngineError(response)) => return self.erred(response, router),
             Input::Update(Update::Declined(response)) => return self.declined(response, router),
-            Input::Update(Update::Stalled) => return self.stalled(router),
+            Input::Update(Update::Stalled { may_be_cause }) => {
+                return self.stalled(may_be_cause, router);
+            }
             Input::Update(update) => self.take(update, router),
             Input::LinkLost => Err(AttemptError::LinkLost),
             Input::Overrun => Err(AttemptError::Unread),

@@ -11,7 +11,7 @@ fn error(status: u16) -> EngineResponse {
 }
 
 fn stalled() -> Input {
-    Input::Update(Update::Stalled)
+    Input::Update(Update::Stalled { may_be_cause: true })
 }
 
 #[test]
@@ -25,6 +25,15 @@ fn a_request_whose_engine_stalls_asks_one_other_and_takes_the_first_answer() {
     assert_eq!(rig.request.hear_spare(rig.router.now, Some(&head)), Spare::Promoted);
     rig.step(Input::Update(head));
     assert!(matches!(rig.step(Input::Update(Update::RelayEnd(Bytes::new()))), Action::Relayed(_)));
+}
+
+#[test]
+fn a_stall_that_a_request_cannot_have_caused_does_not_use_up_its_engines() {
+    let mut rig = Rig::new(4);
+    rig.start(Input::Timer);
+    rig.start(Input::Update(Update::Stalled { may_be_cause: false }));
+    rig.start(stalled());
+    assert!(matches!(rig.step(stalled()), Action::Wait) && rig.request.has_spare());
 }
 
 #[test]
@@ -48,7 +57,7 @@ fn a_stalled_engine_is_the_last_resort() {
 }
 
 #[test]
-fn a_request_that_every_engine_turns_down_gets_the_reason_after_four_tries() {
+fn a_request_that_every_engine_turns_down_gets_the_reason_after_four_tries_or_one_at_each() {
     for workers in [1, 2, 6] {
         let (mut rig, mut tries) = (Rig::new(workers), 0);
         let mut action = rig.step(Input::Timer);
@@ -60,7 +69,7 @@ fn a_request_that_every_engine_turns_down_gets_the_reason_after_four_tries() {
             };
         }
         assert!(matches!(action, Action::Relayed(body) if body == "why"));
-        assert_eq!(tries, 4);
+        assert_eq!(tries, workers.max(4));
     }
 }
 

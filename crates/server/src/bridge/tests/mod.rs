@@ -123,7 +123,7 @@ async fn a_hung_scheduler_behind_a_healthy_server_loses_its_credit_and_lets_its_
     rig.relay(&open(), &json!({"max_tokens": 1000}), 10, 0);
     let _unanswered = (rig.call().await, rig.call().await);
     rig.expect_credit(1, 0).await;
-    assert_eq!(rig.update().await, Update::Stalled);
+    assert_eq!(rig.update().await, Update::Stalled { may_be_cause: true });
     eventually("routers hear of it", async || rig.is_stalled()).await;
 }
 

@@ -1,0 +1,13 @@
+# Requests behind a slow one followed it, and were refused
+
+**Found by** an independent test of the fixes for stalls (by a model).
+
+**How it showed.** One request took a step of 13 s on any engine. Those behind it shared its opening, asked the same second engine, and got 429 beside two healthy ones.
+
+**Cause.** Every request in a stalled engine counted as a possible cause, and such a request may reach only two engines.
+
+**Fix.** The bridge says whether a request may be the cause. It cannot be if it was sent 0.1 s after a stream that still waits for the same step, or when the engine had already been silent for 1.5 s. Such a stall is not counted against it.
+
+**Test.** `test_requests_behind_a_slow_one_are_answered_though_they_follow_it`, which also holds the slow request to two engines.
+
+**Still open.** A request that is in the slow step of both engines cannot be told from the cause. An earlier unstreamed request clears nobody, since it may be decoding, and the slow request would then be cleared and stall a third engine.

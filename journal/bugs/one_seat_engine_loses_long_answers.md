@@ -1,0 +1,15 @@
+# Engines without gauges or events lost long unstreamed answers
+
+**Found by** an independent test of the fixes for stalls (by a model).
+
+**How it showed.** With no fault, an engine of one seat got 429 for any unstreamed answer of over 9.3 s. Answers that filled a larger one were all cut at 90 s.
+
+**Cause.** The bridge's probe waits for a seat, so no step is seen. One answer was not thought able to fill an engine, and the bound on a stall took no account of a full one.
+
+**Fix.** One answer may fill an engine, unless that publishes events and has published none since the request was sent. An engine that may be decoding unseen has five minutes again, as at 9bb35fe.
+
+**Test.** `test_an_unstreamed_answer_in_the_only_seat_of_an_engine_without_signs_is_kept`, `test_unstreamed_answers_that_fill_an_engine_without_signs_are_no_hang` and the pulse's own.
+
+**Cost.** Such an engine looks just the same when it has hung, and then holds an unstreamed request for five minutes unless another engine answers it. Losing every long answer of a sound engine is worse. `test_a_hung_engine_without_signs_holds_no_unstreamed_request_past_ten_seconds` is expected to fail.
+
+**A test was changed.** The queue's test of a hung scheduler had an engine with no sign at all, and so asked for this bug. Its engine now has events, and the case that it lost is the expected failure above.

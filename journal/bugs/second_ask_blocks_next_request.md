@@ -1,0 +1,11 @@
+# A slow request's second ask holds up the next request (open)
+
+**Found by** an independent test of the fixes for stalls (by a model).
+
+**How it showed.** Two requests of 7.5 s in one step came 4 s apart to two engines. The first also took the idle engine at 3 s, and the second got 429. 9bb35fe fails too.
+
+**Cause.** At 3 s a slow step looks like a hang, and no cancel ends a step.
+
+**Why it is open.** Without the second ask, the requests in a hung scheduler are refused beside an idle engine. Asking later leaves them too little time, and only moves the window.
+
+**Test.** `test_two_slow_requests_are_answered_by_two_engines` and `test_a_mix_with_long_delays_is_answered_as_it_is_directly`, both expected to fail. The second runs the seeded mix with its first delays (4, 3.5 and 2.5 s), which had been shortened after it failed, and with longer ones (4, 6 and 5 s). The first delays lose a request only now and then, so alone they make neither a steady pass nor a steady failure. The longer ones lose about a quarter.
