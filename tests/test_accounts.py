@@ -125,7 +125,8 @@ def test_a_far_router_that_keeps_stalling_answers_in_time(nodes):
 
 def test_a_far_router_that_wakes_waits_for_those_that_are_on_their_way(nodes):
     (awake, _, sleeper), proxies = proxied(nodes, 3)
-    delay(proxies, 0.4)
+    delay(proxies, 0.5)
+    time.sleep(2)
     with sleeper.paused():
         time.sleep(3)
         assert statuses(awake) == {200}
@@ -344,6 +345,15 @@ def test_a_batch_that_the_engine_would_not_count_is_refused(nodes):
     for batch in (*batches, {"prompt": "a", "n": 2}, {"prompt": "a", "n_cmpl": 2}):
         refusal = ask(router, tenant="acme", model=MODEL, **batch)
         assert refusal.status == 400 and "batch" in refusal.body
+
+
+@known_bug("llama_batch_still_dodges")
+def test_so_is_one_for_a_model_whose_other_engines_would_count_it(nodes):
+    router, _ = with_engine(nodes, "--tenant", "acme", owner="llamacpp")
+    for _ in range(2):
+        nodes.bridge(nodes.engine())
+    nodes.ready()
+    promise(ask(router, ["a", "b"], "acme", model=MODEL, max_tokens=2).status == 400)
 
 
 def test_so_is_one_that_an_unknown_engine_is_seen_to_count_as_one_answer(nodes):

@@ -6,7 +6,7 @@
 
 **Cause.** Linking again takes over four round trips, and the wait for it ended after a fixed 3 s.
 
-**Fix.** The 3 s are for routers that show no life. One that has greeted or called is waited for up to 6 s. The bound is there because a router may be reachable in one direction only.
+**Fix.** The 3 s are for routers that show no life. One that has shaken hands or called is waited for up to 6 s. The bound is there because a router may be reachable in one direction only.
 
 **Test.** `test_a_far_router_that_wakes_waits_for_those_that_are_on_their_way` in `tests/test_accounts.py`.
 

@@ -45,7 +45,9 @@ impl Quotas {
         let Ok((sender, mut receiver)) = network.dial(&address).await else { return };
         let (me, link) = {
             let mut state = self.state.lock();
-            (state.me, LinkId(state.next_id()))
+            let link = LinkId(state.next_id());
+            state.ungreeted.insert(link);
+            (state.me, link)
         };
         let (mut greetings, mut heard_at) = (interval(TICK), Instant::now());
         greetings.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -72,6 +74,7 @@ impl Quotas {
         sender.close();
         let mut state = self.state.lock();
         state.peers.remove(&link);
+        state.ungreeted.remove(&link);
         state.withdraw_questions(link);
     }
 
@@ -152,7 +155,8 @@ impl State {
         let now = clock::now();
         let alive = self.callers.keys().chain(self.peers.values().map(|it| &it.router));
         let told = alive.map(|it| self.callers.get(it).map_or(Time::ZERO, |it| it.informed_to));
-        let mut time = told.min().unwrap_or(self.woke_at);
+        let untold = self.ungreeted.iter().map(|_| Time::ZERO);
+        let mut time = told.chain(untold).min().unwrap_or(self.woke_at);
         let may_have_lapsed = self.unlisted_at.is_some_and(|at| now - at < INFORMING_TIME);
         if may_have_lapsed || self.others.is_none_or(|others| self.peers.len() < others) {
             time = time.min(now - INFORMING_TIME);
@@ -171,6 +175,7 @@ impl State {
 
     fn greeted(&mut self, link: LinkId, peer: Peer) {
         let Peer { is_informed, woke_at, .. } = peer;
+        self.ungreeted.remove(&link);
         if self.peers.insert(link, peer).is_none_or(|before| before.woke_at != woke_at) {
             for replica in self.arbiter.replicas(clock::now()).into_iter().flat_map(Replica::parts)
             {

@@ -6,7 +6,7 @@ mod saved;
 use std::sync::Arc;
 use std::time::Duration;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use quillpath_core::quota::{
     Amounts, Arbiter, Call, Change, Limits, Measure, RequestId, Second, Verdict, Version, rank,
@@ -58,6 +58,8 @@ struct State {
     others: Option<usize>,
     /// The other routers that answer.
     peers: HashMap<LinkId, Peer>,
+    /// The links to routers that have shaken hands, and have yet to greet.
+    ungreeted: HashSet<LinkId>,
     waiting: HashMap<RequestId, Question>,
     /// When this router started, or last woke.
     woke_at: Time,
@@ -108,7 +110,7 @@ pub struct Permit {
 
 impl Quotas {
     pub fn new() -> Arc<Self> {
-        let (arbiter, callers, peers, waiting) = Default::default();
+        let (arbiter, callers, peers, ungreeted, waiting) = Default::default();
         let mut state = State {
             me: Incarnation(fastrand::u64(..)),
             last_id: 0,
@@ -116,6 +118,7 @@ impl Quotas {
             callers,
             others: None,
             peers,
+            ungreeted,
             waiting,
             woke_at: clock::now(),
             unlinked_at: Time::ZERO,
