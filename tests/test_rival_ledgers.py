@@ -7,17 +7,19 @@ import pytest
 from clients import prompt_of
 from cluster import eventually
 from fleet import credit, known_bug, metric, promise
-from tenancy import cached, list_keys
+from tenancy import cached, list_keys, purge
 
 PROMPT, WHOLE = prompt_of(1, 1025), 1024
 
 
-def disk_of_an_earlier_cluster(nodes):
+def disk_of_an_earlier_cluster(nodes, is_purged=False):
     """Its ledger is all that is left of a cluster with the same secrets and keys."""
     router, _, store = nodes.router(), nodes.worker(), nodes.store()
     nodes.ready()
     cached(router, "a", PROMPT)
     eventually(lambda: metric(store, "store_blocks ") == WHOLE // 16, "the blocks to be stored")
+    if is_purged:
+        assert purge(router, "acme").returncode == 0
     while nodes.nodes:
         nodes.nodes.pop().stop()
     shutil.rmtree(nodes.folder / router.name)
@@ -53,6 +55,13 @@ def test_a_store_with_a_foreign_disk_leaves_caches_warm(nodes, disk, has_file):
 def test_a_first_store_with_a_foreign_disk_leaves_caches_warm(nodes):
     list_keys(nodes, acme=["a"])
     promise(hit_after_joining(nodes, disk_of_an_earlier_cluster(nodes), stores=0) == WHOLE)
+
+
+@known_bug("foreign_disk_empties_caches")
+def test_a_purge_in_another_cluster_with_the_same_secret_leaves_caches_warm(nodes):
+    list_keys(nodes, acme=["a"])
+    disk = disk_of_an_earlier_cluster(nodes, is_purged=True)
+    promise(hit_after_joining(nodes, disk, stores=1) == WHOLE)
 
 
 def test_a_store_that_is_late_after_a_restart_brings_its_caches_back(nodes):

@@ -1,6 +1,7 @@
 """A name's next holder gets no cache, and a key that has left the file stops working."""
 
 import contextlib
+import itertools
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -68,6 +69,110 @@ def test_a_router_whose_file_lags_does_not_erase_the_next_holder(nodes):
     copy.write_text(nodes.tenants.read_text())
     eventually(lambda: takes(lagging, "new"), "the second edit")
     assert [cached(router, "new", PROMPT) for router in (lagging, prompt)] == [WHOLE, WHOLE]
+
+
+def test_a_router_and_a_store_that_slept_through_a_rotation_erase_nothing(nodes):
+    list_keys(nodes, acme=["old"])
+    far, near = nodes.router(), nodes.router()
+    way = nodes.proxy(far.listen, 0.05)
+    far.restart("--advertise", way.address)
+    routers = ["--routers", f"{way.address},{near.listen}"]
+    worker, store = nodes.worker(*routers), nodes.store(*routers)
+    nodes.ready()
+    cached(near, "old", PROMPT)
+    eventually(lambda: metric(store, "store_blocks ") == WHOLE // 16, "the blocks to be stored")
+    store.stop(), near.stop()
+    change(nodes, far, "old", "new")
+    change(nodes, far, "new")
+    # The two hear each other before they hear anyone else.
+    with way.cut(), worker.paused():
+        near.start(), store.start()
+        store.answers("/live"), near.answers("/live")
+        time.sleep(0.7)
+    nodes.ready()
+    cached(near, "new", prompt_of(2, 1025))
+    eventually(lambda: metric(store, "store_blocks ") == 2 * WHOLE // 16, "both prompts' blocks")
+
+
+def rotate_beyond_a_cut(nodes):
+    """The store's side sees only the last step. Says whether the store erased the blocks."""
+    list_keys(nodes, acme=["old"])
+    copy = nodes.folder / "copy.toml"
+    copy.write_text(nodes.tenants.read_text())
+    far, near = nodes.router(), nodes.router("--tenants", copy)
+    way = nodes.proxy(far.listen)
+    far.restart("--advertise", way.address)
+    routers = ["--routers", f"{way.address},{near.listen}"]
+    _, store = nodes.worker(*routers), nodes.store(*routers)
+    nodes.ready()
+    cached(far, "old", PROMPT)
+    eventually(lambda: metric(store, "store_blocks "), "the blocks to be stored")
+    with way.cut():
+        change(nodes, far, "old", "new")
+        change(nodes, far, "new")
+        copy.write_text(nodes.tenants.read_text())
+        eventually(lambda: takes(near, "new"), "the edit to be read")
+        with contextlib.suppress(TimeoutError):
+            eventually(lambda: not metric(store, "store_blocks "), "an erasure", 15)
+        return far, store, not metric(store, "store_blocks ")
+
+
+@known_bug("returning_router_erases_rotated_tenant")
+def test_a_store_that_is_cut_off_with_a_router_that_missed_a_rotation_erases_nothing(nodes):
+    promise(not rotate_beyond_a_cut(nodes)[2])
+
+
+def test_a_store_takes_a_holders_blocks_again_when_it_turns_out_to_live(nodes):
+    far, store, _ = rotate_beyond_a_cut(nodes)
+    nodes.ready()
+    seeds = itertools.count(2)
+
+    def stores_a_prompt():
+        return send(far, "new", prompt_of(next(seeds), 1025)) and metric(store, "store_blocks ")
+
+    eventually(stores_a_prompt, "the store to take blocks")
+
+
+def with_a_lagging_router(nodes, *keys):
+    """Gives the routers, and a function that lists keys in the second one's copy of the file."""
+    list_keys(nodes, acme=keys)
+    copy = nodes.folder / "copy.toml"
+    copy.write_text(nodes.tenants.read_text())
+    prompt, lagging, _ = nodes.router(), nodes.router("--tenants", copy), nodes.worker()
+    nodes.ready()
+    assert [cached(router, keys[0], PROMPT) for router in (prompt, lagging)] == [0, WHOLE]
+
+    def change_late(*keys):
+        marker = f"sk-{time.monotonic_ns()}"
+        copy.write_text(
+            f"[tenants.acme]\nkeys = {list(keys)}\n[tenants.marker]\nkeys = ['{marker}']"
+        )
+        eventually(lambda: takes(lagging, marker), "the edit to be read")
+
+    change_late(*keys)
+    return prompt, lagging, change_late
+
+
+@known_bug("lagging_file_erases_retried_rotation")
+def test_a_removal_of_a_key_that_is_read_late_spares_the_key_once_it_is_back(nodes):
+    prompt, _, change_late = with_a_lagging_router(nodes, "a", "b")
+    change(nodes, prompt, "a")
+    change(nodes, prompt, "a", "b")
+    change_late("a")
+    change(nodes, prompt, "a", "b")
+    change(nodes, prompt, "b")
+    promise(cached(prompt, "b", PROMPT) == WHOLE)
+
+
+@known_bug("revoked_key_inherits_cache")
+def test_a_key_whose_revocation_no_router_saw_is_a_strangers(nodes):
+    prompt, lagging, change_late = with_a_lagging_router(nodes, "owner")
+    change(nodes, prompt, "owner", "guest")
+    prompt.stop()
+    # The file loses the guest again, so the copy is up to date without having changed.
+    change_late("owner")
+    change_late("guest")
+    promise(cached(lagging, "guest", PROMPT) == 0)
 
 
 def test_the_last_tenants_key_is_refused(nodes):

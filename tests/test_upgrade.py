@@ -17,7 +17,7 @@ from pathlib import Path
 import pytest
 from clients import KEYS, complete, expected, sources, text_of
 from cluster import binary, eventually, up
-from fleet import credit
+from fleet import credit, known_bug, metric, promise
 
 RELEASES = ["0.1.0", "674b11b", "4998ff3", "9bb35fe"]
 FLAGS = ["--workers", 1, "--stores", 2, "--store-blocks", 10_000, "--profile", "light"]
@@ -104,6 +104,15 @@ def test_a_ledger_that_an_earlier_release_has_written_over_gives_out_no_cache(no
     router.start()
     eventually(lambda: "books" in (folder / "ledger.json").read_text(), "its ledger")
     assert '"heritage":"None"' in (folder / "ledger.json").read_text()
+
+
+@known_bug("purge_leaves_copies")
+def test_a_purge_erases_the_blocks_of_a_release_that_named_no_owner(tmp_path):
+    archive = Path(__file__).parent / "releases/674b11b.tar.gz"
+    with up(*FLAGS, tenants=KEYS, unpack=archive) as cluster:
+        for tenant in KEYS:
+            purge(cluster, tenant)
+        promise(not any(metric(store, "store_blocks ") for store in cluster.stores))
 
 
 def record(archive):

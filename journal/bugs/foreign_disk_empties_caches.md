@@ -21,7 +21,7 @@ when routers restart without their folders and serve one request before it has o
 **What is left.**
 - That last case looks exactly like a foreign disk in the *first* store that a ledger ever meets. The store wins there, so a cluster without stores goes cold once if
   its first has such a disk. `test_a_first_store_with_a_foreign_disk_leaves_caches_warm` is expected to fail.
-- A purge on a disk with the same secret is obeyed, since it cannot be told from one that this cluster has forgotten.
+- A purge on a disk with the same secret is obeyed, since it cannot be told from one that this cluster has forgotten. It has such a test too.
 
 **Cost.** After every router has lost its folder, an empty store that joins ahead of the old ones makes the tenants that were served meanwhile keep their new caches.
 

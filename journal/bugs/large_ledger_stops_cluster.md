@@ -13,4 +13,4 @@ loses its link, so that it confirms nothing.
 **What is left.** The ledger is still one message, so about 500,000 tenants that have each sent a request would stop nodes from linking. Splitting it
 only moves that limit to the link's backlog and the five seconds of a greeting. The cure is to compare digests of the shards before sending any.
 
-**Test.** `the_ledger_forgets_old_holders_and_no_purge` in `crates/core/src/ledger/tests/edits.rs`.
+**Test.** `the_ledger_forgets_old_holders_and_no_purge` in `crates/core/src/ledger/tests/edits.rs`. `tests/test_large_ledger.py` shows what is left, and is expected to fail.

@@ -17,6 +17,8 @@ use super::{Ledger, millis};
 
 pub const TIME_TO_END_REQUESTS: Duration = Duration::from_millis(2500);
 pub const TIME_TO_REMOVE: Duration = Duration::from_millis(7500);
+/// By this time after a start or a pause, a router has heard the ledger from other nodes.
+pub(super) const TIME_TO_HEAR: Duration = Duration::from_secs(3);
 
 /// The keys of each name in a tenants file.
 pub type Entries<'a> = BTreeMap<&'a Arc<str>, &'a Keys>;
@@ -28,15 +30,30 @@ pub struct Roster {
     names: BTreeMap<Arc<str>, Sighting>,
     #[serde(skip)]
     readings: u64,
+    /// Whether the router has run without a break since the last reading.
+    #[serde(skip)]
+    is_awake: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(transparent)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Sighting {
     /// The last that the name had, so an empty list does not replace them.
     keys: Keys,
     #[serde(skip)]
     absence: Option<Absence>,
+    untold: Option<Untold>,
+    /// The router knows of no earlier keys, and has not yet compared these with a holder's.
+    #[serde(skip)]
+    is_new: bool,
+}
+
+/// An edit that was made while the router was away. It may stand for several, which others have
+/// seen, so the ledger is told only once it has had time to hear of those.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Untold {
+    old: Keys,
+    #[serde(skip)]
+    waited: Duration,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -54,6 +71,8 @@ pub enum Movement {
     Rotated,
     /// It has none of the keys that it had. Running requests finish.
     Replaced,
+    /// The ledger has been told of an edit that was made while the router was away.
+    Told,
     Vanished,
     /// Its requests must end.
     Overdue,
@@ -67,19 +86,24 @@ impl Roster {
     pub fn upgrade(old: OldRoster, file: &Entries, ledger: &mut Ledger) -> Self {
         let sighting = |(name, keys): (Arc<str>, Keys)| {
             let keys = file.get(&name).map_or_else(|| keys.clone(), |new| widened(&keys, new));
-            (name, Sighting { keys, absence: None })
+            (name, Sighting { keys, ..Sighting::default() })
         };
         let names: BTreeMap<_, _> = old.entries().map(sighting).collect();
         // Without its ledger, nothing says which of a name's generations were whose.
         if ledger.book().heritage != Heritage::None {
             ledger.claim_heritage(names.iter().map(|(name, it)| (&**name, &it.keys)));
         }
-        Self { names, readings: 0 }
+        Self { names, ..Self::default() }
     }
 
     /// If not, a reading has no effect unless the file or the ledger has changed.
-    pub fn has_missing(&self) -> bool {
-        self.names.values().any(|sighting| sighting.absence.is_some())
+    pub fn is_waiting(&self) -> bool {
+        self.names.values().any(|it| it.absence.is_some() || it.untold.is_some())
+    }
+
+    /// Call before the first reading after a pause.
+    pub fn note_pause(&mut self) {
+        self.is_awake = false;
     }
 
     /// Takes in one good reading of the file, and tells the ledger what follows from it. The router
@@ -97,9 +121,14 @@ impl Roster {
         self.readings += 1;
         let (reading, refilled_from) = (self.readings, self.refilled_from(file));
         let mut movements = Vec::new();
+        let was_away = !std::mem::replace(&mut self.is_awake, true);
         self.names.retain(|name, sighting| {
+            if sighting.untold.as_mut().is_some_and(|untold| untold.is_due_after(watched)) {
+                sighting.tell(name, ledger, unix_time);
+                movements.push((name.clone(), Movement::Told));
+            }
             let movement = match (file.get(name), &mut sighting.absence) {
-                (Some(keys), _) => sighting.list(name, keys, ledger, unix_time),
+                (Some(keys), _) => sighting.list(name, keys, was_away, ledger, unix_time),
                 (None, absence @ None) => {
                     // It went at some time since the last reading.
                     absence
@@ -127,13 +156,22 @@ impl Roster {
             !is_gone
         });
         for (&name, &keys) in file {
-            ledger.revise(name, unix_time, |holder| holder.follow(keys));
-            if !self.names.contains_key(name) {
-                self.names.insert(name.clone(), Sighting { keys: keys.clone(), absence: None });
+            let sighting = self.names.entry(name.clone()).or_insert_with(|| {
                 movements.push((name.clone(), Movement::Added));
+                Sighting { keys: keys.clone(), is_new: true, ..Sighting::default() }
+            });
+            if sighting.untold.is_none() {
+                ledger.revise(name, unix_time, |holder| holder.follow(keys));
+            }
+            if sighting.is_new && !keys.is_empty() && ledger.is_enrolled(name, keys) {
+                sighting.is_new = false;
+                ledger.revise(name, unix_time, |holder| holder.doubt_all_but(keys));
             }
         }
-        if movements.iter().any(|it| matches!(it.1, Movement::Removed | Movement::Replaced)) {
+        if movements
+            .iter()
+            .any(|it| matches!(it.1, Movement::Removed | Movement::Replaced | Movement::Told))
+        {
             ledger.books.values_mut().for_each(|book| book.forget_oldest(millis(unix_time)));
         }
         movements
@@ -159,6 +197,7 @@ impl Sighting {
         &mut self,
         name: &str,
         new: &Keys,
+        was_away: bool,
         ledger: &mut Ledger,
         now: Duration,
     ) -> Option<Movement> {
@@ -166,14 +205,32 @@ impl Sighting {
         if new.is_empty() || *new == self.keys {
             return was_missing.then_some(Movement::Returned);
         }
+        self.tell(name, ledger, now);
         let old = widened(&std::mem::replace(&mut self.keys, new.clone()), new);
-        ledger.revise(name, now, |holder| holder.edit(&old, new));
+        self.is_new &= old.is_empty();
+        self.untold = Some(Untold { old: old.clone(), waited: Duration::ZERO });
+        if !was_away {
+            self.tell(name, ledger, now);
+        }
         Some(match (old.is_empty() || !old.is_disjoint(new), was_missing) {
             (true, true) => Movement::Returned,
             (true, false) => Movement::Rotated,
             (false, true) => Movement::Removed,
             (false, false) => Movement::Replaced,
         })
+    }
+
+    fn tell(&mut self, name: &str, ledger: &mut Ledger, now: Duration) {
+        if let Some(Untold { old, .. }) = self.untold.take() {
+            ledger.revise(name, now, |holder| holder.edit(&old, &self.keys));
+        }
+    }
+}
+
+impl Untold {
+    fn is_due_after(&mut self, watched: Duration) -> bool {
+        self.waited += watched;
+        self.waited >= TIME_TO_HEAR
     }
 }
 

@@ -110,6 +110,9 @@ impl Tenants {
             let gap = began - *self.freshness.read_at.borrow();
             let watched = if is_evidence { gap.min(LONGEST_GAP) } else { Duration::ZERO };
             if last.as_ref() != Some(&contents) {
+                if gap > LONGEST_GAP {
+                    self.roster.lock().note_pause();
+                }
                 let second = second_look(path).await;
                 let parsed = parse(path, second.clone()).await;
                 is_evidence = parsed.is_ok() && !is_blank(&second);
@@ -118,8 +121,7 @@ impl Tenants {
                     Err(error) => error!("the earlier tenants stay in force: {error:#}"),
                 }
                 last = Some(second);
-            } else if !Arc::ptr_eq(&reviewed, &self.ledger.get())
-                || self.roster.lock().has_missing()
+            } else if !Arc::ptr_eq(&reviewed, &self.ledger.get()) || self.roster.lock().is_waiting()
             {
                 reviewed = self.ledger.get();
                 self.review(&listing.read(), watched);

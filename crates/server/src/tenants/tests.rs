@@ -166,6 +166,9 @@ async fn removal_ends_requests_and_a_change_of_keys_does_not() {
     assert!(!router.has_erased(&next));
     sleep(SOON).await;
     assert!(router.has_erased(&next) && !bystander.is_cancelled());
+    assert!(router.tenants.watch(&next).is_cancelled());
+    router.hold(&acme_with("fourth"), SOON).await;
+    assert!(!router.begin("fourth").1.is_cancelled());
 }
 
 #[tokio::test(start_paused = true)]

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 use quillpath_core::Time;
-use quillpath_core::ledger::Ledger;
+use quillpath_core::ledger::{Ledger, Retired};
 use quillpath_core::stream::Roster;
 use quillpath_core::wire::{Fleet, FromRouter, Incarnation, ToRouter};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, timeout};
@@ -44,8 +44,8 @@ pub struct Dialler {
     /// Every address that has a task dialling it, and when it was last named or reached.
     targets: Mutex<HashMap<Arc<str>, Time>>,
     next_id: AtomicU64,
-    /// Keeps the holder from hearing an older ledger after a newer one.
-    retiring: Mutex<()>,
+    /// What the holder was last told. The lock keeps it from hearing an older ledger after a newer.
+    retiring: Mutex<Retired>,
 }
 
 impl Dialler {
@@ -217,7 +217,7 @@ impl Dialler {
     fn note(&self, news: &Ledger, sender: &Sender<ToRouter>) {
         let (ledger, sender) = (self.shared.ledger.clone(), sender.clone());
         ledger.merge(news);
-        if news.has_retirements() {
+        if news.has_retirements() || *self.retiring.lock() != ledger.get().retired() {
             self.retire();
         }
         let holder = self.holder.clone();
@@ -232,10 +232,12 @@ impl Dialler {
     }
 
     fn retire(&self) {
-        let _in_order = self.retiring.lock();
+        let mut told = self.retiring.lock();
         let ledger = self.shared.ledger.get();
-        if ledger.has_retirements() {
-            self.holder.retire(&ledger.retired());
+        // A holder that one router took to have ended may live after all.
+        if ledger.has_retirements() || *told != Retired::default() {
+            *told = ledger.retired();
+            self.holder.retire(&told);
         }
     }
 

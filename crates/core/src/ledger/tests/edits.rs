@@ -6,10 +6,13 @@ use crate::ledger::book::REMEMBERED_DEAD;
 const ALMOST: Duration = TIME_TO_REMOVE.saturating_sub(READING);
 
 /// Two routers that have served `a1`.
-fn pair() -> (Node, Node, Tenant) {
+pub(super) fn pair() -> (Node, Node, Tenant) {
     let [mut one, mut other] = ["a1 b9"; 2].map(Node::listing);
     let first = one.serve("a");
     one.meet(&mut other);
+    for router in [&mut one, &mut other] {
+        router.wait(READING);
+    }
     (one, other, first)
 }
 
@@ -105,10 +108,13 @@ fn a_removal_is_not_undone_by_a_router_that_takes_it_for_a_rotation() {
 fn a_rewrite_erases_nothing_for_as_long_as_it_goes_on_filling_the_file() {
     let mut router = Node::listing("a1 b2 c3 d4");
     let before = ["a", "b", "c", "d"].map(|name| router.serve(name));
-    for file in ["a1", "a1 b2", "a1 b2 c38", "a1 b2 c38 d"] {
+    for file in ["a1", "a1 b2", "a1 b2 c38"] {
         router.read(file);
         router.wait(ALMOST);
     }
+    router.restart(1, ClusterId::default());
+    router.read("a1 b2 c38 d");
+    router.wait(3 * ALMOST);
     router.read("a1 b2 c8 d4");
     assert_eq!(["a", "b", "c", "d"].map(|name| router.serve(name)), before);
     assert!(!router.ledger.has_retirements());

@@ -1,5 +1,6 @@
 mod edits;
 mod faults;
+mod lags;
 mod rivals;
 mod upgrade;
 

@@ -1,0 +1,138 @@
+//! Routers that missed edits which others saw, or that no router saw.
+
+use super::edits::pair;
+use super::*;
+use crate::ledger::roster::TIME_TO_HEAR;
+
+fn read_and_tell(router: &mut Node, file: &str, other: &mut Node) {
+    router.read(file);
+    router.meet(other);
+    other.wait(READING);
+    router.meet(other);
+}
+
+/// Reads `file` before it hears of anything, and says what it then knows.
+fn come_back(absent: &mut Node, file: &str, awake: &mut Node) -> Retired {
+    absent.restart(1, ClusterId::default());
+    absent.read(file);
+    let at_first = absent.ledger.retired();
+    absent.meet(awake);
+    absent.wait(TIME_TO_HEAR);
+    absent.meet(awake);
+    at_first
+}
+
+#[test]
+fn a_router_that_was_down_for_a_rotation_never_ends_the_holder() {
+    let (mut awake, mut absent, first) = pair();
+    awake.read("a12");
+    awake.read("a2");
+    assert!(!come_back(&mut absent, "a2", &mut awake).covers(first.owner()));
+    assert!(absent.serve("a") == first && awake.serve("a") == first);
+}
+
+#[test]
+fn a_router_that_was_down_for_a_hand_over_does_not_revive_the_holder() {
+    let (mut awake, mut absent, first) = pair();
+    awake.read("a2");
+    let next = awake.serve("a");
+    awake.read("a21");
+    come_back(&mut absent, "a21", &mut awake);
+    assert!(absent.serve("a") == next && awake.serve("a") == next && awake.erases(&first));
+}
+
+#[test]
+fn an_edit_that_waits_is_lost_to_no_restart_or_later_edit() {
+    for (files, is_kept) in [(["a12", "a2"], true), (["a2", "a2"], false), (["a2", "a1"], false)] {
+        let (mut router, _, first) = pair();
+        for file in files {
+            router.restart(1, ClusterId::default());
+            router.read(file);
+        }
+        assert_eq!(router.serve("a") == first, is_kept);
+        router.wait(TIME_TO_HEAR);
+        assert_eq!(router.erases(&first), !is_kept);
+    }
+}
+
+#[test]
+fn a_key_that_was_put_back_does_not_make_an_old_file_look_new() {
+    for (files, late) in [
+        (&["a12", "a2", "a12", "a2"][..], &["a2"][..]),
+        (&["a12", "a2", "a12"], &["a2"]),
+        (&["a12", "a1", "a13", "a3"], &["a12", "a3"]),
+        (&["a12", "a1", "a13"], &["a12", "a13", "a3"]),
+    ] {
+        let (mut prompt, mut lagging, first) = pair();
+        files.iter().for_each(|file| read_and_tell(&mut prompt, file, &mut lagging));
+        for file in late {
+            read_and_tell(&mut lagging, file, &mut prompt);
+            assert_eq!(prompt.serve("a"), first, "{files:?}");
+        }
+        assert_eq!(lagging.serve("a"), first, "{files:?}");
+    }
+}
+
+#[test]
+fn a_key_that_was_revoked_as_the_router_was_replaced_is_a_strangers() {
+    for is_replaced_again in [false, true] {
+        let (mut old, _, first) = pair();
+        old.read("a12");
+        let mut new = Node::listing("a1");
+        read_and_tell(&mut old, "a12", &mut new);
+        assert_eq!(new.serve("a"), first);
+        if is_replaced_again {
+            new.roster = Roster::default();
+        }
+        new.read("a2");
+        assert_ne!(new.serve("a"), first);
+    }
+}
+
+#[test]
+fn a_new_router_whose_file_lags_does_not_spoil_a_rotation() {
+    let (mut prompt, _, first) = pair();
+    let mut lagging = Node::listing("a1");
+    for file in ["a12", "a2"] {
+        read_and_tell(&mut prompt, file, &mut lagging);
+    }
+    read_and_tell(&mut lagging, "a2", &mut prompt);
+    assert!(prompt.serve("a") == first && lagging.serve("a") == first);
+}
+
+/// Every edit keeps a key, and one router sees each. Others read late, skip, and restart.
+fn rotate_at_random(seed: u64) {
+    let (mut rng, (mut prompt, other, first)) = (fastrand::Rng::with_seed(seed), pair());
+    let (mut files, mut lagging, mut version) = (vec![file("a1")], other, 0);
+    for step in 0..40 {
+        match rng.u8(..8) {
+            0..4 => {
+                let mut keys = prompt.file["a"].clone();
+                if keys.len() > 1 && rng.u8(..3) > 0 {
+                    keys.remove(&rng.choice(keys.clone()).unwrap());
+                } else {
+                    keys.insert(key(if rng.bool() { 100 + step } else { rng.u32(49..52) }));
+                }
+                prompt.file = [("a".into(), keys)].into();
+                files.push(prompt.file.clone());
+            }
+            4 => lagging.restart(rng.u64(..), ClusterId::default()),
+            _ => {
+                version = files.len() - 1;
+            }
+        }
+        lagging.file = files[version].clone();
+        for _ in 0..2 {
+            prompt.wait(READING);
+            prompt.meet(&mut lagging);
+            lagging.wait(TIME_TO_HEAR);
+        }
+        prompt.meet(&mut lagging);
+        assert_eq!(prompt.serve("a"), first, "with seed {seed}: {files:?}");
+    }
+}
+
+#[test]
+fn a_router_that_skips_any_edits_of_a_rotation_erases_nothing() {
+    (0..2000).for_each(rotate_at_random);
+}
