@@ -64,6 +64,7 @@ struct Queue {
 /// What one tenant holds. It is closed when that is nothing.
 struct Account {
     owner: Option<Owner>,
+    runs: u64,
     blocks: u64,
     reused_blocks: u64,
     /// The runs that were used once, and those that were used again.
@@ -99,6 +100,8 @@ pub(super) struct Eviction {
     added: u64,
     /// For each [`Claim`].
     candidates: [Candidates; 3],
+    /// The account that had the most runs when that was last asked.
+    most_runs: usize,
 }
 
 impl Eviction {
@@ -136,8 +139,15 @@ impl Eviction {
         let account = *self.by_owner.entry(label.owner).or_insert_with(|| {
             let queues = [Queue { newest: NONE, oldest: NONE }; 2];
             let (owner, blocks) = (label.owner, 0);
-            let account =
-                Account { owner, blocks, reused_blocks: 0, queues, idle_hours: 0, used_at: 0 };
+            let account = Account {
+                owner,
+                runs: 0,
+                blocks,
+                reused_blocks: 0,
+                queues,
+                idle_hours: 0,
+                used_at: 0,
+            };
             self.accounts.insert(account) as u32
         });
         if slot == self.entries.len() {
@@ -205,6 +215,21 @@ impl Eviction {
         Some(victim)
     }
 
+    /// The run to evict when the `runs` that are held are too many. Tenants have equal shares of
+    /// those too, or one's short writes would each cost another a whole chunk.
+    pub fn victim_among_runs(&mut self, claim: Claim, runs: usize) -> Option<u32> {
+        let usual = self.victim(claim)?;
+        let has_share = |it: &Account| it.runs * self.accounts.len() as u64 >= runs as u64;
+        let account = &self.accounts[self.entries[usual].account as usize];
+        if has_share(account) || account.idle_hours >= IDLE_HOURS {
+            return Some(usual);
+        }
+        if !self.accounts.get(self.most_runs).is_some_and(has_share) {
+            self.most_runs = self.accounts.iter().max_by_key(|(_, it)| it.runs)?.0;
+        }
+        Some(self.next_of(&self.accounts[self.most_runs]).1)
+    }
+
     /// Finds one if there is any account, because they cannot all be active and under their mean.
     fn list_candidates(&self, list: &mut Candidates, claim: Claim) {
         let active = self.accounts.iter().filter(|(_, it)| it.idle_hours < IDLE_HOURS).count();
@@ -238,6 +263,7 @@ impl Eviction {
         let account = &mut self.accounts[entry.account as usize];
         let blocks = entry.blocks();
         (account.idle_hours, account.used_at) = (0, self.added);
+        account.runs += 1;
         account.blocks += blocks;
         account.reused_blocks += blocks * u64::from(entry.reused);
         self.blocks += blocks;
@@ -254,6 +280,7 @@ impl Eviction {
     fn unlink(&mut self, slot: u32) {
         let Entry { account, newer, older, reused, .. } = self.entries[slot];
         let (account, blocks) = (&mut self.accounts[account as usize], self.entries[slot].blocks());
+        account.runs -= 1;
         account.blocks -= blocks;
         account.reused_blocks -= blocks * u64::from(reused);
         self.blocks -= blocks;

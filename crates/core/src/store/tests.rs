@@ -431,3 +431,18 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn one_tenants_short_writes_take_nothing_of_anothers_share() {
+    let mut catalog = Catalog::new(40_000);
+    let mut write = |tenant: &str, seed: u32, blocks: usize| {
+        let keys: Vec<_> = BlockKey([0; 16]).chain(&vec![seed; 16 * blocks]).collect();
+        let label = Label { owner: Some(crate::Tenant::new(tenant).owner()), reused: false };
+        catalog.write(&ChunkWrite::new(label, &keys, 0, vec![0; blocks].into())).unwrap();
+        ShortKey::of(&keys)
+    };
+    let quiet: Vec<_> = (0..300).map(|seed| write("quiet", seed, 64)).collect();
+    (1_000..21_000).for_each(|seed| _ = write("short", seed, 1));
+    assert!(catalog.evicted_blocks() > 0);
+    assert!(quiet.iter().all(|keys| catalog.count(keys) == 64));
+}

@@ -52,8 +52,10 @@ impl Catalog {
             self.evict_run(claim);
         }
         while self.overflows(0, 0) {
+            // The store's own blocks are within its capacity, so they can only be too many runs.
             if !self.drop_provisional_run() {
-                self.evict_run(claim);
+                let slot = self.eviction.victim_among_runs(claim, self.runs());
+                self.evict_slot(slot.expect("a run is held"));
             }
         }
     }
