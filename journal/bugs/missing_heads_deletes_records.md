@@ -10,6 +10,6 @@
 
 **Test.** `files_that_are_away_or_half_copied_cost_nothing_and_are_taken_back` in `crates/server/src/store/tests/losses.rs`, and `a_folder_of_files_that_is_away_costs_no_block` among the tests of transfers.
 
-**Cost.** A listing of the folder each second. If both files of a segment are absent at a start, nothing says that it ever existed, so engines' files that only it named are still erased.
+**Cost.** A listing of the folder each second. Segments that are wholly absent [needed more](absent_segments_number_is_taken.md).
 
 **Other ways.** We first deleted a lone empty file as a crash's remains. The seeded model showed that wrong: a power cut emptied one file, the other was away, and on its return it was half a pair for good, which blocked every purge. Lone empty files are now left alone.

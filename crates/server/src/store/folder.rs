@@ -31,6 +31,8 @@ const DATABASE_SUFFIXES: [&str; 4] = ["", "-wal", "-shm", "-journal"];
 pub enum Mark {
     /// Above the number of every segment so far, including those that are away.
     NextSegment,
+    /// The digest of the numbers of the segments that should be there.
+    Segments,
     /// The digest of the owners that were gone when a purge last ended.
     LastPurge,
 }
@@ -104,6 +106,7 @@ impl Folder {
     fn mark_file(&self, mark: Mark) -> PathBuf {
         self.path.join(match mark {
             Mark::NextSegment => "next-segment",
+            Mark::Segments => "segment-digest",
             Mark::LastPurge => "last-purge",
         })
     }

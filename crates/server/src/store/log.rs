@@ -29,6 +29,12 @@ fn is_out_of_files(error: &io::Error) -> bool {
     matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE))
 }
 
+/// Taking a number in and taking it out are the same step.
+fn digest(numbers: impl IntoIterator<Item = u32>) -> u64 {
+    let scatter = |number: u32| fastrand::Rng::with_seed(number.into()).u64(..);
+    numbers.into_iter().fold(0, |digest, number| digest ^ scatter(number))
+}
+
 struct Held {
     segment: Segment,
     /// The cost of the runs that are still held.
@@ -79,6 +85,11 @@ pub struct Log {
     vacated: Vec<Place>,
     /// The digest of the last purge that has ended, be it before the opening.
     last_purge: Option<u64>,
+    /// The digests of the segments that should be there, and of those that are.
+    expected: u64,
+    present: u64,
+    /// The folder did not say which segments it should have, or had others.
+    may_lack_segments: bool,
 }
 
 impl Log {
@@ -115,7 +126,11 @@ impl Log {
                 }
             }
         }
+        let (marked, present) = (folder.mark(Mark::Segments), digest(numbers.iter().copied()));
         Ok(Self {
+            expected: marked.unwrap_or(present),
+            present,
+            may_lack_segments: marked != Some(present),
             // An old segment may end in heads whose records were lost, so none is appended to.
             newest: folder.next_segment(&numbers),
             last_purge: folder.mark(Mark::LastPurge),
@@ -155,7 +170,20 @@ impl Log {
 
     /// Whether heads that are missing may still be put back.
     pub fn may_lack_heads(&self) -> bool {
-        self.is_in_doubt() && self.segments.values().any(|held| held.segment.is_torn)
+        let is_torn = |held: &Held| held.segment.is_torn;
+        self.is_in_doubt() && (self.may_lack_segments || self.segments.values().any(is_torn))
+    }
+
+    /// Stops expecting the segments that have not come back.
+    pub fn end_doubt(&mut self) {
+        self.expected = self.present;
+        self.folder.set_mark(Mark::Segments, self.expected);
+    }
+
+    fn note_made_or_deleted(&mut self, number: u32) {
+        self.present ^= digest([number]);
+        self.expected ^= digest([number]);
+        self.folder.set_mark(Mark::Segments, self.expected);
     }
 
     /// The lengths of each segment's records and heads that this log has synced.
@@ -222,6 +250,7 @@ impl Log {
             let segment = Segment::create(&self.folder, number)
                 .inspect_err(|error| self.newest += u32::from(!is_out_of_files(error)))?;
             self.folder.set_mark(Mark::NextSegment, u64::from(number) + 1);
+            self.note_made_or_deleted(number);
             self.segments.insert(number, Held { segment, live: 0, dead: 0, has_shelved: false });
         }
         let held = self.segments.get_mut(&number).expect("it was just opened");
@@ -352,6 +381,7 @@ impl Log {
         }
         segment.delete()?;
         self.segments.remove(&number);
+        self.note_made_or_deleted(number);
         self.finish(number);
         Ok(())
     }

@@ -176,6 +176,7 @@ impl Shard {
             self.state.lock().pending.unused.extend(disk.unclaimed.drain(..));
         }
         if !disk.log.is_in_doubt() && std::mem::take(&mut disk.was_in_doubt) {
+            disk.log.end_doubt();
             let mut state = self.state.lock();
             state.pending.unused.extend(disk.shelved.drain(..));
             // For the strays that have been spared.

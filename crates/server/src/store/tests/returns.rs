@@ -1,6 +1,6 @@
 //! What a store does while a segment is away must not spoil the segment's return.
 
-use super::losses::{has, segments};
+use super::losses::{Stepped, has, segments};
 use super::*;
 
 /// Forty chunks of `acme`'s, in one segment that is the newest.
@@ -89,4 +89,15 @@ fn the_newest_segment_comes_back_whole_after_writes_and_a_purge_reaches_it() {
         drop(store);
         await_whole(&Store::open(dir.path(), 100_000), &new);
     }
+}
+
+#[test]
+fn a_folder_in_the_place_of_a_file_is_no_reason_to_read_the_segments_again() {
+    let dir = tempdir().unwrap();
+    Store::open(dir.path(), 1_000).write(&chunk(0, 0, 64));
+    let store = Stepped::open(dir.path(), 1_000);
+    let heads = segments(dir.path())[0].with_extension("heads");
+    fs::remove_file(&heads).and_then(|()| fs::create_dir(&heads)).unwrap();
+    (0..20).for_each(|name| fs::write(heads.join(name.to_string().repeat(40)), "").unwrap());
+    assert!(!store.disk.log.is_outdated());
 }

@@ -171,3 +171,22 @@ fn saves_with_another_layout_or_secret_replace_nothing() {
         store = rig.store("a", 100);
     }
 }
+
+#[test]
+fn files_outlast_starts_without_the_segment_that_names_them() {
+    let (rig, prompts) = (Rig::new(), prompts("t", 0..3));
+    let (store, client) = (rig.store("a", 20), rig.client());
+    assert_eq!(write(&client, &prompts[0]), 4);
+    drop(store);
+    let names = ["heads", "records"].map(|kind| format!("blocks-v2-00000000.{kind}"));
+    let paths = names.map(|name| (rig.data("a").join(&name), rig.data(&name)));
+    paths.iter().for_each(|(home, aside)| fs::rename(home, aside).unwrap());
+    for prompt in &prompts[1..] {
+        let store = rig.store("a", 20);
+        assert_eq!(write(&client, prompt), 4);
+        wait_until(|| store.is_settled());
+    }
+    let _store = rig.store("a", 20);
+    paths.iter().for_each(|(home, aside)| fs::rename(aside, home).unwrap());
+    wait_until(|| read_all(&client, &prompts) == [4; 3]);
+}
