@@ -79,7 +79,8 @@ def test_far_routers_hold_no_request_for_long_and_still_share_one_limit(nodes, s
 @known_bug("sudden_delay_splits_limit")
 def test_a_sudden_delay_of_seconds_gives_no_tenant_more_than_its_limit(nodes):
     routers, proxies = proxied(nodes, 3)
-    delay(proxies, 1)
+    # An arbiter's own grants must not reach the others before they pass it over.
+    delay(proxies, 5)
     promise(served_at_once(routers) == {1})
 
 
@@ -131,7 +132,7 @@ def test_a_far_router_that_wakes_waits_for_those_that_are_on_their_way(nodes):
         time.sleep(3)
         assert statuses(awake) == {200}
         time.sleep(1)
-    assert statuses(sleeper) == {429}
+    assert statuses(sleeper) == {429}, (sleeper.process.poll(), sleeper.log())
 
 
 def test_a_files_first_limit_is_shared_from_its_first_request(nodes):
