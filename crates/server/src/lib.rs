@@ -11,6 +11,7 @@ pub mod link;
 pub mod router;
 mod runners;
 mod secret;
+mod share;
 pub mod shutdown;
 pub mod state;
 pub mod store;

@@ -44,7 +44,7 @@ struct State {
     used_at: Instant,
     /// When a claim last ended.
     served_at: Option<Instant>,
-    /// HTTP/2 responses that the client has yet to take.
+    /// Unclaimed HTTP/2 responses that the client has yet to take.
     untaken: usize,
 }
 
@@ -125,11 +125,11 @@ impl Connection {
         self.state.lock().served_at.is_some_and(|at| at.elapsed() < time)
     }
 
-    /// Counts a response as waiting, and says how many do so without a claim.
+    /// Counts an unclaimed response as waiting, and says how many are.
     pub(super) fn await_client(&self) -> usize {
         let mut state = self.state.lock();
         state.untaken += 1;
-        state.untaken.saturating_sub(state.claims)
+        state.untaken
     }
 
     pub(super) fn client_took(&self) {

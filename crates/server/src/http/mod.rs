@@ -42,11 +42,12 @@ use tokio_util::task::TaskTracker;
 pub use self::connections::{Claim, Connection};
 pub use self::linger::Lingering;
 pub use self::origin::is_from_another_site;
+pub use self::streams::Claimed;
 
 use self::connections::Connections;
 use self::frames::{Paced, Traffic};
 use self::socket::Socket;
-use self::streams::{StreamTasks, Watched};
+use self::streams::{Places, StreamTasks, Watched};
 
 /// The longest request body, for clients and the admin API alike.
 pub const MAX_BODY_BYTES: usize = 16 << 20;
@@ -136,6 +137,7 @@ pub async fn serve<H: Handler>(
         handler: Arc::new(handler),
         limits,
         connections: Connections::new(limits.connections),
+        places: Places::new().into(),
         grown: Semaphore::new(GROWN_CONNECTIONS),
         draining: CancellationToken::new(),
         cut_off: CancellationToken::new(),
@@ -161,6 +163,7 @@ struct Server<H> {
     handler: Arc<H>,
     limits: Limits,
     connections: Arc<Connections>,
+    places: Arc<Places>,
     grown: Semaphore,
     draining: CancellationToken,
     cut_off: CancellationToken,
@@ -243,7 +246,8 @@ impl<H: Handler> Server<H> {
             connection.touch();
             let response = self.handler.clone().handle(request, connection.clone());
             let watched = is_http2.then(|| connection.clone());
-            response.map(|response| Watched::response(response, watched))
+            let places = self.places.clone();
+            response.map(move |response| Watched::response(response, watched, &places))
         });
         let may_linger = if is_http2 {
             // Boxed, or every HTTP/1 connection would carry room for it.

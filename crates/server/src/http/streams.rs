@@ -3,6 +3,7 @@
 //! It can stall one stream and go on reading the socket, so the socket's own timeout never fires.
 
 use std::cell::Cell;
+use std::collections::HashMap;
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -11,17 +12,44 @@ use std::time::Duration;
 
 use hyper::Response;
 use hyper::body::{Body, Frame, SizeHint};
-use tokio::sync::{Semaphore, SemaphorePermit};
+use parking_lot::Mutex;
+use quillpath_core::Tenant;
 use tokio::time::Instant;
 use tokio_util::task::TaskTracker;
 
 use super::Connection;
 use super::socket::wait_out;
+use crate::share::{Budget, Room, Share};
 
 /// Short responses, such as errors, that may wait on one connection. Nobody is charged for them.
 const UNCLAIMED_RESPONSES: usize = 16;
 /// For any more, on all connections together. A burst of refusals waits for one window's update.
-static MORE_RESPONSES: Semaphore = Semaphore::const_new(8192);
+const MORE_RESPONSES: usize = 8192;
+
+/// Marks a response whose body holds its request's [claim](Connection::claim), so it needs no place.
+#[derive(Clone)]
+pub struct Claimed;
+
+/// The places for more responses. A response counts for the [`Tenant`] among its extensions, and all
+/// that have none count as one owner's.
+pub(super) struct Places {
+    budget: Arc<Budget>,
+    shares: Mutex<HashMap<Option<Tenant>, Arc<Share>>>,
+}
+
+impl Places {
+    pub fn new() -> Self {
+        Self { budget: Budget::new(MORE_RESPONSES), shares: Mutex::default() }
+    }
+
+    fn take(&self, owner: Option<&Tenant>) -> Option<Room> {
+        let mut shares = self.shares.lock();
+        if shares.len() >= 2 * MORE_RESPONSES {
+            shares.retain(|_, share| Arc::strong_count(share) > 1);
+        }
+        shares.entry(owner.cloned()).or_insert_with(|| self.budget.share()).take(1).ok()
+    }
+}
 
 tokio::task_local! {
     /// Since when this task's stream has waited for its client, if it does.
@@ -67,22 +95,26 @@ impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for StreamT
 /// A response's body, which tells its task whether the client or the body is being waited for.
 pub(super) struct Watched<B> {
     body: B,
-    /// `None` for HTTP/1.
+    is_http2: bool,
+    /// Where it counts among the unclaimed responses, if it does.
     connection: Option<Arc<Connection>>,
-    _place: Option<SemaphorePermit<'static>>,
+    _place: Option<Room>,
 }
 
 impl<B> Watched<B> {
-    /// An error resets the stream.
+    /// There is no `connection` for HTTP/1. An error resets the stream.
     pub fn response(
         response: Response<B>,
         connection: Option<Arc<Connection>>,
+        places: &Places,
     ) -> io::Result<Response<Self>> {
+        let (is_http2, marks) = (connection.is_some(), response.extensions());
+        let connection = connection.filter(|_| marks.get::<Claimed>().is_none());
         let unclaimed = connection.as_deref().map_or(0, Connection::await_client);
         let needs_place = unclaimed > UNCLAIMED_RESPONSES;
-        let place = needs_place.then(|| MORE_RESPONSES.try_acquire().ok()).flatten();
+        let place = needs_place.then(|| places.take(marks.get())).flatten();
         let may_wait = !needs_place || place.is_some();
-        let response = response.map(|body| Self { body, connection, _place: place });
+        let response = response.map(|body| Self { body, is_http2, connection, _place: place });
         response.body().note(true);
         match may_wait {
             true => Ok(response),
@@ -91,7 +123,7 @@ impl<B> Watched<B> {
     }
 
     fn note(&self, waits_for_client: bool) {
-        if self.connection.is_some() {
+        if self.is_http2 {
             WAITING.with(|since| since.set(waits_for_client.then(Instant::now)));
         }
     }

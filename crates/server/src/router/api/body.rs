@@ -12,7 +12,7 @@ use hyper::Response;
 use hyper::body::{Body, Frame, SizeHint};
 use hyper::header::{CACHE_CONTROL, CONTENT_TYPE, HeaderValue};
 
-use crate::http::BUFFER_BYTES;
+use crate::http::{BUFFER_BYTES, Claimed};
 
 pub const EVENT_STREAM: &str = "text/event-stream";
 const JSON: &str = "application/json";
@@ -26,16 +26,22 @@ pub fn json(body: impl Into<Bytes>) -> Response<Reply> {
 /// A response that may be long. It keeps `held` until the client has taken the end of it.
 pub fn long_json(body: impl Into<Bytes>, held: impl Send + Unpin + 'static) -> Response<Reply> {
     let body = Sliced { rest: body.into(), more: None::<stream::Empty<_>>, _held: held };
-    typed(body.boxed_unsync(), JSON)
+    claimed(body.boxed_unsync(), JSON)
 }
 
 pub fn event_stream(events: impl Stream<Item = Bytes> + Send + 'static) -> Response<Reply> {
     let body = Sliced { rest: Bytes::new(), more: Some(Box::pin(events)), _held: () };
-    let mut response = typed(body.boxed_unsync(), EVENT_STREAM);
+    let mut response = claimed(body.boxed_unsync(), EVENT_STREAM);
     let headers = response.headers_mut();
     headers.insert(CACHE_CONTROL, HeaderValue::from_static("no-cache"));
     // Or nginx, in front of the router, would hold events back.
     headers.insert("x-accel-buffering", HeaderValue::from_static("no"));
+    response
+}
+
+fn claimed(body: Reply, content_type: &'static str) -> Response<Reply> {
+    let mut response = typed(body, content_type);
+    response.extensions_mut().insert(Claimed);
     response
 }
 

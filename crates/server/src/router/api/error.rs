@@ -7,8 +7,8 @@ use hyper::header::{self, HeaderMap, HeaderName, HeaderValue};
 use hyper::{Response, StatusCode};
 use serde_json::{Value, json};
 
-use super::admission::share::Shortfall;
 use super::{Outcome, Refusal, RefusalKind, Reply};
+use crate::share::Shortfall;
 
 /// Clients treat a hint of zero as no hint, and Claude Code gives up at one above 60 s.
 const RETRY_RANGE: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(60));

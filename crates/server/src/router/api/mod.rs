@@ -34,8 +34,8 @@ use tokio::net::TcpListener;
 use tokio::time::Instant;
 use tokio_rustls::TlsAcceptor;
 
+pub use crate::share::{Backlog, Unread};
 pub use admission::refusal::{Refusal, RefusalKind};
-pub use admission::share::{Backlog, Unread};
 pub use alias::Alias;
 pub use backend::{Answer, Backend, Credit, Piece, Request};
 pub use format::Finish;

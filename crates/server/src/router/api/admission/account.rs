@@ -11,10 +11,10 @@ use parking_lot::RwLock;
 use quillpath_core::Tenant;
 
 use super::offload::{Lines, Turns};
-use super::share::{Budget, Room, Share};
 use crate::http::{self, Claim, Connection};
 use crate::router::api::RefusalKind;
 use crate::router::api::error::ApiError;
+use crate::share::{Budget, Room, Share};
 
 /// A request's tasks and state, and the buffers of its connection here and in the kernel.
 const REQUEST_BYTES: usize = 2 * http::BUFFER_BYTES + http::UNSENT_BYTES;

@@ -4,4 +4,3 @@ pub mod account;
 pub mod intake;
 pub mod offload;
 pub mod refusal;
-pub mod share;

@@ -54,9 +54,9 @@ impl Share {
 /// The memory for those parts of an answer whose size cannot be known before they come.
 #[derive(Clone)]
 pub struct Unread {
-    pub(in crate::router::api) share: Arc<Share>,
+    pub(crate) share: Arc<Share>,
     /// Its request has set this much aside already.
-    pub(in crate::router::api) reserved: usize,
+    pub(crate) reserved: usize,
 }
 
 /// The bytes of an answer that wait for its client.
