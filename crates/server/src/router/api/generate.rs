@@ -78,7 +78,7 @@ impl<B: Backend> Service<B> {
         let mut standing = Vec::new();
         let begun = async {
             let mut admitted = self.admit(shape, head, body, connection, &mut tally).await?;
-            let mut plan = admitted.plan(head)?;
+            let mut plan = admitted.plan(head).await?;
             tally.hold_more(admitted.answer_bytes())?;
             let (wanted, output_tokens) = match &plan {
                 Plan::StandIn { output, replay, .. } => {
@@ -311,9 +311,9 @@ impl Admitted {
         self.account.usual_answer_tokens().min(most)
     }
 
-    fn plan(&mut self, head: &Head) -> Result<Plan, ApiError> {
+    async fn plan(&mut self, head: &Head) -> Result<Plan, ApiError> {
         let max_tokens = self.max_tokens();
-        let Self { shape, asked, prompt, .. } = self;
+        let Self { shape, asked, prompt, account, .. } = self;
         if head.last_event_id.is_some() && (asked.model.is_engine() || !asked.is_streamed) {
             return Err(ApiError::bad_request(match asked.is_streamed {
                 true => "Last-Event-ID cannot resume a real engine's answer, which does not repeat",
@@ -327,7 +327,9 @@ impl Admitted {
             (Sink::default(), 0, std::mem::take(&mut asked.stop));
         if asked.is_streamed {
             let resumed = head.last_event_id.as_deref();
-            let digest = Digest::new(*shape, asked, prompt, max_tokens, &stop, resumed);
+            let digest =
+                Digest::new(*shape, asked, prompt, max_tokens, &stop, resumed, &account.turns)
+                    .await?;
             sink = Sink::resumable(digest.as_str());
             if let Some(id) = &head.last_event_id {
                 resumed_at = digest.position(id, max_tokens)?;

@@ -1,9 +1,14 @@
 //! Event ids, which let a client resume a broken stream at any router.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use hex::FromHex;
 use quillpath_core::{BLOCK_TOKENS, BlockKey, Namespace};
 use quillpath_prompt::{Day, Prompt};
+use tokio::time::Instant;
 
+use crate::router::api::admission::offload::{Line, Patience, Turns};
 use crate::router::api::error::ApiError;
 use crate::router::api::format::Shape;
 use crate::router::api::prepare::Asked;
@@ -28,14 +33,15 @@ impl Digest {
     /// The prompt's last key covers the model, the tenant and the salt. It also covers the tenant's
     /// seed, which a purge changes and no answer depends on. So the hash's second half gives way to
     /// that seed, and a stream that is resumed keeps the one that it began with.
-    pub fn new(
+    pub async fn new(
         shape: Shape,
         Asked { namespace, model, .. }: &Asked,
-        prompt: &Prompt,
+        prompt: &Arc<Prompt>,
         max_tokens: u32,
         stops: &[String],
         last_event_id: Option<&[u8]>,
-    ) -> Self {
+        turns: &Turns,
+    ) -> Result<Self, ApiError> {
         let (_, tail) = prompt.tail();
         let unkeyed = &tail[tail.len() - prompt.token_count() % BLOCK_TOKENS..];
         let mut stops: Vec<_> = stops.iter().collect();
@@ -46,10 +52,17 @@ impl Digest {
         let seed = earlier.map_or(namespace.tenant.seed(), u64::from_be_bytes);
         let BlockKey(last_key) = match prompt.keys().last() {
             Some(&key) if seed == namespace.tenant.seed() => key,
-            _ => {
+            last => {
                 let tenant = namespace.tenant.clone().seeded(seed);
                 let root = Namespace { tenant, salt: namespace.salt.clone() }.root(model);
-                root.chain(&prompt.all_tokens()).last().unwrap_or(root)
+                // Any client can name another seed, and the whole prompt is then tokenised again.
+                let prompt = prompt.clone();
+                let chain = move || Ok(root.chain(&prompt.all_tokens()).last().unwrap_or(root));
+                let patience = Patience { since: Instant::now(), extra: Duration::ZERO };
+                match last {
+                    Some(_) => Box::pin(turns.on_thread(Line::Tokenise, patience, chain)).await?,
+                    None => root,
+                }
             }
         };
         let fields = ("quillpath-request-1", shape as u8, last_key, unkeyed, max_tokens, stops);
@@ -57,7 +70,7 @@ impl Digest {
         let hash = <sha2::Sha256 as sha2::Digest>::digest(encoded);
         let mut digits = hex::encode([&hash[..HASH_DIGITS / 4], &seed.to_be_bytes()].concat());
         digits.extend(prompt.day().map(|Day(day)| format!("{day:04x}")));
-        Self(digits)
+        Ok(Self(digits))
     }
 
     pub fn as_str(&self) -> &str {

@@ -66,20 +66,42 @@ async fn an_unread_http2_stream_is_reset_and_its_neighbours_go_on() {
     assert_eq!(got["choices"][0]["text"], expected(9000));
 }
 
+/// The refusals that wait on a new connection whose window stays shut, of `count` sent together.
+async fn unread_refusals(router: &Router, key: &str, count: usize) -> Vec<impl Sized + use<>> {
+    let mut sender = http2(router, 0).await;
+    let burst = (0..count).map(|_| {
+        let mut request = post(json!({"max_tokens": 0}));
+        request.headers_mut().insert("x-api-key", key.parse().unwrap());
+        sender.send_request(request)
+    });
+    let refusals = Vec::from_iter(join_all(burst).await.into_iter().flatten());
+    assert!(refusals.iter().all(|it| it.status() == if key.is_empty() { 401 } else { 400 }));
+    refusals
+}
+
 #[tokio::test]
 async fn unread_errors_wait_for_their_window_but_do_not_pile_up_without_end() {
-    let router = Router::start(Script::Whole);
-    let mut refusals = Vec::new();
-    while refusals.len() % 250 == 0 {
-        let mut sender = http2(&router, 0).await;
-        let burst = (0..250).map(|_| sender.send_request(post(json!({"max_tokens": 0}))));
-        let count = refusals.len();
-        refusals.extend(join_all(burst).await.into_iter().flatten());
-        assert!(refusals.len() > count);
-        // Up to half of a burst passes for the responses of its requests that are still in flight.
-        assert!(refusals.len() < 20_000);
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, "[tenants.a]\nkeys = [\"a\"]\n[tenants.b]\nkeys = [\"b\"]").unwrap();
+    let flags = ["--tenants", file.path().to_str().unwrap()];
+    let router = Router::configured(Script::Whole, &flags, |api| api.limits.write_time *= 10);
+    // Also gives how many of them wait beyond the 16 of each connection.
+    let flood = async |key, connections: usize| {
+        let mut held = Vec::new();
+        for _ in 0..connections {
+            held.extend(unread_refusals(&router, key, 216).await);
+        }
+        (held.len() - 16 * connections, held)
+    };
+    // Each owner may take seven eighths of what it finds free of the 8,192.
+    let (keyless, first, second) = (flood("", 42).await, flood("a", 6).await, flood("b", 2).await);
+    assert_eq!((keyless.0, first.0, second.0), (7168, 896, 112));
+    for key in ["", "a", "b"] {
+        assert_eq!(unread_refusals(&router, key, 250).await.len(), 16);
     }
-    assert!(refusals.len() > 1000 && refusals.iter().all(|it| it.status() == 400));
+    drop((keyless, first, second));
+    eventually("places come back", async || flood("", 1).await.0 == 200).await;
+    eventually("all of them do", async || flood("a", 42).await.0 == 7168).await;
 }
 
 #[tokio::test]
@@ -251,4 +273,20 @@ async fn a_drain_lasts_as_long_as_a_bridges_unless_it_is_set() {
     eventually("it starts", async || router.in_flight() == 1).await;
     router.stop.cancel();
     router.serving.await.unwrap();
+}
+
+#[test]
+fn an_event_id_of_another_seed_has_no_prompt_read_again_on_a_sockets_thread() {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    builder.enable_all().max_blocking_threads(1).build().unwrap().block_on(async {
+        let (router, body) = (Router::start(Script::Whole), completion(json!({"stream": true})));
+        let (release, released) = std::sync::mpsc::channel::<()>();
+        tokio::task::spawn_blocking(move || released.recv());
+        let id = [("last-event-id", &*format!("{}:1", "1".repeat(32)))];
+        let mut resumed = std::pin::pin!(router.post(COMPLETIONS, &id, &body));
+        assert!(tokio::time::timeout(Duration::from_millis(300), &mut resumed).await.is_err());
+        assert_eq!(router.post(COMPLETIONS, &[], &body).await.status, 200);
+        drop(release);
+        resumed.await.assert_error(400, "another request");
+    });
 }
