@@ -3,14 +3,16 @@
 import contextlib
 import http.client
 import json
+import socket
 import subprocess
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
 import pytest
 from cluster import eventually
-from fleet import ask, in_background, known_bug, metric, promise
+from fleet import Proxy, ask, in_background, known_bug, metric, promise, shut
 
 QUESTION = {"role": "user", "content": "Go on."}
 MIB = 1 << 20
@@ -119,6 +121,32 @@ def test_a_large_event_is_not_held_back_by_lighter_responses_that_keep_coming(no
         thread.join()
     assert answer.is_whole, answer.body[-200:]
     assert set(statuses) == {200}
+
+
+def test_a_request_that_a_slow_link_cannot_carry_in_time_goes_to_another_engine(nodes):
+    router, arrived = nodes.router("--request-mib", 8192), threading.Event()
+
+    class Slow(Proxy):
+        def carry(self, source, sink):
+            source.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 16)
+            with contextlib.suppress(OSError):
+                while data := source.recv(1 << 16):
+                    if len(data) > 10_000:
+                        arrived.set()
+                    time.sleep(len(data) / MIB)
+                    sink.sendall(data)
+            shut(sink)
+
+    link = nodes.enter_context(contextlib.closing(Slow(nodes.address(), router.listen)))
+    nodes.bridge(nodes.engine(), "--routers", link.address)
+    nodes.ready()
+    picture = {"type": "image_url", "image_url": {"url": "data:image/png;base64," + "A" * 15 * MIB}}
+    with ThreadPoolExecutor(1) as pool:
+        asking = pool.submit(ask, router, messages=[{"role": "user", "content": [picture]}])
+        assert arrived.wait(20)
+        nodes.bridge(nodes.engine())
+        nodes.ready()
+    assert asking.result().status == 200, asking.result().body
 
 
 def begin_stream(router, **body):

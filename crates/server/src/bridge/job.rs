@@ -133,7 +133,8 @@ impl RelayJob {
         });
         self.bridge.metrics.ended(&last);
         // The wait for the link is no silence.
-        let mut sending = pin!(self.router.send_in_turn(self.id, last));
+        let tenant = self.relay.namespace.tenant.tag();
+        let mut sending = pin!(self.router.send_in_turn(tenant, self.id, last));
         while timeout(PROGRESS_INTERVAL, &mut sending).await.is_err() {
             self.router.send(self.id, Update::Progress(Duration::ZERO));
         }

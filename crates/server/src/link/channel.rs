@@ -22,7 +22,7 @@ use tracing::warn;
 
 use super::Urgency;
 use super::handshake::{Proved, Stream};
-use super::line::{Leaving, Line, Place, Waiting};
+use super::line::{Leaving, Line, Place, Progress, Waiting};
 use crate::clock;
 
 /// A message that is sent in turn waits in the line if it would take the backlog past this.
@@ -236,10 +236,12 @@ impl<T: Serialize + Send + 'static> Sender<T> {
         }
         let (gone, left) = oneshot::channel();
         let encode = Box::new(move |bytes: &mut Vec<u8>| frame::encode(&message, bytes));
-        let place = outbox.line.join(tenant, Waiting { weight, encode, gone });
+        let progress = Progress::default();
+        let place =
+            outbox.line.join(tenant, Waiting { weight, encode, progress: progress.clone(), gone });
         drop(outbox);
         shared.writer.wake();
-        Some(InLine { link: self.handle.clone(), place, left })
+        Some(InLine { link: self.handle.clone(), place, joined: clock::now(), progress, left })
     }
 }
 
@@ -249,6 +251,8 @@ impl<T: Serialize + Send + 'static> Sender<T> {
 pub struct InLine {
     link: Arc<Handle>,
     place: Place,
+    joined: Time,
+    progress: Progress,
     left: oneshot::Receiver<()>,
 }
 
@@ -260,6 +264,15 @@ impl InLine {
 
     pub fn has_left(&mut self) -> bool {
         self.left.try_recv() != Err(oneshot::error::TryRecvError::Empty)
+    }
+
+    /// How long it has waited, if that is `patience` or more and it shows no sign of leaving `by` then.
+    pub fn lateness(&self, patience: Duration, by: Time) -> Option<Duration> {
+        let now = clock::now();
+        let is_on_course = self.progress.lock().is_some_and(|(began, fraction)| {
+            (now - began).as_secs_f32() <= fraction * (by - began).as_secs_f32()
+        });
+        Some(now - self.joined).filter(|&waited| waited >= patience && !is_on_course)
     }
 
     /// When the other end last took a part of the line.

@@ -4,10 +4,14 @@
 //! oldest is passed by no more than its own weight. So no message waits for ever.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::sync::Arc;
 
-use quillpath_core::TenantTag;
+use parking_lot::Mutex;
 use quillpath_core::wire::frame;
+use quillpath_core::{TenantTag, Time};
 use tokio::sync::oneshot;
+
+use crate::clock;
 
 /// Light messages add about this much to each write, and so does a heavy one.
 pub const TURN_BYTES: usize = 256 << 10;
@@ -16,10 +20,14 @@ const ROUND_BYTES: usize = 32 << 10;
 
 type Encode = Box<dyn FnOnce(&mut Vec<u8>) -> Result<(), frame::Error> + Send>;
 
+/// When a heavy message began to leave, and the fraction of it that has.
+pub type Progress = Arc<Mutex<Option<(Time, f32)>>>;
+
 /// It is encoded only when its turn comes, and until then shares its bytes with its owner.
 pub struct Waiting {
     pub weight: usize,
     pub encode: Encode,
+    pub progress: Progress,
     /// Dropped once the message has left, and closed if its owner withdraws it.
     pub gone: oneshot::Sender<()>,
 }
@@ -148,14 +156,15 @@ impl Queue {
 pub struct Leaving {
     frame: Vec<u8>,
     sent: usize,
+    progress: Progress,
     gone: oneshot::Sender<()>,
 }
 
 impl Leaving {
-    pub fn new(Waiting { encode, gone, .. }: Waiting) -> Result<Self, frame::Error> {
+    pub fn new(Waiting { encode, progress, gone, .. }: Waiting) -> Result<Self, frame::Error> {
         let mut frame = Vec::new();
         encode(&mut frame)?;
-        Ok(Self { frame, sent: 0, gone })
+        Ok(Self { frame, sent: 0, progress, gone })
     }
 
     /// Appends its next piece, and returns what is left.
@@ -164,6 +173,8 @@ impl Leaving {
         let length = rest.len().min(TURN_BYTES);
         frame::encode_piece(&rest[..length], bytes);
         self.sent += length;
+        self.progress.lock().get_or_insert((clock::now(), 0.0)).1 =
+            self.sent as f32 / self.frame.len() as f32;
         (length < rest.len()).then_some(self)
     }
 }
@@ -176,7 +187,7 @@ mod tests {
 
     fn join(line: &mut Line, tenant: TenantTag, weight: usize) {
         let (encode, gone) = (Box::new(|_: &mut Vec<u8>| Ok(())), oneshot::channel().0);
-        line.join(tenant, Waiting { weight, encode, gone });
+        line.join(tenant, Waiting { weight, encode, progress: Progress::default(), gone });
     }
 
     /// The bytes that leave before a message, while `BUSY` keeps 40 of its `usual` weight waiting.

@@ -77,14 +77,9 @@ impl RouterLink {
         let _ = self.sender.send(&ToRouter::Job(id, update));
     }
 
-    /// For an update that counts as no tenant's.
-    pub async fn send_in_turn(&self, id: JobId, update: Update) {
-        self.send_as(TenantTag(0), id, update).await;
-    }
-
     /// Like [`send`](Self::send), but waits until the link has room. Dropping the future withdraws
     /// the update.
-    pub async fn send_as(&self, tenant: TenantTag, id: JobId, update: Update) {
+    pub async fn send_in_turn(&self, tenant: TenantTag, id: JobId, update: Update) {
         let weight = size_of::<Update>() + update.weight();
         if let Some(waiting) = self.sender.send_in_turn(tenant, ToRouter::Job(id, update), weight) {
             waiting.left().await;

@@ -216,7 +216,20 @@ impl Driver {
         if let Some(at) = self.attempt.as_mut().and_then(Attempt::order_moved_at) {
             self.state.order_was_moving(at);
         }
-        input
+        match input {
+            Input::Timer => self.leave_slow_link().unwrap_or(input),
+            _ => input,
+        }
+    }
+
+    /// A worker whose link moves is not silent, but another may take the request sooner.
+    fn leave_slow_link(&self) -> Option<Input> {
+        const PATIENCE: Duration = Duration::from_secs(2);
+        let order = self.attempt.as_ref()?.waiting_order()?;
+        // A timer that is due comes first, and an answer that has begun stays where it is.
+        let may_leave = clock::now() < self.state.wake_at() && self.state.head().is_none();
+        let waited = order.lateness(PATIENCE, self.state.deadline()).filter(|_| may_leave)?;
+        Some(Input::Update(Update::Overtaken(waited)))
     }
 
     fn send(&mut self, order: Order) {

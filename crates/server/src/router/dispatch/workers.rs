@@ -176,6 +176,11 @@ impl Attempt {
         self.in_line.extend(self.worker.link.send_in_turn(self.tenant, self.id, order));
     }
 
+    /// The oldest of its orders that wait for the link.
+    pub fn waiting_order(&self) -> Option<&InLine> {
+        self.in_line.first()
+    }
+
     /// When the worker last took bytes from its link, if an order has been waiting for that since
     /// the last call.
     pub fn order_moved_at(&mut self) -> Option<Time> {
