@@ -102,6 +102,12 @@ impl SharedLedger {
         self.keep(folder, std::convert::identity)
     }
 
+    /// The same for a folder that an earlier release may have used in another cluster. Its
+    /// definitions count only until the cluster has been heard.
+    pub fn keep_doubtfully_in(&self, folder: &Path) -> Result<()> {
+        self.keep(folder, |found| found.with_old_models_proposed(unix_time()))
+    }
+
     /// The same for a node that believes its folder only about tenants. The disk may have come
     /// from another cluster, whose definitions would turn every worker away.
     pub fn keep_tenants_in(&self, folder: &Path) -> Result<()> {

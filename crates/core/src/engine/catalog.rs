@@ -10,17 +10,11 @@ pub struct Catalog {
     pub kind: EngineKind,
     /// Whether any engine's blocks go to the store.
     pub moves_blocks: bool,
-    /// Whether any engine honours salts.
-    pub takes_salts: bool,
 }
 
 impl Catalog {
     pub fn of(offer: &Offer) -> Self {
-        Self {
-            kind: offer.kind,
-            moves_blocks: offer.moves_blocks,
-            takes_salts: !offer.ignores_salts,
-        }
+        Self { kind: offer.kind, moves_blocks: offer.moves_blocks }
     }
 
     pub fn sum<'a>(engines: impl Iterator<Item = &'a Self> + Clone) -> Self {
@@ -30,7 +24,6 @@ impl Catalog {
         Self {
             kind: kind.unwrap_or_default(),
             moves_blocks: engines.clone().any(|it| it.moves_blocks),
-            takes_salts: engines.clone().any(|it| it.takes_salts),
         }
     }
 }

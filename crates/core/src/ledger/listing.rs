@@ -3,7 +3,7 @@
 //! A router knows only the workers that are linked to it now. With this it can tell a name, a window
 //! or a version that is out of reach from one that does not exist.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -26,15 +26,19 @@ pub struct Traits {
     /// A version of the weights, and the percentage of sessions that it takes.
     pub share: Option<(String, u8)>,
     pub only_tenant: Option<String>,
+    #[serde(default)]
+    pub ignores_salts: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Presence {
     /// No router has seen the last of them go.
     Here,
     Lost,
     /// The last was stopped on purpose, which may be for a restart.
     Left,
+    /// A router has long missed them. They are given up unless another says that they are here.
+    Overdue,
 }
 
 /// The workers that have one set of traits.
@@ -42,8 +46,8 @@ pub enum Presence {
 pub struct Sighting {
     pub traits: Traits,
     pub presence: Presence,
-    /// One of them, and the last if they have gone.
-    pub worker: Arc<str>,
+    /// The only one, or the last if they have gone. None if there are several.
+    pub worker: Option<Arc<str>>,
 }
 
 /// The greater one wins whole. A router that sees more than it says writes another.
@@ -54,6 +58,9 @@ pub struct Listing {
     pub place: u32,
     /// None once the name is withdrawn.
     pub sightings: BTreeSet<Sighting>,
+    /// Under a model's own name, the hundredths of its sessions that each version takes, as bits.
+    #[serde(default)]
+    pub lots: BTreeMap<String, u128>,
 }
 
 impl Entry for Listing {

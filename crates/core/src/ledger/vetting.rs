@@ -144,6 +144,15 @@ impl Vetting {
                 )
             });
 
+            if let Some(owner) = ledger.earlier_lister(model) {
+                blame((0..workers.len()).map(|index| (index, 0)).collect(), &|_, _| {
+                    format!(
+                        "`{model}` is already a name of the model `{owner}`, so it gets no request \
+                         while that is served. Give it another --model"
+                    )
+                });
+            }
+
             let rivals = minority(workers.iter().map(|(_, worker, _)| worker.spec.definition()));
             let (_, first, _) = workers[0];
             let heard_by = workers.iter().map(|(.., joined)| *joined + HEARING).min();

@@ -1,12 +1,13 @@
 //! What one router's workers offer, and what follows from that for the ledger and for clients.
 
-use std::cmp::{Reverse, min_by_key};
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
 
+use super::lots::{self, Lots};
 use super::{Names, Reach, Served, Standing};
 use crate::Time;
 use crate::engine::Offer;
@@ -23,11 +24,18 @@ const LOST_PATIENCE: Duration = Duration::from_secs(60 * 60);
 /// outlasts a bridge's restart, and the name then stays with the other model.
 const LEFT_PATIENCE_IF_WANTED: Duration = Duration::from_secs(10);
 const LOST_PATIENCE_IF_WANTED: Duration = Duration::from_secs(60);
-/// Both are counted in ticks that really ran, so a router that wakes from a pause blames nobody.
+/// The time that other routers have to say that overdue workers are here.
+const OVERDUE_PATIENCE: Duration = Duration::from_secs(5);
+/// These are counted in ticks that really ran, so a router that wakes from a pause blames nobody.
 /// A worker is closed once it has had no lease for the first. The second outlasts the time in which
 /// nodes redial, so that whoever links first does not take every session.
 const SILENT_TICKS: u32 = 4;
 const OPENING_TICKS: u32 = 7;
+/// After the router's own absence, a version that it has yet to hear from keeps its sessions for so
+/// long. Linking takes a redial and several round trips, of up to 0.8 s each.
+pub(super) const LINKING_TICKS: u32 = 70;
+/// A longer gap between two ticks is a pause of the router.
+const PAUSE: Duration = Duration::from_millis(500);
 /// Names are kept for good, and every node has a copy. Further ones are known only while offered.
 const MAX_LISTINGS: usize = 100_000;
 
@@ -68,6 +76,11 @@ impl Worker {
         if self.open_ticks < OPENING_TICKS { Reach::Opening } else { Reach::Open }
     }
 
+    fn version(&self) -> Version {
+        let share = self.report.offer.as_deref().and_then(Offer::share);
+        (self.spec.name.clone(), share.map(|(version, _)| version.to_owned()))
+    }
+
     fn offers(&self) -> impl Iterator<Item = (Key<'_>, Traits)> {
         let (model, offer) = (&*self.spec.name, self.report.offer.as_deref());
         let others = offer.into_iter().flat_map(|it| {
@@ -86,6 +99,7 @@ impl Traits {
             window: offer.and_then(|it| it.window),
             share: offer.and_then(Offer::share).map(|(version, percent)| (version.into(), percent)),
             only_tenant: offer.and_then(|it| it.only_tenant.clone()),
+            ignores_salts: offer.is_some_and(|it| it.ignores_salts),
         }
     }
 }
@@ -93,21 +107,39 @@ impl Traits {
 /// A model's name, and one by which clients ask for it.
 type Key<'a> = (&'a str, &'a str);
 
-/// What the linked workers offer, each with the best placed of those that do.
-type Claims<'a> = BTreeMap<Key<'a>, BTreeMap<Traits, (Reach, &'a Worker)>>;
+/// A model's name, and a version that takes a share of its sessions.
+type Version = (String, Option<String>);
 
-fn patience(presence: Presence, is_wanted: bool) -> Duration {
-    match (presence == Presence::Left, is_wanted) {
-        (true, false) => LEFT_PATIENCE,
-        (false, false) => LOST_PATIENCE,
-        (true, true) => LEFT_PATIENCE_IF_WANTED,
-        (false, true) => LOST_PATIENCE_IF_WANTED,
+/// What the linked workers offer.
+type Claims<'a> = BTreeMap<Key<'a>, BTreeMap<Traits, Claim<'a>>>;
+
+/// The workers that offer one thing.
+#[derive(Clone, Copy)]
+struct Claim<'a> {
+    /// That of the best placed.
+    reach: Reach,
+    /// None if several are not closed.
+    only: Option<&'a Arc<str>>,
+}
+
+impl Claim<'_> {
+    fn add(&mut self, other: Self) {
+        if self.reach == Reach::Closed {
+            *self = other;
+        } else if other.reach > Reach::Closed {
+            *self = Self { reach: self.reach.max(other.reach), only: None };
+        }
     }
 }
 
-/// Of two that are as easily reached, every router takes the same.
-fn keep_best<'a>(best: &mut (Reach, &'a Worker), other: (Reach, &'a Worker)) {
-    *best = min_by_key(*best, other, |&(reach, worker)| (Reverse(reach), &worker.name));
+fn patience(presence: Presence, is_wanted: bool) -> Duration {
+    match (presence, is_wanted) {
+        (Presence::Overdue, _) => OVERDUE_PATIENCE,
+        (Presence::Left, false) => LEFT_PATIENCE,
+        (Presence::Left, true) => LEFT_PATIENCE_IF_WANTED,
+        (Presence::Here | Presence::Lost, false) => LOST_PATIENCE,
+        (Presence::Here | Presence::Lost, true) => LOST_PATIENCE_IF_WANTED,
+    }
 }
 
 /// A change for the ledger.
@@ -126,8 +158,15 @@ pub struct Census {
     met: BTreeSet<String>,
     /// That of every worker, since it follows from the cluster secret.
     key_seed: Option<KeySeed>,
-    /// Since when each sighting has had no open worker at this router.
-    missed: HashMap<(String, String, Traits), Time>,
+    /// Since when each sighting has stood as it does, with no open worker at this router.
+    missed: HashMap<(String, String, Traits, Presence), Time>,
+    /// The listings that had an open worker at the last review.
+    held: HashSet<(String, String)>,
+    /// The ticks since the router was last paused or without workers, up to [`LINKING_TICKS`], and
+    /// the versions that have been heard from in them.
+    linking_ticks: u32,
+    linked: HashSet<Version>,
+    ticked: Time,
     /// When the first of those is to be given up.
     review_at: Option<Time>,
 }
@@ -155,6 +194,14 @@ impl Census {
     pub fn leave(&mut self, slot: Slot) {
         self.change(slot, |worker| worker.report.is_up = false);
         self.workers.remove(&slot);
+        if self.workers.is_empty() {
+            self.begin_linking();
+        }
+    }
+
+    fn begin_linking(&mut self) {
+        self.linking_ticks = 0;
+        self.linked.clear();
     }
 
     /// Call it every [`TICK`](Self::TICK). It says whether a review is due.
@@ -171,6 +218,17 @@ impl Census {
                 self.gone.push((worker.clone(), Presence::Lost));
             }
         }
+        let was_paused = now - std::mem::replace(&mut self.ticked, now) > PAUSE;
+        if was_paused || self.workers.values().all(|it| it.silent_ticks > 0) {
+            has_changed |= self.linking_ticks > 0;
+            self.begin_linking();
+        } else if self.linking_ticks < LINKING_TICKS {
+            let heard = |it: &&Worker| it.silent_ticks == 0 && it.report.offer.is_some();
+            let known = self.linked.len();
+            self.linked.extend(self.workers.values().filter(heard).map(Worker::version));
+            self.linking_ticks += 1;
+            has_changed |= self.linked.len() > known || self.linking_ticks == LINKING_TICKS;
+        }
         has_changed
     }
 
@@ -178,6 +236,9 @@ impl Census {
         let Some(worker) = self.workers.get_mut(&slot) else { return };
         let before = worker.clone();
         change(worker);
+        if worker.report.offer.is_some() && before.report.offer.is_none() {
+            self.linked.insert(worker.version());
+        }
         let was_open = before.reach() > Reach::Closed;
         if worker.reach() == Reach::Closed {
             worker.open_ticks = 0;
@@ -199,16 +260,19 @@ impl Census {
                 Some(_) => continue,
                 None => Reach::Closed,
             };
+            let claim = Claim { reach, only: Some(&worker.name) };
             let kind = alike.entry((&worker.spec.name, &worker.report.offer, reach));
-            keep_best(kind.or_insert((reach, worker)), (reach, worker));
+            kind.and_modify(|(it, _): &mut (Claim, _)| it.add(claim)).or_insert((claim, worker));
         }
         let mut claims = Claims::new();
-        for (reach, worker) in alike.into_values() {
+        for (claim, worker) in alike.into_values() {
             for (key, mut traits) in worker.offers() {
                 // An engine that is down has not shown whom it serves.
-                traits.only_tenant.take_if(|_| reach == Reach::Closed && !worker.report.is_up);
-                let best = claims.entry(key).or_default().entry(traits).or_insert((reach, worker));
-                keep_best(best, (reach, worker));
+                if !worker.report.is_up {
+                    (traits.only_tenant, traits.ignores_salts) = (None, false);
+                }
+                let entry = claims.entry(key).or_default().entry(traits);
+                entry.and_modify(|it| it.add(claim)).or_insert(claim);
             }
         }
         claims
@@ -218,6 +282,7 @@ impl Census {
     ///
     /// A router writes that workers have gone once, when it sees them go, and that they are here
     /// whenever the ledger says otherwise. So routers that reach different workers soon fall quiet.
+    /// None gives up workers that are said to be here, without first letting the others object.
     pub fn review(&mut self, ledger: &Ledger, now: Time) -> Vec<Relisting> {
         let (gone, mut missed) = (std::mem::take(&mut self.gone), HashMap::default());
         let departures = gone.iter().flat_map(|(worker, presence)| {
@@ -227,7 +292,7 @@ impl Census {
         let is_open = |it: &&Worker| it.reach() > Reach::Closed && ledger.serves(&it.spec);
         let open: HashSet<_> = self.workers.values().filter(is_open).map(|it| &it.name).collect();
         let (mut claims, unlisted) = (self.claims(ledger), Listing::default());
-        claims.values_mut().for_each(|it| it.retain(|_, (reach, _)| *reach > Reach::Closed));
+        claims.values_mut().for_each(|it| it.retain(|_, it| it.reach > Reach::Closed));
 
         let mut listings: BTreeMap<_, _> = ledger.listings().collect();
         let mut last_places = HashMap::<&str, u32>::default();
@@ -246,47 +311,62 @@ impl Census {
             offered_by.entry(name).or_default().push(model);
         }
 
-        let (mut changes, mut review_at) = (Vec::new(), None);
+        let (mut changes, mut review_at, mut held) = (Vec::new(), None, HashSet::default());
         for (key @ (model, name), old) in listings {
             let mut claimed = claims.remove(&key).unwrap_or_default();
             let is_wanted = offered_by.get(name).is_some_and(|models| !models.contains(&model));
+            let owned_key = (model.to_owned(), name.to_owned());
+            // Another router has withdrawn a name that this one has served throughout.
+            let keeps_place = !old.sightings.is_empty() || self.held.contains(&owned_key);
+            held.extend((!claimed.is_empty()).then_some(owned_key));
             let mut sightings = BTreeSet::new();
             for mut it in old.sightings.iter().cloned() {
-                if claimed.contains_key(&it.traits) {
-                    if it.presence == Presence::Here {
-                        claimed.remove(&it.traits);
-                        sightings.insert(it);
-                    }
+                let departure = departures.get(&(key, it.traits.clone()));
+                if let Some(Claim { only, .. }) = claimed.remove(&it.traits) {
+                    // Unless this router has seen the others go, they may be beyond its reach.
+                    let is_alone = it.presence != Presence::Here
+                        || it.worker.as_ref() == only
+                        || departure.is_some_and(|(worker, _)| Some(worker) != only);
+                    let worker = only.filter(|_| is_alone).cloned();
+                    sightings.insert(Sighting { presence: Presence::Here, worker, ..it });
                     continue;
                 }
-                if let Some((worker, presence)) = departures.get(&(key, it.traits.clone()))
-                    && *presence > it.presence
-                {
-                    (it.worker, it.presence) = (worker.clone(), *presence);
+                if let Some((worker, presence)) = departure.filter(|(_, new)| *new > it.presence) {
+                    (it.worker, it.presence) = (Some(worker.clone()), *presence);
                 }
-                let id = (model.to_owned(), name.to_owned(), it.traits.clone());
-                let since = self.missed.get(&id).copied().unwrap_or(now);
+                // The last worker is back without them, so it has given them up.
+                if it.worker.as_ref().is_some_and(|it| open.contains(it)) {
+                    continue;
+                }
+                let id =
+                    |it: &Sighting| (model.into(), name.into(), it.traits.clone(), it.presence);
+                let mut since = self.missed.get(&id(&it)).copied().unwrap_or(now);
+                if it.presence == Presence::Here && since + patience(it.presence, is_wanted) <= now
+                {
+                    (it.presence, since) = (Presence::Overdue, now);
+                }
                 let end = since + patience(it.presence, is_wanted);
-                // A worker that is back without them has given them up.
-                if now < end && !open.contains(&it.worker) {
+                if now < end {
                     review_at = Some(review_at.map_or(end, |at| end.min(at)));
-                    missed.insert(id, since);
+                    missed.insert(id(&it), since);
                     sightings.insert(it);
                 }
             }
-            sightings.extend(claimed.into_iter().map(|(traits, (_, worker))| Sighting {
+            sightings.extend(claimed.into_iter().map(|(traits, claim)| Sighting {
                 traits,
                 presence: Presence::Here,
-                worker: worker.name.clone(),
+                worker: claim.only.cloned(),
             }));
             if sightings != old.sightings {
                 let next_place = || last_places.get(name).map_or(0, |last| last + 1);
-                let place = if old.sightings.is_empty() { next_place() } else { old.place };
-                let listing = Listing { edition: old.edition + 1, place, sightings };
+                let place = if keeps_place { old.place } else { next_place() };
+                let lots =
+                    if name == model { lots::deal(&old.lots, &sightings) } else { Lots::new() };
+                let listing = Listing { edition: old.edition + 1, place, sightings, lots };
                 changes.push(Relisting { model: model.into(), name: name.into(), listing });
             }
         }
-        (self.missed, self.review_at) = (missed, review_at);
+        (self.missed, self.review_at, self.held) = (missed, review_at, held);
         changes
     }
 
@@ -301,12 +381,17 @@ impl Census {
         listings.extend(own_names.chain(claims.keys().copied()).map(|key| (key, None)));
         listings.extend(ledger.listings().map(|(key, listing)| (key, Some(listing))));
 
+        let own_listings = ledger.listings().filter(|((model, name), _)| model == name);
+        let lots: HashMap<_, _> =
+            own_listings.map(|((model, _), it)| (model, Arc::new(it.lots.clone()))).collect();
+
         let served = listings.into_iter().map(|(key @ (model, name), listing)| {
-            let listing = listing.filter(|it| !it.sightings.is_empty());
             let claimed = claims.remove(&key).unwrap_or_default();
-            let served = self.served(name, specs[model].clone(), listing, claimed);
-            let (place, is_own) = (listing.map_or(u32::MAX, |it| it.place), model == name);
-            let right = (served.standing == Standing::Withdrawn, !is_own, place, model);
+            let mut served = self.served(name, specs[model].clone(), listing, claimed);
+            served.lots = lots.get(model).cloned().unwrap_or_default();
+            let place =
+                listing.filter(|it| !it.sightings.is_empty()).map_or(u32::MAX, |it| it.place);
+            let right = (served.standing == Standing::Withdrawn, place, model != name, model);
             (Reverse(right), served)
         });
         let served = served.map(|(right, it)| ((right, it.name.clone()), it));
@@ -319,7 +404,7 @@ impl Census {
         name: &str,
         model: Arc<ModelSpec>,
         listing: Option<&Listing>,
-        claimed: BTreeMap<Traits, (Reach, &Worker)>,
+        mut claimed: BTreeMap<Traits, Claim>,
     ) -> Served {
         let is_own = name == model.name;
         // A model that has been redefined as a stand-in must not answer for its engines' adapters.
@@ -328,18 +413,27 @@ impl Census {
         let standing = |it: &Sighting| match it.presence {
             Presence::Here if self.met.contains(&model.name) => Standing::Present,
             Presence::Lost => Standing::Lost,
-            Presence::Here | Presence::Left => Standing::Away,
+            Presence::Here | Presence::Left | Presence::Overdue => Standing::Away,
         };
-        let standing = match claimed.is_empty() {
-            true => sightings().map(standing).max().unwrap_or(Standing::Withdrawn),
-            false => Standing::Present,
+        // The bridge of a dead engine goes on offering what that had. Only the ledger can tell when
+        // it has been waited for long enough.
+        let has_closed = claimed.values().any(|it| it.reach == Reach::Closed);
+        claimed.retain(|_, it| it.reach > Reach::Closed || listing.is_none());
+        let is_offered = !claimed.is_empty() || has_closed && sightings().next().is_some();
+        let standing = match is_offered {
+            true => Standing::Present,
+            false => sightings().map(standing).max().unwrap_or(Standing::Withdrawn),
         };
-        let mut workers =
-            BTreeMap::from_iter(sightings().map(|it| (it.traits.clone(), Reach::Closed)));
-        workers.extend(claimed.into_iter().map(|(traits, (reach, _))| (traits, reach)));
+        let reach = |it: &Sighting| {
+            let version = (model.name.clone(), it.traits.version().map(str::to_owned));
+            let may_link = self.linking_ticks < LINKING_TICKS && it.presence <= Presence::Lost;
+            if may_link && !self.linked.contains(&version) { Reach::Awaited } else { Reach::Closed }
+        };
+        let mut workers = BTreeMap::from_iter(sightings().map(|it| (it.traits.clone(), reach(it))));
+        workers.extend(claimed.into_iter().map(|(traits, claim)| (traits, claim.reach)));
         let first = workers.keys().next().map_or(Sense::Adapter, |it| it.sense);
         let sense = if is_own { Sense::Own } else { first };
         let workers = workers.into_iter().filter(|(it, _)| it.sense == sense).collect();
-        Served { name: name.into(), model, sense, standing, workers }
+        Served { name: name.into(), model, sense, standing, workers, lots: Arc::default() }
     }
 }

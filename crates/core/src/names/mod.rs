@@ -4,6 +4,7 @@
 //! from both. A request is resolved against one of those, once.
 
 mod census;
+mod lots;
 mod needs;
 #[cfg(test)]
 mod tests;
@@ -34,6 +35,7 @@ pub struct Served {
     pub sense: Sense,
     pub standing: Standing,
     workers: Vec<(Traits, Reach)>,
+    lots: Arc<lots::Lots>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -51,6 +53,8 @@ pub enum Standing {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Reach {
     Closed,
+    /// It is yet to link to a router that was away. Its sessions wait for it.
+    Awaited,
     /// It has only just begun to take requests, so others may be about to.
     Opening,
     Open,
@@ -65,6 +69,7 @@ impl Names {
             sense: Sense::Own,
             standing: Standing::Present,
             workers: vec![(Traits::of(Sense::Own, None), Reach::Open)],
+            lots: Arc::default(),
         }))
     }
 
@@ -101,7 +106,7 @@ impl Names {
 
     /// Whether any worker takes requests.
     pub fn has_workers(&self) -> bool {
-        self.models.iter().flat_map(|it| &it.workers).any(|(_, reach)| *reach > Reach::Closed)
+        self.models.iter().flat_map(|it| &it.workers).any(|(_, reach)| *reach > Reach::Awaited)
     }
 }
 

@@ -1,8 +1,6 @@
 //! Which of a model's engines may answer a request.
 
-use std::collections::BTreeMap;
-
-use super::{Names, Reach, Served};
+use super::{Names, Reach, Served, lots};
 use crate::engine::Offer;
 use crate::ledger::{Sense, Traits};
 use crate::{Namespace, Tenant, TenantTag};
@@ -10,6 +8,11 @@ use crate::{Namespace, Tenant, TenantTag};
 /// The room that is sought for an answer without a limit. Asking for all that the largest window
 /// has would leave every other engine idle.
 const OPEN_ANSWER_TOKENS: u32 = 8192;
+/// The room that it makes do with while the engines that have more are full.
+const SCANT_ANSWER_TOKENS: u32 = 1024;
+/// Where no engine has the room that is wanted, those count as the largest that lack no more than
+/// one part in so many of its room. Windows that follow free memory all differ a little.
+const ALIKE: u32 = 16;
 
 /// What a request brings to the choice.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -31,7 +34,14 @@ pub struct Needs {
     wish: Wish,
     /// The version that its session falls to, or `Some(None)` for any that sets no share.
     version: Option<Option<String>>,
-    window: u32,
+    windows: Windows,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+struct Windows {
+    least: u32,
+    /// That of the engines which are tried first.
+    sought: u32,
 }
 
 impl Needs {
@@ -41,12 +51,31 @@ impl Needs {
             && self.adapter.as_ref().is_none_or(|name| offer.adapters.contains(name))
             && self.namespace.as_ref().is_none_or(|namespace| offer.keeps_apart(namespace))
             && self.version.as_ref().is_none_or(|wanted| wanted.as_deref() == version)
-            && offer.window.is_none_or(|window| window >= self.window)
+            && offer.window.is_none_or(|window| window >= self.windows.least)
+    }
+
+    /// Whether an engine that meets them may still be second choice.
+    pub fn seek_more(&self) -> bool {
+        self.windows.sought > self.windows.least
+    }
+
+    pub fn find_room_in(&self, offer: &Offer) -> bool {
+        offer.window.is_none_or(|window| window >= self.windows.sought)
+    }
+}
+
+impl Wish {
+    /// The window for its prompt and so long an answer, or nearly the `largest` if that is less.
+    fn window(&self, answer_tokens: u32, largest: u32) -> u32 {
+        match self.prompt_tokens.saturating_add(answer_tokens) {
+            whole if whole <= largest => whole,
+            _ => largest - largest.saturating_sub(self.prompt_tokens) / ALIKE,
+        }
     }
 }
 
 impl Traits {
-    fn version(&self) -> Option<&str> {
+    pub(super) fn version(&self) -> Option<&str> {
         self.share.as_ref().map(|(version, _)| &**version)
     }
 }
@@ -62,7 +91,8 @@ impl Names {
         if let Some(served) = self.get(name)
             && (served.sense, &*served.model.name) == (sense, model)
         {
-            (needs.version, needs.window) = served.choose(needs.wish, tenant);
+            (needs.version, needs.windows) =
+                served.choose(needs.wish, tenant, needs.namespace.as_ref());
         }
     }
 }
@@ -75,61 +105,54 @@ impl Served {
         }
     }
 
-    pub fn needs(&self, wish: Wish, tenant: &Tenant) -> Needs {
+    pub fn needs(&self, wish: Wish, namespace: &Namespace) -> Needs {
+        let tenant = &namespace.tenant;
+        let takes_salts = self.workers_for(tenant).any(|(it, _)| !it.ignores_salts);
+        let namespace = takes_salts.then_some(namespace);
         let named = |sense| (self.sense == sense).then(|| self.name.to_string());
-        let (version, window) = self.choose(wish, tenant);
+        let (version, windows) = self.choose(wish, tenant, namespace);
         Needs {
             alias: named(Sense::Alias),
             adapter: named(Sense::Adapter),
-            namespace: None,
+            namespace: namespace.cloned(),
             wish,
             version,
-            window,
+            windows,
         }
     }
 
-    /// The version and the least window. Engines that are out of reach count too, so that a request
+    /// The version and the windows. Engines that are out of reach count too, so that a request
     /// waits for them rather than getting a lesser engine's refusal, or part of an answer.
-    fn choose(&self, wish: Wish, tenant: &Tenant) -> (Option<Option<String>>, u32) {
-        let workers = self.workers_for(tenant);
-        let with_answer = |tokens| wish.prompt_tokens.saturating_add(tokens);
-        // One that fits no window goes to a largest, which words the refusal.
-        let largest = workers.clone().filter_map(|(it, _)| it.window).max();
-        let window = with_answer(wish.answer_tokens.unwrap_or(1)).min(largest.unwrap_or(0));
+    fn choose(
+        &self,
+        wish: Wish,
+        tenant: &Tenant,
+        kept_apart: Option<&Namespace>,
+    ) -> (Option<Option<String>>, Windows) {
+        let needs_salts = kept_apart.is_some_and(|it| !it.salt.is_empty());
+        let workers = self.workers_for(tenant).filter(|(it, _)| !(needs_salts && it.ignores_salts));
+        // A prompt that fits no window goes where none is known, or to a largest for the refusal.
+        let largest = workers.clone().filter_map(|(it, _)| it.window).max().unwrap_or(0);
+        let has_unknown = workers.clone().any(|(it, _)| it.window.is_none());
+        let largest = if has_unknown && wish.prompt_tokens >= largest { u32::MAX } else { largest };
+        let window = wish.window(wish.answer_tokens.unwrap_or(1), largest);
 
-        let drawn = draw(workers.clone(), wish.session);
+        // Versions that are down keep their sessions in the draw, and lend them out afterwards.
+        let shares = (workers.clone())
+            .filter_map(|(it, reach)| Some((it.share.as_ref()?, *reach > Reach::Closed)));
+        let has_others = workers.clone().any(|(it, _)| it.share.is_none());
+        let drawn = lots::draw(lots::percentages(shares), has_others, &self.lots, wish.session);
         let version = drawn.map(|drawn| settle(workers.clone(), drawn, window, wish.session));
-        let is_ours = |it: &Traits| version.is_none_or(|version| it.version() == version);
-        let at_hand = workers.filter(|(it, reach)| *reach > Reach::Closed && is_ours(it));
-        let at_hand = at_hand.filter_map(|(it, _)| it.window).max().unwrap_or(0);
-        let sought = with_answer(wish.answer_tokens.unwrap_or(OPEN_ANSWER_TOKENS)).min(at_hand);
-        (version.map(|version| version.map(str::to_owned)), window.max(sought))
+        let mut windows = Windows { least: window, sought: window };
+        if wish.answer_tokens.is_none() {
+            let is_ours = |it: &Traits| version.is_none_or(|version| it.version() == version);
+            let at_hand = workers.filter(|(it, reach)| *reach > Reach::Awaited && is_ours(it));
+            let at_hand = at_hand.filter_map(|(it, _)| it.window).max().unwrap_or(0);
+            windows.least = window.max(wish.window(SCANT_ANSWER_TOKENS, at_hand));
+            windows.sought = window.max(wish.window(OPEN_ANSWER_TOKENS, at_hand));
+        }
+        (version.map(|version| version.map(str::to_owned)), windows)
     }
-}
-
-/// A session's own version, if versions take shares. Those that are down keep theirs in the draw,
-/// or the others' sessions would all shift.
-fn draw<'a>(
-    workers: impl Iterator<Item = &'a (Traits, Reach)>,
-    session: u64,
-) -> Option<Option<&'a str>> {
-    let (mut shares, mut has_others) = (BTreeMap::new(), false);
-    for (traits, reach) in workers {
-        let Some((version, percent)) = &traits.share else {
-            has_others = true;
-            continue;
-        };
-        // While a share is being changed, engines differ, and every router must choose alike.
-        let share = (*reach > Reach::Closed, u64::from(*percent));
-        shares.entry(&**version).and_modify(|old| *old = share.max(*old)).or_insert(share);
-    }
-    let total: u64 = shares.values().map(|(_, percent)| percent).sum();
-    if shares.is_empty() || total == 0 && !has_others {
-        return None;
-    }
-    let mut left = session % if has_others { total.max(100) } else { total };
-    let mut is_drawn = |percent| left.checked_sub(percent).map(|rest| left = rest).is_none();
-    Some(shares.into_iter().find(|(_, (_, percent))| is_drawn(*percent)).map(|(name, _)| name))
 }
 
 /// The `drawn` version, unless all its engines are down or too small, and another's can answer.

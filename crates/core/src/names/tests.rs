@@ -72,8 +72,9 @@ impl Router {
 
     /// The places in `offers` of the engines that may answer.
     fn takers(&mut self, name: &str, wish: Wish, offers: &[Offer]) -> Vec<usize> {
-        let needs = self.get(name).needs(wish, &Tenant::new("acme"));
-        (0..offers.len()).filter(|&at| needs.are_met_by(&offers[at])).collect()
+        let needs = self.get(name).needs(wish, &crate::Namespace::new("acme", ""));
+        let suits = |offer| needs.are_met_by(offer) && needs.find_room_in(offer);
+        (0..offers.len()).filter(|&at| suits(&offers[at])).collect()
     }
 
     fn sessions(&mut self, offers: &[Offer]) -> Vec<Vec<usize>> {
@@ -272,9 +273,9 @@ fn the_version_that_links_first_does_not_take_the_others_sessions() {
     let usual = router.sessions(&offers);
     (0..2).for_each(|number| router.census.leave(Slot(number)));
     router.join(1, "m", &offers[1]);
-    router.tick(5);
+    router.tick(census::LINKING_TICKS - 1);
     assert_eq!(router.sessions(&offers), usual);
-    router.tick(5);
+    router.tick(1);
     assert!(router.sessions(&offers).iter().all(|it| *it == [1]));
 }
 

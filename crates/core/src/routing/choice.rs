@@ -100,6 +100,8 @@ struct Choice<'a> {
     search: Search<'a>,
     slots: Arc<Vec<Slot>>,
     rng: fastrand::Rng,
+    /// Whether engines will do that have less room for the answer than the request seeks.
+    makes_do: bool,
 }
 
 impl Pool {
@@ -109,7 +111,7 @@ impl Pool {
             (rng.fork(), Arc::clone(slots))
         };
         let survey = self.survey(query, search.rank, rng.u64(..));
-        Choice { pool: self, query, survey, search, slots, rng }
+        Choice { pool: self, query, survey, search, slots, rng, makes_do: false }
     }
 
     /// Places a request on a worker that is wanted, and counts it there until that reports again.
@@ -130,7 +132,12 @@ impl Pool {
         choice.search.is_blamed = network.is_blamed;
         // A job that is handed back has to be sent twice.
         choice.search.is_choosy &= !network.is_limited;
-        let best = choice.best(&network, &is_wanted).map_err(|obstacle| (obstacle, uncached))?;
+        let mut best = choice.best(&network, &is_wanted);
+        if best.is_err() && search.needs.is_some_and(Needs::seek_more) {
+            choice.makes_do = true;
+            best = choice.best(&network, &is_wanted);
+        }
+        let best = best.map_err(|obstacle| (obstacle, uncached))?;
         let lacking = query.tokens as u32 - best.tokens.fast;
         if !ticket.pass(query.now, choice.search.standing, lacking) {
             return Err((Obstacle::Network, lacking));
@@ -321,7 +328,9 @@ impl Choice<'_> {
         }
         self.pool.endpoints.read(slot, |endpoint| {
             let is_able = endpoint.load.offer.as_ref().is_none_or(|offer| {
-                offer.serves(query.tenant) && search.needs.is_none_or(|it| it.are_met_by(offer))
+                let suits =
+                    |it: &Needs| it.are_met_by(offer) && (self.makes_do || it.find_room_in(offer));
+                offer.serves(query.tenant) && search.needs.is_none_or(suits)
             });
             let load = (is_able && endpoint.is_open()).then_some(&endpoint.load)?;
             // Workers tend to fail together.

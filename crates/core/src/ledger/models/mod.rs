@@ -143,6 +143,25 @@ impl Ledger {
         models.flat_map(|(model, it)| it.names.iter().map(|(name, it)| ((&**model, &**name), it)))
     }
 
+    /// The other model whose engines listed this one's name before it did, and still have it.
+    pub fn earlier_lister(&self, model: &str) -> Option<&str> {
+        let listers = self.models.0.iter().filter_map(|(owner, it)| {
+            let listing = it.names.get(model).filter(|it| !it.sightings.is_empty())?;
+            let is_own = **owner == *model;
+            let counts = is_own || it.definition.spec(owner).is_engine();
+            counts.then_some((listing.place, !is_own, &**owner))
+        });
+        listers.min().map(|(.., owner)| owner).filter(|owner| *owner != model)
+    }
+
+    /// Turns the definitions of earlier releases into proposals made now, which any cluster's beat.
+    pub fn with_old_models_proposed(mut self, unix_time: Duration) -> Self {
+        for model in self.models.0.values_mut().filter(|it| it.dating.is_none()) {
+            model.origin = Origin::Proposed(Reverse(unix_time.as_millis() as u64));
+        }
+        self
+    }
+
     /// Only a model that has been defined has listings.
     pub fn list(&mut self, model: &str, name: Arc<str>, listing: Listing) {
         if let Some(model) = self.models.0.get_mut(model) {

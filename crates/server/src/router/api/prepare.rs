@@ -147,9 +147,7 @@ impl<B: Backend> Service<B> {
                 answer_tokens: asked.max_tokens.or(usual_tokens),
                 session: known.or_else(|| Some(opening()?.short_hash().0)).unwrap_or(0),
             };
-            asked.needs = asked.served.needs(wish, &asked.namespace.tenant);
-            let takes_salts = self.backend.catalog(&asked.model).is_some_and(|it| it.takes_salts);
-            asked.needs.namespace = takes_salts.then(|| asked.namespace.clone());
+            asked.needs = asked.served.needs(wish, &asked.namespace);
         }
         // Buffers that grew while it was tokenised leave holes that nothing else fits.
         room.keep(asked.held_bytes() + prompt.held_bytes() * 3 / 2)?;

@@ -1,0 +1,66 @@
+//! Which sessions each version of a model's weights takes.
+//!
+//! A session falls to one of a hundred lots. The ledger says which of those each version holds, so
+//! that it keeps them whatever becomes of the others.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::ledger::{Presence, Sighting};
+
+pub(super) const LOTS: u64 = 100;
+
+/// Each version's, as bits.
+pub(super) type Lots = BTreeMap<String, u128>;
+
+/// Each version's percentage. While that is being changed its engines differ, and those count that
+/// are said to be up.
+pub(super) fn percentages<'a>(
+    shares: impl Iterator<Item = (&'a (String, u8), bool)>,
+) -> BTreeMap<&'a str, u64> {
+    let sorted = BTreeSet::from_iter(shares.map(|((name, percent), is_up)| (name, is_up, percent)));
+    sorted.into_iter().map(|(name, _, &percent)| (&**name, percent.into())).collect()
+}
+
+/// Moves as few lots as it can. Nobody holds any if there are too few for all.
+pub(super) fn deal(old: &Lots, sightings: &BTreeSet<Sighting>) -> Lots {
+    let shares = sightings.iter().filter_map(|it| {
+        it.traits.share.as_ref().map(|share| (share, it.presence == Presence::Here))
+    });
+    let shares = percentages(shares);
+    if shares.values().sum::<u64>() > LOTS {
+        return Lots::new();
+    }
+    let lowest = |lots: u128, count: u64| -> u128 {
+        (0..LOTS).map(|lot| 1 << lot).filter(|bit| lots & bit != 0).take(count as usize).sum()
+    };
+    let kept = |name: &str| lowest(old.get(name).copied().unwrap_or(0), shares[name]);
+    let mut free = shares.keys().fold(u128::MAX, |free, name| free & !kept(name));
+    let dealt = shares.iter().map(|(&name, percent)| {
+        let more = lowest(free, percent - u64::from(kept(name).count_ones()));
+        free &= !more;
+        (name.to_owned(), kept(name) | more)
+    });
+    dealt.collect()
+}
+
+/// A session's own version, if versions take shares. `Some(None)` is any that sets no share.
+pub(super) fn draw<'a>(
+    shares: BTreeMap<&'a str, u64>,
+    has_others: bool,
+    lots: &Lots,
+    session: u64,
+) -> Option<Option<&'a str>> {
+    let total: u64 = shares.values().sum();
+    if shares.is_empty() || total == 0 && !has_others {
+        return None;
+    }
+    let holds = |name: &&str| lots.get(*name).is_some_and(|it| it >> (session % LOTS) & 1 == 1);
+    let holder = shares.keys().copied().find(holds);
+    let mut left = match lots.is_empty() {
+        true => session % if has_others { total.max(LOTS) } else { total },
+        false if holder.is_some() || has_others => return Some(holder),
+        false => session / LOTS % total,
+    };
+    let mut is_drawn = |percent| left.checked_sub(percent).map(|rest| left = rest).is_none();
+    Some(shares.into_iter().find(|(_, percent)| is_drawn(*percent)).map(|(name, _)| name))
+}
