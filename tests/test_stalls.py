@@ -169,7 +169,7 @@ def test_a_hang_in_an_unstreamed_prompt_beside_an_answer_holds_it_no_longer(node
         if not body.get("stream"):
             time.sleep(0.3)
             handler.rank.running.add(threading.get_ident())
-            handler.rank.awake.clear()
+            stall(handler.rank, 20)
 
     router, [engine] = bridged(nodes, 1, owner=owner, on_request=hang_in_prompt)
     in_background(lambda: ask(router, ids(1, 300), stream=True, max_tokens=2000))

@@ -203,6 +203,10 @@ impl Rig {
             if let Some(salt) = body["cache_salt"].as_str().filter(|it| it.contains(":trial:")) {
                 let key = format!("{}{}", body["prompt"], if *leaks.lock() { "" } else { salt });
                 let tokens = body["prompt"].as_array().unwrap().len();
+                // Two answers at once would leave it to chance whether hits seem to pass cold prompts.
+                if tokens == 1 {
+                    tokio::time::sleep(Duration::from_millis(250)).await;
+                }
                 return super::answer(
                     tokens,
                     if tried.lock().insert(key) { 0 } else { tokens - 1 },
