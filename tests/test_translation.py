@@ -119,11 +119,37 @@ def test_a_dated_stream_is_resumed_in_another_time_zone(nodes, tmp_path):
     assert "another request" in json.loads(other.body)["error"]["message"]
 
 
-@known_bug("older_codex_is_refused")
-def test_a_codex_that_sends_no_metadata_may_offer_its_routine_search(nodes):
+def test_a_codex_that_sends_no_metadata_may_offer_its_routine_tools(nodes):
     router = answering(nodes, {"content": "Done."})
-    tools = [{"type": "web_search", "external_web_access": False}]
-    head = {"path": "/v1/responses", "headers": {"originator": "codex_exec"}}
-    answer = ask(router, **head, model=MODEL, input="Go.", tools=tools, stream=True)
-    assert answer.status == 200 or "web_search" in answer.body
-    promise(answer.status == 200, answer.body)
+    search = {"type": "web_search", "external_web_access": False}
+    grammar = {"type": "grammar", "syntax": "regex", "definition": "a+"}
+    patch = {"type": "custom", "name": "apply_patch", "format": grammar}
+
+    def status(originator, tool, text="Go."):
+        head = {"path": "/v1/responses", "headers": {"originator": originator}}
+        tools = [{"type": "function", "name": "ls"}, tool]
+        return ask(router, **head, model=MODEL, input=text, tools=tools, stream=True).status
+
+    for tool in (search, patch):
+        assert [status(name, tool) for name in ("codex_exec", "Codex Desktop")] == [200, 200]
+        assert status("codex_cli_rs", tool, "Go on. " * 50_000) == 200
+        assert [status(name, tool) for name in ("", "another")] == [400, 400]
+    assert status("codex_exec", patch | {"name": "other"}) == 400
+
+
+@known_bug("dropped_text_unseen_without_tokenizer")
+def test_a_text_that_the_engines_template_drops_is_noticed_without_a_tokenizer(nodes):
+    def on_request(handler, body):
+        # Its template has no place for a system message.
+        seen = " ".join(str(it["content"]) for it in body["messages"] if it["role"] != "system")
+        choice = {"index": 0, "message": {"content": seen}, "finish_reason": "stop"}
+        usage = {"prompt_tokens": 20, "completion_tokens": 3}
+        return handler.reply({"choices": [choice], "usage": usage})
+
+    router = nodes.router()
+    nodes.bridge(nodes.engine(on_request=on_request))
+    nodes.ready()
+    fields = {"system": "Speak French.", "messages": [QUESTION], "max_tokens": 9}
+    answer = ask(router, path="/v1/messages", model=MODEL, **fields)
+    assert answer.status == 400 or "Go." in answer.body, answer.body
+    promise(answer.status == 400 or "French" in answer.body, answer.body)

@@ -81,6 +81,8 @@ pub(crate) struct Content {
     pub objection: Option<BadRequest>,
     /// Why an engine cannot: a field would be lost in conversion. A stand-in would ignore it anyway.
     pub loss: Option<BadRequest>,
+    /// The same, unless the request is Codex's.
+    pub routine_loss: Option<BadRequest>,
     /// The other fields of its chat completion, if it came in a format that engines are not sent.
     pub settings: Option<Record>,
     pub spellings: Option<Spellings>,
@@ -106,6 +108,12 @@ impl Body {
     /// of an I/O thread.
     pub fn parse_if_light(kind: Kind, bytes: &Bytes) -> Result<Option<Self>, BadRequest> {
         Self::parse_with(kind, bytes.clone(), Effort::Light)
+    }
+
+    /// Takes the tools that Codex offers on every turn, although they cannot be honoured. Older
+    /// releases show only in their headers. Call this before the prompt is encoded.
+    pub fn take_as_codex(&mut self) {
+        Arc::get_mut(&mut self.content).into_iter().for_each(|it| it.routine_loss = None);
     }
 
     /// A hash of what every request of a conversation has in common: the client's name for the
@@ -165,11 +173,15 @@ impl Reader<'_> {
     fn body(mut self, bytes: Bytes, ids: Option<UnreadIds>, effort: Effort) -> Read<Body> {
         let (kind, fields) = (self.kind, self.fields);
         let (mut aliases, mut echo, mut prompts) = (Vec::new(), String::new(), 1);
-        let mut loss = None;
-        let mut translated = |Translation { chat, settings, loss: fault }| {
-            loss = fault.map(BadRequest::from);
-            (Input::Chat(chat.into()), Some(settings))
-        };
+        let (mut loss, mut routine_loss) = (None, None);
+        let mut translated =
+            |Translation { chat, settings, loss: fault, routine_loss: routine }| {
+                loss = fault.map(BadRequest::from);
+                // Only Codex sends this field, which OpenAI's API does not document.
+                let is_codex = fields.get("client_metadata").is_some();
+                routine_loss = routine.filter(|_| !is_codex).map(BadRequest::from);
+                (Input::Chat(chat.into()), Some(settings))
+            };
         let (input, settings) = match (kind, ids) {
             (_, Some(ids)) => (Input::UnreadIds(ids), None),
             (Kind::Messages | Kind::CountTokens, _) => {
@@ -225,6 +237,7 @@ impl Reader<'_> {
                 is_approximate,
                 objection: self.objection.map(BadRequest::from),
                 loss,
+                routine_loss,
                 settings,
                 spellings: self.parser.spellings.take(),
                 body_bytes: bytes.len(),

@@ -59,7 +59,8 @@ impl Tokenizer {
         (effort, day): (Effort, Day),
     ) -> Result<Option<(Rendering, bool)>, BadRequest> {
         let is_strict = reader == Reader::StandIn;
-        if let Some(objection) = if is_strict { &content.objection } else { &content.loss } {
+        let loss = content.loss.as_ref().or(content.routine_loss.as_ref());
+        if let Some(objection) = if is_strict { content.objection.as_ref() } else { loss } {
             return Err(objection.clone());
         }
         if let Some(settings) = content.settings.as_ref().filter(|_| !is_strict) {

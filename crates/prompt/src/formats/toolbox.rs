@@ -30,6 +30,8 @@ pub(super) struct Toolbox {
     pub is_routine_search: bool,
     /// A custom tool whose grammar would have to bind the model.
     pub grammar_of: Option<Text>,
+    /// The same, if it has the name of one whose input Codex checks itself.
+    pub routine_grammar_of: Option<Text>,
     /// Whether the provider was to search among the deferred tools. All are then shown at once.
     pub loads_all: bool,
 }
@@ -89,7 +91,7 @@ impl Toolbox {
 
     pub fn offer(
         self,
-        Translation { chat, settings, loss }: &mut Translation,
+        Translation { chat, settings, loss, routine_loss }: &mut Translation,
         choice: Option<Choice>,
         is_parallel: Option<bool>,
     ) -> Read<()> {
@@ -110,11 +112,14 @@ impl Toolbox {
                 Fault::new(format_args!("a tool of type `{kind}` {NOT_CARRIED}")).at("tools");
             if needs_search {
                 return Err(fault);
-            } else if !self.is_routine_search {
+            } else if self.is_routine_search {
+                *routine_loss = Some(fault);
+            } else {
                 loss.get_or_insert(fault);
             }
         }
-        if let Some(name) = self.grammar_of.as_deref() {
+        for (name, loss) in [(&self.grammar_of, loss), (&self.routine_grammar_of, routine_loss)] {
+            let Some(name) = name.as_deref() else { continue };
             let problem =
                 format_args!("the `grammar` in the `format` of `{name}` cannot be enforced");
             loss.get_or_insert(Fault::new(problem).at("tools"));

@@ -50,8 +50,6 @@ const HARMLESS: &[&str] = &[
 pub(crate) fn translate(body: &Record, parser: &mut Parser) -> Read<(Translation, Vec<ToolAlias>)> {
     check_settings(body)?;
     let mut reader = Reader::new(parser);
-    // No other client sends this field, which OpenAI's API does not document.
-    reader.tools.is_codex = body.get("client_metadata").is_some();
     body.read("tools", |tools| reader.tools.add_all(tools))?;
     let context = body.read("reasoning", |it| reasoning(it, &mut reader))?.flatten();
     let verbosity = body.read("text", |it| text_options(it, &mut reader))?.flatten();

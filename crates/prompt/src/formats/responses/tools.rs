@@ -56,8 +56,6 @@ fn qualified(namespace: Option<&str>, name: Text) -> Text {
 #[derive(Default)]
 pub(super) struct Tools {
     pub offered: Toolbox,
-    /// Whether the request is Codex's, whose routine tools are taken although they cannot be honoured.
-    pub is_codex: bool,
     /// What each function stands for, and its place by its name.
     meanings: Vec<ToolAlias>,
     places: HashMap<String, usize>,
@@ -106,7 +104,9 @@ impl Tools {
                 with(&["name", "format"])?;
                 let grammar = tool.read("format", grammar)?.flatten();
                 let name = tool.need("name", text)?;
-                if grammar.is_some() && !(self.is_codex && SELF_CHECKING.contains(&&*name)) {
+                if grammar.is_some() && SELF_CHECKING.contains(&&*name) {
+                    self.offered.routine_grammar_of = Some(name.clone());
+                } else if grammar.is_some() {
                     self.offered.grammar_of = Some(name.clone());
                 }
                 (ToolKind::Custom, name, grammar, Some(CUSTOM_SCHEMA.clone()))
@@ -125,8 +125,7 @@ impl Tools {
             }
             kind if is_web_search(kind) => {
                 self.offered.web_search = Some(kind.into());
-                self.offered.is_routine_search =
-                    self.is_codex && tool.get("external_web_access").is_some();
+                self.offered.is_routine_search = tool.get("external_web_access").is_some();
                 return Ok(());
             }
             // OpenAI runs some of the others. The rest have no schema, as its models know them.

@@ -12,6 +12,8 @@ const REQUEST_ID: HeaderName = HeaderName::from_static("x-request-id");
 const TRACE_PARENT: HeaderName = HeaderName::from_static("traceparent");
 const TRACE_STATE: HeaderName = HeaderName::from_static("tracestate");
 const LAST_EVENT_ID: HeaderName = HeaderName::from_static("last-event-id");
+/// Codex names its front end here, as in `codex_exec` or `Codex Desktop`.
+const ORIGINATOR: HeaderName = HeaderName::from_static("originator");
 const API_KEY: HeaderName = HeaderName::from_static("x-api-key");
 const ANTHROPIC_VERSION: HeaderName = HeaderName::from_static("anthropic-version");
 /// Where Anthropic's SDKs look for the request's id.
@@ -30,6 +32,7 @@ pub struct Head {
     pub trace: Vec<(HeaderName, HeaderValue)>,
     pub answer_id: u64,
     pub session: Option<String>,
+    pub is_codex: bool,
 }
 
 impl Head {
@@ -69,6 +72,8 @@ impl Head {
             last_event_id: given(LAST_EVENT_ID).map(Box::from),
             trace,
             answer_id,
+            is_codex: (given(ORIGINATOR).and_then(|name| name.get(.."codex".len())))
+                .is_some_and(|start| start.eq_ignore_ascii_case(b"codex")),
             session: (SESSION_HEADERS.iter())
                 .find_map(|name| Some(headers.get(*name)?.to_str().ok()?.to_owned())),
         }

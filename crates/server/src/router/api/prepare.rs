@@ -111,16 +111,17 @@ impl<B: Backend> Service<B> {
         if patience.extra.is_zero() && self.backend.turns_away(&tenant) {
             return Err(RefusalKind::Congestion.into());
         }
-        let (account, id) = (room.account.clone(), head.answer_id);
+        let (account, id, is_codex) = (room.account.clone(), head.answer_id, head.is_codex);
         let day = head.last_event_id.as_deref().and_then(day_of);
         let (mut asked, mut pending) = match Body::parse_if_light(shape.kind(), &bytes)? {
-            Some(body) => self.begin(tenant, id, day, body)?,
+            Some(body) => self.begin(tenant, id, day, is_codex, body)?,
             None => {
                 room.hold(bytes.len() + peak_bytes(&bytes))?;
                 let (service, bytes) = (self.clone(), bytes.clone());
                 // What is parsed is dropped on the same thread, where freeing it is cheapest.
-                let work =
-                    move || service.begin(tenant, id, day, Body::parse(shape.kind(), bytes)?);
+                let work = move || {
+                    service.begin(tenant, id, day, is_codex, Body::parse(shape.kind(), bytes)?)
+                };
                 account.turns.on_thread(Line::Parse, patience, work).await?
             }
         };
@@ -159,8 +160,12 @@ impl<B: Backend> Service<B> {
         tenant: Tenant,
         id: u64,
         day: Option<Day>,
+        is_codex: bool,
         mut body: Body,
     ) -> Result<(Asked, Pending), ApiError> {
+        if is_codex {
+            body.take_as_codex();
+        }
         let served = self.resolve_for(&body)?;
         if served.bars(&tenant) {
             let message = Barred::Tenant(tenant).to_string();
