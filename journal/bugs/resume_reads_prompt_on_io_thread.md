@@ -2,7 +2,7 @@
 
 **Found by** an independent reading of the code (by a model), as a lead.
 
-**How it showed.** With the threads for long work all held, a resume that named another seed was still answered, so its prompt had been keyed again on a socket's thread. A flood of such resumes on a busy machine showed no delay beyond the noise.
+**How it showed.** Only in the code. A flood of resumes that named another seed on a busy machine showed no delay beyond the noise.
 
 **Cause.** An id carries the tenant's seed, so that a stream resumes across a purge. For any other seed `Digest::new` read all the prompt's tokens and hashed them in place, outside the tenant's turns.
 
