@@ -68,11 +68,27 @@ def test_a_restart_empties_only_an_engine_with_nothing_behind_it(nodes, was_back
     nodes.ready()
     assert statuses(router) == [200, 200]
     engine.stop()
+    eventually(lambda: "takes no requests" in bridge.log(), "a health check to fail")
     engine.honours_salts = False
     engine.start()
     eventually(lambda: verdict(bridge) == ["ignored"], "another trial")
     answer = eventually(lambda: (it := ask(router, tokens(40))).status != 503 and it, "an answer")
     assert answer.status == status
+
+
+def test_a_request_that_waits_at_a_held_port_counts_as_given_to_the_next_process(nodes):
+    engine, secret = nodes.engine(has_events=False), tokens(1100)
+    router, bridge = nodes.router(), nodes.bridge(engine)
+    nodes.ready()
+    engine.thawed.clear()
+    with ThreadPoolExecutor() as clients:
+        clients.submit(ask, router, secret, "acme")
+        eventually(lambda: "stopped answering" in bridge.log(), "the silence to be noticed")
+        engine.honours_salts = False
+        engine.thawed.set()
+    eventually(lambda: verdict(bridge) == ["ignored"] and engine.seen, "another trial")
+    answer = eventually(lambda: (it := ask(router, secret)).status != 503 and it, "an answer")
+    assert answer.status == 403, answer.body
 
 
 def test_a_leak_that_is_found_late_bars_a_names_next_holder(nodes):

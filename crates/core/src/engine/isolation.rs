@@ -68,11 +68,20 @@ pub struct Isolation {
     /// Whether the engine has been given what that holder could not have sent. A retrial does not
     /// end that, since a cache behind an engine outlives even its restart.
     is_mixed: bool,
+    /// The engine has failed a health check since it was last given such a request. Otherwise the
+    /// request may have waited at a held port, and reached the next process.
+    was_out: bool,
 }
 
 impl Isolation {
     pub fn new(reserved_for: Option<String>) -> Self {
-        Self { check: SaltCheck::Pending, reserved_for, holder: None, is_mixed: false }
+        Self {
+            check: SaltCheck::Pending,
+            reserved_for,
+            holder: None,
+            is_mixed: false,
+            was_out: false,
+        }
     }
 
     pub fn check(&self) -> SaltCheck {
@@ -88,9 +97,14 @@ impl Isolation {
         }
     }
 
+    /// A health check has returned an error.
+    pub fn went_out(&mut self) {
+        self.was_out = true;
+    }
+
     /// The engine's predecessors are known to have left no prompt within its reach.
     pub fn unmix(&mut self) {
-        self.is_mixed = false;
+        self.is_mixed &= !self.was_out;
     }
 
     /// The name of the only tenant that the engine serves, if it does not serve all.
@@ -133,8 +147,9 @@ impl Isolation {
         if !serves_all && tenant.as_str() != self.one_tenant() {
             Err(Barred::Tenant(tenant.clone()))
         } else if self.check == SaltCheck::Honoured {
-            self.is_mixed |=
-                !salt.is_empty() || tenant.as_str() != self.one_tenant() || !self.hold(tenant);
+            if !salt.is_empty() || tenant.as_str() != self.one_tenant() || !self.hold(tenant) {
+                (self.is_mixed, self.was_out) = (true, false);
+            }
             Ok(())
         } else if self.is_mixed {
             Err(Barred::Mixed)
@@ -209,6 +224,20 @@ mod tests {
         assert_eq!(isolation.admit(&Namespace::new("default", "")), Ok(()));
         isolation.record(SaltCheck::Ignored);
         assert_eq!(served(&mut isolation), [true, false, false, false]);
+    }
+
+    #[test]
+    fn only_an_outage_after_the_last_tenants_request_separates_two_processes() {
+        for (is_before, is_after) in [(false, false), (true, false), (false, true)] {
+            let mut isolation = Isolation::new(None);
+            isolation.record(SaltCheck::Honoured);
+            is_before.then(|| isolation.went_out());
+            served(&mut isolation);
+            is_after.then(|| isolation.went_out());
+            isolation.unmix();
+            isolation.record(SaltCheck::Ignored);
+            assert_eq!(served(&mut isolation), [is_after, false, false, false]);
+        }
     }
 
     #[test]

@@ -88,6 +88,7 @@ impl Bridge {
                 state.pulse.checked(now(), result.is_ok());
                 if result.is_err() {
                     state.mirror.doubt(now());
+                    state.isolation.went_out();
                 }
                 drop(state);
                 self.refresh();
