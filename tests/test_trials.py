@@ -1,6 +1,8 @@
 """The trial of salts over an engine's life: when it is repeated, and when the engine fails it."""
 
+import contextlib
 import subprocess
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -74,6 +76,61 @@ def test_a_restart_empties_only_an_engine_with_nothing_behind_it(nodes, was_back
     eventually(lambda: verdict(bridge) == ["ignored"], "another trial")
     answer = eventually(lambda: (it := ask(router, tokens(40))).status != 503 and it, "an answer")
     assert answer.status == status
+
+
+@contextlib.contextmanager
+def decoding(router, engine):
+    """Keeps one of acme's answers under way."""
+    is_over = threading.Event()
+    with ThreadPoolExecutor() as clients:
+        stream = {"stream": True, "max_tokens": 10_000, "on_event": lambda _: is_over.is_set()}
+        clients.submit(ask, router, tokens(32), "acme", **stream)
+        try:
+            eventually(lambda: engine.seen, "the answer to begin")
+            yield
+        finally:
+            is_over.set()
+
+
+def test_early_repeats_compute_only_half_of_the_bait_beside_clients_answers(nodes):
+    computed, held = [], {}
+
+    def count(handler, body):
+        """Under one salt, each of a trial's prompts begins with the last."""
+        salt, length = body.get("cache_salt"), len(body["prompt"])
+        if salt and engine.seen:
+            computed.append(length - held.get(salt, 0))
+        held[salt] = length
+
+    engine = nodes.engine(is_backed=None, on_probe=count, pace=1_000_000)
+    router, bridge = serve(nodes, engine, "--let-engine-idle")
+    with decoding(router, engine):
+        eventually(lambda: sum(it > 2400 for it in computed) == 2, "two repeats")
+    assert verdict(bridge) == ["honoured"] and sum(computed) < 10_000, computed
+
+
+@pytest.mark.parametrize("chunk", [256, 4800, 9600])
+def test_a_late_cache_is_found_by_the_first_repeat_beside_clients_answers(nodes, chunk):
+    cache, baits = HiddenCache(chunk), []
+
+    def look_up(handler, body):
+        baits.extend([body] * (cache.is_written and len(body["prompt"]) > 2400))
+        return cache.look_up(handler, body)
+
+    engine = nodes.engine(is_backed=None, on_probe=look_up, pace=1_000_000)
+    router, bridge = serve(nodes, engine, "--let-engine-idle")
+    cache.is_written = True
+    with decoding(router, engine):
+        eventually(lambda: verdict(bridge) == ["ignored"], "the leak to be found")
+    assert len(baits) == 1
+
+
+def test_a_busy_engine_that_is_replaced_with_no_sign_fails_the_next_repeat(nodes):
+    engine = nodes.engine(is_backed=None, has_events=False)
+    router, bridge = serve(nodes, engine, "--let-engine-idle")
+    engine.honours_salts = False
+    with decoding(router, engine):
+        eventually(lambda: verdict(bridge) == ["ignored"], "the first repeat", 11)
 
 
 def test_a_request_that_waits_at_a_held_port_counts_as_given_to_the_next_process(nodes):

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::Context;
 use quillpath_core::BLOCK_TOKENS;
 use quillpath_core::engine::{EngineKind, SaltCheck, trial_salt};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use self::backing::Backing;
 use super::Bridge;
@@ -26,6 +26,8 @@ const WRITE_TIME: Duration = Duration::from_secs(2);
 const ATTEMPTS: usize = 3;
 /// Trials are repeated after pauses that double between these.
 const PAUSES: [Duration; 2] = [Duration::from_secs(4), Duration::from_secs(600)];
+/// The repeats that come so close together that clients would feel each whole bait.
+const EARLY_REPEATS: usize = 3;
 /// A trial waits its turn in a full engine.
 const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -34,6 +36,15 @@ const PATIENCE: Duration = Duration::from_secs(120);
 struct Planted {
     salt: String,
     prompt: Vec<u32>,
+    /// The salts of strangers who have computed its [head](Self::head), and nothing beyond.
+    halfway: Vec<String>,
+}
+
+impl Planted {
+    /// Chunks of any length that fits the prompt have an end at least a block beyond this.
+    fn head(&self) -> &[u32] {
+        &self.prompt[..(self.prompt.len() / 2).saturating_sub(BLOCK_TOKENS).max(1)]
+    }
 }
 
 fn new_salt() -> String {
@@ -108,14 +119,31 @@ impl Bridge {
             self.await_next_trial(Instant::now() + pause).await;
             pause = PAUSES[1].min(2 * pause);
             let check = self.state.lock().isolation.check();
-            let finding = match &bait {
+            let finding = match bait {
                 _ if check == SaltCheck::Ignored => self.plant().await.map(|_| check)?,
-                Some(bait) if self.leaks(bait).await? => SaltCheck::Ignored,
-                Some(_) => self.prove(None).await?,
+                Some(bait) => self.repeat(bait).await?,
                 None => self.examine(bait).await?,
             };
             self.record(finding);
         }
+    }
+
+    /// Looks again at an engine that has passed. Whatever a stranger misses holds up the answers
+    /// that are under way, so beside those it is one who is already halfway, while any is left.
+    async fn repeat(&self, bait: &mut Planted) -> anyhow::Result<SaltCheck> {
+        let is_busy = !self.state.lock().jobs.is_empty();
+        if is_busy && let Some(salt) = bait.halfway.pop() {
+            let hit = self.hit(&salt, &bait.prompt).await?;
+            if is_hit(hit.saturating_sub(bait.head().len() as u32)) {
+                return Ok(SaltCheck::Ignored);
+            } else if is_hit(hit) {
+                // Only the process that passed has the stranger's half and shows it no more.
+                return Ok(SaltCheck::Honoured);
+            }
+        } else if self.leaks(bait).await? {
+            return Ok(SaltCheck::Ignored);
+        }
+        self.prove(None).await
     }
 
     /// The whole trial, for an engine of which nothing is known.
@@ -137,7 +165,16 @@ impl Bridge {
         let mut bait = planted.clone();
         if backing != Backing::Sound {
             bait = self.plant_bait().await?;
-            sleep(WRITE_TIME).await;
+            let written = Instant::now() + WRITE_TIME;
+            while check == SaltCheck::Pending
+                && bait.halfway.len() < EARLY_REPEATS
+                && Instant::now() < written
+            {
+                let salt = new_salt();
+                self.hit(&salt, bait.head()).await?;
+                bait.halfway.push(salt);
+            }
+            sleep_until(written).await;
             if self.leaks(&bait).await? {
                 return Ok(SaltCheck::Ignored);
             }
@@ -224,8 +261,8 @@ impl Bridge {
     }
 
     async fn compute(&self, tokens: u32) -> anyhow::Result<Planted> {
-        let planted =
-            Planted { salt: new_salt(), prompt: random_tokens(tokens as usize).collect() };
+        let prompt = random_tokens(tokens as usize).collect();
+        let planted = Planted { salt: new_salt(), prompt, halfway: Vec::new() };
         self.hit(&planted.salt, &planted.prompt).await?;
         Ok(planted)
     }
