@@ -97,6 +97,18 @@ impl Queue {
         self.speed.bound_rate(now, ended + given.sum::<u32>(), now - oldest.sent);
     }
 
+    /// Notes that the engine is sent a trial's prompt. Turns beside it would make it seem slow.
+    pub fn begin_trial(&mut self, now: Time, tokens: u32) {
+        self.trial_until = self.free_at().max(now) + self.time_for(tokens);
+        let turns = self.jobs.values_mut().filter_map(|job| job.turn.as_mut());
+        turns.for_each(|turn| turn.is_timed = false);
+    }
+
+    /// One that hits ends sooner than was predicted.
+    pub fn end_trial(&mut self) {
+        self.trial_until = Time::ZERO;
+    }
+
     /// Learns from a request of the bridge's own, which an idle engine had to itself.
     pub fn timed(&mut self, now: Time, tokens: u32, took: Duration) {
         self.speed.timed(now, tokens, took);

@@ -87,6 +87,8 @@ pub struct Queue {
     busy_until: Time,
     /// When it should have read all that it needs from the shared tier.
     read_until: Time,
+    /// When it should have computed the prompt of a trial.
+    trial_until: Time,
     /// The tokens of all the turns that have ended.
     computed: u64,
     /// When jobs' own times were last brought up to date.
@@ -224,7 +226,8 @@ impl Queue {
         let longs = self.turns().filter(|turn| turn.is_long).count();
         let done_before = (done * self.speed.rate()) as u32;
         let slice = self.slice(now, ticket, waiters);
-        let is_timed = self.seats.limit().is_none_or(|limit| self.decoding() < limit);
+        let has_seat = self.seats.limit().is_none_or(|limit| self.decoding() < limit);
+        let is_timed = has_seat && now >= self.trial_until;
         let job = self.jobs.get_mut(&ticket)?;
         let (cached, remaining) = (job.entry.cached, job.remaining());
         let (to, turn) = match slice.filter(|_| job.form.is_some_and(|form| form.is_sliceable)) {

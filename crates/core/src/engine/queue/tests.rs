@@ -190,6 +190,26 @@ fn a_cold_prompt_is_sliced_only_where_the_engine_would_make_hits_wait_for_it() {
 }
 
 #[test]
+fn a_turn_beside_a_trials_prompt_does_not_make_the_engine_seem_slow() {
+    // When the trial's prompt is sent, before or after the turn, and whether it has ended by then.
+    for (sent, has_ended) in [(0, false), (200, false), (0, true)] {
+        let mut rig = Rig::new();
+        let rate = rig.queue.rate();
+        if sent == 0 {
+            rig.queue.begin_trial(at(sent), 9600);
+            has_ended.then(|| rig.queue.end_trial());
+        }
+        let ticket = rig.send(entry("acme", 4000), 5);
+        rig.queue.next_turn(at(100), |_| false).expect("it has a turn");
+        if sent > 0 {
+            rig.queue.begin_trial(at(sent), 9600);
+        }
+        rig.queue.began(at(800), ticket);
+        assert_eq!(rig.queue.rate() < rate / 2.0, has_ended, "{}", rig.queue.rate());
+    }
+}
+
+#[test]
 fn a_trial_settles_whether_to_slice_before_any_traffic() {
     for (tiny_ms, slices) in [(200, false), (750, true)] {
         let mut rig = Rig::new();

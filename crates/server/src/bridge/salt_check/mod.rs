@@ -15,6 +15,7 @@ use self::backing::Backing;
 use super::Bridge;
 use super::engine::Unsuccessful;
 use super::health::TICK;
+use crate::clock::now;
 
 /// Two whole chunks of LMCache's, and then longer prompts for larger chunks and blocks.
 const PROMPT_TOKENS: [u32; 3] = [600, 2400, 9600];
@@ -297,7 +298,9 @@ impl Bridge {
         let send = async |prompt| {
             timeout(PATIENCE, self.time_prefill(Some(salt), prompt)).await.context("no answer")?
         };
+        self.state.lock().queue.begin_trial(now(), prompt.len() as u32);
         let reply = send(prompt).await;
+        self.state.lock().queue.end_trial();
         // Not every engine tells its window. If it takes one token, the length was at fault.
         if let Err(error) = &reply
             && matches!(Unsuccessful::refusal(error), Some(400 | 413 | 422))
