@@ -129,11 +129,10 @@ impl Bridge {
         }
     }
 
-    /// Looks again at an engine that has passed. Whatever a stranger misses holds up the answers
-    /// that are under way, so beside those it is one who is already halfway, while any is left.
+    /// Looks again at an engine that has passed. Whatever a stranger misses holds up clients'
+    /// requests, so it is one who is already halfway, while any is left.
     async fn repeat(&self, bait: &mut Planted) -> anyhow::Result<SaltCheck> {
-        let is_busy = !self.state.lock().jobs.is_empty();
-        if is_busy && let Some(salt) = bait.halfway.pop() {
+        if let Some(salt) = bait.halfway.pop() {
             let hit = self.hit(&salt, &bait.prompt).await?;
             if is_hit(hit.saturating_sub(bait.head().len() as u32)) {
                 return Ok(SaltCheck::Ignored);
