@@ -12,6 +12,9 @@ from engine import Engine, Handler
 from fleet import ask, known_bug, promise
 from test_isolation import close_silent_connections, serve, statuses, tokens, usage, verdict
 
+#: In this window the bait has 2,400 tokens, however fast the engine seems.
+WINDOW = 2416
+
 
 class HiddenCache:
     """A cache behind an engine, which ignores salts. Nothing hits there until `is_written`."""
@@ -83,7 +86,7 @@ def decoding(router, engine):
     """Keeps one of acme's answers under way."""
     is_over = threading.Event()
     with ThreadPoolExecutor() as clients:
-        stream = {"stream": True, "max_tokens": 10_000, "on_event": lambda _: is_over.is_set()}
+        stream = {"stream": True, "max_tokens": 2300, "on_event": lambda _: is_over.is_set()}
         clients.submit(ask, router, tokens(32), "acme", **stream)
         try:
             eventually(lambda: engine.seen, "the answer to begin")
@@ -102,22 +105,22 @@ def test_early_repeats_compute_only_half_of_the_bait_beside_clients_answers(node
             computed.append(length - held.get(salt, 0))
         held[salt] = length
 
-    engine = nodes.engine(is_backed=None, on_probe=count, pace=1_000_000)
+    engine = nodes.engine(is_backed=None, on_probe=count, window=WINDOW)
     router, bridge = serve(nodes, engine, "--let-engine-idle")
     with decoding(router, engine):
-        eventually(lambda: sum(it > 2400 for it in computed) == 2, "two repeats")
-    assert verdict(bridge) == ["honoured"] and sum(computed) < 10_000, computed
+        eventually(lambda: sum(it > 1200 for it in computed) == 2, "two repeats")
+    assert verdict(bridge) == ["honoured"] and sum(computed) < 2500, computed
 
 
-@pytest.mark.parametrize("chunk", [256, 4800, 9600])
+@pytest.mark.parametrize("chunk", [256, 1200, 2400])
 def test_a_late_cache_is_found_by_the_first_repeat_beside_clients_answers(nodes, chunk):
     cache, baits = HiddenCache(chunk), []
 
     def look_up(handler, body):
-        baits.extend([body] * (cache.is_written and len(body["prompt"]) > 2400))
+        baits.extend([body] * (cache.is_written and len(body["prompt"]) > 1200))
         return cache.look_up(handler, body)
 
-    engine = nodes.engine(is_backed=None, on_probe=look_up, pace=1_000_000)
+    engine = nodes.engine(is_backed=None, on_probe=look_up, window=WINDOW)
     router, bridge = serve(nodes, engine, "--let-engine-idle")
     cache.is_written = True
     with decoding(router, engine):
