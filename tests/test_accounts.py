@@ -348,13 +348,12 @@ def test_a_batch_that_the_engine_would_not_count_is_refused(nodes):
         assert refusal.status == 400 and "batch" in refusal.body
 
 
-@known_bug("llama_batch_still_dodges")
 def test_so_is_one_for_a_model_whose_other_engines_would_count_it(nodes):
     router, _ = with_engine(nodes, "--tenant", "acme", owner="llamacpp")
     for _ in range(2):
         nodes.bridge(nodes.engine())
     nodes.ready()
-    promise(ask(router, ["a", "b"], "acme", model=MODEL, max_tokens=2).status == 400)
+    assert ask(router, ["a", "b"], "acme", model=MODEL, max_tokens=2).status == 400
 
 
 def test_so_is_one_that_an_unknown_engine_is_seen_to_count_as_one_answer(nodes):

@@ -234,7 +234,7 @@ impl<B: Backend> Service<B> {
             && tally.meter(has_limits()).is_some()
             && let Some(catalog) = self.backend.catalog(&asked.model)
         {
-            tally.batch = DoubtfulBatch::at(catalog.kind, asked.max_tokens)?;
+            tally.batch = DoubtfulBatch::at(catalog.worst_counter, asked.max_tokens)?;
         }
         Ok(())
     }
