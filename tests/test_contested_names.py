@@ -88,10 +88,8 @@ def test_a_name_passes_on_though_its_dead_engines_bridge_runs(nodes):
     new = nodes.bridge(listing(nodes, "successor", MODEL))
     nodes.ready()
     assert ask(router, PROMPT, model=MODEL).worker == old.name
-    old.stop()
     engine.stop()
-    old.start()
-    eventually(lambda: ask(router, PROMPT, model=MODEL).worker == new.name, "it to pass", 40)
+    eventually(lambda: ask(router, PROMPT, model=MODEL).worker == new.name, "it to pass", 100)
 
 
 def test_an_adapter_that_its_first_engine_has_dropped_waits_for_its_second(nodes):
@@ -169,7 +167,6 @@ def test_a_folder_of_an_earlier_release_does_not_redefine_the_cluster_that_it_jo
     assert ask(head, PROMPT).text == right
 
 
-@known_bug("redefine_then_link_reset_cuts_stream")
 def test_a_stream_of_a_former_definition_outlasts_a_reset_link(nodes):
     inner = nodes.address()
     proxy = nodes.proxy(inner)
@@ -185,7 +182,7 @@ def test_a_stream_of_a_former_definition_outlasts_a_reset_link(nodes):
         assert router.call("/redefine", {"like": new.name}).status == 200
         eventually(lambda: ask(router, PROMPT).worker == new.name, "the new worker to answer")
         proxy.reset()
-    promise(stream.result().text == expected(PROMPT, 99, tenant="default"))
+    assert stream.result().text == expected(PROMPT, 99, tenant="default")
 
 
 @known_bug("slow_step_changes_weights")

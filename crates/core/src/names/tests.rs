@@ -287,3 +287,28 @@ fn a_session_leaves_its_version_for_an_adapter_or_a_window_that_only_another_has
     assert_eq!(router.takers("m", sized(500, None), &offers), [1]);
     assert_eq!(router.takers("sql", sized(9, None), &offers), [1]);
 }
+
+#[test]
+fn a_router_that_is_cut_off_from_an_engine_does_not_give_its_name_away() {
+    for hears_others in [true, false] {
+        let offer = tuned(Offer::default());
+        let [mut cut_off, mut sound] = [(); 2].map(|()| {
+            let mut router = Router::with(std::slice::from_ref(&offer));
+            router.join(1, "new", &offer);
+            router.tick(10);
+            router
+        });
+        cut_off.census.leave(Slot(0));
+        for second in 0..200 {
+            cut_off.now += Duration::from_secs(1);
+            let owner = cut_off.get("sql").model.clone();
+            assert!(owner.name == "m" || !hears_others);
+            if hears_others || second == 199 {
+                sound.ledger.merge(&cut_off.ledger);
+                assert_eq!(sound.get("sql").model.name, "m");
+                cut_off.ledger.merge(&sound.ledger);
+            }
+        }
+        assert_eq!(cut_off.get("sql").model.name, "m");
+    }
+}

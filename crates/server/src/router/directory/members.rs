@@ -101,13 +101,23 @@ impl Members {
         self.slots.values().map(|slot| (*slot, &self.nodes[slot]))
     }
 
-    /// Gives a slot to a node whose name is free, or the reason why it gets none.
-    pub fn insert(&mut self, mut node: Node, its: &Ledger, now: Time) -> Result<Slot, String> {
+    /// Gives a slot to a node whose name is free, or the reason why it gets none. A worker of a
+    /// former definition gets one while it `is_needed` to finish answers.
+    pub fn insert(
+        &mut self,
+        mut node: Node,
+        its: &Ledger,
+        is_needed: bool,
+        now: Time,
+    ) -> Result<Slot, String> {
         // Even one that is turned away, which then tells a router that has forgotten.
         node.catch_up(&self.told_ledger, its);
         let applicant = node.applicant();
-        if let Some(worker) = &applicant {
-            self.vetting.check(worker, &self.told_ledger, now)?;
+        if let Some(worker) = &applicant
+            && let Err(reason) = self.vetting.check(worker, &self.told_ledger, now)
+            && !is_needed
+        {
+            return Err(reason);
         }
         let slot = self.free.pop_first().or_else(|| {
             (self.slots_made < MAX_SLOTS).then(|| {

@@ -130,6 +130,11 @@ pub trait Watcher: Send + Sync + 'static {
         false
     }
 
+    /// The same for a worker that offers `spec`, and is yet to join.
+    fn is_in_use(&self, _spec: &ModelSpec) -> bool {
+        false
+    }
+
     /// The worker's link has closed, or has been silent for long. The slot may be used again.
     fn left(&self, slot: Slot);
 }

@@ -150,7 +150,8 @@ impl Reception {
             debug!("turned {name} away: {reason}");
             let _ = sender.send(&FromRouter::TurnedAway(reason));
         };
-        let slot = match admit(directory, node, ledger).await {
+        let is_needed = matches!(&role, Role::Worker(spec) if self.watcher.is_in_use(spec));
+        let slot = match admit(directory, node, ledger, is_needed).await {
             Ok(slot) => slot,
             Err(reason) => return turn_away(reason),
         };
@@ -229,14 +230,19 @@ async fn pass_updates(
 }
 
 /// Gives the node a slot, once any older link of that name is gone.
-async fn admit(directory: &Directory, node: Node, ledger: Box<Ledger>) -> Result<Slot, String> {
+async fn admit(
+    directory: &Directory,
+    node: Node,
+    ledger: Box<Ledger>,
+    is_needed: bool,
+) -> Result<Slot, String> {
     directory.ledger.merge(&ledger);
     loop {
         let gone = {
             let mut members = directory.members.lock();
             let Some((slot, old)) = members.named(&node.member.name) else {
                 directory.spread(&mut members, clock::now());
-                return members.insert(node, &ledger, clock::now());
+                return members.insert(node, &ledger, is_needed, clock::now());
             };
             // Two live nodes of one name would otherwise replace each other without end. One that
             // has restarted dials again once its old link has closed, or has lost its lease.

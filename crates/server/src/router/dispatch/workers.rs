@@ -110,6 +110,10 @@ impl Watcher for Workers {
         self.get(slot).is_some_and(|worker| worker.model.is_in_use())
     }
 
+    fn is_in_use(&self, spec: &ModelSpec) -> bool {
+        self.models.all().iter().any(|model| *model.spec == *spec && model.is_in_use())
+    }
+
     fn update(&self, slot: Slot, id: JobId, update: Update) {
         let Some(worker) = self.get(slot) else { return };
         worker.model.pool.heard(slot);
