@@ -36,8 +36,9 @@ impl Occupancy {
         }
         let reserve = if is_heavy && amount > 0 { self.limit / RESERVE } else { 0 };
         match priority {
-            // This gets it whatever comes free before any new job can.
-            Priority::Accepted => self.used < self.limit,
+            // This gets it whatever comes free before any new job can. One that takes nothing more
+            // needs no room, even where another has gone past the limit.
+            Priority::Accepted => amount == 0 || self.used < self.limit,
             _ => self.used.saturating_add(amount) <= self.limit - reserve,
         }
     }

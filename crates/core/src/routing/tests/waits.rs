@@ -2,8 +2,9 @@
 
 use super::request::{Rig, SECOND, at_pace, began, full, request};
 use super::*;
+use crate::admission::Share;
 use crate::model::Seed;
-use crate::scheduler::Occupancy;
+use crate::scheduler::{Occupancy, Priority};
 use crate::wire::{InFlightPrefix, Update};
 
 impl Rig {
@@ -134,6 +135,61 @@ fn newer_requests_leave_one_worker_to_a_prompt_that_fits_nowhere_unless_they_mus
         });
         assert_eq!(route.unwrap().slot, Slot(chosen));
     }
+}
+
+/// Small requests keep coming, and each pins 100 blocks for 2 s. Is a prompt placed that needs 99%
+/// of a worker?
+fn is_long_prompt_placed_among_small_ones(workers: u32, priority: Priority) -> bool {
+    let mut rig = Rig::new(workers).with_prompt(159_000);
+    let new = |now, rank| {
+        let (share, extra_wait) = (Share { priority, ..Share::default() }, Duration::ZERO);
+        let (rank, output) = (Rank(rank), 0..1);
+        let demands = Demands { rank, share, extra_wait, output, is_streamed: false, needs: None };
+        Request::new(now, demands)
+    };
+    let (long_keys, mut pins) = (rig.router.keys.clone(), Vec::new());
+    for turn in 0..100 {
+        rig.router.now += SECOND / 4;
+        let now = rig.router.now;
+        rig.router.keys = BlockKey([2; 16]).chain(&[turn as u32; 1_600]).collect();
+        if let Action::Start(route) = new(now, turn).step(Input::Timer, &mut rig.router).action {
+            pins.push((route.slot, now + 2 * SECOND));
+        }
+        for slot in (0..workers).map(Slot) {
+            let used = 100 * pins.iter().filter(|it| it.0 == slot && now < it.1).count();
+            let memory = Occupancy::new(used, 10_000);
+            rig.router.pool.report(now, slot, Load { memory, crowding: used as f32 / 1e4, ..at_pace(1.0) });
+        }
+        rig.router.keys = long_keys.clone();
+        if turn == 12 {
+            rig.request = new(now, turn);
+        }
+        match (turn >= 12).then(|| rig.step(Input::Timer)) {
+            Some(Action::Start(_)) => return true,
+            Some(Action::Refuse(_)) => return false,
+            _ => {}
+        }
+    }
+    panic!("it was held past its deadline");
+}
+
+#[test]
+fn a_long_prompt_gets_one_of_two_workers_from_small_ones() {
+    assert!(is_long_prompt_placed_among_small_ones(2, Priority::Interactive));
+}
+
+#[test]
+#[should_panic(expected = "long_prompt_starved_at_one_router")]
+fn a_long_prompt_gets_the_only_worker_from_small_ones() {
+    let is_placed = is_long_prompt_placed_among_small_ones(1, Priority::Interactive);
+    assert!(is_placed, "long_prompt_starved_at_one_router");
+}
+
+#[test]
+#[should_panic(expected = "long_prompt_starved_at_one_router")]
+fn a_long_batch_prompt_gets_a_worker_from_small_batch_ones() {
+    let is_placed = is_long_prompt_placed_among_small_ones(2, Priority::Batch);
+    assert!(is_placed, "long_prompt_starved_at_one_router");
 }
 
 #[test]

@@ -134,3 +134,29 @@ fn a_job_needs_room_only_for_the_blocks_that_no_other_has_pinned() {
     fleet.run_for(Duration::from_secs(1));
     assert_eq!(ids.map(|id| fleet.requests[id].was_refused), [false, true]);
 }
+
+#[test]
+fn accepted_answers_share_a_pinned_prompt_that_has_overfilled_the_memory() {
+    let mut fleet = Fleet::with_slow_answers(1_000);
+    fleet.send_as(Priority::Interactive, "globex", &[(2, 9_600)]);
+    fleet.send_as(Priority::Accepted, "acme", &[(1, 9_600)]);
+    fleet.run_for(Duration::from_secs(2));
+    let ids = [1, 3].map(|it| fleet.send_as(Priority::Accepted, "acme", &[(it, 9_600)]));
+    fleet.run_for(Duration::from_secs(1));
+    assert_eq!(ids.map(|id| fleet.requests[id].was_refused), [false, true]);
+    assert!(fleet.requests[ids[0]].first_token.is_some());
+}
+
+/// The longer job waits out the shorter one's three seconds, and then three of its own.
+#[test]
+#[should_panic(expected = "slow_peer_is_paid_at_each_branch")]
+fn a_slow_peer_costs_three_seconds_only_once_where_prompts_branch() {
+    let (short, long) = (prompt(&[(1, 40_000), (2, 1)]), prompt(&[(1, 240_000)]));
+    let mut fleet = Fleet::new(2, 200_000);
+    fleet.send(0, "acme", &long, 0, Plan::default());
+    fleet.run_for(Duration::from_secs(20));
+    fleet.workers[0].set_speed(0.01);
+    fleet.send(1, "acme", &short, 0, from_peer(0, 2_500));
+    let (wait, _) = fleet.ask(1, &long, 0, from_peer(0, 15_000));
+    assert!(wait < 3.2 + 3.1, "slow_peer_is_paid_at_each_branch: {wait} s");
+}
