@@ -23,9 +23,11 @@ const SAMPLES: [usize; 2] = [4, 96];
 /// A new request is sent to wait at a worker for this long, beyond the time of its own service. What
 /// would wait longer stays at the door, so an overload leaves little at workers to drain.
 pub(super) const QUEUE_S: f32 = 0.7;
-/// A tenant that may wait for longer gains no more than this from being held, until its deadline is
-/// as near as others'. Its whole backlog would otherwise reach the workers, and age there.
-const MOST_GAIN: Duration = Duration::from_secs(2);
+/// A tenant that may wait for longer gains only this much at once from being held, until its deadline
+/// is as near as others'. Its whole backlog would otherwise reach the workers, and age there.
+const FIRST_GAIN: Duration = Duration::from_secs(2);
+/// It gains so much more over the rest of its time, which keeps its backlog in order of age.
+const SLOW_GAIN: Duration = Duration::from_secs(3);
 /// A worker hands a job back if it would wait this much longer than the router predicted.
 const SURPRISE_S: f32 = 0.4;
 /// A prompt that takes no longer than this to compute is due by its deadline with that included.
@@ -68,9 +70,18 @@ impl Search<'_> {
     /// The longest wait at a worker that is worth beginning now. It grows as the request is held,
     /// so that newer requests cannot keep passing it.
     fn max_wait_s(&self, estimate: &Estimate) -> f32 {
-        let gain = self.waited.min(MOST_GAIN.max(DEADLINE.saturating_sub(self.left)));
-        let patience_s = QUEUE_S + estimate.service() + gain.as_secs_f32();
+        let patience_s = QUEUE_S + estimate.service() + self.gain().as_secs_f32();
         patience_s.min(self.left_s(estimate))
+    }
+
+    /// What being held has gained it. Under the usual deadline, that is all of its wait.
+    fn gain(&self) -> Duration {
+        let later = self.waited.saturating_sub(FIRST_GAIN);
+        if later.is_zero() {
+            return self.waited;
+        }
+        let slow = FIRST_GAIN + SLOW_GAIN.mul_f32(later.div_duration_f32(later + self.left));
+        self.waited.min(slow.max(DEADLINE.saturating_sub(self.left)))
     }
 
     /// The longest wait at a worker that keeps the deadline.

@@ -158,7 +158,11 @@ fn is_long_prompt_placed_among_small_ones(workers: u32, priority: Priority) -> b
         for slot in (0..workers).map(Slot) {
             let used = 100 * pins.iter().filter(|it| it.0 == slot && now < it.1).count();
             let memory = Occupancy::new(used, 10_000);
-            rig.router.pool.report(now, slot, Load { memory, crowding: used as f32 / 1e4, ..at_pace(1.0) });
+            rig.router.pool.report(
+                now,
+                slot,
+                Load { memory, crowding: used as f32 / 1e4, ..at_pace(1.0) },
+            );
         }
         rig.router.keys = long_keys.clone();
         if turn == 12 {
@@ -193,11 +197,24 @@ fn a_long_batch_prompt_gets_a_worker_from_small_batch_ones() {
 }
 
 #[test]
+fn the_longer_a_patient_tenants_request_is_held_the_longer_a_queue_it_joins() {
+    let placed_at = [3.0, 3.5, 4.0, 4.5].map(|latency| {
+        let mut rig = Rig { request: request(Time::ZERO, 20 * SECOND), ..Rig::new(1) };
+        rig.report_all(&Load { latency, ..at_pace(1.0) });
+        assert!(matches!(rig.wake(), Action::Start(_)));
+        rig.router.now - Time::ZERO
+    });
+    assert!(placed_at.is_sorted_by(|a, b| *a + SECOND < *b), "{placed_at:?}");
+}
+
+#[test]
 fn a_patient_tenants_request_joins_a_long_queue_only_when_its_deadline_is_near() {
-    let mut rig = Rig { request: request(Time::ZERO, 100 * SECOND), ..Rig::new(1) };
-    rig.report_all(&Load { latency: 4.0, ..at_pace(1.0) });
-    assert!(matches!(rig.wake(), Action::Start(_)));
-    assert_eq!((rig.router.now - Time::ZERO).as_secs(), 103);
+    for (latency, placed_s) in [(4.0, 48), (5.5, 102)] {
+        let mut rig = Rig { request: request(Time::ZERO, 100 * SECOND), ..Rig::new(1) };
+        rig.report_all(&Load { latency, ..at_pace(1.0) });
+        assert!(matches!(rig.wake(), Action::Start(_)));
+        assert_eq!((rig.router.now - Time::ZERO).as_secs(), placed_s);
+    }
 }
 
 #[test]
