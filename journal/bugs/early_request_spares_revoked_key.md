@@ -1,0 +1,11 @@
+# Early request spares revoked key
+
+**Found by** an independent test of the second fixes to tenants (by a model). Against the last release: 9bb35fe has it too.
+
+**How it showed.** A, AB, then A at a replaced router that refuses one request (503) before it links. B later gets the name, and hits A's prompts. A and B are keys, and a router that is replaced starts with an empty folder.
+
+**Cause.** The request enrols a rival holder, which uses up `Sighting::is_new` before the real holder is heard of.
+
+**Fix.** None has been tried.
+
+**Test.** `early_request_spares_revoked_key` in `tests/test_open_tenants.py`, which is expected to fail.

@@ -1,0 +1,11 @@
+# Lagging router restores revoked key
+
+**Found by** an independent test of the second fixes to tenants (by a model). Against the last release: 9bb35fe has it too.
+
+**How it showed.** AB, then A at a replaced router, which refuses B. Another router's file skips from AB to B, and B hits A's prompts. So the advice in operations.md ("let a revocation reach a running router") is not enough. A and B are keys, and a router that is replaced starts with an empty folder.
+
+**Cause.** `edit` restores a doubted key; this is the price of doubting and not dropping.
+
+**Fix.** None has been tried.
+
+**Test.** `lagging_router_restores_revoked_key` in `tests/test_open_tenants.py`, which is expected to fail.

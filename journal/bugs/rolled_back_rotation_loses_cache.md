@@ -1,0 +1,11 @@
+# Rolled back rotation loses cache
+
+**Found by** an independent test of the second fixes to tenants (by a model). Against the last release: not in 9bb35fe.
+
+**How it showed.** One router, replaced at each step of A, AB, A, AB, B: the tenant loses its cache. A and B are keys, and a router that is replaced starts with an empty folder.
+
+**Cause.** The rollback doubts B, and `Holder::follow` never restores a key that it `has_had`.
+
+**Fix.** None has been tried.
+
+**Test.** `rolled_back_rotation_loses_cache` in `tests/test_open_tenants.py`, which is expected to fail.

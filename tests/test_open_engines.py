@@ -1,0 +1,207 @@
+"""Known bugs in how a bridge tells the requests that its engine runs from those that wait."""
+
+import threading
+import time
+from types import SimpleNamespace
+
+import pytest
+from cluster import eventually
+from fleet import Fleet, ask, credit, in_background, known_bug, promise
+from test_stalls import bridged, has_answered, ids, stall
+
+
+def one_seat():
+    """The settings of an engine that serves one request at a time, at ten tokens a second."""
+    seat = threading.Lock()
+
+    def seated(handler, body):
+        handler.rank.waiting.add(threading.get_ident())
+        with seat:
+            return handler.answer(body)
+
+    return {"on_request": seated, "on_probe": seated, "token_time": 0.1}
+
+
+def await_readings(engine, count):
+    """Waits until the bridge has asked for the gauges so many more times."""
+    paths = []
+    engine.on_get = lambda handler: paths.append(handler.path)
+    eventually(lambda: paths.count("/metrics") >= count, "the gauges to be read")
+
+
+def begin_stream(router, tenant=None, **body):
+    """Starts an answer that outlasts the test."""
+    begun = threading.Event()
+    body |= {"stream": True, "max_tokens": 3000, "on_event": lambda _: begun.set()}
+    in_background(lambda: ask(router, ids(0, 300), tenant, **body))
+    assert begun.wait(10)
+
+
+@known_bug("cached_prompt_taken_for_hang")
+def test_an_unstreamed_answer_to_a_cached_prompt_in_an_engines_only_seat_is_kept(nodes):
+    router, _ = bridged(nodes, 1, owner="other", **one_seat())
+    prompt = ids(1, 300)
+    assert has_answered(ask(router, prompt), 4)
+    eventually(lambda: credit(router, prompt), "credit")
+    answer = ask(router, prompt, max_tokens=140)
+    promise(has_answered(answer, 140), answer.body)
+
+
+@known_bug("others_wait_cancels_answer")
+def test_an_unstreamed_answer_is_kept_while_another_client_of_its_engine_waits(nodes, pool):
+    router, [engine] = bridged(nodes, 1, **one_seat())
+    answer = pool.submit(ask, router, ids(1, 300), max_tokens=140)
+    eventually(lambda: engine.seen and engine.ranks[0].running, "the answer to begin")
+    await_readings(engine, 2)
+    pool.submit(ask, SimpleNamespace(url=f"http://{engine.address}"), ids(2, 300))
+    promise(has_answered(answer.result(), 140), answer.result().body)
+
+
+@known_bug("hung_spare_displaces_live_attempt")
+def test_a_request_that_has_left_a_hung_engine_may_take_one_slow_step_at_the_next(nodes, pool):
+    def take_a_slow_step(handler, body):
+        if "user" in body:
+            # The earlier request begins nowhere, so the hung engine keeps it.
+            time.sleep(15)
+        return "logprobs" in body and handler.answer(body, 6)
+
+    router, engines = bridged(nodes, 3, on_request=take_a_slow_step)
+    opening = ids(0, 20_000)
+    holder = engines[int(ask(router, opening).worker[-1])]
+    eventually(lambda: credit(router, opening), "credit")
+    holder.on_request = lambda handler, _: handler.rank.awake.clear()
+    pool.submit(ask, router, opening + ids(1, 20), stream=True, user="earlier")
+    eventually(lambda: len(holder.seen) == 2, "an earlier request to reach it")
+    await_readings(holder, 2)
+    answer = ask(router, opening + ids(2, 20), stream=True, logprobs=5)
+    assert len(holder.seen) == 3
+    promise(has_answered(answer, 4), answer.body)
+
+
+@known_bug("two_unstreamed_hide_a_hang")
+@pytest.mark.parametrize("settings", [{"owner": "other"}, {"owner": "sglang", "seats": 2}])
+def test_a_hung_engine_with_events_holds_no_two_requests_past_ten_seconds(nodes, pool, settings):
+    def hang(handler, _):
+        handler.rank.running.add(threading.get_ident())
+        handler.rank.awake.clear()
+        handler.rank.awake.wait()
+
+    router, [engine] = bridged(nodes, 1, **settings)
+    assert has_answered(ask(router, ids(0, 300)), 4)
+    eventually(lambda: credit(router, ids(0, 300)), "credit")
+    engine.on_request = hang
+    answers = [pool.submit(ask, router, ids(it, 300), timeout=13) for it in (1, 2)]
+    promise(all(it.result().status == 429 for it in answers))
+
+
+def compute_in_steps(handler, body):
+    """A prompt that takes 15 s, far more than predicted, and whose blocks show as it goes."""
+    if body.get("user") == "slow":
+        rank, prompt = handler.rank, body["prompt"]
+        with rank.computing:
+            rank.running.add(threading.get_ident())
+            for step in range(30):
+                time.sleep(0.5)
+                rank.publish(rank.stored(prompt[: 64 * (step + 1)], body["cache_salt"], 4 * step))
+
+
+def behind_a_slow_prompt(nodes, pool, tenant):
+    """The answers to a slow stream of this tenant, and to an unstreamed request behind it."""
+    nodes.list_tenants("acme", patient="max_wait_s = 60")
+    router, [engine] = bridged(nodes, 1, on_request=compute_in_steps)
+    begin_stream(router, "acme")
+    published = len(engine.ranks[0].batches)
+    slow = pool.submit(ask, router, ids(1, 1930), tenant, stream=True, user="slow")
+    eventually(lambda: len(engine.ranks[0].batches) > published + 1, "the prompt's first blocks")
+    behind = ask(router, ids(2, 300), "acme", stream=False)
+    return slow.result(), behind
+
+
+@known_bug("slow_prompt_swaps_places")
+def test_a_prompt_that_is_seen_to_be_computed_is_kept_though_a_request_waits_behind(nodes, pool):
+    slow, _ = behind_a_slow_prompt(nodes, pool, "acme")
+    promise(has_answered(slow, 4), slow.body)
+
+
+@known_bug("slow_prompt_swaps_places")
+def test_an_unstreamed_request_behind_a_slow_prompt_waits_ten_seconds(nodes, pool):
+    _, behind = behind_a_slow_prompt(nodes, pool, "patient")
+    promise(behind.status and behind.ended < 11, behind.ended)
+
+
+@known_bug("ended_choice_hides_running")
+def test_an_unstreamed_answer_outlives_a_slow_step_beside_a_choice_that_has_ended(nodes, pool):
+    def end_second_choice(handler, body):
+        if body.get("n") == 2:
+            handler.rank.prefill(body["prompt"], body.get("cache_salt"))
+            handler.open_stream()
+            handler.say("w0 ", "stop", index=1)
+            while True:
+                handler.say("w0 ")
+                handler.rank.step()
+
+    router, [engine] = bridged(nodes, 1, on_request=end_second_choice)
+    begin_stream(router, n=2)
+    answer = pool.submit(ask, router, ids(1, 300), max_tokens=300)
+    eventually(lambda: len(engine.seen) == 2, "the answer to begin")
+    await_readings(engine, 5)
+    stall(engine.ranks[0], 13)
+    promise(has_answered(answer.result(), 300), answer.result().body)
+
+
+@known_bug("late_to_queue_taken_for_seated")
+def test_an_unstreamed_request_that_is_slow_to_join_the_queue_waits_ten_seconds(nodes):
+    def fetch_a_picture_and_wait_for_a_seat(handler, _):
+        time.sleep(3.5)
+        handler.rank.waiting.add(threading.get_ident())
+        time.sleep(30)
+
+    router, [engine] = bridged(nodes, 1)
+    begin_stream(router)
+    engine.on_request = fetch_a_picture_and_wait_for_a_seat
+    answer = ask(router, ids(1, 300), timeout=20)
+    promise(answer.status == 429 and answer.ended < 11, answer.ended)
+
+
+def engines_stalled_by_one_request(nodes):
+    """How many it reaches, of five that each have a stream waiting for its grammar."""
+
+    def wait_or_stall(handler, body):
+        if "logprobs" in body:
+            stall(handler.rank, 20)
+        else:
+            handler.rank.waiting.add(threading.get_ident())
+            time.sleep(30)
+
+    def send_stream(seed):
+        in_background(lambda: ask(router, ids(seed, 300), "patient", stream=True))
+        eventually(lambda: sum(len(it.seen) for it in engines) > seed, "the stream to wait")
+
+    nodes.list_tenants("acme", patient="max_wait_s = 60")
+    router, engines = bridged(nodes, 5, on_request=wait_or_stall)
+    for seed in range(30):
+        if not all(it.seen for it in engines):
+            send_stream(seed)
+    await_readings(engines[0], 2)
+    ask(router, ids(99, 300), "acme", stream=True, logprobs=5)
+    return sum(any("logprobs" in body for body in it.seen) for it in engines)
+
+
+@known_bug("slow_request_stalls_many_engines")
+def test_a_request_that_stalls_engines_reaches_two_though_streams_wait_in_them(tmp_path):
+    """An engine that has just answered a probe blames it rightly, so there are three rounds."""
+    for name in "abc":
+        (folder := tmp_path / name).mkdir()
+        with Fleet(folder) as nodes:
+            reached = engines_stalled_by_one_request(nodes)
+        promise(reached <= 2, reached)
+
+
+@known_bug("brief_503s_end_request_at_once")
+def test_a_request_that_each_of_four_engines_turns_down_once_is_answered(nodes):
+    def turn_down_once(handler, _):
+        return len(handler.engine.seen) == 1 and handler.reply({"error": {"message": "full"}}, 503)
+
+    router, _ = bridged(nodes, 4, on_request=turn_down_once)
+    answer = ask(router, ids(1, 300), stream=True)
+    promise(has_answered(answer, 4), answer.body)

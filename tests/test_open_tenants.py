@@ -1,0 +1,240 @@
+"""Open bugs in how holders outlast replaced routers. `NO_TRIGGER=1` leaves each trigger out."""
+
+import contextlib
+import hashlib
+import os
+import shutil
+import time
+
+from clients import prompt_of
+from cluster import eventually
+from fleet import credit, known_bug, metric, promise
+from tenancy import cached, list_keys, send
+
+PROMPT, WHOLE = prompt_of(1, 1025), 1024
+TRIGGER = not os.environ.get("NO_TRIGGER")
+
+
+def reads(router, key):
+    answer = send(router, key, "x", path="/tokenize")
+    return answer.status not in (None, 401)
+
+
+def change(nodes, router, *keys):
+    """Returns once the router has read the edit, and so has reviewed its ledger."""
+    marker = f"sk-{time.monotonic_ns()}"
+    list_keys(nodes, acme=keys, marker=[marker])
+    eventually(lambda: reads(router, marker), "the edit to be read")
+
+
+def spread(nodes, router, *keys):
+    """As `change`, and then a request follows the ledger's news to the worker."""
+    change(nodes, router, *keys)
+    cached(router, keys[0], prompt_of(9, 40))
+
+
+def change_copy(copy, router, *keys):
+    """As `spread`, for a router that has its own `copy` of the file."""
+    marker = f"sk-{time.monotonic_ns()}"
+    copy.write_text(f"[tenants.acme]\nkeys = {list(keys)}\n[tenants.m]\nkeys = ['{marker}']")
+    eventually(lambda: reads(router, marker), "the edit to be read")
+    cached(router, keys[0], prompt_of(9, 40))
+
+
+def replace(nodes, router, *keys):
+    """The router comes back with an empty folder, and a file that lists `keys`."""
+    router.stop()
+    shutil.rmtree(nodes.folder / router.name)
+    list_keys(nodes, acme=keys)
+    router.start().answers("/live")
+
+
+def roll_out(nodes, router, *keys):
+    replace(nodes, router, *keys)
+    nodes.ready()
+    spread(nodes, router, *keys)
+
+
+def warm(nodes, key):
+    list_keys(nodes, acme=[key])
+    router, worker = nodes.router(), nodes.worker()
+    nodes.ready()
+    assert [cached(router, key, PROMPT) for _ in range(2)] == [0, WHOLE]
+    return router, worker
+
+
+def hit_of_guest(nodes, router):
+    nodes.ready()
+    spread(nodes, router, "owner")
+    assert cached(router, "owner", PROMPT) == WHOLE
+    change(nodes, router, "guest")
+    return cached(router, "guest", PROMPT)
+
+
+@known_bug("early_request_spares_revoked_key")
+def test_a_request_before_a_new_router_links_does_not_spare_a_revoked_key(nodes):
+    router, worker = warm(nodes, "owner")
+    spread(nodes, router, "owner", "guest")
+    with worker.paused():
+        replace(nodes, router, "owner")
+        if TRIGGER:
+            assert send(router, "owner", "hello").status == 503
+        change(nodes, router, "owner")
+    hit = hit_of_guest(nodes, router)
+    promise(hit == 0, f"the next holder hit {hit} tokens")
+
+
+@known_bug("restart_spares_revoked_key")
+def test_a_restart_before_a_new_router_links_does_not_spare_a_revoked_key(nodes):
+    router, worker = warm(nodes, "owner")
+    spread(nodes, router, "owner", "guest")
+    with worker.paused():
+        replace(nodes, router, "owner")
+        saved = [nodes.folder / router.name / it for it in ("roster.json", "tenants.json")]
+        eventually(lambda: any(it.exists() for it in saved), "the roster to be saved")
+        if TRIGGER:
+            router.restart()
+    hit = hit_of_guest(nodes, router)
+    promise(hit == 0, f"the next holder hit {hit} tokens")
+
+
+@known_bug("rolled_back_rotation_loses_cache")
+def test_a_rotation_that_is_rolled_back_and_out_again_keeps_the_cache(nodes):
+    router, _ = warm(nodes, "old")
+    roll_out(nodes, router, "old", "new")
+    if TRIGGER:
+        roll_out(nodes, router, "old")
+        roll_out(nodes, router, "old", "new")
+    assert cached(router, "new", PROMPT) == WHOLE
+    roll_out(nodes, router, "new")
+    promise(cached(router, "new", PROMPT) == WHOLE)
+
+
+@known_bug("key_put_back_at_new_router_loses_cache")
+def test_a_key_that_is_put_back_as_the_router_is_replaced_keeps_the_cache(nodes):
+    router, _ = warm(nodes, "old")
+    spread(nodes, router, "old", "new")
+    spread(nodes, router, "old")
+    (roll_out if TRIGGER else spread)(nodes, router, "old", "new")
+    assert cached(router, "new", PROMPT) == WHOLE
+    change(nodes, router, "new")
+    promise(cached(router, "new", PROMPT) == WHOLE)
+
+
+@known_bug("stale_new_router_erases_rotated_tenant")
+def test_a_new_router_whose_file_skips_a_step_of_a_rotation_erases_nothing(nodes):
+    list_keys(nodes, acme=["old"])
+    copy = nodes.folder / "copy.toml"
+    copy.write_text(nodes.tenants.read_text())
+    first, second = nodes.router(), nodes.router("--tenants", copy)
+    nodes.worker()
+    nodes.ready()
+    assert [cached(it, "old", PROMPT) for it in (first, second)] == [0, WHOLE]
+    # Until its next reading, a router that has just met the holder would doubt keys too.
+    change_copy(copy, second, "old")
+    spread(nodes, first, "old", "new")
+    second.stop()
+    if TRIGGER:
+        shutil.rmtree(nodes.folder / second.name)
+    second.start()
+    nodes.ready()
+    change_copy(copy, second, "old")
+    change_copy(copy, second, "new")
+    change(nodes, first, "new")
+    promise(cached(first, "new", PROMPT) == WHOLE)
+
+
+@known_bug("idle_old_router_empties_caches")
+def test_a_router_that_has_only_refused_a_request_leaves_caches_warm(nodes):
+    spare, router = nodes.router(), nodes.router()
+    way = nodes.proxy(spare.listen)
+    spare.restart("--advertise", way.address)
+    router.restart()
+    with way.cut():
+        worker = nodes.worker("--routers", f"{router.listen},{way.address}")
+        router.answers("/ready"), worker.answers("/ready")
+        assert [cached(router, "a", PROMPT) for _ in range(2)] == [0, WHOLE]
+        if TRIGGER:
+            assert send(spare, "someone else", "hello").status == 503
+    nodes.ready()
+    cached(spare, "someone else", "hello")
+    promise(cached(spare, "a", PROMPT) == WHOLE)
+
+
+@known_bug("empty_first_store_empties_caches")
+def test_a_new_router_with_an_empty_first_store_leaves_caches_warm(nodes):
+    router, _ = warm(nodes, "a")
+    way = nodes.proxy(router.listen)
+    with way.cut():
+        new = nodes.router("--join", way.address)
+        store = nodes.store("--routers", new.listen)
+        store.answers("/ready")
+        if TRIGGER:
+            assert send(new, "a", "hello").status == 503
+    nodes.ready()
+    cached(new, "a", "hello")
+    promise(cached(new, "a", PROMPT) == WHOLE)
+
+
+@known_bug("empty_store_hides_every_stored_cache")
+def test_an_empty_store_that_opens_first_spares_tenants_that_sent_nothing(nodes):
+    router, worker, store = nodes.router(), nodes.worker(), nodes.store()
+    nodes.ready()
+    cached(router, "a", PROMPT)
+    eventually(lambda: metric(store, "store_blocks ") == WHOLE // 16, "the blocks to be stored")
+    worker.stop(), store.stop(), router.stop()
+    shutil.rmtree(nodes.folder / router.name)
+    router.start(), worker.start(), nodes.store()
+    nodes.ready()
+    if TRIGGER:
+        cached(router, "someone else", "hello")
+    store.start()
+    nodes.ready()
+    name = hashlib.sha256(b"a").hexdigest()[:16]
+    with contextlib.suppress(TimeoutError):
+        eventually(lambda: credit(router, PROMPT, name), "the stored blocks' credit", 8)
+    promise(cached(router, "a", PROMPT) == WHOLE)
+
+
+@known_bug("lagging_router_restores_revoked_key")
+def test_a_lagging_router_does_not_restore_a_key_that_a_new_router_saw_revoked(nodes):
+    list_keys(nodes, acme=["owner", "guest"])
+    copy = nodes.folder / "copy.toml"
+    copy.write_text(nodes.tenants.read_text())
+    router, lagging, _ = nodes.router(), nodes.router("--tenants", copy), nodes.worker()
+    nodes.ready()
+    assert [cached(it, "owner", PROMPT) for it in (router, lagging)] == [0, WHOLE]
+    change_copy(copy, lagging, "owner", "guest")
+    (roll_out if TRIGGER else spread)(nodes, router, "owner")
+    assert send(router, "guest", "hello").status == 401
+    change_copy(copy, lagging, "owner", "guest")
+    change_copy(copy, lagging, "guest")
+    change(nodes, router, "guest")
+    hit = cached(router, "guest", PROMPT)
+    promise(hit == 0, f"the next holder hit {hit} tokens")
+
+
+@known_bug("slow_link_revives_last_holder")
+def test_a_router_that_links_late_after_a_hand_over_revives_no_holder(nodes):
+    list_keys(nodes, acme=["first"])
+    router, sleeper = nodes.router(), nodes.router()
+    bridge = nodes.bridge(nodes.engine())
+    nodes.ready()
+    assert cached(router, "first", PROMPT) == 0
+    eventually(lambda: cached(sleeper, "first", PROMPT) == WHOLE, "the owner to hit")
+    sleeper.stop()
+    spread(nodes, router, "second")
+    spread(nodes, router, "second", "first")
+    roster = nodes.folder / sleeper.name / "roster.json"
+    with contextlib.ExitStack() as away:
+        if TRIGGER:
+            away.enter_context(bridge.paused()), away.enter_context(router.paused())
+        sleeper.start().answers("/live")
+        # The roster has `old` while the edit waits. A fix may keep it waiting.
+        with contextlib.suppress(TimeoutError):
+            eventually(lambda: '"old"' in roster.read_text(), "the edit to be noted", 5)
+            eventually(lambda: '"old"' not in roster.read_text(), "the edit to be told", 8)
+    nodes.ready()
+    eventually(lambda: send(sleeper, "second", prompt_of(9, 40)).status == 200, "an answer")
+    hit = cached(sleeper, "second", PROMPT)
+    promise(hit == 0, f"the next holder hit {hit} tokens")
