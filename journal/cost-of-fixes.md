@@ -2,14 +2,14 @@
 
 Each file in [bugs/](bugs/) says what its own fix adds. This page has their sum on a request's path. The fixes were not timed one by one.
 
-## 2b317ec against 9bb35fe
+## 54a5448 against 9bb35fe
 
 The two ran in turn, three times each, alone on a 32-core AMD EPYC virtual machine. Both were built without link-time optimisation. Every run is shown, in order.
 
     bench/run api --quick --only PATTERN
     bench/run sustained --workload steady --rate 770 --no-search --seed 9621 --load='--duration 30'
 
-| CPU | 9bb35fe | 2b317ec | Medians |
+| CPU | 9bb35fe | 54a5448 | Medians |
 |---|---|---|--:|
 | Router, a chat of 100 tokens, ms | 0.165, 0.182, 0.186 | 0.206, 0.184, 0.176 | +1% |
 | Router, a chat of 36,000 tokens, ms | 0.404, 0.398, 0.442 | 0.570, 0.510, 0.492 | **+26%** |
@@ -23,7 +23,7 @@ The two ran in turn, three times each, alone on a 32-core AMD EPYC virtual machi
 
 Bold marks the rows whose ranges do not overlap. We did not profile them, so which fix costs a long hit its tenth of a millisecond is not known.
 
-| 24 workers at 96% of their ceiling | 9bb35fe | 2b317ec |
+| 24 workers at 96% of their ceiling | 9bb35fe | 54a5448 |
 |---|---|---|
 | Refused, failed or wrong, of 23,030 | 0, 0, 0 | 0, 0, 0 |
 | Extra wait at p90, ms | 73, 74, 70 | 74, 73, 72 |
