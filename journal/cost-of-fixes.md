@@ -29,4 +29,22 @@ Bold marks the rows whose ranges do not overlap. We did not profile them, so whi
 | Extra wait at p90, ms | 73, 74, 70 | 74, 73, 72 |
 | Extra wait at p99, s | 0.58, 0.53, 0.56 | 0.57, 0.56, 0.61 |
 
-These steps of 30 s are too short to be called sustained. Bridges, limits, the request log and stores' own throughput were not timed, though fixes touched them all.
+These steps of 30 s are too short to be called sustained.
+
+## 2008475 against 9bb35fe
+
+This build also has the fixes to what the second tests found. The method is the same, with the first command alone.
+
+| CPU | 9bb35fe | 2008475 | Medians |
+|---|---|---|--:|
+| Router, a chat of 100 tokens, ms | 0.165, 0.190, 0.171 | 0.199, 0.191, 0.210 | **+16%** |
+| Router, a chat of 36,000 tokens, ms | 0.409, 0.441, 0.439 | 0.583, 0.541, 0.565 | **+29%** |
+| Router, 36,000 token ids, ms | 0.391, 0.373, 0.427 | 0.532, 0.533, 0.471 | **+36%** |
+| Router, the same never seen, ms | 2.06, 1.84, 1.99 | 2.22, 2.25, 2.02 | +11% |
+| Router, a token of 1,000 paced streams, µs | 24.8, 22.0, 21.6 | 27.3, 27.4, 25.8 | **+24%** |
+| Worker, 36,000 token ids, ms | 0.529, 0.549, 0.584 | 0.549, 0.649, 0.564 | +3% |
+| Worker, the same never seen, ms | 10.2, 10.1, 9.8 | 11.7, 12.8, 12.7 | **+26%** |
+
+## Not timed
+
+Fixes also touched bridges, limits, the request log and stores. `bench/run store --quick` was given 45 s beside each run above, which was too short for either build to report.
