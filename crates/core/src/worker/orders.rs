@@ -122,7 +122,13 @@ impl<K: Kernel> Worker<K> {
                     let left = time_for(job.tokens_to_compute(), pace);
                     self.out.update(job.ticket, Update::Lagging(left));
                 }
-                let ahead = queued.range(..job.priority).map(|(_, tokens)| tokens).sum();
+                // A job that has begun leaves only for work that has lost its worker. Behind ordinary
+                // requests it would be computed twice just when the fleet is overloaded.
+                let before = match job.got.computed {
+                    0 => job.priority,
+                    _ => job.priority.min(Priority::Interactive),
+                };
+                let ahead = queued.range(..before).map(|(_, tokens)| tokens).sum();
                 let wait = time_for(ahead, pace);
                 if job.lane.is_some() && wait >= OVERTAKEN_FROM {
                     self.out.update(job.ticket, Update::Overtaken(wait));

@@ -96,9 +96,24 @@ fn an_accepted_answer_stays_ahead_of_new_work_when_an_older_job_takes_over_its_b
 
 #[test]
 fn a_job_tells_its_router_when_more_urgent_work_comes_before_it() {
+    assert_eq!(overtaken(Priority::Interactive, Duration::ZERO, Priority::Displaced), [(0, 9)]);
+}
+
+#[test]
+fn a_job_that_has_begun_stays_where_it_is_behind_ordinary_requests() {
+    let begun = Duration::from_millis(700);
+    assert_eq!(overtaken(Priority::Excess, begun, Priority::Interactive), []);
+    assert_eq!(overtaken(Priority::Excess, begun, Priority::Displaced).len(), 1);
+}
+
+/// Which of a small job and a later, large one say that they are overtaken, and by how many seconds.
+fn overtaken(small: Priority, lead: Duration, large: Priority) -> Vec<(usize, u64)> {
     let mut fleet = Fleet::new(1, 200_000);
-    let small = fleet.send_as(Priority::Interactive, "acme", &[(1, 15_000)]);
-    fleet.send_as(Priority::Displaced, "globex", &[(2, 150_000)]);
+    fleet.send_as(small, "acme", &[(1, 15_000)]);
+    if !lead.is_zero() {
+        fleet.run_for(lead);
+    }
+    fleet.send_as(large, "globex", &[(2, 150_000)]);
     let worker = &mut fleet.workers[0];
     // The store has its head start first.
     for millis in [0, 450, 500] {
@@ -108,7 +123,7 @@ fn a_job_tells_its_router_when_more_urgent_work_comes_before_it() {
         Output::Update((_, id), Update::Overtaken(wait)) => Some((id.0 as usize, wait.as_secs())),
         _ => None,
     });
-    assert_eq!(Vec::from_iter(overtaken), [(small, 9)]);
+    overtaken.collect()
 }
 
 #[test]
