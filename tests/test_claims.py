@@ -4,12 +4,6 @@ from cluster import ROOT
 from fleet import known_bug, promise
 
 
-@known_bug("engine_spots_slices")
-def test_the_benchmarks_engine_gives_a_bridge_no_favour():
-    source = (ROOT / "bench/stock/src/engine.rs").read_text()
-    promise("spots_slices: true" not in source)
-
-
 @known_bug("documents_disagree")
 def test_the_manifest_for_engines_has_the_flag_that_their_page_asks_for():
     assert "--engine-seats" in (ROOT / "docs/engines.md").read_text()

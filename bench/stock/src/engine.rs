@@ -81,7 +81,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         blocks: args.blocks_per_worker,
         speed: 1.0,
         decode_tokens_per_s: args.decode_tokens_per_s,
-        tactics: Tactics { spots_slices: true, ..tactics },
+        tactics,
     };
     let secret = std::fs::read(&args.block_secret_file)?;
     let mut worker = Worker::new(StandIn::new(args.model.spec(), &secret), config);

@@ -15,15 +15,11 @@ pub struct Tactics {
     pub discipline: Discipline,
     /// Write blocks to the store once computed, and not only once evicted.
     pub write_early: bool,
-    /// Do not take a bridge's slice of a prompt for a sign that the prefix will return.
-    pub spots_slices: bool,
 }
 
 impl Tactics {
-    pub const STOCK: Self =
-        Self { discipline: Discipline::FirstCome, write_early: false, spots_slices: true };
-    pub const QUILLPATH: Self =
-        Self { discipline: Discipline::Shortest, write_early: true, spots_slices: false };
+    pub const STOCK: Self = Self { discipline: Discipline::FirstCome, write_early: false };
+    pub const QUILLPATH: Self = Self { discipline: Discipline::Shortest, write_early: true };
 }
 
 /// The order in which jobs get the compute lane.

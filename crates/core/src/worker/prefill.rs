@@ -322,10 +322,7 @@ impl<K: Kernel> Worker<K> {
     pub(super) fn wind_up(&mut self, now: Time, job: &mut PrefillJob) {
         job.drop_fetch(&mut self.out);
         self.cache.tick(now);
-        let is_slice = job.output.end == 1 && job.pin.position().is_multiple_of(16);
-        if !(is_slice && self.tactics.spots_slices) {
-            self.cache.note_use(&job.pin, job.output.end);
-        }
+        self.cache.note_use(&job.pin, job.output.end);
         // Until routers hear that a long job is over, they steer its next turn away from here.
         self.is_urgent |= job.got.computed + job.got.cached() >= scheduler::SHORT_TOKENS;
         self.load_changed = true;
