@@ -259,7 +259,6 @@ def test_what_a_killed_worker_had_computed_is_logged(nodes):
     assert line["outcome"] == "answered" and line["prompt_tokens"]["computed"] > 68_000
 
 
-@known_bug("log_loses_billed_work")
 def test_what_a_killed_bridges_engine_had_computed_is_logged(nodes):
     router, engines = nodes.router(), [nodes.engine(pace=2000), nodes.engine(pace=2000)]
     bridges = [nodes.bridge(engine) for engine in engines]
@@ -271,7 +270,20 @@ def test_what_a_killed_bridges_engine_had_computed_is_logged(nodes):
     client.join()
     (line,) = eventually(lambda: nodes.logged(router), "the line")
     assert line["outcome"] == "answered"
-    promise(line["prompt_tokens"]["computed"] > 4000, line)
+    assert line["prompt_tokens"]["computed"] > 4000, line
+
+
+def test_a_prompt_that_an_engine_turns_down_is_not_billed(nodes):
+    def busy_once(handler, _):
+        return next(calls) == 0 and handler.reply({"error": {"message": "busy"}}, 503)
+
+    router, calls = nodes.router(), itertools.count()
+    for _ in range(2):
+        nodes.bridge(nodes.engine(on_request=busy_once))
+    nodes.ready()
+    assert ask(router, prompt_of(3, 200)).is_whole
+    (line,) = nodes.logged(router)
+    assert next(calls) == 2 and line["prompt_tokens"]["computed"] == 200, line
 
 
 def test_a_write_that_is_cut_short_tears_no_line(nodes):
@@ -385,12 +397,17 @@ def test_a_cancelled_stream_is_charged_for_every_token_of_its_events(nodes):
     promise(line["output_tokens"] >= 50, line)
 
 
-@known_bug("burst_of_long_answers")
-def test_a_burst_of_long_answers_stays_within_the_limit(nodes):
-    router, engine = with_engine(nodes, token_time=0)
+@pytest.mark.parametrize(
+    "most", [1, pytest.param(300, marks=known_bug("burst_of_long_answers"), id="ended-by-itself")]
+)
+def test_a_burst_of_long_answers_stays_within_the_limit(nodes, most):
+    def one_token(handler, body):
+        return handler.answer(body | {"max_tokens": 1}) or True
+
+    router, engine = with_engine(nodes, token_time=0, on_request=one_token)
     for _ in range(30):
-        assert ask(router, [1], "acme", max_tokens=1).is_whole
-    engine.token_time = 0.01
+        assert ask(router, [1], "acme", max_tokens=most).is_whole
+    engine.token_time, engine.on_request = 0.01, lambda *_: None
     with ThreadPoolExecutor(8) as pool:
         answers = list(pool.map(lambda n: ask(router, [n], "acme", max_tokens=300), range(8)))
     assert {it.status for it in answers} <= {200, 429}

@@ -113,7 +113,7 @@ pub enum Update {
         computed: u32,
     },
     /// The prompt tokens that have been computed for the job so far, which count even if its worker
-    /// dies. It is for the router's accounts, and no input to the request.
+    /// dies. Each replaces the last. It is for the router's accounts, and no input to the request.
     Computed(u32),
 }
 

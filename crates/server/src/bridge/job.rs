@@ -131,6 +131,10 @@ impl RelayJob {
             drop(state);
             if is_blameless { self.hand_back() } else { Update::Failed }
         });
+        if !matches!(last, Update::RelayEnd(_)) {
+            // An engine that fails with a prompt, or turns it down, earns nothing for it.
+            self.note_computed(0);
+        }
         self.bridge.metrics.ended(&last);
         // The wait for the link is no silence.
         let tenant = self.relay.namespace.tenant.tag();
@@ -273,12 +277,13 @@ impl RelayJob {
         }
     }
 
-    /// An engine does not say how far it got with a request that is cancelled, so whatever it has
-    /// been sent counts as computed.
+    /// An engine does not say how far it got with a request that is cancelled, or whose bridge dies,
+    /// so whatever it has been sent counts as computed.
     fn note_computed(&self, tokens: u32) {
         if let Some(job) = self.bridge.state.lock().jobs.get_mut(&(self.router.id(), self.id)) {
             job.computed = tokens;
         }
+        self.router.send(self.id, Update::Computed(tokens));
     }
 
     async fn tokens_to_slice(&self, tokens: oneshot::Receiver<Vec<u32>>) -> Option<Vec<u32>> {

@@ -159,7 +159,7 @@ impl Watcher for Spy {
     }
 
     fn update(&self, _: Slot, _: JobId, update: Update) {
-        if !matches!(update, Update::Progress(_) | Update::RelayUsage(_)) {
+        if !matches!(update, Update::Progress(_) | Update::RelayUsage(_) | Update::Computed(_)) {
             let _ = self.1.send(update);
         }
     }

@@ -80,6 +80,7 @@ impl<B: Backend> Service<B> {
             let mut admitted = self.admit(shape, head, body, connection, &mut tally).await?;
             let mut plan = admitted.plan(head).await?;
             tally.hold_more(admitted.answer_bytes())?;
+            tally.most_output = admitted.most_engine_tokens();
             let (wanted, output_tokens) = match &plan {
                 Plan::StandIn { output, replay, .. } => {
                     let left_out = if replay.is_some() { 0 } else { output.resumed_at() };
@@ -306,9 +307,12 @@ impl Admitted {
         self.asked.max_tokens.unwrap_or(DEFAULT_MAX_TOKENS)
     }
 
+    fn most_engine_tokens(&self) -> u32 {
+        self.asked.max_tokens.unwrap_or(u32::MAX).saturating_mul(self.asked.answers)
+    }
+
     fn likely_engine_tokens(&self) -> u32 {
-        let most = self.asked.max_tokens.unwrap_or(u32::MAX).saturating_mul(self.asked.answers);
-        self.account.usual_answer_tokens().min(most)
+        self.account.usual_answer_tokens().min(self.most_engine_tokens())
     }
 
     async fn plan(&mut self, head: &Head) -> Result<Plan, ApiError> {

@@ -122,7 +122,7 @@ impl Watcher for Workers {
         }
         match update {
             Update::Computed(tokens) => {
-                worker.meters.lock().entry(id).and_modify(|meter| meter.raise(tokens));
+                worker.meters.lock().entry(id).and_modify(|meter| meter.set(tokens));
                 return;
             }
             Update::Cancelled { computed } => {

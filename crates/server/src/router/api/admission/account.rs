@@ -94,8 +94,12 @@ impl Account {
         self.answer_tokens.load(Relaxed).max(1)
     }
 
-    pub fn note_answer(&self, tokens: u32) {
-        self.answer_tokens.store(self.usual_answer_tokens() / 4 * 3 + tokens.div_ceil(4), Relaxed);
+    /// An answer that was cut at the `most` that it could have would have been longer.
+    pub fn note_answer(&self, tokens: u32, most: u32) {
+        let usual = self.usual_answer_tokens();
+        if tokens < most || tokens > usual {
+            self.answer_tokens.store(usual / 4 * 3 + tokens.div_ceil(4), Relaxed);
+        }
     }
 }
 

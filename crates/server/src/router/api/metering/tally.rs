@@ -50,6 +50,8 @@ pub struct Tally {
     /// The part of the meter's total that came with the answer, and so is among the sources.
     announced: u32,
     output_tokens: u32,
+    /// The tokens at which an engine would cut its answers short.
+    pub most_output: u32,
     /// When the body's last byte was read.
     arrived: Time,
     /// Only if there is a log.
@@ -110,6 +112,7 @@ impl Tally {
             is_predicted: false,
             announced: 0,
             output_tokens: 0,
+            most_output: u32::MAX,
             arrived: clock::now(),
             entry: entry.map(Box::new),
             room: None,
@@ -206,7 +209,9 @@ impl Tally {
         let cached = usage.cached.unwrap_or(self.sources.cached());
         self.count_prompt(self.sources.with_counts(usage.prompt, cached));
         self.is_predicted = false;
-        self.room.iter().for_each(|room| room.account.note_answer(usage.completion));
+        if let Some(room) = &self.room {
+            room.account.note_answer(usage.completion, self.most_output);
+        }
         self.count_output(usage.completion);
     }
 
