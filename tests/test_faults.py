@@ -7,7 +7,6 @@ import sys
 
 import pytest
 from cluster import ROOT, binary
-from fleet import known_bug, promise
 
 sys.path.append(str(ROOT / "bench/faults"))
 
@@ -260,11 +259,10 @@ def test_no_new_request_may_pass_a_stream_that_is_then_given_up(tmp_path, new, i
     assert len(breaches(check_answers.check_precedence, tmp_path, [lost, new])) == is_breach
 
 
-@known_bug("harness_misses_early_stream_error")
 def test_a_stream_that_is_given_up_at_once_beside_a_shortage_is_a_breach(tmp_path):
     lost = request_at(15, 16, last=20, ended=22, end="error")
     rows = [fault("slow fleet", "slowed", 19, 30) | {"room": False}, lost, request_at(21, 21.5)]
-    promise(breaches(check_answers.check_precedence, tmp_path, rows))
+    assert breaches(check_answers.check_precedence, tmp_path, rows)
 
 
 @pytest.mark.parametrize(("router", "is_breach"), [("router-0", True), ("router-1", False)])

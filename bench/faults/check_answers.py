@@ -199,7 +199,9 @@ def check_precedence(record: Record, verdict: Verdict) -> None:
     requests = (request for request in record.requests if "is_doomed" not in request)
     attempts = sorted((a for r in requests for a in r["attempts"]), key=lambda a: a["sent"])
     for lost in (attempt for attempt in attempts if attempt["end"] == "error"):
-        stalled, ended = lost.get("last", lost["head"]) + NOTICING, lost["ended"]
+        last, ended = lost.get("last", lost["head"]), lost["ended"]
+        # A router that gives up long before the deadline cannot plead that it noticed late.
+        stalled = last + NOTICING * (ended - last > WAIT_LIMIT - NOTICING)
         start, end = (bisect_left(attempts, at, key=lambda a: a["sent"]) for at in (stalled, ended))
         router, faults = lost["router"], record.faults_between(stalled - SETTLING, ended)
         is_apart = not record.knows_faults or any(router in f.nodes + f.routers for f in faults)
