@@ -86,6 +86,7 @@ class Node:
 class Cluster:
     folder: Path
     nodes: list[Node]
+    launcher: subprocess.Popen[bytes] | None = None
 
     def __getitem__(self, name: str) -> Node:
         return next(node for node in self.nodes if node.name == name)
@@ -134,6 +135,6 @@ def up(
                     Node(**{key: node[key] for key in Node.__annotations__ if key in node})
                     for node in json.loads(manifest.read_text())["nodes"]
                 ]
-                yield Cluster(folder, nodes)
+                yield Cluster(folder, nodes, process)
             finally:
                 process.terminate()

@@ -9,7 +9,7 @@ import time
 import pytest
 from clients import prompt_of, quillpath
 from cluster import binary, eventually, up
-from fleet import ask, known_bug, metric, promise
+from fleet import ask, metric
 
 SMALL = ["--routers", 2, "--workers", 2, "--profile", "light", "--blocks-per-worker", 20_000]
 
@@ -102,7 +102,6 @@ def test_the_demo_ends_by_itself_and_shows_a_saving_whatever_variables_are_set()
     assert "Routing saved" in demo.stdout
 
 
-@known_bug("load_waits_for_longest_answer")
 def test_an_interrupted_run_reports_the_answers_that_it_has(tmp_path):
     lines = (
         {"timestamp": number, "segments": [[number, 100]], "output_length": length}
@@ -117,10 +116,13 @@ def test_an_interrupted_run_reports_the_answers_that_it_has(tmp_path):
             answered = 'requests_total{outcome="answered"}'
             eventually(lambda: metric(router, answered) == 4, "the short answers")
             client.send_signal(signal.SIGINT)
-            promise("checked" in client.communicate(timeout=30)[0], "nothing was reported")
+            report = json.loads(client.communicate(timeout=30)[0])
+    # An answer may have left the router, and not yet have been read.
+    cut = report["failures"].pop("load was interrupted before the answer ended")
+    assert report["checked"] == 4 - cut > 0 and not report["wrong"] and not report["failures"]
+    assert client.returncode == 1
 
 
-@known_bug("load_leaves_workers_at_other_speed")
 def test_workers_have_their_own_speed_again_after_a_run():
     with up("--workers", 1, "--profile", "light", "--speed", 0.2, "--test-hooks") as cluster:
         router, worker = cluster.routers[0], cluster.workers[0]
@@ -130,4 +132,4 @@ def test_workers_have_their_own_speed_again_after_a_run():
         assert run.returncode == 0, run.stderr
         answer = ask(router, prompt_of(1, 15_000))
         assert answer.is_whole
-        promise(answer.ended > 4.9, f"5 s of compute took {answer.ended} s")
+        assert answer.ended > 4.9, "it has 5 s of compute"

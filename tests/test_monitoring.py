@@ -1,6 +1,5 @@
 """What `/ready` and `/status` say while nodes stop, pause or cannot keep up."""
 
-import contextlib
 import itertools
 import os
 import signal
@@ -11,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from clients import prompt_of, quillpath
 from cluster import eventually, up
-from fleet import ask, known_bug, live_at, promise, status_of
+from fleet import ask, live_at, status_of
 
 
 def status(router):
@@ -134,18 +133,32 @@ def test_routers_hear_each_other_soon_after_one_wakes(nodes):
     eventually(all_live, "the routers to meet again", 3)
 
 
-@known_bug("restarted_node_outlives_up")
+def restart_by_argv(nodes, node):
+    os.kill(node.pid, signal.SIGKILL)
+    eventually(lambda: not os.path.exists(f"/proc/{node.pid}"), "its end")
+    return run_argv(nodes, node)
+
+
+def run_argv(nodes, node):
+    again = nodes.enter_context(subprocess.Popen(node.argv))
+    nodes.callback(again.kill)
+    eventually(lambda: status_of(node.admin + "/live") == 200, "its return")
+    return again
+
+
 def test_a_node_that_was_restarted_by_its_argv_ends_with_up(nodes):
+    with up("--workers", 1, "--stores", 1, "--profile", "light") as cluster:
+        again = [restart_by_argv(nodes, node) for node in cluster.nodes]
+    assert [it.wait(5) for it in again] == [0, 0, 0]
+
+
+def test_so_it_does_if_up_is_killed_but_one_that_starts_later_stands_alone(nodes):
     with up("--workers", 1, "--stores", 0, "--profile", "light") as cluster:
         (worker,) = cluster.workers
-        os.kill(worker.pid, signal.SIGKILL)
-        eventually(lambda: not os.path.exists(f"/proc/{worker.pid}"), "its end")
-        again = nodes.enter_context(subprocess.Popen(worker.argv))
-        nodes.callback(again.kill)
-        eventually(lambda: status_of(worker.admin + "/ready") == 200, "its return")
-    with contextlib.suppress(subprocess.TimeoutExpired):
-        again.wait(5)
-    promise(again.poll() is not None, "the worker runs on")
+        again = restart_by_argv(nodes, worker)
+        cluster.launcher.kill()
+        assert again.wait(5) == -signal.SIGKILL
+        assert run_argv(nodes, worker).poll() is None
 
 
 @pytest.mark.parametrize("secret", [b"0123456789abc", b" " * 12 + b"x"])

@@ -82,16 +82,30 @@ pub struct Workers {
     admins: Vec<String>,
 }
 
+pub struct Hastened {
+    admin: String,
+    own_speed: Option<f64>,
+}
+
 impl Workers {
     pub fn new(target: &Target) -> anyhow::Result<Self> {
         let client = AdminClient::new(target.admin_token_file.as_deref())?;
         Ok(Self { client, admins: target.worker_admins.clone() })
     }
 
-    /// Returns how many workers took it. Those without `--test-hooks` do not.
-    pub async fn set_speed(&self, speed: f64) -> usize {
+    /// Returns the workers that took it. Those without `--test-hooks` do not.
+    pub async fn set_speed(&self, speed: f64) -> Vec<Hastened> {
         let calls = self.admins.iter().map(|admin| self.set_one_speed(admin, speed));
-        all(calls).await.into_iter().filter(|&took| took).count()
+        all(calls).await.into_iter().flatten().collect()
+    }
+
+    /// Gives each worker its own speed again, and `usual` to a bridge, which has none.
+    pub async fn restore(&self, workers: &[Hastened], usual: f64) -> anyhow::Result<()> {
+        let calls =
+            workers.iter().map(|it| self.set_one_speed(&it.admin, it.own_speed.unwrap_or(usual)));
+        let is_done = all(calls).await.iter().all(Option::is_some);
+        ensure!(is_done, "some workers did not go back to their own speed");
+        Ok(())
     }
 
     /// Takes each worker from the second of `speeds` to the first once it holds `full` blocks, so that
@@ -121,9 +135,11 @@ impl Workers {
         blocks.into_iter().collect::<Option<Vec<_>>>()?.into_iter().reduce(f64::min)
     }
 
-    async fn set_one_speed(&self, admin: &str, speed: f64) -> bool {
+    async fn set_one_speed(&self, admin: &str, speed: f64) -> Option<Hastened> {
         let body = serde_json::json!({ "speed": speed }).to_string();
-        self.client.post(admin, "/test/speed", &body).await.is_ok()
+        let reply = self.client.post(admin, "/test/speed", &body).await.ok()?;
+        let reply: serde_json::Value = serde_json::from_slice(&reply).unwrap_or_default();
+        Some(Hastened { admin: admin.into(), own_speed: reply["own_speed"].as_f64() })
     }
 
     async fn blocks(&self, admin: &str) -> Option<f64> {
@@ -152,6 +168,6 @@ mod tests {
         let routes = axum::Router::new().route("/test/speed", hook);
         tokio::spawn(async { axum::serve(listener, routes).await });
         let workers = Workers { client: AdminClient::new(None).unwrap(), admins };
-        assert_eq!(workers.set_speed(50.0).await, 1);
+        assert_eq!(workers.set_speed(50.0).await.len(), 1);
     }
 }

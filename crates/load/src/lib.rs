@@ -33,10 +33,13 @@ pub use crate::notice::with_notice;
 use crate::report::Run;
 pub use crate::report::{Report, printable};
 pub use crate::request::{Fleet, Request, Segment, mix, tenant_number};
+use crate::sender::Interrupted;
 pub use crate::trace::Trace;
 
 /// `quillpath load`. It fails on a wrong answer, and outside a search on a failed request.
-pub async fn run(args: Args, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
+///
+/// A first `stop` ends the traffic and reports on it. A second ends the check of its answers.
+pub async fn run(args: Args, stop: impl AsyncFnMut()) -> anyhow::Result<()> {
     let cannot_write = |path: &Path| format!("cannot write {}", path.display());
     for path in args.records.iter().chain(&args.report) {
         try_writing(path).with_context(|| cannot_write(path))?;
@@ -46,13 +49,14 @@ pub async fn run(args: Args, stop: impl Future<Output = ()>) -> anyhow::Result<(
     if let Some(path) = &args.records {
         fs::write(path, run.to_bytes()).with_context(|| cannot_write(path))?;
     }
-    let report = Report::of(run);
+    let (was_interrupted, report) = (run.was_interrupted, Report::of(run));
     if let Some(path) = &args.report {
         fs::write(path, report.html()?).with_context(|| cannot_write(path))?;
     }
     let text = if args.json { serde_json::to_string(&report)? } else { report.to_string() };
     writeln!(std::io::stdout(), "{text}")?;
     ensure!(report.wrong == 0, "{} answers were wrong", report.wrong);
+    ensure!(!was_interrupted, Interrupted);
     ensure!(args.search || report.failures.is_empty(), "some requests failed");
     Ok(())
 }
@@ -66,21 +70,24 @@ fn try_writing(path: &Path) -> std::io::Result<()> {
 }
 
 /// Runs the traffic that `args` describe and reports on it, unless `stop` comes first.
-pub async fn report(args: Args, stop: impl Future<Output = ()>) -> anyhow::Result<Report> {
-    record(args, stop).await.map(Report::of)
+pub async fn report(args: Args, stop: impl AsyncFnMut()) -> anyhow::Result<Report> {
+    let run = record(args, stop).await?;
+    ensure!(!run.was_interrupted, Interrupted);
+    Ok(Report::of(run))
 }
 
-async fn record(args: Args, stop: impl Future<Output = ()>) -> anyhow::Result<Run> {
+async fn record(args: Args, mut stop: impl AsyncFnMut()) -> anyhow::Result<Run> {
     if !args.merge.is_empty() {
         return Run::merge(&args.merge);
     }
     let interrupted = Arc::new(AtomicBool::new(false));
     let (runtime, flag) = (tokio::runtime::Handle::current(), interrupted.clone());
     let mut session = tokio::task::spawn_blocking(move || session::drive(&args, runtime, &flag));
-    tokio::select! {
-        run = &mut session => return run?,
-        () = stop => interrupted.store(true, Relaxed),
+    loop {
+        tokio::select! {
+            run = &mut session => return run?,
+            // It still has to set the workers back to their own speed.
+            () = stop() => interrupted.store(true, Relaxed),
+        }
     }
-    // It still has to set the workers back to their own speed.
-    session.await?
 }

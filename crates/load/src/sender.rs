@@ -9,6 +9,7 @@ use anyhow::{bail, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use quillpath_core::model::ModelSpec;
 use tokio::runtime::Handle;
+use tokio_util::sync::CancellationToken;
 
 use crate::Request;
 use crate::check::{Checker, Claim};
@@ -22,6 +23,13 @@ const TICK: Duration = Duration::from_millis(100);
 const LONGEST_REFUSAL: Duration = Duration::from_secs(120);
 const CLOSED_LOOP_FAILURES: usize = 3;
 const MOST_CAUSES: usize = 20;
+/// How long a step's last answers are waited for without a word.
+const SILENCE: Duration = Duration::from_secs(10);
+const ABANDONED: &str = "load was interrupted before the answer ended";
+
+#[derive(Debug, thiserror::Error)]
+#[error("interrupted")]
+pub struct Interrupted;
 
 /// Its methods block. The calling thread keeps the schedule, because the runtime's timers are
 /// only good to a millisecond.
@@ -36,7 +44,7 @@ pub struct Sender<'a> {
 
 impl Sender<'_> {
     /// Sends each request at its time after `start`, whatever became of the earlier ones. Also
-    /// returns those that got no answer.
+    /// returns those that got no answer. An interruption cuts the step short.
     pub fn open_loop(
         &mut self,
         number: u32,
@@ -48,27 +56,49 @@ impl Sender<'_> {
         let (noticed, notices) = mpsc::channel();
         let progress = progress_bar(format!("step {}", number + 1), count);
         let (finished, results) = mpsc::channel();
+        let (mut sent, mut duration, abandon) = (0, duration, CancellationToken::new());
         self.sleep_until(start)?;
         for (request, demand) in requests {
             let due = start + request.at;
-            self.sleep_until(due)?;
+            if self.sleep_until(due).is_err() {
+                duration = duration.min(start.elapsed());
+                break;
+            }
             if request.is_notice() {
                 let (client, noticed) = (self.client.clone(), noticed.clone());
                 self.runtime.spawn(async move { noticed.send(client.give_notice(&request).await) });
                 continue;
             }
-            let (client, finished) = (self.client.clone(), finished.clone());
+            let (client, finished, abandon) =
+                (self.client.clone(), finished.clone(), abandon.child_token());
             self.runtime.spawn(async move {
                 let lateness = due.elapsed();
-                let exchange = client.exchange(&request).await;
+                let exchange = abandon.run_until_cancelled(client.exchange(&request)).await;
+                let ending = Ending::Failed(ABANDONED.into());
+                let exchange = exchange.unwrap_or(Exchange { ending, resends: 0 });
                 finished.send((request, demand, lateness, exchange)).ok();
             });
+            sent += 1;
             progress.inc(1);
         }
+        if sent == 0 {
+            self.carry_on()?;
+        }
         let mut step = Step { duration, ..Step::default() };
-        let mut unanswered = Vec::new();
-        for index in 0..count as u32 {
-            let (request, demand, lateness, Exchange { ending, resends }) = self.next(&results)?;
+        let (mut unanswered, mut quiet_until) = (Vec::new(), Instant::now() + SILENCE);
+        for index in 0..sent {
+            let (request, demand, lateness, Exchange { ending, resends }) = loop {
+                if self.carry_on().is_err() {
+                    abandon.cancel();
+                } else if Instant::now() > quiet_until {
+                    quiet_until += 3 * SILENCE;
+                    let left = sent - index;
+                    progress.suspend(|| eprintln!("answers to come: {left}; Ctrl-C reports now"));
+                }
+                if let Ok(result) = results.recv_timeout(TICK) {
+                    break result;
+                }
+            };
             let (at, tenant) = (request.at, request.tenant.clone());
             let outcome = match ending {
                 Ending::Answered { tenant, answer, first_token, sources } => {
@@ -160,8 +190,8 @@ impl Sender<'_> {
         }
     }
 
-    fn carry_on(&self) -> anyhow::Result<()> {
-        ensure!(!self.interrupted.load(Relaxed), "interrupted");
+    pub fn carry_on(&self) -> anyhow::Result<()> {
+        ensure!(!self.interrupted.load(Relaxed), Interrupted);
         Ok(())
     }
 

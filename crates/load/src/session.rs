@@ -16,7 +16,7 @@ use crate::args::{Args, Format, Profile, Shard};
 use crate::client::{Accounts, Client};
 use crate::measure::{Demand, Outcome, Search, Summary};
 use crate::report::{FastTiers, Run, Setup, step_line};
-use crate::sender::Sender;
+use crate::sender::{Interrupted, Sender};
 use crate::spelling::Spelling;
 use crate::start_times::{self, Start};
 use crate::target::Target;
@@ -49,12 +49,20 @@ pub fn drive(args: &Args, runtime: Handle, interrupted: &AtomicBool) -> anyhow::
     let mut session = Session::new(args, runtime, interrupted)?;
     let rates = session.rates()?;
     session.greet()?;
-    if args.search {
-        session.search(rates[0])?;
+    let sent = if args.search {
+        session.search(rates[0])
     } else if let Some(times) = &args.start_times {
-        session.run_steps_at(times, &rates)?;
+        session.run_steps_at(times, &rates)
     } else {
-        session.run_steps(&rates)?;
+        session.run_steps(&rates)
+    };
+    match sent {
+        Err(error) if error.is::<Interrupted>() && !session.run.steps.is_empty() => {
+            // Another signal ends the check.
+            interrupted.store(false, Relaxed);
+            session.run.was_interrupted = true;
+        }
+        sent => sent?,
     }
     session.finish()
 }
@@ -268,10 +276,12 @@ impl<'a> Session<'a> {
         let speed = self.target.fleet.speed;
         // The full profile's compute is bound by the CPU, whatever its pace.
         let can_hasten = self.leads() && self.target.profile == Profile::Light;
-        let hastened = if can_hasten { self.set_speed(speed * HASTE) } else { 0 };
-        let done = work(self, hastened > 0);
-        let restored = if can_hasten { self.set_speed(speed) } else { 0 };
-        ensure!(restored >= hastened, "some workers did not go back to their own speed");
+        let hastened = match can_hasten {
+            true => self.sender.runtime.block_on(self.workers.set_speed(speed * HASTE)),
+            false => Vec::new(),
+        };
+        let done = work(self, !hastened.is_empty());
+        self.sender.runtime.block_on(self.workers.restore(&hastened, speed))?;
         done
     }
 
@@ -351,7 +361,7 @@ impl<'a> Session<'a> {
         let (mut step, unanswered) = self.sender.open_loop(number, requests, start, duration)?;
         (step.base_rate, step.start_at) = (rate, start_at);
         step.sessions = (!self.args.sessions.is_empty()).then_some(rate.round() as u32);
-        let summary = Summary::of(&step.records, duration, &self.target.fleet);
+        let summary = Summary::of(&step.records, step.duration, &self.target.fleet);
         if self.run.shard == Shard::WHOLE {
             let sessions =
                 step.sessions.map_or(String::new(), |each| format!("{each:>4} sessions a worker,"));
@@ -367,6 +377,7 @@ impl<'a> Session<'a> {
             );
         }
         self.run.steps.push(step);
+        self.sender.carry_on()?;
         if has_next && !self.traffic.is_trace() && !unanswered.is_empty() {
             // Their tokens now count as seen, so the next step must not be left to compute them.
             let again = unanswered.into_iter().map(|r| Request { output_tokens: 1, ..r }).collect();
@@ -394,10 +405,6 @@ impl<'a> Session<'a> {
 
     fn at_once(&self) -> usize {
         (2 * self.target.fleet.workers).div_ceil(self.run.shard.count) as usize
-    }
-
-    fn set_speed(&self, speed: f64) -> usize {
-        self.sender.runtime.block_on(self.workers.set_speed(speed))
     }
 
     fn full_blocks(&self) -> f64 {

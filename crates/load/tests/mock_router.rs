@@ -112,7 +112,7 @@ fn args(flags: &str) -> Args {
 async fn report(fault: Fault, more: &str) -> Report {
     let folder = tempfile::tempdir().unwrap();
     let flags = flags(fault, &folder).await;
-    quillpath_load::report(args(&format!("{flags} {more}")), pending()).await.unwrap()
+    quillpath_load::report(args(&format!("{flags} {more}")), pending).await.unwrap()
 }
 
 fn endings(report: &Report) -> [usize; 4] {
@@ -173,10 +173,10 @@ async fn steps_begin_at_the_given_times_and_end_with_them() {
     let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 5;
     std::fs::write(&times, format!("sent\n{start}\n")).unwrap();
     let timed = args(&format!("{flags} --start-times {}", times.path().display()));
-    let timed = quillpath_load::report(timed, pending()).await.unwrap();
+    let timed = quillpath_load::report(timed, pending).await.unwrap();
     assert!(SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() >= start);
     let alone = args(&format!("{flags} --only-step 2"));
-    let alone = quillpath_load::report(alone, pending()).await.unwrap();
+    let alone = quillpath_load::report(alone, pending).await.unwrap();
     let offer = |report: &Report| {
         let offer = &report.steps[0].summary.offer;
         (offer.seconds, offer.mean_never_seen)
@@ -194,7 +194,7 @@ async fn a_search_with_no_ceiling_is_refused_and_leaves_no_report() {
     std::fs::write(folder.path().join("trace.jsonl"), repeats).unwrap();
     let page = folder.path().join("report.html");
     let args = args(&format!("{flags} --search --report {}", page.display()));
-    let error = quillpath_load::run(args, pending()).await.unwrap_err();
+    let error = quillpath_load::run(args, pending).await.unwrap_err();
     assert!(error.to_string().contains("--ramp-from"), "{error}");
     assert!(!page.exists());
 }
@@ -218,11 +218,11 @@ async fn the_shards_of_a_run_merge_into_the_whole() {
     let file = |name: &str| folder.path().join(name).display().to_string();
     for shard in ["0", "1", "2"] {
         let args = args(&format!("{flags} --seed 1 --shard {shard}/3 --records {}", file(shard)));
-        quillpath_load::run(args, pending()).await.unwrap();
+        quillpath_load::run(args, pending).await.unwrap();
     }
     let merge = |shards: &[&str]| {
         let files: Vec<_> = shards.iter().map(|shard| file(shard)).collect();
-        quillpath_load::report(args(&format!("--merge {}", files.join(" "))), pending())
+        quillpath_load::report(args(&format!("--merge {}", files.join(" "))), pending)
     };
     let (merged, whole) = (merge(&["2", "0", "1"]).await.unwrap(), report(Fault::None, "").await);
     assert_eq!(endings(&merged), [40, 0, 0, 0]);

@@ -43,7 +43,7 @@ pub async fn run() -> anyhow::Result<()> {
     let flags =
         format!("load --seed {SEED} --rate {RATE} --duration {} --cluster", DURATION.as_secs());
     let args = quillpath_load::Args::try_parse_from(flags.split(' ').chain([dir]))?;
-    let report = quillpath_load::report(args, &mut stop).await?;
+    let report = quillpath_load::report(args, shutdown::requested).await?;
     println!("\n{report}\n");
     ensure!(report.wrong == 0 && report.failures.is_empty(), "some requests went wrong");
     show_saving(&report)?;

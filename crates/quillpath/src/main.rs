@@ -19,7 +19,9 @@ fn main() -> ExitCode {
     process::allow_huge_pages(false);
     let cli = cli::Cli::read(std::env::args_os()).unwrap_or_else(|error| error.exit());
     let log = logs::start(&cli.log);
-    let outcome = process::prepare().and_then(|()| cli.command.run());
+    let outcome = process::prepare()
+        .and_then(|()| cli.up_dir.as_deref().map_or(Ok(()), up::report_back))
+        .and_then(|()| cli.command.run());
     let code = if outcome.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE };
     logs::finish(log, outcome.err());
     code

@@ -7,8 +7,8 @@ use anyhow::{Context, ensure};
 use rustix::process::{self, Pid, Resource, Rlimit, Signal};
 use tokio::runtime::Builder;
 
-/// Holds the pid of the `up` that started this node. It is not a flag, so that a node started
-/// again from its `argv` outlives whoever started it.
+/// Holds the pid of the `up` that started this node. It is not a flag, since a node that is
+/// started again from its `argv` has another parent.
 pub const LAUNCHER_VARIABLE: &str = "QUILLPATH_LAUNCHER_PID";
 
 pub fn prepare() -> anyhow::Result<()> {

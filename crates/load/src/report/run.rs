@@ -63,6 +63,8 @@ pub struct Run {
     pub checked: u64,
     pub wrong: u64,
     pub failures: BTreeMap<String, u64>,
+    #[serde(skip)]
+    pub was_interrupted: bool,
 }
 
 impl Run {
@@ -77,6 +79,7 @@ impl Run {
             checked: 0,
             wrong: 0,
             failures: [].into(),
+            was_interrupted: false,
         }
     }
 

@@ -3,6 +3,7 @@
 mod variables;
 
 use std::ffi::OsString;
+use std::path::PathBuf;
 
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
@@ -25,6 +26,9 @@ pub struct Cli {
     pub command: Command,
     #[command(flatten)]
     pub log: LogArgs,
+    /// The folder of the `up` that wrote this command line
+    #[arg(long, global = true, hide = true, value_name = "DIR")]
+    pub up_dir: Option<PathBuf>,
 }
 
 #[derive(Subcommand)]
@@ -81,7 +85,7 @@ impl Command {
                 variables::shed_variables().and_then(|()| process::on_every_core(demo::run()))
             }
             Self::Load(args) => process::on_every_core(async {
-                quillpath_load::run(*args, quillpath_server::shutdown::requested()).await
+                quillpath_load::run(*args, quillpath_server::shutdown::requested).await
             }),
             Self::Status(args) => process::on_one_thread(status::run(args)),
             Self::Purge(args) => process::on_one_thread(names::purge(args)),

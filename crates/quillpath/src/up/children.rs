@@ -5,7 +5,6 @@ use std::io::{Read, Seek, SeekFrom};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command, ExitStatus, Stdio};
-use std::time::Duration;
 
 use anyhow::Context;
 use rustix::process::{Pid, Signal, kill_process};
@@ -57,22 +56,21 @@ impl Children {
         }
     }
 
-    /// Asks the nodes of `role` to drain, and waits up to `grace` for them to end.
-    pub async fn drain(&mut self, role: Role, grace: Duration) {
+    /// Asks the nodes of `role` to drain, and waits for them to end.
+    pub async fn drain(&mut self, role: Role) {
         for (_, child) in self.running.iter().filter(|(node, _)| node.role == role) {
-            // A paused node must wake to see the request. Signalling our own child cannot fail.
-            for signal in [Signal::TERM, Signal::CONT] {
-                kill_process(Pid::from_child(child), signal).ok();
-            }
+            ask_to_drain(Pid::from_child(child));
         }
-        let ended = async {
-            while self.running.iter().any(|(node, _)| node.role == role) {
-                self.next_exit().await;
-            }
-        };
-        if tokio::time::timeout(grace, ended).await.is_err() {
-            tracing::warn!(role = role.as_str(), ?grace, "some nodes did not drain in time");
+        while self.running.iter().any(|(node, _)| node.role == role) {
+            self.next_exit().await;
         }
+    }
+}
+
+pub fn ask_to_drain(node: Pid) {
+    // A paused node must wake to see the request. One that has just ended needs none.
+    for signal in [Signal::TERM, Signal::CONT] {
+        kill_process(node, signal).ok();
     }
 }
 

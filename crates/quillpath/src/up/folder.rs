@@ -59,20 +59,25 @@ struct Manifest {
     nodes: Vec<Node>,
 }
 
-/// The routers that run in the folder `dir`. There is at least one.
-pub fn routers_in(dir: &Path) -> anyhow::Result<Vec<Node>> {
+/// The nodes of the `up` that runs in the folder `dir`, and the file that it keeps locked.
+pub fn nodes_in(dir: &Path) -> anyhow::Result<(Vec<Node>, File)> {
     let path = dir.join(MANIFEST);
     let read = || -> anyhow::Result<Manifest> { Ok(serde_json::from_slice(&fs::read(&path)?)?) };
-    let Manifest { mut nodes } = read()
+    let Manifest { nodes } = read()
         .with_context(|| format!("cannot read {}; is `quillpath up` running?", path.display()))?;
     // An `up` that was killed leaves the file, and another cluster may have its ports by now.
-    let lock = File::open(dir.join(LOCK)).map(|lock| lock.try_lock_shared());
-    ensure!(
-        matches!(lock, Ok(Err(TryLockError::WouldBlock))),
-        "the `quillpath up` that wrote {} is not running",
-        path.display()
-    );
+    let is_held = |lock: &File| matches!(lock.try_lock_shared(), Err(TryLockError::WouldBlock));
+    let lock = File::open(dir.join(LOCK)).ok().filter(is_held).with_context(|| {
+        format!("the `quillpath up` that wrote {} is not running", path.display())
+    })?;
+    Ok((nodes, lock))
+}
+
+/// The routers that run in the folder `dir`. There is at least one.
+pub fn routers_in(dir: &Path) -> anyhow::Result<Vec<Node>> {
+    let (mut nodes, _) = nodes_in(dir)?;
     nodes.retain(|node| node.role == Role::Router);
+    let path = dir.join(MANIFEST);
     ensure!(!nodes.is_empty(), "{} lists no router; pass one with --admin", path.display());
     Ok(nodes)
 }
@@ -99,6 +104,10 @@ impl Folder {
         let folder = Self { path, _lock: lock };
         folder.withdraw()?;
         Ok(folder)
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
     }
 
     pub fn manifest(&self) -> PathBuf {

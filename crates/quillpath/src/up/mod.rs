@@ -7,6 +7,7 @@ mod folder;
 mod plan;
 mod ports;
 mod ready;
+mod restarted;
 
 use std::io::Write;
 use std::time::{Duration, Instant};
@@ -20,6 +21,7 @@ use quillpath_server::{admin, shutdown};
 
 pub use args::{Args, EXAMPLES};
 pub use folder::{Node, Role, routers_in};
+pub use restarted::report_back;
 
 use crate::cli::{Cli, Command};
 use children::{Children, log_excerpt};
@@ -121,7 +123,11 @@ impl Cluster {
         };
         let graces = [Duration::MAX, WORKER_GRACE, store_grace];
         for (role, grace) in [Role::Router, Role::Worker, Role::Store].into_iter().zip(graces) {
-            self.children.drain(role, grace).await;
+            let alike = self.nodes.iter().filter(|node| node.role == role).collect();
+            let ended = async { tokio::join!(self.children.drain(role), restarted::drain(alike)) };
+            if tokio::time::timeout(grace, ended).await.is_err() {
+                tracing::warn!(role = role.as_str(), ?grace, "some nodes did not drain in time");
+            }
         }
     }
 

@@ -101,6 +101,7 @@ fn role_flags(
     let block_secret = secret(&args.hosts.block_secret_file, "block.secret")?;
 
     let mut argv = Argv(Vec::new());
+    argv.path("up-dir", Some(folder.path()))?;
     argv.path("cluster-secret-file", Some(&cluster_secret))?;
     argv.path("admin-token-file", args.hosts.admin_token_file.as_deref())?;
     argv.path("tokenizer", args.model.tokenizer.as_deref())?;

@@ -32,10 +32,14 @@ pub fn routes(args: &Args, model: ModelSpec, host: &Arc<Host>, uplink: &Uplink) 
         move |keys| Holding::fast(&node, held.inspect(|worker, _| worker.held(keys))),
     )
     .route("/reset_prefix_cache", post(async move || reset.change(|worker, _| worker.reset())));
-    if args.test_hooks { routes.merge(test_hooks(host, uplink.clone())) } else { routes }
+    if args.test_hooks {
+        routes.merge(test_hooks(host, uplink.clone(), args.speed))
+    } else {
+        routes
+    }
 }
 
-fn test_hooks(host: &Arc<Host>, uplink: Uplink) -> Router {
+fn test_hooks(host: &Arc<Host>, uplink: Uplink, own_speed: f32) -> Router {
     let [spilled, corrupted, paced] = [(); 3].map(|()| host.clone());
     let spill = async move || {
         spilled.change(|worker, _| worker.spill_all());
@@ -47,7 +51,7 @@ fn test_hooks(host: &Arc<Host>, uplink: Uplink) -> Router {
     let speed = async move |body: Bytes| {
         let speed = admin::speed(&body)?;
         paced.change(|worker, _| worker.set_speed(speed));
-        Ok::<_, Failure>(())
+        Ok::<_, Failure>(axum::Json(serde_json::json!({ "own_speed": own_speed })))
     };
     Router::new()
         .route("/test/spill", post(spill))
