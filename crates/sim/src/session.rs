@@ -60,7 +60,7 @@ impl<'a> Session<'a> {
             event_delay: Duration::from_millis(args.event_delay_ms),
             decode_tokens_per_s: (args.decode_tokens_per_s.map(|pace| pace as f32))
                 .or((args.workload == Kind::LongAnswers).then_some(50.0)),
-            tactics: Tactics { discipline, write_early: !args.write_late, ..Tactics::QUILLPATH },
+            tactics: Tactics { discipline, write_early: !args.write_late },
             seed: args.seed,
         };
         let mut cells: Vec<_> = (0..count).map(|_| Cluster::new(setup)).collect();
