@@ -23,13 +23,14 @@ spec:
       initContainers:
         - name: engine
           restartPolicy: Always
-          image: vllm/vllm-openai:v0.33.0
+          image: vllm/vllm-openai:v0.32.0
           securityContext: {allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}
           command: [vllm, serve, Qwen/Qwen3-8B]
           args:
             # Only the bridge may reach the engine, since it is what keeps tenants apart.
             - --host=127.0.0.1
             - --port=8100
+            - --max-num-seqs=256
             - --enable-prefix-caching
             - --enable-prompt-tokens-details
             # Without these, vLLM refuses a chat with tools. The parsers depend on the model.
@@ -56,6 +57,8 @@ spec:
           args:
             - bridge
             - --engine=http://127.0.0.1:8100
+            # The engine's --max-num-seqs.
+            - --engine-seats=256
             - --engine-events=tcp://127.0.0.1:5557
             - --bind-events
             - --engine-replay=tcp://127.0.0.1:5657
