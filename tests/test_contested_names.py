@@ -185,7 +185,6 @@ def test_a_stream_of_a_former_definition_outlasts_a_reset_link(nodes):
     assert stream.result().text == expected(PROMPT, 99, tenant="default")
 
 
-@known_bug("slow_step_changes_weights")
 def test_one_slow_step_does_not_give_a_versions_sessions_other_weights(nodes):
     def answer(handler, body):
         return handler.answer(body, 6 * (body["prompt"][0] == 5))
@@ -200,7 +199,6 @@ def test_one_slow_step_does_not_give_a_versions_sessions_other_weights(nodes):
     promise({it.result().worker for it in asked if it.result().status == 200} == {new.name})
 
 
-@known_bug("adapter_not_yet_loaded_on_sglang")
 def test_sglangs_base_model_does_not_answer_for_an_adapter_that_is_yet_to_be_loaded(nodes):
     router, engine = nodes.router().answers("/live"), nodes.engine(owner="sglang")
     bridge = nodes.bridge(engine, "--model", "sql")

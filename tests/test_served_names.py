@@ -8,7 +8,7 @@ import pytest
 from clients import prompt_of, quillpath
 from cluster import eventually, request
 from engine import MODEL
-from fleet import ask, known_bug, live_at, promise, status_of
+from fleet import ask, live_at, promise, status_of
 
 PROMPT = list(range(1, 40))
 STOPS = pytest.mark.parametrize("how", [signal.SIGTERM, signal.SIGKILL])
@@ -110,7 +110,6 @@ def test_an_answer_goes_where_it_has_room_though_a_small_engine_holds_its_prompt
     assert ask(router, prompt, max_tokens=97).worker == large.name
 
 
-@known_bug("no_room_for_answer")
 def test_an_answer_without_a_limit_is_not_cut_while_a_larger_engine_idles(nodes):
     def writing_20_000_tokens(handler, body):
         finish = "stop" if handler.engine.window > 20_020 else "length"

@@ -60,6 +60,10 @@ impl Offer {
             || salt.is_empty() && self.holder.as_ref().is_none_or(|it| it.has_holder_of(tenant))
     }
 
+    pub fn has_window(&self, tokens: u32) -> bool {
+        self.window.is_none_or(|window| window >= tokens)
+    }
+
     pub fn serves(&self, tenant: &Tenant) -> bool {
         self.only_tenant.as_ref().is_none_or(|name| name == tenant.as_str())
     }

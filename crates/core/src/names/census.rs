@@ -31,6 +31,8 @@ const OVERDUE_PATIENCE: Duration = Duration::from_secs(5);
 /// nodes redial, so that whoever links first does not take every session.
 const SILENT_TICKS: u32 = 4;
 const OPENING_TICKS: u32 = 7;
+/// A bridge that wakes from a pause calls its engine down until it has heard from it again.
+const DOWN_TICKS: u32 = 20;
 /// After the router's own absence, a version that it has yet to hear from keeps its sessions for so
 /// long. Linking takes a redial and several round trips, of up to 0.8 s each.
 pub(super) const LINKING_TICKS: u32 = 70;
@@ -44,13 +46,14 @@ const MAX_LISTINGS: usize = 100_000;
 pub struct Report {
     offer: Option<Arc<Offer>>,
     is_up: bool,
+    is_down: bool,
     is_draining: bool,
 }
 
 impl Report {
     pub fn of(load: &Load) -> Self {
         let is_up = !load.down && !load.stalled;
-        Self { offer: load.offer.clone(), is_up, is_draining: load.draining }
+        Self { offer: load.offer.clone(), is_up, is_down: load.down, is_draining: load.draining }
     }
 }
 
@@ -62,6 +65,7 @@ struct Worker {
     is_leaving: bool,
     silent_ticks: u32,
     open_ticks: u32,
+    down_ticks: u32,
 }
 
 impl Worker {
@@ -74,6 +78,11 @@ impl Worker {
             return Reach::Closed;
         }
         if self.open_ticks < OPENING_TICKS { Reach::Opening } else { Reach::Open }
+    }
+
+    /// It is closed, but is not known to have failed.
+    fn is_quiet(&self) -> bool {
+        self.reach() == Reach::Closed && !self.is_stopping() && self.down_ticks < DOWN_TICKS
     }
 
     fn version(&self) -> Version {
@@ -177,8 +186,9 @@ impl Census {
     pub fn join(&mut self, slot: Slot, name: Arc<str>, spec: Arc<ModelSpec>) {
         self.met.insert(spec.name.clone());
         self.key_seed = Some(spec.key_seed);
-        let (report, is_leaving, silent_ticks, open_ticks) = Default::default();
-        let worker = Worker { name, spec, report, is_leaving, silent_ticks, open_ticks };
+        let (report, is_leaving, silent_ticks, open_ticks, down_ticks) = Default::default();
+        let worker =
+            Worker { name, spec, report, is_leaving, silent_ticks, open_ticks, down_ticks };
         self.workers.insert(slot, worker);
     }
 
@@ -208,12 +218,14 @@ impl Census {
     pub fn tick(&mut self, now: Time, has_lease: impl Fn(Slot) -> bool) -> bool {
         let mut has_changed = self.review_at.is_some_and(|at| at <= now);
         for (&slot, worker) in &mut self.workers {
-            let before = worker.reach();
+            let (before, was_quiet) = (worker.reach(), worker.is_quiet());
             let silent_ticks = worker.silent_ticks.saturating_add(1);
             worker.silent_ticks = if has_lease(slot) { 0 } else { silent_ticks };
             let is_open = worker.reach() > Reach::Closed;
             worker.open_ticks = if is_open { worker.open_ticks.saturating_add(1) } else { 0 };
-            has_changed |= worker.reach() != before;
+            let down_ticks = worker.down_ticks.saturating_add(1);
+            worker.down_ticks = if worker.report.is_down { down_ticks } else { 0 };
+            has_changed |= worker.reach() != before || worker.is_quiet() != was_quiet;
             if before > Reach::Closed && !is_open {
                 self.gone.push((worker.clone(), Presence::Lost));
             }
@@ -385,9 +397,12 @@ impl Census {
         let lots: HashMap<_, _> =
             own_listings.map(|((model, _), it)| (model, Arc::new(it.lots.clone()))).collect();
 
+        let is_quiet = |it: &&Worker| it.is_quiet() && ledger.serves(&it.spec);
+        let quiet = HashSet::from_iter(self.workers.values().filter(is_quiet).map(Worker::version));
+
         let served = listings.into_iter().map(|(key @ (model, name), listing)| {
             let claimed = claims.remove(&key).unwrap_or_default();
-            let mut served = self.served(name, specs[model].clone(), listing, claimed);
+            let mut served = self.served(name, specs[model].clone(), listing, claimed, &quiet);
             served.lots = lots.get(model).cloned().unwrap_or_default();
             let place =
                 listing.filter(|it| !it.sightings.is_empty()).map_or(u32::MAX, |it| it.place);
@@ -405,6 +420,7 @@ impl Census {
         model: Arc<ModelSpec>,
         listing: Option<&Listing>,
         mut claimed: BTreeMap<Traits, Claim>,
+        quiet: &HashSet<Version>,
     ) -> Served {
         let is_own = name == model.name;
         // A model that has been redefined as a stand-in must not answer for its engines' adapters.
@@ -427,7 +443,10 @@ impl Census {
         let reach = |it: &Sighting| {
             let version = (model.name.clone(), it.traits.version().map(str::to_owned));
             let may_link = self.linking_ticks < LINKING_TICKS && it.presence <= Presence::Lost;
-            if may_link && !self.linked.contains(&version) { Reach::Awaited } else { Reach::Closed }
+            if may_link && !self.linked.contains(&version) {
+                return Reach::Awaited;
+            }
+            if quiet.contains(&version) { Reach::Quiet } else { Reach::Closed }
         };
         let mut workers = BTreeMap::from_iter(sightings().map(|it| (it.traits.clone(), reach(it))));
         workers.extend(claimed.into_iter().map(|(traits, claim)| (traits, claim.reach)));

@@ -53,6 +53,9 @@ pub enum Standing {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Reach {
     Closed,
+    /// It is linked, and may be in a slow step, a pause or a trial. Its sessions' requests wait for
+    /// it while they have time to spare.
+    Quiet,
     /// It is yet to link to a router that was away. Its sessions wait for it.
     Awaited,
     /// It has only just begun to take requests, so others may be about to.

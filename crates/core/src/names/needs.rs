@@ -1,15 +1,18 @@
 //! Which of a model's engines may answer a request.
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use super::{Names, Reach, Served, lots};
 use crate::engine::Offer;
 use crate::ledger::{Sense, Traits};
 use crate::{Namespace, Tenant, TenantTag};
 
-/// The room that is sought for an answer without a limit. Asking for all that the largest window
-/// has would leave every other engine idle.
-const OPEN_ANSWER_TOKENS: u32 = 8192;
-/// The room that it makes do with while the engines that have more are full.
+/// The room that an answer without a limit makes do with while the engines that have more are full.
 const SCANT_ANSWER_TOKENS: u32 = 1024;
+/// A slow step cannot be told from a hang until it ends. So a request leaves a quiet version only
+/// with so little time left, which another version needs to begin its answer.
+const LAST_MOMENT: Duration = Duration::from_millis(2500);
 /// Where no engine has the room that is wanted, those count as the largest that lack no more than
 /// one part in so many of its room. Windows that follow free memory all differ a little.
 const ALIKE: u32 = 16;
@@ -32,16 +35,20 @@ pub struct Needs {
     /// What an engine must keep apart. It is left out if none could, so that one words the refusal.
     pub namespace: Option<Namespace>,
     wish: Wish,
-    /// The version that its session falls to, or `Some(None)` for any that sets no share.
-    version: Option<Option<String>>,
-    windows: Windows,
+    is_pressed: bool,
+    fit: Fit,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-struct Windows {
-    least: u32,
-    /// That of the engines which are tried first.
-    sought: u32,
+/// The part that changes as engines come and go.
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Fit {
+    /// The version that its session falls to, or `Some(None)` for any that sets no share.
+    version: Option<Option<String>>,
+    /// That version is quiet, and another could answer.
+    has_fallback: bool,
+    least_window: u32,
+    /// Those of the engines which are tried first, in falling order.
+    better_windows: Vec<u32>,
 }
 
 impl Needs {
@@ -50,17 +57,26 @@ impl Needs {
         self.alias.as_ref().is_none_or(|name| offer.aliases.contains(name))
             && self.adapter.as_ref().is_none_or(|name| offer.adapters.contains(name))
             && self.namespace.as_ref().is_none_or(|namespace| offer.keeps_apart(namespace))
-            && self.version.as_ref().is_none_or(|wanted| wanted.as_deref() == version)
-            && offer.window.is_none_or(|window| window >= self.windows.least)
+            && self.fit.version.as_ref().is_none_or(|wanted| wanted.as_deref() == version)
+            && offer.has_window(self.fit.least_window)
     }
 
-    /// Whether an engine that meets them may still be second choice.
+    /// The windows to look for in turn, before any engine that meets the needs will do.
+    pub fn better_windows(&self) -> &[u32] {
+        &self.fit.better_windows
+    }
+
     pub fn seek_more(&self) -> bool {
-        self.windows.sought > self.windows.least
+        !self.better_windows().is_empty()
     }
 
     pub fn find_room_in(&self, offer: &Offer) -> bool {
-        offer.window.is_none_or(|window| window >= self.windows.sought)
+        self.better_windows().first().is_none_or(|&it| offer.has_window(it))
+    }
+
+    /// Whether it will have an engine before its deadline, even if it finds none now.
+    pub fn has_fallback(&self) -> bool {
+        self.fit.has_fallback
     }
 }
 
@@ -72,9 +88,27 @@ impl Wish {
             _ => largest - largest.saturating_sub(self.prompt_tokens) / ALIKE,
         }
     }
+
+    /// The least window and the better ones for an answer without a limit, which may need any room.
+    fn open_windows(&self, least: u32, at_hand: impl Iterator<Item = u32>) -> (u32, Vec<u32>) {
+        let mut at_hand = BTreeSet::from_iter(at_hand);
+        let largest = at_hand.last().copied().unwrap_or(0);
+        let least = least.max(self.window(SCANT_ANSWER_TOKENS, largest));
+        let (mut better, mut left) = (Vec::new(), at_hand.split_off(&least));
+        while let Some(&largest) = left.last() {
+            let window = self.window(u32::MAX, largest);
+            left.retain(|&it| it < window);
+            better.extend((!left.is_empty()).then_some(window));
+        }
+        (least, better)
+    }
 }
 
 impl Traits {
+    fn has_window(&self, tokens: u32) -> bool {
+        self.window.is_none_or(|window| window >= tokens)
+    }
+
     pub(super) fn version(&self) -> Option<&str> {
         self.share.as_ref().map(|(version, _)| &**version)
     }
@@ -82,7 +116,7 @@ impl Traits {
 
 impl Names {
     /// Chooses again for a request that looks for an engine, since its version may have come or gone.
-    pub fn renew(&self, needs: &mut Needs, model: &str, tenant: &Tenant) {
+    pub fn renew(&self, needs: &mut Needs, model: &str, tenant: &Tenant, time_left: Duration) {
         let (name, sense) = match (&needs.adapter, &needs.alias) {
             (Some(name), _) => (&**name, Sense::Adapter),
             (_, Some(name)) => (&**name, Sense::Alias),
@@ -91,8 +125,9 @@ impl Names {
         if let Some(served) = self.get(name)
             && (served.sense, &*served.model.name) == (sense, model)
         {
-            (needs.version, needs.windows) =
-                served.choose(needs.wish, tenant, needs.namespace.as_ref());
+            needs.is_pressed |= time_left <= LAST_MOMENT;
+            needs.fit =
+                served.choose(needs.wish, needs.is_pressed, tenant, needs.namespace.as_ref());
         }
     }
 }
@@ -110,14 +145,13 @@ impl Served {
         let takes_salts = self.workers_for(tenant).any(|(it, _)| !it.ignores_salts);
         let namespace = takes_salts.then_some(namespace);
         let named = |sense| (self.sense == sense).then(|| self.name.to_string());
-        let (version, windows) = self.choose(wish, tenant, namespace);
         Needs {
             alias: named(Sense::Alias),
             adapter: named(Sense::Adapter),
             namespace: namespace.cloned(),
             wish,
-            version,
-            windows,
+            is_pressed: false,
+            fit: self.choose(wish, false, tenant, namespace),
         }
     }
 
@@ -126,9 +160,10 @@ impl Served {
     fn choose(
         &self,
         wish: Wish,
+        is_pressed: bool,
         tenant: &Tenant,
         kept_apart: Option<&Namespace>,
-    ) -> (Option<Option<String>>, Windows) {
+    ) -> Fit {
         let needs_salts = kept_apart.is_some_and(|it| !it.salt.is_empty());
         let workers = self.workers_for(tenant).filter(|(it, _)| !(needs_salts && it.ignores_salts));
         // A prompt that fits no window goes where none is known, or to a largest for the refusal.
@@ -142,36 +177,37 @@ impl Served {
             .filter_map(|(it, reach)| Some((it.share.as_ref()?, *reach > Reach::Closed)));
         let has_others = workers.clone().any(|(it, _)| it.share.is_none());
         let drawn = lots::draw(lots::percentages(shares), has_others, &self.lots, wish.session);
-        let version = drawn.map(|drawn| settle(workers.clone(), drawn, window, wish.session));
-        let mut windows = Windows { least: window, sought: window };
-        if wish.answer_tokens.is_none() {
-            let is_ours = |it: &Traits| version.is_none_or(|version| it.version() == version);
-            let at_hand = workers.filter(|(it, reach)| *reach > Reach::Awaited && is_ours(it));
-            let at_hand = at_hand.filter_map(|(it, _)| it.window).max().unwrap_or(0);
-            windows.least = window.max(wish.window(SCANT_ANSWER_TOKENS, at_hand));
-            windows.sought = window.max(wish.window(OPEN_ANSWER_TOKENS, at_hand));
-        }
-        (version.map(|version| version.map(str::to_owned)), windows)
+        let is_live = |least: Reach, drawn: Option<&str>| {
+            let own = || workers.clone().filter(|(it, _)| it.version() == drawn);
+            own().any(|(_, reach)| *reach >= least) && own().any(|(it, _)| it.has_window(window))
+        };
+        let other = (drawn.filter(|&drawn| !is_live(Reach::Awaited, drawn)))
+            .and_then(|_| stand_by(workers.clone(), window, wish.session));
+        let waits = other.is_some() && !is_pressed && is_live(Reach::Quiet, drawn.flatten());
+        let version = other.filter(|_| !waits).or(drawn);
+
+        let is_ours = |it: &Traits| version.is_none_or(|version| it.version() == version);
+        let at_hand = workers.filter(|(it, reach)| *reach > Reach::Awaited && is_ours(it));
+        let (least_window, better_windows) = match wish.answer_tokens {
+            Some(_) => (window, Vec::new()),
+            None => wish.open_windows(window, at_hand.filter_map(|(it, _)| it.window)),
+        };
+        let version = version.map(|version| version.map(str::to_owned));
+        Fit { version, has_fallback: waits, least_window, better_windows }
     }
 }
 
-/// The `drawn` version, unless all its engines are down or too small, and another's can answer.
-fn settle<'a>(
-    workers: impl Iterator<Item = &'a (Traits, Reach)> + Clone,
-    drawn: Option<&'a str>,
+/// The version that takes a session whose own cannot answer, if any can.
+fn stand_by<'a>(
+    workers: impl Iterator<Item = &'a (Traits, Reach)>,
     window: u32,
     session: u64,
-) -> Option<&'a str> {
-    let fits = |it: &Traits| it.window.is_none_or(|its| its >= window);
-    let own = || workers.clone().filter(|(it, _)| it.version() == drawn);
-    if own().any(|(_, reach)| *reach > Reach::Closed) && own().any(|(it, _)| fits(it)) {
-        return drawn;
-    }
+) -> Option<Option<&'a str>> {
     let preference = |it: &&Traits| {
         let lot =
             |version| (session ^ TenantTag::of(version).0).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         it.share.as_ref().map(|(version, percent)| (*percent == 0, lot(version)))
     };
-    let others = workers.clone().filter(|(it, reach)| *reach == Reach::Open && fits(it));
-    others.map(|(it, _)| it).min_by_key(preference).map_or(drawn, Traits::version)
+    let others = workers.filter(|(it, reach)| *reach == Reach::Open && it.has_window(window));
+    others.map(|(it, _)| it).min_by_key(preference).map(Traits::version)
 }

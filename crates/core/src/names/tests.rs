@@ -15,6 +15,8 @@ struct Router {
     ledger: Ledger,
     now: Time,
     silent: Vec<u32>,
+    /// What its requests have before their deadline.
+    time_left: Duration,
 }
 
 impl Router {
@@ -72,8 +74,11 @@ impl Router {
 
     /// The places in `offers` of the engines that may answer.
     fn takers(&mut self, name: &str, wish: Wish, offers: &[Offer]) -> Vec<usize> {
-        let needs = self.get(name).needs(wish, &crate::Namespace::new("acme", ""));
-        let suits = |offer| needs.are_met_by(offer) && needs.find_room_in(offer);
+        let mut needs = self.get(name).needs(wish, &crate::Namespace::new("acme", ""));
+        let time_left = self.time_left;
+        self.names().renew(&mut needs, "m", &Tenant::new("acme"), time_left);
+        let sought = needs.better_windows().first().copied().unwrap_or(0);
+        let suits = |offer| needs.are_met_by(offer) && offer.has_window(sought);
         (0..offers.len()).filter(|&at| suits(&offers[at])).collect()
     }
 
@@ -110,7 +115,7 @@ fn a_name_or_a_long_prompt_goes_only_to_engines_that_can_serve_it() {
         ("m", sized(500_000, Some(1)), &[1]),
         ("m", sized(8000, Some(4000)), &[1]),
         ("m", sized(9, Some(100_000)), &[1]),
-        ("m", sized(9, None), &[0, 1]),
+        ("m", sized(9, None), &[1]),
         ("m", sized(9000, None), &[1]),
         ("new", sized(9, Some(1)), &[1]),
         ("sql", sized(9, Some(1)), &[0]),
@@ -311,4 +316,36 @@ fn a_router_that_is_cut_off_from_an_engine_does_not_give_its_name_away() {
         }
         assert_eq!(cut_off.get("sql").model.name, "m");
     }
+}
+
+#[test]
+fn a_request_with_time_to_spare_leaves_its_version_only_if_that_is_known_to_be_down() {
+    let offers = [version("v1", None), version("v2", Some(100))];
+    let load = Load { offer: Some(offers[1].clone().into()), ..Load::default() };
+    for (stalled, down, is_silent, ticks, taker) in [
+        (true, false, false, 200, 1),
+        (false, false, true, 200, 1),
+        (false, true, false, 5, 1),
+        (false, true, false, 30, 0),
+    ] {
+        let mut router = Router::with(&offers);
+        router.tick(census::LINKING_TICKS);
+        router.census.report(Slot(1), Report::of(&Load { stalled, down, ..load.clone() }));
+        router.silent.extend(is_silent.then_some(1));
+        router.tick(ticks);
+        assert_eq!(router.takers("m", Wish::default(), &offers), [0]);
+        router.time_left = Duration::from_secs(5);
+        assert_eq!(router.takers("m", Wish::default(), &offers), [taker]);
+        router.census.leave(Slot(1));
+        assert_eq!(router.takers("m", Wish::default(), &offers), [0]);
+    }
+}
+
+#[test]
+fn an_answer_without_a_limit_seeks_each_size_of_window_from_the_largest_down() {
+    let offers = [500, 4000, 16_000, 16_016, 128_000].map(window);
+    let served = Router::with(&offers).get("m");
+    let needs = served.needs(sized(9, None), &crate::Namespace::new("acme", ""));
+    let suit = |&it| offers.iter().filter(|o| needs.are_met_by(o) && o.has_window(it)).count();
+    assert_eq!(Vec::from_iter(needs.better_windows().iter().chain([&0]).map(suit)), [1, 3, 4]);
 }

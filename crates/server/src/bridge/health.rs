@@ -71,7 +71,10 @@ impl Bridge {
                             "the engine has gained ranks; restart its bridge to use them"
                         );
                     }
-                    self.offer(listing.refined(settings.as_ref().unwrap_or(&Value::Null)));
+                    self.offer(
+                        listing
+                            .refined(&self.model.name, settings.as_ref().unwrap_or(&Value::Null)),
+                    );
                     listed_at = Some(Instant::now());
                 }
                 self.engine.check_health().await

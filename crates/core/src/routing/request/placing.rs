@@ -161,7 +161,9 @@ impl Request {
             ticket.step_aside(now);
         }
         let is_new = self.head.is_none();
+        let has_fallback = self.demands.needs.as_ref().is_some_and(Needs::has_fallback);
         let pause_s = match obstacle {
+            Obstacle::NoWorker if has_fallback => f32::MAX,
             // This router may be cut off, and the client is better off at another.
             Obstacle::NoWorker
                 if is_new && now >= self.waiting_since.max(self.woke) + WORKER_GRACE =>

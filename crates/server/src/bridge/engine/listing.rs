@@ -114,8 +114,16 @@ impl Listing {
         }
     }
 
-    /// Adds what the engine's [settings](super::Engine::settings) say.
-    pub fn refined(mut self, settings: &Value) -> Self {
+    /// Adds what the engine's [settings](super::Engine::settings) say. `model` is the bridge's.
+    pub fn refined(mut self, model: &str, settings: &Value) -> Self {
+        // SGLang answers to any name. One that it does not list may be an adapter that it has yet
+        // to load, unless it can load none.
+        let has_no_lora =
+            matches!(settings.get("enable_lora"), Some(Value::Null | Value::Bool(false)));
+        if self.kind.is_sglang() && self.name != model && !has_no_lora {
+            let (name, base) = (model.to_owned(), Some(self.name));
+            self = Self { name, base, kind: self.kind, window: self.window, ..Self::default() };
+        }
         let number = |path| settings.pointer(path)?.as_u64()?.try_into().ok();
         // llama.cpp divides its context between its slots, and SGLang's memory may hold less than
         // the model's context.
@@ -166,6 +174,21 @@ mod tests {
         for (asked, name, alias) in [(None, "a", "a2"), (Some("b2"), "b2", "b")] {
             let listing = parse(&cards, asked).unwrap();
             assert_eq!((&*listing.name, listing.aliases), (name, [alias.to_owned()].into()));
+        }
+    }
+
+    #[test]
+    fn a_name_that_sglang_does_not_list_renames_its_model_only_if_it_takes_no_adapters() {
+        let cards = json!([{"id": "base", "owned_by": "sglang"}, {"id": "x", "parent": "base"}]);
+        for (settings, spelt) in [
+            (json!({"enable_lora": null}), "sql"),
+            (json!({"enable_lora": false}), "sql"),
+            (json!({"enable_lora": true}), "base:sql"),
+            (Value::Null, "base:sql"),
+        ] {
+            let listing = parse(&cards, Some("sql")).unwrap().refined("sql", &settings);
+            assert_eq!(listing.name_for("sql", None), spelt);
+            assert_eq!(listing.adapters.is_empty(), spelt != "sql");
         }
     }
 

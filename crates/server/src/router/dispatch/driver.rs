@@ -117,12 +117,13 @@ impl Driver {
                 self.lookup_time = self.lookup_time.saturating_sub(clock::now() - asked);
             }
             let Context { shared, model, request } = &self.context;
+            let time_left = self.state.deadline() - clock::now();
             if model.spec.is_engine()
                 && may_route(&input)
                 && let Some(needs) = self.state.needs_mut()
             {
                 let names = shared.workers.naming.names();
-                names.renew(needs, &model.spec.name, &request.namespace.tenant);
+                names.renew(needs, &model.spec.name, &request.namespace.tenant, time_left);
             }
             let Step { ended, action } = self.state.step(input, &mut self.context);
             if let Some(error) = ended {
