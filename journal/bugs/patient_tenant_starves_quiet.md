@@ -12,10 +12,11 @@ where its labels faded and its jobs aged, and the quiet tenant no longer passed 
 tenant with the usual limit. The backlog stays at the door, and none of either tenant's requests was refused. A flat cap
 [left the backlog without an order](patient_backlog_has_no_order.md), so the gain now creeps on to 5 s.
 
-This is partly fixed. A backlog that does reach a worker and ages there still goes ahead of a quiet tenant's cold
-prompt, as under fifty floods, and weights are still inexact. That needs another order at the workers.
+A backlog that did reach a worker and aged there still went first. An aged job gives way only to a tenant with half its
+usage, and its label fades to the 16 s that any tenant is charged for always waiting. Two cold prompts put a quiet
+tenant over half of that. Now any tenant below those 16 s passes it, since one that seldom waits cannot starve another.
 
-**Tests.** `a_patient_tenants_request_joins_a_long_queue_only_when_its_deadline_is_near` in `routing/tests/waits.rs`.
-`a_quiet_tenants_prompt_passes_a_backlog_that_has_aged_at_a_worker` in `scheduler/tests.rs` is expected to fail.
+**Tests.** `a_patient_tenants_request_joins_a_long_queue_only_when_its_deadline_is_near` in `routing/tests/waits.rs`,
+and `a_quiet_tenants_prompt_passes_a_backlog_that_has_aged_at_a_worker` in `scheduler/tests.rs`.
 
 **Cost.** While other tenants keep every queue above 5.5 s, a patient tenant's request waits until its last 7 s.

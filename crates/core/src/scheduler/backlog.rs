@@ -70,9 +70,10 @@ impl Flow {
         // Any finer order than this would cost a healthy fleet the gain of serving the shortest first.
         let is_far_below = |usage| 2.0 * self.usage + Standing::ALWAYS_WAITING_S / 4.0 < usage;
         let may_pass = match other.is_backlogged {
-            // Otherwise a fleet's largest tenant can starve on one worker while others have time.
+            // Otherwise a fleet's largest tenant can starve on one worker while others have time. But
+            // a tenant that seldom waits takes little of any, however far the other's label has faded.
             true if other.lengths[0] == 0.0 && !self.is_backlogged => {
-                2.0 * self.usage < other.usage
+                self.usage < other.usage.min(Standing::ALWAYS_WAITING_S).max(other.usage / 2.0)
             }
             true => self.usage < other.usage,
             // A flood's first jobs were labelled before their tenants had waited at all.

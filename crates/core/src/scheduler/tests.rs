@@ -107,7 +107,6 @@ fn a_quiet_tenants_long_context_passes_busy_tenants_shorter_prompts() {
 
 /// The jobs' labels fade while they wait, and they all come to count as having no length.
 #[test]
-#[should_panic(expected = "patient_tenant_starves_quiet")]
 fn a_quiet_tenants_prompt_passes_a_backlog_that_has_aged_at_a_worker() {
     let busy = Standing { usage: 40.0, is_backlogged: true, ..Standing::default() };
     let aged = Work { waited: Duration::from_secs(60), ..work(1, busy, 0.4) };
