@@ -1,4 +1,4 @@
-"""Waits that come from faults of routers and their links."""
+"""Waits for memory, and those that come from faults of routers and their links."""
 
 import time
 
@@ -6,6 +6,8 @@ import pytest
 from clients import expected, prompt_of
 from cluster import eventually
 from fleet import ask, known_bug, metric, promise
+
+BATCH = 'priority = "batch"'
 
 
 def open_jobs(worker):
@@ -61,7 +63,6 @@ def test_a_router_that_gets_no_cpu_at_a_deadline_refuses_in_time(nodes, pool):
     promise(answer.result().ended <= 10)
 
 
-@known_bug("long_prompt_starved_of_memory")
 def test_a_long_prompt_is_not_passed_for_ever_by_another_routers_small_ones(nodes, pool):
     busy, quiet = nodes.router(), nodes.router()
     for _ in range(2):
@@ -75,3 +76,48 @@ def test_a_long_prompt_is_not_passed_for_ever_by_another_routers_small_ones(node
         assert len(small) < 600
         time.sleep(1 / 6)
     promise(long.result().status == 200)
+
+
+@pytest.mark.parametrize(
+    ("workers", "routers", "settings"), [(1, 1, ""), (1, 2, ""), (2, 2, BATCH)]
+)
+def test_a_long_prompt_gets_its_memory_and_no_small_one_is_refused_for_it(
+    nodes, pool, workers, routers, settings
+):
+    nodes.list_tenants(small=settings, long=settings)
+    busy, quiet = ([nodes.router() for _ in range(routers)] * 2)[:2]
+    for _ in range(workers):
+        nodes.worker("--blocks-per-worker", 2_000, "--speed", 2, "--decode-tokens-per-s", 25)
+    nodes.ready()
+    small, long = [], None
+    while not (long and long.done()):
+        small.append(pool.submit(ask, busy, prompt_of(len(small), 600), "small", max_tokens=100))
+        if not long and all(open_jobs(it) > 4 for it in nodes.of("worker")):
+            long = pool.submit(ask, quiet, prompt_of(-1, 30_000), "long", max_tokens=1)
+        assert len(small) < 600
+        time.sleep(1 / 6)
+    assert long.result().status == 200
+    assert {it.result().status for it in small} == {200}
+
+
+def test_streams_that_branch_from_one_prompt_all_move_to_a_worker_that_it_overfills(nodes, pool):
+    router, flags = nodes.router(), ["--blocks-per-worker", 3_000, "--speed", 10]
+    flags += ["--decode-tokens-per-s", 2]
+    seen = {}
+
+    def begin(name, prompt, tokens):
+        note = {"stream": True, "on_event": lambda it: seen.update({name: it.worker})}
+        stream = pool.submit(ask, router, prompt, max_tokens=tokens, **note)
+        eventually(lambda: name in seen, "a token")
+        return stream
+
+    doomed = nodes.worker(*flags)
+    nodes.ready()
+    prompts = [prompt_of(1, 25_600) + prompt_of(10 + it, 64) for it in range(3)]
+    streams = [begin(it, prompt, 260) for it, prompt in enumerate(prompts)]
+    other = nodes.worker(*flags)
+    nodes.ready()
+    begin("other", prompt_of(2, 25_600), 300)
+    assert seen["other"] == other.name
+    doomed.kill()
+    assert [it.result().text for it in streams] == [expected(it, 260, "default") for it in prompts]

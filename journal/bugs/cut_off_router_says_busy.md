@@ -10,9 +10,13 @@ another router.
 **Fix.** A request is shed only if some worker's report or pong has come in the last 0.25 s. Otherwise it is held until
 one comes, or until the cut is noticed.
 
-**Tests.** `a_router_that_is_cut_off_while_it_sheds_does_not_call_the_fleet_busy` in `routing/tests/waits.rs`. The older
-test of the two seconds before shedding now keeps its workers reporting.
+That alone made shedding late. A few workers whose loads do not change speak only when probed, every 0.75 s, and an
+independent test (by a model) measured 0.25 to 0.76 s on one worker. So a router that holds requests and has heard
+nothing for 50 ms now pings up to four workers at each tick of 100 ms.
 
-**Cost.** With a few workers whose loads do not change, a request is shed later, since probes come only every 0.75 s.
-An independent test (by a model) measured 0.25 to 0.76 s on one real worker, where the last release took 0.25 s. The
-older test's report every 50 ms hides this. The cost stays, because shedding on older news brings the wrong 429 back.
+**Tests.** `a_router_that_is_cut_off_while_it_sheds_does_not_call_the_fleet_busy` in `routing/tests/waits.rs`.
+`each_request_is_shed_after_a_quarter_of_a_second_though_its_one_worker_has_no_news` in `routing/tests/request.rs`. The
+older test beside it had been given a report every 50 ms, which hid the delay. Its workers are silent again, but for
+answering the pings that the router sends.
+
+**Cost.** Up to 40 pings a second from a router that holds requests.

@@ -171,6 +171,13 @@ impl Door {
         self.0.lock().window.is_cut_off(now)
     }
 
+    /// Whether to ping some workers. Requests are shed only on fresh news, and a few workers whose
+    /// loads do not change send none.
+    pub fn wants_news(&self, now: Time) -> bool {
+        let state = self.0.lock();
+        state.held > 0 && now - state.window.heard >= Overload::PATIENCE / 5
+    }
+
     /// The requests that are being held.
     pub fn held(&self) -> usize {
         self.0.lock().held

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::claim::PRICE_S;
 use super::endpoints::{Endpoint, Unacknowledged};
 use super::score::{JOINING_S, reading_s};
 use super::survey::Survey;
@@ -11,7 +12,7 @@ use super::{Candidate, Common, DEADLINE, Pool, Query, Route};
 use crate::admission::{Network, Ticket};
 use crate::index::Slot;
 use crate::names::Needs;
-use crate::scheduler::{Demand, Estimate, Priority, SHORT_TOKENS, Standing};
+use crate::scheduler::{Claim, Demand, Estimate, Priority, SHORT_TOKENS, Standing};
 use crate::stream::Leases;
 use crate::wire::{InFlightPrefix, Load, Plan, Rank, Terms};
 use crate::{BLOCK_TOKENS, CHUNK_BLOCKS, TenantTag, Time};
@@ -43,7 +44,7 @@ pub enum Obstacle {
     },
     /// It is in line for the window.
     Network,
-    /// Answers that have begun go first.
+    /// It gives way to answers that have begun, or to an older request's claim.
     Stranded,
     NoWorker,
 }
@@ -99,7 +100,7 @@ impl Search<'_> {
             && !estimate.compute.is_long
             && estimate.lane.rivals[0]
                 > QUEUE_S * (1.0 - candidate.tokens.computed as f32 / SHORT_TOKENS as f32);
-        !is_full && estimate.is_within(self.max_wait_s(estimate))
+        !is_full && !candidate.is_claimed && estimate.is_within(self.max_wait_s(estimate))
     }
 }
 
@@ -111,18 +112,20 @@ struct Choice<'a> {
     search: Search<'a>,
     slots: Arc<Vec<Slot>>,
     rng: fastrand::Rng,
+    /// This router's own, which its worker may not have reported yet.
+    claim: Option<(Slot, Claim)>,
     /// Whether engines will do that have less room for the answer than the request seeks.
     makes_do: bool,
 }
 
 impl Pool {
     fn begin_choice<'a>(&'a self, query: &'a Query<'a>, search: Search<'a>) -> Choice<'a> {
-        let (mut rng, slots) = {
-            let Common { slots, rng, .. } = &mut *self.common.lock();
-            (rng.fork(), Arc::clone(slots))
+        let (mut rng, slots, claim) = {
+            let Common { slots, rng, claim, .. } = &mut *self.common.lock();
+            (rng.fork(), Arc::clone(slots), claim.get(query.now))
         };
         let survey = self.survey(query, search.rank, rng.u64(..));
-        Choice { pool: self, query, survey, search, slots, rng, makes_do: false }
+        Choice { pool: self, query, survey, search, slots, rng, claim, makes_do: false }
     }
 
     /// Places a request on a worker that is wanted, and counts it there until that reports again.
@@ -232,7 +235,12 @@ impl Choice<'_> {
             self.claim_memory(&candidates);
         }
         candidates.retain(|it| it.estimate.has_room && is_wanted(it));
-        let Common { memory, claim, .. } = *pool.common.lock();
+        // Such a wait is short, and no sign of an overload.
+        let gives_way = candidates.extract_if(.., |it| it.is_claimed).count() > 0;
+        if gives_way && candidates.is_empty() && !search.is_blamed {
+            return Err(Obstacle::Stranded);
+        }
+        let memory = pool.common.lock().memory;
         let first_new = query.keys.get(self.survey.store_to as usize).map(|key| key.short_hash());
         for it in &mut candidates {
             let penalty = |to: &Endpoint| {
@@ -240,7 +248,6 @@ impl Choice<'_> {
                 Some(
                     network.penalty_s(query.now, &to.delay, it.tokens)
                         + memory.penalty_s(it, &to.load)
-                        + claim.penalty_s(query.now, search.rank, it.slot)
                         + reading_s(&to.load, query.tokens, network)
                         - if joins { JOINING_S } else { 0.0 },
                 )
@@ -263,11 +270,8 @@ impl Choice<'_> {
         let used = |it: &Candidate| {
             pool.endpoints.read(it.slot, |to| Some((to.load.memory.used, it.slot)))
         };
-        let emptiest = candidates.iter().filter_map(used).min_by_key(|&(used, _)| used);
-        if let Some((_, slot)) =
-            emptiest.filter(|_| search.standing.priority <= Priority::Interactive)
-        {
-            pool.common.lock().claim.make(query.now, search.rank, slot);
+        if let Some((_, slot)) = candidates.iter().filter_map(used).min_by_key(|&(used, _)| used) {
+            pool.common.lock().claim.make(query.now, search.claim(query.keys.len() as u64), slot);
         }
     }
 
@@ -348,7 +352,16 @@ impl Choice<'_> {
             let has_failed = search.failed.contains(&slot)
                 || !search.failed.is_empty() && !query.leases.is_fresh(slot, query.now);
             let is_suspect = has_failed || load.stalled || query.now < endpoint.suspect_until;
-            Some(Candidate::new(slot, held, &demand(load), load, is_suspect))
+            let demand = demand(load);
+            let mut candidate = Candidate::new(slot, held, &demand, load, is_suspect);
+            let own = self.claim.filter(|&(claimed, _)| claimed == slot).map(|(_, claim)| claim);
+            let hinders =
+                |it: &Claim| it.is_hindered_by(&search.claim(demand.blocks()), &load.memory);
+            let is_firm =
+                own.into_iter().chain(load.claim).filter(hinders).map(|it| it.is_firm).max();
+            candidate.score += is_firm.map_or(0.0, |_| PRICE_S);
+            candidate.is_claimed = is_firm == Some(true) && search.gives_way();
+            Some(candidate)
         })
     }
 
@@ -386,7 +399,11 @@ impl Choice<'_> {
         let seconds = |seconds| Duration::try_from_secs_f32(seconds).unwrap_or(Duration::MAX);
         let max_wait = seconds(max_wait_s + SURPRISE_S);
         let terms = Terms { rank, max_wait, standing };
-        pool.common.lock().memory.observe(paces.copy_s(0, tokens.store as usize));
+        {
+            let Common { memory, claim, .. } = &mut *pool.common.lock();
+            memory.observe(paces.copy_s(0, tokens.store as usize));
+            claim.placed(query.now, rank);
+        }
         let compute_from = pool.hasten(query, best, &paces, &mut plan);
         if pool.catalog().is_some() {
             pool.history.lock().add(query.now, query.keys);

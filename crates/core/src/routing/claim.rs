@@ -1,37 +1,60 @@
-//! Making room for a request that fits in no worker's memory.
-//!
-//! Small requests would take whatever comes free, so the oldest such request has its router steer
-//! them away from one worker until that has drained. They still go there if no other has room.
+//! The [claim](Claim) that one router makes, and what any claim means for its other requests.
 
+use std::ops::Range;
 use std::time::Duration;
 
+use super::{DEADLINE, Search};
 use crate::Time;
 use crate::index::Slot;
+use crate::scheduler::{Claim, FirstClaim, Priority};
 use crate::wire::Rank;
 
-/// A claim outlasts two of its request's searches.
-const TERM: Duration = Duration::from_millis(600);
 /// What the worker costs others. It is more than the copy of a usual context, or the price of a
 /// memory that is full.
-const PRICE_S: f32 = 2.5;
+pub(super) const PRICE_S: f32 = 2.5;
+/// A price holds nothing back where there is no other worker, so a claim is firm for these seconds
+/// of each cycle. Holding for longer would drain no more, since the first held would have to go.
+const FIRM_S: Range<f32> = 1.0..5.5;
+const CYCLE_S: f32 = 15.0;
 
 #[derive(Clone, Copy, Default)]
-pub(super) struct Claim(Option<(Rank, Slot, Time)>);
+pub(super) struct OwnClaim {
+    first: FirstClaim,
+    /// The worker, and since when the present request has had the claim.
+    on: Option<(Slot, Time)>,
+}
 
-impl Claim {
-    fn current(self, now: Time) -> Option<(Rank, Slot)> {
-        self.0.filter(|&(.., until)| now < until).map(|(rank, slot, _)| (rank, slot))
+impl OwnClaim {
+    pub fn get(&self, now: Time) -> Option<(Slot, Claim)> {
+        let ((slot, since), claim) = self.on.zip(self.first.get(now))?;
+        let is_firm = FIRM_S.contains(&((now - since).as_secs_f32() % CYCLE_S));
+        Some((slot, Claim { is_firm, ..claim }))
     }
 
     /// A request has found no room, and `emptiest` has the least in use.
-    pub fn make(&mut self, now: Time, rank: Rank, emptiest: Slot) {
-        if self.current(now).is_none_or(|(holder, _)| rank <= holder) {
-            self.0 = Some((rank, emptiest, now + TERM));
+    pub fn make(&mut self, now: Time, claim: Claim, emptiest: Slot) {
+        let is_renewed = self.first.get(now).is_some_and(|it| it.rank == claim.rank);
+        if self.first.make(now, claim) {
+            let since = self.on.filter(|_| is_renewed).map_or(now, |(_, since)| since);
+            self.on = Some((emptiest, since));
         }
     }
 
-    pub fn penalty_s(self, now: Time, rank: Rank, slot: Slot) -> f32 {
-        let is_claimed = self.current(now).is_some_and(|it| it.0 < rank && it.1 == slot);
-        if is_claimed { PRICE_S } else { 0.0 }
+    pub fn placed(&mut self, now: Time, rank: Rank) {
+        self.first.end(now, Some(rank));
+    }
+}
+
+impl Search<'_> {
+    pub(super) fn claim(&self, blocks: u64) -> Claim {
+        let Self { rank, waited, standing, .. } = *self;
+        Claim { rank, priority: standing.priority, waited, blocks, is_firm: false }
+    }
+
+    /// Whether it waits for a firm claim. It keeps half of the usual time for its own answer, and
+    /// one tenant's long prompts never hold up a quiet tenant.
+    pub(super) fn gives_way(&self) -> bool {
+        const KEPT: Duration = DEADLINE.checked_div(2).unwrap();
+        self.standing.is_heavy && self.standing.priority != Priority::Accepted && self.left > KEPT
     }
 }

@@ -3,6 +3,7 @@
 mod choice;
 mod claim;
 mod endpoints;
+mod errands;
 mod history;
 mod in_flight;
 mod memory;
@@ -23,6 +24,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 
 pub use choice::{Obstacle, Search};
+pub use errands::Errand;
 pub use request::{
     Action, AttemptError, DEADLINE, Demands, Head, Input, PROMISED_WAIT, Refusal, Request, Spare,
     Step, Surroundings,
@@ -30,7 +32,7 @@ pub use request::{
 pub use score::Candidate;
 pub use stalls::Stalls;
 
-use self::claim::Claim;
+use self::claim::OwnClaim;
 use self::endpoints::{Endpoint, Endpoints};
 use self::history::History;
 use self::in_flight::InFlight;
@@ -137,7 +139,7 @@ struct Common {
     /// The whole fleet is not searched again before this.
     search_at: Time,
     memory: MemoryShortage,
-    claim: Claim,
+    claim: OwnClaim,
 }
 
 impl Pool {
@@ -148,7 +150,7 @@ impl Pool {
             rng: fastrand::Rng::with_seed(seed),
             search_at: Time::ZERO,
             memory: MemoryShortage::default(),
-            claim: Claim::default(),
+            claim: OwnClaim::default(),
         });
         Self {
             endpoints,

@@ -61,6 +61,8 @@ pub struct Candidate {
     pub is_suspect: bool,
     /// It has room even if none of the blocks that it holds is pinned yet.
     pub can_pin_all: bool,
+    /// Its memory is being kept for an older request.
+    pub is_claimed: bool,
     /// Lowest wins.
     pub score: f32,
 }
@@ -104,6 +106,7 @@ impl Candidate {
             priced_pace: load.priced_pace(),
             is_suspect,
             can_pin_all: load.has_memory(demand, u64::from(tokens.fast) / BLOCK_TOKENS as u64),
+            is_claimed: false,
             score,
         }
     }

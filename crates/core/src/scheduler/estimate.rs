@@ -15,7 +15,7 @@ pub struct Demand {
 
 impl Demand {
     /// The blocks that it would add to the worker's memory.
-    fn blocks(&self) -> u64 {
+    pub fn blocks(&self) -> u64 {
         u64::from(self.tokens.peer + self.tokens.store + self.tokens.computed) / BLOCK_TOKENS as u64
     }
 }
@@ -93,6 +93,7 @@ impl Load {
         self.inbound.add(&copy);
         self.compute.add(&compute);
         self.memory.used = self.memory.used.saturating_add(demand.blocks());
+        self.memory.largest = self.memory.largest.max(demand.blocks());
         self.seats.used = self.seats.used.saturating_add(1);
         self.queue.used = self.queue.used.saturating_add(1);
     }

@@ -10,6 +10,7 @@
 //! job with its tenant's [`Standing`], since only a router sees what a tenant asks of all workers.
 
 mod backlog;
+mod claim;
 mod estimate;
 mod meter;
 mod occupancy;
@@ -22,6 +23,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 pub use self::backlog::Backlog;
+pub use self::claim::{Claim, FirstClaim};
 pub use self::estimate::{Demand, Estimate};
 pub use self::meter::{Efficiency, Meter};
 pub use self::occupancy::{Occupancy, RESERVE};

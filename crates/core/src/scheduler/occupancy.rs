@@ -16,11 +16,13 @@ pub struct Occupancy {
     pub used: u64,
     /// Zero if there is no limit, or none is known.
     pub limit: u64,
+    /// The most that one job holds, where that is known. It is needed only at the limit.
+    pub largest: u64,
 }
 
 impl Occupancy {
     pub fn new(used: usize, limit: usize) -> Self {
-        Self { used: used as u64, limit: limit as u64 }
+        Self { used: used as u64, limit: limit as u64, largest: 0 }
     }
 
     /// The part that is in use.
@@ -36,9 +38,13 @@ impl Occupancy {
         }
         let reserve = if is_heavy && amount > 0 { self.limit / RESERVE } else { 0 };
         match priority {
-            // This gets it whatever comes free before any new job can. One that takes nothing more
-            // needs no room, even where another has gone past the limit.
-            Priority::Accepted => amount == 0 || self.used < self.limit,
+            // These may pass the limit by one job, so they get whatever comes free before any new job
+            // can. That job is the largest, or it would shut out small ones by coming first.
+            Priority::Accepted => {
+                let rest =
+                    self.used.saturating_add(amount) - amount.max(self.largest.min(self.used));
+                amount == 0 || rest < self.limit
+            }
             _ => self.used.saturating_add(amount) <= self.limit - reserve,
         }
     }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::frame::MAX_FRAME_BYTES;
 use super::{Load, Member, packed};
 use crate::model::OutputToken;
-use crate::scheduler::Standing;
+use crate::scheduler::{Claim, Standing};
 use crate::{BLOCK_TOKENS, Namespace, ShortHash, Span};
 
 /// Names one attempt at a request, among those of one router.
@@ -34,6 +34,8 @@ pub enum Order {
     /// Answers [`Update::NeedPlan`].
     Plan(Plan),
     Cancel,
+    /// Belongs to no job, whatever its id. It lapses unless it is repeated.
+    Claim(Claim),
 }
 
 impl Order {
@@ -43,7 +45,7 @@ impl Order {
             Self::Run(job) => size_of_val(&job.prompt.tokens[..]),
             Self::Relay(relay) => Relay::weight(relay.body.len(), relay.short_hashes.len()),
             Self::Tokens(tokens) => size_of_val(&tokens[..]),
-            Self::Plan(_) | Self::Cancel => 0,
+            Self::Plan(_) | Self::Cancel | Self::Claim(_) => 0,
         }
     }
 }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Rank, packed};
 use crate::engine::Offer;
-use crate::scheduler::{Backlog, Occupancy, SHORT_TOKENS};
+use crate::scheduler::{Backlog, Claim, Occupancy, SHORT_TOKENS};
 use crate::{BLOCK_TOKENS, BlockKey, ShortHash};
 
 /// A worker's speeds, in tokens a second.
@@ -46,6 +46,8 @@ pub struct Load {
     pub outbound: f32,
     /// The blocks that jobs have pinned or are about to.
     pub memory: Occupancy,
+    /// A request that waits at some router for that memory to drain.
+    pub claim: Option<Claim>,
     /// The jobs that are decoding or are about to.
     pub seats: Occupancy,
     /// The jobs that wait for their first token.

@@ -161,6 +161,10 @@ impl Decoder {
         }
     }
 
+    pub fn prompt_blocks(&self) -> impl Iterator<Item = usize> {
+        self.answers.values().map(|(_, answer)| answer.pin.position())
+    }
+
     pub fn pins(&mut self) -> impl Iterator<Item = &mut Pin> {
         self.answers.values_mut().map(|(_, answer)| &mut answer.pin)
     }

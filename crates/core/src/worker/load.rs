@@ -52,11 +52,18 @@ impl<K: Kernel> Worker<K> {
         self.delays.slow(now, Paces { compute: self.paces.compute * efficiency, ..self.paces })
     }
 
+    fn memory(&self) -> Occupancy {
+        let jobs = || self.jobs.iter();
+        let coming = jobs().map(|job| job.end().saturating_sub(job.position().max(job.shared_to)));
+        let (pinned, limit) = (self.cache.pinned() + coming.sum::<usize>(), self.cache.capacity());
+        let prompts = jobs().map(PrefillJob::end).chain(self.decoder.prompt_blocks());
+        let largest = if pinned >= limit { prompts.max().unwrap_or(0) } else { 0 };
+        Occupancy { largest: largest as u64, ..Occupancy::new(pinned, limit) }
+    }
+
     pub fn load(&self, now: Time) -> Load {
         let paces = self.measured_paces(now);
         let jobs = || self.jobs.iter();
-        let coming = jobs().map(|job| job.end().saturating_sub(job.position().max(job.shared_to)));
-        let pinned = self.cache.pinned() + coming.sum::<usize>();
         // A frozen router's jobs would keep other routers' away for as long as it sleeps.
         let ready = || jobs().filter(|job| !job.is_stuck(now));
         Load {
@@ -67,7 +74,8 @@ impl<K: Kernel> Worker<K> {
             ),
             inbound: Backlog::new(ready().map(|job| job.link_work(now, &paces)), 0.0),
             outbound: self.outbound.promised_s(&self.paces),
-            memory: Occupancy::new(pinned, self.cache.capacity()),
+            memory: self.memory(),
+            claim: self.claim.get(now),
             seats: Occupancy::new(self.jobs(), MAX_ANSWERS),
             queue: Occupancy::new(self.jobs.len(), MAX_JOBS),
             latency: 0.0,

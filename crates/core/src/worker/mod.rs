@@ -45,7 +45,7 @@ use self::pace::Paced;
 use self::prefill::Slice;
 use self::spill::Spill;
 use crate::ledger::Retired;
-use crate::scheduler::{Efficiency, Meter};
+use crate::scheduler::{Efficiency, FirstClaim, Meter};
 use crate::store::Placement;
 use crate::wire::{Event, Member, Paces, ToPeer};
 use crate::{BlockKey, Time};
@@ -66,6 +66,7 @@ pub struct Worker<K> {
     base_decode_pace: Option<f32>,
     decode_pace: Option<f32>,
     cache: Cache,
+    claim: FirstClaim,
     /// In order of rank.
     jobs: Vec<PrefillJob>,
     decoder: Decoder,
@@ -95,6 +96,7 @@ impl<K: Kernel> Worker<K> {
     pub fn new(kernel: K, config: Config) -> Self {
         let mut worker = Self {
             cache: Cache::new(config.blocks, kernel.record_bytes(), &Paces::stand_in(config.speed)),
+            claim: FirstClaim::default(),
             kernel,
             tactics: config.tactics,
             paces: Paces::default(),
@@ -198,13 +200,14 @@ impl<K: Kernel> Worker<K> {
         let answers = self.decoder.len();
         let decode = self.decoder.poll(now, &mut self.cache, &mut self.out);
         self.load_changed |= self.decoder.len() != answers;
+        self.load_changed |= self.claim.end(now, None);
         self.make_room(now);
         self.spill.poll(now, &self.placement, &mut self.out);
         let held = (&mut self.cache, &mut self.spill);
         let outbound = self.outbound.poll(now, held, &self.jobs, &self.paces, &mut self.out);
         let emptying = (self.is_emptying && self.spill.is_half_empty()).then_some(now);
         let progress = progress.filter(|_| !self.jobs.is_empty());
-        [progress, prefill, decode, outbound, emptying, self.spill.due()]
+        [progress, prefill, decode, outbound, emptying, self.spill.due(), self.claim.ends(now)]
             .into_iter()
             .flatten()
             .min()

@@ -34,6 +34,7 @@ impl<K: Kernel> Worker<K> {
                 }
             }
             (Order::Plan(plan), Some(job)) => job.replan(plan, &mut self.out),
+            (Order::Claim(claim), _) => self.load_changed |= self.claim.make(now, claim),
             (Order::Cancel, job) => {
                 let computed = job.map_or(0, |job| job.got.computed);
                 self.out.update(ticket, Update::Cancelled { computed });
@@ -64,6 +65,7 @@ impl<K: Kernel> Worker<K> {
             self.out.counts.jobs_refused += 1;
             return self.out.update(ticket, Update::Refused(Box::new(self.load(now))));
         }
+        self.claim.end(now, Some(job.terms.rank));
         self.short_work.add_short(now, &estimate.compute);
         self.reading.add(now, (job.end() * BLOCK_TOKENS) as f32 / self.paces.compute);
         self.out.counts.jobs_taken += 1;

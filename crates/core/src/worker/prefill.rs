@@ -125,6 +125,7 @@ impl<K: Kernel> Worker<K> {
                     }
                     *parts_at = job.shared_to.min(*parts_at);
                     job.lane = None;
+                    job.share_peer_lag(now, &mut earlier[*leader]);
                     // One job gets the block for all, so it must not wait at a lower priority.
                     earlier[*leader].priority = earlier[*leader].priority.min(job.priority);
                     // A turn may have caught up with its notice.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::fetch::{Fetch, PeerFetch, Sources, StoreFetch};
+use super::fetch::{Fetch, MOST_LAG, PeerFetch, Sources, StoreFetch};
 use super::job::{LaneNeed, PrefillJob};
 use super::outbox::Outbox;
 use crate::Time;
@@ -16,13 +16,16 @@ const FIRST_REPLAN: Duration = Duration::from_millis(10);
 /// A job's dealings with its router about where to get blocks.
 pub struct Planning {
     tried_peers: Vec<Member>,
+    /// The time that peers have cost it, by its own fetches or by those that it waited for.
+    peer_lag: Duration,
     replan_at: Option<Time>,
     pause: Duration,
 }
 
 impl Planning {
     pub fn new(now: Time) -> Self {
-        Self { tried_peers: Vec::new(), replan_at: Some(now + FIRST_REPLAN), pause: FIRST_REPLAN }
+        let (tried_peers, peer_lag) = Default::default();
+        Self { tried_peers, peer_lag, replan_at: Some(now + FIRST_REPLAN), pause: FIRST_REPLAN }
     }
 }
 
@@ -35,6 +38,30 @@ impl PrefillJob {
         if is_new && is_computing && plan.peer_to as usize > self.position() {
             self.plan = plan;
             self.drop_fetch(out);
+        }
+    }
+
+    /// Notes that `leader` gets the next block for both, so that a slow peer is paid for only once.
+    pub fn share_peer_lag(&mut self, now: Time, leader: &mut Self) {
+        match &leader.fetch {
+            Some(Fetch::Peer(fetch)) => self.set_peer_lag(fetch.lag(now).min(now - self.arrived)),
+            Some(Fetch::Store(_)) => {}
+            // It has just taken over.
+            None => leader.set_peer_lag(leader.peer_lag(now).max(self.peer_lag(now))),
+        }
+    }
+
+    fn peer_lag(&self, now: Time) -> Duration {
+        match &self.fetch {
+            Some(Fetch::Peer(fetch)) => fetch.lag(now),
+            _ => self.planning.peer_lag,
+        }
+    }
+
+    fn set_peer_lag(&mut self, lag: Duration) {
+        self.planning.peer_lag = lag;
+        if let Some(Fetch::Peer(fetch)) = &mut self.fetch {
+            fetch.set_lag(lag);
         }
     }
 
@@ -63,9 +90,7 @@ impl PrefillJob {
                     if until.is_some_and(|it| now < it) {
                         return until;
                     }
-                    if fetch.was_slow() {
-                        self.planning.replan_at = None;
-                    }
+                    self.planning.peer_lag = fetch.lag(now);
                 }
                 None => {}
             }
@@ -77,10 +102,16 @@ impl PrefillJob {
 
     fn next_fetch(&mut self, now: Time, sources: &Sources<'_>, out: &mut Outbox) -> Fetch {
         let from = self.position();
+        // No other peer is tried either, since the slow link may be this worker's own.
+        if self.planning.peer_lag >= MOST_LAG {
+            (self.plan.peer, self.planning.replan_at) = (None, None);
+        }
         if let Some(peer) = self.plan.peer.take().filter(|_| self.plan.peer_to as usize > from) {
             self.planning.tried_peers.push(peer.clone());
             let asked = (peer, self.terms.rank);
-            return Fetch::Peer(PeerFetch::new(now, asked, (&self.span, from), sources, out));
+            let mut fetch = PeerFetch::new(now, asked, (&self.span, from), sources, out);
+            fetch.set_lag(self.planning.peer_lag);
+            return Fetch::Peer(fetch);
         }
         let credit = (self.plan.store_to as usize, std::mem::take(&mut self.plan.relays));
         let mut fetch = StoreFetch::new(now, from..self.end(), credit, sources, out);

@@ -355,7 +355,7 @@ impl Holder for Bridge {
                 router.send(id, Update::Cancelled { computed: job.map_or(0, |job| job.computed) });
             }
             Order::Run(_) => router.send(id, Update::Failed),
-            Order::Plan(_) => {}
+            Order::Plan(_) | Order::Claim(_) => {}
         }
     }
 

@@ -9,7 +9,7 @@ use foldhash::HashMap;
 use quillpath_core::Time;
 use quillpath_core::index::{Lookup, Slot};
 use quillpath_core::routing::{
-    Action, Demands, Input, Pool, Query, Request, Stalls, Step, Surroundings,
+    Action, Demands, Errand, Input, Pool, Query, Request, Stalls, Step, Surroundings,
 };
 use quillpath_core::wire::{Job, JobId, Order, Rank, Update};
 
@@ -128,6 +128,7 @@ impl Requests {
             }
             Message::StallTick => {
                 self.stalls.tick(post.now);
+                self.run_errands(post);
                 post.remind(post.now + Stalls::TICK, Message::StallTick);
             }
             Message::Ask(ask, prompt, output) => {
@@ -162,6 +163,20 @@ impl Requests {
         while let Ok(ask) = self.calls.1.try_recv() {
             if self.requests.get_mut(&ask).is_some_and(|it| it.request.is_called(Waker::noop())) {
                 self.step(ask, Input::Timer, post);
+            }
+        }
+    }
+
+    fn run_errands(&self, post: &mut Post<'_>) {
+        for (pool, of_pool) in self.pools.iter().enumerate() {
+            for (slot, errand) in of_pool.errands(post.now, &self.view.leases) {
+                let message = match errand {
+                    Errand::Ping => Message::Ping(pool, post.now),
+                    Errand::Claim(claim) => {
+                        Message::Order { pool, job: JobId(0), order: Order::Claim(claim) }
+                    }
+                };
+                post.send(slot.0 as NodeId, message);
             }
         }
     }

@@ -98,6 +98,19 @@ impl Rig {
         workers.clone().for_each(|slot| pool.report(*now, Slot(slot), load.clone()));
     }
 
+    /// Time passes, in which workers say nothing but to answer the router's pings.
+    fn pass_in_silence(&mut self, time: Duration) {
+        let Router { now, pool, leases, .. } = &mut self.router;
+        for _ in 0..time.as_millis() {
+            *now += Duration::from_millis(1);
+            if (*now - Time::ZERO).as_millis().is_multiple_of(Stalls::TICK.as_millis()) {
+                let pings =
+                    pool.errands(*now, leases).into_iter().filter(|it| it.1 == Errand::Ping);
+                pings.for_each(|(slot, _)| pool.pong(*now, slot, *now));
+            }
+        }
+    }
+
     pub fn report_all(&self, load: &Load) {
         self.router
             .workers
@@ -179,15 +192,30 @@ fn requests_are_shed_only_once_their_queue_has_grown_for_two_seconds() {
     let mut patient = request(Time::ZERO, SECOND);
     while !held.iter_mut().any(|it: &mut Request| is_shed(it.step(Input::Timer, &mut rig.router))) {
         held.push(request(rig.router.now, Duration::ZERO));
-        rig.router.now += SECOND / 20;
-        rig.report_now(&full());
+        rig.pass_in_silence(SECOND / 20);
     }
     assert!((2 * SECOND..2 * SECOND + SECOND / 4).contains(&(rig.router.now - Time::ZERO)));
     for _ in 0..3 {
-        rig.report_now(&full());
         assert!(!is_shed(patient.step(Input::Timer, &mut rig.router)));
-        rig.router.now += SECOND / 4;
+        rig.pass_in_silence(SECOND / 4);
     }
+}
+
+#[test]
+fn each_request_is_shed_after_a_quarter_of_a_second_though_its_one_worker_has_no_news() {
+    let (mut rig, mut held, mut waits) = (Rig::new(1), Vec::new(), Vec::new());
+    rig.report_all(&full());
+    while rig.router.now < Time::ZERO + 6 * SECOND {
+        let now = rig.router.now;
+        held.push((now, request(now, Duration::ZERO)));
+        held.retain_mut(|(sent, it)| {
+            let is_held = matches!(it.step(Input::Timer, &mut rig.router).action, Action::Wait);
+            waits.extend((!is_held && *sent >= Time::ZERO + 3 * SECOND).then(|| now - *sent));
+            is_held
+        });
+        rig.pass_in_silence(SECOND / 20);
+    }
+    assert_eq!(waits, [SECOND / 4; 55]);
 }
 
 #[test]

@@ -183,14 +183,12 @@ fn a_long_prompt_gets_one_of_two_workers_from_small_ones() {
 }
 
 #[test]
-#[should_panic(expected = "long_prompt_starved_at_one_router")]
 fn a_long_prompt_gets_the_only_worker_from_small_ones() {
     let is_placed = is_long_prompt_placed_among_small_ones(1, Priority::Interactive);
     assert!(is_placed, "long_prompt_starved_at_one_router");
 }
 
 #[test]
-#[should_panic(expected = "long_prompt_starved_at_one_router")]
 fn a_long_batch_prompt_gets_a_worker_from_small_batch_ones() {
     let is_placed = is_long_prompt_placed_among_small_ones(2, Priority::Batch);
     assert!(is_placed, "long_prompt_starved_at_one_router");

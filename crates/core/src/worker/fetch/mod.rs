@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 pub use self::delay::Delays;
-pub use self::peer::{KEEPALIVE, PeerFetch};
+pub use self::peer::{KEEPALIVE, MOST_LAG, PeerFetch};
 pub use self::store::StoreFetch;
 use super::outbox::Outbox;
 use crate::store::Placement;

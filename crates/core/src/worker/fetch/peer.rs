@@ -14,9 +14,9 @@ use crate::{BLOCK_TOKENS, CHUNK_BLOCKS, Span, Time};
 
 /// A peer that works on a fetch says so at least this often.
 pub const KEEPALIVE: Duration = Duration::from_millis(100);
-/// A peer that falls this far behind its pace is given up. That leaves a job which has moved for a
-/// worker's silence the time to read the longest prompt from the store.
-const MOST_LAG: Duration = Duration::from_secs(3);
+/// A job does without peers once they have fallen this far behind their pace, all told. That leaves
+/// one which has moved for a worker's silence the time to read the longest prompt from the store.
+pub const MOST_LAG: Duration = Duration::from_secs(3);
 /// A peer may send so many seconds of the link ahead of what the link has taken. It bounds what
 /// an abandoned fetch leaves in the network.
 const WINDOW_S: f32 = 0.1;
@@ -117,9 +117,12 @@ impl PeerFetch {
         self.next.map(|_| silent_at.min(late_at))
     }
 
-    /// Whether it has cost the job so much time that there is none for another peer.
-    pub fn was_slow(&self) -> bool {
-        self.lag > MOST_LAG / 2
+    pub fn lag(&self, now: Time) -> Duration {
+        self.lag + self.awaited_since.map_or(Duration::ZERO, |since| now - since)
+    }
+
+    pub fn set_lag(&mut self, lag: Duration) {
+        (self.lag, self.awaited_since) = (lag, None);
     }
 
     /// The position after the last record, once the peer has ended.

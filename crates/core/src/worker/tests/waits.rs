@@ -162,9 +162,7 @@ fn accepted_answers_share_a_pinned_prompt_that_has_overfilled_the_memory() {
     assert!(fleet.requests[ids[0]].first_token.is_some());
 }
 
-/// The longer job waits out the shorter one's three seconds, and then three of its own.
 #[test]
-#[should_panic(expected = "slow_peer_is_paid_at_each_branch")]
 fn a_slow_peer_costs_three_seconds_only_once_where_prompts_branch() {
     let (short, long) = (prompt(&[(1, 40_000), (2, 1)]), prompt(&[(1, 240_000)]));
     let mut fleet = Fleet::new(2, 200_000);
@@ -174,4 +172,39 @@ fn a_slow_peer_costs_three_seconds_only_once_where_prompts_branch() {
     fleet.send(1, "acme", &short, 0, from_peer(0, 2_500));
     let (wait, _) = fleet.ask(1, &long, 0, from_peer(0, 15_000));
     assert!(wait < 3.2 + 3.1, "slow_peer_is_paid_at_each_branch: {wait} s");
+}
+
+#[test]
+fn a_slow_peer_is_not_paid_again_when_an_older_job_takes_over() {
+    let (short, long) = (prompt(&[(1, 40_000), (2, 1)]), prompt(&[(1, 240_000)]));
+    let mut fleet = Fleet::new(2, 200_000);
+    fleet.send(0, "acme", &long, 0, Plan::default());
+    fleet.run_for(Duration::from_secs(20));
+    fleet.workers[0].set_speed(0.01);
+    fleet.send(1, "acme", &short, 0, from_peer(0, 2_500));
+    let mut older = fleet.workers[1].jobs.remove(0);
+    let id = fleet.send(1, "acme", &long, 0, from_peer(0, 15_000));
+    fleet.run_for(Duration::from_millis(2_500));
+    older.advance(&mut fleet.workers[1].cache);
+    fleet.workers[1].jobs.insert(0, older);
+    let (wait, _) = fleet.outcome(id);
+    assert!(wait < 3.2 + 3.1, "{wait} s");
+}
+
+#[test]
+fn accepted_answers_pass_the_memory_by_one_prompt_in_whatever_order_they_come() {
+    let long: &[_] = &[(1, 9_600)];
+    let (branch, other): (&[_], &[_]) = (&[(1, 9_600), (3, 160)], &[(4, 3_200)]);
+    for prompts in [[long, branch, other], [other, long, branch], [branch, other, long]] {
+        let mut fleet = Fleet::with_slow_answers(1_000);
+        fleet.send_as(Priority::Interactive, "globex", &[(2, 9_600)]);
+        for parts in prompts {
+            let id = fleet.send_as(Priority::Accepted, "acme", parts);
+            fleet.run_for(Duration::from_secs(2));
+            assert!(fleet.requests[id].first_token.is_some(), "{parts:?} of {prompts:?}");
+        }
+        let id = fleet.send_as(Priority::Accepted, "acme", &[(5, 4_800)]);
+        fleet.run_for(Duration::from_secs(1));
+        assert!(fleet.requests[id].was_refused);
+    }
 }

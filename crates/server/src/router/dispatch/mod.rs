@@ -100,6 +100,7 @@ async fn keep_watch(shared: Arc<Shared>, held: Gauge) {
     loop {
         tokio::time::sleep(Stalls::TICK).await;
         shared.stalls.tick(clock::now());
+        shared.workers.run_errands(shared.directory.leases());
         held.set(shared.held() as i64);
     }
 }

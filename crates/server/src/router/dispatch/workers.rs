@@ -8,6 +8,8 @@ use parking_lot::{Mutex, RwLock};
 use quillpath_core::index::Slot;
 use quillpath_core::model::ModelSpec;
 use quillpath_core::names::Report;
+use quillpath_core::routing::Errand;
+use quillpath_core::stream::Leases;
 use quillpath_core::wire::{JobId, Load, Member, Order, Update};
 use quillpath_core::{TenantTag, Time};
 
@@ -68,6 +70,16 @@ impl Workers {
         let mut attempt = Attempt { worker, id, tenant, updates, in_line, is_over: false };
         attempt.send(order);
         Some(attempt)
+    }
+
+    pub fn run_errands(&self, leases: &Leases) {
+        let now = clock::now();
+        for (slot, errand) in self.models.all().iter().flat_map(|it| it.pool.errands(now, leases)) {
+            _ = self.get(slot).map(|worker| match errand {
+                Errand::Ping => worker.link.ping(now),
+                Errand::Claim(claim) => worker.link.send(JobId(0), Order::Claim(claim)),
+            });
+        }
     }
 
     fn get(&self, slot: Slot) -> Option<Arc<Worker>> {
