@@ -8,12 +8,13 @@ use std::iter::once;
 use minijinja::Value;
 use smallvec::SmallVec;
 
-use crate::BadRequest;
+use crate::body::Input;
 use crate::chat::{Call, Chat, Message, Part, Tool};
 use crate::formats::json_schema_format;
 use crate::json::{Record, list, typed};
 use crate::needs::Needs;
 use crate::text::Text;
+use crate::{BadRequest, Body};
 
 /// Whose way of preparing a chat to follow. Stand-ins and other engines take vLLM's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -26,6 +27,20 @@ pub enum Dialect {
     LlamaCpp,
 }
 
+impl Body {
+    /// Whether an engine is sent another body, which depends on the dialect.
+    pub fn is_converted(&self) -> bool {
+        self.content.settings.is_some()
+    }
+
+    /// Refuses what the dialect has no words for, as encoding it for an engine would.
+    pub fn check_dialect(&self) -> Result<(), BadRequest> {
+        self.content.settings.iter().try_for_each(|it| self.dialect.check_settings(it))?;
+        let Input::Chat(chat) = &self.content.input else { return Ok(()) };
+        self.dialect.check_chat(chat)
+    }
+}
+
 impl Dialect {
     /// Refuses a converted request's setting that only vLLM has, as the others ignore it silently.
     pub(crate) fn check_settings(self, settings: &Record) -> Result<(), BadRequest> {
@@ -36,7 +51,10 @@ impl Dialect {
             Self::Sglang | Self::OldSglang => &[],
             Self::LlamaCpp => &["min_tokens", "repetition_penalty", "stop_token_ids"],
         };
-        let asks = |name| settings.get(name).is_some_and(|it| *it != Value::from(false));
+        // Zero equals false. As a least number of tokens it asks for nothing, but not as a budget.
+        let asks = |name: &str| {
+            settings.get(name).is_some_and(|it| name == BUDGET || *it != Value::from(false))
+        };
         match all.iter().chain(more).find(|name| asks(name)) {
             None => Ok(()),
             Some(&BUDGET) => Err(BadRequest::field(

@@ -4,11 +4,11 @@
 //! or a version that is out of reach from one that does not exist.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use super::table::Entry;
+use crate::engine::EngineKind;
 
 /// What a name is to its model. If workers differ, the first of these counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -28,6 +28,8 @@ pub struct Traits {
     pub only_tenant: Option<String>,
     #[serde(default)]
     pub ignores_salts: bool,
+    #[serde(default)]
+    pub kind: EngineKind,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -46,8 +48,10 @@ pub enum Presence {
 pub struct Sighting {
     pub traits: Traits,
     pub presence: Presence,
-    /// The only one, or the last if they have gone. None if there are several.
-    pub worker: Option<Arc<str>>,
+    /// Hashes of the names of a few of them, or of the last if they have gone. Once all these are
+    /// back without the traits, nobody is waited for.
+    #[serde(default)]
+    pub witnesses: BTreeSet<u32>,
 }
 
 /// The greater one wins whole. A router that sees more than it says writes another.

@@ -9,12 +9,12 @@ use foldhash::{HashMap, HashSet};
 
 use super::lots::{self, Lots};
 use super::{Names, Reach, Served, Standing};
-use crate::Time;
 use crate::engine::Offer;
 use crate::index::Slot;
 use crate::ledger::{Ledger, Listing, Presence, Sense, Sighting, Traits};
 use crate::model::{KeySeed, ModelSpec};
 use crate::wire::Load;
+use crate::{TenantTag, Time};
 
 /// How long workers are waited for that were stopped on purpose, and others that are missing. Until
 /// then a request that only they could serve is told to retry. A large engine loads for minutes.
@@ -38,6 +38,9 @@ const DOWN_TICKS: u32 = 20;
 pub(super) const LINKING_TICKS: u32 = 70;
 /// A longer gap between two ticks is a pause of the router.
 const PAUSE: Duration = Duration::from_millis(500);
+/// Naming every worker of a sighting would make the ledger grow with adapters times engines, and
+/// change with each that starts. The lowest hashes are a sample on which routers agree.
+const WITNESSES: usize = 8;
 /// Names are kept for good, and every node has a copy. Further ones are known only while offered.
 const MAX_LISTINGS: usize = 100_000;
 
@@ -59,7 +62,8 @@ impl Report {
 
 #[derive(Clone)]
 struct Worker {
-    name: Arc<str>,
+    /// A hash of its name.
+    id: u32,
     spec: Arc<ModelSpec>,
     report: Report,
     is_leaving: bool,
@@ -109,6 +113,7 @@ impl Traits {
             share: offer.and_then(Offer::share).map(|(version, percent)| (version.into(), percent)),
             only_tenant: offer.and_then(|it| it.only_tenant.clone()),
             ignores_salts: offer.is_some_and(|it| it.ignores_salts),
+            kind: offer.map(|it| it.kind).unwrap_or_default(),
         }
     }
 }
@@ -120,23 +125,30 @@ type Key<'a> = (&'a str, &'a str);
 type Version = (String, Option<String>);
 
 /// What the linked workers offer.
-type Claims<'a> = BTreeMap<Key<'a>, BTreeMap<Traits, Claim<'a>>>;
+type Claims<'a> = BTreeMap<Key<'a>, BTreeMap<Traits, Claim>>;
 
 /// The workers that offer one thing.
-#[derive(Clone, Copy)]
-struct Claim<'a> {
+#[derive(Clone)]
+struct Claim {
     /// That of the best placed.
     reach: Reach,
-    /// None if several are not closed.
-    only: Option<&'a Arc<str>>,
+    witnesses: BTreeSet<u32>,
 }
 
-impl Claim<'_> {
-    fn add(&mut self, other: Self) {
+impl Claim {
+    fn add(&mut self, other: &Self) {
         if self.reach == Reach::Closed {
-            *self = other;
+            self.clone_from(other);
         } else if other.reach > Reach::Closed {
-            *self = Self { reach: self.reach.max(other.reach), only: None };
+            self.reach = self.reach.max(other.reach);
+            self.note(other.witnesses.iter().copied());
+        }
+    }
+
+    fn note(&mut self, workers: impl Iterator<Item = u32>) {
+        self.witnesses.extend(workers);
+        while self.witnesses.len() > WITNESSES {
+            self.witnesses.pop_last();
         }
     }
 }
@@ -187,8 +199,8 @@ impl Census {
         self.met.insert(spec.name.clone());
         self.key_seed = Some(spec.key_seed);
         let (report, is_leaving, silent_ticks, open_ticks, down_ticks) = Default::default();
-        let worker =
-            Worker { name, spec, report, is_leaving, silent_ticks, open_ticks, down_ticks };
+        let id = TenantTag::of(&name).0 as u32;
+        let worker = Worker { id, spec, report, is_leaving, silent_ticks, open_ticks, down_ticks };
         self.workers.insert(slot, worker);
     }
 
@@ -272,9 +284,9 @@ impl Census {
                 Some(_) => continue,
                 None => Reach::Closed,
             };
-            let claim = Claim { reach, only: Some(&worker.name) };
+            let claim = Claim { reach, witnesses: [worker.id].into() };
             let kind = alike.entry((&worker.spec.name, &worker.report.offer, reach));
-            kind.and_modify(|(it, _): &mut (Claim, _)| it.add(claim)).or_insert((claim, worker));
+            kind.and_modify(|(it, _): &mut (Claim, _)| it.add(&claim)).or_insert((claim, worker));
         }
         let mut claims = Claims::new();
         for (claim, worker) in alike.into_values() {
@@ -284,7 +296,7 @@ impl Census {
                     (traits.only_tenant, traits.ignores_salts) = (None, false);
                 }
                 let entry = claims.entry(key).or_default().entry(traits);
-                entry.and_modify(|it| it.add(claim)).or_insert(claim);
+                entry.and_modify(|it| it.add(&claim)).or_insert_with(|| claim.clone());
             }
         }
         claims
@@ -298,11 +310,12 @@ impl Census {
     pub fn review(&mut self, ledger: &Ledger, now: Time) -> Vec<Relisting> {
         let (gone, mut missed) = (std::mem::take(&mut self.gone), HashMap::default());
         let departures = gone.iter().flat_map(|(worker, presence)| {
-            worker.offers().map(move |offered| (offered, (worker.name.clone(), *presence)))
+            worker.offers().map(move |offered| (offered, (worker.id, *presence)))
         });
         let departures: HashMap<_, _> = departures.collect();
         let is_open = |it: &&Worker| it.reach() > Reach::Closed && ledger.serves(&it.spec);
-        let open: HashSet<_> = self.workers.values().filter(is_open).map(|it| &it.name).collect();
+        let open: HashSet<_> = self.workers.values().filter(is_open).map(|it| it.id).collect();
+        let departed: HashSet<_> = gone.iter().map(|(it, _)| it.id).collect();
         let (mut claims, unlisted) = (self.claims(ledger), Listing::default());
         claims.values_mut().for_each(|it| it.retain(|_, it| it.reach > Reach::Closed));
 
@@ -331,24 +344,35 @@ impl Census {
             // Another router has withdrawn a name that this one has served throughout.
             let keeps_place = !old.sightings.is_empty() || self.held.contains(&owned_key);
             held.extend((!claimed.is_empty()).then_some(owned_key));
-            let mut sightings = BTreeSet::new();
+            let is_known = |traits: &Traits| {
+                old.sightings.iter().any(|it| it.presence == Presence::Here && it.traits == *traits)
+            };
+            let fresh = claimed.keys().filter(|it| it.share.is_some() && !is_known(it));
+            let (fresh, mut sightings) = (Vec::from_iter(fresh.cloned()), BTreeSet::new());
             for mut it in old.sightings.iter().cloned() {
                 let departure = departures.get(&(key, it.traits.clone()));
-                if let Some(Claim { only, .. }) = claimed.remove(&it.traits) {
+                if let Some(mut claim) = claimed.remove(&it.traits) {
                     // Unless this router has seen the others go, they may be beyond its reach.
-                    let is_alone = it.presence != Presence::Here
-                        || it.worker.as_ref() == only
-                        || departure.is_some_and(|(worker, _)| Some(worker) != only);
-                    let worker = only.filter(|_| is_alone).cloned();
-                    sightings.insert(Sighting { presence: Presence::Here, worker, ..it });
+                    if it.presence == Presence::Here {
+                        let is_unseen = |it: &u32| !open.contains(it) && !departed.contains(it);
+                        claim.note(it.witnesses.into_iter().filter(is_unseen));
+                    }
+                    (it.witnesses, it.presence) = (claim.witnesses, Presence::Here);
+                    sightings.insert(it);
                     continue;
                 }
-                if let Some((worker, presence)) = departure.filter(|(_, new)| *new > it.presence) {
-                    (it.worker, it.presence) = (Some(worker.clone()), *presence);
+                if let Some(&(worker, presence)) = departure.filter(|(_, new)| *new > it.presence) {
+                    (it.witnesses, it.presence) = ([worker].into(), presence);
                 }
-                // The last worker is back without them, so it has given them up.
-                if it.worker.as_ref().is_some_and(|it| open.contains(it)) {
+                if !it.witnesses.is_empty() && it.witnesses.iter().all(|it| open.contains(it)) {
                     continue;
+                }
+                // Their version has a new percentage, which counts unless a router still has them.
+                let is_outdated = |new: &Traits| {
+                    new.version() == it.traits.version() && new.share != it.traits.share
+                };
+                if it.presence == Presence::Here && fresh.iter().any(is_outdated) {
+                    it.presence = Presence::Lost;
                 }
                 let id =
                     |it: &Sighting| (model.into(), name.into(), it.traits.clone(), it.presence);
@@ -367,7 +391,7 @@ impl Census {
             sightings.extend(claimed.into_iter().map(|(traits, claim)| Sighting {
                 traits,
                 presence: Presence::Here,
-                worker: claim.only.cloned(),
+                witnesses: claim.witnesses,
             }));
             if sightings != old.sightings {
                 let next_place = || last_places.get(name).map_or(0, |last| last + 1);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::{Names, Reach, Served, lots};
-use crate::engine::Offer;
+use crate::engine::{EngineKind, Offer};
 use crate::ledger::{Sense, Traits};
 use crate::{Namespace, Tenant, TenantTag};
 
@@ -34,6 +34,8 @@ pub struct Needs {
     pub adapter: Option<String>,
     /// What an engine must keep apart. It is left out if none could, so that one words the refusal.
     pub namespace: Option<Namespace>,
+    /// The kinds of engine that understand its body, if the router has written that.
+    pub kinds: Option<Vec<EngineKind>>,
     wish: Wish,
     is_pressed: bool,
     fit: Fit,
@@ -57,6 +59,7 @@ impl Needs {
         self.alias.as_ref().is_none_or(|name| offer.aliases.contains(name))
             && self.adapter.as_ref().is_none_or(|name| offer.adapters.contains(name))
             && self.namespace.as_ref().is_none_or(|namespace| offer.keeps_apart(namespace))
+            && self.kinds.as_ref().is_none_or(|kinds| kinds.contains(&offer.kind))
             && self.fit.version.as_ref().is_none_or(|wanted| wanted.as_deref() == version)
             && offer.has_window(self.fit.least_window)
     }
@@ -105,6 +108,10 @@ impl Wish {
 }
 
 impl Traits {
+    fn takes_salt_of(&self, kept_apart: Option<&Namespace>) -> bool {
+        !self.ignores_salts || kept_apart.is_none_or(|it| it.salt.is_empty())
+    }
+
     fn has_window(&self, tokens: u32) -> bool {
         self.window.is_none_or(|window| window >= tokens)
     }
@@ -149,10 +156,35 @@ impl Served {
             alias: named(Sense::Alias),
             adapter: named(Sense::Adapter),
             namespace: namespace.cloned(),
+            kinds: None,
             wish,
             is_pressed: false,
             fit: self.choose(wish, false, tenant, namespace),
         }
+    }
+
+    pub fn kinds(&self, tenant: &Tenant) -> BTreeSet<EngineKind> {
+        self.workers_for(tenant).map(|(it, _)| it.kind).collect()
+    }
+
+    /// How well engines of these kinds can meet the needs: not at all, only once some are back, or
+    /// now, and then with how large a window.
+    pub fn fitness(
+        &self,
+        needs: &Needs,
+        tenant: &Tenant,
+        kinds: &[EngineKind],
+    ) -> Option<(bool, usize)> {
+        let Fit { version, least_window, better_windows, .. } = &needs.fit;
+        let suits = |it: &Traits| {
+            kinds.contains(&it.kind)
+                && it.takes_salt_of(needs.namespace.as_ref())
+                && version.as_ref().is_none_or(|wanted| wanted.as_deref() == it.version())
+                && it.has_window(*least_window)
+        };
+        let room = |it: &Traits| better_windows.iter().filter(|&&w| it.has_window(w)).count();
+        let workers = self.workers_for(tenant).filter(|(it, _)| suits(it));
+        workers.map(|(it, reach)| (*reach > Reach::Awaited, room(it))).max()
     }
 
     /// The version and the windows. Engines that are out of reach count too, so that a request
@@ -164,8 +196,7 @@ impl Served {
         tenant: &Tenant,
         kept_apart: Option<&Namespace>,
     ) -> Fit {
-        let needs_salts = kept_apart.is_some_and(|it| !it.salt.is_empty());
-        let workers = self.workers_for(tenant).filter(|(it, _)| !(needs_salts && it.ignores_salts));
+        let workers = self.workers_for(tenant).filter(|(it, _)| it.takes_salt_of(kept_apart));
         // A prompt that fits no window goes where none is known, or to a largest for the refusal.
         let largest = workers.clone().filter_map(|(it, _)| it.window).max().unwrap_or(0);
         let has_unknown = workers.clone().any(|(it, _)| it.window.is_none());

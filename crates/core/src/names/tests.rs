@@ -349,3 +349,41 @@ fn an_answer_without_a_limit_seeks_each_size_of_window_from_the_largest_down() {
     let suit = |&it| offers.iter().filter(|o| needs.are_met_by(o) && o.has_window(it)).count();
     assert_eq!(Vec::from_iter(needs.better_windows().iter().chain([&0]).map(suit)), [1, 3, 4]);
 }
+
+#[test]
+fn a_window_is_given_up_once_its_engines_are_back_without_it_though_no_router_saw_them_go() {
+    for count in [1, 3, 50] {
+        let mut router = Router::with(&vec![window(900); count]).restarted();
+        for number in 0..count as u32 {
+            if count <= 3 {
+                assert_eq!(router.get("m").window(), Some(900));
+            }
+            router.join(number, "m", &window(100));
+        }
+        assert_eq!(router.get("m").window(), Some(100));
+    }
+}
+
+#[test]
+fn routers_that_reach_different_engines_of_one_sighting_fall_quiet() {
+    let offers = vec![window(900); 20];
+    let [mut first, mut second] = [Router::with(&offers), Router::with(&offers)];
+    (0..10).for_each(|number| first.census.leave(Slot(number)));
+    (10..20).for_each(|number| second.census.leave(Slot(number)));
+    for round in 0..6 {
+        let writes = [first.review(), second.review()];
+        assert!(round < 4 || writes == [false; 2]);
+        first.ledger.merge(&second.ledger);
+        second.ledger.merge(&first.ledger);
+    }
+}
+
+#[test]
+fn a_versions_new_percentage_counts_at_once_though_its_engines_have_new_names() {
+    let offers = [version("v1", None), version("v2", Some(50))];
+    let mut router = Router::with(&offers).restarted();
+    let offers = [version("v1", None), version("v2", Some(0))];
+    (7..).zip(&offers).for_each(|(number, offer)| router.join(number, "m", offer));
+    router.tick(10);
+    assert!(router.sessions(&offers).iter().all(|it| *it == [0]));
+}

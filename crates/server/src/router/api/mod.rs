@@ -20,6 +20,7 @@ mod prepare;
 mod service;
 #[cfg(test)]
 mod tests;
+mod wording;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hyper::StatusCode;
-use quillpath_core::engine::{Barred, Catalog, EngineKind};
+use quillpath_core::engine::{Barred, Catalog};
 use quillpath_core::model::ModelSpec;
 use quillpath_core::names::{Needs, Served, Wish};
 use quillpath_core::routing::PROMISED_WAIT;
@@ -21,6 +21,7 @@ use super::error::ApiError;
 use super::format::{Envelope, Shape};
 use super::head::Head;
 use super::service::Service;
+use super::wording::{self, Wording, Wordings};
 use super::{Backend, RefusalKind};
 use crate::clock;
 
@@ -55,13 +56,16 @@ pub struct Asked {
     pub envelope: Envelope,
     /// Empty unless an engine needs it.
     pub engine_body: Bytes,
+    /// Those two are chosen from these.
+    wordings: Wordings,
 }
 
 impl Asked {
     pub fn held_bytes(&self) -> usize {
         let stop_bytes: usize = self.stop.iter().map(String::len).sum();
         // A stream writes the echo twice at its start.
-        self.engine_body.len() + 3 * self.envelope.echo.len() + stop_bytes + self.repeated.len()
+        let rest = 3 * self.envelope.echo.len() + stop_bytes + self.wordings.held_bytes();
+        self.engine_body.len() + self.repeated.len() + rest
     }
 }
 
@@ -149,6 +153,9 @@ impl<B: Backend> Service<B> {
                 session: known.or_else(|| Some(opening()?.short_hash().0)).unwrap_or(0),
             };
             asked.needs = asked.served.needs(wish, &asked.namespace);
+            let wordings = std::mem::take(&mut asked.wordings);
+            Wording { body: asked.engine_body, repeated: asked.repeated } =
+                wordings.choose(&asked.served, &asked.namespace.tenant, &mut asked.needs)?;
         }
         // Buffers that grew while it was tokenised leave holes that nothing else fits.
         room.keep(asked.held_bytes() + prompt.held_bytes() * 3 / 2)?;
@@ -178,10 +185,11 @@ impl<B: Backend> Service<B> {
         suit_engines(&served, self.backend.catalog(&model), &mut body, &mut namespace);
         let conversation = model.is_engine().then(|| body.conversation()).flatten();
         let encoder = self.api.encoder(&model.name).on(day);
-        let repeated = body.repeated_prefill().unwrap_or_default();
+        let wordings = match model.is_engine() {
+            true => Wordings::of(&mut body, &served, &namespace.tenant, &encoder),
+            false => Wordings::default(),
+        };
         let pending = encoder.begin(&body, &model, &namespace)?;
-        let engine_body =
-            if model.is_engine() { encoder.engine_json(&body, &model) } else { Bytes::new() };
         let Body { answers, max_tokens, stop, session, stream_options, aliases, echo, .. } = body;
         let id = format!("{id:016x}");
         let envelope = Envelope { id, model: name, stream_options, aliases, echo };
@@ -195,11 +203,12 @@ impl<B: Backend> Service<B> {
             conversation,
             max_tokens,
             stop,
-            repeated,
+            repeated: String::new(),
             is_streamed,
             session,
             envelope,
-            engine_body,
+            engine_body: Bytes::new(),
+            wordings,
         };
         Ok((asked, pending))
     }
@@ -245,12 +254,7 @@ pub fn suit_engines(
 }
 
 fn dialect(catalog: Option<Arc<Catalog>>) -> Dialect {
-    match catalog.map(|it| it.kind).unwrap_or_default() {
-        EngineKind::Sglang => Dialect::Sglang,
-        EngineKind::OldSglang => Dialect::OldSglang,
-        EngineKind::LlamaCpp => Dialect::LlamaCpp,
-        EngineKind::Vllm | EngineKind::Other => Dialect::Vllm,
-    }
+    wording::dialect(catalog.map(|it| it.kind).unwrap_or_default())
 }
 
 /// Holds a request at a router that has just started, until `is_over`.

@@ -1,0 +1,100 @@
+"""A converted request goes only to a kind of engine that it was written for."""
+
+import json
+
+import pytest
+from engine import MODEL
+from fleet import ask, promise
+
+QUESTION = {"role": "user", "content": "Go."}
+TOOLS = [{"name": name, "input_schema": {"type": "object"}} for name in ("read", "write")]
+FORCED = {"tools": TOOLS, "tool_choice": {"type": "tool", "name": "write"}}
+
+
+def like(owner, says=" France"):
+    """llama.cpp takes the choice of one tool for `auto`, and repeats a prefill."""
+
+    def on_request(handler, body):
+        choice, last = body.get("tool_choice"), body["messages"][-1]
+        repeats = owner == "llamacpp" and last["role"] == "assistant"
+        message = {"content": last["content"] * repeats + says}
+        if choice == "required" or (isinstance(choice, dict) and owner != "llamacpp"):
+            function = {"name": body["tools"][-1]["function"]["name"], "arguments": "{}"}
+            message = {"tool_calls": [{"id": "call_1", "function": function}]}
+        usage = {"prompt_tokens": 20, "completion_tokens": 3}
+        choices = [{"message": message, "finish_reason": "stop"}]
+        return handler.reply({"choices": choices, "usage": usage})
+
+    return {"owner": owner, "on_request": on_request}
+
+
+def message(router, *more, **fields):
+    body = {"model": MODEL, "max_tokens": 99, "messages": [QUESTION, *more], **fields}
+    return ask(router, path="/v1/messages", **body)
+
+
+def content(answer):
+    assert answer.status == 200, answer.body
+    return json.loads(answer.body)["content"][0]
+
+
+def outnumbered(nodes, ours, others, **script):
+    """The only engine that serves the keyless tenant, beside two that are kept for another."""
+    router, engine = nodes.router(), nodes.engine(**like(ours, **script))
+    nodes.bridge(engine)
+    for _ in range(2):
+        nodes.bridge(nodes.engine(**like(others)), "--tenant", "other")
+    nodes.ready()
+    return router, engine
+
+
+def test_llama_cpp_among_vllms_calls_the_chosen_tool(nodes):
+    router, _ = outnumbered(nodes, "llamacpp", "vllm")
+    answer = message(router, **FORCED)
+    promise(answer.status == 400 or content(answer)["type"] == "tool_use", answer.body)
+
+
+def test_llama_cpp_among_vllms_does_not_give_a_prefill_back(nodes):
+    router, _ = outnumbered(nodes, "llamacpp", "vllm")
+    answer = message(router, {"role": "assistant", "content": "The capital of"})
+    promise(content(answer)["text"] == " France", answer.body)
+
+
+def test_vllm_among_llama_cpps_keeps_the_start_of_its_answer(nodes):
+    router, _ = outnumbered(nodes, "vllm", "llamacpp", says="[1, 2], [3, 4]]")
+    answer = message(router, {"role": "assistant", "content": "["})
+    promise(content(answer)["text"] == "[1, 2], [3, 4]]", answer.body)
+
+
+def test_sglang_among_vllms_gets_no_setting_that_it_would_ignore(nodes):
+    router, engine = outnumbered(nodes, "sglang", "vllm")
+    answer = message(router, structured_outputs={"choice": ["yes", "no"]})
+    promise(answer.status == 400, (answer.status, engine.seen))
+
+
+@pytest.mark.parametrize("owner", ["sglang", "llamacpp"])
+def test_a_budget_of_no_thinking_is_refused_where_it_would_be_ignored(nodes, owner):
+    router, engine = nodes.router(), nodes.engine(**like(owner))
+    nodes.bridge(engine)
+    nodes.ready()
+    answer = message(router, thinking_token_budget=0)
+    promise(answer.status == 400, (answer.status, engine.seen))
+
+
+def test_engines_of_two_kinds_share_the_requests_that_read_alike_to_both(nodes):
+    router = nodes.router()
+    engines = [nodes.engine(**like(it)) for it in ("vllm", "llamacpp")]
+    vllm, _ = map(nodes.bridge, engines)
+    nodes.ready()
+
+    def answers(*more, **fields):
+        return [message(router, *more, system=f"{it} " * 50, **fields) for it in range(30)]
+
+    assert {content(it)["type"] for it in answers(**FORCED)} == {"tool_use"}
+    prefilled = answers({"role": "assistant", "content": "The capital of"})
+    assert {content(it)["text"] for it in prefilled} == {" France"}
+    assert {(it.status, it.worker) for it in answers(min_tokens=2)} == {(200, vllm.name)}
+    for engine in engines:
+        engine.on_request = lambda handler, _: handler.reply({}, 500)
+        engine.seen.clear()
+    assert message(router).status == 500 and all(it.seen for it in engines)
