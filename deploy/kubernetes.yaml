@@ -1,5 +1,5 @@
 # Two routers, eight workers and two stores. It needs Kubernetes 1.30 or later, the image built
-# from the Dockerfile, and the three Secrets that docs/deployment.md makes.
+# from the Dockerfile, and the four Secrets that docs/deployment.md makes.
 #
 # Clients use this.
 apiVersion: v1
@@ -179,7 +179,8 @@ spec:
             - {name: nodes, mountPath: /secrets/nodes, readOnly: true}
             - {name: data, mountPath: /data}
       volumes:
-        - {name: nodes, secret: {secretName: quillpath-nodes, defaultMode: 288}}
+        # Its cluster.secret is only the stores' part, which admits no worker.
+        - {name: nodes, secret: {secretName: quillpath-stores, defaultMode: 288}}
   volumeClaimTemplates:
     - metadata:
         name: data

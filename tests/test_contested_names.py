@@ -10,7 +10,7 @@ import pytest
 from clients import expected, prompt_of
 from cluster import eventually
 from engine import MODEL
-from fleet import ask, known_bug, live_at, promise
+from fleet import ask, live_at, promise
 
 PROMPT = list(range(1, 40))
 CHAT = [{"role": "user", "content": "Hi"}]
@@ -208,7 +208,6 @@ def test_sglangs_base_model_does_not_answer_for_an_adapter_that_is_yet_to_be_loa
     promise(answer.status != 200 or engine.seen[-1]["model"] == f"{MODEL}:sql")
 
 
-@known_bug("slightly_fast_clock_redefines_model")
 def test_a_clock_that_is_seconds_fast_does_not_decide_between_definitions(nodes, fast_clock):
     """The first router's clock is 18 s ahead, so the second's later proposal looks the earlier."""
     workers = []

@@ -1,10 +1,9 @@
 """What a bridge asks of its engine, and what it passes back."""
 
 import random
-import time
 
 from cluster import eventually
-from fleet import ask, known_bug, live_at, metric, promise, status_of
+from fleet import ask, metric, status_of
 
 
 def serve(nodes, engine, *flags):
@@ -73,15 +72,3 @@ def test_pages_of_one_token_cost_a_bridge_little_memory(nodes):
         blocks = (number + 1) * tokens / 16
         eventually(lambda it=blocks: metric(bridge, "bridge_credited_blocks") == it, "its credit")
     assert (peak_bytes() - before) / (prompts * tokens) < 250
-
-
-@known_bug("stores_secret_admits_workers")
-def test_what_a_store_is_given_does_not_admit_a_worker(nodes):
-    secret = nodes.folder / "cluster.secret"
-    secret.write_text("a secret that the nodes of this test share")
-    router, store = (it(f"--cluster-secret-file={secret}") for it in (nodes.router, nodes.store))
-    nodes.ready()
-    bridge = nodes.bridge(nodes.engine(), store.argv[-1])
-    deadline = time.monotonic() + 30
-    eventually(lambda: bridge.name in live_at(router) or time.monotonic() > deadline, "it", 40)
-    promise(bridge.name not in live_at(router), "it answers requests with a store's secret")

@@ -47,6 +47,12 @@ impl HolderArgs {
     }
 
     pub fn uplink(&self, network: &Network, role: Role) -> Uplink {
+        if role == Role::Store && network.has_whole_secret() {
+            tracing::warn!(
+                "whoever controls this store could join as a worker: give it what `quillpath \
+                 store-secret` prints as its --cluster-secret-file"
+            );
+        }
         let member = Member { name: self.name(), address: network.advertised() };
         Uplink::new(network.clone(), self.routers.clone(), member, role)
     }

@@ -3,6 +3,7 @@
 mod variables;
 
 use std::ffi::OsString;
+use std::io::{Write, stdout};
 use std::path::PathBuf;
 
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
@@ -73,6 +74,15 @@ Example:
 Example:
   quillpath store --name store-0 --routers 127.0.0.1:8002 --data blocks --store-blocks 1000000")]
     Store(Box<quillpath_server::store::Args>),
+    /// Print the part of the cluster secret that stores need, which admits no worker or router
+    #[command(after_help = "\
+Example:
+  quillpath store-secret --cluster-secret-file cluster.secret > store.secret")]
+    StoreSecret {
+        /// File with the secret that routers and workers have
+        #[arg(long, value_name = "FILE")]
+        cluster_secret_file: PathBuf,
+    },
 }
 
 impl Command {
@@ -92,6 +102,10 @@ impl Command {
             Self::Redefine(args) => process::on_one_thread(names::redefine(args)),
             Self::Router(args) => process::as_router(quillpath_server::router::run(*args)),
             Self::Worker(args) => process::on_one_thread(quillpath_server::worker::run(*args)),
+            Self::StoreSecret { cluster_secret_file } => {
+                let secret = quillpath_server::link::store_secret(&cluster_secret_file)?;
+                Ok(stdout().write_all(secret.as_bytes())?)
+            }
             Self::Store(args) => process::without_huge_pages(quillpath_server::store::run(*args)),
         }
     }

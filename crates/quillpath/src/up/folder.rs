@@ -163,6 +163,13 @@ impl Folder {
         Ok(path)
     }
 
+    /// The file with the stores' part of `cluster_secret`, which may have changed since the last run.
+    pub fn store_secret(&self, cluster_secret: &Path) -> anyhow::Result<PathBuf> {
+        let path = self.path.join("store.secret");
+        self.write(&path, quillpath_server::link::store_secret(cluster_secret)?.as_bytes())?;
+        Ok(path)
+    }
+
     pub fn publish(&self, nodes: &[Node]) -> anyhow::Result<()> {
         let json = serde_json::to_string_pretty(&Manifest { nodes: nodes.to_vec() })?;
         self.write(&self.manifest(), (json + "\n").as_bytes())

@@ -96,13 +96,15 @@ fn role_flags(
 ) -> anyhow::Result<Argv> {
     let secret =
         |given: &Option<PathBuf>, name| given.clone().map_or_else(|| folder.secret(name), Ok);
-    // Both are made even on a host with no workers, for the operator to copy to the others.
+    // All are made even on a host with no workers or stores, for the operator to copy to the others.
     let cluster_secret = secret(&args.hosts.cluster_secret_file, "cluster.secret")?;
     let block_secret = secret(&args.hosts.block_secret_file, "block.secret")?;
+    let store_secret = folder.store_secret(&cluster_secret)?;
+    let link_secret = if role == Role::Store { store_secret } else { cluster_secret };
 
     let mut argv = Argv(Vec::new());
     argv.path("up-dir", Some(folder.path()))?;
-    argv.path("cluster-secret-file", Some(&cluster_secret))?;
+    argv.path("cluster-secret-file", Some(&link_secret))?;
     argv.path("admin-token-file", args.hosts.admin_token_file.as_deref())?;
     argv.path("tokenizer", args.model.tokenizer.as_deref())?;
     if role != Role::Router {

@@ -21,7 +21,7 @@ use tokio::time::timeout;
 use tracing::warn;
 
 use super::Urgency;
-use super::handshake::{Proved, Stream};
+use super::handshake::{Peer, Proved, Stream};
 use super::line::{Leaving, Line, Place, Progress, Waiting};
 use crate::clock;
 
@@ -106,7 +106,9 @@ impl Shared {
     }
 }
 
-pub fn open<Out, In>(Proved { stream, urgency, runtime }: Proved) -> (Sender<Out>, Receiver<In>) {
+pub fn open<Out, In>(
+    Proved { stream, urgency, runtime, peer }: Proved,
+) -> (Sender<Out>, Receiver<In>) {
     let (read, mut write) = tokio::io::split(stream);
     let shared = Arc::new(Shared::default());
     let writer = shared.clone();
@@ -124,7 +126,7 @@ pub fn open<Out, In>(Proved { stream, urgency, runtime }: Proved) -> (Sender<Out
     });
     let sender = Sender { handle: Arc::new(Handle(shared.clone())), messages: PhantomData };
     let (frames, buffer, consumed, messages) = Default::default();
-    (sender, Receiver { shared, urgency, read, frames, buffer, consumed, messages })
+    (sender, Receiver { shared, urgency, peer, read, frames, buffer, consumed, messages })
 }
 
 async fn write_until_finished(shared: &Shared, write: &mut WriteHalf<Stream>) -> io::Result<()> {
@@ -349,6 +351,7 @@ impl<T> Sender<T> {
 pub struct Receiver<T> {
     shared: Arc<Shared>,
     urgency: Urgency,
+    peer: Peer,
     read: ReadHalf<Stream>,
     frames: frame::Reader,
     buffer: Vec<u8>,
@@ -360,6 +363,10 @@ impl<T: DeserializeOwned> Receiver<T> {
     /// What the dialler asked for.
     pub fn urgency(&self) -> Urgency {
         self.urgency
+    }
+
+    pub fn peer(&self) -> Peer {
+        self.peer
     }
 
     /// The next message, or `None` once the link has closed. Cancel-safe.

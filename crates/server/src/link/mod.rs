@@ -4,6 +4,7 @@ mod bulk;
 mod channel;
 mod dialler;
 mod handshake;
+mod keys;
 mod line;
 mod tls;
 
@@ -32,7 +33,9 @@ use tracing::{info, warn};
 pub use self::bulk::{Bulk, BulkHandler, BulkPool};
 pub use self::channel::{Closed, Frame, InLine, MAX_BACKLOG_BYTES, Receiver, STALL_LIMIT, Sender};
 pub use self::dialler::Dialler;
+pub use self::handshake::Peer;
 use self::handshake::{Credentials, Proved, Side};
+pub use self::keys::store_secret;
 
 /// The time allowed for connecting, and then for proving the secret.
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(3);
@@ -50,7 +53,8 @@ pub struct LinkArgs {
     /// Host, or host:port, at which other nodes reach this one [default: the --listen address]
     #[arg(long, value_name = "HOST[:PORT]")]
     pub advertise: Option<String>,
-    /// File with the secret that nodes prove to each other. Needed beyond loopback
+    /// File with the secret that nodes prove to each other. Needed beyond loopback. Give stores what
+    /// `quillpath store-secret` prints instead
     #[arg(long, value_name = "FILE")]
     pub cluster_secret_file: Option<PathBuf>,
     /// Encrypt links between nodes with this PEM certificate, valid for the DNS name "quillpath"
@@ -95,6 +99,7 @@ pub struct Network {
     advertised: Arc<str>,
     /// Bound early, so that the port is known before anyone listens on it.
     socket: Arc<Mutex<Option<TcpSocket>>>,
+    dials_stores: bool,
 }
 
 impl Network {
@@ -113,12 +118,27 @@ impl Network {
         socket.set_reuseaddr(true)?;
         socket.bind(listen).with_context(|| format!("cannot bind --listen {listen}"))?;
         let advertised = advertised(args.advertise.as_deref(), socket.local_addr()?).into();
-        Ok(Self { credentials, advertised, socket: Arc::new(Mutex::new(Some(socket))) })
+        Ok(Self {
+            credentials,
+            advertised,
+            socket: Arc::new(Mutex::new(Some(socket))),
+            dials_stores: true,
+        })
+    }
+
+    /// The same for dialling routers, which nobody may pose as with a store's secret.
+    pub fn for_routers(self) -> Self {
+        Self { dials_stores: false, ..self }
+    }
+
+    /// Whether this node has a secret that would admit a worker.
+    pub fn has_whole_secret(&self) -> bool {
+        self.credentials.has_secret() && !self.credentials.keys.are_a_stores()
     }
 
     /// `model` with the block keys of this cluster, which follow from its secret.
     pub fn keyed(&self, model: ModelSpec) -> ModelSpec {
-        ModelSpec { key_seed: self.credentials.key_seed(), ..model }
+        ModelSpec { key_seed: self.credentials.keys.seed, ..model }
     }
 
     /// The `host:port` at which other nodes reach this one.
@@ -154,7 +174,9 @@ impl Network {
                 tcp.peer_addr()?.ip().is_loopback() || self.credentials.has_secret(),
                 "it lies beyond loopback, so this node needs --cluster-secret-file"
             );
-            in_time(secure(tcp, &self.credentials, Side::Dialler(urgency))).await
+            let proved = in_time(secure(tcp, &self.credentials, Side::Dialler(urgency))).await?;
+            ensure!(self.dials_stores || !proved.peer.is_store, "it has only a store's secret");
+            Ok(proved)
         };
         dialling.await.with_context(|| format!("cannot link to {address}"))
     }

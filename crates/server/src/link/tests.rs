@@ -14,6 +14,7 @@ type Link = (Sender<Bytes>, Receiver<Bytes>);
 
 const SECRET: &str = "0123456789abcdef0123456789abcdef";
 const GREETING_BYTES: usize = 47;
+const PROOF_BYTES: usize = 40;
 const TENANT: TenantTag = TenantTag(1);
 
 fn file(dir: &Path, name: &str, contents: &str) -> Option<PathBuf> {
@@ -218,14 +219,34 @@ async fn a_proof_from_one_connection_fails_on_the_next() {
     let (address, mut links) = serve(&network(Some(SECRET), None)).await;
     let mut old_greeting = vec![0; GREETING_BYTES];
     TcpStream::connect(&*address).await.unwrap().read_exact(&mut old_greeting).await.unwrap();
-    let (_, recorded) = dial_mock([old_greeting, vec![0; 32]].concat()).await;
-    assert_eq!(recorded.len(), GREETING_BYTES + 32);
+    let (_, recorded) = dial_mock([old_greeting, vec![0; PROOF_BYTES]].concat()).await;
+    assert_eq!(recorded.len(), GREETING_BYTES + PROOF_BYTES);
 
     let (mut tcp, mut reply) = (TcpStream::connect(&*address).await.unwrap(), Vec::new());
     tcp.write_all(&recorded).await.unwrap();
     tcp.read_to_end(&mut reply).await.unwrap();
-    assert_eq!(reply[GREETING_BYTES..], [0; 32]);
+    assert_eq!(reply[GREETING_BYTES..], [0; PROOF_BYTES]);
     assert!(links.try_recv().is_err());
+}
+
+#[tokio::test]
+async fn a_stores_secret_gives_the_clusters_block_keys_and_links_only_as_a_store() {
+    let dir = TempDir::new().unwrap();
+    let part = store_secret(&file(dir.path(), "whole", SECRET).unwrap()).unwrap();
+    let [whole, store] = [SECRET, &part].map(|secret| move || network(Some(secret), None));
+    let keyed = |network: Network| network.keyed(ModelSpec::light("m"));
+    assert_eq!(keyed(whole()), keyed(network(Some(&format!("\u{feff}{part}\r\n")), None)));
+
+    let (address, mut links) = serve(&whole()).await;
+    for (dialler, is_store) in [(store(), true), (whole(), false)] {
+        let _link: Link = dialler.for_routers().dial(&address).await.unwrap();
+        let peer = links.recv().await.unwrap().1.peer();
+        assert_eq!((peer.is_store, peer.ahead_ms), (is_store, 0));
+    }
+    let (address, _links) = serve(&store()).await;
+    assert!(whole().dial::<Bytes, Bytes>(&address).await.is_ok());
+    assert!(whole().for_routers().dial::<Bytes, Bytes>(&address).await.is_err());
+    assert!(refusal(store(), network(Some(&SECRET[1..]), None)).await.contains("secret"));
 }
 
 #[tokio::test]

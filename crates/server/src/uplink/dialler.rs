@@ -296,7 +296,9 @@ impl Dialler {
                 FromRouter::Repair(repair) => self.reporter.repair(router, sender, repair),
                 FromRouter::Follow(partitions) => self.reporter.follow(router, partitions),
                 FromRouter::Fleet(fleet) => self.learn(incarnation, fleet),
-                FromRouter::Ledger(news) => self.note(&news, sender),
+                FromRouter::Ledger(news) => {
+                    self.note(&news.sent_by_clock(receiver.peer().ahead_ms), sender)
+                }
                 FromRouter::Warning(problem) => warn!("this node is misconfigured: {problem}"),
                 FromRouter::CaughtUp => self.shared.links.send_modify(|links| {
                     let this = links.iter_mut().filter(|link| link.incarnation == incarnation);

@@ -127,7 +127,7 @@ impl Uplink {
         ledger.belong_to(&network);
         Self(Arc::new(Shared {
             untried: Mutex::new(routers.iter().map(|seed| seed.as_str().into()).collect()),
-            network,
+            network: network.for_routers(),
             seeds: routers,
             member,
             role,

@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Ledger, Model, Origin};
 
-/// Clocks that seem closer than this are taken to agree, since a message may be as long under way.
+/// A clock that has been set since its link was made shows only in a message's age. It must be off
+/// by more than this, since a message may be as long under way.
 const TOLERATED_SKEW_MS: u64 = 20_000;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -65,6 +66,16 @@ impl Ledger {
         }
     }
 
+    /// A copy that has come over a link whose other end's clock is so far ahead of this node's.
+    pub fn sent_by_clock(mut self, ahead_ms: i64) -> Self {
+        for dating in self.models.0.values_mut().filter_map(|it| it.dating.as_mut()) {
+            for time in [&mut dating.made_at].into_iter().chain(&mut dating.sent_at) {
+                *time = time.saturating_sub_signed(ahead_ms);
+            }
+        }
+        self
+    }
+
     /// Call it on news that has just come, before that is merged into `ours`.
     pub fn correct_dates(&mut self, ours: &Self, unix_time: Duration) {
         let now = unix_time.as_millis() as u64;
@@ -102,6 +113,9 @@ mod tests {
         fn hear(&mut self, other: &Self, second: u64) {
             let mut news = other.ledger.news_for(&self.ledger);
             news.note_sending(other.at(second));
+            let ahead_ms = 1000 * (other.epoch as i64 - self.epoch as i64);
+            // A link that is older than a large error has not measured it.
+            let mut news = news.sent_by_clock(if ahead_ms.abs() < 60_000 { ahead_ms } else { 0 });
             news.correct_dates(&self.ledger, self.at(second));
             self.ledger.merge(&news);
         }
@@ -116,7 +130,7 @@ mod tests {
         let (light, full) = (ModelSpec::light("m"), ModelSpec::full("m"));
         for winner in [&light, &full] {
             let set = if *winner == light { Ledger::propose } else { Ledger::define };
-            for epochs in [[9000, 9000], [9000, 9600], [9600, 9000]] {
+            for epochs in [[9000, 9000], [9000, 9600], [9600, 9000], [9000, 9004], [9004, 9000]] {
                 let [mut early, mut late] = nodes(epochs);
                 let times = [early.at(0), late.at(3)];
                 set(&mut early.ledger, &light, times[0]);

@@ -117,7 +117,7 @@ impl Directory {
         let Ok(Some(FromRouter::Ledger(news))) = timeout(STALL_LIMIT, receiver.recv()).await else {
             bail!("{router} did not answer: is it a router's --listen address?");
         };
-        self.ledger.merge(&news);
+        self.ledger.merge(&news.sent_by_clock(receiver.peer().ahead_ms));
         Ok(())
     }
 

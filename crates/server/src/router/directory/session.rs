@@ -21,7 +21,7 @@ use super::members::Node;
 use super::{Directory, Watcher, WorkerLink, pace};
 use crate::clock;
 use crate::ledger::dated;
-use crate::link::{Receiver, STALL_LIMIT, Sender, Urgency};
+use crate::link::{Peer, Receiver, STALL_LIMIT, Sender, Urgency};
 
 /// Nodes are probed in this many groups. One waking serves a group, and a request may have to wait
 /// behind all of its writes.
@@ -40,8 +40,8 @@ pub struct Reception {
     watcher: Arc<dyn Watcher>,
     courier: Arc<Courier>,
     address: Arc<str>,
-    /// Stream links that wait for their job link.
-    tickets: Mutex<HashMap<Ticket, oneshot::Sender<Link>>>,
+    /// Stream links that wait for their job link, and whether each has only a store's secret.
+    tickets: Mutex<HashMap<(Ticket, bool), oneshot::Sender<Link>>>,
     job_runtime: Handle,
     stream_runtime: Handle,
     opened: Instant,
@@ -74,12 +74,15 @@ impl Reception {
     }
 
     async fn pair(self: Arc<Self>, mut link: Link) {
+        let Peer { is_store, ahead_ms } = link.1.peer();
         match timeout(STALL_LIMIT, link.1.recv()).await {
             Ok(Some(ToRouter::Jobs(ticket))) => {
-                if let Some(waiting) = self.tickets.lock().remove(&ticket) {
+                if let Some(waiting) = self.tickets.lock().remove(&(ticket, is_store)) {
                     let _ = waiting.send(link);
                 }
             }
+            // All the rest is between routers.
+            _ if is_store => {}
             Ok(Some(ToRouter::Quota(hello))) => {
                 self.directory.quotas.clone().answer(*hello, link).await
             }
@@ -101,7 +104,7 @@ impl Reception {
                 self.directory.answer_purge(&names, &news, link.0).await
             }
             Ok(Some(ToRouter::Ledger(theirs))) => {
-                let ledger = &self.directory.ledger;
+                let (ledger, theirs) = (&self.directory.ledger, theirs.sent_by_clock(ahead_ms));
                 ledger.merge(&theirs);
                 let _ = link.0.send(&FromRouter::Ledger(dated(ledger.get().news_for(&theirs))));
             }
@@ -112,7 +115,8 @@ impl Reception {
     /// Welcomes a node, and waits for its hello and its job link.
     async fn greet(&self, (sender, receiver): &mut Link) -> Option<(Node, Box<Ledger>, Link)> {
         let (ticket, (waiting, jobs)) = (Ticket(fastrand::u64(..)), oneshot::channel());
-        self.tickets.lock().insert(ticket, waiting);
+        let Peer { is_store, ahead_ms } = receiver.peer();
+        self.tickets.lock().insert((ticket, is_store), waiting);
         let (incarnation, address) = (self.directory.incarnation, self.address.clone());
         let _ = sender.send(&FromRouter::Welcome { incarnation, address, ticket });
         let greeted = timeout(STALL_LIMIT, async {
@@ -133,10 +137,10 @@ impl Reception {
                 is_leaving: false,
                 gone,
             };
-            Some((node, ledger, jobs.await.ok()?))
+            Some((node, ledger.sent_by_clock(ahead_ms).into(), jobs.await.ok()?))
         });
         let greeted = greeted.await;
-        self.tickets.lock().remove(&ticket);
+        self.tickets.lock().remove(&(ticket, is_store));
         greeted.ok()?
     }
 
@@ -150,6 +154,11 @@ impl Reception {
             debug!("turned {name} away: {reason}");
             let _ = sender.send(&FromRouter::TurnedAway(reason));
         };
+        if receiver.peer().is_store && role != Role::Store {
+            return turn_away(
+                "its --cluster-secret-file is a store's, which admits no worker".into(),
+            );
+        }
         let is_needed = matches!(&role, Role::Worker(spec) if self.watcher.is_in_use(spec));
         let slot = match admit(directory, node, ledger, is_needed).await {
             Ok(slot) => slot,
@@ -303,7 +312,9 @@ impl Session<'_> {
                 (Some(ToRouter::Routers(routers)), _) => {
                     members.lock().vouch(routers, clock::now())
                 }
-                (Some(ToRouter::Ledger(news)), _) => self.directory.ledger.merge(&news),
+                (Some(ToRouter::Ledger(news)), _) => {
+                    self.directory.ledger.merge(&news.sent_by_clock(receiver.peer().ahead_ms))
+                }
                 (Some(ToRouter::Noted(remains)), _) => members.lock().noted(slot, remains),
                 _ => return,
             }
