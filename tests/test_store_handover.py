@@ -7,7 +7,7 @@ from pathlib import Path
 
 from clients import prompt_of
 from cluster import eventually, up
-from fleet import ask, in_background, metric
+from fleet import ask, credit, in_background, metric, promise
 
 TOKENS = 16 * 64 * 8
 
@@ -130,3 +130,41 @@ def test_a_worker_with_another_block_secret_spoils_no_stored_block(nodes):
     eventually(odd_one_answers, "work for the odd worker")
     odd.stop()
     assert not metric(stores[0], "store_replaced_blocks_total")
+
+
+def test_a_lone_worker_with_another_block_secret_spoils_no_stored_block(nodes):
+    router, [store] = start(nodes, 1)
+    prompts = save(router, [store], 4)
+    (nodes.folder / "other.secret").write_text("a secret that no other worker has been given")
+    nodes["worker-0"].restart("--block-secret-file", nodes.folder / "other.secret")
+    nodes.ready()
+    for prompt in prompts:
+        assert ask(router, prompt, max_tokens=1).status == 200
+    # A store takes writes in order, so those before this one have arrived too.
+    save(router, [store], 1)
+    promise(not metric(store, "store_replaced_blocks_total"))
+
+
+def test_workers_find_their_own_stored_blocks_after_each_change_of_the_block_secret(nodes):
+    router, stores = start(nodes, 2)
+    worker, other = nodes["worker-0"], nodes.folder / "other.secret"
+    other.write_text("a secret that no other worker has been given")
+    prompts = save(router, stores, 3)
+    prompts.append(prompts[0][: TOKENS - 500] + prompt_of("branch", 300))
+
+    def computed_with(secret):
+        # It finishes its writes first.
+        worker.restart("--block-secret-file", secret)
+        nodes.ready()
+        eventually(lambda: {it.name for it in stores} & set(credit(router, prompts[0])), "credit")
+        sources = (ask(router, it, max_tokens=1).headers["x-quillpath-tokens"] for it in prompts)
+        return sum(int(it.rpartition("computed=")[2]) for it in sources)
+
+    computed_with(nodes.block_secret)
+    assert computed_with(other) >= 3 * TOKENS
+    for secret in (nodes.block_secret, other):
+        assert computed_with(secret) <= 64
+    # What was kept apart survives a move to another store.
+    stores.pop().stop()
+    assert computed_with(other) <= 64
+    assert computed_with(nodes.block_secret) <= 64

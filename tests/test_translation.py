@@ -137,6 +137,24 @@ def test_a_codex_that_sends_no_metadata_may_offer_its_routine_tools(nodes):
     assert status("codex_exec", patch | {"name": "other"}) == 400
 
 
+@pytest.mark.parametrize("arguments", ["{}", '{"path": "a.py"}'])
+def test_a_call_that_runs_out_in_a_parameter_is_not_finished(nodes, arguments):
+    """vLLM says `tool_calls` if it parsed any, and its parsers of tags drop a cut parameter."""
+    call = {"id": "call_1", "function": {"name": "write", "arguments": arguments}}
+    router = answering(nodes, {"tool_calls": [call]}, finish="tool_calls", tokens=60)
+    for limit, endings in [(60, ("max_tokens", "incomplete")), (61, ("tool_use", "completed"))]:
+        message = ask(router, path="/v1/messages", messages=[QUESTION], max_tokens=limit)
+        response = ask(router, path="/v1/responses", input="Go.", max_output_tokens=limit)
+        got = json.loads(message.body)["stop_reason"], json.loads(response.body)["status"]
+        assert got == endings
+
+
+def test_a_call_that_fills_the_window_is_not_finished(nodes):
+    call = {"id": "call_1", "function": {"name": "write", "arguments": "{}"}}
+    router = answering(nodes, {"tool_calls": [call]}, finish="tool_calls", tokens=131_072 - 20)
+    assert json.loads(ask(router, path="/v1/responses", input="Go.").body)["status"] == "incomplete"
+
+
 @known_bug("dropped_text_unseen_without_tokenizer")
 def test_a_text_that_the_engines_template_drops_is_noticed_without_a_tokenizer(nodes):
     def on_request(handler, body):

@@ -22,13 +22,14 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
             ToStore::Offer { chunks, .. } | ToStore::HandOver { chunks, .. } => {
                 assert!(restored.offer(chunks).iter().all(|&held| held <= 64));
             }
+            ToStore::Secret(_) => {}
             ToStore::Keep { chunks, .. } => _ = restored.keep(chunks),
             ToStore::Provisional(chunk) => _ = restored.write_provisional(chunk),
             ToStore::Write { chunk, .. } => _ = restored.write(chunk),
         }
         fresh.serve(request);
         for catalog in [&restored, &fresh.catalog] {
-            assert!(catalog.blocks() - catalog.provisional_blocks() <= CAPACITY);
+            assert!(catalog.blocks() - catalog.provisional_blocks() <= catalog.capacity());
             assert!(catalog.blocks() <= CAPACITY + CAPACITY / 10);
         }
     }

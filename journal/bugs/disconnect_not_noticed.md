@@ -10,4 +10,4 @@
 
 **Test.** `a_disconnect_is_noticed_behind_bytes_that_are_not_yet_read`.
 
-**Cost.** One more check at each waking of a connection. A client that shuts down only its sending half counts as gone, as it already did without such bytes.
+**Cost.** One more check at each waking of a connection. `half_closed_client_gets_nothing.md` has since replaced the close by the reset that follows it.

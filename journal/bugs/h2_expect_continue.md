@@ -1,11 +1,15 @@
-# `Expect: 100-continue` gets no 100 over HTTP/2
+# `Expect: 100-continue` got no 100 over HTTP/2
 
 **Found by** an earlier check (by a model).
 
-**How it showed.** A client that holds its body back waits out its own timer first.
+**How it showed.** A client that holds its body back waited out its own timer first.
 
 **Cause.** hyper 1.13's HTTP/2 server cannot send an informational response.
 
-**Open.** We could write the frame ourselves, under hyper. But a request does not tell its stream's id, and a header block from outside could come before a change of table size that the encoder owes. The same check found that `/v1/models` lacked the `lifecycle` that Anthropic's SDK requires, and that is added.
+**Fix.** The router writes the frame itself, when the library has flushed. A request does not tell its stream's id, so the 100 goes to every stream of that connection whose body has yet to begin. Clients must take one unasked. The head uses no entry of the table of headers, and begins with a change of that table's size if the client has lowered it since the last head.
 
-**Test.** `test_a_client_that_expects_100_gets_it`, expected to fail.
+**Test.** `test_a_client_that_expects_100_gets_it` and `test_a_100_suits_the_size_of_the_clients_table_of_headers`.
+
+**Cost.** The 100 comes before the key is checked, so a refused client sends its body, which is discarded.
+
+The same check found that `/v1/models` lacked the `lifecycle` that Anthropic's SDK requires, and that is added.

@@ -10,4 +10,4 @@
 
 **Test.** `test_a_worker_with_another_block_secret_spoils_no_stored_block` in `tests/test_store_handover.py`.
 
-**Cost.** In a tie no worker of that model uses the stores. A router counts all workers at each join and departure. A wrong secret that is alone, or in the majority, cannot be told from a deliberate change, and still replaces what it meets.
+**Cost.** In a tie no worker of that model uses the stores. A router counts all workers at each join and departure. A wrong secret that is alone, or in the majority, cannot be told from a deliberate change, which `lone_wrong_secret_replaces_records.md` takes up.

@@ -16,6 +16,8 @@ pub(crate) const MAX_STRUCTURE_BYTES: usize = 32 << 20;
 pub(crate) const MAX_KEYED_BYTES: usize = 6 << 20;
 /// A tokeniser's time and memory grow faster than the length of a word.
 pub(crate) const WORD_WINDOW_BYTES: usize = 1 << 20;
+/// What the tokeniser sets up if all of its working memory is in use.
+pub(crate) const SCRATCH_BYTES: usize = 10 << 20;
 
 /// How much of the work on a request a thread may do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,6 +68,12 @@ pub(crate) fn first_giant_word(text: &[u8]) -> Option<usize> {
 /// An upper estimate of the memory that reading, rendering and tokenising `body` takes, besides the
 /// body itself. It is one quick scan, and is never over 256 MiB for a body of 16 MiB.
 pub fn peak_bytes(body: &[u8]) -> usize {
+    // By then the values are gone.
+    rendering_bytes(body).max(tokenising_bytes(body.len()))
+}
+
+/// The same for reading and rendering alone.
+pub fn rendering_bytes(body: &[u8]) -> usize {
     let count = |bytes: [u8; 2]| bytes.map(|byte| memchr_iter(byte, body).count()).iter().sum();
     // Tools' arguments are JSON inside strings, where an escape can spell a bracket.
     let escapes = memmem::find_iter(body, br"\u00").count();
@@ -73,9 +81,11 @@ pub fn peak_bytes(body: &[u8]) -> usize {
     let structure =
         (brackets + escapes) * (CONTAINER_BYTES + VALUE_BYTES) + separators * VALUE_BYTES;
     // Values are held as they were sent, as messages, as the template gets them, and as text.
-    let rendering = 8 * body.len() + 4 * structure.min(MAX_STRUCTURE_BYTES);
-    // By then the values are gone. The tokeniser's worst cases are one long word, and a word for
-    // each byte with no cut between them.
-    let long_word = 112 * body.len().min(2 * WORD_WINDOW_BYTES);
-    rendering.max(long_word).max(32 * body.len().min(MAX_KEYED_BYTES))
+    8 * body.len() + 4 * structure.min(MAX_STRUCTURE_BYTES)
+}
+
+/// The same for tokenising so many bytes at once. The worst cases are one long word, and a word for
+/// each byte.
+pub(crate) fn tokenising_bytes(piece: usize) -> usize {
+    (112 * piece.min(2 * WORD_WINDOW_BYTES)).max(32 * piece.min(MAX_KEYED_BYTES))
 }

@@ -10,7 +10,7 @@ use quillpath_core::model::ModelSpec;
 use quillpath_core::{BLOCK_TOKENS, BlockKey, Namespace, Owner};
 
 use crate::body::Content;
-use crate::cost::Effort;
+use crate::cost::{self, Effort};
 use crate::memo::{Checkpoint, Lookup, Memo, Page};
 use crate::prompt::Head;
 use crate::rendering::{Reader, Rendering};
@@ -101,12 +101,14 @@ impl Request {
     fn begin(self, effort: Effort) -> Result<Pending, BadRequest> {
         let Self { encoder: Encoder { tokenizer, memo, day }, content, reader, .. } = &self;
         let day = tokenizer.is_dated(content).then(|| day.unwrap_or_else(Day::today));
+        let is_unchecked = tokenizer.cannot_check(content, *reader);
         let Some((rendering, is_rendered)) =
             tokenizer.render(content, *reader, self.dialect, (effort, day.unwrap_or_default()))?
         else {
             return Ok(Pending {
                 reader: *reader,
                 is_rendered: false,
+                is_unchecked,
                 day,
                 work: Work::Render(self),
             });
@@ -124,7 +126,7 @@ impl Request {
                 reader: *reader,
             }),
         };
-        Ok(Pending { work, reader: *reader, is_rendered, day })
+        Ok(Pending { work, reader: *reader, is_rendered, is_unchecked, day })
     }
 }
 
@@ -133,6 +135,7 @@ pub struct Pending {
     work: Work,
     reader: Reader,
     is_rendered: bool,
+    is_unchecked: bool,
     day: Option<Day>,
 }
 
@@ -165,6 +168,19 @@ impl Pending {
         }
     }
 
+    /// Renders it if that is still to do, and gives an upper estimate of the memory that finishing
+    /// then takes. Both are too much work for an I/O thread.
+    pub fn measure(self, body: &[u8]) -> Result<(Self, usize), BadRequest> {
+        let piece = match self.work {
+            Work::Render(request) => return request.begin(Effort::Full)?.measure(body),
+            Work::Chain(..) => 0,
+            Work::Read(ref reading) => reading.longest_piece(),
+        };
+        let bytes =
+            cost::rendering_bytes(body) + cost::tokenising_bytes(piece) + cost::SCRATCH_BYTES;
+        Ok((self, bytes.min(cost::peak_bytes(body))))
+    }
+
     /// Does a part of the work that is small enough for an I/O thread, and says whether there may be
     /// another. Text that has no cuts cannot be divided, and is left for [`Pending::finish`].
     pub fn step(&mut self) -> Result<bool, BadRequest> {
@@ -184,7 +200,8 @@ impl Pending {
             return Err(BadRequest::new("the prompt is empty"));
         }
         self.reader.check_length(prompt.token_count())?;
-        Ok(Prompt { is_rendered: self.is_rendered, day: self.day, ..prompt })
+        let Self { is_rendered, is_unchecked, day, .. } = self;
+        Ok(Prompt { is_rendered, is_unchecked, day, ..prompt })
     }
 }
 
@@ -226,6 +243,16 @@ impl Reading {
         let known: usize = self.known().map(|page| page.bytes).sum();
         // A page may have been found after some of the smaller ones inside it were taken.
         (self.source.bytes().len() - self.at().offset).saturating_sub(known)
+    }
+
+    /// No more bytes than this are tokenised at once, since each page is read up to its last cut.
+    fn longest_piece(&self) -> usize {
+        let (mut at, mut longest) = (self.at().offset, 0);
+        for page in &self.pages {
+            let cut = self.source.last_cut(page.range.clone()).map_or(at, |cut| cut.max(at));
+            longest = longest.max(cut - std::mem::replace(&mut at, cut));
+        }
+        longest.max(self.source.bytes().len() - at)
     }
 
     fn step(&mut self) -> Result<bool, BadRequest> {

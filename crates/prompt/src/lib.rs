@@ -33,7 +33,7 @@ mod tokenizer;
 mod whole;
 
 pub use body::{Body, Kind, StreamOptions};
-pub use cost::peak_bytes;
+pub use cost::{peak_bytes, rendering_bytes};
 pub use date::Day;
 pub use dialect::Dialect;
 pub use digits::write_ids;
@@ -42,3 +42,4 @@ pub use error::BadRequest;
 pub use formats::responses::{ToolAlias, ToolKind};
 pub use prompt::Prompt;
 pub use tokenizer::{Tokenizer, Tokens};
+pub use whole::{mark, marks_in};

@@ -12,6 +12,7 @@ pub struct Prompt {
     /// Where the tokens before the tail come from, if there are any.
     pub(crate) head: Option<Head>,
     pub(crate) is_rendered: bool,
+    pub(crate) is_unchecked: bool,
     pub(crate) day: Option<Day>,
 }
 
@@ -24,7 +25,7 @@ pub(crate) struct Head {
 impl Prompt {
     pub fn from_tokens(root: BlockKey, tokens: Vec<u32>) -> Self {
         let keys = root.chain(&tokens).collect();
-        Self { keys, tail: tokens, head: None, is_rendered: true, day: None }
+        Self { keys, tail: tokens, head: None, is_rendered: true, is_unchecked: false, day: None }
     }
 
     /// The day for which it was rendered, if its template prints the date.
@@ -40,6 +41,11 @@ impl Prompt {
     /// estimate, but the keys of a session's later turns still begin with those of earlier ones.
     pub fn is_rendered(&self) -> bool {
         self.is_rendered
+    }
+
+    /// Whether it was converted for a template that the router lacks, which may leave parts out.
+    pub fn is_unchecked(&self) -> bool {
+        self.is_unchecked
     }
 
     /// The memory that it keeps in use.

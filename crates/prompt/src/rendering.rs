@@ -148,6 +148,12 @@ impl Tokenizer {
         matches!(&content.input, Input::Chat(chat) if self.template(chat).is_ok_and(|it| it.is_dated))
     }
 
+    /// Whether it is a converted chat, of which only an engine can tell what its template prints.
+    pub(crate) fn cannot_check(&self, content: &Content, reader: Reader) -> bool {
+        matches!(&content.input, Input::Chat(chat)
+            if chat.is_converted && self.known_template(chat, reader).is_none())
+    }
+
     /// With no folder given, the router knows nothing of an engine's template.
     fn known_template(&self, chat: &Chat, reader: Reader) -> Option<&Template> {
         let is_known = reader == Reader::StandIn || self.origin != Origin::Embedded;

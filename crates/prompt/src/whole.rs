@@ -12,6 +12,16 @@ use crate::text::{Text, utf8};
 /// It is only letters, so that no template escapes it.
 const MARK: &str = "qpmark";
 
+/// What stands in for the piece of this number.
+pub fn mark(number: usize) -> String {
+    format!("{MARK}{number}{MARK}")
+}
+
+/// The numbers of the marks that a template has printed.
+pub fn marks_in(rendered: &str) -> HashSet<usize> {
+    rendered.split(MARK).flat_map(str::parse).collect()
+}
+
 /// Reasoning is not checked, since models expect that of earlier turns to be dropped.
 #[derive(Default)]
 pub(crate) struct Check {
@@ -22,7 +32,7 @@ pub(crate) struct Check {
 impl Check {
     /// The same chat with a numbered mark in place of each piece, which shows wherever it is printed.
     pub fn marked(&self, chat: &Chat) -> Chat {
-        let mut marks = (0..).map(|number| Text::from(format!("{MARK}{number}{MARK}")));
+        let mut marks = (0..).map(|number| Text::from(mark(number)));
         let mut marked = chat.clone();
         for message in &mut marked.messages {
             let is_exempt = self.forgets_preambles && !message.calls.is_empty();
@@ -39,7 +49,7 @@ impl Check {
 
     /// Names the first piece of `chat` whose mark is not in the rendering of [`Self::marked`].
     pub fn verify(&self, chat: &Chat, rendered: &[u8]) -> Result<(), BadRequest> {
-        let shown: HashSet<usize> = utf8(rendered).split(MARK).flat_map(str::parse).collect();
+        let shown = marks_in(utf8(rendered));
         let pieces = chat.messages.iter().flat_map(|it| self.pieces(it).map(move |to| (it, to)));
         match pieces.enumerate().find(|(number, _)| !shown.contains(number)) {
             None => Ok(()),

@@ -8,14 +8,16 @@ use bytes::Bytes;
 use peak_alloc::PeakAlloc;
 use quillpath_core::Namespace;
 use quillpath_core::model::ModelSpec;
-use quillpath_prompt::{Body, Encoder, Kind, Tokenizer, peak_bytes};
+use quillpath_prompt::{Body, Encoder, Kind, Tokenizer, peak_bytes, rendering_bytes};
 
 #[global_allocator]
 static ALLOCATOR: PeakAlloc = PeakAlloc;
 
 /// A body, and what is repeated in place of its `@`. Each copy has its number in place of `#`.
 #[rustfmt::skip]
-const SHAPES: [(Kind, &str, &str); 13] = [
+const SHAPES: [(Kind, &str, &str); 15] = [
+    (Kind::Chat, r#"{"messages":[{"role":"user","content":"@"}]}"#, "1 "),
+    (Kind::Completion, r#"{"prompt":"@"}"#, "Some plain words, #. "),
     (Kind::Chat, r#"{"messages":[{"role":"user","content":"@"}]}"#, r"1\t"),
     (Kind::Chat, r#"{"messages":[{"role":"user","content":"@"}]}"#, "q"),
     (Kind::Chat, r#"{"messages":[{"role":"user","content":[@""]}]}"#, r#""a","#),
@@ -52,9 +54,13 @@ fn no_body_takes_more_memory_than_is_counted() {
         let pending = encoder.begin(&body, &model, &namespace).unwrap();
         let _sent = encoder.engine_json(&body, &model);
         drop(body);
+        let check = |counted: usize| {
+            let taken = ALLOCATOR.peak_usage() - before;
+            assert!(taken <= counted, "{taken} bytes against {counted} for {unit} in {frame}");
+        };
+        let (pending, finishing) = pending.measure(&bytes).unwrap();
+        check(rendering_bytes(&bytes));
         pending.finish().unwrap();
-
-        let (taken, counted) = (ALLOCATOR.peak_usage() - before, peak_bytes(&bytes));
-        assert!(taken <= counted, "{taken} bytes against {counted} for {unit} in {frame}");
+        check(finishing.min(peak_bytes(&bytes)));
     }
 }

@@ -1,9 +1,10 @@
 //! Which run is evicted next.
 //!
 //! A tenant that holds less than an equal share of the store loses nothing to one whose blocks are
-//! mostly used once. One whose blocks are mostly reused may take up to half of that share, or small
-//! tenants would keep what they have finished with while a large one computes its contexts again.
-//! One that has had to compute evicted blocks again may also take all that idle tenants hold.
+//! mostly used once. One whose blocks are mostly reused may take up to half of that share, in blocks
+//! that have lain unused for an hour or two. Otherwise small tenants would keep what they have finished
+//! with, while a large one computes its contexts again. One that has had to compute evicted blocks
+//! again may take that half at any age, and all that idle tenants hold.
 //!
 //! Among the tenants that may lose, runs that were used once go first while they fill over half of
 //! the store, and otherwise the least recently used run goes. So no flood of new prompts takes the
@@ -83,7 +84,7 @@ type Worth = (bool, u64);
 struct Candidates {
     heap: BinaryHeap<Reverse<(Worth, u32)>>,
     evictions_left: usize,
-    /// An account may lose if it holds one of so many equal parts of the store.
+    /// The store is shared in so many equal parts.
     parts: u64,
 }
 
@@ -96,6 +97,8 @@ pub(super) struct Eviction {
     blocks: u64,
     reused_blocks: u64,
     clock: u64,
+    /// The clock when the last two hours ended, the earlier first.
+    hours: [u64; 2],
     /// The blocks that have ever been added.
     added: u64,
     /// For each [`Claim`].
@@ -185,6 +188,7 @@ impl Eviction {
         for (_, account) in &mut self.accounts {
             account.idle_hours = account.idle_hours.saturating_add(1);
         }
+        self.hours = [self.hours[1], self.clock];
         self.candidates = Default::default();
     }
 
@@ -233,7 +237,7 @@ impl Eviction {
     /// Finds one if there is any account, because they cannot all be active and under their mean.
     fn list_candidates(&self, list: &mut Candidates, claim: Claim) {
         let active = self.accounts.iter().filter(|(_, it)| it.idle_hours < IDLE_HOURS).count();
-        list.parts = active as u64 * if claim == Claim::New { 1 } else { 2 };
+        list.parts = active as u64;
         list.evictions_left = self.accounts.len();
         list.heap.clear();
         let losers = self.accounts.iter().filter(|(_, it)| self.may_lose(it, list.parts, claim));
@@ -243,9 +247,14 @@ impl Eviction {
     fn may_lose(&self, account: &Account, parts: u64, claim: Claim) -> bool {
         // A flood can hurry this count, which is why it serves only blocks that were missed.
         let is_idle = self.added - account.used_at > self.blocks;
+        let has_half_a_share = 2 * account.blocks * parts >= self.blocks;
         account.idle_hours >= IDLE_HOURS
             || account.blocks * parts >= self.blocks
-            || claim == Claim::Missed && is_idle
+            || match claim {
+                Claim::New => false,
+                Claim::Reused => has_half_a_share && self.next_of(account).0.1 <= self.hours[0],
+                Claim::Missed => has_half_a_share || is_idle,
+            }
     }
 
     fn next_of(&self, account: &Account) -> (Worth, u32) {

@@ -26,6 +26,16 @@ impl Ghosts {
         self.0[index] = name | (blocks as u32 - 1);
     }
 
+    /// Forgets the runs that [`count`](Self::count) finds.
+    pub fn forget(&mut self, keys: &[ShortKey]) {
+        let mut at = 0;
+        while let Some((index, name)) = keys.get(at).map(|&key| self.locate(key))
+            && self.0[index] & !LENGTH == name
+        {
+            at += (std::mem::take(&mut self.0[index]) & LENGTH) as usize + 1;
+        }
+    }
+
     /// About how many of the leading `keys` were evicted.
     pub fn count(&self, keys: &[ShortKey]) -> usize {
         let mut at = 0;

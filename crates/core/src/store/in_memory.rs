@@ -27,6 +27,7 @@ impl InMemory {
             ToStore::Keep { id, chunks, .. } => {
                 vec![FromStore::Held { id, blocks: self.catalog.keep(&chunks) }]
             }
+            ToStore::Secret(_) => Vec::new(),
             ToStore::Provisional(chunk) => {
                 _ = self.write(&chunk, Catalog::write_provisional);
                 Vec::new()

@@ -269,6 +269,11 @@ fn no_flood_takes_another_tenants_share_until_that_has_left() {
         fill(&mut catalog, "large", false, 100..360);
         fill(&mut catalog, "flood", flood_is_reused, 1_000..4_000);
         assert_eq!(count_held(&catalog, 0..40), 40);
+        assert!((99..=100).contains(&count_held(&catalog, 100..360)));
+
+        (0..2).for_each(|_| catalog.hour_passed());
+        fill(&mut catalog, "flood", flood_is_reused, 5_000..8_000);
+        assert_eq!(count_held(&catalog, 0..40), 40);
         assert!((share - 1..=share).contains(&count_held(&catalog, 100..360)));
 
         (0..24).for_each(|_| catalog.hour_passed());
@@ -322,6 +327,20 @@ fn provisional_runs_displace_nothing_and_go_first() {
     assert_eq!([0..100, 100..110, 110..120].map(|it| count_held(&catalog, it)), [100, 10, 0]);
     catalog.evict(u64::MAX);
     assert_eq!((count_held(&catalog, 0..100), catalog.blocks()), (100, 1_000));
+}
+
+#[test]
+fn a_full_store_evicts_none_of_its_own_blocks_while_it_has_provisional_ones() {
+    let mut catalog = Catalog::new(1_000);
+    catalog.release_excess();
+    fill(&mut catalog, "acme", false, 0..100);
+    lend(&mut catalog, 200..210);
+    fill(&mut catalog, "acme", false, 100..106);
+    assert_eq!([0..106, 200..204, 204..210].map(|it| count_held(&catalog, it)), [106, 4, 0]);
+    fill(&mut catalog, "acme", false, 106..110);
+    assert_eq!((catalog.evicted_blocks(), catalog.provisional_blocks()), (0, 0));
+    fill(&mut catalog, "acme", false, 110..120);
+    assert_eq!((catalog.blocks(), catalog.capacity()), (1_000, 1_000));
 }
 
 #[test]

@@ -10,7 +10,7 @@ use bytemuck::{Pod, Zeroable};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Rank, packed};
+use super::{Rank, SecretId, packed};
 use crate::scheduler::Standing;
 use crate::{BlockKey, Owner, ShortHash, Span, TenantTag};
 
@@ -185,6 +185,8 @@ pub enum ToStore {
     /// Like `HandOver`, from a store that will delete what the store named `home` counts. The reply
     /// waits until those blocks are on disk and no longer provisional.
     Keep { id: FetchId, home: Arc<str>, chunks: Vec<ChunkOffer> },
+    /// A worker's first message, which keeps its records apart from those of other block secrets.
+    Secret(SecretId),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -46,6 +46,8 @@ struct State {
     served_at: Option<Instant>,
     /// Unclaimed HTTP/2 responses that the client has yet to take.
     untaken: usize,
+    /// Its latest request is wanted even if the client leaves.
+    outlives_client: bool,
 }
 
 /// Keeps a connection open until it is dropped.
@@ -65,8 +67,14 @@ impl Connections {
                 break vacancy.expect("the semaphore is never closed");
             }
         };
-        let state =
-            State { tenant: None, claims: 0, used_at: Instant::now(), served_at: None, untaken: 0 };
+        let state = State {
+            tenant: None,
+            claims: 0,
+            used_at: Instant::now(),
+            served_at: None,
+            untaken: 0,
+            outlives_client: false,
+        };
         let connection = Arc::new(Connection { state: state.into(), evicted: Notify::new() });
         let key = self.open.lock().insert(connection.clone());
         Entry { connections: self.clone(), key, connection, _vacancy: vacancy }
@@ -115,6 +123,15 @@ impl Connection {
         state.claims += 1;
         state.tenant = Some(tenant.clone());
         Claim(self.clone())
+    }
+
+    /// Says whether the latest request's body is to be read even if its client has gone.
+    pub fn set_outlives_client(&self, does: bool) {
+        self.state.lock().outlives_client = does;
+    }
+
+    pub(super) fn outlives_client(&self) -> bool {
+        self.state.lock().outlives_client
     }
 
     pub(super) fn touch(&self) {

@@ -25,7 +25,15 @@ const HEADER_BYTES: usize = 9;
 const DATA: u8 = 0;
 const HEADERS: u8 = 1;
 const RST_STREAM: u8 = 3;
+const SETTINGS: u8 = 4;
+const GOAWAY: u8 = 7;
 const END_STREAM: u8 = 1;
+const END_HEADERS: u8 = 4;
+const SETTING_BYTES: usize = 6;
+// RFC 7541, sections 4.2, 5.1 and 6.
+const TABLE_BYTES: u32 = 4096;
+/// `:status: 100`, in a form that leaves the client's table of headers as it is.
+const CONTINUE: &[u8] = b"\x08\x03100";
 
 /// What has passed on one connection.
 #[derive(Default)]
@@ -43,6 +51,14 @@ struct State {
     unanswered: HashSet<u32>,
     is_unflushed: bool,
     frames_since_idle: usize,
+    /// The streams that have a body to come, and on which nothing else has passed.
+    bodiless: HashSet<u32>,
+    /// The size of the client's table of headers, if the next head must begin by lowering it to that.
+    lowered_table: Option<u32>,
+    /// What `h2` has lowered that table to. It never raises it again.
+    table: Option<u32>,
+    /// The streams that are owed a 100.
+    to_continue: Vec<u32>,
 }
 
 impl Traffic {
@@ -60,12 +76,37 @@ impl Traffic {
         state.is_unflushed || !state.unanswered.is_empty()
     }
 
+    pub fn newest_stream(&self) -> u32 {
+        self.state.lock().newest_stream
+    }
+
+    /// The frame that ends a connection whose requests have all been answered.
+    pub fn goaway(&self) -> Vec<u8> {
+        frame(GOAWAY, 0, 0, &[self.newest_stream().to_be_bytes(), [0; 4]].concat())
+    }
+
+    /// Sends `100 Continue`, which hyper cannot. A request does not tell its stream, so it goes to all
+    /// whose bodies have yet to begin. Any client must take one unasked (RFC 9110, section 15.2).
+    pub fn ask_for_bodies(&self) {
+        let state = &mut *self.state.lock();
+        state.to_continue.extend(&state.bodiless);
+        state.to_continue.sort_unstable();
+        state.to_continue.dedup();
+    }
+
     fn received(&self, state: &mut State, frame: Frame) {
+        if matches!(frame.kind, DATA | HEADERS | RST_STREAM) {
+            state.bodiless.remove(&frame.stream);
+        }
+        if let Some(size) = frame.table.filter(|&it| it < state.table.unwrap_or(TABLE_BYTES)) {
+            (state.table, state.lowered_table) = (Some(size), Some(size));
+        }
         if frame.kind == HEADERS && frame.stream > state.newest_stream {
             state.newest_stream = frame.stream;
             // Streams that come after a GOAWAY are ignored, and nothing else limits those.
             if state.unanswered.len() < super::STREAMS as usize + RESETS_IN_A_TURN {
                 state.unanswered.insert(frame.stream);
+                state.bodiless.extend((frame.flags & END_STREAM == 0).then_some(frame.stream));
             }
         } else if frame.kind == RST_STREAM {
             state.unanswered.remove(&frame.stream);
@@ -77,10 +118,38 @@ impl Traffic {
     }
 }
 
+impl State {
+    fn take_continues(&mut self) -> Vec<u8> {
+        let mut frames = Vec::new();
+        for stream in self.to_continue.drain(..).filter(|it| self.bodiless.remove(it)) {
+            let mut block = self.lowered_table.take().map_or_else(Vec::new, table_update);
+            block.extend(CONTINUE);
+            frames.extend(frame(HEADERS, END_HEADERS, stream, &block));
+        }
+        frames
+    }
+}
+
+fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
+    let length = (payload.len() as u32).to_be_bytes();
+    [&length[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
+}
+
+/// For a size below [`TABLE_BYTES`].
+fn table_update(size: u32) -> Vec<u8> {
+    match size.checked_sub(31) {
+        None => vec![0x20 | size as u8],
+        Some(rest @ ..128) => vec![0x3f, rest as u8],
+        Some(rest) => vec![0x3f, 0x80 | rest as u8, (rest >> 7) as u8],
+    }
+}
+
 struct Frame {
     kind: u8,
     flags: u8,
     stream: u32,
+    /// The least size that its settings give the table of headers.
+    table: Option<u32>,
 }
 
 /// Finds the frames in the bytes of one direction.
@@ -90,6 +159,9 @@ struct Scanner {
     filled: usize,
     /// What is left of a payload, or of the preface.
     to_skip: usize,
+    /// The latest bytes of a frame of settings.
+    setting: [u8; SETTING_BYTES],
+    table: Option<u32>,
 }
 
 impl Scanner {
@@ -106,6 +178,10 @@ impl Scanner {
                     }
                     taken
                 }
+                _ if self.filled == HEADER_BYTES && self.header[3] == SETTINGS => {
+                    self.read_setting(bytes[0]);
+                    1
+                }
                 to_skip => {
                     self.to_skip = to_skip.saturating_sub(bytes.len());
                     to_skip - self.to_skip
@@ -115,8 +191,18 @@ impl Scanner {
             if self.filled == HEADER_BYTES && self.to_skip == 0 {
                 self.filled = 0;
                 let [_, _, _, kind, flags, stream @ ..] = self.header;
-                found(Frame { kind, flags, stream: u32::from_be_bytes(stream) & (u32::MAX >> 1) });
+                let stream = u32::from_be_bytes(stream) & (u32::MAX >> 1);
+                found(Frame { kind, flags, stream, table: self.table.take() });
             }
+        }
+    }
+
+    fn read_setting(&mut self, byte: u8) {
+        self.setting.rotate_left(1);
+        self.setting[SETTING_BYTES - 1] = byte;
+        self.to_skip -= 1;
+        if let (0, [0, 1, size @ ..]) = (self.to_skip % SETTING_BYTES, self.setting) {
+            self.table = Some(u32::from_be_bytes(size).min(self.table.unwrap_or(u32::MAX)));
         }
     }
 }
@@ -127,12 +213,14 @@ pub struct Paced<'a, S> {
     traffic: &'a Traffic,
     inbound: Scanner,
     outbound: Scanner,
+    /// What is left to write of frames that `h2` does not know of.
+    inserted: Vec<u8>,
 }
 
 impl<'a, S> Paced<'a, S> {
     pub fn new(socket: S, traffic: &'a Traffic) -> Self {
         let inbound = Scanner { to_skip: PREFACE_BYTES, ..Scanner::default() };
-        Self { socket, traffic, inbound, outbound: Scanner::default() }
+        Self { socket, traffic, inbound, outbound: Scanner::default(), inserted: Vec::new() }
     }
 }
 
@@ -163,6 +251,17 @@ impl<S: AsyncRead + Unpin> AsyncRead for Paced<'_, S> {
     }
 }
 
+impl<S: AsyncWrite + Unpin> Paced<'_, S> {
+    fn poll_inserted(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        while !self.inserted.is_empty() {
+            self.traffic.state.lock().is_unflushed = true;
+            let written = ready!(Pin::new(&mut self.socket).poll_write(cx, &self.inserted))?;
+            self.inserted.drain(..written);
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
 impl<S: AsyncWrite + Unpin> AsyncWrite for Paced<'_, S> {
     fn poll_write(
         self: Pin<&mut Self>,
@@ -177,6 +276,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Paced<'_, S> {
         cx: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        ready!(self.poll_inserted(cx))?;
         let written = ready!(Pin::new(&mut self.socket).poll_write_vectored(cx, slices));
         let mut state = self.traffic.state.lock();
         // A failed write ends the connection too, so it also waits for a turn of its own.
@@ -190,7 +290,11 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Paced<'_, S> {
         for slice in slices {
             let slice = &slice[..left.min(slice.len())];
             left -= slice.len();
-            self.outbound.scan(slice, |Frame { kind, flags, stream }| {
+            self.outbound.scan(slice, |Frame { kind, flags, stream, .. }| {
+                if matches!(kind, HEADERS | RST_STREAM) {
+                    state.bodiless.remove(&stream);
+                }
+                state.lowered_table.take_if(|_| kind == HEADERS);
                 if kind == RST_STREAM || matches!(kind, DATA | HEADERS) && flags & END_STREAM != 0 {
                     state.unanswered.remove(&stream);
                 }
@@ -204,6 +308,10 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Paced<'_, S> {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        ready!(self.poll_inserted(cx))?;
+        // `h2` flushes only between whole frames and heads.
+        self.inserted = self.traffic.state.lock().take_continues();
+        ready!(self.poll_inserted(cx))?;
         ready!(Pin::new(&mut self.socket).poll_flush(cx))?;
         self.traffic.state.lock().is_unflushed = false;
         Poll::Ready(Ok(()))

@@ -1,6 +1,8 @@
 //! Serves HTTP/1.1 and HTTP/2, with a bound on everything that a connection can hold.
 
 mod connections;
+mod departure;
+mod drain;
 mod frames;
 mod linger;
 mod origin;
@@ -14,6 +16,7 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{self, Poll};
 use std::time::Duration;
 
@@ -21,9 +24,10 @@ use anyhow::Context;
 use bytes::Bytes;
 use futures_util::FutureExt;
 use hyper::body::{Body, Incoming};
+use hyper::header::EXPECT;
 use hyper::server::conn::{http1, http2};
 use hyper::service::service_fn;
-use hyper::{Request, Response};
+use hyper::{Request, Response, Version};
 use hyper_util::rt::TokioIo;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
@@ -40,13 +44,16 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 
 pub use self::connections::{Claim, Connection};
+pub use self::drain::TooLate;
 pub use self::linger::Lingering;
 pub use self::origin::is_from_another_site;
 pub use self::streams::Claimed;
 
 use self::connections::Connections;
+use self::departure::{Probes, Probing};
+use self::drain::{Peer, until};
 use self::frames::{Paced, Traffic};
-use self::socket::Socket;
+use self::socket::{Ending, Socket};
 use self::streams::{Places, StreamTasks, Watched};
 
 /// The longest request body, for clients and the admin API alike.
@@ -60,7 +67,7 @@ pub const UNSENT_BYTES: usize = 32 * 1024;
 const STREAMS: u32 = 256;
 /// How long the rest of a refused request is read and discarded.
 const LINGER: Duration = Duration::from_secs(5);
-/// What an HTTP/1 client sent before it left is read for this long, as a notice of a turn may be.
+/// A notice of a turn is read for this long after its HTTP/1 client has left.
 const LAST_INPUT_TIME: Duration = Duration::from_secs(1);
 /// HTTP/2 connections that may stay idle although a burst has left them up to half a megabyte each.
 /// A gateway's few keep their places, and the others are closed when they fall idle.
@@ -140,6 +147,7 @@ pub async fn serve<H: Handler>(
         places: Places::new().into(),
         grown: Semaphore::new(GROWN_CONNECTIONS),
         draining: CancellationToken::new(),
+        is_late: AtomicBool::new(false),
         cut_off: CancellationToken::new(),
         serving: TaskTracker::new(),
     });
@@ -149,7 +157,12 @@ pub async fn serve<H: Handler>(
     }
     server.draining.cancel();
     server.serving.close();
-    if timeout(limits.drain_time, server.serving.wait()).await.is_err() {
+    let drained = async {
+        _ = timeout(limits.drain_time / 10, server.serving.wait()).await;
+        server.is_late.store(true, Ordering::Relaxed);
+        server.serving.wait().await;
+    };
+    if timeout(limits.drain_time, drained).await.is_err() {
         tracing::warn!(connections = server.serving.len(), "gave up waiting for requests to end");
     }
     server.cut_off.clone().drop_guard()
@@ -166,6 +179,8 @@ struct Server<H> {
     places: Arc<Places>,
     grown: Semaphore,
     draining: CancellationToken,
+    /// A tenth of the drain has passed.
+    is_late: AtomicBool,
     cut_off: CancellationToken,
     serving: TaskTracker,
 }
@@ -200,8 +215,8 @@ impl<H: Handler> Server<H> {
         let mut opening = [0; 4];
         if self.opening(socket.peek(&mut opening), connection).await.is_some() {
             let socket = Socket::new(socket, self.limits.write_time);
-            let closed = socket.closed();
-            self.converse(socket, closed, opening == *b"PRI ", connection).await;
+            let ending = socket.ending();
+            self.converse(socket, ending, opening == *b"PRI ", connection).await;
         }
     }
 
@@ -212,10 +227,10 @@ impl<H: Handler> Server<H> {
         connection: &Arc<Connection>,
     ) {
         let socket = Socket::new(socket, self.limits.write_time);
-        let closed = socket.closed();
+        let ending = socket.ending();
         if let Some(session) = self.opening(tls.accept(socket), connection).await {
             let is_http2 = session.get_ref().1.alpn_protocol() == Some(b"h2");
-            self.converse(Box::new(session), closed, is_http2, connection).await;
+            self.converse(Box::new(session), ending, is_http2, connection).await;
         }
     }
 
@@ -237,23 +252,39 @@ impl<H: Handler> Server<H> {
     async fn converse(
         self: &Arc<Self>,
         mut socket: impl AsyncRead + AsyncWrite + Unpin + Send,
-        closed: impl Future<Output = ()>,
+        ending: Ending,
         is_http2: bool,
         connection: &Arc<Connection>,
     ) {
         let serving = self.serving.token();
-        let service = service_fn(|request: Request<Incoming>| {
+        // A token of its own, because polling a shared one takes a shared lock.
+        let draining = self.draining.child_token();
+        let (probes, peer, traffic) = (Probes::default(), Peer::default(), Traffic::default());
+        let service = service_fn(|mut request: Request<Incoming>| {
             connection.touch();
+            if is_http2 {
+                peer.note(request.headers());
+                if peer.is_python() && self.is_late.load(Ordering::Relaxed) {
+                    request.extensions_mut().insert(TooLate);
+                }
+                let expected = request.headers().get(EXPECT);
+                if expected.is_some_and(|it| it.as_bytes().eq_ignore_ascii_case(b"100-continue")) {
+                    traffic.ask_for_bodies();
+                }
+            }
+            let (exchange, has_chunks) = (probes.begin(), request.version() == Version::HTTP_11);
             let response = self.handler.clone().handle(request, connection.clone());
             let watched = is_http2.then(|| connection.clone());
             let places = self.places.clone();
-            response.map(move |response| Watched::response(response, watched, &places))
+            response.map(move |response| {
+                exchange.respond(has_chunks && response.body().size_hint().exact().is_none());
+                Watched::response(response, watched, &places, exchange)
+            })
         });
         let may_linger = if is_http2 {
             // Boxed, or every HTTP/1 connection would carry room for it.
-            Box::pin(async {
-                let (traffic, tasks) =
-                    (Traffic::default(), StreamTasks::new(self.limits.write_time));
+            let may_linger = Box::pin(async {
+                let tasks = StreamTasks::new(self.limits.write_time);
                 let mut protocol = pin!(
                     http2::Builder::new(tasks.clone())
                         .max_concurrent_streams(STREAMS)
@@ -272,22 +303,48 @@ impl<H: Handler> Server<H> {
                     }
                     protocol.as_mut().poll(cx)
                 };
-                let unwanted = async {
+                let too_large = async {
                     traffic.grown.notified().await;
                     match self.grown.try_acquire() {
                         Ok(_place) => pending().await,
                         Err(_) => settled(connection, &traffic).await,
                     }
                 };
-                self.drive(step, unwanted, settled(connection, &traffic), connection).await
+                let may_be_told = async {
+                    draining.cancelled().await;
+                    let newest = traffic.newest_stream();
+                    let sends_more = until(|| traffic.newest_stream() > newest);
+                    either(sends_more, settled(connection, &traffic)).await;
+                    until(|| !peer.is_python()).await;
+                };
+                let cut_off = self.cut_off.child_token();
+                let unwanted = either(either(too_large, may_be_told), cut_off.cancelled());
+                let driven = self.drive(step, unwanted, settled(connection, &traffic), connection);
+                let may_be_dismissed = async {
+                    draining.cancelled().await;
+                    until(|| peer.is_python() && !traffic.owes_client()).await;
+                };
+                tokio::select! {
+                    biased;
+                    may_linger = driven => Some(may_linger),
+                    () = may_be_dismissed => None,
+                }
             })
-            .await
+            .await;
+            match may_linger {
+                Some(may_linger) => may_linger,
+                // hyper's GOAWAY has a PING behind it, which would cost Python all that it reads
+                // together with those two.
+                None => socket.write_all(&traffic.goaway()).await.is_ok(),
+            }
         } else {
+            let socket = Probing::new(&mut socket, probes.clone(), ending.half_closed());
             let mut protocol = pin!(
                 http1::Builder::new()
+                    .half_close(true)
                     .header_read_timeout(None)
                     .max_buf_size(BUFFER_BYTES)
-                    .serve_connection(TokioIo::new(&mut socket), service)
+                    .serve_connection(TokioIo::new(socket), service)
             );
             let step = |cx: &mut task::Context, is_closing| {
                 if is_closing {
@@ -296,12 +353,14 @@ impl<H: Handler> Server<H> {
                 protocol.as_mut().poll(cx)
             };
             let departed = async {
-                closed.await;
-                sleep(LAST_INPUT_TIME).await;
+                ending.reset().await;
+                if connection.outlives_client() {
+                    sleep(LAST_INPUT_TIME).await;
+                }
             };
             tokio::select! {
                 biased;
-                may_linger = self.drive(step, pending(), pending(), connection) => may_linger,
+                may_linger = self.drive(step, draining.cancelled(), pending(), connection) => may_linger,
                 () = departed => false,
             }
         };
@@ -327,8 +386,8 @@ impl<H: Handler> Server<H> {
 
     /// Runs a protocol to its end, and says whether its client may still have something to read.
     ///
-    /// `step` is told once to take no more requests: at a drain, or when the connection is
-    /// `unwanted`. A client may never acknowledge that, so `settled` then ends the wait.
+    /// `step` is told once to take no more requests, when the connection is `unwanted`. A client may
+    /// never acknowledge that, so `settled` then ends the wait.
     async fn drive(
         &self,
         mut step: impl FnMut(&mut task::Context, bool) -> Poll<hyper::Result<()>>,
@@ -337,12 +396,9 @@ impl<H: Handler> Server<H> {
         connection: &Connection,
     ) -> bool {
         let is_orderly = |ended: hyper::Result<()>| ended.err().is_none_or(|it| it.is_parse());
-        // A token of its own, because polling a shared one takes a shared lock.
-        let draining = self.draining.child_token();
         let has_expired = tokio::select! {
             biased;
             ended = poll_fn(|cx| step(cx, false)) => return is_orderly(ended),
-            () = draining.cancelled() => false,
             () = unwanted => false,
             () = connection.expired(self.limits.head_time) => true,
         };
@@ -362,6 +418,13 @@ impl<H: Handler> Server<H> {
             () = connection.expired(self.limits.write_time) => false,
             () = cut_off.cancelled() => false,
         }
+    }
+}
+
+async fn either(one: impl Future<Output = ()>, other: impl Future<Output = ()>) {
+    tokio::select! {
+        () = one => {}
+        () = other => {}
     }
 }
 

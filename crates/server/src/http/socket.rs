@@ -9,10 +9,34 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use socket2::SockRef;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, sleep_until};
+
+/// How often the kernel asks after a client that has stopped sending, once the probes have run out.
+const KEEPALIVE: Duration = Duration::from_secs(5);
+
+/// How a client ends its connection. hyper sees neither while it waits for a response.
+pub(super) struct Ending(Arc<TcpStream>);
+
+impl Ending {
+    /// Resolves once the client sends no more, whatever is still unread.
+    pub fn half_closed(&self) -> BoxFuture<'static, ()> {
+        let tcp = self.0.clone();
+        Box::pin(async move {
+            // The socket is not registered for urgent data, so only its end makes it ready for that.
+            _ = tcp.ready(Interest::PRIORITY).await;
+            let keepalive = TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE);
+            _ = SockRef::from(&*tcp).set_tcp_keepalive(&keepalive);
+        })
+    }
+
+    /// Resolves once the client takes no more either.
+    pub async fn reset(&self) {
+        _ = self.0.ready(Interest::ERROR).await;
+    }
+}
 
 pub(super) struct Socket {
     tcp: Arc<TcpStream>,
@@ -34,12 +58,8 @@ impl Socket {
         Self { tcp: tcp.into(), write_time, stall: None }
     }
 
-    /// Resolves once the client has closed its end. hyper looks for that only while it has no unread
-    /// input, such as a line break after a body or a second request.
-    pub fn closed(&self) -> impl Future<Output = ()> + Send + use<> {
-        let tcp = self.tcp.clone();
-        // The socket is not registered for urgent data, so only its end makes it ready for that.
-        async move { _ = tcp.ready(Interest::PRIORITY).await }
+    pub fn ending(&self) -> Ending {
+        Ending(self.tcp.clone())
     }
 
     fn write(

@@ -18,6 +18,7 @@ use tokio::time::Instant;
 use tokio_util::task::TaskTracker;
 
 use super::Connection;
+use super::departure::Exchange;
 use super::socket::wait_out;
 use crate::share::{Budget, Room, Share};
 
@@ -99,6 +100,7 @@ pub(super) struct Watched<B> {
     /// Where it counts among the unclaimed responses, if it does.
     connection: Option<Arc<Connection>>,
     _place: Option<Room>,
+    _exchange: Exchange,
 }
 
 impl<B> Watched<B> {
@@ -107,6 +109,7 @@ impl<B> Watched<B> {
         response: Response<B>,
         connection: Option<Arc<Connection>>,
         places: &Places,
+        _exchange: Exchange,
     ) -> io::Result<Response<Self>> {
         let (is_http2, marks) = (connection.is_some(), response.extensions());
         let connection = connection.filter(|_| marks.get::<Claimed>().is_none());
@@ -114,7 +117,8 @@ impl<B> Watched<B> {
         let needs_place = unclaimed > UNCLAIMED_RESPONSES;
         let place = needs_place.then(|| places.take(marks.get())).flatten();
         let may_wait = !needs_place || place.is_some();
-        let response = response.map(|body| Self { body, is_http2, connection, _place: place });
+        let response =
+            response.map(|body| Self { body, is_http2, connection, _place: place, _exchange });
         response.body().note(true);
         match may_wait {
             true => Ok(response),

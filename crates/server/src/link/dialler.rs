@@ -1,6 +1,6 @@
 //! A bounded set of links that a node opens when it first has something to send.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -32,15 +32,27 @@ pub struct Dialler<Out, In> {
     max_links: usize,
     lines: Mutex<HashMap<Member, Line<Out>>>,
     on_reply: OnReply<In>,
+    greeting: OnceLock<Out>,
 }
 
 impl<Out, In> Dialler<Out, In>
 where
-    Out: Serialize + Send + 'static,
+    Out: Serialize + Send + Sync + 'static,
     In: DeserializeOwned + Send + 'static,
 {
     pub fn new(network: Network, max_links: usize, on_reply: OnReply<In>) -> Arc<Self> {
-        Arc::new(Self { network, max_links, lines: Mutex::default(), on_reply })
+        Arc::new(Self {
+            network,
+            max_links,
+            lines: Mutex::default(),
+            on_reply,
+            greeting: OnceLock::new(),
+        })
+    }
+
+    /// Begins each later link with this message.
+    pub fn greet_with(&self, greeting: Out) {
+        self.greeting.get_or_init(|| greeting);
     }
 
     pub fn send(self: &Arc<Self>, now: Time, to: Member, message: Out) {
@@ -66,6 +78,7 @@ where
     async fn keep(self: Arc<Self>, to: Member) {
         match self.network.dial::<Out, In>(&to.address).await {
             Ok((sender, mut receiver)) => {
+                self.greeting.get().inspect(|greeting| _ = sender.send(greeting));
                 let open = Line::Open { sender: sender.clone(), used: clock::now() };
                 if let Some(Line::Opening(waiting)) = self.lines.lock().insert(to.clone(), open) {
                     waiting.iter().for_each(|message| _ = sender.send(message));

@@ -6,6 +6,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use anyhow::Context;
 use bytes::Bytes;
 use quillpath_core::store::{Head, Place, RunId, Size};
 use rustix::io::Errno;
@@ -43,9 +44,15 @@ struct Held {
     dead: u64,
     /// It has runs that are not held, and have not been given up either.
     has_shelved: bool,
+    /// The runs that another program has damaged, with the size of their records.
+    withdrawn: Vec<(RunId, Place, usize)>,
 }
 
 impl Held {
+    fn new(segment: Segment, live: u64, dead: u64) -> Self {
+        Self { segment, live, dead, has_shelved: false, withdrawn: Vec::new() }
+    }
+
     fn release(&mut self, size: Size) {
         self.live -= cost(size);
         self.dead += cost(size);
@@ -71,7 +78,8 @@ pub struct Log {
     folder: Arc<Folder>,
     segment_bytes: u64,
     segments: BTreeMap<u32, Held>,
-    opened: Instant,
+    /// When it was opened, or last found damage that a restore may undo.
+    doubted: Instant,
     /// The segment that takes the next runs. It may not exist yet.
     newest: u32,
     /// The segments that could not be opened. Their files are left alone.
@@ -113,7 +121,7 @@ impl Log {
                         tracing::error!("{heads} is damaged, so some of its blocks are lost");
                     }
                     let dead = segment.bytes().saturating_sub(live);
-                    segments.insert(number, Held { segment, live, dead, has_shelved: false });
+                    segments.insert(number, Held::new(segment, live, dead));
                 }
                 Err(error) if is_out_of_files(&error) => return Err(error),
                 Err(_) if Segment::is_remnant(&folder, number) => {}
@@ -138,7 +146,7 @@ impl Log {
             segment_bytes,
             inherited: segments.keys().copied().collect(),
             segments,
-            opened: Instant::now(),
+            doubted: Instant::now(),
             unread,
             unsynced: BTreeSet::new(),
             unsynced_bytes: 0,
@@ -153,7 +161,7 @@ impl Log {
 
     /// Whether what was missing at the opening may still be put back.
     pub fn is_in_doubt(&self) -> bool {
-        self.opened.elapsed() < DOUBT
+        self.doubted.elapsed() < DOUBT
     }
 
     /// Whether what has no known owner may stay for now. A purge that has ended left nothing of its
@@ -211,6 +219,37 @@ impl Log {
         matches!(self.segments.get(&place.segment).map(read), Some(Ok(Some(_))))
     }
 
+    /// A segment whose records somebody else has written to.
+    pub fn take_changed(&mut self) -> Option<u32> {
+        self.segments
+            .iter_mut()
+            .find_map(|(&number, it)| it.segment.take_change().then_some(number))
+    }
+
+    /// Returns whether the run can be read and is damaged. The caller must then shelve it.
+    pub fn withdraw_if_damaged(&mut self, head: &Head, place: Place) -> bool {
+        let Some(held) = self.segments.get_mut(&place.segment) else { return false };
+        let bytes = head.size().bytes();
+        let is_damaged = matches!(held.segment.records.read_at(head.id, place, bytes), Ok(None));
+        if is_damaged {
+            held.withdrawn.push((head.id, place, bytes));
+            self.doubted = Instant::now();
+        }
+        is_damaged
+    }
+
+    pub fn has_healed(&self, number: u32) -> bool {
+        let mut withdrawn = self.segments[&number].withdrawn.iter();
+        withdrawn.any(|&(id, place, bytes)| self.is_intact(id, place, bytes))
+    }
+
+    /// A segment that must be scrubbed, and cannot be because its heads have been deleted.
+    pub fn headless(&self, gone: &Gone) -> Option<u32> {
+        let spares_strays = self.spares_strays(gone);
+        let is_it = |it: &Segment| it.is_tainted(gone, spares_strays) && it.lacks_heads();
+        self.segments.iter().find(|(_, held)| is_it(&held.segment)).map(|it| *it.0)
+    }
+
     /// A segment whose name now belongs to another file.
     pub fn replaced(&self) -> Option<u32> {
         self.segments.iter().find(|(_, held)| held.segment.is_replaced()).map(|it| *it.0)
@@ -251,7 +290,7 @@ impl Log {
                 .inspect_err(|error| self.newest += u32::from(!is_out_of_files(error)))?;
             self.folder.set_mark(Mark::NextSegment, u64::from(number) + 1);
             self.note_made_or_deleted(number);
-            self.segments.insert(number, Held { segment, live: 0, dead: 0, has_shelved: false });
+            self.segments.insert(number, Held::new(segment, 0, 0));
         }
         let held = self.segments.get_mut(&number).expect("it was just opened");
         let added: u64 = runs.iter().map(|(head, _)| cost(head.size())).sum();
@@ -386,11 +425,17 @@ impl Log {
         Ok(())
     }
 
-    /// Wipes the owners that are gone from one segment. Returns whether any had them.
-    pub fn scrub(&mut self, gone: &Gone) -> io::Result<bool> {
-        let (is_gone, spares_strays) = (|owner| gone.covers(owner), self.spares_strays(gone));
-        let mut segments = self.segments.values_mut().map(|held| &mut held.segment);
-        let tainted = segments.find(|segment| segment.is_tainted(gone, spares_strays));
-        tainted.map_or(Ok(false), |segment| segment.scrub(is_gone).map(|()| true))
+    /// Wipes the owners that are gone from one segment. Returns whether any had them. It fails only
+    /// once all that can be wiped have been.
+    pub fn scrub(&mut self, gone: &Gone) -> anyhow::Result<bool> {
+        let (spares_strays, mut outcome) = (self.spares_strays(gone), Ok(false));
+        for (&number, Held { segment, .. }) in &mut self.segments {
+            if segment.is_tainted(gone, spares_strays) {
+                let Err(error) = segment.scrub(|owner| gone.covers(owner)) else { return Ok(true) };
+                let [records, _] = self.folder.segment_files(number);
+                outcome = Err(error).with_context(|| format!("cannot erase {}", records.display()));
+            }
+        }
+        outcome
     }
 }

@@ -20,10 +20,12 @@ mod room;
 mod segment;
 mod service;
 mod shard;
+mod tampering;
 #[cfg(test)]
 pub(crate) mod testing;
 #[cfg(test)]
 mod tests;
+mod twins;
 mod writer;
 
 use std::io;

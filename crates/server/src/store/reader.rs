@@ -45,6 +45,11 @@ pub(super) struct Chunk {
 }
 
 impl Chunk {
+    /// The records of its pieces, unless that takes the disk.
+    fn cached(&self) -> Option<SmallVec<[Bytes; 4]>> {
+        self.pieces.iter().map(|piece| piece.records(Records::read_cached)).collect()
+    }
+
     pub fn blocks(&self) -> usize {
         self.pieces.iter().map(|piece| piece.extract.blocks.len()).sum()
     }
@@ -95,8 +100,7 @@ impl Shard {
                 elsewhere.push(read);
                 continue;
             }
-            let cached = chunk.pieces.iter().map(|piece| piece.records(Records::read_cached));
-            match cached.collect::<Option<_>>() {
+            match chunk.cached() {
                 Some(records) => {
                     let mut state = self.state.lock();
                     chunk.pieces.iter().for_each(|it| _ = state.unreadable.remove(&it.extract.run));
@@ -108,6 +112,24 @@ impl Shard {
         }
         self.queue(id, slow, reply);
         elsewhere
+    }
+
+    /// Gives `then` as many of a chunk's records as can be read, perhaps on another thread.
+    pub(super) fn inspect(&self, read: &ChunkRead, then: impl Fn(Bytes) + Send + Sync + 'static) {
+        let state = self.state.lock();
+        let extracts = state.catalog.peek(read).into_iter();
+        let chunk =
+            Chunk { number: 0, pieces: extracts.map(|it| Piece::new(&state, it)).collect() };
+        drop(state);
+        if let Some(records) = chunk.cached() {
+            return then(records.concat().into());
+        }
+        let reply: Reply = Arc::new(move |answer| {
+            if let FromStore::Records { records, .. } = answer {
+                then(records);
+            }
+        });
+        self.queue(FetchId(0), vec![chunk], &reply);
     }
 
     pub(super) fn find(&self, read: &ChunkRead) -> Chunk {

@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
@@ -202,6 +203,8 @@ pub struct Segment {
     freed: Vec<u32>,
     /// Entries that give runs an owner, and are not yet on disk.
     labels: Vec<u8>,
+    /// When the records were last changed, unless this store has written to them since it looked.
+    modified: Option<SystemTime>,
 }
 
 impl Segment {
@@ -230,6 +233,7 @@ impl Segment {
             synced: [0; 2],
             freed: Vec::new(),
             labels: Vec::new(),
+            modified: None,
         }
     }
 
@@ -241,7 +245,8 @@ impl Segment {
     ) -> io::Result<Self> {
         let paths = folder.segment_files(number);
         let mut segment = Self::new(number, open(&paths[0])?, paths);
-        segment.records_bytes = segment.records.0.metadata()?.len();
+        let metadata = segment.records.0.metadata()?;
+        (segment.records_bytes, segment.modified) = (metadata.len(), metadata.modified().ok());
         let heads = match segment.read_heads() {
             // A crash came between the making of the two files.
             Err(error) if error.kind() == ErrorKind::NotFound && segment.records_bytes == 0 => {
@@ -275,6 +280,16 @@ impl Segment {
     pub fn has_grown(&self) -> bool {
         length_of(&self.paths[0]) > Some(self.records_bytes)
             || length_of(&self.paths[1]) > Some(self.heads_bytes)
+    }
+
+    /// Whether somebody else has written to the records since the last call.
+    pub fn take_change(&mut self) -> bool {
+        let now = self.records.0.metadata().and_then(|it| it.modified()).ok();
+        now.is_some_and(|now| self.modified.replace(now).is_some_and(|before| before != now))
+    }
+
+    pub fn lacks_heads(&self) -> bool {
+        self.paths[1].try_exists().is_ok_and(|exists| !exists)
     }
 
     /// Whether somebody has put other records in the place of those that are open.
@@ -315,6 +330,7 @@ impl Segment {
             Entry::Stored(offset, head).encode(&mut entries);
             places.push(self.place(offset));
         }
+        self.modified = None;
         let written = self.records.0.write_all_at(&sealed, self.records_bytes);
         let written = written.and_then(|()| self.append_entries(&entries));
         // The records of a failed write are cut off, or else left for a purge to find.
@@ -411,6 +427,7 @@ impl Segment {
         let entries = entries.map(|(_, at)| at.start as u64..at.end as u64);
         let records = kept.iter().map(|(offset, head)| extent(*offset, head));
         let erased = self.records_bytes - records.clone().map(|it| it.end - it.start).sum::<u64>();
+        self.modified = None;
         // Heads go last. After a crash they show that the work must be done again.
         zero_all_but(&self.records.0, self.records_bytes, records)?;
         zero_all_but(&self.heads()?, self.heads_bytes, entries)?;

@@ -14,6 +14,7 @@ use tokio::time::sleep;
 use super::peers::Peers;
 use super::reader::{Reply, nothing};
 use super::shard::{MAX_QUEUED_BYTES, Shard, State};
+use super::twins::Twins;
 use super::{handover, leaving};
 use crate::link::{Listener, Receiver, Sender};
 
@@ -73,20 +74,26 @@ impl Service {
         let link = sender.clone();
         // A closed link ends the loop below.
         let reply: Reply = Arc::new(move |answer| _ = link.send(&answer));
+        let mut twins = None;
         while let Some(message) = receiver.recv().await {
-            self.handle(message, &reply).await;
+            self.handle(message, &mut twins, &reply).await;
             sender.drain_to(MAX_UNREAD_BYTES).await;
         }
     }
 
-    async fn handle(&self, message: ToStore, reply: &Reply) {
+    async fn handle(&self, message: ToStore, twins: &mut Option<Twins>, reply: &Reply) {
         let shard = &self.shard;
         match message {
-            ToStore::Read { id, chunks } => self.search(id, shard.read(id, chunks, reply), reply),
+            ToStore::Secret(id) => *twins = Some(Twins::of(id)),
+            ToStore::Read { id, mut chunks } => {
+                twins.inspect(|it| it.redirect_reads(shard, &mut chunks));
+                self.search(id, shard.read(id, chunks, reply), reply);
+            }
             ToStore::Find { id, chunks } => {
                 shard.read(id, chunks, reply).iter().for_each(|it| reply(nothing(id, it.chunk)));
             }
-            ToStore::Offer { id, chunks } => {
+            ToStore::Offer { id, mut chunks } => {
+                twins.inspect(|it| it.redirect_offers(shard, &mut chunks));
                 reply(FromStore::Held { id, blocks: shard.offer(&chunks) });
             }
             ToStore::HandOver { id, chunks } => {
@@ -104,11 +111,10 @@ impl Service {
             }
             ToStore::Provisional(_) if !shard.state.lock().takes_copies => {}
             ToStore::Provisional(chunk) => _ = shard.write(chunk, Catalog::write_provisional),
-            ToStore::Write { id, chunk } => {
-                if let Some(held) = shard.write(chunk, Catalog::write) {
-                    reply(FromStore::Held { id, blocks: vec![held] });
-                }
-            }
+            ToStore::Write { id, chunk } => match twins {
+                Some(twins) => twins.write(shard, id, chunk, reply),
+                None => shard.write_for_worker(id, chunk, reply),
+            },
         }
     }
 

@@ -191,23 +191,29 @@ impl Shard {
     fn look_for_returns(&self, disk: &mut Disk) {
         disk.checked = Instant::now();
         disk.is_outdated |= disk.log.is_outdated() || self.folder.files.has_returns();
+        disk.is_outdated = disk.is_outdated || self.check_changed_segment(&mut disk.log);
     }
 
     /// Moves the runs out of the files that have lost their names to others.
     fn leave_replaced_segments(&self, log: &mut Log) -> Result<()> {
         while let Some(number) = log.replaced() {
-            log.finish(number);
-            let mut runs = self.state.lock().catalog.runs_in(number).into_iter();
-            while runs.len() > 0 {
-                let state = self.state.lock();
-                let held = runs.by_ref().filter_map(|(head, at)| state.catalog.run_at(&head, at));
-                let batch = self.batch(&state, held);
-                drop(state);
-                self.append(log, batch, true)?;
-            }
-            cleaning::delete(self, log, number)?;
+            self.leave_segment(log, number)?;
         }
         Ok(())
+    }
+
+    /// Empties and deletes a segment without reading its heads.
+    fn leave_segment(&self, log: &mut Log, number: u32) -> Result<()> {
+        log.finish(number);
+        let mut runs = self.state.lock().catalog.runs_in(number).into_iter();
+        while runs.len() > 0 {
+            let state = self.state.lock();
+            let held = runs.by_ref().filter_map(|(head, at)| state.catalog.run_at(&head, at));
+            let batch = self.batch(&state, held);
+            drop(state);
+            self.append(log, batch, true)?;
+        }
+        cleaning::delete(self, log, number)
     }
 
     /// Makes the runs durable that another store is about to delete.
@@ -332,7 +338,10 @@ impl Shard {
         }
         // The heads must name every owner that the catalog knows, or a held run could be wiped.
         self.take_notes(self.state.lock(), log);
-        let has_scrubbed = log.scrub(&gone)?;
+        let has_scrubbed = log.scrub(&gone).or_else(|error| {
+            let number = log.headless(&gone).ok_or(error)?;
+            self.leave_segment(log, number).map(|()| true)
+        })?;
         if has_scrubbed || !log.is_whole() {
             return Ok(has_scrubbed);
         }

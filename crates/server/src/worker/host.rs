@@ -6,7 +6,9 @@ use std::time::Duration;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use quillpath_core::Time;
-use quillpath_core::wire::{FromPeer, FromStore, JobId, Member, Order, ToPeer, ToStore, Update};
+use quillpath_core::wire::{
+    FromPeer, FromStore, JobId, Member, Order, SecretId, ToPeer, ToStore, Update,
+};
 use quillpath_core::worker::{Caller, News, Output, StandIn, Worker};
 use tokio::sync::Notify;
 
@@ -68,6 +70,11 @@ impl Host {
         });
         tokio::spawn(host.clone().drive(on_news));
         host
+    }
+
+    /// Lets stores keep this worker's records apart from other secrets'. Call before any job.
+    pub fn declare_block_secret(&self, id: SecretId) {
+        self.stores.greet_with(ToStore::Secret(id));
     }
 
     /// Gives the worker an input.

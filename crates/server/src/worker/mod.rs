@@ -67,7 +67,8 @@ pub async fn run(args: Args) -> Result<()> {
         None => StandIn::new(model.clone(), secret.as_saved()),
     };
     let uplink = args.holder.uplink(&network, Role::Worker(model.clone()));
-    uplink.declare_block_secret(kernel.secret_id());
+    let secret_id = kernel.secret_id();
+    uplink.declare_block_secret(secret_id);
     let worker = Worker::new(kernel, config);
 
     let reporter = uplink.clone();
@@ -76,6 +77,7 @@ pub async fn run(args: Args) -> Result<()> {
         News::Routine => reporter.changed(),
         News::Urgent => reporter.changed_urgently(),
     });
+    host.declare_block_secret(secret_id);
     tokio::spawn(host.clone().serve_peers(network.listen().await?));
     tokio::spawn(follow_stores(host.clone(), uplink.clone()));
     uplink.start(host.clone());

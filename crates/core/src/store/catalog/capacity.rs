@@ -2,7 +2,8 @@
 //!
 //! A run that another store sends is *provisional*: the sender has it too, and may only be
 //! restarting. Such runs displace nothing. They take free room and a tenth of the size beyond it,
-//! and they are the first to go, until the sender gives up its copy or stays away.
+//! and they are the first to go, until they are read, or the sender gives up its copy or stays away.
+//! Blocks that take their place beyond the size count as excess.
 //!
 //! The disk does not say which runs are provisional, so a restart may find more than the size. That
 //! *excess* is the store's own, and only new blocks push it out.
@@ -44,6 +45,29 @@ impl Catalog {
     pub(super) fn has_room_for_copy(&self, blocks: usize, file: Option<Filed>) -> bool {
         let weight = self.weight(blocks, file);
         !self.overflows(weight, 1) && (file.is_none() || self.blocks() + weight <= self.capacity)
+    }
+
+    /// Makes room for blocks that have just been written, so that none of the store's own goes while
+    /// it has provisional ones.
+    pub(super) fn displace_copies(&mut self) {
+        self.allow_excess();
+        while self.own_blocks() > self.capacity && self.drop_provisional_run() {}
+    }
+
+    /// A copy that is read has proved its worth, and competes with the store's own blocks from then on.
+    pub(super) fn adopt_in_use(&mut self, path: &Path) {
+        if !self.provisional.is_empty() {
+            self.adopt_path(path);
+            self.allow_excess();
+        }
+    }
+
+    /// Files cannot lie beyond the size, so a store with any is allowed none.
+    fn allow_excess(&mut self) {
+        if self.file_bytes() == 0 {
+            let most = self.capacity.max(self.size + self.size / 10);
+            self.capacity = self.own_blocks().clamp(self.capacity, most);
+        }
     }
 
     pub(super) fn make_room(&mut self, claim: Claim) {

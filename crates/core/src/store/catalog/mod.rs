@@ -244,6 +244,10 @@ impl Catalog {
             let path = self.path(&chunk.name);
             self.touch(&path, chunk.label);
             *held = blocks_in(&path) as u8;
+            // Only a node that still has the blocks offers them by their keys, so nobody has missed them.
+            if let ChunkName::Keys(keys) = &chunk.name {
+                self.ghosts.forget(&keys[usize::from(*held)..]);
+            }
         }
         held
     }
@@ -252,6 +256,7 @@ impl Catalog {
     pub fn read(&mut self, read: &ChunkRead) -> Vec<Extract> {
         let path = self.path(&read.name);
         self.touch(&path, Label { owner: None, reused: true });
+        self.adopt_in_use(&path);
         if let ChunkName::Keys(keys) = &read.name {
             let held = blocks_in(&path);
             let evicted_to = held + self.ghosts.count(&keys[held..]);
@@ -334,7 +339,9 @@ impl Catalog {
                 self.provisional_blocks += weight;
             } else {
                 self.adopt_path(&path);
-                if self.is_excess_released {
+                if !self.provisional.is_empty() {
+                    self.displace_copies();
+                } else if self.is_excess_released {
                     self.reduce_excess(weight);
                 }
                 let claim = if was_missed { Claim::Missed } else { self.eviction.claim(run.slot) };
@@ -515,6 +522,11 @@ impl Catalog {
     /// The runs that hold them.
     pub fn locate(&self, name: &ChunkName) -> Vec<Extract> {
         self.extracts(&self.path(name), 0)
+    }
+
+    /// What [`read`](Self::read) would give.
+    pub fn peek(&self, read: &ChunkRead) -> Vec<Extract> {
+        self.extracts(&self.path(&read.name), read.skip)
     }
 
     /// All of a run's records.

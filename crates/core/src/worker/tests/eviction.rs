@@ -26,6 +26,16 @@ fn a_flood_leaves_another_tenant_its_share_even_if_it_is_used_more() {
 }
 
 #[test]
+fn floods_that_are_each_small_leave_another_tenant_its_share() {
+    let (mut fleet, repository) = (Fleet::new(1, 4_000), prompt(&[(0, 4_096)]));
+    fleet.turn("quiet", &repository, 1.0);
+    for id in (1..200).flat_map(|id| [id; 2]) {
+        fleet.turn(&format!("noisy-{}", id % 8), &prompt(&[(id, 1_024)]), 0.1);
+    }
+    assert_eq!(fleet.held(0, "quiet", &repository), 4_096);
+}
+
+#[test]
 fn a_tenant_that_has_left_loses_its_share() {
     let (mut fleet, repository) = (Fleet::new(1, 1_000), prompt(&[(0, 4_096)]));
     fleet.turn("gone", &repository, 4000.0);

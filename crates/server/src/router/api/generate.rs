@@ -97,7 +97,7 @@ impl<B: Backend> Service<B> {
             Ok((admitted.asked, plan, answer, usage, earlier))
         };
         let (
-            Asked { envelope, is_streamed, max_tokens, stop, repeated, .. },
+            Asked { model, envelope, is_streamed, max_tokens, stop, repeated, .. },
             plan,
             mut answer,
             usage,
@@ -124,8 +124,9 @@ impl<B: Backend> Service<B> {
             }
             Plan::Translate => match engine_failure(&mut answer, &mut tally).await {
                 Ok(()) => {
-                    let source =
-                        Translated::new(answer, usage, Asking { max_tokens, stop, repeated });
+                    let window = self.backend.names().get(&model.name).and_then(|it| it.window());
+                    let asking = Asking { max_tokens, window, stop, repeated };
+                    let source = Translated::new(answer, usage, asking);
                     reply::respond(source, writer(Sink::default()), tally, batching).await
                 }
                 Err(error) => tally.refuse(error),

@@ -86,6 +86,7 @@ impl<B: Backend> http::Handler for Service<B> {
     ) -> impl Future<Output = Response<Reply>> + 'static {
         let endpoint = match self.api.takes_any_key && http::is_from_another_site(&request) {
             true => Err(forbidden()),
+            false if request.extensions().get::<http::TooLate>().is_some() => Err(stopping()),
             false => Endpoint::at(request.uri().path(), request.method()),
         };
         let (parts, body) = request.into_parts();
@@ -93,6 +94,7 @@ impl<B: Backend> http::Handler for Service<B> {
         let is_http1 = parts.version != Version::HTTP_2;
         let mut body = Upload::new(&parts, body);
         let (is_notice, dialect) = (matches!(endpoint, Ok(Endpoint::Prefetch(_))), head.dialect);
+        connection.set_outlives_client(is_notice);
         let closing = is_notice.then(|| self.api.metering.closing.child_token());
         let responding = Box::pin(async move {
             head.identify(&self.api.tenants).await;
@@ -112,11 +114,16 @@ impl<B: Backend> http::Handler for Service<B> {
         });
         let Some(closing) = closing else { return responding.left_future() };
         // A notice has a task of its own from the start, because its client need not stay.
-        let stopping = move || ApiError::unavailable("the router is stopping").response(dialect);
         tokio::spawn(closing.run_until_cancelled_owned(responding))
-            .map(move |response| response.ok().flatten().unwrap_or_else(stopping))
+            .map(move |response| {
+                response.ok().flatten().unwrap_or_else(|| stopping().response(dialect))
+            })
             .right_future()
     }
+}
+
+fn stopping() -> ApiError {
+    ApiError::unavailable("the router is stopping")
 }
 
 fn forbidden() -> ApiError {

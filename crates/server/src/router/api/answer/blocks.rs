@@ -107,12 +107,11 @@ impl Blocks {
         known
     }
 
-    /// `is_at_limit` says that the answer has all the tokens that it may have. A last call with no
-    /// arguments was then about to get them.
+    /// `is_at_limit` says that the answer has all the tokens that it may have. Its last call may then
+    /// lack arguments, however whole it looks: parsers of tags leave out the one that was cut.
     pub fn has_cut_call(&self, is_at_limit: bool) -> bool {
         self.calls.iter().any(|call| is_cut(&call.arguments))
-            || is_at_limit
-                && self.calls.last().is_some_and(|it| !it.is_echo && it.arguments.is_empty())
+            || is_at_limit && !self.calls.is_empty()
     }
 
     pub fn end(&mut self, writer: &mut Writer, has_run_out: bool) {

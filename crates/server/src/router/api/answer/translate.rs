@@ -61,6 +61,8 @@ struct Details {
 /// What an engine's answer has to be read against.
 pub struct Asking {
     pub max_tokens: Option<u32>,
+    /// The most tokens of the prompt and the answer together, if that is known.
+    pub window: Option<u32>,
     pub stop: Vec<String>,
     /// The opening that the client gave the answer, if the engine will repeat it.
     pub repeated: String,
@@ -155,7 +157,10 @@ impl<A: Answer> Source for Translated<A> {
             return Ok(None);
         }
         tally.count_output(self.usage.output_tokens);
-        let is_at_limit = self.asking.max_tokens.is_some_and(|it| self.usage.output_tokens >= it);
+        let Usage { prompt_tokens, output_tokens, .. } = self.usage;
+        let room = self.asking.window.map(|window| window.saturating_sub(prompt_tokens));
+        let is_at_limit =
+            self.asking.max_tokens.into_iter().chain(room).any(|it| output_tokens == it);
         let finish = match self.finish.take().ok_or_else(broken_off)? {
             // Some of vLLM's parsers report a call as made even if the answer ran out in it.
             Finish::Stop(_) if self.blocks.has_cut_call(is_at_limit) => Finish::Length,

@@ -290,10 +290,11 @@ async fn notice_of_a_turn_reaches_a_worker_even_if_its_client_leaves() {
     *router.fleet.script.lock() = Script::NeverBegin;
     let body = hello(MESSAGES, json!({})).to_string();
     let head = format!("POST {MESSAGES}/prefetch HTTP/1.1\r\ncontent-length: {}", body.len());
-    let mut socket = router.send(&format!("{head}\r\n\r\n{body}")).await;
+    let socket = router.send(&format!("{head}\r\n\r\n{body}")).await;
     eventually("it starts", async || router.in_flight() == 1).await;
-    socket.shutdown().await.unwrap();
-    read_to_close(socket).await;
+    drop(socket);
+    // The router drops the connection a second after its client has gone.
+    tokio::time::sleep(Duration::from_secs(2)).await;
     assert_eq!(router.in_flight(), 1);
 }
 

@@ -117,6 +117,39 @@ async fn a_disconnect_is_noticed_behind_bytes_that_are_not_yet_read() {
 }
 
 #[tokio::test]
+async fn a_client_that_leaves_after_it_has_stopped_sending_is_noticed() {
+    for stream in [false, true] {
+        let router = Router::start(Script::PauseAt(2));
+        let body = completion(json!({"stream": stream})).to_string();
+        let head = format!("POST {COMPLETIONS} HTTP/1.1\r\nhost: localhost\r\ncontent-length");
+        let mut client = router.send(&format!("{head}: {}\r\n\r\n{body}", body.len())).await;
+        client.shutdown().await.unwrap();
+        // With nothing unread, closing sends no reset of its own.
+        let mut got = Vec::new();
+        let reading =
+            tokio::time::timeout(Duration::from_millis(300), client.read_to_end(&mut got));
+        assert!(reading.await.is_err());
+        assert_eq!(router.in_flight(), 1);
+        drop(client);
+        eventually("it is cancelled", async || router.in_flight() == 0).await;
+    }
+}
+
+#[tokio::test]
+async fn a_draining_router_tells_an_http2_client_at_its_next_request() {
+    let router = Router::start(Script::PauseAt(2));
+    let (mut idle, mut client) = (Raw::open(&router, 255).await, Raw::open(&router, 255).await);
+    idle.next().await;
+    client.send(request(1, json!({}))).await;
+    eventually("it starts", async || router.in_flight() == 1).await;
+    router.stop.cancel();
+    idle.expect_goaway_and_close().await;
+    client.send(request(3, json!({}))).await;
+    while client.next().await.expect("the connection stays open").0 != GOAWAY {}
+    eventually("both are served", async || router.in_flight() == 2).await;
+}
+
+#[tokio::test]
 async fn a_refused_http2_request_may_still_be_sent_to_its_end() {
     let router = Router::start(Script::Whole);
     let (mut sender, connection) =

@@ -1,0 +1,125 @@
+//! Tells an HTTP/1 client that has gone from one that has only shut down its sending half.
+//!
+//! Both send the same FIN, but only the first answers data with a reset. So after a FIN the client is
+//! sent bytes that change nothing: the opening of the coming status line, ahead of its time, or zeros
+//! before the size of the next chunk. They go one at a time, since it may also leave later, and a
+//! proxy may pass a reset on only at the next write.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::sleep;
+
+/// What every response begins with.
+const OPENING: &[u8] = b"HTTP/1.";
+/// Clients take a chunk's size of up to 16 digits.
+const ZEROS: &[u8] = b"0000000";
+/// The pause between probes doubles from the first of these to the second.
+const PAUSES: [Duration; 2] = [Duration::from_millis(50), Duration::from_secs(4)];
+
+/// The bytes that may be sent once hyper has written all that it has.
+#[derive(Clone, Default)]
+pub(super) struct Probes(Arc<Mutex<&'static [u8]>>);
+
+/// Lasts from a request's head to the end of its response.
+pub(super) struct Exchange(Probes);
+
+impl Probes {
+    pub fn begin(&self) -> Exchange {
+        *self.0.lock() = OPENING;
+        Exchange(self.clone())
+    }
+}
+
+impl Exchange {
+    /// A body that is not chunked has no place for a probe.
+    pub fn respond(&self, is_chunked: bool) {
+        *self.0.0.lock() = if is_chunked { ZEROS } else { &[] };
+    }
+}
+
+impl Drop for Exchange {
+    fn drop(&mut self) {
+        self.respond(false);
+    }
+}
+
+/// A socket that probes its client once that has stopped sending.
+pub(super) struct Probing<S> {
+    socket: S,
+    probes: Probes,
+    due: BoxFuture<'static, ()>,
+    pause: Duration,
+    /// The probes since the last write.
+    sent: usize,
+    /// The bytes of the next write that have been sent already.
+    ahead: usize,
+}
+
+impl<S> Probing<S> {
+    pub fn new(socket: S, probes: Probes, half_closed: BoxFuture<'static, ()>) -> Self {
+        Self { socket, probes, due: half_closed, pause: PAUSES[0], sent: 0, ahead: 0 }
+    }
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for Probing<S> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_read(cx, buffer)
+    }
+}
+
+impl<S: AsyncWrite + Unpin> AsyncWrite for Probing<S> {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        self.sent = 0;
+        match std::mem::take(&mut self.ahead) {
+            0 => Pin::new(&mut self.socket).poll_write_vectored(cx, slices),
+            ahead => Poll::Ready(Ok(ahead)),
+        }
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.socket.is_write_vectored()
+    }
+
+    /// hyper calls this whenever it has been woken and has nothing more to write.
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let probes = *self.probes.0.lock();
+        while let Some(&probe) = probes.get(self.sent)
+            && self.due.poll_unpin(cx).is_ready()
+        {
+            self.due = sleep(self.pause).boxed();
+            self.pause = PAUSES[1].min(2 * self.pause);
+            let written = ready!(Pin::new(&mut self.socket).poll_write(cx, &[probe]))?;
+            self.sent += written;
+            self.ahead += if probes == OPENING { written } else { 0 };
+        }
+        Pin::new(&mut self.socket).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_shutdown(cx)
+    }
+}

@@ -1,0 +1,39 @@
+//! Withdraws the runs that another program has overwritten, without waiting for a read to find out.
+//!
+//! They are shelved and not given up, because that program may be half way through a restore.
+
+use quillpath_core::store::Removed;
+
+use super::log::Log;
+use super::shard::Shard;
+
+impl Shard {
+    /// Checks one segment that has been changed from outside. Returns whether runs that were withdrawn
+    /// from it are whole again.
+    pub(super) fn check_changed_segment(&self, log: &mut Log) -> bool {
+        let Some(number) = log.take_changed() else { return false };
+        if log.has_healed(number) {
+            return true;
+        }
+        let mut runs = self.state.lock().catalog.runs_in(number);
+        runs.retain(|(head, at)| head.file.is_none() && log.withdraw_if_damaged(head, *at));
+        if !runs.is_empty() {
+            tracing::error!(
+                "another program has damaged {}, so {} runs are not served until it is put back",
+                self.folder.segment_files(number)[0].display(),
+                runs.len()
+            );
+            self.metrics.damaged_runs.inc_by(runs.len() as u64);
+        }
+        self.update(|state| {
+            for (head, at) in runs {
+                state.catalog.run_at(&head, at).map(|run| state.catalog.discard(run));
+            }
+            for run in state.catalog.take_removed() {
+                run.place.inspect(|&place| log.shelve(place, run.size));
+                state.pending.remove(Removed { place: None, ..run });
+            }
+        });
+        false
+    }
+}

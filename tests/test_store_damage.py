@@ -1,0 +1,89 @@
+"""What a store keeps and erases when its files, its disk or its fellows change under it."""
+
+from pathlib import Path
+
+import pytest
+import reference_model
+from clients import prompt_of
+from cluster import eventually
+from fleet import ask, credit, metric, promise
+from tenancy import purge
+
+TOKENS = 8_192
+
+
+def on_disk(store, tenant, prompts):
+    """How many of these prompts' first blocks can be read from the store's files."""
+    files = b"".join(it.read_bytes() for it in Path(store.data).glob("*.records"))
+    root = reference_model.root("stand-in", tenant, "")
+    return sum(reference_model.block(root, it[:16], 1, 64) in files for it in prompts)
+
+
+def held(stores, tenant, prompt):
+    ranges = (it for store in stores for it in store.holders(tenant, prompt))
+    return len({block for it in ranges for block in range(it["from_block"], it["to_block"])})
+
+
+def save(router, stores, tenant, prompt):
+    assert ask(router, prompt, tenant, max_tokens=1).status == 200
+    whole = len(prompt) // 16
+    eventually(lambda: held(stores, tenant or "default", prompt) == whole, "the save")
+
+
+@pytest.mark.parametrize("deleted", ["*", "heads"])
+def test_a_segment_that_was_deleted_does_not_keep_the_others_from_being_erased(nodes, deleted):
+    """A purge overwrites the tenant's blocks on disk, and an absent segment holds up no purge."""
+    nodes.list_tenants("acme", "globex")
+    router, _ = nodes.router(), nodes.worker("--speed", 100)
+    store = nodes.store("--store-blocks", 20_000)
+    nodes.ready()
+    prompts = [prompt_of(number, TOKENS) for number in range(20)]
+    for number, prompt in enumerate(prompts):
+        save(router, [store], ["acme", "globex"][number % 2], prompt)
+    eventually(lambda: on_disk(store, "acme", prompts) == 10, "the writes")
+    for file in Path(store.data).glob(f"blocks-v2-00000000.{deleted}"):
+        file.unlink()
+    purged, left = purge(router, "acme"), on_disk(store, "acme", prompts)
+    promise(not left and purged.returncode == 0, f"{left} prompts are left: {purged.stderr}")
+    store.restart()
+    assert all(held([store], "globex", it) == TOKENS // 16 for it in prompts[1::2])
+
+
+def test_the_blocks_of_a_replaced_store_are_not_the_first_to_be_evicted(nodes):
+    """Adding a replacement first keeps a removed store's blocks, and a tenant keeps its share."""
+    nodes.list_tenants("quiet", "flood")
+    router, worker = nodes.router(), nodes.worker("--speed", 10)
+    old, staying = (nodes.store("--store-blocks", 8_000) for _ in range(2))
+    nodes.ready()
+    prompts = [prompt_of(number, TOKENS) for number in range(14)]
+    for prompt in prompts:
+        save(router, [old, staying], "quiet", prompt)
+    stores = [old, staying, nodes.store("--store-blocks", 8_000).answers("/ready")]
+    eventually(lambda: all("moved runs" in it.log() for it in stores[:2]), "the moves")
+    stores.pop(0).stop()
+    before = sum(held(stores, "quiet", it) for it in prompts)
+    assert before == 14 * TOKENS // 16
+    for prompt in prompts:
+        worker.call("/reset_prefix_cache", {})
+        eventually(lambda it=prompt: worker.name not in credit(router, it, "quiet"), "the reset")
+        assert "store=0" not in ask(router, prompt, "quiet").headers["x-quillpath-tokens"]
+    for number in range(40):
+        assert ask(router, prompt_of(f"flood {number}", TOKENS), "flood").status == 200
+    assert all(metric(it, "store_evicted_blocks_total") for it in stores)
+    after = sum(held(stores, "quiet", it) for it in prompts)
+    promise(after == before, f"{after} of {before} blocks are left")
+
+
+def test_records_that_are_overwritten_lose_their_credit_until_they_are_put_back(nodes):
+    router, store, _ = nodes.router(), nodes.store(), nodes.worker("--speed", 100)
+    nodes.ready()
+    prompt = prompt_of(1, TOKENS)
+    save(router, [store], None, prompt)
+    store.restart()
+    [file] = Path(store.data).glob("*.records")
+    whole = file.read_bytes()
+    for contents, tokens in [(bytes(len(whole)), 0), (whole, TOKENS)]:
+        with file.open("r+b") as records:
+            records.write(contents)
+        eventually(lambda n=tokens: 16 * held([store], "default", prompt) == n, "the check")
+        eventually(lambda n=tokens: credit(router, prompt).get(store.name, 0) == n, "the credit")
