@@ -68,20 +68,30 @@ pub(crate) fn first_giant_word(text: &[u8]) -> Option<usize> {
 /// An upper estimate of the memory that reading, rendering and tokenising `body` takes, besides the
 /// body itself. It is one quick scan, and is never over 256 MiB for a body of 16 MiB.
 pub fn peak_bytes(body: &[u8]) -> usize {
-    // By then the values are gone.
-    rendering_bytes(body).max(tokenising_bytes(body.len()))
+    peak_with(body, structure_bytes(body))
 }
 
-/// The same for reading and rendering alone.
+fn peak_with(body: &[u8], structure: usize) -> usize {
+    // Values are held as they were sent, as messages, as the template gets them, and as text. They
+    // are gone before it is tokenised.
+    (8 * body.len() + 4 * structure).max(tokenising_bytes(body.len()))
+}
+
+/// The same for reading and rendering alone. A short string that becomes a part of a message takes
+/// seven times its place in a list.
 pub fn rendering_bytes(body: &[u8]) -> usize {
+    let structure = structure_bytes(body);
+    peak_with(body, structure).min(8 * body.len() + 10 * structure)
+}
+
+fn structure_bytes(body: &[u8]) -> usize {
     let count = |bytes: [u8; 2]| bytes.map(|byte| memchr_iter(byte, body).count()).iter().sum();
     // Tools' arguments are JSON inside strings, where an escape can spell a bracket.
     let escapes = memmem::find_iter(body, br"\u00").count();
     let (brackets, separators): (usize, usize) = (count(*b"{["), count(*b",:"));
     let structure =
         (brackets + escapes) * (CONTAINER_BYTES + VALUE_BYTES) + separators * VALUE_BYTES;
-    // Values are held as they were sent, as messages, as the template gets them, and as text.
-    8 * body.len() + 4 * structure.min(MAX_STRUCTURE_BYTES)
+    structure.min(MAX_STRUCTURE_BYTES)
 }
 
 /// The same for tokenising so many bytes at once. The worst cases are one long word, and a word for
