@@ -6,7 +6,7 @@
 
 **Cause.** vLLM's unstreamed response says `tool_calls` whenever it parsed a call, and its parsers of tags leave out the parameter that was cut. The router doubted a call at the limit only if its arguments were empty or not valid JSON.
 
-**Fix.** Any answer with a call that has reached its `max_tokens`, or the model's window, has run out.
+**Fix.** Any unstreamed answer with a call that has reached its `max_tokens`, or the model's window, has run out. A stream shows a cut by its unclosed JSON.
 
 **Test.** `test_a_call_that_runs_out_in_a_parameter_is_not_finished` and `test_a_call_that_fills_the_window_is_not_finished`.
 

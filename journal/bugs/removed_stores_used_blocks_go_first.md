@@ -6,7 +6,7 @@
 
 **Cause.** Copies stayed provisional however much they were used, and those go first.
 
-**Fix.** A copy that is read becomes the store's own. If that passes the size, it counts as excess, so nothing is evicted until new blocks come.
+**Fix.** A copy that a worker reads, offers or writes becomes the store's own. Reads alone were too little, since a worker computes what it can have sooner that way. If that passes the size, it counts as excess, so nothing is evicted until new blocks come.
 
 **Test.** `test_the_blocks_of_a_replaced_store_are_not_the_first_to_be_evicted`.
 

@@ -26,7 +26,7 @@ const PARENT_WAIT: Duration = Duration::from_secs(2);
 impl Shard {
     pub(super) fn serve_bulk(&self, link: &mut Bulk, request: ToBulk) -> io::Result<()> {
         match request {
-            ToBulk::Offer(chunks) => link.send(&self.offer(&chunks)),
+            ToBulk::Offer(chunks) => link.send(&self.offer_in_use(&chunks)),
             ToBulk::Look(chunks) => link.send(&self.look(&chunks)),
             ToBulk::Read { blocks, record_bytes } => self.send_files(link, &blocks, record_bytes),
             ToBulk::Write { block, record_bytes, is_provisional } => {

@@ -94,7 +94,7 @@ impl Service {
             }
             ToStore::Offer { id, mut chunks } => {
                 twins.inspect(|it| it.redirect_offers(shard, &mut chunks));
-                reply(FromStore::Held { id, blocks: shard.offer(&chunks) });
+                reply(FromStore::Held { id, blocks: shard.offer_in_use(&chunks) });
             }
             ToStore::HandOver { id, chunks } => {
                 // Workers' writes keep most of the queue.

@@ -206,6 +206,11 @@ impl Shard {
         self.update(|state| state.catalog.offer(chunks))
     }
 
+    /// The same for a worker, which has used them.
+    pub(super) fn offer_in_use(&self, chunks: &[ChunkOffer]) -> Vec<u8> {
+        self.update(|state| state.catalog.offer_in_use(chunks))
+    }
+
     /// Returns how many blocks are held, if that is fewer than the write skips.
     pub(super) fn write(&self, write: ChunkWrite, admit: Admit) -> Option<u8> {
         self.update(|state| {

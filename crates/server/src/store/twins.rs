@@ -49,7 +49,7 @@ impl Twins {
                 ChunkName::Keys(keys) => ChunkName::Keys(self.keys(keys)),
             };
             if !catalog.locate(&twin).is_empty() {
-                catalog.offer(&[ChunkOffer { name: std::mem::replace(name, twin), label }]);
+                catalog.offer_in_use(&[ChunkOffer { name: std::mem::replace(name, twin), label }]);
             }
         }
     }

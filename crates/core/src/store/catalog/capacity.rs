@@ -2,7 +2,7 @@
 //!
 //! A run that another store sends is *provisional*: the sender has it too, and may only be
 //! restarting. Such runs displace nothing. They take free room and a tenth of the size beyond it,
-//! and they are the first to go, until they are read, or the sender gives up its copy or stays away.
+//! and they are the first to go, until they are used, or the sender gives up its copy or stays away.
 //! Blocks that take their place beyond the size count as excess.
 //!
 //! The disk does not say which runs are provisional, so a restart may find more than the size. That
@@ -54,7 +54,7 @@ impl Catalog {
         while self.own_blocks() > self.capacity && self.drop_provisional_run() {}
     }
 
-    /// A copy that is read has proved its worth, and competes with the store's own blocks from then on.
+    /// A copy that is used has proved its worth, and competes with the store's own blocks from then on.
     pub(super) fn adopt_in_use(&mut self, path: &Path) {
         if !self.provisional.is_empty() {
             self.adopt_path(path);

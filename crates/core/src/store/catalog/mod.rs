@@ -252,6 +252,14 @@ impl Catalog {
         held
     }
 
+    /// An offer from a worker. Unlike another store's, it shows that the blocks are in use.
+    pub fn offer_in_use(&mut self, chunks: &[ChunkOffer]) -> Vec<u8> {
+        if !self.provisional.is_empty() {
+            chunks.iter().for_each(|chunk| self.adopt_in_use(&self.path(&chunk.name)));
+        }
+        self.offer(chunks)
+    }
+
     /// Where the chunk's records lie, up to the first block that is not held.
     pub fn read(&mut self, read: &ChunkRead) -> Vec<Extract> {
         let path = self.path(&read.name);
@@ -332,6 +340,9 @@ impl Catalog {
             self.runs.reference(slot)
         });
         self.touch(&path, label);
+        if added.is_none() && !is_provisional {
+            self.adopt_in_use(&path);
+        }
         if let Some(run) = added {
             let weight = self.eviction.weight(run.slot);
             if is_provisional {

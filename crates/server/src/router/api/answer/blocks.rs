@@ -107,11 +107,13 @@ impl Blocks {
         known
     }
 
-    /// `is_at_limit` says that the answer has all the tokens that it may have. Its last call may then
-    /// lack arguments, however whole it looks: parsers of tags leave out the one that was cut.
-    pub fn has_cut_call(&self, is_at_limit: bool) -> bool {
+    /// `is_at_limit` says that the answer has all the tokens that it may have. A last call with no
+    /// arguments was then about to get them. Unstreamed, even one that looks whole may lack some,
+    /// since parsers of tags leave out the one that was cut.
+    pub fn has_cut_call(&self, is_at_limit: bool, is_streamed: bool) -> bool {
+        let may_be_cut = |it: &Call| !is_streamed || !it.is_echo && it.arguments.is_empty();
         self.calls.iter().any(|call| is_cut(&call.arguments))
-            || is_at_limit && !self.calls.is_empty()
+            || is_at_limit && self.calls.last().is_some_and(may_be_cut)
     }
 
     pub fn end(&mut self, writer: &mut Writer, has_run_out: bool) {

@@ -163,7 +163,9 @@ impl<A: Answer> Source for Translated<A> {
             self.asking.max_tokens.into_iter().chain(room).any(|it| output_tokens == it);
         let finish = match self.finish.take().ok_or_else(broken_off)? {
             // Some of vLLM's parsers report a call as made even if the answer ran out in it.
-            Finish::Stop(_) if self.blocks.has_cut_call(is_at_limit) => Finish::Length,
+            Finish::Stop(_) if self.blocks.has_cut_call(is_at_limit, writer.is_streamed()) => {
+                Finish::Length
+            }
             finish => finish,
         };
         self.blocks.end(writer, finish == Finish::Length);
