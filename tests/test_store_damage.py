@@ -1,5 +1,6 @@
 """What a store keeps and erases when its files, its disk or its fellows change under it."""
 
+import time
 from pathlib import Path
 
 import pytest
@@ -8,6 +9,7 @@ from clients import prompt_of
 from cluster import eventually
 from fleet import ask, credit, metric, promise
 from tenancy import purge
+from test_stalls import ids
 
 TOKENS = 8_192
 
@@ -87,3 +89,40 @@ def test_records_that_are_overwritten_lose_their_credit_until_they_are_put_back(
             records.write(contents)
         eventually(lambda n=tokens: 16 * held([store], "default", prompt) == n, "the check")
         eventually(lambda n=tokens: credit(router, prompt).get(store.name, 0) == n, "the credit")
+
+
+def test_credit_ends_when_a_stores_records_are_damaged(nodes):
+    router, store, worker = nodes.router(), nodes.store(), nodes.worker()
+    nodes.ready()
+    prompt = ids(1, 8000)
+    ask(router, prompt)
+    worker.call("/test/spill", {})
+    eventually(lambda: store.name in credit(router, prompt), "credit")
+    store.restart()
+    eventually(lambda: store.name in credit(router, prompt), "credit after the restart")
+    files = list(Path(store.data).rglob("*.records"))
+    assert files
+    for file in files:
+        with file.open("r+b") as records:
+            records.write(bytes(file.stat().st_size))
+    time.sleep(5)
+    promise(store.name not in credit(router, prompt))
+
+
+def test_a_store_that_workers_cannot_reach_is_reported_until_they_can(nodes):
+    router, _, listen = nodes.router(), nodes.worker(), nodes.address()
+    proxy = nodes.proxy(listen)
+
+    def has_health(level):
+        return lambda: router.call("/status").json()["health"]["level"] == level
+
+    with proxy.cut():
+        nodes.store("--advertise", proxy.address, listen=listen)
+        nodes.ready()
+        eventually(has_health("degraded"), "a report with no traffic", 30)
+        problems = router.call("/status").json()["health"]["problems"]
+        assert problems == ["1 store is out of some workers' reach: store-0."]
+    eventually(has_health("healthy"), "the recovery", 30)
+    proxy.close()
+    assert ask(router, prompt_of(1, TOKENS), max_tokens=1).status == 200
+    eventually(has_health("degraded"), "a report after a failed save", 30)

@@ -8,6 +8,6 @@
 
 **Fix.** After a failed sync, the part of the file that it covered is read and written again, for segments and for engines' files.
 
-**Test.** None of the project's own, because it takes a block device that fails. We reran the finder's script, which uses a loop device.
+**Test.** `test_what_a_failed_sync_covered_is_written_again_before_the_next`, in which a preloaded library fails the sync. We also reran the finder's script, which uses a loop device.
 
 **Cost.** If the kernel has dropped those pages before the sync reports the failure, the blocks are damaged, and that shows only when they are read.

@@ -10,4 +10,6 @@
 
 **Test.** `a_certificate_that_the_nodes_own_authority_did_not_sign_is_refused` in `crates/server/src/link/tls.rs`.
 
-**Cost.** During a change of authority, a node must trust the one that signed its own certificate. A store that is out of reach for another reason is still not reported.
+**Cost.** During a change of authority, a node must trust the one that signed its own certificate.
+
+**Other causes.** A wrong `--advertise` or a firewall did the same. Now a worker dials each store when it joins, and again every second while its last dial has failed. After two failures it tells the routers, which call the cluster degraded and name the store. Routers do not dial for themselves, because a network may rightly keep them from the stores. That costs one more dial for each pair of a worker and a store. The store keeps its chunks, since workers must agree on where those belong. The test is `test_a_store_that_workers_cannot_reach_is_reported_until_they_can`.

@@ -8,6 +8,6 @@
 
 **Fix.** One function makes a folder and syncs the parent of each part that was missing. `up` syncs its folder after each rename.
 
-**Test.** None of the project's own, because only a trace of system calls shows it. We reran that trace.
+**Test.** `test_up_syncs_the_folders_that_name_its_secrets_and_its_nodes_folders`, which traces system calls with a preloaded library.
 
 **Cost.** A few syncs at the first start.

@@ -8,6 +8,6 @@
 
 **Fix.** Connecting has 3 s, and the rest 3 s more.
 
-**Test.** None here, since a proxy cannot delay the making of a connection. The check that found it, in network namespaces, passes.
+**Test.** `a_slow_connection_leaves_the_handshake_its_own_time`, in which a full queue of connections delays the dial. The check that found it, in network namespaces, passes.
 
 **Cost.** A dial can take 6 s to fail.

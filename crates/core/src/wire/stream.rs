@@ -226,6 +226,8 @@ pub enum ToRouter {
     /// The first message on a link that carries only another router's questions.
     Questions,
     Question(Question),
+    /// On a job link: the stores that this node cannot dial. Each replaces the one before.
+    Unreached(Vec<Arc<str>>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

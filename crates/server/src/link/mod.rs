@@ -100,6 +100,8 @@ pub struct Network {
     /// Bound early, so that the port is known before anyone listens on it.
     socket: Arc<Mutex<Option<TcpSocket>>>,
     dials_stores: bool,
+    /// Whether the last dial succeeded, for the addresses that are watched.
+    reached: Arc<Mutex<foldhash::HashMap<Arc<str>, bool>>>,
 }
 
 impl Network {
@@ -123,12 +125,26 @@ impl Network {
             advertised,
             socket: Arc::new(Mutex::new(Some(socket))),
             dials_stores: true,
+            reached: Arc::default(),
         })
     }
 
     /// The same for dialling routers, which nobody may pose as with a store's secret.
     pub fn for_routers(self) -> Self {
         Self { dials_stores: false, ..self }
+    }
+
+    /// The same for dialling stores again.
+    pub fn for_stores(self) -> Self {
+        Self { dials_stores: true, ..self }
+    }
+
+    /// Watches these addresses and no others. Returns those whose last dial since then has failed, or
+    /// that have had none.
+    pub fn unreached_among(&self, addresses: impl Iterator<Item = Arc<str>>) -> Vec<Arc<str>> {
+        let reached = &mut *self.reached.lock();
+        *reached = addresses.map(|it| (it.clone(), reached.get(&it) == Some(&true))).collect();
+        reached.iter().filter(|(_, was)| !**was).map(|(address, _)| address.clone()).collect()
     }
 
     /// Whether this node has a secret that would admit a worker.
@@ -178,7 +194,11 @@ impl Network {
             ensure!(self.dials_stores || !proved.peer.is_store, "it has only a store's secret");
             Ok(proved)
         };
-        dialling.await.with_context(|| format!("cannot link to {address}"))
+        let outcome = dialling.await;
+        if let Some(was_reached) = self.reached.lock().get_mut(address) {
+            *was_reached = outcome.is_ok();
+        }
+        outcome.with_context(|| format!("cannot link to {address}"))
     }
 
     /// Starts listening. A node does so once.

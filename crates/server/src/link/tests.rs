@@ -280,3 +280,24 @@ fn an_advertised_host_gets_the_bound_port() {
     let given = [None, Some("host"), Some("host:9"), Some("::1"), Some("[::1]:9")];
     assert_eq!(given.map(of), ["127.0.0.1:7", "host:7", "host:9", "[::1]:7", "[::1]:9"]);
 }
+
+#[tokio::test]
+async fn a_slow_connection_leaves_the_handshake_its_own_time() {
+    let network = network(Some(SECRET), Some(&certificate()));
+    let (target, _links) = serve(&network).await;
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let relay = socket.listen(0).unwrap();
+    let address = relay.local_addr().unwrap().to_string();
+    // It fills the queue, so the kernel drops the dial's first packet and sends it again after 1 s.
+    let _first = TcpStream::connect(&address).await.unwrap();
+    tokio::spawn(async move {
+        sleep(Duration::from_millis(300)).await;
+        relay.accept().await.unwrap();
+        let (mut near, _) = relay.accept().await.unwrap();
+        sleep(HANDSHAKE_LIMIT - Duration::from_millis(950)).await;
+        let mut far = TcpStream::connect(&*target).await.unwrap();
+        _ = tokio::io::copy_bidirectional(&mut near, &mut far).await;
+    });
+    network.dial::<Bytes, Bytes>(&address).await.unwrap();
+}

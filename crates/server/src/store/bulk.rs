@@ -81,6 +81,10 @@ impl Shard {
     }
 
     fn send_files(&self, link: &mut Bulk, blocks: &[BlockName], bytes: u32) -> io::Result<()> {
+        let Some(_place) = self.gate.enter() else {
+            self.metrics.dropped_reads.inc();
+            return link.send_bytes(&[0]);
+        };
         for &block in blocks {
             link.extend_deadline();
             let run = self.filed(block).filter(|run| run.file.is_some_and(|it| it.bytes == bytes));
@@ -110,6 +114,10 @@ impl Shard {
         is_provisional: bool,
         fill: impl FnOnce(&File) -> io::Result<()>,
     ) -> io::Result<()> {
+        let Some(_place) = self.gate.enter() else {
+            self.metrics.dropped_busy.inc();
+            return Err(ErrorKind::ConnectionRefused.into());
+        };
         let (mut state, owner) = (self.state.lock(), block.label.owner);
         let is_too_large = bytes as usize > Layout::MAX_BYTES + DIGEST_BYTES;
         let too_large = is_too_large.then_some(&self.metrics.dropped_malformed);

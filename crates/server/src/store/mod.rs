@@ -8,6 +8,7 @@ mod bulk;
 mod cleaning;
 mod files;
 mod folder;
+mod gate;
 mod handover;
 mod leaving;
 mod log;

@@ -23,6 +23,7 @@ use quillpath_core::{BlockKey, Owner};
 use tokio::sync::Notify;
 
 use super::folder::Folder;
+use super::gate::Gate;
 use super::log::cost;
 use super::metrics::Metrics;
 use super::pending::{Change, Pending};
@@ -58,6 +59,8 @@ pub struct Shard {
     pub(super) file_arrived: [Condvar; 64],
     pub(super) folder: Arc<Folder>,
     pub(super) room: Room,
+    /// For reading and writing engines' files.
+    pub(super) gate: Gate,
     pub(super) reads: (flume::Sender<Option<ReadTask>>, flume::Receiver<Option<ReadTask>>),
     pub(super) metrics: Metrics,
     changed: Box<dyn Fn() + Send + Sync>,
@@ -158,6 +161,7 @@ impl Shard {
             reopened: Notify::new(),
             file_arrived: [const { Condvar::new() }; _],
             room,
+            gate: Gate::new(),
             reads: flume::bounded(reader::MAX_QUEUED_JOBS),
             metrics: Metrics::new(registry),
             changed,

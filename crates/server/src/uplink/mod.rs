@@ -1,6 +1,7 @@
 //! A worker's, store's or bridge's links to every router.
 
 mod dialler;
+mod reach;
 mod reporter;
 
 #[cfg(test)]

@@ -80,6 +80,7 @@ pub async fn run(args: Args) -> Result<()> {
     host.declare_block_secret(secret_id);
     tokio::spawn(host.clone().serve_peers(network.listen().await?));
     tokio::spawn(follow_stores(host.clone(), uplink.clone()));
+    tokio::spawn(uplink.clone().report_unreached_stores());
     uplink.start(host.clone());
 
     let (routes, reporter) = (routes::routes(&args, model, &host, &uplink), uplink.clone());

@@ -37,6 +37,8 @@ pub struct Node {
     pub remains: Remains,
     /// It has said that it is stopping.
     pub is_leaving: bool,
+    /// The stores that it cannot dial.
+    pub unreached: Vec<Arc<str>>,
     /// Cancelled once the node is removed, and the watcher has been told.
     pub gone: CancellationToken,
 }
@@ -251,6 +253,10 @@ impl Members {
 
     pub fn note_leaving(&mut self, slot: Slot) {
         self.nodes.entry(slot).and_modify(|node| node.is_leaving = true);
+    }
+
+    pub fn note_unreached(&mut self, slot: Slot, stores: Vec<Arc<str>>) {
+        self.nodes.entry(slot).and_modify(|node| node.unreached = stores);
     }
 
     pub fn noted(&mut self, slot: Slot, remains: Remains) {

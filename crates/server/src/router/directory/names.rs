@@ -68,6 +68,11 @@ impl Directory {
         self.members.lock().vetting.problems().clone()
     }
 
+    /// The stores that some worker cannot dial.
+    pub fn unreached_stores(&self) -> std::collections::BTreeSet<Arc<str>> {
+        self.members.lock().iter().flat_map(|(_, node)| node.unreached.clone()).collect()
+    }
+
     /// Makes the name of `worker`'s model stand for what it offers, if there is such a worker.
     pub async fn redefine(&self, worker: &str) -> Option<(ModelSpec, Receipt)> {
         let spec = self.members.lock().vetting.offer_of(worker)?.clone();

@@ -135,6 +135,7 @@ impl Reception {
                 unconfirmed: Default::default(),
                 remains: Default::default(),
                 is_leaving: false,
+                unreached: Vec::new(),
                 gone,
             };
             Some((node, ledger.sent_by_clock(ahead_ms).into(), jobs.await.ok()?))
@@ -228,6 +229,9 @@ async fn pass_updates(
         match (message, &watcher) {
             (ToRouter::Job(id, update), Some(watcher)) => watcher.update(slot, id, update),
             (ToRouter::Pong(sent), Some(watcher)) => watcher.pong(slot, sent),
+            (ToRouter::Unreached(stores), _) => {
+                directory.members.lock().note_unreached(slot, stores)
+            }
             (ToRouter::Leaving, _) => {
                 directory.members.lock().note_leaving(slot);
                 watcher.iter().for_each(|watcher| watcher.leaving(slot));

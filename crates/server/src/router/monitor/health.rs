@@ -1,5 +1,8 @@
 //! One verdict on the cluster, with its reasons, for the page's badge and `quillpath status`.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use super::{Cluster, NodeStatus, State};
@@ -41,6 +44,17 @@ fn listing(kind: &str, predicate: &str, names: &[&str]) -> Option<String> {
 }
 
 impl Health {
+    /// Adds the `stores` that answer routers, and that workers cannot dial.
+    pub fn note_unreached(&mut self, nodes: &[NodeStatus], stores: &BTreeSet<Arc<str>>) {
+        let unreached =
+            nodes.iter().filter(|it| it.state.takes_requests() && stores.contains(&it.name));
+        let names = Vec::from_iter(unreached.map(|it| &*it.name));
+        if let Some(problem) = listing("store", "out of some workers' reach", &names) {
+            self.level = self.level.max(Level::Degraded);
+            self.problems.push(problem);
+        }
+    }
+
     /// `now` is in Unix seconds.
     pub fn judge(
         now: u64,

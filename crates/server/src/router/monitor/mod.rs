@@ -264,7 +264,8 @@ impl Monitor {
             tenants: notable(tenants, LISTED_TENANTS),
         };
         let names: Vec<_> = misconfigured.keys().map(|name| &**name).collect();
-        let health = Health::judge(now.unix, &cluster, &nodes, &names);
+        let mut health = Health::judge(now.unix, &cluster, &nodes, &names);
+        health.note_unreached(&nodes, &self.directory.unreached_stores());
         View { time: now.unix, health, cluster, nodes, misconfigured }
     }
 }

@@ -273,3 +273,29 @@ fn many_clients_get_only_right_blocks_from_small_stores_that_restart() {
     });
     wait_until(|| rig.files("a").len() <= 30 && rig.files("b").len() <= 30);
 }
+
+#[test]
+fn a_store_whose_disk_hangs_still_answers_questions() {
+    let rig = Rig::new();
+    let (store, blocks) = (rig.store("a", 100), chain("t", 1, 1, 1));
+    assert_eq!(write(&rig.client(), &blocks), 1);
+    wait_until(|| store.is_settled());
+    // Opening a pipe waits until it has a writer.
+    let pipe = rig.file_of("a", blocks.keys[0]);
+    fs::remove_file(&pipe).unwrap();
+    rustix::fs::mkfifoat(rustix::fs::CWD, &pipe, rustix::fs::Mode::RWXU).unwrap();
+    std::thread::scope(|scope| {
+        for client in (0..280).map(|_| rig.client()) {
+            let blocks = &blocks;
+            scope.spawn(move || {
+                read_by(&client, Holder::Stores, blocks, 0, Instant::now() + 4 * DEADLINE)
+            });
+        }
+    });
+    let network = crate::link::Network::new(&<_>::default()).unwrap();
+    let pool = rig.runtime.block_on(async { crate::link::BulkPool::new(&network) });
+    let answered = pool.with_link(&store.member.address, Instant::now() + STALL_LIMIT, Bulk::flush);
+    let _writer = fs::File::options().read(true).write(true).open(&pipe).unwrap();
+    drop(store);
+    answered.unwrap();
+}
