@@ -185,3 +185,17 @@ def test_a_stream_outlives_a_pause_and_ends_in_an_error_if_its_engine_dies(fleet
             time.sleep(3 if number == signal.SIGSTOP else 0)
         events = response.read().decode().strip().split("\n\n")
     assert response.status == 200 and events[-1].startswith(ending)
+
+
+def test_ranks_that_sglang_has_yet_to_report_are_bridged_too(nodes):
+    def on_get(handler):
+        if handler.path == "/server_info":
+            return handler.reply(engine.server_info() | {"dp_size": 3})
+        if handler.path == "/v1/loads":
+            return handler.reply({"loads": engine.loads()["loads"][1:2]})
+
+    engine = nodes.engine(owner="sglang", rank_count=3, on_get=on_get)
+    router, bridge = nodes.router(), nodes.bridge(engine)
+    nodes.ready()
+    names = {it["name"] for it in router.call("/status").json()["nodes"]}
+    assert names >= {f"{bridge.name}.{rank}" for rank in range(3)}

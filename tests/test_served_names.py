@@ -125,6 +125,27 @@ def test_an_answer_without_a_limit_is_not_cut_while_a_larger_engine_idles(nodes)
     promise(not any('"length"' in it.body for it in answers))
 
 
+def test_a_prompt_with_images_goes_to_an_engine_with_room_for_it(nodes):
+
+    def within_window(handler, body):
+        text = json.dumps(body["messages"])
+        if len(text) // 4 + 3000 * text.count("data:image") > handler.engine.window:
+            problem = f"This model's maximum context length is {handler.engine.window} tokens."
+            return handler.reply({"error": {"message": problem, "code": 400}}, 400)
+
+    router = nodes.router()
+    for window in (8192, 131_072):
+        nodes.bridge(nodes.engine(window=window, on_request=within_window))
+    nodes.ready()
+    image = {"type": "image_url", "image_url": {"url": "data:image/png;base64,AAAA"}}
+    chats = ([{"type": "text", "text": f"{number}"}, *[image] * 3] for number in range(20))
+    answers = [
+        ask(router, messages=[{"role": "user", "content": it}], max_tokens=1) for it in chats
+    ]
+    statuses = [it.status for it in answers]
+    promise(set(statuses) == {200}, statuses)
+
+
 def test_a_silent_versions_sessions_go_to_the_other(nodes):
     router = nodes.router()
     old = nodes.bridge(nodes.engine(), "--weights-version", "old")

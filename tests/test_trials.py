@@ -240,6 +240,37 @@ def test_a_server_that_soon_closes_silent_connections_is_not_tried_without_end(n
     assert retrials(bridge) <= 2
 
 
+def test_a_full_engine_that_falls_silent_for_a_moment_keeps_its_tenants(nodes):
+    engine = nodes.engine()
+    router, bridge = nodes.router(), nodes.bridge(engine)
+    nodes.ready()
+    assert ask(router, tokens(100), "acme").status == 200
+    engine.capacity = 0
+    assert ask(router, tokens(100), "acme").status == 200
+    freeze(engine, bridge)
+    answers = [ask(router, tokens(100), tenant) for tenant in ("acme", "acme", None)]
+    promise(all(it.status != 403 for it in answers), (verdict(bridge), [it.body for it in answers]))
+    engine.capacity = 200_000
+    eventually(lambda: ask(router, tokens(100), "acme").status == 200, "it to pass again")
+
+
+def test_two_versions_never_share_a_cache_that_lies_behind_both(nodes):
+    router, shared = nodes.router(), HiddenCache(is_written=True)
+    for version in ("old", "new"):
+        nodes.bridge(nodes.engine(**shared.settings), "--weights-version", version)
+    nodes.ready()
+    prompt = tokens(1100)
+    first = ask(router, prompt)
+    nodes[first.worker].stop()
+    second = eventually(
+        lambda: (it := ask(router, prompt)).status != 503 and it or None, "an answer"
+    )
+    promise(not is_served_from_cache(second), (second.worker, second.body))
+    assert "--trust-engine-cache" in second.body
+    nodes[second.worker].restart("--trust-engine-cache")
+    eventually(lambda: ask(router, tokens(40)).status == 200, "it to be trusted")
+
+
 @known_bug("late_cache_passes_salt_trial")
 @pytest.mark.parametrize(
     "chunk, is_prompt", [(256, False), (16_384, True)], ids=["late", "in long chunks"]

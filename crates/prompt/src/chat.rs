@@ -6,6 +6,7 @@ use minijinja::Value;
 use smallvec::{SmallVec, smallvec};
 use xxhash_rust::xxh3::Xxh3Default;
 
+use crate::body::{Body, Input};
 use crate::json::{self, Record};
 use crate::text::Text;
 
@@ -69,6 +70,15 @@ pub(crate) struct Tool {
     /// An object with a `name`, in the order that it was sent in.
     pub function: Value,
     pub defer_loading: Option<bool>,
+}
+
+impl Body {
+    /// How many parts of it only an engine can turn into tokens, such as images.
+    pub fn opaque_parts(&self) -> usize {
+        let Input::Chat(chat) = &self.content.input else { return 0 };
+        let parts = chat.messages.iter().flat_map(|it| &it.content.parts);
+        parts.filter(|it| matches!(it, Part::Opaque(_))).count()
+    }
 }
 
 impl Chat {

@@ -55,6 +55,11 @@ pub enum Barred {
          apart. Empty its caches and restart its bridge"
     )]
     Mixed,
+    #[error(
+        "this model's engine has a cache behind it that may hold another version's blocks. If no \
+         other weights have used that cache, start its bridge with --trust-engine-cache"
+    )]
+    Version,
 }
 
 /// The one tenant of an engine that ignores salts is named by the operator, never the first to
@@ -71,6 +76,8 @@ pub struct Isolation {
     /// The engine has failed a health check since it was last given such a request. Otherwise the
     /// request may have waited at a held port, and reached the next process.
     was_out: bool,
+    /// Only the salt would keep other weights' blocks from it.
+    relies_on_salt: bool,
 }
 
 impl Isolation {
@@ -81,6 +88,7 @@ impl Isolation {
             holder: None,
             is_mixed: false,
             was_out: false,
+            relies_on_salt: false,
         }
     }
 
@@ -105,6 +113,15 @@ impl Isolation {
     /// The engine's predecessors are known to have left no prompt within its reach.
     pub fn unmix(&mut self) {
         self.is_mixed &= !self.was_out;
+    }
+
+    pub fn is_mixed(&self) -> bool {
+        self.is_mixed
+    }
+
+    /// Its weights have a version, and a cache behind it may be shared with others or outlast them.
+    pub fn rely_on_salt(&mut self, relies: bool) {
+        self.relies_on_salt = relies;
     }
 
     /// The name of the only tenant that the engine serves, if it does not serve all.
@@ -153,6 +170,8 @@ impl Isolation {
             Ok(())
         } else if self.is_mixed {
             Err(Barred::Mixed)
+        } else if self.relies_on_salt {
+            Err(Barred::Version)
         } else if !salt.is_empty() {
             Err(Barred::Salt)
         } else if !self.hold(tenant) {

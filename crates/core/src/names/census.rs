@@ -33,6 +33,8 @@ const SILENT_TICKS: u32 = 4;
 const OPENING_TICKS: u32 = 7;
 /// A bridge that wakes from a pause calls its engine down until it has heard from it again.
 const DOWN_TICKS: u32 = 20;
+/// A version keeps its sessions for so long after a link has broken, which may only have been reset.
+pub(super) const REDIAL_TICKS: u32 = 30;
 /// After the router's own absence, a version that it has yet to hear from keeps its sessions for so
 /// long. Linking takes a redial and several round trips, of up to 0.8 s each.
 pub(super) const LINKING_TICKS: u32 = 70;
@@ -187,6 +189,9 @@ pub struct Census {
     /// the versions that have been heard from in them.
     linking_ticks: u32,
     linked: HashSet<Version>,
+    /// The ticks since each version lost a link, unless it has made another. At [`REDIAL_TICKS`] one
+    /// with no link left is dead, and is not awaited.
+    unlinked: HashMap<Version, u32>,
     ticked: Time,
     /// When the first of those is to be given up.
     review_at: Option<Time>,
@@ -214,6 +219,12 @@ impl Census {
     }
 
     pub fn leave(&mut self, slot: Slot) {
+        if let Some(worker) = self.workers.get(&slot).filter(|it| !it.is_stopping()) {
+            let may_redial = worker.silent_ticks < REDIAL_TICKS && worker.down_ticks < DOWN_TICKS;
+            let ticks = if may_redial { 0 } else { REDIAL_TICKS - 1 };
+            let known = self.unlinked.entry(worker.version()).or_insert(ticks);
+            *known = ticks.min(*known);
+        }
         self.change(slot, |worker| worker.report.is_up = false);
         self.workers.remove(&slot);
         if self.workers.is_empty() {
@@ -222,6 +233,8 @@ impl Census {
     }
 
     fn begin_linking(&mut self) {
+        // The router's own absence may explain a loss that is so recent.
+        self.unlinked.retain(|_, ticks| *ticks == REDIAL_TICKS);
         self.linking_ticks = 0;
         self.linked.clear();
     }
@@ -246,7 +259,14 @@ impl Census {
         if was_paused || self.workers.values().all(|it| it.silent_ticks > 0) {
             has_changed |= self.linking_ticks > 0;
             self.begin_linking();
-        } else if self.linking_ticks < LINKING_TICKS {
+            return has_changed;
+        }
+        self.unlinked.retain(|version, ticks| {
+            let is_ending = *ticks + 1 == REDIAL_TICKS;
+            (*ticks, has_changed) = (REDIAL_TICKS.min(*ticks + 1), has_changed || is_ending);
+            !is_ending || !self.workers.values().any(|it| it.version() == *version)
+        });
+        if self.linking_ticks < LINKING_TICKS {
             let heard = |it: &&Worker| it.silent_ticks == 0 && it.report.offer.is_some();
             let known = self.linked.len();
             self.linked.extend(self.workers.values().filter(heard).map(Worker::version));
@@ -262,6 +282,7 @@ impl Census {
         change(worker);
         if worker.report.offer.is_some() && before.report.offer.is_none() {
             self.linked.insert(worker.version());
+            self.unlinked.remove(&worker.version());
         }
         let was_open = before.reach() > Reach::Closed;
         if worker.reach() == Reach::Closed {
@@ -467,10 +488,13 @@ impl Census {
         let reach = |it: &Sighting| {
             let version = (model.name.clone(), it.traits.version().map(str::to_owned));
             let may_link = self.linking_ticks < LINKING_TICKS && it.presence <= Presence::Lost;
-            if may_link && !self.linked.contains(&version) {
+            let unlinked = self.unlinked.get(&version);
+            let is_dead = unlinked == Some(&REDIAL_TICKS);
+            if may_link && !is_dead && !self.linked.contains(&version) {
                 return Reach::Awaited;
             }
-            if quiet.contains(&version) { Reach::Quiet } else { Reach::Closed }
+            let may_redial = unlinked.is_some() && !is_dead;
+            if may_redial || quiet.contains(&version) { Reach::Quiet } else { Reach::Closed }
         };
         let mut workers = BTreeMap::from_iter(sightings().map(|it| (it.traits.clone(), reach(it))));
         workers.extend(claimed.into_iter().map(|(traits, claim)| (traits, claim.reach)));

@@ -21,14 +21,22 @@ pub(super) fn percentages<'a>(
     sorted.into_iter().map(|(name, _, &percent)| (&**name, percent.into())).collect()
 }
 
-/// Moves as few lots as it can. Nobody holds any if there are too few for all.
+/// Moves as few lots as it can. Versions that have gone keep only what the others leave. Nobody holds
+/// any if there are too few for those others, or until there are enough for all again.
 pub(super) fn deal(old: &Lots, sightings: &BTreeSet<Sighting>) -> Lots {
     let shares = sightings.iter().filter_map(|it| {
         it.traits.share.as_ref().map(|share| (share, it.presence == Presence::Here))
     });
-    let shares = percentages(shares);
-    if shares.values().sum::<u64>() > LOTS {
+    let here = percentages(shares.clone().filter(|(_, is_here)| *is_here));
+    let mut shares = percentages(shares);
+    let asked = if old.is_empty() { &shares } else { &here };
+    if asked.values().sum::<u64>() > LOTS {
         return Lots::new();
+    }
+    let mut left = LOTS - here.values().sum::<u64>();
+    for (_, percent) in shares.iter_mut().filter(|(name, _)| !here.contains_key(*name)) {
+        *percent = left.min(*percent);
+        left -= *percent;
     }
     let lowest = |lots: u128, count: u64| -> u128 {
         (0..LOTS).map(|lot| 1 << lot).filter(|bit| lots & bit != 0).take(count as usize).sum()

@@ -10,6 +10,8 @@ use crate::{Namespace, Tenant, TenantTag};
 
 /// The room that an answer without a limit makes do with while the engines that have more are full.
 const SCANT_ANSWER_TOKENS: u32 = 1024;
+/// Only an engine can count an image. This is the most that Qwen's models make of one.
+const IMAGE_TOKENS: u32 = 16_384;
 /// A slow step cannot be told from a hang until it ends. So a request leaves a quiet version only
 /// with so little time left, which another version needs to begin its answer.
 const LAST_MOMENT: Duration = Duration::from_millis(2500);
@@ -21,6 +23,8 @@ const ALIKE: u32 = 16;
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Wish {
     pub prompt_tokens: u32,
+    /// The parts that those leave out, such as images.
+    pub images: u32,
     /// None if the answer may fill the window.
     pub answer_tokens: Option<u32>,
     /// A hash of what all of its session's requests have in common.
@@ -69,14 +73,6 @@ impl Needs {
         &self.fit.better_windows
     }
 
-    pub fn seek_more(&self) -> bool {
-        !self.better_windows().is_empty()
-    }
-
-    pub fn find_room_in(&self, offer: &Offer) -> bool {
-        self.better_windows().first().is_none_or(|&it| offer.has_window(it))
-    }
-
     /// Whether it will have an engine before its deadline, even if it finds none now.
     pub fn has_fallback(&self) -> bool {
         self.fit.has_fallback
@@ -92,11 +88,20 @@ impl Wish {
         }
     }
 
-    /// The least window and the better ones for an answer without a limit, which may need any room.
-    fn open_windows(&self, least: u32, at_hand: impl Iterator<Item = u32>) -> (u32, Vec<u32>) {
+    /// The least window and the better ones. What is not known of a request may need any room, but
+    /// only engines that are `at_hand` are sought for that.
+    fn windows(&self, least: u32, at_hand: impl Iterator<Item = u32>) -> (u32, Vec<u32>) {
+        if self.answer_tokens.is_some() && self.images == 0 {
+            return (least, Vec::new());
+        }
         let mut at_hand = BTreeSet::from_iter(at_hand);
         let largest = at_hand.last().copied().unwrap_or(0);
-        let least = least.max(self.window(SCANT_ANSWER_TOKENS, largest));
+        let room = self.answer_tokens.unwrap_or(SCANT_ANSWER_TOKENS);
+        let room = room.saturating_add(self.images.saturating_mul(IMAGE_TOKENS));
+        let least = least.max(self.window(room, largest));
+        if self.answer_tokens.is_some() {
+            return (least, Vec::new());
+        }
         let (mut better, mut left) = (Vec::new(), at_hand.split_off(&least));
         while let Some(&largest) = left.last() {
             let window = self.window(u32::MAX, largest);
@@ -219,10 +224,8 @@ impl Served {
 
         let is_ours = |it: &Traits| version.is_none_or(|version| it.version() == version);
         let at_hand = workers.filter(|(it, reach)| *reach > Reach::Awaited && is_ours(it));
-        let (least_window, better_windows) = match wish.answer_tokens {
-            Some(_) => (window, Vec::new()),
-            None => wish.open_windows(window, at_hand.filter_map(|(it, _)| it.window)),
-        };
+        let at_hand = at_hand.filter_map(|(it, _)| it.window);
+        let (least_window, better_windows) = wish.windows(window, at_hand);
         let version = version.map(|version| version.map(str::to_owned));
         Fit { version, has_fallback: waits, least_window, better_windows }
     }

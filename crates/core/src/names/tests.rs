@@ -101,7 +101,7 @@ fn version(name: &str, session_percent: Option<u8>) -> Offer {
 }
 
 fn sized(prompt_tokens: u32, answer_tokens: Option<u32>) -> Wish {
-    Wish { prompt_tokens, answer_tokens, session: 0 }
+    Wish { prompt_tokens, answer_tokens, ..Wish::default() }
 }
 
 #[test]
@@ -117,6 +117,7 @@ fn a_name_or_a_long_prompt_goes_only_to_engines_that_can_serve_it() {
         ("m", sized(9, Some(100_000)), &[1]),
         ("m", sized(9, None), &[1]),
         ("m", sized(9000, None), &[1]),
+        ("m", Wish { images: 1, ..sized(9, Some(1)) }, &[1]),
         ("new", sized(9, Some(1)), &[1]),
         ("sql", sized(9, Some(1)), &[0]),
         ("sql", sized(50_000, Some(1)), &[0]),
@@ -337,6 +338,7 @@ fn a_request_with_time_to_spare_leaves_its_version_only_if_that_is_known_to_be_d
         router.time_left = Duration::from_secs(5);
         assert_eq!(router.takers("m", Wish::default(), &offers), [taker]);
         router.census.leave(Slot(1));
+        router.tick(census::REDIAL_TICKS);
         assert_eq!(router.takers("m", Wish::default(), &offers), [0]);
     }
 }

@@ -114,8 +114,8 @@ struct Choice<'a> {
     rng: fastrand::Rng,
     /// This router's own, which its worker may not have reported yet.
     claim: Option<(Slot, Claim)>,
-    /// Whether engines will do that have less room for the answer than the request seeks.
-    makes_do: bool,
+    /// Engines with a smaller window are passed over for now.
+    window: u32,
 }
 
 impl Pool {
@@ -125,7 +125,7 @@ impl Pool {
             (rng.fork(), Arc::clone(slots), claim.get(query.now))
         };
         let survey = self.survey(query, search.rank, rng.u64(..));
-        Choice { pool: self, query, survey, search, slots, rng, claim, makes_do: false }
+        Choice { pool: self, query, survey, search, slots, rng, claim, window: 0 }
     }
 
     /// Places a request on a worker that is wanted, and counts it there until that reports again.
@@ -146,11 +146,12 @@ impl Pool {
         choice.search.is_blamed = network.is_blamed;
         // A job that is handed back has to be sent twice.
         choice.search.is_choosy &= !network.is_limited;
-        let mut best = choice.best(&network, &is_wanted);
-        if best.is_err() && search.needs.is_some_and(Needs::seek_more) {
-            choice.makes_do = true;
-            best = choice.best(&network, &is_wanted);
-        }
+        let mut best_with = |window| {
+            choice.window = window;
+            choice.best(&network, &is_wanted)
+        };
+        let mut better = search.needs.into_iter().flat_map(Needs::better_windows);
+        let best = better.find_map(|&it| best_with(it).ok()).map_or_else(|| best_with(0), Ok);
         let best = best.map_err(|obstacle| (obstacle, uncached))?;
         let lacking = query.tokens as u32 - best.tokens.fast;
         if !ticket.pass(query.now, choice.search.standing, lacking) {
@@ -343,8 +344,7 @@ impl Choice<'_> {
         }
         self.pool.endpoints.read(slot, |endpoint| {
             let is_able = endpoint.load.offer.as_ref().is_none_or(|offer| {
-                let suits =
-                    |it: &Needs| it.are_met_by(offer) && (self.makes_do || it.find_room_in(offer));
+                let suits = |it: &Needs| it.are_met_by(offer) && offer.has_window(self.window);
                 offer.serves(query.tenant) && search.needs.is_none_or(suits)
             });
             let load = (is_able && endpoint.is_open()).then_some(&endpoint.load)?;

@@ -208,8 +208,7 @@ async fn await_engine(engine: &Engine, given: Option<&str>) -> (String, EngineKi
         let ask = async {
             let listing = engine.listing(given).await?;
             engine.check_completions(&listing.name).await?;
-            let ranks = Vec::from_iter(engine.gauges(listing.kind).await?.into_keys());
-            let ranks = if ranks.is_empty() { vec![0] } else { ranks };
+            let ranks = engine.ranks(listing.kind).await?;
             anyhow::Ok((given.map_or(listing.name, str::to_owned), listing.kind, ranks))
         };
         match timeout(health::CALL_TIMEOUT, ask).await.context("no answer").flatten() {

@@ -170,6 +170,17 @@ impl Engine {
         Ok(ranks)
     }
 
+    /// Its data-parallel ranks. SGLang leaves those that have yet to report out of its loads.
+    pub async fn ranks(&self, kind: EngineKind) -> anyhow::Result<Vec<u16>> {
+        let reporting = Vec::from_iter(self.gauges(kind).await?.into_keys());
+        let settings = if kind.is_sglang() { self.settings(kind).await.ok() } else { None };
+        Ok(match settings.and_then(|it| u16::try_from(it["dp_size"].as_u64()?).ok()) {
+            Some(count) if usize::from(count) > reporting.len() => Vec::from_iter(0..count),
+            _ if reporting.is_empty() => vec![0],
+            _ => reporting,
+        })
+    }
+
     /// Fails if the engine has no completions at all. One that is merely busy passes.
     pub async fn check_completions(&self, model: &str) -> anyhow::Result<()> {
         let body = serde_json::json!({"model": model, "prompt": [1], "max_tokens": 1,

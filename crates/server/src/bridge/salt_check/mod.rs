@@ -6,7 +6,7 @@ mod watch;
 use std::convert::Infallible;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use quillpath_core::BLOCK_TOKENS;
 use quillpath_core::engine::{EngineKind, SaltCheck, trial_salt};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -114,6 +114,12 @@ impl Bridge {
                 finding
             }
         };
+        // A full engine proves nothing, and that verdict would turn every tenant away for good.
+        let waits = self.change(|state| state.is_retried && state.isolation.is_mixed());
+        ensure!(
+            !waits || finding != SaltCheck::Unproven,
+            "it loses a prompt at once, or reports no hits. Requests wait until it passes again"
+        );
         self.record(finding);
         let mut pause = PAUSES[0];
         loop {
@@ -190,7 +196,11 @@ impl Bridge {
         let backing = timeout(PATIENCE, self.backing(kind)).await.context("no answer").flatten();
         let is_trusted = self.args.trust_engine_cache;
         let backing = if is_trusted { backing.unwrap_or(Backing::Unknown) } else { backing? };
-        self.state.lock().was_never_backed &= backing == Backing::Sound;
+        let is_doubted = backing != Backing::Sound && !is_trusted;
+        self.change(|state| {
+            state.was_never_backed &= backing == Backing::Sound;
+            state.isolation.rely_on_salt(is_doubted && self.args.weights_version.is_some());
+        });
         Ok(match backing {
             _ if is_trusted => Some(backing),
             Backing::Foreign => None,

@@ -45,6 +45,7 @@ pub struct Asked {
     served: Arc<Served>,
     /// A hash of what its conversation's requests have in common, if it is for an engine.
     conversation: Option<u64>,
+    images: u32,
     pub max_tokens: Option<u32>,
     pub stop: Vec<String>,
     /// The opening that the client gave the answer, if the engine will repeat it.
@@ -149,6 +150,7 @@ impl<B: Backend> Service<B> {
             let usual_tokens = (shape.kind() == Kind::Completion).then_some(COMPLETION_TOKENS);
             let wish = Wish {
                 prompt_tokens: prompt.token_count() as u32,
+                images: asked.images,
                 answer_tokens: asked.max_tokens.or(usual_tokens),
                 session: known.or_else(|| Some(opening()?.short_hash().0)).unwrap_or(0),
             };
@@ -184,6 +186,7 @@ impl<B: Backend> Service<B> {
         let mut namespace = Namespace { tenant, salt: body.cache_salt.clone() };
         suit_engines(&served, self.backend.catalog(&model), &mut body, &mut namespace);
         let conversation = model.is_engine().then(|| body.conversation()).flatten();
+        let images = if model.is_engine() { body.opaque_parts() as u32 } else { 0 };
         let encoder = self.api.encoder(&model.name).on(day);
         let wordings = match model.is_engine() {
             true => Wordings::of(&mut body, &served, &namespace.tenant, &encoder),
@@ -201,6 +204,7 @@ impl<B: Backend> Service<B> {
             needs: Needs::default(),
             served,
             conversation,
+            images,
             max_tokens,
             stop,
             repeated: String::new(),
