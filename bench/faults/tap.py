@@ -16,8 +16,8 @@ from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
 
-# The magic, the version, two flags, the challenge and the proof.
-HANDSHAKE_BYTES = 9 + 4 + 2 + 32 + 32
+# The magic, the version, two flags, the challenge, and the proof with its clock.
+HANDSHAKE_BYTES = 9 + 4 + 2 + 32 + 8 + 32
 WIRE = Path(__file__).resolve().parents[2] / "crates/core/src/wire/stream.rs"
 
 
