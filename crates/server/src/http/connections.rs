@@ -48,6 +48,8 @@ struct State {
     untaken: usize,
     /// Its latest request is wanted even if the client leaves.
     outlives_client: bool,
+    /// The longest that bytes have lain in its socket since this was last taken.
+    unread: Option<Duration>,
 }
 
 /// Keeps a connection open until it is dropped.
@@ -74,6 +76,7 @@ impl Connections {
             served_at: None,
             untaken: 0,
             outlives_client: false,
+            unread: Some(Duration::ZERO),
         };
         let connection = Arc::new(Connection { state: state.into(), evicted: Notify::new() });
         let key = self.open.lock().insert(connection.clone());
@@ -132,6 +135,20 @@ impl Connection {
 
     pub(super) fn outlives_client(&self) -> bool {
         self.state.lock().outlives_client
+    }
+
+    /// For how long the request that has just been read lay in the socket, if that is known.
+    pub fn take_unread(&self) -> Option<Duration> {
+        self.state.lock().unread.as_mut().map(std::mem::take)
+    }
+
+    pub(super) fn note_unread(&self, time: Duration) {
+        self.state.lock().unread.iter_mut().for_each(|it| *it = time.max(*it));
+    }
+
+    /// It carries many requests at once, and the kernel dates only the last one's bytes.
+    pub(super) fn note_shared(&self) {
+        self.state.lock().unread = None;
     }
 
     pub(super) fn touch(&self) {

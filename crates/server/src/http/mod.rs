@@ -8,6 +8,7 @@ mod linger;
 mod origin;
 mod socket;
 mod streams;
+mod unread;
 
 use std::convert::Infallible;
 use std::future::{pending, poll_fn};
@@ -214,7 +215,7 @@ impl<H: Handler> Server<H> {
     async fn plain(self: &Arc<Self>, socket: TcpStream, connection: &Arc<Connection>) {
         let mut opening = [0; 4];
         if self.opening(socket.peek(&mut opening), connection).await.is_some() {
-            let socket = Socket::new(socket, self.limits.write_time);
+            let socket = Socket::new(socket, connection, self.limits.write_time);
             let ending = socket.ending();
             self.converse(socket, ending, opening == *b"PRI ", connection).await;
         }
@@ -226,7 +227,7 @@ impl<H: Handler> Server<H> {
         tls: TlsAcceptor,
         connection: &Arc<Connection>,
     ) {
-        let socket = Socket::new(socket, self.limits.write_time);
+        let socket = Socket::new(socket, connection, self.limits.write_time);
         let ending = socket.ending();
         if let Some(session) = self.opening(tls.accept(socket), connection).await {
             let is_http2 = session.get_ref().1.alpn_protocol() == Some(b"h2");
@@ -257,6 +258,9 @@ impl<H: Handler> Server<H> {
         connection: &Arc<Connection>,
     ) {
         let serving = self.serving.token();
+        if is_http2 {
+            connection.note_shared();
+        }
         // A token of its own, because polling a shared one takes a shared lock.
         let draining = self.draining.child_token();
         let (probes, peer, traffic) = (Probes::default(), Peer::default(), Traffic::default());

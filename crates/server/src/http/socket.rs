@@ -14,6 +14,12 @@ use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::Connection;
+use super::unread::unread_for;
+
+/// Bytes cannot have lain in the socket for longer than since the last read, so after a shorter time
+/// the kernel is not asked.
+const BRIEF: Duration = Duration::from_millis(100);
 /// How often the kernel asks after a client that has stopped sending, once the probes have run out.
 const KEEPALIVE: Duration = Duration::from_secs(5);
 
@@ -40,6 +46,8 @@ impl Ending {
 
 pub(super) struct Socket {
     tcp: Arc<TcpStream>,
+    connection: Arc<Connection>,
+    read_at: Option<Instant>,
     write_time: Duration,
     /// While a write waits, the end of that wait.
     stall: Option<BoxFuture<'static, ()>>,
@@ -54,8 +62,14 @@ pub(super) async fn wait_out(since: Instant, write_time: Duration) {
 }
 
 impl Socket {
-    pub fn new(tcp: TcpStream, write_time: Duration) -> Self {
-        Self { tcp: tcp.into(), write_time, stall: None }
+    pub fn new(tcp: TcpStream, connection: &Arc<Connection>, write_time: Duration) -> Self {
+        Self {
+            tcp: tcp.into(),
+            connection: connection.clone(),
+            read_at: None,
+            write_time,
+            stall: None,
+        }
     }
 
     pub fn ending(&self) -> Ending {
@@ -97,7 +111,16 @@ impl AsyncRead for Socket {
         cx: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        attempt(|| self.tcp.poll_read_ready(cx), || self.tcp.try_read_buf(buffer)).map_ok(drop)
+        let Self { tcp, connection, read_at, .. } = self.get_mut();
+        let read = || {
+            // Before the read, which may let more bytes in.
+            let unread = read_at.is_none_or(|it| it.elapsed() > BRIEF).then(|| unread_for(tcp));
+            let bytes = tcp.try_read_buf(buffer)?;
+            unread.into_iter().for_each(|time| connection.note_unread(time));
+            *read_at = Some(Instant::now());
+            Ok(bytes)
+        };
+        attempt(|| tcp.poll_read_ready(cx), read).map_ok(drop)
     }
 }
 

@@ -67,6 +67,8 @@ pub struct Request {
     pub batch: Duration,
     /// When the body's last byte was read.
     pub arrived: Time,
+    /// For how long it lay in its socket, if that is known.
+    pub in_socket: Option<Duration>,
     pub path: &'static str,
     /// The headers to pass on to an engine. Empty for a stand-in.
     pub headers: Vec<(String, String)>,

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::{OptionFuture, try_join};
@@ -51,6 +52,7 @@ struct Admitted {
     asked: Asked,
     prompt: Arc<Prompt>,
     arrived: Time,
+    in_socket: Option<Duration>,
     account: Arc<Account>,
 }
 
@@ -204,12 +206,13 @@ impl<B: Backend> Service<B> {
         }
         let account = room.account.clone();
         tally.prepared(arrived, &asked.model, asked.session.take());
-        Ok(Admitted { shape, asked, prompt: prompt.into(), arrived, account })
+        let in_socket = connection.take_unread();
+        Ok(Admitted { shape, asked, prompt: prompt.into(), arrived, in_socket, account })
     }
 
     fn request(&self, admitted: &mut Admitted, head: &Head, output: Range<u32>) -> Request {
         let reserved = admitted.unread_bytes();
-        let Admitted { shape, asked, prompt, arrived, account } = admitted;
+        let Admitted { shape, asked, prompt, arrived, in_socket, account } = admitted;
         Request {
             model: asked.model.clone(),
             namespace: asked.namespace.clone(),
@@ -222,6 +225,7 @@ impl<B: Backend> Service<B> {
             is_streamed: asked.is_streamed,
             batch: self.api.batching.interval().unwrap_or_default(),
             arrived: *arrived,
+            in_socket: *in_socket,
             path: shape.at_engine().path(),
             headers: if asked.model.is_engine() { head.engine_headers() } else { Vec::new() },
             body: std::mem::take(&mut asked.engine_body),

@@ -1,0 +1,19 @@
+//! How long a client's bytes have lain in its socket, which only the kernel can say.
+
+use std::os::fd::AsRawFd;
+use std::time::Duration;
+
+use tokio::net::TcpStream;
+
+/// The time since bytes last came, or the longest possible if that is unknown.
+#[expect(unsafe_code, reason = "TCP_INFO has no safe interface")]
+pub(super) fn unread_for(tcp: &TcpStream) -> Duration {
+    let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: the structure holds only integers, and the kernel writes at most `length` bytes to it.
+    let (status, info) = unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        let (socket, place) = (tcp.as_raw_fd(), (&raw mut info).cast());
+        (libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, place, &mut length), info)
+    };
+    if status == 0 { Duration::from_millis(info.tcpi_last_data_recv.into()) } else { Duration::MAX }
+}
