@@ -4,7 +4,7 @@ import json
 
 import pytest
 from engine import MODEL
-from fleet import ask, promise
+from fleet import ask, known_bug, promise
 
 QUESTION = {"role": "user", "content": "Go."}
 TOOLS = [{"name": name, "input_schema": {"type": "object"}} for name in ("read", "write")]
@@ -98,3 +98,29 @@ def test_engines_of_two_kinds_share_the_requests_that_read_alike_to_both(nodes):
         engine.on_request = lambda handler, _: handler.reply({}, 500)
         engine.seen.clear()
     assert message(router).status == 500 and all(it.seen for it in engines)
+
+
+@known_bug("llama_ignores_required_call")
+def test_a_forced_call_is_made_or_refused(nodes):
+    def on_get(handler):
+        able = {"supports_tools": False, "supports_tool_calls": False}
+        if handler.path == "/props":
+            return handler.reply({"total_slots": 4, "chat_template_caps": able})
+
+    def on_request(handler, body):
+        message = {"content": "Paris."}
+        return handler.reply({"choices": [{"message": message, "finish_reason": "stop"}]})
+
+    router = nodes.router()
+    nodes.bridge(nodes.engine(owner="llamacpp", on_get=on_get, on_request=on_request))
+    nodes.ready()
+    answer = ask(
+        router,
+        path="/v1/messages",
+        max_tokens=99,
+        messages=[{"role": "user", "content": "What is the capital of France?"}],
+        tools=[{"name": "write", "input_schema": {"type": "object"}}],
+        tool_choice={"type": "tool", "name": "write"},
+    )
+    has_called = answer.status == 200 and json.loads(answer.body)["stop_reason"] == "tool_use"
+    promise(has_called or answer.status >= 400, answer.body)

@@ -11,8 +11,7 @@ not for a model that is itself one.
 Once the engine has listed the bridge's `--model`, the bridge takes no requests while it does not, even if the engine
 began without it.
 
-One case cannot be told apart. SGLang answers to any name, so `--model` may rename its model, and an adapter that has
-not been loaded yet looks just like that.
+An adapter that has not been loaded yet [needed another fix](adapter_not_yet_loaded_on_sglang.md).
 
 **Tests.** `test_sglang_is_asked_for_the_adapter_that_its_bridge_offers_as_the_model`, and those in
 `bridge/engine/listing.rs`.

@@ -20,3 +20,11 @@ would confine all other OpenAI servers to one tenant.
 
 **Left.** A cache that its engine does not announce, that ignores salts while the engine honours them, and that is over 2 s late, still leaks until the next trial. One with longer chunks than the bait
 is never found. `test_no_unannounced_cache_serves_one_tenant_from_anothers_prompt` shows both, and is expected to fail.
+
+**Why that is given up.** Until a second tenant sends the first one's prompt, such an engine answers every request just as a sound one does. So whatever guards against it must be done to every silent engine. Three ways were weighed, and none was built.
+
+- Serving one tenant closes the hole, but refuses all others on every sound server that lacks vLLM's or SGLang's own report.
+- Having a stranger send each prompt first halves the engine's rate. Doing so only for prompts that another tenant has sent tells a client so by the delay, and makes sound engines leak.
+- Judging by a response's hits comes after the blocks were used, and for a stream after its text was sent.
+
+`--tenant` gives an operator the first of these.

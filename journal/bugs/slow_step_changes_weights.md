@@ -1,16 +1,19 @@
-# One slow step gives a version's sessions the other weights
+# One slow step gave a version's sessions the other weights
 
 **Found by** an independent test of the fixes to names (by a model).
 
-**How it showed.** During a step of 6 s on a version's only engine, its sessions were answered by the other version.
+**How it showed.** During a step of 6 s on a version's only engine, its sessions were answered by the other version. So they were
+while its salts were tried again. Once, on a crowded machine, the test of a mixed fleet got the other version's answer during a bridge's pause.
 
-**Cause.** An engine that has not stepped for 3 s [counts as down](silent_version_refuses_sessions.md), since a slow step cannot
-be told from a hang until it ends.
+**Cause.** An engine that had not stepped for 3 s, had no lease or was being tried [counted as down](silent_version_refuses_sessions.md).
 
-**Fix.** None yet. Keeping the sessions until the bridge calls the engine down, after 30 s, cured this. But the sessions of an
-engine that had really hung then got 429 beside idle engines, so it was undone. A request could keep its version until its
-deadline is near, and only then move.
+**Fix.** Such a version is *quiet*. A request waits for it until 2.5 s before its deadline, and only then moves. A bridge's own word that its engine
+is down counts after 2 s, since it says that for a moment after a pause of its own.
 
-**Test.** `test_one_slow_step_does_not_give_a_versions_sessions_other_weights`, which is expected to fail.
+**Tried first.** Keeping the sessions for the 30 s until the bridge calls the engine down gave a hung engine's sessions 429 beside idle engines.
 
-**Cost.** None.
+**What remains.** A step that outlasts a request's whole wait cannot be told from a hang in time. That request gets the other version.
+
+**Tests.** `test_one_slow_step_does_not_give_a_versions_sessions_other_weights` and `a_request_with_time_to_spare_leaves_its_version_only_if_that_is_known_to_be_down`.
+
+**Cost.** If every engine of a version hangs or is cut off, its requests wait about 7 s, until the bridge calls it down or its link closes.

@@ -1,12 +1,17 @@
-# A store's secret also admits a worker (open)
+# A store's secret also admitted a worker
 
 **Found by** a reading of the source, and repeated with a bridge that was given a store's secret file.
 
-**How it shows.** Stores are not trusted with blocks, and cannot forge one. But whoever controls a store has the cluster's secret, and can join as a worker, read prompts and give any answer.
+**How it showed.** Whoever controlled a store could join as a worker, read prompts and give any answer.
 
-**Cause.** Every link proves the one secret, and a node names its own role afterwards.
+**Cause.** Every link proved the one secret, and a node named its own role afterwards.
 
-**Why it is open.** Asking workers for the block secret would not do: routers do not have it, and nor do bridges without the plug-in. Stores need a credential of their own, and every listener must then limit what
-such a peer may say, including in the ledger that stores trade. Stores also derive the seed of block keys from the cluster's secret. That changes the handshake and every deployment's files, and was not attempted.
+**Fix.** Stores get a secret that is derived from the cluster's: a key of their own, and the seed of block keys, so stored blocks stay valid. A greeting says which secret a node has, and
+both ends prove the weaker. A router lets such a peer join only as a store, and say nothing that routers say to each other. No worker takes one for a router. `up` and the manifest give stores only
+that, and `quillpath store-secret` prints it. A store with the whole secret still works, and warns.
 
-**Test.** `test_what_a_store_is_given_does_not_admit_a_worker`, which is expected to fail.
+**Rejected.** Asking workers for the block secret: routers do not have it, and nor do most bridges.
+
+**Tests.** `tests/test_secrets.py`, and one in `link/tests.rs`. They replace a test that gave router, store and bridge one file and wanted the bridge refused, which would refuse every bridge.
+
+**Cost.** One more file. A store still passes the ledger on, so whoever controls one can empty caches or disturb names, and it shares the admin token.
