@@ -4,7 +4,7 @@ import json
 
 import pytest
 from engine import MODEL
-from fleet import ask, known_bug, promise
+from fleet import ask, promise
 
 QUESTION = {"role": "user", "content": "Go."}
 TOOLS = [{"name": name, "input_schema": {"type": "object"}} for name in ("read", "write")]
@@ -100,7 +100,6 @@ def test_engines_of_two_kinds_share_the_requests_that_read_alike_to_both(nodes):
     assert message(router).status == 500 and all(it.seen for it in engines)
 
 
-@known_bug("llama_ignores_required_call")
 def test_a_forced_call_is_made_or_refused(nodes):
     def on_get(handler):
         able = {"supports_tools": False, "supports_tool_calls": False}

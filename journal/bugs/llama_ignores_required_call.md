@@ -1,11 +1,13 @@
-# llama.cpp ignores a forced call if its template has no calls (open)
+# llama.cpp ignored a forced call if its template had no calls
 
 **Found by** an independent test of clients and connectors (by a model), on a live engine.
 
-**How it shows.** A converted request that forces a tool gets plain text, with status 200.
+**How it showed.** A converted request that forced a tool got plain text, with status 200.
 
-**Cause.** llama.cpp builds no grammar for `required` with such a template. Its `/props` says so in `chat_template_caps`, which the bridge does not read.
+**Cause.** llama.cpp builds no grammar for `required` with such a template. Its `/props` says so in `chat_template_caps`, which the bridge did not read.
 
-**Fix.** None was attempted. The bridge could offer that fact, so that routers refuse the field.
+**Fix.** The bridge offers that fact. Such a request goes to another kind of engine, or gets a 400 that names `tool_choice`.
 
-**Test.** `test_a_forced_call_is_made_or_refused`, which is expected to fail.
+**Test.** `test_a_forced_call_is_made_or_refused`. The fix has not run against a live engine.
+
+**Cost.** One such engine keeps forced calls from all of its model's llama.cpp engines.

@@ -6,6 +6,7 @@ use minijinja::Value;
 use smallvec::{SmallVec, smallvec};
 use xxhash_rust::xxh3::Xxh3Default;
 
+use crate::BadRequest;
 use crate::body::{Body, Input};
 use crate::json::{self, Record};
 use crate::text::Text;
@@ -73,6 +74,18 @@ pub(crate) struct Tool {
 }
 
 impl Body {
+    /// Refuses a chat that requires a call, for an engine that would answer in text.
+    pub fn check_no_call_is_forced(&self) -> Result<(), BadRequest> {
+        let Input::Chat(chat) = &self.content.input else { return Ok(()) };
+        match chat.tool_choice.as_ref().map(Value::as_str) {
+            None | Some(Some("auto" | "none")) => Ok(()),
+            _ => Err(BadRequest::field(
+                "tool_choice",
+                "this model's engine cannot force a call, since its chat template has none",
+            )),
+        }
+    }
+
     /// How many parts of it only an engine can turn into tokens, such as images.
     pub fn opaque_parts(&self) -> usize {
         let Input::Chat(chat) = &self.content.input else { return 0 };

@@ -35,6 +35,8 @@ pub struct Offer {
     pub aliases: BTreeSet<String>,
     /// LoRA adapters, which clients name in place of the model.
     pub adapters: BTreeSet<String>,
+    /// Its template has no tool calls, so it answers in text when one is required.
+    pub cannot_force_calls: bool,
     /// The name of the one tenant that it serves, if it does not serve all.
     pub only_tenant: Option<String>,
     /// It has one cache for all that it serves. So it takes no salt, and no other holder of its

@@ -30,6 +30,8 @@ pub struct Traits {
     pub ignores_salts: bool,
     #[serde(default)]
     pub kind: EngineKind,
+    #[serde(default)]
+    pub cannot_force_calls: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

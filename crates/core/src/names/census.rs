@@ -116,6 +116,7 @@ impl Traits {
             only_tenant: offer.and_then(|it| it.only_tenant.clone()),
             ignores_salts: offer.is_some_and(|it| it.ignores_salts),
             kind: offer.map(|it| it.kind).unwrap_or_default(),
+            cannot_force_calls: offer.is_some_and(|it| it.cannot_force_calls),
         }
     }
 }

@@ -172,6 +172,11 @@ impl Served {
         self.workers_for(tenant).map(|(it, _)| it.kind).collect()
     }
 
+    /// Whether every engine of this kind makes a call that is required.
+    pub fn forces_calls(&self, tenant: &Tenant, kind: EngineKind) -> bool {
+        self.workers_for(tenant).all(|(it, _)| it.kind != kind || !it.cannot_force_calls)
+    }
+
     /// How well engines of these kinds can meet the needs: not at all, only once some are back, or
     /// now, and then with how large a window.
     pub fn fitness(

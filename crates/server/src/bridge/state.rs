@@ -238,12 +238,14 @@ impl Bridge {
 
     pub fn current_load(&self) -> Load {
         let state = self.state.lock();
-        let Listing { kind, window, aliases, adapters, .. } = state.listing.clone();
+        let Listing { kind, window, aliases, adapters, cannot_force_calls, .. } =
+            state.listing.clone();
         let offer = Offer {
             kind,
             window,
             aliases,
             adapters,
+            cannot_force_calls,
             only_tenant: state.isolation.only_tenant().map(str::to_owned),
             ignores_salts: state.isolation.ignores_salts(),
             holder: state.isolation.holder().cloned(),

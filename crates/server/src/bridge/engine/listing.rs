@@ -22,6 +22,7 @@ pub struct Listing {
     pub adapters: BTreeSet<String>,
     /// How many requests llama.cpp runs at once.
     pub slots: Option<u32>,
+    pub cannot_force_calls: bool,
 }
 
 #[derive(Deserialize)]
@@ -130,6 +131,7 @@ impl Listing {
         let limits = ["/default_generation_settings/n_ctx", "/max_total_num_tokens"].map(number);
         self.window = limits.into_iter().chain([self.window]).flatten().filter(|&it| it > 0).min();
         self.slots = number("/total_slots");
+        self.cannot_force_calls = settings["chat_template_caps"]["supports_tool_calls"] == false;
         if self.kind.is_sglang()
             && settings["version"].as_str().is_some_and(|it| it.starts_with("0."))
         {

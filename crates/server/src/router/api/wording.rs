@@ -49,7 +49,10 @@ impl Wordings {
         kinds.sort_by_key(|&it| dialect(it) != usual);
         for kind in kinds {
             body.dialect = dialect(kind);
-            let wording = write(body);
+            let wording = match served.forces_calls(tenant, kind) {
+                true => write(body),
+                false => body.check_no_call_is_forced().and_then(|()| write(body)),
+            };
             able = able.or(wording.is_ok().then_some(body.dialect));
             let is_same = |it: &Wording| wording.as_ref().is_ok_and(|new| new == it);
             match all.0.iter_mut().find(|(_, it)| it.as_ref().is_ok_and(is_same)) {
