@@ -14,8 +14,8 @@ everywhere. The merge itself is unchanged, so copies still agree in any order.
 Merging by the shifted times would be simpler, but nodes would order near ties differently, for good. A definition also names the one that it meant to
 overrule. Without that, setting a fast clock right would bring back an order that had knowingly been replaced.
 
-Clocks within 20 s of each other are believed, because a message can be under way for seconds. So are definitions that an earlier release saved. A node that is
-paused for longer with such a message unread takes the pause for a wrong clock, and may then keep the later of two proposals. All nodes still agree.
+Smaller errors [are measured by each link](slightly_fast_clock_redefines_model.md). Definitions that an earlier release saved are believed. A node that is
+paused for over 20 s with such a message unread takes the pause for a wrong clock, and may then keep the later of two proposals. All nodes still agree.
 
 **Tests.** `test_a_fast_clock_does_not_decide_between_definitions_that_were_made_apart`, and those in `ledger/models/dating.rs`.
 

@@ -4,6 +4,7 @@
 
 **How it showed.** During a step of 6 s on a version's only engine, its sessions were answered by the other version. So they were
 while its salts were tried again. Once, on a crowded machine, the test of a mixed fleet got the other version's answer during a bridge's pause.
+That did not repeat on one core beside 4 or 16 busy loops, with or without the fix, so its cause is inferred: one engine of the version was paused while the other was being tried.
 
 **Cause.** An engine that had not stepped for 3 s, had no lease or was being tried [counted as down](silent_version_refuses_sessions.md).
 
