@@ -12,7 +12,7 @@ from urllib.parse import urlsplit
 
 import pytest
 from cluster import eventually
-from fleet import Proxy, ask, in_background, known_bug, metric, promise, shut
+from fleet import Proxy, ask, in_background, metric, promise, shut
 
 QUESTION = {"role": "user", "content": "Go on."}
 MIB = 1 << 20
@@ -220,7 +220,6 @@ def test_a_stopped_bridge_waits_until_its_router_has_the_last_answer(nodes):
     assert bridge.process.wait(5) == 0
 
 
-@known_bug("small_router_refuses_legal_body")
 def test_a_small_router_serves_a_body_that_it_has_room_for(nodes):
     router = nodes.router("--request-mib", 64)
     nodes.bridge(nodes.engine())
@@ -228,3 +227,12 @@ def test_a_small_router_serves_a_body_that_it_has_room_for(nodes):
     answer = ask(router, "Some plain words. " * 70_000, max_tokens=1)
     assert answer.status in (200, 413), answer.body
     promise(answer.status == 200, answer.body)
+
+
+def test_a_small_router_counts_only_the_part_of_a_text_that_it_cannot_cut(nodes):
+    router = nodes.router("--request-mib", 64)
+    nodes.bridge(nodes.engine())
+    nodes.ready()
+    words = "Some plain words. " * 70_000
+    assert ask(router, "q" * 50_000 + words, max_tokens=1).status == 200
+    assert ask(router, "q" * 900_000 + words, max_tokens=1).status == 413

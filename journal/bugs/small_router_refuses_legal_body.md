@@ -1,11 +1,15 @@
-# A small router refuses legal bodies, and tokenisers keep memory outside its limit
+# A small router refused legal bodies
 
 **Found by** an earlier check (by a model).
 
-**How it showed.** With `--request-mib 64`, a plain prompt of 1.3 MB gets 413.
+**How it showed.** With `--request-mib 64`, a plain prompt of 1.3 MB got 413.
 
-**Cause.** A body is charged the most that any text of its length could need. The tokeniser's library also keeps its largest scratch space for each thread, in a pool that it does not let us empty.
+**Cause.** Before it was parsed, a body was charged what tokenising the worst text of its length could need: 112 times its size.
 
-**Open.** Not attempted. `request-cost.md` says why ordinary text is hard to tell from the worst.
+**Fix.** It is charged in two stages. Parsing and rendering count by its length and its brackets. Tokenising counts by the longest stretch of the rendered text that has no cut, which is known by then. Ordinary text is taken a page at a time.
 
-**Test.** `test_a_small_router_serves_a_body_that_it_has_room_for`, expected to fail. The scratch space has none.
+**Test.** `test_a_small_router_serves_a_body_that_it_has_room_for`, `test_a_small_router_counts_only_the_part_of_a_text_that_it_cannot_cut`, and `crates/prompt/tests/peak.rs` for each stage.
+
+**Cost.** A text that cannot be taken in steps visits a thread once more. `/tokenize` and `count_tokens` make no cuts, and are charged as before.
+
+**What stays.** After one giant word the tokeniser keeps up to 85 MiB for each thread, outside the limit. Its pool is private, and is freed only with the whole vocabulary. Loading that again after each such word would take more memory than it frees, and let any client make a router do so.

@@ -178,6 +178,9 @@ async fn serve(args: Args, stop: impl Future<Output = ()>) -> anyhow::Result<()>
         // The plug-in declines an engine of several ranks, and the first one's bridge hears that.
         let start = |socket| Mover::start(socket, &network, uplink.stores(), metrics.moves.clone());
         let mover = socket.take().map(start);
+        if mover.is_some() {
+            tokio::spawn(uplink.clone().report_unreached_stores());
+        }
         Ok(Bridge::new(args, model.clone(), kind, engine, uplink, mover, metrics.clone()))
     };
     let ranks = (0..).zip(&numbers).map(join).collect::<anyhow::Result<Vec<_>>>()?;

@@ -10,7 +10,9 @@ use quillpath_core::model::ModelSpec;
 use quillpath_core::names::{Needs, Served, Wish};
 use quillpath_core::routing::PROMISED_WAIT;
 use quillpath_core::{MAX_PROMPT_TOKENS, Namespace, Tenant, TenantTag, Time};
-use quillpath_prompt::{Body, Day, Dialect, Kind, Pending, Prompt, Tokens, peak_bytes};
+use quillpath_prompt::{
+    Body, Day, Dialect, Kind, Pending, Prompt, Tokens, peak_bytes, rendering_bytes,
+};
 use tokio::time::Instant;
 
 use super::admission::account::Reservation;
@@ -121,7 +123,7 @@ impl<B: Backend> Service<B> {
         let (mut asked, mut pending) = match Body::parse_if_light(shape.kind(), &bytes)? {
             Some(body) => self.begin(tenant, id, day, is_codex, body)?,
             None => {
-                room.hold(bytes.len() + peak_bytes(&bytes))?;
+                room.hold(bytes.len() + rendering_bytes(&bytes))?;
                 let (service, bytes) = (self.clone(), bytes.clone());
                 // What is parsed is dropped on the same thread, where freeing it is cheapest.
                 let work = move || {
@@ -137,7 +139,12 @@ impl<B: Backend> Service<B> {
         }
         let prompt = match pending.is_heavy() {
             true => {
-                room.hold(held + peak_bytes(&bytes))?;
+                room.hold(held + rendering_bytes(&bytes))?;
+                let body = bytes.clone();
+                let measure = move || Ok(pending.measure(&body)?);
+                let (pending, peak) =
+                    account.turns.on_thread(Line::Parse, patience, measure).await?;
+                room.hold(held + peak)?;
                 account.turns.on_thread(Line::Tokenise, patience, || Ok(pending.finish()?)).await?
             }
             false => pending.finish()?,
