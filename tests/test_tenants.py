@@ -117,7 +117,6 @@ def rotate_beyond_a_cut(nodes):
         return far, store, not metric(store, "store_blocks ")
 
 
-@known_bug("returning_router_erases_rotated_tenant")
 def test_a_store_that_is_cut_off_with_a_router_that_missed_a_rotation_erases_nothing(nodes):
     promise(not rotate_beyond_a_cut(nodes)[2])
 
@@ -164,7 +163,6 @@ def test_a_removal_of_a_key_that_is_read_late_spares_the_key_once_it_is_back(nod
     promise(cached(prompt, "b", PROMPT) == WHOLE)
 
 
-@known_bug("revoked_key_inherits_cache")
 def test_a_key_whose_revocation_no_router_saw_is_a_strangers(nodes):
     prompt, lagging, change_late = with_a_lagging_router(nodes, "owner")
     change(nodes, prompt, "owner", "guest")

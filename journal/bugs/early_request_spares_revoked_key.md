@@ -6,6 +6,6 @@
 
 **Cause.** The request enrols a rival holder, which uses up `Sighting::is_new` before the real holder is heard of.
 
-**Fix.** None has been tried.
+**Fix.** [Trails](revoked_key_inherits_cache.md) replace doubted keys. A router enters its readings in each holder that it meets, whatever it has begun itself.
 
-**Test.** `early_request_spares_revoked_key` in `tests/test_open_tenants.py`, which is expected to fail.
+**Test.** In `tests/test_holders.py`.

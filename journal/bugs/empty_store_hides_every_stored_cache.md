@@ -6,6 +6,9 @@
 
 **Cause.** `has_store` is set by a store with no blocks, and keyless tenants share one origin.
 
-**Fix.** None has been tried.
+**Fix.** Each origin notes which of 1,024 lots of tenants without keys it has served, and a tenant gets the preferred origin that has served its lot.
+A record for each would grow with every key that anyone sends.
 
-**Test.** `empty_store_hides_every_stored_cache` in `tests/test_open_tenants.py`, which is expected to fail.
+**Cost.** 128 bytes for each origin. A tenant that shares its lot with one that was served meanwhile still goes cold.
+
+**Test.** In `tests/test_holders.py`.

@@ -6,6 +6,8 @@
 
 **Cause.** Weight is uptime, and a 503 settles an origin.
 
-**Fix.** None has been tried.
+**Fix.** Rival caches of tenants without keys are [chosen for each tenant](empty_store_hides_every_stored_cache.md), so the others stay warm.
 
-**Test.** `idle_old_router_empties_caches` in `tests/test_open_tenants.py`, which is expected to fail.
+**What is left.** The tenant whose request was refused can still go cold, as [with an empty store](empty_first_store_empties_caches.md).
+
+**Test.** In `tests/test_holders.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `follow` leaves B dropped, and `edit` restores only doubted keys.
 
-**Fix.** None has been tried.
+**Fix.** [Trails](revoked_key_inherits_cache.md) replace doubted keys. A key that is listed beside the holder's is the holder's, whatever it was before.
 
-**Test.** `key_put_back_at_new_router_loses_cache` in `tests/test_open_tenants.py`, which is expected to fail.
+**Test.** In `tests/test_holders.py`.

@@ -4,11 +4,13 @@
 
 **How it showed.** One router saw "A, AB, B, AB, B" while another's file stayed at A. The tenant's cache was erased.
 
-**Cause.** A key that is put back gets the top rank, so that it outlasts its earlier drop. The same rank dated files, so the stale A looked newer than B, and B was dropped.
+**Cause.** A key that was put back got the top rank, and ranks also dated files. So the stale A looked newer than B.
 
-**Fix.** Each key also keeps its first rank, and only that dates a file.
+**Fix.** [Trails](revoked_key_inherits_cache.md) replace ranks. The second router's "A, B" is accounted for by the first one's trail.
 
-**What is left.** A router that reads "AB to A" after B has been put back drops B, which goes cold if it becomes the only key. Letting a router that still lists B restore it would
-give a revoked key the cache whenever a file skips the revocation, and a leak is worse. `test_a_removal_of_a_key_that_is_read_late_spares_the_key_once_it_is_back` is expected to fail.
+**What cannot be fixed.** One router reads "AB, A, AB, B", and another reads "AB, A" just before that last step. Either the second was late, or the file went
+"AB, A, AB, A, B" and the first skipped a revocation. Every node sees the same in both. One needs a hit and the other a miss, so B misses. The blocks are not erased, and come back
+within reach if the second router goes on to read AB and B. `test_a_removal_of_a_key_that_is_read_late_spares_the_key_once_it_is_back` is expected to fail.
 
-**Tests.** `a_key_that_was_put_back_does_not_make_an_old_file_look_new` and the seeded `a_router_that_skips_any_edits_of_a_rotation_erases_nothing` in `crates/core/src/ledger/tests/lags.rs`.
+**Tests.** `a_key_that_was_put_back_does_not_make_an_old_file_look_new`, `a_cache_that_may_have_changed_hands_is_out_of_reach_and_not_erased` and the seeded
+`a_router_that_skips_any_edits_of_a_rotation_erases_nothing` in `crates/core/src/ledger/tests/lags.rs`.

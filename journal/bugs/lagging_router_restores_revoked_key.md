@@ -6,6 +6,6 @@
 
 **Cause.** `edit` restores a doubted key; this is the price of doubting and not dropping.
 
-**Fix.** None has been tried.
+**Fix.** [Trails](revoked_key_inherits_cache.md) replace doubted keys. The new router's A and the other's B end two trails, and keys reach a cache only if all trails lead to them.
 
-**Test.** `lagging_router_restores_revoked_key` in `tests/test_open_tenants.py`, which is expected to fail.
+**Test.** In `tests/test_holders.py`.

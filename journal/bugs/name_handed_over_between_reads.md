@@ -13,8 +13,7 @@ taken for a rotation. Three releases each added a rule about such edits, and eac
 that it began with. The id goes into the root of every block key. A key joins a holder only by being listed beside one of its keys. With no
 ledger at all, a stranger's keys therefore lead elsewhere, and what routers see decides only what is kept and what is erased.
 
-- Each key has a rank, above those that the holder had when it was added. A file with a later key and without an earlier one shows that the
-  earlier was dropped, even to a router that saw no edit. So A, AB, B and then A misses.
+- A holder keeps [the lists of keys that routers have read](revoked_key_inherits_cache.md), in order. So A, AB, B and then A misses.
 - A holder is recorded at its first request. Routers that know the same derive the same id, so they do not race. If two that were cut off
   each begin one, [one is chosen](foreign_disk_empties_caches.md), and the other is only a colder cache of the same keys.
 - Replacing every key drops the old ones, and is no removal. A router that slept through "A, AB, B" sees just that edit, and its word must
@@ -29,6 +28,8 @@ cluster as having such a heritage. A router then gives each name's old number to
 
 **Cost.** Replacing all of a tenant's keys in one edit starts an empty cache. Every node keeps a few hundred bytes for each tenant that
 has sent a request. A tenant that is deleted in the same step that replaces every router's folder is out of reach, and is erased only by eviction or a purge.
+
+That cannot be fixed: a new router whose file is from before the tenant was added looks the same to every node, and must erase nothing.
 
 **Tests.** `tests/test_tenants.py`, `tests/test_upgrade.py`, and `crates/core/src/ledger/tests/`. In `faults.rs` there, three routers and two
 stores go through seeded edits, purges, restarts, lost folders, partitions and skewed clocks.

@@ -6,6 +6,6 @@
 
 **Cause.** `is_new` is `serde(skip)`, and the roster is already saved.
 
-**Fix.** None has been tried.
+**Fix.** [Trails](revoked_key_inherits_cache.md) replace doubted keys. The router saves its readings and its place with each holder, so a restart changes nothing.
 
-**Test.** `restart_spares_revoked_key` in `tests/test_open_tenants.py`, which is expected to fail.
+**Test.** In `tests/test_holders.py`.

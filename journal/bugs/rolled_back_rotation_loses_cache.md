@@ -6,6 +6,6 @@
 
 **Cause.** The rollback doubts B, and `Holder::follow` never restores a key that it `has_had`.
 
-**Fix.** None has been tried.
+**Fix.** [Trails](revoked_key_inherits_cache.md) replace doubted keys. Each new router's file is the next step, and each overlaps the one before.
 
-**Test.** `rolled_back_rotation_loses_cache` in `tests/test_open_tenants.py`, which is expected to fail.
+**Test.** In `tests/test_holders.py`.

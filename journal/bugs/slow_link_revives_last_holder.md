@@ -6,6 +6,6 @@
 
 **Cause.** `Untold::waited` counts time without any link.
 
-**Fix.** None has been tried.
+**Fix.** [Trails](revoked_key_inherits_cache.md) replace the wait. The sleeper's "A, AB" is accounted for by "A, B, AB", which is broken, whenever the two meet.
 
-**Test.** `slow_link_revives_last_holder` in `tests/test_open_tenants.py`, which is expected to fail.
+**Test.** In `tests/test_holders.py`.

@@ -6,6 +6,9 @@
 
 **Cause.** B is doubted, so "A to B" drops every key.
 
-**Fix.** None has been tried.
+**Fix.** [Trails](revoked_key_inherits_cache.md) replace doubted keys. The blocks are no longer erased, since the first router does not consent.
 
-**Test.** `stale_new_router_erases_rotated_tenant` in `tests/test_open_tenants.py`, which is expected to fail.
+**What cannot be fixed.** They stay out of reach. If the file went "A, AB, A, B", the new router was up to date and the first skipped the revocation, every node sees
+exactly the same, and a hit would be [a leak](lagging_router_restores_revoked_key.md).
+
+**Test.** `stale_new_router_erases_rotated_tenant` in `tests/test_holders.py`, which is expected to fail.

@@ -5,10 +5,11 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::holder::{Holder, Keys};
-use super::origins::Origins;
+use super::origins::{Origin, Origins};
+use super::seats::Seats;
 use super::shards::Shards;
-use super::tenure::{Tenure, hash};
-use crate::{Tenant, TenantTag};
+use super::tenure::{Tenure, hash, is_of_holder};
+use crate::{Generation, Tenant, TenantTag};
 
 /// A dead holder is remembered so that a node that was down erases its blocks. It is forgotten once
 /// it has been dead for this long, and so many others have died since.
@@ -28,6 +29,7 @@ pub(super) enum Heritage {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Book {
     pub origins: Origins,
+    pub seats: Seats,
     pub heritage: Heritage,
     pub has_purge: bool,
     /// Holders that died before this time are forgotten.
@@ -38,6 +40,7 @@ pub(super) struct Book {
 impl Book {
     pub fn merge(&mut self, other: &Self) {
         self.origins.merge(&other.origins);
+        self.seats.merge(&other.seats);
         self.heritage = self.heritage.max(other.heritage);
         self.has_purge |= other.has_purge;
         self.forget_before(other.horizon);
@@ -57,12 +60,14 @@ impl Book {
                 tenures.update(tag, |news: &mut Tenure| *news = ours.clone());
             }
         }
+        let seats = self.seats.news_for(&known.seats);
         let is_news = self.origins.adds_to(&known.origins)
+            || !seats.is_empty()
             || self.heritage > known.heritage
             || self.has_purge && !known.has_purge
             || self.horizon > known.horizon
             || tenures.iter().next().is_some();
-        is_news.then_some(Self { tenures, origins: self.origins.clone(), ..*self })
+        is_news.then_some(Self { tenures, seats, origins: self.origins.clone(), ..*self })
     }
 
     /// The holder that `keys` begin if the name has none with any of them. Routers that know the
@@ -71,19 +76,29 @@ impl Book {
         let had_one = |holder: &&Holder| keys.iter().any(|&key| holder.has_had(key));
         let earlier: Vec<_> = tenure.holders.iter().filter(had_one).map(|it| it.id).collect();
         let origin = self.origins.current().unwrap_or_default();
-        Holder::new(hash(&(origin, self.horizon, keys, earlier)), origin, now, keys)
+        // Whatever the clocks say, so that an earlier one that comes back within reach is served.
+        let born = tenure.holders.iter().map(|it| it.born + 1).fold(now, u64::max);
+        Holder::new(hash(&(origin, self.horizon, keys, earlier)), origin, born, keys)
     }
 
     /// Without a tenants file a name has one holder for good, who needs no record.
     pub fn keyless(&self, name: &str, tenure: &Tenure) -> Holder {
+        let may_inherit = tenure.holders.is_empty();
         // The open tenant's heritage is what its engine cached before it had a bridge.
-        let origin = self.origins.current();
-        let has_heritage =
-            self.origins.prefers_heritage() || name == Tenant::OPEN || origin.is_none();
-        match has_heritage && tenure.holders.is_empty() {
+        let origin = match may_inherit && name == Tenant::OPEN {
+            true => Origin::Heritage,
+            false => self.origins.of_keyless(TenantTag::of(name), may_inherit),
+        };
+        match may_inherit && origin == Origin::Heritage {
             true => Holder::heir(tenure.floor(), &Keys::new()),
-            false => Holder::new(hash(&origin), origin.unwrap_or_default(), 0, &Keys::new()),
+            false => Holder::new(hash(&origin), origin, 0, &Keys::new()),
         }
+    }
+
+    /// Whether `generation` is of a holder whose id was made here, with or without keys.
+    pub fn has_begun(&self, tenure: &Tenure, generation: Generation) -> bool {
+        tenure.holder_in(generation).is_some_and(|holder| holder.inherited.is_none())
+            || self.origins.drawn_and_used().any(|origin| is_of_holder(generation, hash(&origin)))
     }
 
     /// Of several holders with the same keys, the least is served.
@@ -92,11 +107,11 @@ impl Book {
     }
 
     pub fn holder_of<'a>(&self, tenure: &'a Tenure, keys: &Keys) -> Option<&'a Holder> {
-        tenure.living().filter(|it| it.has_any(keys)).min_by_key(|it| self.precedence(it))
+        tenure.living().filter(|it| it.is_reached_by(keys)).min_by_key(|it| self.precedence(it))
     }
 
     /// Applies `change` to each holder of a name, and notes the time in those that it changes.
-    pub fn revise(&mut self, tag: TenantTag, now: u64, change: impl Fn(&mut Holder)) {
+    pub fn revise(&mut self, tag: TenantTag, now: u64, mut change: impl FnMut(&mut Holder)) {
         if self.tenures.get(tag).is_none() {
             return;
         }
@@ -109,6 +124,12 @@ impl Book {
                 }
             }
         });
+    }
+
+    /// The names that have a holder whose erasure awaits the routers' consent.
+    pub fn awaiting_consent(&self) -> Vec<TenantTag> {
+        let awaits = |tenure: &Tenure| tenure.holders.iter().any(Holder::awaits_consent);
+        self.tenures.iter().filter(|(_, tenure)| awaits(tenure)).map(|(tag, _)| tag).collect()
     }
 
     pub fn forget_oldest(&mut self, now: u64) {

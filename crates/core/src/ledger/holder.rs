@@ -1,12 +1,25 @@
 //! One holder of a tenant's name, who is known by its keys.
+//!
+//! A node knows which lists of keys some routers have read, and in which order each router read
+//! its own. It never knows that it has heard everything, or which of two files is the newer.
+//!
+//! - Keys *reach* a holder's cache if every [`Trail`] leads to them. That is worked out afresh from
+//!   what is known, so a cache that is out of reach comes back once the missing step is heard of.
+//! - A cache is *erased* once its holder is removed, which nothing undoes. For a change of keys,
+//!   every trail must be broken, and every router must have agreed to just those trails.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
 use super::origins::Origin;
-use super::tenure::heir_of;
+use super::seats::Seat;
+use super::tenure::{hash, heir_of};
+use super::trail::Trail;
 use crate::Generation;
+
+/// Routers that have disagreed so often are followed no further, and their keys begin a new holder.
+const MOST_TRAILS: usize = 16;
 
 /// Part of a bearer key's hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -26,43 +39,6 @@ impl KeyId {
 /// The keys of one entry of a tenants file.
 pub type Keys = BTreeSet<KeyId>;
 
-/// The greater one wins, so a drop undoes the addition that it has seen, and no later one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct Standing {
-    /// Above that of every key that the holder had when this one was added.
-    rank: u32,
-    state: State,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-enum State {
-    Held,
-    /// A new router's file lacked it. It leads nowhere, unless that file turns out to have lagged.
-    Doubted,
-    Dropped,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Record {
-    key: KeyId,
-    /// The rank that it had at first. A key may be put back, and a file that lists it may still be
-    /// from its first time.
-    first_rank: u32,
-    standing: Standing,
-}
-
-impl Record {
-    fn held(key: KeyId, rank: u32) -> Self {
-        Self { key, first_rank: rank, standing: Standing { rank, state: State::Held } }
-    }
-
-    fn is_held(&self) -> bool {
-        self.standing.state == State::Held
-    }
-}
-
-/// A key joins a holder only by being listed beside one that the holder has. Nothing else leads to
-/// its cache, so no edit has to be seen for a stranger to be kept out.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Holder {
     pub id: u64,
@@ -74,14 +50,24 @@ pub(super) struct Holder {
     pub born: u64,
     pub changed: u64,
     is_removed: bool,
-    /// In order of key.
-    keys: Vec<Record>,
+    /// In order. None accounts for another, so there is one unless routers disagree.
+    trails: Vec<Trail>,
+    /// The routers that have agreed to its removal, each with a hash of the trails that it knew.
+    consents: BTreeSet<(Seat, u64)>,
+}
+
+/// How far one router has come with one holder.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Place {
+    /// It ends in the keys that the router last read.
+    trail: Trail,
+    /// As far as this router's own file has shown, the holder still has the name.
+    pub stands_by: bool,
 }
 
 impl Holder {
     pub fn new(id: u64, origin: Origin, born: u64, keys: &Keys) -> Self {
-        let keys = keys.iter().map(|&key| Record::held(key, 0)).collect();
-        Self { id, origin, inherited: None, born, changed: born, is_removed: false, keys }
+        Self { id, origin, born, changed: born, trails: vec![Trail::new(keys)], ..Self::default() }
     }
 
     /// The holder of what an earlier release kept under `generation`.
@@ -92,116 +78,122 @@ impl Holder {
 
     pub fn merge(&mut self, other: &Self) {
         (self.born, self.changed) = (self.born.min(other.born), self.changed.max(other.changed));
-        self.is_removed |= other.is_removed;
-        other.keys.iter().for_each(|&record| self.raise(record));
-    }
-
-    fn raise(&mut self, new: Record) {
-        match self.keys.binary_search_by_key(&new.key, |it| it.key) {
-            Ok(at) => {
-                let old = &mut self.keys[at];
-                old.first_rank = old.first_rank.min(new.first_rank);
-                old.standing = old.standing.max(new.standing);
-            }
-            Err(at) => self.keys.insert(at, new),
+        other.trails.iter().for_each(|trail| self.enter(trail));
+        self.consents.extend(&other.consents);
+        if self.is_removed || other.is_removed {
+            self.remove();
         }
     }
 
-    fn record(&self, key: KeyId) -> Option<Record> {
-        self.keys.binary_search_by_key(&key, |it| it.key).ok().map(|at| self.keys[at])
+    fn enter(&mut self, new: &Trail) {
+        if !self.trails.iter().any(|old| old.accounts_for(new)) {
+            self.trails.retain(|old| !new.accounts_for(old));
+            self.trails.insert(self.trails.partition_point(|old| old < new), new.clone());
+        }
     }
 
-    /// `None` unless the holder has the key now.
-    fn held(&self, key: KeyId) -> Option<Record> {
-        let record = self.record(key).or_else(|| self.record(key.short()))?;
-        (record.is_held() && !self.is_removed).then_some(record)
+    fn is_followed(&self) -> bool {
+        !self.is_removed && self.trails.len() <= MOST_TRAILS
     }
 
-    /// A file that lists `keys` is no older than the key of this rank.
-    fn earliest_rank(&self, keys: &Keys) -> Option<u32> {
-        keys.iter().filter_map(|&key| self.held(key)).map(|it| it.first_rank).max()
+    fn admits(&self, keys: &Keys) -> bool {
+        self.is_followed() && self.trails.iter().all(|trail| trail.admits(keys))
+    }
+
+    pub fn is_reached_by(&self, keys: &Keys) -> bool {
+        self.admits(keys) && self.trails.iter().any(|trail| trail.passes(keys))
+    }
+
+    /// Whether the keys that `other` has now would continue this holder.
+    pub fn leads_to(&self, other: &Self) -> bool {
+        other.trails.iter().all(|trail| self.admits(&trail.held()))
     }
 
     pub fn has_any(&self, keys: &Keys) -> bool {
-        keys.iter().any(|&key| self.held(key).is_some())
+        !self.is_removed && self.trails.iter().any(|trail| trail.holds_any(keys))
     }
 
     pub fn has_had(&self, key: KeyId) -> bool {
-        self.record(key).is_some()
+        self.trails.iter().any(|trail| trail.has_had(key))
     }
 
-    pub fn keys(&self) -> impl Iterator<Item = KeyId> {
-        self.keys.iter().filter(|it| it.is_held() && !self.is_removed).map(|it| it.key)
+    /// Whether some keys reach it, or would if a router listed them.
+    pub fn is_open(&self) -> bool {
+        self.is_followed() && !self.trails.iter().any(Trail::is_broken)
     }
 
     pub fn is_dead(&self) -> bool {
-        self.keys().next().is_none()
+        self.is_removed
     }
 
-    /// A file lists `keys` under the holder's name. It may be out of date, so it drops only keys
-    /// that are older than one that it has, and brings back none that was dropped.
-    pub fn follow(&mut self, keys: &Keys) {
-        let Some(top) = self.earliest_rank(keys) else { return };
-        self.widen(keys);
-        self.add(keys.iter().copied().filter(|&key| !self.has_had(key)).collect());
-        self.drop_where(|key, rank| rank < top && !keys.contains(&key));
+    /// The place of a router that lists just the keys which the holder was last seen with.
+    pub fn join(&self, keys: &Keys) -> Option<Place> {
+        let is_last = self.is_open() && self.trails.iter().all(|trail| trail.ends_in(keys));
+        self.trails.first().filter(|_| is_last).map(Place::at)
     }
 
-    /// A router that remembers no earlier file has one that lists `keys`. The holder's other keys
-    /// may have been revoked with no router to see it.
-    pub fn doubt_all_but(&mut self, keys: &Keys) {
-        if self.has_any(keys) {
-            self.widen(keys);
-            let others = self.keys.iter_mut().filter(|it| it.is_held() && !keys.contains(&it.key));
-            others.for_each(|it| it.standing.state = State::Doubted);
+    /// A router that has no place here has had these `readings`. They may be older than the trails,
+    /// but count as newer, since a key that they lack may have been revoked with nobody to see it.
+    pub fn meet(&mut self, readings: &[Keys]) -> Option<Place> {
+        let from = readings.iter().position(|keys| self.has_any(keys));
+        let (first, later) = readings[from.unwrap_or(readings.len().checked_sub(1)?)..]
+            .split_first()
+            .filter(|_| self.is_open())?;
+        let trails = Vec::from_iter(self.trails.iter().map(|trail| trail.then_found(first)));
+        trails.iter().for_each(|trail| self.enter(trail));
+        let mut place = Place::at(trails.first()?);
+        later.iter().for_each(|keys| self.follow(&mut place, keys));
+        Some(place)
+    }
+
+    /// The router at `place` lists `keys`, which need not be a change.
+    pub fn follow(&mut self, place: &mut Place, keys: &Keys) {
+        place.stands_by &= place.trail.ends_in_any(keys);
+        if !self.is_followed() {
+            return;
+        }
+        let is_change = !place.trail.ends_in(keys);
+        self.advance(place, &place.trail.then(keys));
+        // A change that could be the newest counts as that, even if an earlier step looks the same.
+        if is_change && place.trail.is_whole() {
+            let open = self.trails.iter().filter(|trail| trail.admits(keys));
+            for trail in Vec::from_iter(open.map(|trail| trail.then(keys))) {
+                match trail.accounts_for(&place.trail) {
+                    true => self.advance(place, &trail),
+                    false => self.enter(&trail),
+                }
+            }
         }
     }
 
-    /// One router's file has gone from `old` to `new`.
-    pub fn edit(&mut self, old: &Keys, new: &Keys) {
-        self.widen(new);
-        let (top, kept) = (self.earliest_rank(old), old & new);
-        if top.is_some() {
-            let is_doubted = |it: &Record| it.standing.state == State::Doubted;
-            let doubted = kept.iter().filter_map(|&key| self.record(key)).filter(is_doubted);
-            self.add(doubted.map(|it| it.key).collect());
-        }
-        let has_overlap = self.has_any(&kept);
-        // A later key shows that the two were listed together, in a file that this router missed.
-        let is_later = |&key| self.held(key).is_some_and(|it| Some(it.standing.rank) > top);
-        if has_overlap || new.iter().any(is_later) {
-            self.add(new.difference(old).copied().filter(|&it| self.held(it).is_none()).collect());
-            self.drop_where(|key, rank| {
-                !new.contains(&key) && (Some(rank) <= top || has_overlap && old.contains(&key))
-            });
-        } else if top.is_some() && kept.is_empty() {
-            // No removal, since another router may know of such a key.
-            self.drop_where(|_, _| true);
-        }
+    fn advance(&mut self, place: &mut Place, to: &Trail) {
+        self.enter(to);
+        let fullest = self.trails.iter().find_map(|trail| trail.as_far_as(to));
+        place.trail = fullest.expect("it has just been entered");
+        place.stands_by |= place.trail.is_whole();
+    }
+
+    /// Whether no router is known to have seen its keys continued.
+    pub fn awaits_consent(&self) -> bool {
+        !self.is_removed && self.trails.iter().all(Trail::is_broken)
+    }
+
+    pub fn consent(&mut self, seat: Seat) {
+        self.consents.insert((seat, hash(&self.trails)));
+    }
+
+    pub fn has_consent_of(&self, seat: Seat) -> bool {
+        self.consents.contains(&(seat, hash(&self.trails)))
     }
 
     pub fn remove(&mut self) {
         self.is_removed = true;
+        self.consents.clear();
     }
+}
 
-    /// Completes the ids that an earlier release saved.
-    fn widen(&mut self, keys: &Keys) {
-        for &key in keys.iter().filter(|key| key.short() != **key) {
-            if let Some(mut short) = self.record(key.short()).filter(Record::is_held) {
-                self.raise(Record { key, ..short });
-                short.standing.state = State::Dropped;
-                self.raise(short);
-            }
-        }
-    }
-
-    fn add(&mut self, keys: Vec<KeyId>) {
-        let rank = 1 + self.keys.iter().map(|it| it.standing.rank).max().unwrap_or(0);
-        keys.into_iter().for_each(|key| self.raise(Record::held(key, rank)));
-    }
-
-    fn drop_where(&mut self, is_gone: impl Fn(KeyId, u32) -> bool) {
-        let gone = self.keys.iter_mut().filter(|it| is_gone(it.key, it.standing.rank));
-        gone.for_each(|it| it.standing.state = State::Dropped);
+impl Place {
+    fn at(trail: &Trail) -> Self {
+        Self { trail: trail.clone(), stands_by: trail.is_whole() }
     }
 }

@@ -13,12 +13,14 @@ mod origins;
 mod retired;
 mod roster;
 mod saved;
+mod seats;
 mod shards;
 mod table;
 mod tenancy;
 mod tenure;
 #[cfg(test)]
 mod tests;
+mod trail;
 mod vetting;
 
 use std::collections::BTreeMap;
@@ -34,6 +36,7 @@ pub use self::models::{Models, TokenizerId};
 pub use self::retired::Retired;
 pub use self::roster::{Entries, Movement, Roster, TIME_TO_END_REQUESTS, TIME_TO_REMOVE};
 pub use self::saved::Saved;
+pub use self::seats::Seat;
 pub use self::vetting::{Applicant, Verdict, Vetting};
 use crate::model::ModelSpec;
 

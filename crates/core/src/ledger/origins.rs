@@ -2,11 +2,21 @@
 //!
 //! Each may have a cache for the same keys. All are that tenant's own, so the choice decides only
 //! what is warm. Age cannot make it: a disk from another cluster, or a router with a slow clock,
-//! would turn every cache cold. The node that has been running longest keeps what it had.
+//! would turn every cache cold. Only caches that have been used compete, and each tenant's apart.
+//! Among those, the node that has been running longest keeps what it had.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+
+use crate::TenantTag;
+
+/// Without a tenants file any key is a tenant, so those are recorded only by lot, a bit each.
+type Lots = [u64; 16];
+
+fn lot_of(tag: TenantTag) -> (usize, u64) {
+    ((tag.0 / 64) as usize % Lots::default().len(), 1 << (tag.0 % 64))
+}
 
 /// Goes into the id of every new holder, and is lost with the last copy of the ledger. So a cache
 /// whose purge or removal has been forgotten is out of reach too, even in an engine.
@@ -32,6 +42,8 @@ pub(super) struct Origins {
     drawn: Option<u64>,
     /// With the Unix time of its first use, which orders those that no node has ranked.
     used: BTreeSet<(u64, Origin)>,
+    /// The tenants without keys that have been served under each drawn origin.
+    keyless: BTreeMap<u64, Lots>,
     ranking: Ranking,
     /// Whether a store has had this ledger, and so may have kept blocks under its origins.
     pub has_store: bool,
@@ -41,6 +53,10 @@ impl Origins {
     pub fn merge(&mut self, other: &Self) {
         self.drawn = self.drawn.max(other.drawn);
         self.used.extend(&other.used);
+        for (&nonce, theirs) in &other.keyless {
+            let ours = self.keyless.entry(nonce).or_default();
+            ours.iter_mut().zip(theirs).for_each(|(ours, theirs)| *ours |= theirs);
+        }
         self.ranking = Ranking::clone((&self.ranking).max(&other.ranking));
         self.has_store |= other.has_store;
     }
@@ -72,13 +88,31 @@ impl Origins {
         self.ranking.order.iter().copied().chain(self.used.iter().map(|it| it.1))
     }
 
+    pub fn drawn_and_used(&self) -> impl Iterator<Item = Origin> {
+        self.order().filter(|&origin| origin != Origin::Heritage)
+    }
+
     /// The lower is preferred.
     pub fn rank(&self, origin: Origin) -> usize {
         self.order().position(|it| it == origin).unwrap_or(usize::MAX)
     }
 
-    pub fn prefers_heritage(&self) -> bool {
-        self.order().next() == Some(Origin::Heritage)
+    /// An earlier release did not say whom it had served.
+    pub fn has_served(&self, origin: Origin, tag: TenantTag) -> bool {
+        let (Origin::Drawn(nonce), (word, bit)) = (origin, lot_of(tag)) else { return true };
+        self.keyless.get(&nonce).is_some_and(|lots| lots[word] & bit != 0)
+    }
+
+    pub fn note_served(&mut self, origin: Origin, tag: TenantTag) {
+        if let (Origin::Drawn(nonce), (word, bit)) = (origin, lot_of(tag)) {
+            self.keyless.entry(nonce).or_default()[word] |= bit;
+        }
+    }
+
+    /// The preferred one that has a cache for this tenant without keys, or else the current one.
+    pub fn of_keyless(&self, tag: TenantTag, may_inherit: bool) -> Origin {
+        let mut allowed = self.order().filter(|&origin| may_inherit || origin != Origin::Heritage);
+        allowed.find(|&origin| self.has_served(origin, tag)).or(self.current()).unwrap_or_default()
     }
 
     pub fn draw(&mut self, nonce: u64) {
@@ -86,7 +120,7 @@ impl Origins {
     }
 
     fn in_use(&self) -> Option<Origin> {
-        self.order().find(|&origin| origin != Origin::Heritage)
+        self.drawn_and_used().next()
     }
 
     /// That of new holders. `None` until the node has heard from a router.

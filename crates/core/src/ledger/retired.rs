@@ -3,9 +3,9 @@
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Ledger;
-use super::book::Book;
-use super::tenure::Tenure;
-use crate::{Generation, Owner};
+use super::book::{Book, Heritage};
+use super::tenure::{Tenure, is_inherited};
+use crate::{Owner, Tenant, TenantTag};
 
 /// Two are equal if they cover the same owners.
 #[derive(Clone, Debug, Default)]
@@ -21,20 +21,23 @@ impl Ledger {
         tenures.any(|(_, tenure)| tenure.has_endings())
     }
 
-    /// Another cluster's word counts only against holders that it began itself, whose blocks a
-    /// store may have kept through a change of the secret.
+    /// A store keeps its blocks through a change of the secret, so another cluster's word counts,
+    /// but only against generations that this cluster cannot be using.
     pub(super) fn covers(&self, Owner { tag, generation }: Owner) -> bool {
+        let is_unused = || {
+            is_inherited(generation) && !self.has_heritage() && tag != TenantTag::of(Tenant::OPEN)
+        };
         self.books.iter().any(|(&cluster, book)| {
             book.tenures.get(tag).is_some_and(|tenure| {
-                (cluster == self.cluster || has_begun(tenure, generation))
+                (cluster == self.cluster || book.has_begun(tenure, generation) || is_unused())
                     && tenure.has_ended(generation)
             })
         })
     }
-}
 
-fn has_begun(tenure: &Tenure, generation: Generation) -> bool {
-    tenure.holder_in(generation).is_some_and(|holder| holder.inherited.is_none())
+    fn has_heritage(&self) -> bool {
+        self.book().heritage != Heritage::None
+    }
 }
 
 impl Retired {
@@ -70,6 +73,7 @@ impl Retired {
 
 impl PartialEq for Retired {
     fn eq(&self, other: &Self) -> bool {
-        self.has_purge() == other.has_purge() && self.agrees_with(other) && other.agrees_with(self)
+        let flags = |it: &Self| (it.has_purge(), it.0.has_heritage() && it.0.books.len() > 1);
+        flags(self) == flags(other) && self.agrees_with(other) && other.agrees_with(self)
     }
 }

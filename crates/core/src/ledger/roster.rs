@@ -4,56 +4,51 @@
 //! whatever a router has seen. A file that is being rewritten may parse and yet lack tenants, so the
 //! requests of a missing tenant end after a short absence, and its cache after a longer one.
 
-use std::collections::BTreeMap;
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use super::book::Heritage;
-use super::holder::Keys;
+use super::holder::{Keys, Place};
 use super::legacy::OldRoster;
-use super::{Ledger, millis};
+use super::{Ledger, Seat, millis};
+use crate::TenantTag;
 
 pub const TIME_TO_END_REQUESTS: Duration = Duration::from_millis(2500);
 pub const TIME_TO_REMOVE: Duration = Duration::from_millis(7500);
-/// By this time after a start or a pause, a router has heard the ledger from other nodes.
-pub(super) const TIME_TO_HEAR: Duration = Duration::from_secs(3);
+/// A router that has not consented to an erasure for so long is taken to be gone for good.
+pub(super) const TIME_TO_GIVE_UP: Duration = Duration::from_secs(3600);
+const KEPT_READINGS: usize = 8;
 
 /// The keys of each name in a tenants file.
 pub type Entries<'a> = BTreeMap<&'a Arc<str>, &'a Keys>;
 
 /// A router keeps it on disk, to notice what changed while it was down.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(transparent)]
 pub struct Roster {
     names: BTreeMap<Arc<str>, Sighting>,
+    seat: Option<Seat>,
     #[serde(skip)]
     readings: u64,
-    /// Whether the router has run without a break since the last reading.
+    /// How long each holder's erasure has been waiting for other routers.
     #[serde(skip)]
-    is_awake: bool,
+    awaited: BTreeMap<(TenantTag, u64), Duration>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Sighting {
-    /// The last that the name had, so an empty list does not replace them.
-    keys: Keys,
+    /// The name's latest lists of keys, for a holder that is yet to be heard of. None is empty.
+    readings: Vec<Keys>,
+    /// The last of them has been entered in a holder's trail. A later holder may have been begun
+    /// because of that, and entering it there too would go on without end.
+    is_told: bool,
+    /// By the holder's id.
+    places: BTreeMap<u64, Place>,
     #[serde(skip)]
     absence: Option<Absence>,
-    untold: Option<Untold>,
-    /// The router knows of no earlier keys, and has not yet compared these with a holder's.
-    #[serde(skip)]
-    is_new: bool,
-}
-
-/// An edit that was made while the router was away. It may stand for several, which others have
-/// seen, so the ledger is told only once it has had time to hear of those.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct Untold {
-    old: Keys,
-    #[serde(skip)]
-    waited: Duration,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -71,8 +66,8 @@ pub enum Movement {
     Rotated,
     /// It has none of the keys that it had. Running requests finish.
     Replaced,
-    /// The ledger has been told of an edit that was made while the router was away.
-    Told,
+    /// The router has a new place in the trail of one of its holders.
+    Followed,
     Vanished,
     /// Its requests must end.
     Overdue,
@@ -84,26 +79,31 @@ pub enum Movement {
 impl Roster {
     /// Takes over from an earlier release, whose caches go to the keys that it last saw.
     pub fn upgrade(old: OldRoster, file: &Entries, ledger: &mut Ledger) -> Self {
-        let sighting = |(name, keys): (Arc<str>, Keys)| {
+        let widen = |(name, keys): (Arc<str>, Keys)| {
             let keys = file.get(&name).map_or_else(|| keys.clone(), |new| widened(&keys, new));
-            (name, Sighting { keys, ..Sighting::default() })
+            (name, keys)
         };
-        let names: BTreeMap<_, _> = old.entries().map(sighting).collect();
+        let last: BTreeMap<_, _> = old.entries().map(widen).collect();
         // Without its ledger, nothing says which of a name's generations were whose.
         if ledger.book().heritage != Heritage::None {
-            ledger.claim_heritage(names.iter().map(|(name, it)| (&**name, &it.keys)));
+            ledger.claim_heritage(last.iter().map(|(name, keys)| (&**name, keys)));
         }
+        let names = last.into_iter().map(|(name, keys)| (name, Sighting::of(&keys))).collect();
         Self { names, ..Self::default() }
+    }
+
+    /// Call before the first reading, and with `None` when the router stops. Other routers erase
+    /// nothing for a change of keys without the consent of one that has a seat.
+    pub fn move_to(&mut self, seat: Option<Seat>, ledger: &mut Ledger) {
+        if let Some(old) = std::mem::replace(&mut self.seat, seat).filter(|&old| Some(old) != seat)
+        {
+            ledger.book_mut().seats.vacate(old);
+        }
     }
 
     /// If not, a reading has no effect unless the file or the ledger has changed.
     pub fn is_waiting(&self) -> bool {
-        self.names.values().any(|it| it.absence.is_some() || it.untold.is_some())
-    }
-
-    /// Call before the first reading after a pause.
-    pub fn note_pause(&mut self) {
-        self.is_awake = false;
+        !self.awaited.is_empty() || self.names.values().any(|it| it.absence.is_some())
     }
 
     /// Takes in one good reading of the file, and tells the ledger what follows from it. The router
@@ -121,14 +121,10 @@ impl Roster {
         self.readings += 1;
         let (reading, refilled_from) = (self.readings, self.refilled_from(file));
         let mut movements = Vec::new();
-        let was_away = !std::mem::replace(&mut self.is_awake, true);
+        self.seat.into_iter().for_each(|seat| ledger.book_mut().seats.take(seat));
         self.names.retain(|name, sighting| {
-            if sighting.untold.as_mut().is_some_and(|untold| untold.is_due_after(watched)) {
-                sighting.tell(name, ledger, unix_time);
-                movements.push((name.clone(), Movement::Told));
-            }
             let movement = match (file.get(name), &mut sighting.absence) {
-                (Some(keys), _) => sighting.list(name, keys, was_away, ledger, unix_time),
+                (Some(keys), _) => sighting.list(keys),
                 (None, absence @ None) => {
                     // It went at some time since the last reading.
                     absence
@@ -146,9 +142,9 @@ impl Roster {
             let is_gone = movement == Some(Movement::Removed) && sighting.absence.is_some();
             if is_gone {
                 // A router that has only seen the name shut out cannot tell its holders apart.
-                let keys = &sighting.keys;
+                let keys = sighting.readings.last();
                 ledger.revise(name, unix_time, |holder| {
-                    if holder.has_any(keys) || keys.is_empty() && !holder.is_dead() {
+                    if keys.is_none_or(|keys| holder.has_any(keys)) {
                         holder.remove();
                     }
                 });
@@ -156,25 +152,57 @@ impl Roster {
             !is_gone
         });
         for (&name, &keys) in file {
-            let sighting = self.names.entry(name.clone()).or_insert_with(|| {
+            self.names.entry(name.clone()).or_insert_with(|| {
                 movements.push((name.clone(), Movement::Added));
-                Sighting { keys: keys.clone(), is_new: true, ..Sighting::default() }
+                Sighting::of(keys)
             });
-            if sighting.untold.is_none() {
-                ledger.revise(name, unix_time, |holder| holder.follow(keys));
-            }
-            if sighting.is_new && !keys.is_empty() && ledger.is_enrolled(name, keys) {
-                sighting.is_new = false;
-                ledger.revise(name, unix_time, |holder| holder.doubt_all_but(keys));
+        }
+        for (name, sighting) in &mut self.names {
+            if sighting.follow(name, ledger, unix_time) {
+                movements.push((name.clone(), Movement::Followed));
             }
         }
-        if movements
-            .iter()
-            .any(|it| matches!(it.1, Movement::Removed | Movement::Replaced | Movement::Told))
-        {
+        let has_erased = self.erase_replaced(watched, ledger, unix_time);
+        if has_erased || movements.iter().any(|it| it.1 == Movement::Removed) {
             ledger.books.values_mut().for_each(|book| book.forget_oldest(millis(unix_time)));
         }
         movements
+    }
+
+    /// Brings the ledger up to date with the last reading of one name, and says whether the roster
+    /// has changed. A reading does that for all.
+    pub fn follow(&mut self, name: &str, ledger: &mut Ledger, unix_time: Duration) -> bool {
+        self.names.get_mut(name).is_some_and(|it| it.follow(name, ledger, unix_time))
+    }
+
+    /// Consents to the erasure of holders whose keys were all replaced, unless this router's own
+    /// file says otherwise. Removes those that every router has given up, and says whether any was.
+    fn erase_replaced(&mut self, watched: Duration, ledger: &mut Ledger, now: Duration) -> bool {
+        let (waited, mut seats) = (std::mem::take(&mut self.awaited), ledger.book().seats.clone());
+        let (kept, mut has_erased) = (LazyCell::new(|| standing_by(&self.names)), false);
+        for book in ledger.books.values_mut() {
+            for tag in book.awaiting_consent() {
+                book.revise(tag, millis(now), |holder| {
+                    if !holder.awaits_consent() || kept.contains(&(tag, holder.id)) {
+                        return;
+                    }
+                    self.seat.into_iter().for_each(|seat| holder.consent(seat));
+                    let silent =
+                        Vec::from_iter(seats.taken().filter(|&it| !holder.has_consent_of(it)));
+                    let waited =
+                        waited.get(&(tag, holder.id)).map_or(Duration::ZERO, |&it| it + watched);
+                    if silent.is_empty() || waited >= TIME_TO_GIVE_UP {
+                        silent.into_iter().for_each(|seat| seats.vacate(seat));
+                        holder.remove();
+                        has_erased = true;
+                    } else {
+                        self.awaited.insert((tag, holder.id), waited);
+                    }
+                });
+            }
+        }
+        ledger.book_mut().seats = seats;
+        has_erased
     }
 
     /// The earliest reading that lost a tenant which `file` has again. The file is then still being
@@ -186,6 +214,12 @@ impl Roster {
     }
 }
 
+fn standing_by(names: &BTreeMap<Arc<str>, Sighting>) -> BTreeSet<(TenantTag, u64)> {
+    let places = names.iter().flat_map(|(name, it)| it.places.iter().map(move |it| (name, it)));
+    let kept = places.filter(|(_, (_, place))| place.stands_by);
+    kept.map(|(name, (&id, _))| (TenantTag::of(name), id)).collect()
+}
+
 /// Completes the ids that an earlier release saved, where `new` has their keys.
 fn widened(old: &Keys, new: &Keys) -> Keys {
     let full: BTreeMap<_, _> = new.iter().map(|key| (key.short(), *key)).collect();
@@ -193,26 +227,23 @@ fn widened(old: &Keys, new: &Keys) -> Keys {
 }
 
 impl Sighting {
-    fn list(
-        &mut self,
-        name: &str,
-        new: &Keys,
-        was_away: bool,
-        ledger: &mut Ledger,
-        now: Duration,
-    ) -> Option<Movement> {
+    fn of(keys: &Keys) -> Self {
+        Self {
+            readings: Vec::from_iter((!keys.is_empty()).then(|| keys.clone())),
+            ..Self::default()
+        }
+    }
+
+    fn list(&mut self, new: &Keys) -> Option<Movement> {
         let was_missing = self.absence.take().is_some();
-        if new.is_empty() || *new == self.keys {
+        if new.is_empty() || self.readings.last() == Some(new) {
             return was_missing.then_some(Movement::Returned);
         }
-        self.tell(name, ledger, now);
-        let old = widened(&std::mem::replace(&mut self.keys, new.clone()), new);
-        self.is_new &= old.is_empty();
-        self.untold = Some(Untold { old: old.clone(), waited: Duration::ZERO });
-        if !was_away {
-            self.tell(name, ledger, now);
-        }
-        Some(match (old.is_empty() || !old.is_disjoint(new), was_missing) {
+        let is_same = self.readings.last().is_none_or(|old| !widened(old, new).is_disjoint(new));
+        self.readings.push(new.clone());
+        self.readings.drain(..self.readings.len().saturating_sub(KEPT_READINGS));
+        self.is_told = false;
+        Some(match (is_same, was_missing) {
             (true, true) => Movement::Returned,
             (true, false) => Movement::Rotated,
             (false, true) => Movement::Removed,
@@ -220,17 +251,27 @@ impl Sighting {
         })
     }
 
-    fn tell(&mut self, name: &str, ledger: &mut Ledger, now: Duration) {
-        if let Some(Untold { old, .. }) = self.untold.take() {
-            ledger.revise(name, now, |holder| holder.edit(&old, &self.keys));
+    /// Says whether that changed anything here.
+    fn follow(&mut self, name: &str, ledger: &mut Ledger, now: Duration) -> bool {
+        let Self { readings, is_told, places, .. } = self;
+        let Some(keys) = readings.last() else { return false };
+        let (before, was_told) = (places.clone(), *is_told);
+        ledger.revise(name, now, |holder| {
+            if holder.is_dead() {
+                places.remove(&holder.id);
+            } else if let Some(place) = places.get_mut(&holder.id) {
+                holder.follow(place, keys);
+            } else if let Some(place) = holder.join(keys) {
+                places.insert(holder.id, place);
+            } else if !was_told && let Some(place) = holder.meet(readings) {
+                places.insert(holder.id, place);
+                *is_told = true;
+            }
+        });
+        if *is_told {
+            readings.drain(..readings.len() - 1);
         }
-    }
-}
-
-impl Untold {
-    fn is_due_after(&mut self, watched: Duration) -> bool {
-        self.waited += watched;
-        self.waited >= TIME_TO_HEAR
+        *places != before
     }
 }
 

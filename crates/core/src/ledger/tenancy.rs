@@ -27,6 +27,14 @@ impl Ledger {
 
     /// A router calls it once it has read its folder. `nonce` is random, and new for each process.
     pub fn found(&mut self, nonce: u64) {
+        // The open tenant's first generation is the same under every secret, so a purge of it counts
+        // under a new one only if it is carried over.
+        if !self.books.contains_key(&self.cluster) {
+            let (open, mut purges) = (TenantTag::of(Tenant::OPEN), Tenure::default());
+            let earlier = self.books.values().filter_map(|book| book.tenures.get(open));
+            earlier.for_each(|tenure| purges.merge_purges(tenure));
+            self.book_mut().tenures.update(open, |tenure| *tenure = purges);
+        }
         self.book_mut().origins.draw(nonce);
         self.writer = nonce;
     }
@@ -59,14 +67,25 @@ impl Ledger {
     /// If not, [`enrol`](Self::enrol) the tenant before anything is cached for it.
     pub fn is_enrolled(&self, name: &str, keys: &Keys) -> bool {
         match keys.is_empty() {
-            true => self.book().origins.is_settled(),
+            true => {
+                let (book, tag) = (self.book(), TenantTag::of(name));
+                let origin = book.keyless(name, self.tenure(name)).origin;
+                book.origins.is_settled() && book.origins.has_served(origin, tag)
+            }
             false => self.book().holder_of(self.tenure(name), keys).is_some(),
         }
     }
 
+    pub fn has_holder(&self, name: &str) -> bool {
+        self.tenure(name).living().next().is_some()
+    }
+
     /// Records the holder that [`tenant`](Self::tenant) gives, so that it can be continued and ended.
     pub fn enrol(&mut self, name: &str, keys: &Keys, unix_time: Duration) {
-        if !keys.is_empty() && !self.is_enrolled(name, keys) {
+        if keys.is_empty() {
+            let origin = self.book().keyless(name, self.tenure(name)).origin;
+            self.book_mut().origins.note_served(origin, TenantTag::of(name));
+        } else if !self.is_enrolled(name, keys) {
             let holder = self.book().newcomer(self.tenure(name), keys, millis(unix_time));
             self.book_mut().tenures.update(TenantTag::of(name), |tenure| tenure.enter(&holder));
         }
@@ -76,7 +95,7 @@ impl Ledger {
     /// The tenants that `name` may now stand for, the preferred first, to a node that lacks its keys.
     pub fn tenants(&self, name: &str) -> Vec<Tenant> {
         let (tenure, keyless) = (self.tenure(name), self.tenant(name.into(), &Keys::new()));
-        let mut living: Vec<_> = tenure.living().collect();
+        let mut living: Vec<_> = tenure.living().filter(|holder| holder.is_open()).collect();
         living.sort_by_key(|holder| self.book().precedence(holder));
         let recorded = living.into_iter().map(|holder| tenure.tenant(name.into(), holder));
         recorded.chain([keyless]).collect()
@@ -91,7 +110,7 @@ impl Ledger {
         let holders = [one, other].map(|it| self.tenure(it.as_str()).holder_in(it.generation()));
         one.has_holder_of(other)
             || one.as_str() == other.as_str()
-                && matches!(holders, [Some(one), Some(other)] if one.has_any(&other.keys().collect()))
+                && matches!(holders, [Some(one), Some(other)] if one.leads_to(other))
     }
 
     /// Whether a holder of any name has had this key.
@@ -109,9 +128,14 @@ impl Ledger {
     }
 
     /// In every cluster's book, since a store keeps its blocks when the secret changes.
-    pub(super) fn revise(&mut self, name: &str, now: Duration, change: impl Fn(&mut Holder)) {
+    pub(super) fn revise(
+        &mut self,
+        name: &str,
+        now: Duration,
+        mut change: impl FnMut(&mut Holder),
+    ) {
         for book in self.books.values_mut() {
-            book.revise(TenantTag::of(name), millis(now), &change);
+            book.revise(TenantTag::of(name), millis(now), &mut change);
         }
     }
 

@@ -26,9 +26,17 @@ pub(super) fn heir_of(generation: Generation) -> u64 {
     hash(&("heir", generation))
 }
 
+pub(super) fn is_inherited(generation: Generation) -> bool {
+    generation.0 & MARK == 0
+}
+
+pub(super) fn is_of_holder(generation: Generation, id: u64) -> bool {
+    holder_bits(generation) == id & HOLDER_BITS
+}
+
 /// What the generations of one holder have in common.
 fn holder_bits(generation: Generation) -> u64 {
-    HOLDER_BITS & if generation.0 & MARK == 0 { heir_of(generation) } else { generation.0 }
+    HOLDER_BITS & if is_inherited(generation) { heir_of(generation) } else { generation.0 }
 }
 
 impl Tenant {
@@ -52,11 +60,15 @@ pub(super) struct Tenure {
 impl Tenure {
     pub fn merge(&mut self, other: &Self) {
         other.holders.iter().for_each(|holder| self.enter(holder));
+        self.merge_purges(other);
+        self.former = self.former.take().max(other.former.clone());
+    }
+
+    pub fn merge_purges(&mut self, other: &Self) {
         for (&writer, &count) in &other.purges {
             let ours = self.purges.entry(writer).or_default();
             *ours = count.max(*ours);
         }
-        self.former = self.former.take().max(other.former.clone());
     }
 
     pub fn enter(&mut self, holder: &Holder) {

@@ -51,7 +51,7 @@ pub async fn run(args: Args) -> Result<()> {
     crate::runners::install();
     let directory = Directory::new(&args.directory);
     let ledger = directory.ledger().clone();
-    let network = Network::new(&args.node.link)?;
+    let network = Network::new(&args.node.link)?.for_routers();
     ledger.belong_to(&network);
     let data = args.data.clone().or_else(|| {
         // A container may have nowhere to write, and other nodes have the ledger too.
@@ -62,7 +62,7 @@ pub async fn run(args: Args) -> Result<()> {
         founding::keep_ledger(&ledger, folder, args.directory.is_founder())?;
     }
     let tenants = Tenants::open(args.api.tenants.as_deref())?;
-    let tenants = tenants.in_cluster(ledger.clone(), data.as_deref())?;
+    let tenants = tenants.in_cluster(ledger.clone(), data.as_deref(), &network.advertised())?;
     let api = Api::new(&args.api, tenants, directory.quotas.clone())?;
     let (memos, encoders) = (api.clone(), api.clone());
     directory.set_tokenizers(Box::new(move |model| encoders.encoder(model).tokenizer().id));
@@ -107,7 +107,10 @@ pub async fn run(args: Args) -> Result<()> {
     admin::serve(&args.node, parts, registry).await?;
     tracing::info!("serving clients on {}", api.address());
     let leaving = monitor.clone();
-    let stop = stop.map(move |()| leaving.note_leaving());
+    let stop = stop.map(|()| {
+        leaving.note_leaving();
+        api.tenants().leave();
+    });
     monitor.run_while(quotas.saving(usage_file, api.serve(dispatcher, metrics, stop))).await;
     Ok(())
 }

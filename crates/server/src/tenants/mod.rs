@@ -16,7 +16,7 @@ use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
 use quillpath_core::Tenant;
 use quillpath_core::admission::Share;
-use quillpath_core::ledger::{KeyId, Keys, Ledger, Roster};
+use quillpath_core::ledger::{KeyId, Keys, Ledger, Roster, Seat};
 use quillpath_core::quota::Limits;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
@@ -79,16 +79,28 @@ impl Tenants {
             Ok((path.to_owned(), RwLock::new(listing)))
         };
         let tenants = Self { file: path.map(read).transpose()?, ..Self::default() };
-        tenants.recall()?;
+        tenants.recall(None)?;
         Ok(tenants)
     }
 
     /// Makes changes of keys known to the cluster, those made while this router was down among them.
-    pub fn in_cluster(mut self, ledger: SharedLedger, data: Option<&Path>) -> Result<Self> {
+    /// Other routers know this one by its `address`.
+    pub fn in_cluster(
+        mut self,
+        ledger: SharedLedger,
+        data: Option<&Path>,
+        address: &str,
+    ) -> Result<Self> {
         ledger.change(|ledger| ledger.found(fastrand::u64(..)));
         (self.ledger, self.folder) = (ledger, data.map(Path::to_owned));
-        self.recall()?;
+        self.recall(Some(Seat::at(address)))?;
         Ok(self)
+    }
+
+    /// The router is stopping, so others need not wait for its word before they erase a cache.
+    pub fn leave(&self) {
+        let mut roster = self.roster.lock();
+        self.revise(|ledger| roster.move_to(None, ledger));
     }
 
     /// Calls `then` with the name and the keys of the entry that has `key`, while that is in force.
@@ -116,6 +128,13 @@ impl Tenants {
         self.with_entry(key, |name, keys| {
             let mut ledger = self.ledger.get();
             if !ledger.is_enrolled(&name, keys) {
+                // It may have heard of the name's holder since it last reviewed its file.
+                if ledger.has_holder(&name) {
+                    let mut roster = self.roster.lock();
+                    if self.revise(|ledger| roster.follow(&name, ledger, unix_time())) {
+                        self.roster_changed.notify_one();
+                    }
+                }
                 self.ledger.change(|ledger| ledger.enrol(&name, keys, unix_time()));
                 ledger = self.ledger.get();
             }

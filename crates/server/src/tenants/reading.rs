@@ -2,12 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use parking_lot::{Mutex, RwLock};
-use quillpath_core::ledger::{Movement, OldRoster, Roster};
+use quillpath_core::ledger::{Movement, OldRoster, Roster, Seat};
 use tokio::sync::watch;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout_at};
 use tracing::{error, info, warn};
@@ -27,6 +26,8 @@ const SECOND_LOOK: Duration = Duration::from_millis(20);
 const LONGEST_TRUNCATION: Duration = Duration::from_millis(180);
 /// After this a file that does not answer counts as a bad one, and the earlier tenants stay.
 const HUNG_DISK: Duration = Duration::from_secs(1);
+/// News of the ledger takes no more than one part in so many of the time.
+const REVIEW_SHARE: u32 = 20;
 const ROSTER_FILE: &str = "roster.json";
 
 pub(super) struct Freshness {
@@ -84,16 +85,22 @@ impl Tenants {
     /// Follows changes to the file and the ledger for as long as it is polled.
     pub async fn follow(&self) -> ! {
         let Some((path, listing)) = &self.file else { std::future::pending().await };
-        // At once, since a store's old blocks must be found by the time that the router is ready.
-        let claim_heritage = async {
-            let _ = self.ledger.subscribe().wait_for(|it| it.has_unclaimed_heritage()).await;
-            self.review(&listing.read(), Duration::ZERO);
-            std::future::pending().await
-        };
         tokio::select! {
             never = self.reload(path, listing) => never,
             never = self.remember() => never,
-            never = claim_heritage => never,
+            never = self.answer_news(listing) => never,
+        }
+    }
+
+    /// At once, so that a router has its place with a new holder before the holder's keys change,
+    /// and a store's old blocks are found by the time that the router is ready.
+    async fn answer_news(&self, listing: &RwLock<Listing>) -> ! {
+        let mut news = self.ledger.subscribe();
+        loop {
+            let began = Instant::now();
+            self.review(&listing.read(), Duration::ZERO);
+            sleep(began.elapsed() * REVIEW_SHARE).await;
+            news.changed().await.expect("this router has the ledger");
         }
     }
 
@@ -103,16 +110,13 @@ impl Tenants {
         let mut ticks = interval(READING_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         // A bad file says nothing of who is missing. Nor does a blank one, which is being written.
-        let (mut last, mut is_evidence, mut reviewed) = (None, false, self.ledger.get());
+        let (mut last, mut is_evidence) = (None, false);
         loop {
             ticks.tick().await;
             let (began, contents) = (Instant::now(), read(path).await);
             let gap = began - *self.freshness.read_at.borrow();
             let watched = if is_evidence { gap.min(LONGEST_GAP) } else { Duration::ZERO };
             if last.as_ref() != Some(&contents) {
-                if gap > LONGEST_GAP {
-                    self.roster.lock().note_pause();
-                }
                 let second = second_look(path).await;
                 let parsed = parse(path, second.clone()).await;
                 is_evidence = parsed.is_ok() && !is_blank(&second);
@@ -121,9 +125,7 @@ impl Tenants {
                     Err(error) => error!("the earlier tenants stay in force: {error:#}"),
                 }
                 last = Some(second);
-            } else if !Arc::ptr_eq(&reviewed, &self.ledger.get()) || self.roster.lock().is_waiting()
-            {
-                reviewed = self.ledger.get();
+            } else if self.roster.lock().is_waiting() {
                 self.review(&listing.read(), watched);
             }
             self.freshness.read_at.send_replace(began);
@@ -172,7 +174,7 @@ impl Tenants {
     }
 
     /// Compares the file with what it held when the router last ran.
-    pub(super) fn recall(&self) -> Result<()> {
+    pub(super) fn recall(&self, seat: Option<Seat>) -> Result<()> {
         let Some(listing) = self.file.as_ref().map(|(_, it)| it.read()) else { return Ok(()) };
         if let Some(folder) = &self.folder {
             let old: Option<OldRoster> = match is_upgraded(folder) {
@@ -185,6 +187,7 @@ impl Tenants {
             };
             self.roster_changed.notify_one();
         }
+        self.revise(|ledger| self.roster.lock().move_to(seat, ledger));
         self.review(&listing, Duration::ZERO);
         Ok(())
     }

@@ -119,7 +119,8 @@ impl Router {
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, text).unwrap();
         let tenants = Tenants::open(Some(file.path())).unwrap();
-        let tenants = Arc::new(tenants.in_cluster(SharedLedger::default(), None).unwrap());
+        let tenants =
+            Arc::new(tenants.in_cluster(SharedLedger::default(), None, "router").unwrap());
         let following = tenants.clone();
         tokio::spawn(async move { following.follow().await });
         Self { file, tenants }

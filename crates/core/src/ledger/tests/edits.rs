@@ -10,10 +10,14 @@ pub(super) fn pair() -> (Node, Node, Tenant) {
     let [mut one, mut other] = ["a1 b9"; 2].map(Node::listing);
     let first = one.serve("a");
     one.meet(&mut other);
-    for router in [&mut one, &mut other] {
-        router.wait(READING);
-    }
     (one, other, first)
+}
+
+/// A router that has served `a1`, and knows no other.
+pub(super) fn single() -> (Node, Tenant) {
+    let mut router = Node::listing("a1 b9");
+    let first = router.serve("a");
+    (router, first)
 }
 
 #[test]
@@ -27,7 +31,7 @@ fn keys_that_overlap_keep_the_cache_and_others_end_it() {
         (&["a2", "a1"], false),
         (&["a12", "a2", "a1"], false),
     ] {
-        let (mut router, _, first) = pair();
+        let (mut router, first) = single();
         files.iter().for_each(|file| _ = router.read(file));
         let last = router.serve("a");
         assert_eq!(
@@ -58,6 +62,10 @@ fn a_router_that_missed_the_overlap_does_not_undo_a_rotation() {
             absent.hear(&awake.ledger);
         }
         absent.read("a2");
+        awake.meet(&mut absent);
+        // So far it looks just like a hand-over to a key that was revoked unseen.
+        assert!(absent.serve("a") != first && !absent.erases(&first) && !awake.erases(&first));
+        awake.read("a2");
         awake.meet(&mut absent);
         assert!(absent.serve("a") == first && awake.serve("a") == first);
     }
@@ -106,18 +114,22 @@ fn a_removal_is_not_undone_by_a_router_that_takes_it_for_a_rotation() {
 
 #[test]
 fn a_rewrite_erases_nothing_for_as_long_as_it_goes_on_filling_the_file() {
-    let mut router = Node::listing("a1 b2 c3 d4");
-    let before = ["a", "b", "c", "d"].map(|name| router.serve(name));
-    for file in ["a1", "a1 b2", "a1 b2 c38"] {
-        router.read(file);
-        router.wait(ALMOST);
+    for is_restarted in [false, true] {
+        let mut router = Node::listing("a1 b2 c3 d4");
+        let before = ["a", "b", "c", "d"].map(|name| router.serve(name));
+        for file in ["a1", "a1 b2", "a1 b2 c38", "a1 b2 c38 d"] {
+            if is_restarted && file.ends_with('d') {
+                router.restart(1, ClusterId::default());
+                router.read(file);
+                router.wait(2 * ALMOST);
+            }
+            router.read(file);
+            router.wait(ALMOST);
+        }
+        router.read("a1 b2 c8 d4");
+        assert_eq!(["a", "b", "c", "d"].map(|name| router.serve(name)), before);
+        assert!(!router.ledger.has_retirements());
     }
-    router.restart(1, ClusterId::default());
-    router.read("a1 b2 c38 d");
-    router.wait(3 * ALMOST);
-    router.read("a1 b2 c8 d4");
-    assert_eq!(["a", "b", "c", "d"].map(|name| router.serve(name)), before);
-    assert!(!router.ledger.has_retirements());
 }
 
 #[test]
@@ -187,7 +199,7 @@ fn another_clusters_ledger_erases_only_its_own_blocks() {
     live.ledger.books = [(ClusterId(1), live.ledger.book().clone())].into();
     live.ledger.cluster = ClusterId(1);
     staging.ledger.propose(&ModelSpec::light("m"), START);
-    staging.restart(1, ClusterId(1));
+    staging.ledger = staging.saved().in_cluster(ClusterId(1));
     live.hear(&staging.ledger);
     assert!(live.serve("a") == ours && !live.erases(&open) && !live.ledger.retired().has_purge());
     assert!(live.erases(&theirs) && !live.erases(&kept) && live.ledger.definition("m").is_none());
@@ -197,8 +209,19 @@ fn another_clusters_ledger_erases_only_its_own_blocks() {
 }
 
 #[test]
+fn a_purge_outlasts_a_change_of_the_secret() {
+    let mut router = Node::listing("a1");
+    let mut old = Vec::from(["a", "keyless", Tenant::OPEN].map(|name| router.serve(name)));
+    old.push(Tenant::new("inherited"));
+    old.iter().for_each(|tenant| router.ledger.purge(tenant.as_str(), START));
+    router.restart(1, ClusterId(1));
+    assert!(old.iter().all(|tenant| router.erases(tenant)));
+    assert!(old.iter().all(|tenant| router.serve(tenant.as_str()) != *tenant));
+}
+
+#[test]
 fn only_an_erasure_changes_what_is_retired() {
-    let (mut router, _, _) = pair();
+    let (mut router, _) = single();
     let before = router.ledger.retired();
     router.serve("b");
     router.read("a12 b9");

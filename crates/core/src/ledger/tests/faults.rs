@@ -1,9 +1,11 @@
-//! Random edits and purges, among routers that lag, restart, lose folders and disagree on the time.
+//! Random edits and purges, among routers whose files lag and go back, and that pause, restart, lose
+//! folders, are cut off and disagree on the time.
 
 use std::collections::BTreeSet;
 
 use fastrand::Rng;
 
+use super::oracle::{Cache, Told, Truth};
 use super::*;
 use crate::BlockKey;
 
@@ -12,117 +14,152 @@ const ROUTERS: usize = 3;
 /// The others are stores.
 const NODES: usize = 5;
 
-/// What a name truly stands for, to someone who sees everything.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Weather {
+    /// Every router reads each edit, and every node hears of each change, before the next.
+    #[default]
+    Calm,
+    /// Edits keep a key and no folder is lost. Routers read them all in the end, however late.
+    Late,
+    /// Any fault, but some router reads each edit at once, and news travels often.
+    Rough,
+    Wild,
+}
+
 #[derive(Default)]
-struct Truth {
-    last_keys: Keys,
-    /// Counts its holders and purges.
-    cache: u32,
-    /// Keys that were ever listed together, or beside one such, have the same number.
-    circles: BTreeMap<KeyId, u64>,
-}
-
-struct Served {
-    tenant: Tenant,
-    key: KeyId,
-    cache: u32,
-    first: usize,
-}
-
 struct World {
     rng: Rng,
-    /// Every router reads each edit, and every node hears of each change, before the next.
-    is_calm: bool,
+    weather: Weather,
     files: Vec<File>,
     truths: [Truth; 2],
     nodes: [Node; NODES],
-    /// The edit that each router has reached.
+    told: [Told; NODES],
+    /// The version that each router has reached, and the keys that it last read for each name.
     versions: [usize; ROUTERS],
+    last_keys: [[Keys; 2]; ROUTERS],
     sides: [bool; NODES],
-    /// Each purge's name and step, and those that each node has been told of.
-    purges: [BTreeSet<(&'static str, usize)>; NODES],
     total_loss: usize,
-    served: BTreeMap<BlockKey, Served>,
+    caches: BTreeMap<BlockKey, Cache>,
     step: usize,
 }
 
+fn seat(router: usize) -> Seat {
+    Seat::at(&router.to_string())
+}
+
 impl World {
-    fn new(seed: u64, is_calm: bool) -> Self {
-        let (truths, nodes, versions, sides, purges, served) = Default::default();
-        let (rng, files, total_loss, step) = (Rng::with_seed(seed), vec![file("z0")], 0, 0);
-        let mut world = Self {
-            rng,
-            is_calm,
-            files,
-            truths,
-            nodes,
-            versions,
-            sides,
-            purges,
-            total_loss,
-            served,
-            step,
-        };
+    fn new(seed: u64, weather: Weather) -> Self {
+        let (rng, files) = (Rng::with_seed(seed), vec![file("z0")]);
+        let mut world = Self { rng, weather, files, ..Self::default() };
+        world.truths.iter_mut().for_each(|truth| truth.list(&Keys::new()));
         (0..NODES).for_each(|node| world.replace(node));
         world
     }
 
+    fn newest(&self) -> usize {
+        self.files.len() - 1
+    }
+
     fn replace(&mut self, at: usize) {
         let clock = START + Duration::from_secs(self.rng.u64(..1_000_000));
-        self.purges[at].clear();
-        self.nodes[at] = Node::default();
-        if at < ROUTERS {
-            self.nodes[at] = Node::new(self.rng.u64(..), clock);
-            self.read(at, self.versions[at]);
-        } else {
-            self.nodes[at].ledger.note_store();
+        (self.nodes[at], self.told[at]) = (Node { clock, ..Node::default() }, Told::default());
+        let Node { ledger, roster, .. } = &mut self.nodes[at];
+        if at >= ROUTERS {
+            return ledger.note_store();
         }
+        ledger.found(self.rng.u64(..));
+        roster.move_to(Some(seat(at)), ledger);
+        self.last_keys[at] = Default::default();
+        self.caches.values_mut().for_each(|cache| _ = cache.witnesses.remove(&at));
+        let version = if self.rng.bool() { self.newest() } else { self.versions[at] };
+        self.read(at, version);
     }
 
     fn read(&mut self, router: usize, version: usize) {
+        let is_newest = version == self.newest();
         (self.versions[router], self.nodes[router].file) = (version, self.files[version].clone());
-        self.nodes[router].wait(READING);
+        for (name, last) in self.last_keys[router].iter_mut().enumerate() {
+            let listed = self.files[version].get(NAMES[name]);
+            let Some(keys) = listed.filter(|keys| !keys.is_empty() && *keys != last) else {
+                continue;
+            };
+            let is_hand_over = !last.is_empty() && last.is_disjoint(keys);
+            if !is_newest {
+                self.truths[name].replayed.extend(keys.iter().map(|&key| (key, self.step)));
+            }
+            for (root, cache) in self.caches.iter_mut().filter(|it| it.1.name == name) {
+                cache.witnesses.retain(|&it| it != router || !is_hand_over);
+                if is_newest && let Some(read) = self.told[router].caches.get_mut(root) {
+                    read.at_all |= 1 << version;
+                    read.as_hand_over |= u128::from(is_hand_over) << version;
+                }
+            }
+            last.clone_from(keys);
+        }
+        self.wait(router, READING);
+    }
+
+    fn wait(&mut self, router: usize, time: Duration) {
+        let movements = self.nodes[router].watch(time);
+        for (name, text) in NAMES.into_iter().enumerate() {
+            let is_missing = !self.nodes[router].file.contains_key(text);
+            if is_missing && movements.contains(&(text.into(), Movement::Removed)) {
+                let own = self.caches.values_mut().filter(|it| it.name == name);
+                own.for_each(|it| it.is_deleted |= is_current(it, &self.truths[name]));
+                self.truths[name].removed = self.step;
+                self.last_keys[router][name].clear();
+                self.told[router].removals.insert((name, self.step));
+            }
+        }
     }
 
     fn tell(&mut self, from: usize, to: usize) {
         if self.sides[from] == self.sides[to] {
-            let (ledger, purges) = (self.nodes[from].ledger.clone(), self.purges[from].clone());
+            let (ledger, told) = (self.nodes[from].ledger.clone(), self.told[from].clone());
             self.nodes[to].hear(&ledger);
-            self.purges[to].extend(purges);
+            self.told[to].merge(&told);
         }
+    }
+
+    fn spread(&mut self) {
+        (1..NODES).for_each(|node| self.tell(node, 0));
+        (1..NODES).for_each(|node| self.tell(0, node));
     }
 
     fn settle(&mut self) {
         self.sides = [false; NODES];
-        for _ in 0..2 {
-            (0..ROUTERS).for_each(|router| self.read(router, self.files.len() - 1));
-            (1..NODES).for_each(|node| self.tell(node, 0));
-            (1..NODES).for_each(|node| self.tell(0, node));
+        for router in 0..ROUTERS {
+            while self.weather == Weather::Late && self.versions[router] < self.newest() {
+                self.read(router, self.versions[router] + 1);
+            }
+            self.read(router, self.newest());
         }
+        for _ in 0..8 {
+            self.spread();
+            if self.nodes.iter().all(|node| node.ledger.books == self.nodes[0].ledger.books) {
+                return;
+            }
+        }
+        panic!("the nodes never agree");
     }
 
     fn edit(&mut self, name: usize) {
-        let (truth, mut file) = (&mut self.truths[name], self.files.last().unwrap().clone());
-        let (new, mut keys) = (key(100 + self.step as u32), truth.last_keys.clone());
+        let (truth, mut file) = (&self.truths[name], self.files.last().unwrap().clone());
+        let (new, mut keys) = (key(100 + self.step as u32), truth.newest().keys.clone());
         let earlier = self.rng.choice(truth.circles.keys().copied()).unwrap_or(new);
-        let (kind, key) = (self.rng.u8(..8), if self.rng.u8(..4) == 0 { earlier } else { new });
+        let key = if self.rng.u8(..3) == 0 { earlier } else { new };
+        let kind = self.rng.u8(..if self.weather == Weather::Late { 5 } else { 9 });
         match kind {
             0..2 => _ = keys.insert(key),
-            2..4 => _ = self.rng.choice(keys.clone()).map(|key| keys.remove(&key)),
-            4 => keys = [key].into(),
-            5 | 6 => keys.clear(),
+            2..5 => _ = self.rng.choice(keys.clone()).map(|key| keys.remove(&key)),
+            5 => keys = [key].into(),
+            6 | 7 => keys.clear(),
             _ => {}
         }
-        if !keys.is_empty() {
-            truth.cache += u32::from(keys.is_disjoint(&truth.last_keys));
-            let joined: Vec<_> =
-                keys.iter().filter_map(|it| truth.circles.get(it).copied()).collect();
-            let circles = truth.circles.values_mut().filter(|circle| joined.contains(circle));
-            circles.for_each(|circle| *circle = new.0);
-            truth.circles.extend(keys.iter().map(|&key| (key, new.0)));
-            truth.last_keys = keys.clone();
+        for (at, truth) in self.truths.iter_mut().enumerate() {
+            truth.list(&if at == name { keys.clone() } else { Keys::new() });
         }
-        _ = if kind == 6 {
+        _ = if kind == 7 {
             file.remove(NAMES[name])
         } else {
             file.insert(NAMES[name].into(), keys)
@@ -133,82 +170,128 @@ impl World {
     fn request(&mut self, router: usize, name: usize) -> Option<Tenant> {
         let key = self.rng.choice(self.nodes[router].file.get(NAMES[name])?.iter().copied())?;
         let (tenant, truth) = (self.nodes[router].serve(NAMES[name]), &self.truths[name]);
-        if self.is_calm {
-            let mut own = self.served.values().filter(|it| it.cache == truth.cache);
-            assert!(own.all(|it| it.tenant.as_str() != NAMES[name] || it.tenant == tenant), "lost");
+        let (version, told) = (self.versions[router], &mut self.told[router]);
+        let (first, mut witnesses) = (self.step, BTreeSet::new());
+        if self.nodes.iter().all(|it| it.ledger.book().seats.taken().any(|it| it == seat(router))) {
+            witnesses.insert(router);
         }
-        let new = Served { tenant: tenant.clone(), key, cache: truth.cache, first: self.step };
-        let cache = self.served.entry(root(&tenant)).or_insert(new);
+        let (purges, removals) = (told.purges_of(name), told.removals.clone());
+        let new = Cache {
+            tenant: tenant.clone(),
+            name,
+            key,
+            first,
+            version,
+            purges,
+            removals,
+            witnesses,
+            is_deleted: false,
+        };
+        let cache = self.caches.entry(root(&tenant)).or_insert(new);
+        told.caches.entry(root(&tenant)).or_default();
         assert_eq!(truth.circles[&cache.key], truth.circles[&key], "a stranger's cache");
-        assert!(!self.is_calm || cache.cache == truth.cache, "an earlier holder's cache");
-        let purges = self.purges[router].iter().filter(|it| it.0 == NAMES[name]);
-        let last_purge = purges.map(|it| it.1).max().unwrap_or(0);
-        assert!(cache.first > last_purge.max(self.total_loss), "a cache that may have been purged");
+        assert!(!told.shows_hand_over(cache, truth, version), "an earlier holder's cache");
+        let last_purge = told.last_purge(name).max(self.total_loss);
+        assert!(cache.first > last_purge, "a cache that may have been purged");
+        if self.weather == Weather::Calm {
+            assert!(is_current(cache, truth), "an earlier holder's cache");
+            let mut own =
+                self.caches.values().filter(|it| it.name == name && is_current(it, truth));
+            assert!(own.all(|it| it.tenant == tenant), "a cold cache");
+        }
         Some(tenant)
     }
 
     fn step(&mut self) {
+        use Weather::*;
         self.step += 1;
         let (router, node) = (self.rng.usize(..ROUTERS), self.rng.usize(..NODES));
         let name = self.rng.usize(..NAMES.len());
-        match self.rng.u8(..100) {
-            0..15 => self.edit(name),
-            15..45 => _ = self.request(router, name),
-            45..48 => {
-                self.nodes[router].ledger.purge(NAMES[name], Duration::ZERO);
-                self.purges[router].insert((NAMES[name], self.step));
-                self.truths[name].cache += 1;
-            }
-            48..52 => self.nodes[router].restart(self.rng.u64(..), ClusterId::default()),
-            52..55 => self.replace(node),
-            55..58 => {
-                self.nodes[router].wait(TIME_TO_REMOVE + READING);
-                if self.is_calm {
-                    // Only a router that saw it go can remove a holder, and the others are as slow.
-                    (0..ROUTERS).for_each(|it| _ = self.nodes[it].wait(TIME_TO_REMOVE + READING));
+        match (self.rng.u8(..100), self.weather) {
+            (0..15, weather) => {
+                self.edit(name);
+                if weather == Rough && self.rng.u8(..4) == 0 {
+                    self.replace(router);
+                    self.spread();
+                }
+                if weather == Rough {
+                    self.read(router, self.newest());
                 }
             }
-            58..61 => self.sides[node] ^= true,
-            61 if !self.is_calm => {
+            (15..45, _) => _ = self.request(router, name),
+            (45..48, Calm | Rough | Wild) => {
+                self.nodes[router].ledger.purge(NAMES[name], Duration::ZERO);
+                self.told[router].purges.insert((name, self.step));
+                self.truths[name].purged = self.step;
+            }
+            (48..52, _) => self.nodes[router].restart(self.rng.u64(..), ClusterId::default()),
+            (52..55, Calm | Rough | Wild) => self.replace(node),
+            (55..58, weather) => {
+                // Only a router that saw it go can remove a holder, and the others are as slow.
+                let waiting = (0..ROUTERS).filter(|&it| it == router || weather == Calm);
+                waiting.for_each(|it| self.wait(it, TIME_TO_REMOVE + READING));
+            }
+            (58..61, _) => self.sides[node] ^= true,
+            (61, Rough | Wild) => {
                 (0..NODES).for_each(|node| self.replace(node));
                 self.total_loss = self.step;
             }
-            62..75 => {
+            (62, Rough | Wild) => self.read(router, self.versions[router].saturating_sub(1)),
+            (62..80, Late) => self.read(router, self.newest().min(self.versions[router] + 1)),
+            (63..75, _) => {
                 let version = self.rng.usize(self.versions[router]..self.files.len());
                 self.read(router, version);
             }
             _ => [(router, node), (node, router)].into_iter().for_each(|it| self.tell(it.0, it.1)),
         }
-        if self.is_calm {
-            self.settle();
+        match self.weather {
+            Calm => self.settle(),
+            Rough if self.rng.bool() => self.spread(),
+            _ => {}
         }
         self.check_erasures();
     }
 
-    fn check_erasures(&mut self) {
-        for (node, purges) in self.nodes.iter().zip(&self.purges) {
-            for Served { tenant, first, .. } in self.served.values() {
-                let is_purged = purges.iter().any(|it| it.0 == tenant.as_str() && it.1 > *first);
-                assert!(!is_purged || node.ledger.is_retired(tenant), "a purge was undone");
+    fn check_erasures(&self) {
+        for cache in self.caches.values() {
+            let (truth, Cache { tenant, name, .. }) = (&self.truths[cache.name], cache);
+            let is_vouched = self.weather == Weather::Late || !cache.witnesses.is_empty();
+            for (node, told) in self.nodes.iter().zip(&self.told) {
+                let is_erased = node.ledger.is_retired(tenant);
+                assert!(is_erased || told.last_purge(*name) < cache.first, "a purge was undone");
+                let purges = told.purges_of(*name);
+                let is_purged = !purges.is_empty() && purges != cache.purges;
+                let is_removed =
+                    !told.removals.iter().all(|it| it.0 != *name || cache.removals.contains(it));
+                assert!(!is_erased || !is_vouched || is_purged || is_removed, "a wrong erasure");
+                if self.weather == Weather::Calm {
+                    // If every router was replaced while the name had no keys, none saw them go.
+                    let is_seen = |at| told.caches[&root(tenant)].as_hand_over >> at & 1 == 1;
+                    let is_due =
+                        cache.is_deleted || truth.hand_over(cache.version).is_some_and(is_seen);
+                    assert!(!is_erased || !is_current(cache, truth), "a listed holder was erased");
+                    assert!(is_erased || !is_due, "kept");
+                }
             }
-        }
-        for (name, truth) in NAMES.iter().zip(&mut self.truths).filter(|_| self.is_calm) {
-            let own = self.served.values().filter(|it| it.tenant.as_str() == *name);
-            let (current, earlier): (Vec<_>, Vec<_>) = own.partition(|it| it.cache == truth.cache);
-            let is_erased = |it: &&Served| self.nodes[NODES - 1].ledger.is_retired(&it.tenant);
-            // A holder that is missing for long is removed, and whoever follows is a new one.
-            if current.iter().any(is_erased) {
-                assert!(!self.nodes[0].file.contains_key(*name), "a listed holder was erased");
-                truth.cache += 1;
-            }
-            let is_listed = self.nodes[0].file.get(*name).is_some_and(|keys| !keys.is_empty());
-            assert!(!is_listed || earlier.iter().all(is_erased), "kept");
         }
     }
 }
 
-fn run(seed: u64, is_calm: bool) {
-    let mut world = World::new(seed, is_calm);
+fn is_current(cache: &Cache, truth: &Truth) -> bool {
+    truth.versions[cache.version].holder == truth.newest().holder
+        && cache.first > truth.purged.max(truth.removed)
+}
+
+fn run(seed: u64, weather: Weather) {
+    let mut world = World::new(seed, weather);
+    let mut firsts = Vec::new();
+    while weather == Weather::Late && firsts.len() < NAMES.len() {
+        world.step += 1;
+        world.edit(firsts.len());
+        world.settle();
+        firsts.extend(world.request(0, firsts.len()));
+        world.settle();
+    }
     (0..300).for_each(|_| world.step());
     world.step += 1;
     world.settle();
@@ -217,22 +300,35 @@ fn run(seed: u64, is_calm: bool) {
         world.settle();
         let tenants = BTreeSet::from_iter((0..ROUTERS).map(|router| world.request(router, name)));
         assert_eq!(tenants.len(), 1, "routers that have heard each other disagree");
+        let last = tenants.into_iter().flatten().next();
+        assert!(
+            last.zip(firsts.get(name)).is_none_or(|(last, first)| last == *first),
+            "a cold cache"
+        );
     }
-    assert!(world.nodes.iter().all(|node| node.ledger.books == world.nodes[0].ledger.books));
 }
 
-fn run_seeds(seeds: u64, is_calm: bool) {
-    for seed in 0..seeds {
-        assert!(std::panic::catch_unwind(|| run(seed, is_calm)).is_ok(), "with seed {seed}");
-    }
+fn run_seeds(seeds: u64, weather: Weather) {
+    let fails = |&seed: &u64| std::panic::catch_unwind(|| run(seed, weather)).is_err();
+    assert_eq!(Vec::from_iter((0..seeds).filter(fails)), [0; 0], "these seeds fail");
 }
 
 #[test]
-fn no_fault_gives_a_stranger_a_cache_or_undoes_a_purge() {
-    run_seeds(1500, false);
+fn no_fault_gives_a_stranger_a_cache_or_undoes_a_purge_or_erases_a_holder_that_a_router_has() {
+    run_seeds(1500, Weather::Wild);
+}
+
+#[test]
+fn a_hand_over_whose_edits_were_each_read_by_some_router_gives_no_cache() {
+    run_seeds(1000, Weather::Rough);
+}
+
+#[test]
+fn routers_that_read_every_edit_however_late_end_with_the_first_cache() {
+    run_seeds(500, Weather::Late);
 }
 
 #[test]
 fn routers_that_keep_up_give_each_holder_exactly_its_own_cache() {
-    run_seeds(300, true);
+    run_seeds(300, Weather::Calm);
 }

@@ -1,8 +1,8 @@
 //! Routers that missed edits which others saw, or that no router saw.
 
-use super::edits::pair;
+use super::edits::{pair, single};
 use super::*;
-use crate::ledger::roster::TIME_TO_HEAR;
+use crate::ledger::roster::TIME_TO_GIVE_UP;
 
 fn read_and_tell(router: &mut Node, file: &str, other: &mut Node) {
     router.read(file);
@@ -17,7 +17,6 @@ fn come_back(absent: &mut Node, file: &str, awake: &mut Node) -> Retired {
     absent.read(file);
     let at_first = absent.ledger.retired();
     absent.meet(awake);
-    absent.wait(TIME_TO_HEAR);
     absent.meet(awake);
     at_first
 }
@@ -38,19 +37,21 @@ fn a_router_that_was_down_for_a_hand_over_does_not_revive_the_holder() {
     let next = awake.serve("a");
     awake.read("a21");
     come_back(&mut absent, "a21", &mut awake);
-    assert!(absent.serve("a") == next && awake.serve("a") == next && awake.erases(&first));
+    assert!(absent.serve("a") == next && awake.serve("a") == next);
+    // The other may be one step into a rotation, whose first this one skipped.
+    awake.wait(TIME_TO_GIVE_UP + READING);
+    assert!(awake.erases(&first));
 }
 
 #[test]
-fn an_edit_that_waits_is_lost_to_no_restart_or_later_edit() {
+fn an_edit_that_a_router_finds_at_its_start_counts_at_once() {
     for (files, is_kept) in [(["a12", "a2"], true), (["a2", "a2"], false), (["a2", "a1"], false)] {
-        let (mut router, _, first) = pair();
+        let (mut router, first) = single();
         for file in files {
             router.restart(1, ClusterId::default());
             router.read(file);
         }
         assert_eq!(router.serve("a") == first, is_kept);
-        router.wait(TIME_TO_HEAR);
         assert_eq!(router.erases(&first), !is_kept);
     }
 }
@@ -91,13 +92,83 @@ fn a_key_that_was_revoked_as_the_router_was_replaced_is_a_strangers() {
 
 #[test]
 fn a_new_router_whose_file_lags_does_not_spoil_a_rotation() {
-    let (mut prompt, _, first) = pair();
-    let mut lagging = Node::listing("a1");
-    for file in ["a12", "a2"] {
-        read_and_tell(&mut prompt, file, &mut lagging);
+    for (early, late) in [(&["a12"][..], &["a12", "a2"][..]), (&["a12", "a2"], &["a2"])] {
+        let (mut prompt, first) = single();
+        early.iter().for_each(|file| _ = prompt.read(file));
+        let mut lagging = Node::listing("a1");
+        read_and_tell(&mut prompt, early.last().unwrap(), &mut lagging);
+        read_and_tell(&mut prompt, "a2", &mut lagging);
+        late.iter().for_each(|file| read_and_tell(&mut lagging, file, &mut prompt));
+        assert!(prompt.serve("a") == first && lagging.serve("a") == first, "{early:?}");
     }
-    read_and_tell(&mut lagging, "a2", &mut prompt);
-    assert!(prompt.serve("a") == first && lagging.serve("a") == first);
+}
+
+/// The second router's `a1` is a revocation that the first missed, or else a stale file.
+#[test]
+fn a_cache_that_may_have_changed_hands_is_out_of_reach_and_not_erased() {
+    for is_new in [false, true] {
+        let (mut prompt, mut other, first) = pair();
+        read_and_tell(&mut prompt, "a12", &mut other);
+        if is_new {
+            other.roster = Roster::default();
+        } else {
+            read_and_tell(&mut other, "a12", &mut prompt);
+            ["a1", "a12"].iter().for_each(|file| read_and_tell(&mut prompt, file, &mut other));
+        }
+        read_and_tell(&mut other, "a1", &mut prompt);
+        read_and_tell(&mut prompt, "a2", &mut other);
+        assert_ne!(prompt.serve("a"), first);
+        read_and_tell(&mut other, "a2", &mut prompt);
+        assert!(prompt.serve("a") != first && other.serve("a") == prompt.serve("a"));
+        assert!(!prompt.erases(&first) && !other.erases(&first));
+    }
+}
+
+#[test]
+fn a_hand_over_is_erased_once_the_other_router_has_seen_it_or_left_or_is_given_up() {
+    for ending in 0..3 {
+        let (mut router, mut other, first) = pair();
+        read_and_tell(&mut router, "a2", &mut other);
+        router.wait(TIME_TO_GIVE_UP - READING * 2);
+        assert!(router.serve("a") != first && !router.erases(&first));
+        match ending {
+            0 => _ = other.read("a2"),
+            1 => other.roster.move_to(None, &mut other.ledger),
+            _ => _ = router.wait(READING * 4),
+        }
+        router.meet(&mut other);
+        assert!(router.erases(&first) && other.erases(&first));
+    }
+}
+
+#[test]
+fn routers_that_are_replaced_at_every_edit_keep_a_cache_while_keys_overlap() {
+    for (files, is_kept) in [
+        (&["a12", "a1", "a12", "a2"][..], true),
+        (&["a12", "a2", "a12", "a1", "a13", "a3"], true),
+        (&["a12", "a1", "a2"], false),
+        (&["a12", "a2", "a1"], false),
+        (&["a2", "a12"], false),
+    ] {
+        let (mut router, first) = single();
+        for file in files {
+            std::mem::replace(&mut router, Node::listing(file)).meet(&mut router);
+        }
+        assert_eq!(router.serve("a") == first, is_kept, "{files:?}");
+    }
+}
+
+#[test]
+fn routers_on_three_versions_of_a_file_begin_few_holders() {
+    let mut routers = ["a1", "a12", "a2"].map(Node::listing);
+    let mut served = std::collections::BTreeSet::new();
+    for _ in 0..20 {
+        served.insert(routers[0].serve("a"));
+        let [first, others @ ..] = &mut routers;
+        others.iter_mut().for_each(|other| first.meet(other));
+        routers.rotate_left(1);
+    }
+    assert!(served.len() <= 4, "{served:?}");
 }
 
 /// Every edit keeps a key, and one router sees each. Others read late, skip, and restart.
@@ -125,7 +196,7 @@ fn rotate_at_random(seed: u64) {
         for _ in 0..2 {
             prompt.wait(READING);
             prompt.meet(&mut lagging);
-            lagging.wait(TIME_TO_HEAR);
+            lagging.wait(READING);
         }
         prompt.meet(&mut lagging);
         assert_eq!(prompt.serve("a"), first, "with seed {seed}: {files:?}");

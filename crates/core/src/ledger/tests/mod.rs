@@ -1,6 +1,7 @@
 mod edits;
 mod faults;
 mod lags;
+mod oracle;
 mod rivals;
 mod upgrade;
 
@@ -44,6 +45,7 @@ impl Node {
     fn new(nonce: u64, clock: Duration) -> Self {
         let mut node = Self { clock, ..Self::default() };
         node.ledger.found(nonce);
+        node.roster.move_to(Some(Seat::at(&nonce.to_string())), &mut node.ledger);
         node
     }
 
@@ -53,10 +55,13 @@ impl Node {
         node
     }
 
+    fn saved(&self) -> Saved {
+        serde_json::from_str(&serde_json::to_string(&self.ledger).unwrap()).unwrap()
+    }
+
     fn restart(&mut self, nonce: u64, cluster: ClusterId) {
-        let saved = serde_json::to_string(&(&self.ledger, &self.roster)).unwrap();
-        let (saved, roster): (Saved, _) = serde_json::from_str(&saved).unwrap();
-        (self.ledger, self.roster) = (saved.in_cluster(cluster), roster);
+        self.ledger = self.saved().in_cluster(cluster);
+        self.roster = serde_json::from_str(&serde_json::to_string(&self.roster).unwrap()).unwrap();
         self.ledger.found(nonce);
     }
 
@@ -66,6 +71,10 @@ impl Node {
     }
 
     fn wait(&mut self, time: Duration) -> Vec<Movement> {
+        self.watch(time).into_iter().map(|it| it.1).collect()
+    }
+
+    fn watch(&mut self, time: Duration) -> Vec<(Arc<str>, Movement)> {
         let mut movements = Vec::new();
         for _ in 0..time.div_duration_f32(READING) as u32 {
             self.clock += READING;
@@ -73,13 +82,22 @@ impl Node {
             let file = self.file.iter().collect();
             movements.extend(self.roster.read(&file, READING, &mut self.ledger, self.clock));
         }
-        movements.into_iter().map(|it| it.1).collect()
+        movements
+    }
+
+    /// A router does it whenever its ledger changes.
+    fn review(&mut self) {
+        if !self.file.is_empty() {
+            let file = self.file.iter().collect();
+            self.roster.read(&file, Duration::ZERO, &mut self.ledger, self.clock);
+        }
     }
 
     fn hear(&mut self, other: &Ledger) {
         let news = postcard::to_stdvec(&other.news_for(&self.ledger)).unwrap();
         self.ledger.learn(&postcard::from_bytes(&news).unwrap(), self.weight);
         assert!(other.news_for(&self.ledger).is_empty(), "the news would go round for ever");
+        self.review();
     }
 
     fn meet(&mut self, other: &mut Self) {
@@ -89,11 +107,13 @@ impl Node {
 
     fn serve(&mut self, name: &str) -> Tenant {
         let keys = self.file.get(name).cloned().unwrap_or_default();
+        self.roster.follow(name, &mut self.ledger, self.clock);
         let foreseen = self.ledger.tenant(name.into(), &keys);
         self.ledger.enrol(name, &keys, self.clock);
         let tenant = self.ledger.tenant(name.into(), &keys);
         assert!(tenant == foreseen && !self.erases(&tenant));
         assert!(self.ledger.tenants(name).contains(&tenant));
+        self.roster.follow(name, &mut self.ledger, self.clock);
         tenant
     }
 

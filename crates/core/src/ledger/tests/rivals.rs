@@ -58,6 +58,16 @@ fn a_store_that_is_late_after_a_restart_brings_its_caches_back() {
 }
 
 #[test]
+fn a_late_store_brings_back_the_caches_of_tenants_that_were_not_served_meanwhile() {
+    let mut earlier = router_at(START);
+    let (mut store, mut router) = (store_with(earlier.ledger.clone()), Node::listing("a1"));
+    router.meet(&mut store_with(Ledger::default()));
+    let served = router.serve("another");
+    settle(&mut router, &mut store);
+    assert!(caches(&mut router) == caches(&mut earlier) && router.serve("another") == served);
+}
+
+#[test]
 fn a_request_at_a_new_router_with_a_slow_clock_changes_no_cache() {
     let (mut router, mut new) = (router_at(START), router_at(Duration::ZERO));
     router.wait(TIME_TO_REMOVE);

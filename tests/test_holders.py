@@ -1,4 +1,4 @@
-"""Open bugs in how holders outlast replaced routers. `NO_TRIGGER=1` leaves each trigger out."""
+"""How holders outlast replaced routers. `NO_TRIGGER=1` leaves each trigger out."""
 
 import contextlib
 import hashlib
@@ -71,7 +71,6 @@ def hit_of_guest(nodes, router):
     return cached(router, "guest", PROMPT)
 
 
-@known_bug("early_request_spares_revoked_key")
 def test_a_request_before_a_new_router_links_does_not_spare_a_revoked_key(nodes):
     router, worker = warm(nodes, "owner")
     spread(nodes, router, "owner", "guest")
@@ -84,7 +83,6 @@ def test_a_request_before_a_new_router_links_does_not_spare_a_revoked_key(nodes)
     promise(hit == 0, f"the next holder hit {hit} tokens")
 
 
-@known_bug("restart_spares_revoked_key")
 def test_a_restart_before_a_new_router_links_does_not_spare_a_revoked_key(nodes):
     router, worker = warm(nodes, "owner")
     spread(nodes, router, "owner", "guest")
@@ -98,7 +96,6 @@ def test_a_restart_before_a_new_router_links_does_not_spare_a_revoked_key(nodes)
     promise(hit == 0, f"the next holder hit {hit} tokens")
 
 
-@known_bug("rolled_back_rotation_loses_cache")
 def test_a_rotation_that_is_rolled_back_and_out_again_keeps_the_cache(nodes):
     router, _ = warm(nodes, "old")
     roll_out(nodes, router, "old", "new")
@@ -110,7 +107,6 @@ def test_a_rotation_that_is_rolled_back_and_out_again_keeps_the_cache(nodes):
     promise(cached(router, "new", PROMPT) == WHOLE)
 
 
-@known_bug("key_put_back_at_new_router_loses_cache")
 def test_a_key_that_is_put_back_as_the_router_is_replaced_keeps_the_cache(nodes):
     router, _ = warm(nodes, "old")
     spread(nodes, router, "old", "new")
@@ -144,7 +140,6 @@ def test_a_new_router_whose_file_skips_a_step_of_a_rotation_erases_nothing(nodes
     promise(cached(first, "new", PROMPT) == WHOLE)
 
 
-@known_bug("idle_old_router_empties_caches")
 def test_a_router_that_has_only_refused_a_request_leaves_caches_warm(nodes):
     spare, router = nodes.router(), nodes.router()
     way = nodes.proxy(spare.listen)
@@ -176,7 +171,6 @@ def test_a_new_router_with_an_empty_first_store_leaves_caches_warm(nodes):
     promise(cached(new, "a", PROMPT) == WHOLE)
 
 
-@known_bug("empty_store_hides_every_stored_cache")
 def test_an_empty_store_that_opens_first_spares_tenants_that_sent_nothing(nodes):
     router, worker, store = nodes.router(), nodes.worker(), nodes.store()
     nodes.ready()
@@ -196,7 +190,6 @@ def test_an_empty_store_that_opens_first_spares_tenants_that_sent_nothing(nodes)
     promise(cached(router, "a", PROMPT) == WHOLE)
 
 
-@known_bug("lagging_router_restores_revoked_key")
 def test_a_lagging_router_does_not_restore_a_key_that_a_new_router_saw_revoked(nodes):
     list_keys(nodes, acme=["owner", "guest"])
     copy = nodes.folder / "copy.toml"
@@ -214,7 +207,6 @@ def test_a_lagging_router_does_not_restore_a_key_that_a_new_router_saw_revoked(n
     promise(hit == 0, f"the next holder hit {hit} tokens")
 
 
-@known_bug("slow_link_revives_last_holder")
 def test_a_router_that_links_late_after_a_hand_over_revives_no_holder(nodes):
     list_keys(nodes, acme=["first"])
     router, sleeper = nodes.router(), nodes.router()

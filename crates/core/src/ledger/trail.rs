@@ -1,0 +1,144 @@
+//! The lists of keys that a name has had since one of its holders began, as routers have read them.
+//!
+//! Files lag and skip, so no router need have seen them all. A trail whose steps all come in
+//! another, in order, is accounted for by it, and says nothing more.
+
+use serde::{Deserialize, Serialize};
+
+use super::holder::{KeyId, Keys};
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Step {
+    /// In order.
+    keys: Box<[KeyId]>,
+    /// It has none of the keys before it, but no router saw those go. Its file may be an old one.
+    is_guess: bool,
+}
+
+impl Step {
+    fn of(keys: &Keys) -> Self {
+        Self { keys: keys.iter().copied().collect(), is_guess: false }
+    }
+
+    fn has(&self, key: KeyId) -> bool {
+        self.keys.contains(&key) || self.keys.contains(&key.short())
+    }
+
+    fn accounts_for(&self, other: &Self) -> bool {
+        self.keys == other.keys && (other.is_guess || !self.is_guess)
+    }
+}
+
+/// Never empty.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Trail(Box<[Step]>);
+
+/// Where a trail leaves its holder.
+struct End<'a> {
+    /// The last keys that were the holder's.
+    held: &'a Step,
+    /// The lists that the name has had since.
+    others: &'a [Step],
+}
+
+impl End<'_> {
+    fn is_broken(&self) -> bool {
+        self.others.first().is_some_and(|step| !step.is_guess)
+    }
+
+    /// Whether `keys` have one of the holder's, and none that may have had the name without it.
+    fn admits<'k>(&self, mut keys: impl Iterator<Item = &'k KeyId> + Clone) -> bool {
+        let is_stranger = |&key| !self.held.has(key) && self.others.iter().any(|it| it.has(key));
+        !self.is_broken() && !keys.clone().any(is_stranger) && keys.any(|&key| self.held.has(key))
+    }
+}
+
+impl Trail {
+    pub fn new(keys: &Keys) -> Self {
+        Self([Step::of(keys)].into())
+    }
+
+    fn end(&self) -> End<'_> {
+        let before =
+            |held: usize, next| End { held: &self.0[held], others: &self.0[held + 1..next] };
+        let follow = |held, next: usize| match before(held, next).admits(self.0[next].keys.iter()) {
+            true => next,
+            false => held,
+        };
+        before((1..self.0.len()).fold(0, follow), self.0.len())
+    }
+
+    /// Its last keys are the holder's.
+    pub fn is_whole(&self) -> bool {
+        self.end().others.is_empty()
+    }
+
+    /// A router has seen all of the holder's keys go at once.
+    pub fn is_broken(&self) -> bool {
+        self.end().is_broken()
+    }
+
+    pub fn admits(&self, keys: &Keys) -> bool {
+        self.end().admits(keys.iter())
+    }
+
+    pub fn held(&self) -> Keys {
+        self.end().held.keys.iter().copied().collect()
+    }
+
+    pub fn holds_any(&self, keys: &Keys) -> bool {
+        let held = self.end().held;
+        keys.iter().any(|&key| held.has(key))
+    }
+
+    pub fn has_had(&self, key: KeyId) -> bool {
+        self.0.iter().any(|step| step.keys.contains(&key))
+    }
+
+    pub fn passes(&self, keys: &Keys) -> bool {
+        self.0.iter().any(|step| step.keys.iter().eq(keys))
+    }
+
+    fn last(&self) -> &Step {
+        self.0.last().expect("a trail has a step")
+    }
+
+    pub fn ends_in(&self, keys: &Keys) -> bool {
+        self.last().keys.iter().eq(keys)
+    }
+
+    pub fn ends_in_any(&self, keys: &Keys) -> bool {
+        keys.iter().any(|&key| self.last().has(key))
+    }
+
+    /// A file has gone from its last keys to these.
+    pub fn then(&self, keys: &Keys) -> Self {
+        self.with(keys, false)
+    }
+
+    /// A file has these keys, and nothing says what it had before.
+    pub fn then_found(&self, keys: &Keys) -> Self {
+        self.with(keys, self.is_whole() && !self.admits(keys))
+    }
+
+    fn with(&self, keys: &Keys, is_guess: bool) -> Self {
+        let step = (!self.ends_in(keys)).then(|| Step { is_guess, ..Step::of(keys) });
+        Self(self.0.iter().cloned().chain(step).collect())
+    }
+
+    /// How many steps it takes to account for `other`, if this trail does.
+    fn steps_for(&self, other: &Self) -> Option<usize> {
+        let mut steps = self.0.iter();
+        let is_found = other.0.iter().all(|wanted| steps.any(|step| step.accounts_for(wanted)));
+        is_found.then(|| self.0.len() - steps.len())
+    }
+
+    pub fn accounts_for(&self, other: &Self) -> bool {
+        self.steps_for(other).is_some()
+    }
+
+    /// The shortest opening of this trail that accounts for `other`.
+    pub fn as_far_as(&self, other: &Self) -> Option<Self> {
+        Some(Self(self.0[..self.steps_for(other)?].into()))
+    }
+}
