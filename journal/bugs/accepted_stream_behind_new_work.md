@@ -19,7 +19,11 @@ turn](moved_stream_promotes_batch_job.md).
 
 The third stays. Such a stream waits for a link, and not for anything that new work takes, so no refusal at another
 router could save it. It would only spread one router's fault to all. The client can resume the stream at another
-router, and only passing jobs between routers could do that for it.
+router.
+
+Passing jobs between routers would help only while some router is within reach, and in general no fix is possible. To
+the others, a router that is cut off from every node looks the same whether it has a stream or not. It cannot finish the
+stream, and they would have to refuse new work in the one case and take it in the other.
 
 **Tests.** `an_accepted_answer_is_not_turned_away_from_memory_that_new_work_would_get` and
 `an_accepted_answer_stays_ahead_of_new_work_when_an_older_job_takes_over_its_blocks` in `worker/tests/waits.rs`. The

@@ -10,12 +10,16 @@ already, and refused two.
 **Fix.** The ageing ends once the router has caught up, which is when its ticks have been punctual for 0.5 s. They queue
 with the requests, so by then it has read what had gathered.
 
-This is partly fixed: a request that is sent in that half second is still aged. `TCP_INFO` has the time of a socket's
-last data, but it needs unsafe code or another library, and says nothing of one request among several on HTTP/2 or of a
-body that was waiting at its sender. It was not tried.
+A request that was sent in that half second was still aged. So the age is now measured. Before the first read in 100 ms,
+the router asks the kernel when the socket last got bytes (`TCP_INFO`), and no request is aged by more than that. Asking
+after the read would be wrong for a large body, since the read lets the rest of it in.
 
-**Tests.** `requests_are_aged_only_until_the_router_has_caught_up` in `routing/stalls.rs`.
-`a_request_that_is_sent_just_after_a_pause_is_not_aged` beside it is expected to fail.
+HTTP/2 keeps the guess. The kernel dates only the newest bytes, and a connection may hold one request from the start of
+the pause and another from after it. Dating both by the newer would trade this refusal for a wait past 10 s.
 
-**Cost.** A body that was sent during the pause, and is still arriving after the router has caught up, is dated from its
-last byte.
+**Tests.** `test_only_a_request_that_was_sent_during_a_pause_has_waited_through_it` in `tests/test_router_pauses.py`, and
+`requests_are_aged_only_until_the_router_has_caught_up` in `routing/stalls.rs`.
+`a_request_that_is_sent_just_after_a_pause_is_not_aged` beside that is expected to fail, for HTTP/2.
+
+**Cost.** A system call for each request on a connection that was idle, and an unsafe block. A body that was sent during
+the pause, and is still arriving after the router has caught up, is dated from its last byte.

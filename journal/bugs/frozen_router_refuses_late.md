@@ -7,7 +7,10 @@
 **Cause.** The deadline leaves 0.7 s of slack, and a router that does not run at that moment cannot answer. Whether that
 explains those waits is not known.
 
-**Fix.** Open. No router can fix it, since only its client is running, and so clients need a timeout too.
+**Fix.** None is possible. The response can come only from the process that holds the client's connection. If that is
+frozen from just after it takes a request until after the ten seconds, it could have kept them only by refusing at once.
+But until the freeze, that history is the same as one with no fault, in which a refusal is a breach. So clients need a
+timeout too.
 
 **Tests.** `test_a_router_that_gets_no_cpu_at_a_deadline_refuses_in_time` in `tests/test_waits.py` is expected to fail.
 

@@ -12,6 +12,6 @@ the blamed tenant's long jobs stand behind all ordinary requests, so they hopped
 
 **Test.** `a_job_that_has_begun_stays_where_it_is_behind_ordinary_requests`.
 
-**Cost.** A batch job, or a blamed tenant's, that has begun again waits where it is behind ordinary requests.
+**Cost.** A blamed tenant's job that has begun waits where it is behind ordinary requests. At first batch jobs did too, [and were refused](begun_job_stays_behind_long_prompt.md).
 
 **What failed.** Keeping every such job in place, begun or not, cost the simulator's test of congestion one refusal in the fourth second after a shortage.

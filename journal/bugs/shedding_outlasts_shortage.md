@@ -5,14 +5,28 @@
 **How it showed.** Requests are refused for 7 to 23 s after a shortage of network has ended. The simulator repeats it:
 with links of 1.25 or 1.5 times the steady traffic, nine trials took 4 to 15 s to recover.
 
-**Cause.** Not established. The trials compute 9 to 22% more than they need, which suggests that sessions which were
-shed or moved come back cold and keep the queue growing.
+**Cause.** The links really are full for that long. The turns that were refused come back inside their sessions' next
+prompts, and their blocks must still be sent and stored. Writes to the store are over half of what workers send, and
+they stay about 25% above their steady rate for 10 s, which is all the headroom. With links of five times the traffic
+after the same shortage, refusals ended within 2 s on all of four seeds.
 
-**Fix.** Open. No fix was tried. The other fixes to waits left it as it was: the nine trials' recoveries add up to 75 s
-before them and after.
+**Fix.** Open. These were tried on four seeds, with a shortage of 8 s and links of 1.25 times.
+
+| Change | Seconds of refusals afterwards | Answered in the shortage, over what its links could carry |
+|---|---|---|
+| None | 6, 12, 3 and 4 | 1.1 to 1.2 |
+| An overload ends once its growth is under a tenth of what passes | 4, 12, 3 and 4 | 1.1 to 1.2 |
+| Writes pause for four times the store's delay beyond 50 ms | 4, 10, 3 and 3 | 1.2 to 1.5 |
+| The same, and they are dropped past 2,048 blocks | 0, 9, 0 and 4 | 1.3 to 1.6 |
+| They pause for ten times the delay, and are dropped past 512 blocks | 1, 15, 1 and 0 | 1.4 to 1.9 |
+
+Only dropping writes helps much, and it does not cure the second seed. It was not kept, because a store that is slow or
+50 ms away would then lack the prompts that moved streams need. The next thing to try is to drop them only while routers
+say that they are shedding for the network.
+
+The test asks for more than an end to refusals: on its second seed, waits miss their limit with no shortage at all.
 
 **Tests.** `a_fleet_with_little_headroom_stops_shedding_when_a_shortage_ends` in `sim/src/congestion.rs` is expected to
 fail.
 
-**Cost.** None. In the simulator, with 24 workers, those other fixes also left the sustained rates alone, at 804
-requests a second for editors and 195 for agents.
+**Cost.** None.

@@ -68,6 +68,8 @@ struct Entry {
     /// Whether it is a long job, for as long as it has no first token.
     waits_as: Option<bool>,
     is_charged: bool,
+    /// Whether it came as batch work, once it has looked for a worker.
+    is_batch: Option<bool>,
     /// Since when, and whether as a long job.
     held: Option<(Time, bool)>,
     /// The work with which it counts towards an overload while it is held.
@@ -80,13 +82,20 @@ struct Entry {
     waker: Option<Waker>,
 }
 
+impl Entry {
+    fn overload<'a>(&self, overloads: &'a mut [Overload; 2]) -> &'a mut Overload {
+        &mut overloads[usize::from(self.is_batch == Some(true))]
+    }
+}
+
 #[derive(Default)]
 struct State {
     /// The latest time that any caller gave, for a request that is dropped.
     now: Time,
     entries: Slab<Entry>,
     shares: Shares,
-    overload: Overload,
+    /// Of interactive work and of batch work, whose backlog holds nothing else up.
+    overloads: [Overload; 2],
     window: Window,
     line: BTreeMap<Place, u32>,
     /// The work of the requests that are called and have not come yet.
@@ -125,6 +134,7 @@ impl Door {
                 began: None,
                 waits_as,
                 is_charged,
+                is_batch: None,
                 held,
                 excess,
                 work,
@@ -148,9 +158,11 @@ impl Door {
     pub fn observe(&self, now: Time, load: &Load) {
         let Some(mut state) = self.0.try_lock() else { return };
         state.window.observe_report(now, load.fetch_delay);
-        load.compute.blamed().for_each(|tenant| state.overload.hear_blame(now, tenant));
-        if load.compute.is_belated {
-            state.overload.excuse(now);
+        for overload in &mut state.overloads {
+            load.compute.blamed().for_each(|tenant| overload.hear_blame(now, tenant));
+            if load.compute.is_belated {
+                overload.excuse(now);
+            }
         }
     }
 
@@ -161,7 +173,8 @@ impl Door {
             let is_shed =
                 state.line.len() >= AMPLE_LINE && state.is_in_touch() && state.blames(tenant);
             if is_shed {
-                state.overload.held(now, tenant, FIXED_TOKENS);
+                let blaming = state.overloads.iter_mut().position(|it| it.blames(now, tenant));
+                state.overloads[blaming.unwrap_or(0)].held(now, tenant, FIXED_TOKENS);
             }
             is_shed
         })
@@ -188,7 +201,7 @@ impl State {
     /// The line lets a quiet tenant go first. But on engines even its hits wait for workers, so
     /// there it must also be heavy.
     fn blames(&mut self, tenant: TenantTag) -> bool {
-        self.overload.blames(self.now, tenant)
+        self.overloads.iter_mut().any(|it| it.blames(self.now, tenant))
             && (!self.line.is_empty() || self.shares.standing(self.now, tenant, false).is_heavy)
     }
 
@@ -240,7 +253,8 @@ impl Ticket {
     pub fn look(&self, now: Time, priority: Priority, tokens: u32) -> (Standing, Network) {
         let is_long = tokens >= SHORT_TOKENS;
         self.door.at(now, |state| {
-            let Entry { tenant, ref mut waits_as, .. } = state.entries[self.key];
+            let Entry { tenant, ref mut waits_as, ref mut is_batch, .. } = state.entries[self.key];
+            is_batch.get_or_insert(priority == Priority::Batch);
             if waits_as.is_none() {
                 *waits_as = Some(is_long);
                 state.shares.begin_wait(now, tenant, is_long);
@@ -250,8 +264,9 @@ impl Ticket {
             let priority = if is_excess { Priority::Excess } else { priority };
             // Routers that passed on what they had only heard would keep one another shedding. And
             // the backlog of one that was cut off is its own affair.
-            let is_told =
-                is_blamed && state.overload.has_found(tenant) && !state.window.is_cut_off(now);
+            let is_told = is_blamed
+                && state.overloads.iter().any(|it| it.has_found(tenant))
+                && !state.window.is_cut_off(now);
             let standing = state.shares.standing(now, tenant, is_long);
             let standing = Standing { priority, is_blamed: is_told, ..standing };
             let stranded = || state.stranded.values().any(|&deadline| now < deadline);
@@ -276,7 +291,7 @@ impl Ticket {
             let entry = &mut state.entries[self.key];
             if entry.place.is_none() && !entry.is_called {
                 let level = (1.0 + standing.usage).log2() as u32;
-                let is_blamed = state.overload.blames(now, entry.tenant);
+                let is_blamed = entry.overload(&mut state.overloads).blames(now, entry.tenant);
                 let place = (standing.priority, is_blamed, level, Reverse(entry.arrived), self.key);
                 state.line.insert(*entry.place.insert(place), FIXED_TOKENS + tokens);
             }
@@ -297,14 +312,20 @@ impl Ticket {
             }
             state.window.sent(now, work, ping);
             let excess = entry.excess.take();
-            state.overload.passed(now, entry.tenant, excess.unwrap_or(work), excess.is_some());
+            entry.overload(&mut state.overloads).passed(
+                now,
+                entry.tenant,
+                excess.unwrap_or(work),
+                excess.is_some(),
+            );
         });
     }
 
     /// Notes that a request of so many tokens has to wait. Returns for how long it has.
     pub fn hold(&self, now: Time, tokens: u32) -> Duration {
-        self.door.at(now, |State { entries, shares, overload, window, held, .. }| {
+        self.door.at(now, |State { entries, shares, overloads, window, held, .. }| {
             let entry = &mut entries[self.key];
+            let overload = entry.overload(overloads);
             let (since, _) = *entry.held.get_or_insert_with(|| {
                 let is_long = entry.waits_as == Some(true);
                 shares.hold_long(now, entry.tenant, is_long.into());
@@ -391,7 +412,8 @@ impl Ticket {
     /// wait counts as growth, unless the tenant has stopped sending, as it does after a burst.
     pub fn queued(&self, now: Time, wait: Duration) {
         if wait >= PROMISED_WAIT / 2 {
-            self.door.at(now, |State { entries, shares, overload, .. }| {
+            self.door.at(now, |State { entries, shares, overloads, .. }| {
+                let overload = entries[self.key].overload(overloads);
                 let Entry { tenant, work, .. } = entries[self.key];
                 if now - shares.latest_arrival(tenant) < Overload::PATIENCE {
                     // A few cold prompts wait this long in a healthy fleet that is nearly full.

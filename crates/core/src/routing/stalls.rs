@@ -109,7 +109,7 @@ mod tests {
         assert!(!is_aged(600, 101) && is_aged(3_000, 200));
     }
 
-    /// Nothing tells this request from one that waited in a socket.
+    /// Over HTTP/2, nothing tells this request from one that waited in the socket.
     #[test]
     #[should_panic(expected = "aged_after_long_pause")]
     fn a_request_that_is_sent_just_after_a_pause_is_not_aged() {

@@ -36,6 +36,8 @@ impl Meter {
 pub struct Efficiency {
     worked: Meter,
     lost: Meter,
+    /// When the last long pause ended.
+    paused: Option<Time>,
 }
 
 impl Efficiency {
@@ -43,9 +45,11 @@ impl Efficiency {
     pub fn add(&mut self, now: Time, worked: Duration, lost: Duration) {
         self.worked.add(now, worked.as_secs_f32());
         // One long pause says little about the pace after it, and must not leave an idle worker
-        // looking too slow to take anything.
+        // looking too slow to take anything. One that soon follows another does.
         const PAUSE: Duration = Duration::from_secs(1);
-        self.lost.add(now, if lost < PAUSE { lost.as_secs_f32() } else { 0.0 });
+        let counts =
+            lost < PAUSE || self.paused.replace(now).is_some_and(|it| now - lost - it < 2 * PAUSE);
+        self.lost.add(now, if counts { lost.min(PAUSE).as_secs_f32() } else { 0.0 });
     }
 
     /// It drifts back to 1 while the worker idles, so that one which was once slow is tried again.

@@ -76,6 +76,8 @@ pub struct PrefillJob {
     pub own_tokens: usize,
     /// The time that it has lost to the worker's want of CPU.
     pub lag: Duration,
+    /// The tokens of others that have had the lane while it was ready, as far as they count.
+    pub passed_by: usize,
     /// The first position that this job computed and has not yet sent to the store.
     pub unsaved_from: Option<usize>,
     /// From the first position that this job computed to the last.
@@ -131,6 +133,7 @@ impl PrefillJob {
             got: TokenSources::default(),
             own_tokens: 0,
             lag: Duration::ZERO,
+            passed_by: 0,
             unsaved_from: None,
             made: 0..0,
             store_is_damaged: false,
@@ -224,6 +227,17 @@ impl PrefillJob {
         let copying = Duration::try_from_secs_f32(paces.copy_s(self.got.peer as usize, read));
         let computing = time_for(unstored.min(self.got.computed as usize), paces.compute);
         now - (self.arrived + computing + copying.unwrap_or_default())
+    }
+
+    /// Another job has the lane for so many tokens. Queueing within a class is usual, so that counts
+    /// half, and only while a move would waste nothing.
+    pub fn note_passed(&mut self, by: Priority, tokens: usize) {
+        self.passed_by += match self.lane {
+            None | Some(LaneNeed::Spare) => 0,
+            _ if by < self.priority => tokens,
+            _ if self.got.computed == 0 => tokens / 2,
+            _ => 0,
+        };
     }
 
     pub fn is_complete(&self) -> bool {

@@ -121,16 +121,23 @@ impl<K: Kernel> Worker<K> {
             for job in self.jobs.iter().filter(|job| !job.is_stuck(now)) {
                 self.out.update(job.ticket, Update::Progress(self.own_time(job)));
                 if job.lag >= LAGGING_AFTER {
-                    let left = time_for(job.tokens_to_compute(), pace);
+                    let copying_s = job.link_work(now, &self.paces).seconds;
+                    let copying = Duration::from_secs_f32(copying_s * self.paces.compute / pace);
+                    let left = time_for(job.tokens_to_compute(), pace) + copying;
                     self.out.update(job.ticket, Update::Lagging(left));
                 }
-                // A job that has begun leaves only for work that has lost its worker. Behind ordinary
-                // requests it would be computed twice just when the fleet is overloaded.
-                let before = match job.got.computed {
-                    0 => job.priority,
-                    _ => job.priority.min(Priority::Interactive),
+                let ahead_of =
+                    |class| queued.range(..class).map(|(_, tokens)| tokens).sum::<usize>();
+                let ahead = match job.priority {
+                    // It would be computed twice just when the fleet is overloaded.
+                    Priority::Excess if job.got.computed > 0 => ahead_of(Priority::Interactive),
+                    Priority::Excess => ahead_of(Priority::Excess),
+                    // Turns that come one at a time never make a long queue.
+                    class if ahead_of(class) > 0 || job.got.computed == 0 => {
+                        ahead_of(class).max(job.passed_by)
+                    }
+                    _ => 0,
                 };
-                let ahead = queued.range(..before).map(|(_, tokens)| tokens).sum();
                 let wait = time_for(ahead, pace);
                 if job.lane.is_some() && wait >= OVERTAKEN_FROM {
                     self.out.update(job.ticket, Update::Overtaken(wait));

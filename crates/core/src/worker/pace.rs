@@ -40,6 +40,11 @@ impl<T> Paced<T> {
         self.work.take_if(|_| self.free_at <= now)
     }
 
+    /// The time that is lost if work which has ended is only taken now.
+    pub fn overdue(&self, now: Time) -> Duration {
+        now - CREDIT - self.free_at
+    }
+
     /// When the work in progress ends.
     pub fn due(&self) -> Option<Time> {
         self.work.as_ref().map(|_| self.free_at)

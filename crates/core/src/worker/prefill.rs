@@ -56,8 +56,16 @@ impl<K: Kernel> Worker<K> {
             if let Some(Slice { job, piece, pays_rest }) = self.lane.finish(now) {
                 self.deliver(now, job, piece, pays_rest);
             }
+            let overdue = self.inbound.overdue(now);
             match self.inbound.finish(now) {
-                Some(Transfer::Own(job, piece)) => self.deliver(now, job, piece, false),
+                Some(Transfer::Own(job, piece)) => {
+                    // A busy lane counts the same loss.
+                    if let Some(source) = piece.source.filter(|_| !lane_was_busy) {
+                        let tokens = piece.blocks.range().len() * BLOCK_TOKENS;
+                        self.note_pace(now, time_for(tokens, source.pace(&self.paces)), overdue);
+                    }
+                    self.deliver(now, job, piece, false);
+                }
                 Some(Transfer::Relayed(chunk)) => self.outbound.relay.passing.push_back(chunk),
                 None => {}
             }
@@ -194,9 +202,17 @@ impl<K: Kernel> Worker<K> {
         let slice = Slice { job: job.serial, piece, pays_rest };
         let unused = self.lane.begin(now, tokens, self.paces.compute, slice);
         let lost = if self.lane_is_eager { unused } else { Duration::ZERO };
-        self.efficiency.add(now, time_for(tokens, self.paces.compute), lost);
-        self.jobs.iter_mut().for_each(|job| job.lag += lost);
+        self.note_pace(now, time_for(tokens, self.paces.compute), lost);
+        let (serial, priority) = (self.jobs[index].serial, self.jobs[index].priority);
+        let others = self.jobs.iter_mut().filter(|job| job.serial != serial);
+        others.for_each(|job| job.note_passed(priority, tokens));
         self.out.counts.tokens_computed += tokens as u64;
+    }
+
+    /// Work that should have taken so long has also `lost` time for want of CPU.
+    fn note_pace(&mut self, now: Time, worked: Duration, lost: Duration) {
+        self.efficiency.add(now, worked, lost);
+        self.jobs.iter_mut().for_each(|job| job.lag += lost);
     }
 
     /// The key and the checked record of the block before a job's pin, or that block's position if

@@ -5,6 +5,7 @@
 //! request is over after [`Action::Refuse`], or once [`Request::is_finished`].
 
 mod engine;
+mod pauses;
 mod placing;
 
 use std::ops::Range;
@@ -185,6 +186,8 @@ pub struct Request {
     woke: Time,
     /// It came during a long one.
     is_belated: bool,
+    /// Its deadline was put off for one, and no worker has reported time of its own since.
+    was_spared: bool,
     /// What held it when it last looked for a worker, and when it is to look again.
     obstacle: Option<Obstacle>,
     retry_at: Time,
@@ -216,6 +219,7 @@ impl Request {
             waiting_since,
             woke,
             is_belated,
+            was_spared: false,
             obstacle,
             retry_at,
             refusals,
@@ -350,19 +354,6 @@ impl Request {
         self.demands.is_streamed && self.head.as_ref().is_some_and(|head| head.relay.is_some())
     }
 
-    /// A stall of the router is no silence of a worker, and does not break an answer that has begun.
-    fn note_stall(&mut self, stall: Range<Time>) {
-        if stall.end > self.woke {
-            self.woke = stall.end;
-            self.is_belated =
-                self.waiting_since < stall.end && stall.end - stall.start >= SILENCE / 2;
-            self.attempt.iter_mut().for_each(|it| it.heard = it.heard.max(stall.end));
-            if self.head.is_some() {
-                self.waiting_since += stall.end - stall.start.max(self.waiting_since);
-            }
-        }
-    }
-
     /// Sets aside time that was the request's own, though never more than has passed.
     fn allow(&mut self, now: Time, own: Duration) {
         self.waiting_since += own.min(now - self.waiting_since);
@@ -389,6 +380,7 @@ impl Request {
                 self.set_stranded(false);
             }
             if !more.is_zero() {
+                self.was_spared = false;
                 // An engine's unstreamed answer shows in no other way.
                 self.ticket.iter().for_each(|ticket| ticket.seated(now));
             }

@@ -193,6 +193,7 @@ fn requests_are_shed_only_once_their_queue_has_grown_for_two_seconds() {
     while !held.iter_mut().any(|it: &mut Request| is_shed(it.step(Input::Timer, &mut rig.router))) {
         held.push(request(rig.router.now, Duration::ZERO));
         rig.pass_in_silence(SECOND / 20);
+        assert!(rig.router.now < Time::ZERO + 3 * SECOND, "nothing was shed");
     }
     assert!((2 * SECOND..2 * SECOND + SECOND / 4).contains(&(rig.router.now - Time::ZERO)));
     for _ in 0..3 {

@@ -68,7 +68,8 @@ impl Driver {
         request: Request,
     ) -> Result<Self, Refusal> {
         let rank = Rank(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64);
-        let arrived = shared.stalls.arrival(clock::now(), request.arrived);
+        let earliest = request.in_socket.map_or(Time::ZERO, |it| request.arrived - it);
+        let arrived = shared.stalls.arrival(clock::now(), request.arrived).max(earliest);
         let demands = Demands {
             rank,
             share: request.share,

@@ -1,0 +1,72 @@
+"""What a router that wakes from a pause does with its requests."""
+
+import itertools
+import time
+
+import pytest
+from clients import prompt_of
+from cluster import eventually
+from fleet import ask, metric, promise
+
+
+@pytest.mark.parametrize("kind", ["long prompt", "engine's unstreamed answer"])
+def test_a_request_that_was_being_served_outlasts_its_routers_pause(nodes, pool, kind):
+    """The router's links outlast the pause, and the worker's reports wait in them."""
+    router = nodes.router()
+    if kind == "long prompt":
+        worker = nodes.worker()
+        nodes.ready()
+        answer = pool.submit(ask, router, prompt_of(1, 200_000), max_tokens=1)
+        eventually(lambda: metric(worker, "worker_open_jobs"), "the job")
+    else:
+        engine = nodes.engine()
+        nodes.bridge(engine)
+        nodes.ready()
+        answer = pool.submit(ask, router, prompt_of(1, 100), max_tokens=650)
+        eventually(lambda: engine.seen, "the request")
+    time.sleep(1.5)
+    with router.paused():
+        time.sleep(9.4)
+    promise(answer.result().is_whole, answer.result())
+
+
+@pytest.mark.parametrize("is_accepted", [False, True], ids=["new request", "stream"])
+def test_a_router_that_stalls_now_and_then_still_leaves_a_frozen_worker(nodes, pool, is_accepted):
+    """The router stands still for 0.5 s in every 2 s."""
+    router, frozen = nodes.router(), nodes.worker("--decode-tokens-per-s", 20)
+    nodes.ready()
+    context = prompt_of(1, 30_000)
+    assert ask(router, context, max_tokens=1).status == 200
+    nodes.worker()
+    nodes.ready()
+    seen, prompt = [], context + prompt_of(2, 100 if is_accepted else 15_000)
+    answer = pool.submit(ask, router, prompt, max_tokens=60, stream=True, on_event=seen.append)
+    eventually(lambda: seen if is_accepted else metric(frozen, "worker_open_jobs"), "the job")
+    with frozen.paused():
+        while not answer.done():
+            time.sleep(1.5)
+            with router.paused():
+                time.sleep(0.5)
+    answer = answer.result()
+    times = [0, *(time for time, _, _ in answer.events), answer.ended]
+    wait = max(later - earlier for earlier, later in itertools.pairwise(times))
+    promise(answer.is_whole and wait < 10, (answer.status, wait, answer.body[-150:]))
+
+
+def test_only_a_request_that_was_sent_during_a_pause_has_waited_through_it(nodes, pool):
+    """An answer fills the only worker, so both are refused at their deadlines."""
+    router = nodes.router()
+    nodes.worker("--blocks-per-worker", 1_000, "--decode-tokens-per-s", 1)
+    nodes.ready()
+    seen, done = [], []
+    note = {"stream": True, "on_event": lambda it: seen.append(it) or done}
+    pool.submit(ask, router, prompt_of(0, 15_000), max_tokens=60, **note)
+    eventually(lambda: seen, "a token")
+    with router.paused():
+        time.sleep(0.5)
+        during = pool.submit(ask, router, prompt_of(1, 5_000))
+        time.sleep(1.4)
+    after = ask(router, prompt_of(2, 5_000))
+    done.append(True)
+    assert during.result().status == 429 and during.result().ended < 10
+    assert after.status == 429 and after.ended > 9
