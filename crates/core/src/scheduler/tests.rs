@@ -127,15 +127,27 @@ fn busy_tenants_are_served_in_proportion_to_their_weights_whatever_their_lengths
         [0.02, 0.5],
         [0.5, 0.02],
     ] {
-        let mut server = Server::default();
-        for (tenant, weight, length) in [(1, 1.0, lengths[0]), (2, 3.0, lengths[1])] {
-            let connections = if length < 0.1 { 64 } else { 8 };
-            (0..connections).for_each(|_| _ = server.add(tenant, weight, length));
-        }
-        server.run_for(200.0);
-        let ratio = server.served[2] / server.served[1];
+        let ratio = ratio_at_weights_of_one_and_three(lengths);
         assert!((2.6..3.4).contains(&ratio), "{lengths:?} {ratio}");
     }
+}
+
+/// Long jobs that have aged give way only to a backlogged tenant, or to a far lighter one.
+#[test]
+#[should_panic(expected = "weights_are_inexact")]
+fn weights_hold_between_short_jobs_and_ones_that_take_seconds() {
+    let ratios = [[0.1, 2.0], [2.0, 0.1]].map(ratio_at_weights_of_one_and_three);
+    assert!(ratios.iter().all(|it| (2.6..3.4).contains(it)), "weights_are_inexact: {ratios:?}");
+}
+
+fn ratio_at_weights_of_one_and_three(lengths: [f32; 2]) -> f32 {
+    let mut server = Server::default();
+    for (tenant, weight, length) in [(1, 1.0, lengths[0]), (2, 3.0, lengths[1])] {
+        let connections = if length < 0.1 { 64 } else { 8 };
+        (0..connections).for_each(|_| _ = server.add(tenant, weight, length));
+    }
+    server.run_for(200.0);
+    server.served[2] / server.served[1]
 }
 
 #[test]

@@ -8,12 +8,14 @@ use super::{
 };
 use crate::admission::Overload;
 use crate::names::Needs;
-use crate::routing::{Candidate, Obstacle, Route, Search};
+use crate::routing::{Candidate, DEADLINE, Obstacle, Route, Search};
 use crate::scheduler::{Priority, Standing};
 
 /// A job leaves a worker that has fallen behind only for one that is this much faster, so a fleet
 /// that is slow all over does not multiply its own work.
 const FASTER: f32 = 1.25;
+/// An answer that has lost half of its deadline bit by bit would lose the rest too, so it needs less.
+const SLIGHTLY_FASTER: f32 = 1.05;
 /// So many hand-backs are tried again at once, and only for the wait that was predicted.
 const CHOOSY_REFUSALS: u32 = 2;
 /// How long a new request waits for a worker to appear. It covers a router that wakes from a
@@ -253,11 +255,13 @@ impl Request {
         attempt.heard = now;
         let (pace, is_engine) =
             router.query(|pool, _| (pool.pace(attempt.slot), pool.catalog().is_some()));
+        let is_pressed = self.head.is_some() && self.deadline() - now < DEADLINE / 2;
+        let faster = if is_pressed && !is_engine { SLIGHTLY_FASTER } else { FASTER };
         self.leave(AttemptError::Slow, router, |it| {
             // An engine lags for want of a seat, so what counts is whether another has one.
             let wait = it.estimate.wait().max(it.estimate.seat_wait);
             let has_seat = is_engine && 4.0 * wait < left.as_secs_f32();
-            (has_seat || it.pace >= FASTER * pace)
+            (has_seat || it.pace >= faster * pace)
                 && !it.is_suspect
                 && it.estimate.first_token() < left.as_secs_f32()
         })

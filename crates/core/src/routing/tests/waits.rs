@@ -254,3 +254,15 @@ fn a_router_that_is_cut_off_while_it_sheds_does_not_call_the_fleet_busy() {
     causes[1].dedup();
     assert_eq!(causes[1], [Refusal::Held(Obstacle::NoWorker)]);
 }
+
+#[test]
+fn an_answer_leaves_a_slightly_slow_worker_once_it_has_lost_half_its_deadline() {
+    let mut rig = Rig::new(2);
+    let slow = rig.begin_answer(false);
+    for (lost_s, moves) in [(4, false), (5, true)] {
+        rig.router.now = Time::ZERO + lost_s * SECOND;
+        rig.router.pool.report(rig.router.now, slow, at_pace(0.85));
+        let action = rig.step(Input::Update(Update::Lagging(5 * SECOND)));
+        assert_eq!(matches!(action, Action::Start(_)), moves);
+    }
+}
