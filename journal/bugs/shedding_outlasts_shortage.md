@@ -26,6 +26,10 @@ say that they are shedding for the network.
 
 The test asks for more than an end to refusals: on its second seed, waits miss their limit with no shortage at all.
 
+On real nodes with links of 1.5 times, two runs of the congested fault check on a busy machine had no refusal 3 s after
+any shortage. Both missed another limit: while workers were starved, refusals took 1.3 and 1.9 s at p90, against 1 s.
+The first also missed it in the long dip, and had one slow second 8 s after that.
+
 **Tests.** `a_fleet_with_little_headroom_stops_shedding_when_a_shortage_ends` in `sim/src/congestion.rs` is expected to
 fail.
 
