@@ -3,7 +3,6 @@
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 from cluster import eventually
@@ -13,7 +12,6 @@ from test_stalls import (
     has_answered,
     ids,
     lost_of_a_mix,
-    passed_over,
     stall,
     without_signs,
 )
@@ -73,25 +71,6 @@ def test_credit_ends_when_an_engine_empties_its_cache_and_does_not_say(nodes, is
     promise(not credit(router, prompt))
 
 
-@known_bug("credit_on_a_damaged_store")
-def test_credit_ends_when_a_stores_records_are_damaged(nodes):
-    router, store, worker = nodes.router(), nodes.store(), nodes.worker()
-    nodes.ready()
-    prompt = ids(1, 8000)
-    ask(router, prompt)
-    worker.call("/test/spill", {})
-    eventually(lambda: store.name in credit(router, prompt), "credit")
-    store.restart()
-    eventually(lambda: store.name in credit(router, prompt), "credit after the restart")
-    files = list(Path(store.data).rglob("*.records"))
-    assert files
-    for file in files:
-        with file.open("r+b") as records:
-            records.write(bytes(file.stat().st_size))
-    time.sleep(5)
-    promise(store.name not in credit(router, prompt))
-
-
 @pytest.mark.long
 @known_bug("second_ask_blocks_next_request")
 def test_a_mix_with_long_delays_is_answered_as_it_is_directly(tmp_path, pool):
@@ -123,13 +102,6 @@ def test_a_request_that_is_in_the_slow_steps_of_two_engines_is_answered_by_a_thi
     router, engines = bridged(nodes, 3, on_request=share_a_slow_step)
     answer = ask(router, ids(1, 300), stream=True)
     promise(has_answered(answer, 4), answer.body)
-
-
-@known_bug("decoding_answer_taken_for_waiting")
-def test_an_unstreamed_request_that_an_unstreamed_answer_has_passed_waits_ten_seconds(nodes, pool):
-    router, waits = passed_over(nodes, pool, tenant="acme")
-    pool.submit(ask, router, ids(1, 300), "acme", max_tokens=600)
-    promise(waits.result().status == 429 and waits.result().ended < 11)
 
 
 @known_bug("one_seat_engine_loses_long_answers")

@@ -15,7 +15,7 @@ const DOWN: Duration = Duration::from_secs(30);
 /// takes 15 s on a CPU.
 pub const LONGEST_STALL: Duration = Duration::from_secs(90);
 /// The same for one that may be decoding, with no way to show it and no seat for a probe.
-const LONGEST_UNSEEN: Duration = Duration::from_secs(300);
+pub const LONGEST_UNSEEN: Duration = Duration::from_secs(300);
 /// An engine that may idle is left alone for so much longer, and only has to step for its requests.
 const UNSTIRRED_GRACE: Duration = Duration::from_secs(2);
 /// A longer gap between two ticks is a pause of the bridge itself.

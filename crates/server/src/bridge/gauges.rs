@@ -25,6 +25,7 @@ pub fn from_loads(json: &[u8]) -> BTreeMap<u16, Gauges> {
     let gauges = |rank: &Rank| Gauges {
         running: rank.num_running_reqs,
         waiting: rank.num_waiting_reqs,
+        excused: 0,
         max_running: rank.max_running_requests,
         memory_tokens: rank.max_total_num_tokens,
         memory_share: rank.token_usage,
@@ -85,6 +86,7 @@ vllm:cache_config_info{hash_block_size="None",block_size="128",engine="1",num_gp
         let second = Gauges {
             running: 8,
             waiting: 3,
+            excused: 0,
             max_running: None,
             memory_tokens: Some(46_592),
             memory_share: 0.5,

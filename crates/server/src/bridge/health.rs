@@ -27,6 +27,10 @@ const STIR_TIMEOUT: Duration = Duration::from_secs(60);
 const LISTING_INTERVAL: Duration = Duration::from_secs(2);
 
 impl State {
+    fn wants_probe(&self) -> bool {
+        self.pulse.is_idle(now()) || self.mirror.shares_blocks() && self.queue.wants_probe()
+    }
+
     /// llama.cpp has gauges only with `--metrics`, and none that counts its slots.
     fn with_slots(&self, gauges: Option<Gauges>) -> Option<Gauges> {
         let Some(slots) = self.listing.slots else { return gauges };
@@ -130,11 +134,11 @@ impl Bridge {
                     if let Some(gauges) = &mut gauges {
                         gauges.max_running = gauges.max_running.or(self.args.engine_seats);
                         let probes = Arc::strong_count(&state.probes) as u32 - 1;
-                        gauges.waiting = gauges.waiting.saturating_sub(loading + probes);
-                    }
-                    if state.isolation.check() == SaltCheck::Pending {
-                        // Only the trial's own requests wait, which says nothing of seats.
-                        gauges.iter_mut().for_each(|gauges| gauges.waiting = 0);
+                        // While a trial's requests wait, the count says nothing of seats.
+                        let is_on_trial = state.isolation.check() == SaltCheck::Pending;
+                        let own = if is_on_trial { u32::MAX } else { loading + probes };
+                        gauges.excused = gauges.waiting.min(own);
+                        gauges.waiting -= gauges.excused;
                     }
                     // Only the scheduler moves these. SGLang's health check may be answered for
                     // another rank's, or for none.
@@ -170,11 +174,11 @@ impl Bridge {
     }
 
     /// Has an idle scheduler take a step. That proves it alive, and makes it publish a reset of its
-    /// cache.
+    /// cache. The same probe shows whether a busy one lets requests pass those that wait.
     pub(super) async fn stir(&self) {
         loop {
             sleep(TICK).await;
-            if !self.state.lock().pulse.is_idle(now()) {
+            if !self.state.lock().wants_probe() {
                 continue;
             }
             if !matches!(timeout(STIR_TIMEOUT, self.cause_step()).await, Ok(Ok(()))) {
@@ -208,6 +212,7 @@ impl Bridge {
         let hit = self.engine.prefill(&self.name_at_engine(), salt, prompt, None).await?;
         self.change(|state| {
             state.pulse.stepped(now());
+            state.queue.probed(sent);
             if admitted == Some(state.admitted) {
                 state.queue.timed(now(), tokens.saturating_sub(hit.unwrap_or(0)), now() - sent);
             }

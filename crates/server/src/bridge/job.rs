@@ -138,9 +138,10 @@ impl RelayJob {
         self.bridge.metrics.ended(&last);
         // The wait for the link is no silence.
         let tenant = self.relay.namespace.tenant.tag();
+        let own = self.bridge.state.lock().queue.own_time(now(), self.ticket);
         let mut sending = pin!(self.router.send_in_turn(tenant, self.id, last));
         while timeout(PROGRESS_INTERVAL, &mut sending).await.is_err() {
-            self.router.send(self.id, Update::Progress(Duration::ZERO));
+            self.router.send(self.id, Update::Progress(own));
         }
     }
 
@@ -206,7 +207,12 @@ impl RelayJob {
             Ok(request) => request,
             Err(error) => return Ok(self.reject(400, &format!("the body is not valid: {error:#}"))),
         };
-        self.bridge.state.lock().queue.set_seats(self.ticket, request.answers);
+        {
+            let mut state = self.bridge.state.lock();
+            let block_tokens = state.mirror.block_tokens().filter(|_| self.relay.is_rendered);
+            state.queue.set_block_tokens(self.ticket, block_tokens);
+            state.queue.set_seats(self.ticket, request.answers);
+        }
         let forecast = self.take_turns(inbox, salt.as_deref(), request.stream).await?;
         let headers = Vec::from_iter(headers.iter().cloned().map(with_own_id));
         let response = self.bridge.engine.send(Method::POST, path, &headers, request.body).await?;

@@ -152,6 +152,11 @@ impl Mirror {
         self.evidence != Evidence::Slots
     }
 
+    /// The size of the engine's blocks, once its events have shown one.
+    pub fn block_tokens(&self) -> Option<u32> {
+        Some(self.cache.block_size as u32).filter(|&tokens| tokens > 0)
+    }
+
     pub fn set_capacity(&mut self, tokens: Option<u64>) {
         let blocks = tokens.map(|tokens| tokens as usize / BLOCK_TOKENS);
         self.capacity = blocks.filter(|&blocks| blocks > 0).unwrap_or(USUAL_CAPACITY);

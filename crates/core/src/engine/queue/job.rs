@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::places::Sighting;
 use crate::scheduler::{Answers, Priority};
 use crate::wire::Terms;
 use crate::{BLOCK_TOKENS, CHUNK_BLOCKS, ShortHash, TenantTag, Time};
@@ -55,6 +56,8 @@ pub struct QueuedJob {
     pub had_slice: bool,
     /// The seats that it takes: one for each of its answers.
     pub seats: u32,
+    /// The size of the blocks that the engine publishes, if `entry.cached` rests on its events.
+    pub block_tokens: Option<u32>,
     /// The tokens before this position are expected from the shared tier.
     pub fetch_to: u32,
     pub turn: Option<Running>,
@@ -105,33 +108,6 @@ impl Running {
     }
 }
 
-/// Where the engine's count of waiting requests puts one that has shown no token.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub enum Place {
-    #[default]
-    Unknown,
-    Waiting,
-    /// Either it waits, or a later one does.
-    Passed,
-    Taken,
-}
-
-/// What the last reading of the gauges showed of a request.
-#[derive(Clone, Copy, Default)]
-pub struct Sighting {
-    pub read: Time,
-    pub place: Place,
-    /// The first of an unbroken run of readings that counted it as running.
-    pub running_since: Option<Time>,
-}
-
-impl Sighting {
-    /// One reading may still count a request that has just ended, so this takes two.
-    pub fn runs(&self) -> bool {
-        self.running_since.is_some_and(|since| since < self.read)
-    }
-}
-
 impl QueuedJob {
     /// The position from which the engine has to compute.
     pub fn start(&self) -> u32 {
@@ -176,6 +152,8 @@ pub struct Answer {
     pub own: Duration,
     pub tokens: u32,
     pub seats: u32,
+    /// Those of a stream's other choices that may yet be waiting.
+    pub unseated: u32,
     pub timing: Option<Timing>,
     pub hidden: Option<Hidden>,
 }
@@ -187,10 +165,13 @@ pub struct Hidden {
     /// As for its prompt.
     pub most_allowed: Duration,
     pub patience: Duration,
+    /// Its prompt has blocks that the engine must publish after this time, before any token.
+    pub publishes_after: Option<Time>,
     /// When it was due, or was last counted as waiting.
     pub since: Time,
-    /// The time since then in which the engine was taken to be at work on it.
+    /// The time in which the engine may have been at work on it, and up to when that is reckoned.
     pub served: Duration,
+    pub reckoned: Time,
     /// The engine has been seen to take steps with it, so a stall is no wait for its first token.
     pub has_begun: bool,
     pub sighting: Sighting,

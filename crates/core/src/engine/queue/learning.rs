@@ -21,14 +21,19 @@ impl Queue {
         self.accrue(now);
         let before = std::mem::replace(&mut self.seats.gauges, gauges);
         self.find_places(now, before);
+        self.note_decoding(now, before);
         // A full engine decodes. In one that does not, requests wait for a slow step.
         let [before, after] = [before, gauges].map(|it| it?.progress);
         let is_still = after.is_some() && before == after;
         let (answers, turns) = (self.decoding(), self.beginning(|_| true));
+        let hidden = self.answers.values().filter(|it| {
+            it.hidden.is_some_and(|it| it.sighting.has_waited && !it.sighting.is_ahead())
+        });
+        let seated = answers - hidden.map(|it| it.seats).sum::<u32>();
         let is_stuck = self.turns().any(|turn| turn.is_overdue(now));
         let seems_full = match gauges {
             // A request also waits while the engine computes the prompt before it.
-            Some(it) => it.waiting > turns || is_stuck && it.running <= answers && it.waiting > 0,
+            Some(it) => it.waiting > turns || is_stuck && it.running <= seated && it.waiting > 0,
             None => is_stuck && self.turns().all(|turn| turn.tokens < SHORT_TOKENS),
         };
         let seemed_full = std::mem::replace(&mut self.seats.seemed_full, seems_full);
@@ -70,6 +75,7 @@ impl Queue {
                 continue;
             };
             turn.reached = reached;
+            turn.sighting.seat();
             let (since, from) = *turn.first_seen.get_or_insert((now, reached));
             // A few chunks may be announced together, however long each took.
             if turn.is_long && reached - from >= SHORT_TOKENS {
@@ -129,8 +135,10 @@ impl Queue {
     pub fn finished(&mut self, now: Time, ticket: Ticket, usage: Counts, output_tokens: u32) {
         self.begin_answer(now, ticket, false);
         let Some(answer) = self.answers.get_mut(&ticket) else { return };
-        self.latest_served =
-            answer.hidden.iter().fold(self.latest_served, |at, it| at.max(it.sent));
+        if let Some(hidden) = &mut answer.hidden {
+            hidden.sighting.seat();
+            self.latest_served = self.latest_served.max(hidden.sent);
+        }
         let scale = (usage.prompt as f32 / answer.tokens.max(1) as f32).clamp(0.1, 10.0);
         // Lengths differ by a template's few tokens too, which says nothing of longer prompts.
         if usage.prompt >= CHUNK_TOKENS {

@@ -8,6 +8,8 @@
 mod job;
 mod learning;
 mod load;
+#[cfg(test)]
+mod oracle;
 mod places;
 mod progress;
 mod seats;
@@ -22,7 +24,8 @@ use std::time::Duration;
 use foldhash::{HashMap, HashSet};
 
 pub use self::job::Entry;
-use self::job::{Answer, Form, Hidden, QueuedJob, Running, Sighting};
+use self::job::{Answer, Form, Hidden, QueuedJob, Running};
+use self::places::{Census, Sighting};
 pub use self::progress::{Advice, WHOLE_PATIENCE};
 pub use self::seats::Gauges;
 use self::seats::Seats;
@@ -94,10 +97,12 @@ pub struct Queue {
     /// When jobs' own times were last brought up to date.
     accrued: Time,
     reviewed: Time,
-    /// When the latest turn that was seen to end had been sent.
+    observed: Time,
+    /// No two turns have the same time, so that their times give their order.
+    last_sent: Time,
+    /// When the latest turn or probe that was seen to be served had been sent.
     latest_served: Time,
-    /// A request has left the engine since the gauges were last read.
-    has_freed_seats: bool,
+    census: Census,
     /// The engine takes no steps. Whatever it is not yet given can still move at no risk.
     is_stalled: bool,
     /// It may be about to stall, and any request in it may be the cause.
@@ -141,6 +146,7 @@ impl Queue {
             arrived: now,
             size,
             seats: 1,
+            block_tokens: None,
             own,
             proven,
             form,
@@ -182,6 +188,11 @@ impl Queue {
     /// Notes that a request asks for so many answers, as with `n` or a batch of prompts.
     pub fn set_seats(&mut self, ticket: Ticket, seats: u32) {
         self.jobs.entry(ticket).and_modify(|job| job.seats = seats.clamp(1, MOST_SEATS));
+    }
+
+    /// Notes that the engine's events show a request's prompt, in blocks of so many tokens.
+    pub fn set_block_tokens(&mut self, ticket: Ticket, tokens: Option<u32>) {
+        self.jobs.entry(ticket).and_modify(|job| job.block_tokens = tokens);
     }
 
     /// The seats that answers have or wait for in the engine.
@@ -242,8 +253,9 @@ impl Queue {
         let reading = self.shared.seconds(job);
         self.read_until = self.read_until.max(now) + seconds(reading);
         let read = if reading > 0.0 { self.read_until } else { now };
+        self.last_sent = now.max(self.last_sent + Duration::from_nanos(1));
         job.turn = Some(Running {
-            sent: now,
+            sent: self.last_sent,
             due: self.busy_until.max(read) + seconds(self.speed.latency()),
             to,
             tokens,
@@ -382,6 +394,7 @@ impl Queue {
     /// Ends a slice, of which the engine says that `hit` tokens were cached.
     pub fn sliced(&mut self, now: Time, ticket: Ticket, hit: Option<u32>) {
         let timing = self.end_turn(now, ticket, true);
+        self.census.has_freed_seats = true;
         let Some(job) = self.jobs.get_mut(&ticket) else { return };
         let Some((turn, timing)) = timing else { return };
         let expected = std::mem::replace(&mut job.entry.cached, turn.to);
@@ -403,22 +416,29 @@ impl Queue {
         let Some((turn, timing)) = self.end_turn(now, ticket, was_seen) else { return };
         let Some(job) = self.jobs.remove(&ticket) else { return };
         let (own, tokens) = (job.allowance(), job.entry.prompt_tokens);
+        // What was published while it waited in the bridge may have made a hit of it.
+        let looked_up = if job.had_slice { turn.sent } else { job.arrived };
+        let has_new_block = job.block_tokens.is_some_and(|size| turn.tokens >= 2 * size);
         let hidden = (!was_seen).then(|| Hidden {
             sent: turn.sent,
             most_allowed: job.most_allowed(),
             patience: job.patience(),
             served: Duration::ZERO,
+            publishes_after: has_new_block.then_some(looked_up),
             since: now,
+            reckoned: now,
             has_begun: false,
             sighting: turn.sighting,
         });
-        self.answers
-            .insert(ticket, Answer { began: now, own, tokens, seats: job.seats, timing, hidden });
+        let seats = job.seats;
+        let unseated = if turn.sighting.is_seated() { 0 } else { seats - 1 };
+        let answer = Answer { began: now, own, tokens, seats, unseated, timing, hidden };
+        self.answers.insert(ticket, answer);
     }
 
     pub fn leave(&mut self, now: Time, ticket: Ticket) {
         self.accrue(now);
-        self.has_freed_seats = true;
+        self.census.has_freed_seats = true;
         if let Some(answer) = self.answers.remove(&ticket) {
             self.answer_time.add(now, (now - answer.began).as_secs_f32(), 1.0);
         }

@@ -1,130 +1,225 @@
-//! Which of its requests an engine runs, and which it keeps waiting. Its gauges say only how many.
+//! What an engine's counts of running and waiting requests prove about each of them.
 //!
-//! Engines mostly take requests in order, so those that wait are taken to be the latest. But one that
-//! waits for an adapter or a grammar is passed. Where that leaves a doubt, no answer is failed for it
-//! and no prompt earns time by it.
+//! A request *waits* only if more are waiting than all its *rivals* could account for. Its rivals
+//! are the requests, the bridge's or another client's, that may be waiting in its stead:
+//!
+//! - None that is known to have a seat is a rival.
+//! - Once the engine has served anything that was sent after it, every other one is.
+//! - Until then it is taken to be in line, and earlier ones are ahead of it unless they have been
+//!   seen to hang back. A probe is sent behind it, so an engine that lets others pass soon shows that.
+//!
+//! Whatever does not wait by this rule may be running, and is treated as if it were.
 
 use std::time::Duration;
 
-use super::job::{Place, Sighting};
-use super::{Gauges, Queue, Ticket};
+use super::{Gauges, Queue};
 use crate::Time;
 
-/// An unstreamed answer that the engine has not counted as waiting for so long has its seat. Those
-/// who wait later may be its other clients.
-const SEATED: Duration = Duration::from_secs(2);
+/// A request may take so long to show in the gauges.
+pub const ARRIVAL: Duration = Duration::from_millis(300);
+/// An older reading proves nothing.
+const READING_LIFE: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Place {
+    #[default]
+    Unsure,
+    Waiting,
+    /// It has a seat if the engine keeps to the order.
+    Ahead,
+    /// This is final.
+    Seated,
+}
+
+/// What the gauges have shown of a request that has had no token.
+#[derive(Clone, Copy, Default)]
+pub struct Sighting {
+    place: Place,
+    /// The reading before the last gave it the same place.
+    is_confirmed: bool,
+    /// The count of waiting requests included it in whatever order the engine takes them.
+    waits_in_any_order: bool,
+    read: Time,
+    /// The counts are known to include it.
+    is_counted: bool,
+    /// Since when they may have included it, and have not shown it to wait.
+    pub present_since: Option<Time>,
+    pub has_waited: bool,
+    /// It was slow to show in the counts, or waited while a later one was served.
+    pub hangs_back: bool,
+    /// Other clients have come or gone since it was sent, so any of theirs may be behind it.
+    has_seen_strangers: bool,
+}
+
+impl Sighting {
+    /// The two counts are not read at the same instant as the bridge's own, so this takes two readings.
+    pub fn waits(&self, now: Time) -> bool {
+        self.place == Place::Waiting && self.is_confirmed && now - self.read < READING_LIFE
+    }
+
+    pub fn is_seated(&self) -> bool {
+        self.place == Place::Seated
+    }
+
+    pub fn seat(&mut self) {
+        self.place = Place::Seated;
+    }
+
+    pub fn is_ahead(&self) -> bool {
+        matches!(self.place, Place::Ahead | Place::Seated)
+    }
+
+    /// Whether there is good reason to think that it runs, and not just none to think otherwise.
+    pub fn runs(&self) -> bool {
+        self.is_seated() || self.place == Place::Ahead && self.is_confirmed && self.is_counted
+    }
+}
+
+/// What is carried from one reading to the next.
+#[derive(Default)]
+pub struct Census {
+    /// By how much the counts exceed the bridge's own requests. Other clients raise it. It is
+    /// negative while the bridge is still relaying answers that the engine has finished.
+    surplus: Option<i64>,
+    pub has_freed_seats: bool,
+}
 
 /// A request in the engine that has shown no token.
-struct Unseen {
+struct Unseen<'a> {
     sent: Time,
-    ticket: Ticket,
     seats: u32,
     is_hidden: bool,
-    /// It may be waiting although later requests are not.
-    may_be_passed: bool,
-    sighting: Sighting,
+    sighting: &'a mut Sighting,
+}
+
+impl Unseen<'_> {
+    /// The most of the count of waiting requests that it can account for.
+    fn claim(&self) -> u32 {
+        if self.sighting.is_seated() { 0 } else { self.seats }
+    }
+}
+
+impl Census {
+    /// Finds which requests a `total` includes, beside the streams that have begun and their seats.
+    /// Returns whether it may include the rest.
+    fn count(&mut self, now: Time, total: u32, streams: (u32, u32), line: &mut [Unseen]) -> bool {
+        let unexplained = |line: &[Unseen]| {
+            let counted = line.iter().filter(|it| it.sighting.is_counted).map(|it| it.seats);
+            i64::from(total) - i64::from(streams.1 + counted.sum::<u32>())
+        };
+        let is_due = |it: &Unseen| now - it.sent >= ARRIVAL;
+        let rise = unexplained(line) - self.surplus.unwrap_or(0);
+        let missing = line.iter().filter(|it| !it.sighting.is_counted).count() as i64;
+        // One may have come just as something else left, so a total that has room for all will do.
+        let room = i64::from(total) - i64::from(streams.0) - line.len() as i64;
+        for it in line.iter_mut() {
+            it.sighting.is_counted |= rise >= missing || room >= 0 && is_due(it);
+        }
+        let surplus = match line.iter().all(|it| it.sighting.is_counted) {
+            true => unexplained(line),
+            false => unexplained(line).min(self.surplus.unwrap_or(0)),
+        };
+        if self.surplus.replace(surplus).is_some_and(|before| before.max(0) != surplus.max(0)) {
+            line.iter_mut().for_each(|it| it.sighting.has_seen_strangers = true);
+        }
+        // Some of those that are due are missing, and nothing says which.
+        let is_late = |it: &Unseen| !it.sighting.is_counted && is_due(it);
+        if rise < line.iter().filter(|it| is_late(it)).count() as i64 {
+            line.iter_mut().for_each(|it| it.sighting.hangs_back |= is_late(it));
+        }
+        rise > 0 || room + missing > 0
+    }
+
+    fn strangers(&self) -> u32 {
+        self.surplus.unwrap_or(0).max(0) as u32
+    }
 }
 
 impl Queue {
     /// Sets a new reading of the gauges against the requests in the engine.
     pub(super) fn find_places(&mut self, now: Time, before: Option<Gauges>) {
-        let has_freed_seats = std::mem::take(&mut self.has_freed_seats);
-        let Some(gauges) = self.seats.gauges else { return };
-        let has_decoded = before.is_some_and(|it| gauges.progress > it.progress);
-        let may_have_decoded = has_decoded || gauges.progress.is_none();
-        // A seat that is freed goes to the oldest. Any other may have gone to a newcomer.
-        let has_room = gauges.max_running.is_none_or(|most| gauges.running < most);
-        let has_grown =
-            has_room && !has_freed_seats && before.is_some_and(|it| gauges.running > it.running);
-        let unseen = self.unseen(now, has_grown, may_have_decoded);
-        let in_order = reached(gauges.waiting, unseen.iter().rev());
-        let (passed, others): (Vec<_>, Vec<_>) =
-            unseen.iter().rev().partition(|it| it.may_be_passed);
-        let out_of_order = reached(gauges.waiting, passed.into_iter().chain(others));
-        let in_engine = self.decoding() + self.beginning(|_| true);
-        let is_all_counted = gauges.running.saturating_add(gauges.waiting) >= in_engine;
-        let hides_order = may_have_decoded && unseen.iter().any(|it| it.is_hidden);
-        let hidden = self.answers.values().filter_map(|answer| answer.hidden);
-        let last_hidden = hidden.map(|it| it.sent).max().unwrap_or_default();
-        for it in &unseen {
-            let is_passed = out_of_order.contains(&it.ticket);
-            let place = match (in_order.contains(&it.ticket), is_passed) {
-                // The other may seem to have its seat by now, but the doubt remains.
-                (_, true)
-                    if it.sighting.place == Place::Passed
-                        && it.is_hidden
-                        && it.sent < last_hidden =>
-                {
-                    Place::Passed
-                }
-                (true, true) => Place::Waiting,
-                (false, true) if it.is_hidden || hides_order || it.sent < self.latest_served => {
-                    Place::Passed
-                }
-                (true, false) if !it.is_hidden => Place::Waiting,
-                _ => Place::Taken,
-            };
-            let runs = place == Place::Taken && is_all_counted;
-            let running_since = it.sighting.running_since.or(Some(now)).filter(|_| runs);
-            let sighting = Sighting { place, running_since, read: now };
-            if let Some(turn) = self.jobs.get_mut(&it.ticket).and_then(|job| job.turn.as_mut()) {
-                turn.sighting = sighting;
-            } else if let Some(answer) = self.answers.get_mut(&it.ticket)
-                && let Some(hidden) = &mut answer.hidden
-            {
-                let was_due = it.sighting.read >= answer.began;
-                hidden.has_begun |= has_decoded && was_due && sighting.runs();
-                hidden.sighting = sighting;
-                if place == Place::Waiting {
-                    (hidden.since, hidden.served, hidden.has_begun) = (now, Duration::ZERO, false);
-                }
+        let Some(gauges) = self.seats.gauges else {
+            self.census = Census::default();
+            return;
+        };
+        let most_waiting = gauges.waiting.saturating_add(gauges.excused);
+        let (mut line, mut streams, mut unseated) = (Vec::new(), (0, 0), 0);
+        for job in self.jobs.values_mut() {
+            let (seats, is_hidden) = (job.seats, job.hidden_turn().is_some());
+            let Some(turn) = &mut job.turn else { continue };
+            let (sent, sighting) = (turn.sent, &mut turn.sighting);
+            line.push(Unseen { sent, seats, is_hidden, sighting });
+        }
+        for answer in self.answers.values_mut() {
+            let seats = answer.seats;
+            if let Some(hidden) = &mut answer.hidden {
+                let (sent, sighting) = (hidden.sent, &mut hidden.sighting);
+                line.push(Unseen { sent, seats, is_hidden: true, sighting });
+            } else {
+                answer.unseated = answer.unseated.min(most_waiting);
+                (streams, unseated) =
+                    ((streams.0 + 1, streams.1 + seats), unseated + answer.unseated);
             }
         }
-        // One that has its seat may yet be in its prompt.
-        let hidden = self.answers.values_mut().filter_map(|answer| answer.hidden.as_mut());
-        for hidden in hidden.filter(|it| it.sighting.read < now && is_all_counted) {
-            hidden.has_begun |= has_decoded && hidden.sighting.running_since.is_some();
-            hidden.sighting.running_since.get_or_insert(now);
+        line.sort_unstable_by_key(|it| it.sent);
+        let total = gauges.running.saturating_add(gauges.waiting);
+        let may_be_counted = self.census.count(now, total, streams, &mut line);
+
+        // Those that were passed are still the ones that wait, if the engine has only taken more.
+        let (served, strangers) = (self.latest_served, self.census.strangers());
+        let was_passed = |it: &Unseen| it.sighting.waits_in_any_order && it.sent < served;
+        let passed: u32 = line.iter().filter(|it| was_passed(it)).map(|it| it.seats).sum();
+        let has_only_grown = !std::mem::take(&mut self.census.has_freed_seats)
+            && before.is_some_and(|it| gauges.running > it.running)
+            && (strangers, gauges.waiting, most_waiting) == (0, passed, passed);
+        for it in line.iter_mut().filter(|it| it.sighting.is_counted) {
+            if most_waiting == 0 || has_only_grown && !was_passed(it) {
+                it.sighting.seat();
+            }
+        }
+
+        let all: u32 = line.iter().map(Unseen::claim).sum();
+        let (mut later, mut hanging_back) = (all, 0);
+        for it in &mut line {
+            let (claim, is_in_line, last) = (it.claim(), it.sent >= served, *it.sighting);
+            later -= claim;
+            let behind = later + if last.has_seen_strangers { strangers } else { 0 };
+            let rivals = if is_in_line { behind + hanging_back } else { all - claim + strangers };
+            let place = match last.place {
+                Place::Seated => Place::Seated,
+                _ if gauges.waiting >= unseated + rivals + claim => Place::Waiting,
+                _ if is_in_line && gauges.waiting <= behind => Place::Ahead,
+                _ => Place::Unsure,
+            };
+            let waits = place == Place::Waiting;
+            let is_present = !waits && (last.is_counted || may_be_counted);
+            *it.sighting = Sighting {
+                place,
+                is_confirmed: place == last.place,
+                waits_in_any_order: waits && gauges.waiting >= unseated + all + strangers,
+                read: now,
+                present_since: last.present_since.or(Some(now)).filter(|_| is_present),
+                has_waited: last.has_waited || waits,
+                hangs_back: last.hangs_back || waits && !is_in_line,
+                ..last
+            };
+            // A stream that had its seat would show a token.
+            hanging_back += if it.sighting.hangs_back || !it.is_hidden { claim } else { 0 };
         }
     }
 
-    /// In the order in which they were sent.
-    fn unseen(&self, now: Time, has_grown: bool, may_have_decoded: bool) -> Vec<Unseen> {
-        let was_passed = |it: Sighting| match it.place {
-            Place::Passed => true,
-            Place::Waiting => has_grown,
-            Place::Unknown | Place::Taken => false,
-        };
-        let turns = self.jobs.iter().filter_map(|(&ticket, job)| {
-            let (turn, is_hidden) = (job.turn?, job.hidden_turn().is_some());
-            // A stream that ran would show a token.
-            let is_silent = !is_hidden && may_have_decoded && turn.is_overdue(now);
-            let may_be_passed = is_silent || was_passed(turn.sighting);
-            let (sent, seats, sighting) = (turn.sent, job.seats, turn.sighting);
-            Some(Unseen { sent, ticket, seats, is_hidden, may_be_passed, sighting })
-        });
-        let answers = self.answers.iter().filter_map(|(&ticket, answer)| {
-            let hidden = answer.hidden?;
-            let (sent, seats, sighting) = (hidden.sent, answer.seats, hidden.sighting);
-            let may_be_passed = was_passed(sighting);
-            (hidden.served < SEATED || sighting.place == Place::Passed).then_some(Unseen {
-                sent,
-                ticket,
-                seats,
-                is_hidden: true,
-                may_be_passed,
-
-                sighting,
+    /// Whether an unstreamed request's place rests on an order that no probe has tried.
+    pub fn wants_probe(&self) -> bool {
+        let mut hidden = self.answers.values().filter_map(|answer| answer.hidden);
+        self.seats.gauges.is_some_and(|it| it.waiting > 0)
+            && hidden.any(|it| {
+                !it.sighting.is_seated()
+                    && (self.latest_served..it.sighting.read).contains(&it.sent)
             })
-        });
-        let mut unseen = Vec::from_iter(turns.chain(answers));
-        unseen.sort_unstable_by_key(|it| (it.sent, it.ticket));
-        unseen
     }
-}
 
-/// The first of these requests, as far as a count of seats reaches.
-fn reached<'a>(mut count: u32, requests: impl Iterator<Item = &'a Unseen>) -> Vec<Ticket> {
-    let is_reached = |it: &&Unseen| count.checked_sub(it.seats).inspect(|&n| count = n).is_some();
-    requests.take_while(is_reached).map(|it| it.ticket).collect()
+    /// The engine has answered a request of the bridge's own, which needed a seat like any other.
+    pub fn probed(&mut self, sent: Time) {
+        self.latest_served = self.latest_served.max(sent);
+    }
 }

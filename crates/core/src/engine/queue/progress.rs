@@ -1,14 +1,17 @@
 //! Whether each request is being computed or is waiting, as far as the engine lets that be seen.
 //!
 //! Only the first kind of time is set aside from a request's deadline. A prediction alone earns a
-//! bounded share of it, and the engine's steps and counts earn the rest.
+//! bounded share of it, and the engine's steps and counts earn the rest. An unstreamed request shows
+//! nothing, so it earns the time for which it *may* be running, and loses that if it
+//! [proves](super::places) to have waited.
 
 use std::time::Duration;
 
-use super::job::{Answer, Place, QueuedJob};
-use super::{Queue, Ticket, seconds};
+use super::job::{Answer, Hidden, QueuedJob};
+use super::places::ARRIVAL;
+use super::{Gauges, Queue, Ticket, seconds};
 use crate::Time;
-use crate::engine::pulse::{LONGEST_STALL, Pulse};
+use crate::engine::pulse::{LONGEST_STALL, LONGEST_UNSEEN, Pulse};
 use crate::routing::PROMISED_WAIT;
 use crate::scheduler::Priority;
 
@@ -70,8 +73,32 @@ impl Answer {
     }
 }
 
+impl Hidden {
+    /// Whether the engine's events show that it has yet to compute the prompt.
+    fn is_unpublished(&self, pulse: &Pulse) -> bool {
+        self.publishes_after.is_some_and(|time| pulse.published_at() <= time)
+    }
+
+    /// Sets the time until then aside, unless it is waiting.
+    fn reckon(&mut self, now: Time, until: Time) {
+        if self.sighting.waits(now) {
+            // An older one may have run, and have been put back for want of memory.
+            if now - self.sent < PROMISED_WAIT {
+                self.served = Duration::ZERO;
+            }
+            (self.since, self.reckoned, self.has_begun) = (now, now, false);
+        }
+        let is_doubted =
+            self.sighting.hangs_back && self.sighting.has_waited && !self.sighting.is_seated();
+        let until = if is_doubted { until.min(self.sent + LONGEST_UNSEEN) } else { until };
+        self.served += until - self.reckoned;
+        self.reckoned = self.reckoned.max(until);
+    }
+}
+
 impl Queue {
-    /// The time so far in which a request was not waiting, as [`Update::Progress`] reports it.
+    /// The time so far in which a request was not waiting, as [`Update::Progress`] reports it. That of
+    /// an unstreamed one can fall.
     ///
     /// [`Update::Progress`]: crate::wire::Update::Progress
     pub fn own_time(&mut self, now: Time, ticket: Ticket) -> Duration {
@@ -102,20 +129,27 @@ impl Queue {
         }
         let (stepped, may_decode_unseen) = (pulse.stepped_at(), self.may_decode_unseen());
         let has_counter = self.seats.gauges.is_some_and(|it| it.progress.is_some());
-        let (is_alone, published) = (self.may_have_one_seat(), pulse.published_at());
         for hidden in self.answers.values_mut().filter_map(|answer| answer.hidden.as_mut()) {
-            if has_gauges && hidden.sighting.place == Place::Waiting {
-                continue;
-            }
-            let running_since =
-                hidden.sighting.running_since.or((!has_gauges).then_some(hidden.since));
+            // Any sign of a step may be a little late, and so from before it came.
+            let present_since =
+                hidden.sighting.present_since.or((!has_gauges).then_some(hidden.since));
             hidden.has_begun |= !has_counter
-                && running_since.is_some_and(|since| stepped > since.max(hidden.since) + QUIET);
-            // An engine that publishes would have shown the prompt of its only request.
-            let is_missed = is_alone && published > Time::ZERO && published <= hidden.sent;
-            let is_unseen = may_decode_unseen && !is_missed && !pulse.had_hung_by(hidden.sent);
-            let until = if hidden.has_begun || is_unseen { now } else { stepped };
-            hidden.served = hidden.served.max(until - hidden.since);
+                && present_since.is_some_and(|since| stepped > since.max(hidden.since) + QUIET);
+            let is_unseen = may_decode_unseen
+                && !hidden.is_unpublished(pulse)
+                && !pulse.had_hung_by(hidden.sent);
+            hidden.reckon(now, if hidden.has_begun || is_unseen { now } else { stepped });
+        }
+    }
+
+    /// An answer may have begun if the engine has decoded between two readings that may count it.
+    pub(super) fn note_decoding(&mut self, now: Time, before: Option<Gauges>) {
+        let last = std::mem::replace(&mut self.observed, now);
+        if before.zip(self.seats.gauges).is_some_and(|(before, it)| it.progress > before.progress) {
+            for hidden in self.answers.values_mut().filter_map(|answer| answer.hidden.as_mut()) {
+                let since = hidden.sighting.present_since.map(|it| it.max(hidden.since));
+                hidden.has_begun |= since.is_some_and(|since| since <= last);
+            }
         }
     }
 
@@ -134,11 +168,6 @@ impl Queue {
         }
     }
 
-    /// Its one answer may keep out a probe, though a hang is the likelier reason.
-    fn may_have_one_seat(&self) -> bool {
-        self.seats.gauges.is_none() && self.decoding() == 1
-    }
-
     /// What a request with no token is to do, now that the engine has been silent for so long.
     pub fn advice(&self, now: Time, ticket: Ticket, pulse: &Pulse) -> Option<Advice> {
         let silence = pulse.stalled_for(now)?;
@@ -146,9 +175,10 @@ impl Queue {
             let Some(hidden) = answer.hidden else { return Some(Advice::AskAnother) };
             let invested =
                 (pulse.stepped_at() - hidden.since).min(hidden.served).min(WHOLE_PATIENCE);
-            let is_full = self.seats.limit().is_some()
+            let is_full = (self.seats.gauges.is_some() || self.decoding() > 1)
+                && self.seats.limit().is_some()
                 && self.may_decode_unseen()
-                && !self.may_have_one_seat();
+                && !hidden.is_unpublished(pulse);
             let is_over = silence.min(now - hidden.sent) > hidden.patience.max(invested);
             return (is_over && !is_full).then(|| self.blame(hidden.sent, pulse));
         }
@@ -164,9 +194,14 @@ impl Queue {
 
     /// The advice for a request that was sent at this time to an engine that has now stalled.
     fn blame(&self, sent: Time, pulse: &Pulse) -> Advice {
-        // The step had begun if an earlier stream was waiting for it, and is still.
+        // The step had begun if an earlier stream was in it. One that has sat through a step, or
+        // in the engine's queue, is held up by something else.
         let streams = self.jobs.values().filter(|job| job.hidden_turn().is_none());
-        let began = streams.filter_map(|job| Some(job.turn?.sent.max(pulse.stepped_at()))).min();
+        let began = streams
+            .filter_map(|job| job.turn)
+            .filter(|turn| !turn.sighting.has_waited && turn.sent + ARRIVAL > pulse.stepped_at())
+            .map(|turn| turn.sent.max(pulse.stepped_at()))
+            .min();
         let is_later = pulse.had_hung_by(sent) || began.is_some_and(|it| sent > it + NEXT_STEP);
         if is_later { Advice::AskOthers } else { Advice::AskAnother }
     }
@@ -179,8 +214,7 @@ impl Queue {
         }
         let held_up = self.jobs.get(&ticket).map(|job| self.held_up(now, job));
         let hidden = self.answers.get(&ticket).and_then(|answer| answer.hidden);
-        let queued =
-            hidden.filter(|it| it.sighting.place == Place::Waiting).map(|it| now - it.sent);
+        let queued = hidden.filter(|it| it.sighting.waits(now)).map(|it| now - it.sent);
         let lag = held_up.or(queued).filter(|&time| time > HELD_UP);
         self.seat_lag(now, ticket).or(self.last_chance(now, ticket)).or(lag)
     }
@@ -210,7 +244,7 @@ impl Queue {
     fn seat_lag(&self, now: Time, ticket: Ticket) -> Option<Duration> {
         let is_barred = |job: &QueuedJob| job.turn.is_none() && self.is_barred(now, job);
         let job = self.jobs.get(&ticket).filter(|job| self.seats.is_full || is_barred(job))?;
-        if job.turn.is_some_and(|turn| turn.sighting.place == Place::Taken) {
+        if job.turn.is_some_and(|turn| turn.sighting.is_ahead()) {
             return None;
         }
         let ahead = self.jobs.range(..ticket).filter(|(_, it)| it.claim() <= job.claim());
@@ -221,10 +255,11 @@ impl Queue {
     /// Tells the jobs that the engine is computing: that whose turn is the oldest, and those that
     /// wait for its blocks. An engine that lets prompts pass computes all its turns.
     fn computing(&self) -> impl Fn(Ticket, &QueuedJob) -> bool + use<> {
-        let running = self.jobs.iter().filter_map(|(&ticket, job)| Some((job.turn?.sent, ticket)));
-        let oldest = running.min().filter(|_| !self.seats.is_full).map(|(_, ticket)| ticket);
+        let turns = self.jobs.iter().filter_map(|(&ticket, job)| Some((job.turn?, ticket)));
+        let running = turns.filter(|(turn, _)| !self.seats.is_full || turn.sighting.is_seated());
+        let oldest = running.map(|(turn, ticket)| (turn.sent, ticket)).min().map(|it| it.1);
         let chunk_hashes = oldest.map_or(Vec::new(), |it| self.jobs[&it].entry.ahead().to_vec());
-        let passes = oldest.is_some() && self.slicing.lets_hits_pass();
+        let passes = !self.seats.is_full && self.slicing.lets_hits_pass();
         move |ticket, job| {
             Some(ticket) == oldest
                 || passes && job.turn.is_some()

@@ -13,6 +13,8 @@ const MEMORY: Duration = Duration::from_secs(60);
 pub struct Gauges {
     pub running: u32,
     pub waiting: u32,
+    /// The engine counts so many more as waiting, which may be the bridge's probes and loads.
+    pub excused: u32,
     pub max_running: Option<u32>,
     /// Its KV memory in tokens, and the share of it that running requests pin.
     pub memory_tokens: Option<u64>,

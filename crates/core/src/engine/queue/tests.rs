@@ -7,11 +7,11 @@ use crate::engine::{Counts, Pulse};
 use crate::scheduler::Answers;
 use crate::wire::Terms;
 
-fn at(millis: u64) -> Time {
+pub fn at(millis: u64) -> Time {
     Time::ZERO + Duration::from_millis(millis)
 }
 
-fn entry(tenant: &str, prompt_tokens: u32) -> Entry {
+pub fn entry(tenant: &str, prompt_tokens: u32) -> Entry {
     let terms = Terms { max_wait: Duration::from_secs(6), ..Terms::default() };
     let (cached, cached_anywhere, is_evicted, chunk_hashes, body_bytes) = Default::default();
     let tenant = Tenant::new(tenant).tag();
@@ -548,15 +548,15 @@ fn jobs_that_a_long_prompt_holds_up_may_move_unless_they_wait_for_its_blocks() {
 fn own_times(
     tokens: u32,
     is_streamed: bool,
+    block_tokens: Option<u32>,
     engine: impl Fn(&mut Pulse, Time) -> Option<Gauges>,
 ) -> Vec<u64> {
     let (mut queue, mut pulse) = (Queue::default(), Pulse::new(at(0), true));
-    // It has events. With no sign at all, a hang looks like an answer in its only seat.
-    pulse.published(at(1), at(1));
-    let ticket = queue.admit(at(1), entry("acme", tokens)).unwrap();
+    let ticket = queue.admit(at(0), entry("acme", tokens)).unwrap();
+    queue.set_block_tokens(ticket, block_tokens);
     queue.ready(ticket, false, is_streamed);
     let second = |second: u64| {
-        let now = at(1000 * second + 1);
+        let now = at(1000 * second);
         queue.next_turn(now, |_| false);
         queue.observe(now, engine(&mut pulse, now));
         queue.review(now, &pulse);
@@ -572,16 +572,29 @@ fn counts(running: u32, waiting: u32) -> Option<Gauges> {
 #[test]
 fn a_hung_scheduler_earns_a_small_request_no_time_and_a_large_one_a_bounded_time() {
     for is_streamed in [false, true] {
-        for gauges in [None, counts(1, 0)] {
-            assert_eq!(own_times(1000, is_streamed, |_, _| gauges)[200], 0);
-            assert_eq!(own_times(250_000, is_streamed, |_, _| gauges)[200], 90);
+        for (gauges, blocks) in
+            [None, counts(1, 0)].into_iter().flat_map(|it| [(it, None), (it, Some(16))])
+        {
+            // The next test has the one case that is left.
+            if is_streamed || gauges.is_some() || blocks.is_some() {
+                assert_eq!(own_times(1000, is_streamed, blocks, |_, _| gauges)[200], 0);
+                assert_eq!(own_times(250_000, is_streamed, blocks, |_, _| gauges)[200], 90);
+            }
         }
     }
 }
 
+/// An engine that is decoding the request in its last seat gives the queue the same calls.
+#[test]
+#[should_panic(expected = "one_seat_engine_loses_long_answers")]
+fn a_hung_scheduler_without_signs_earns_an_unstreamed_request_no_more() {
+    let times = [1000, 250_000].map(|tokens| own_times(tokens, false, None, |_, _| None)[200]);
+    assert_eq!(times, [0, 90], "one_seat_engine_loses_long_answers");
+}
+
 #[test]
 fn an_unstreamed_request_waits_for_as_long_as_the_engine_counts_it_as_waiting() {
-    let times = own_times(1000, false, |pulse, now| {
+    let times = own_times(1000, false, None, |pulse, now| {
         pulse.stepped(now);
         // Once it has its seat, the engine's other clients wait.
         counts(8, u32::from(!(at(20_000)..at(25_000)).contains(&now)))
@@ -597,9 +610,9 @@ fn a_prompt_that_routers_cannot_count_has_its_time_set_aside_while_the_engine_pu
             gauges
         }
     };
-    assert_eq!(own_times(20, true, publishing(None))[30], 30);
-    assert_eq!(own_times(20, true, publishing(counts(1, 0)))[30], 30);
-    assert_eq!(own_times(20, true, publishing(counts(1, 1)))[30], 0);
+    assert_eq!(own_times(20, true, None, publishing(None))[30], 30);
+    assert_eq!(own_times(20, true, None, publishing(counts(1, 0)))[30], 30);
+    assert_eq!(own_times(20, true, None, publishing(counts(1, 1)))[30], 0);
 }
 
 #[test]

@@ -1,24 +1,30 @@
 //! What a request does when a real engine stalls with it, turns it down or answers with an error.
 //!
 //! A slow step cannot be told from a hang until it ends. So a request whose engine has stalled asks
-//! one other engine and keeps the first as a *spare*. Whichever begins first gives the answer.
+//! another and keeps the attempt as a *spare*. None is cancelled until one of them begins to answer.
 
 use std::time::Duration;
+
+use foldhash::HashSet;
 
 use super::{
     Action, AttemptError, Head, Input, MAX_FAULTS, Obstacle, Refusal, Request, Step, Surroundings,
 };
-use crate::Time;
 use crate::index::Slot;
-use crate::routing::Route;
+use crate::routing::{Candidate, Route};
 use crate::wire::{EngineResponse, TokenSources, Update};
+use crate::{BLOCK_TOKENS, Time};
 
-/// After each time that a request is turned down, the pause before an engine that has done so is
-/// asked again. After these, only engines that have not been asked are.
+/// The pauses before an engine that has turned a request down is asked again, once no other is left.
 const PAUSES: [Duration; 3] =
     [Duration::from_millis(500), Duration::from_secs(2), Duration::from_secs(4)];
 
-/// What becomes of the spare attempt.
+/// A request is turned down at most so often, or else twice as often as there are engines to ask.
+const TRIES: usize = 4;
+/// It is in at most so many stalled engines besides the one that it asked last.
+const MOST_SPARES: usize = 3;
+
+/// What becomes of a spare attempt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Spare {
     Kept,
@@ -28,14 +34,15 @@ pub enum Spare {
 }
 
 impl Request {
-    /// Whether an attempt that a step has ended is to be kept open as the spare, or still is.
-    pub fn has_spare(&self) -> bool {
-        self.spare.is_some() && self.head.is_none()
+    /// How many spares there are. If a step has added one, that is the attempt which it ended. They
+    /// are numbered from the oldest.
+    pub fn spares(&self) -> usize {
+        if self.head.is_none() { self.spares.len() } else { 0 }
     }
 
-    /// Takes the spare's next update, or the end of its updates.
-    pub fn hear_spare(&mut self, now: Time, update: Option<&Update>) -> Spare {
-        match (update, &mut self.spare) {
+    /// Takes a spare's next update, or the end of its updates.
+    pub fn hear_spare(&mut self, now: Time, number: usize, update: Option<&Update>) -> Spare {
+        match (update, self.spares.get_mut(number)) {
             (Some(Update::Progress(own)), Some(spare)) => {
                 let more = own.saturating_sub(spare.own);
                 spare.own += more;
@@ -46,30 +53,32 @@ impl Request {
                 Spare::Kept
             }
             (Some(Update::RelayHead { .. }), Some(_)) => {
-                self.promote_spare(now);
+                self.promote_spare(now, number);
+                self.spares.clear();
                 Spare::Promoted
             }
+            (_, None) => Spare::Dropped,
             _ => {
-                self.spare = None;
+                self.spares.remove(number);
                 Spare::Dropped
             }
         }
     }
 
-    /// Whether the spare replaces the current attempt, which this input ends. There is then no step
+    /// Whether the latest spare replaces the current attempt, which this input ends. There is then no step
     /// to take.
     pub fn falls_back(&mut self, now: Time, input: &Input) -> bool {
         let has_failed = matches!(input, Input::Update(Update::Failed | Update::EngineError(_)));
-        let falls_back = has_failed && self.has_spare();
+        let falls_back = has_failed && self.spares() > 0;
         if falls_back {
             self.faults.extend(self.attempt.as_ref().map(|attempt| attempt.slot));
-            self.promote_spare(now);
+            self.promote_spare(now, self.spares.len() - 1);
         }
         falls_back
     }
 
-    fn promote_spare(&mut self, now: Time) {
-        (self.attempt, self.obstacle) = (self.spare.take(), None);
+    fn promote_spare(&mut self, now: Time, number: usize) {
+        (self.attempt, self.obstacle) = (Some(self.spares.remove(number)), None);
         self.attempt.iter_mut().for_each(|it| it.heard = now);
         self.ticket.iter().for_each(|ticket| ticket.step_aside(now));
     }
@@ -80,14 +89,23 @@ impl Request {
         let Some(attempt) = &mut self.attempt else { return stay };
         attempt.heard = router.now();
         let attempt = *attempt;
-        if self.head.is_some() || self.faults.len() + usize::from(may_be_cause) >= MAX_FAULTS {
+        let is_spent = self.faults.len() + usize::from(may_be_cause) >= MAX_FAULTS;
+        if self.head.is_some() || is_spent || self.spares.len() == MOST_SPARES {
             return stay;
         }
         self.displace();
-        let step = self.leave(AttemptError::Slow, router, |it| !it.is_suspect);
+        let asked = Vec::from_iter(self.spares.iter().map(|spare| spare.slot));
+        let is_new = |it: &Candidate| !it.is_suspect && !asked.contains(&it.slot);
+        // Whoever is bringing its opening to another engine may have come from the same stall, and
+        // be the cause of it.
+        let follows = |it: &Candidate| it.tokens.fast > it.held * BLOCK_TOKENS as u32;
+        let mut step = self.leave(AttemptError::Slow, router, |it| is_new(it) && !follows(it));
+        if step.ended.is_none() {
+            step = self.leave(AttemptError::Slow, router, is_new);
+        }
         if step.ended.is_some() {
             self.faults.extend(may_be_cause.then_some(attempt.slot));
-            self.spare.get_or_insert(attempt);
+            self.spares.push(attempt);
         }
         step
     }
@@ -115,8 +133,10 @@ impl Request {
         response: EngineResponse,
         router: &mut impl Surroundings,
     ) -> Step {
-        let pause = PAUSES.get(self.declined_by.len());
         self.declined_by.extend(self.attempt.take().map(|attempt| attempt.slot));
+        let (tries, engines) =
+            (self.declined_by.len(), HashSet::from_iter(&self.declined_by).len());
+        let pause = PAUSES.get(tries - engines).filter(|_| tries < TRIES.max(2 * engines));
         let route = self.route_past(&self.declined_by.clone(), router);
         self.retry_at = match (&route, pause) {
             (Some(_), _) => Time::ZERO,

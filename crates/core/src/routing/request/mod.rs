@@ -174,8 +174,8 @@ pub struct Request {
     ticket: Option<Ticket>,
     head: Option<Head>,
     attempt: Option<Attempt>,
-    /// An earlier attempt, whose engine has stalled and may yet answer.
-    spare: Option<Attempt>,
+    /// Earlier attempts, whose engines have stalled and may yet answer.
+    spares: Vec<Attempt>,
     /// The engines that have turned it down, and what the last one said.
     declined_by: Vec<Slot>,
     excuse: Option<EngineResponse>,
@@ -213,7 +213,7 @@ impl Request {
             ticket,
             head,
             attempt,
-            spare: None,
+            spares: Vec::new(),
             declined_by: Vec::new(),
             excuse: None,
             waiting_since,
@@ -372,6 +372,15 @@ impl Request {
         if let Update::Progress(own) | Update::Began { own, .. } = update {
             let more = own.saturating_sub(attempt.own);
             attempt.own += more;
+            // A bridge has found that the job was waiting in time that it had set aside.
+            if own < attempt.own
+                && self.head.is_none()
+                && self.spares.is_empty()
+                && router.query(|pool, _| pool.catalog().is_some())
+            {
+                self.waiting_since = self.waiting_since - (attempt.own - own);
+                attempt.own = own;
+            }
             let decoded = silence.min(attempt.token_time.unwrap_or_default() - attempt.decoded);
             attempt.decoded += decoded;
             self.allow(now, more + decoded);
@@ -424,6 +433,7 @@ impl Request {
             Update::Tokens(tokens) if has_tokens => self.take_tokens(now, tokens)?,
             Update::RelayHead { status, content_type, sources } if self.head.is_none() => {
                 self.head = Some(Head { sources, relay: Some((status, content_type)) });
+                self.spares.clear();
                 // Until a whole response is here, another engine can still be asked.
                 if self.demands.is_streamed { Action::Begin } else { Action::Wait }
             }

@@ -19,10 +19,10 @@ fn a_request_whose_engine_stalls_asks_one_other_and_takes_the_first_answer() {
     let mut rig = Rig::new(4);
     let first = rig.start(Input::Timer).slot;
     assert_ne!(rig.start(stalled()).slot, first);
-    assert!(matches!(rig.step(stalled()), Action::Wait) && rig.request.has_spare());
+    assert!(matches!(rig.step(stalled()), Action::Wait) && rig.request.spares() == 1);
     let sources = TokenSources::default();
     let head = Update::RelayHead { status: 200, content_type: String::new(), sources };
-    assert_eq!(rig.request.hear_spare(rig.router.now, Some(&head)), Spare::Promoted);
+    assert_eq!(rig.request.hear_spare(rig.router.now, 0, Some(&head)), Spare::Promoted);
     rig.step(Input::Update(head));
     assert!(matches!(rig.step(Input::Update(Update::RelayEnd(Bytes::new()))), Action::Relayed(_)));
 }
@@ -33,7 +33,33 @@ fn a_stall_that_a_request_cannot_have_caused_does_not_use_up_its_engines() {
     rig.start(Input::Timer);
     rig.start(Input::Update(Update::Stalled { may_be_cause: false }));
     rig.start(stalled());
-    assert!(matches!(rig.step(stalled()), Action::Wait) && rig.request.has_spare());
+    assert!(matches!(rig.step(stalled()), Action::Wait) && rig.request.spares() == 2);
+}
+
+#[test]
+fn every_stalled_attempt_stays_open_up_to_a_bound_and_any_may_answer() {
+    let mut rig = Rig::new(8);
+    let blameless = || Input::Update(Update::Stalled { may_be_cause: false });
+    rig.start(Input::Timer);
+    (0..3).for_each(|_| _ = rig.start(blameless()));
+    assert!(matches!(rig.step(blameless()), Action::Wait) && rig.request.spares() == 3);
+    assert_eq!(rig.request.hear_spare(rig.router.now, 0, None), Spare::Dropped);
+    let sources = TokenSources::default();
+    let head = Update::RelayHead { status: 200, content_type: String::new(), sources };
+    assert_eq!(rig.request.hear_spare(rig.router.now, 1, Some(&head)), Spare::Promoted);
+    assert_eq!(rig.request.spares(), 0);
+}
+
+#[test]
+fn time_that_a_bridge_takes_back_counts_as_waiting_again() {
+    let mut rig = Rig::new(1);
+    rig.report_all(&Load { offer: Some(Arc::default()), ..at_pace(1.0) });
+    rig.start(Input::Timer);
+    rig.router.now += SECOND;
+    for own in [SECOND, Duration::ZERO, SECOND / 2] {
+        rig.step(Input::Update(Update::Progress(own)));
+        assert_eq!(rig.request.deadline(), Time::ZERO + own + DEADLINE);
+    }
 }
 
 #[test]
@@ -42,7 +68,7 @@ fn a_request_goes_back_to_its_stalled_engine_if_the_other_fails() {
     rig.start(Input::Timer);
     rig.start(stalled());
     assert!(rig.request.falls_back(rig.router.now, &Input::Update(Update::Failed)));
-    assert!(matches!(rig.step(stalled()), Action::Wait) && !rig.request.has_spare());
+    assert!(matches!(rig.step(stalled()), Action::Wait) && rig.request.spares() == 0);
 }
 
 #[test]
@@ -57,8 +83,8 @@ fn a_stalled_engine_is_the_last_resort() {
 }
 
 #[test]
-fn a_request_that_every_engine_turns_down_gets_the_reason_after_four_tries_or_one_at_each() {
-    for workers in [1, 2, 6] {
+fn a_request_that_every_engine_turns_down_gets_the_reason_after_it_has_paused_and_asked_again() {
+    for (workers, expected) in [(1, 4), (2, 4), (3, 6), (6, 9)] {
         let (mut rig, mut tries) = (Rig::new(workers), 0);
         let mut action = rig.step(Input::Timer);
         while let Action::Start(_) = action {
@@ -69,7 +95,8 @@ fn a_request_that_every_engine_turns_down_gets_the_reason_after_four_tries_or_on
             };
         }
         assert!(matches!(action, Action::Relayed(body) if body == "why"));
-        assert_eq!(tries, workers.max(4));
+        assert_eq!(tries, expected);
+        assert!(rig.router.now >= Time::ZERO + 2 * SECOND);
     }
 }
 

@@ -26,7 +26,7 @@ pub struct Driver {
     state: routing::Request,
     context: Context,
     attempt: Option<Attempt>,
-    spare: Option<Attempt>,
+    spares: Vec<Attempt>,
     /// The worker that began the answer.
     worker: Option<Arc<str>>,
     credit: Credit,
@@ -79,13 +79,13 @@ impl Driver {
             needs: Some(request.needs.clone()),
         };
         let state = routing::Request::new(arrived, demands);
-        let (attempt, spare, worker, credit, first, was_delivered) = Default::default();
+        let (attempt, spares, worker, credit, first, was_delivered) = Default::default();
         let context = Context { shared, model: InUse::new(model), request };
         let mut driver = Self {
             state,
             context,
             attempt,
-            spare,
+            spares,
             worker,
             credit,
             first,
@@ -106,7 +106,7 @@ impl Driver {
             };
             if self.state.falls_back(clock::now(), &input) {
                 self.context.shared.count(AttemptError::Failed);
-                self.attempt = self.spare.take();
+                self.attempt = self.spares.pop();
                 continue;
             }
             if may_route(&input) && !self.state.is_in_line() && !self.lookup_time.is_zero() {
@@ -131,10 +131,10 @@ impl Driver {
                 self.context.shared.count(error);
                 if let Some(mut attempt) = self.attempt.take() {
                     attempt.is_over = !error.needs_cancel();
-                    self.spare.get_or_insert(attempt);
+                    self.spares.push(attempt);
                 }
             }
-            self.spare.take_if(|_| !self.state.has_spare());
+            self.spares.truncate(self.state.spares());
             let piece = match action {
                 Action::Wait => continue,
                 Action::Start(route) => {
@@ -189,16 +189,19 @@ impl Driver {
             return Input::Timer;
         }
         let input = poll_fn(|task| {
-            while let Some(spare) = &mut self.spare
-                && let Poll::Ready(update) = spare.updates.poll_next(task)
-            {
-                match (self.state.hear_spare(clock::now(), update.as_ref()), update) {
-                    (Spare::Kept, _) => {}
-                    (Spare::Promoted, Some(head)) => {
-                        self.attempt = self.spare.take();
-                        return Poll::Ready(Input::Update(head));
+            for number in (0..self.spares.len()).rev() {
+                while let Poll::Ready(update) = self.spares[number].updates.poll_next(task) {
+                    match (self.state.hear_spare(clock::now(), number, update.as_ref()), update) {
+                        (Spare::Kept, _) => {}
+                        (Spare::Promoted, Some(head)) => {
+                            self.attempt = Some(self.spares.remove(number));
+                            return Poll::Ready(Input::Update(head));
+                        }
+                        _ => {
+                            self.spares.remove(number);
+                            break;
+                        }
                     }
-                    _ => self.spare = None,
                 }
             }
             if let Some(attempt) = &mut self.attempt

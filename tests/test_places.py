@@ -1,4 +1,4 @@
-"""Known bugs in how a bridge tells the requests that its engine runs from those that wait."""
+"""How a bridge tells the requests that its engine runs from those that wait."""
 
 import threading
 import time
@@ -6,8 +6,8 @@ from types import SimpleNamespace
 
 import pytest
 from cluster import eventually
-from fleet import Fleet, ask, credit, in_background, known_bug, promise
-from test_stalls import bridged, has_answered, ids, stall
+from fleet import Fleet, ask, credit, in_background, promise
+from test_stalls import bridged, has_answered, ids, passed_over, stall
 
 
 def one_seat():
@@ -37,7 +37,6 @@ def begin_stream(router, tenant=None, **body):
     assert begun.wait(10)
 
 
-@known_bug("cached_prompt_taken_for_hang")
 def test_an_unstreamed_answer_to_a_cached_prompt_in_an_engines_only_seat_is_kept(nodes):
     router, _ = bridged(nodes, 1, owner="other", **one_seat())
     prompt = ids(1, 300)
@@ -47,7 +46,6 @@ def test_an_unstreamed_answer_to_a_cached_prompt_in_an_engines_only_seat_is_kept
     promise(has_answered(answer, 140), answer.body)
 
 
-@known_bug("others_wait_cancels_answer")
 def test_an_unstreamed_answer_is_kept_while_another_client_of_its_engine_waits(nodes, pool):
     router, [engine] = bridged(nodes, 1, **one_seat())
     answer = pool.submit(ask, router, ids(1, 300), max_tokens=140)
@@ -57,7 +55,6 @@ def test_an_unstreamed_answer_is_kept_while_another_client_of_its_engine_waits(n
     promise(has_answered(answer.result(), 140), answer.result().body)
 
 
-@known_bug("hung_spare_displaces_live_attempt")
 def test_a_request_that_has_left_a_hung_engine_may_take_one_slow_step_at_the_next(nodes, pool):
     def take_a_slow_step(handler, body):
         if "user" in body:
@@ -78,7 +75,6 @@ def test_a_request_that_has_left_a_hung_engine_may_take_one_slow_step_at_the_nex
     promise(has_answered(answer, 4), answer.body)
 
 
-@known_bug("two_unstreamed_hide_a_hang")
 @pytest.mark.parametrize("settings", [{"owner": "other"}, {"owner": "sglang", "seats": 2}])
 def test_a_hung_engine_with_events_holds_no_two_requests_past_ten_seconds(nodes, pool, settings):
     def hang(handler, _):
@@ -117,19 +113,16 @@ def behind_a_slow_prompt(nodes, pool, tenant):
     return slow.result(), behind
 
 
-@known_bug("slow_prompt_swaps_places")
 def test_a_prompt_that_is_seen_to_be_computed_is_kept_though_a_request_waits_behind(nodes, pool):
     slow, _ = behind_a_slow_prompt(nodes, pool, "acme")
     promise(has_answered(slow, 4), slow.body)
 
 
-@known_bug("slow_prompt_swaps_places")
 def test_an_unstreamed_request_behind_a_slow_prompt_waits_ten_seconds(nodes, pool):
     _, behind = behind_a_slow_prompt(nodes, pool, "patient")
     promise(behind.status and behind.ended < 11, behind.ended)
 
 
-@known_bug("ended_choice_hides_running")
 def test_an_unstreamed_answer_outlives_a_slow_step_beside_a_choice_that_has_ended(nodes, pool):
     def end_second_choice(handler, body):
         if body.get("n") == 2:
@@ -149,7 +142,6 @@ def test_an_unstreamed_answer_outlives_a_slow_step_beside_a_choice_that_has_ende
     promise(has_answered(answer.result(), 300), answer.result().body)
 
 
-@known_bug("late_to_queue_taken_for_seated")
 def test_an_unstreamed_request_that_is_slow_to_join_the_queue_waits_ten_seconds(nodes):
     def fetch_a_picture_and_wait_for_a_seat(handler, _):
         time.sleep(3.5)
@@ -187,7 +179,6 @@ def engines_stalled_by_one_request(nodes):
     return sum(any("logprobs" in body for body in it.seen) for it in engines)
 
 
-@known_bug("slow_request_stalls_many_engines")
 def test_a_request_that_stalls_engines_reaches_two_though_streams_wait_in_them(tmp_path):
     """An engine that has just answered a probe blames it rightly, so there are three rounds."""
     for name in "abc":
@@ -197,7 +188,6 @@ def test_a_request_that_stalls_engines_reaches_two_though_streams_wait_in_them(t
         promise(reached <= 2, reached)
 
 
-@known_bug("brief_503s_end_request_at_once")
 def test_a_request_that_each_of_four_engines_turns_down_once_is_answered(nodes):
     def turn_down_once(handler, _):
         return len(handler.engine.seen) == 1 and handler.reply({"error": {"message": "full"}}, 503)
@@ -205,3 +195,9 @@ def test_a_request_that_each_of_four_engines_turns_down_once_is_answered(nodes):
     router, _ = bridged(nodes, 4, on_request=turn_down_once)
     answer = ask(router, ids(1, 300), stream=True)
     promise(has_answered(answer, 4), answer.body)
+
+
+def test_an_unstreamed_request_that_an_unstreamed_answer_has_passed_waits_ten_seconds(nodes, pool):
+    router, waits = passed_over(nodes, pool, tenant="acme")
+    pool.submit(ask, router, ids(1, 300), "acme", max_tokens=600)
+    promise(waits.result().status == 429 and waits.result().ended < 11)
