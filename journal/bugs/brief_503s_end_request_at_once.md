@@ -6,6 +6,6 @@
 
 **Cause.** `declined` uses up `PAUSES` on tries that had no pause.
 
-**Fix.** None has been tried.
+**Fix.** Only a try at an engine that has been asked before uses up a pause. A request has three pauses, and at most four tries or twice as many as there are engines. The router's test asked for no second try with four engines or more, and so for this bug. It now has the exact new counts.
 
-**Test.** `brief_503s_end_request_at_once` in `tests/test_open_engines.py`, which is expected to fail.
+**Test.** `test_a_request_that_each_of_four_engines_turns_down_once_is_answered` in tests/test_places.py.

@@ -11,3 +11,5 @@
 **Test.** `test_requests_behind_a_slow_one_are_answered_though_they_follow_it`, which also holds the slow request to two engines.
 
 **Still open.** A request that is in the slow step of both engines cannot be told from the cause. An earlier unstreamed request clears nobody, since it may be decoding, and the slow request would then be cleared and stall a third engine.
+
+A request that leaves a stall now prefers an engine to which nobody is bringing its opening, so bystanders and the cause part ways where there are engines enough. The open test cannot pass beside `test_a_slow_step_cuts_no_answer_and_its_request_reaches_two_engines_at_most`. In both, two engines in turn stall as the request arrives. One needs a third engine to be asked, and the other forbids it. Stalling a whole fleet is worse than one refusal.

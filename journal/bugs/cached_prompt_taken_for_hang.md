@@ -6,6 +6,6 @@
 
 **Cause.** `is_missed` in progress.rs expects an event, and a hit publishes none.
 
-**Fix.** None has been tried.
+**Fix.** A lack of events counts against a request only if its own prompt has two uncached blocks of the engine's size, and routers have its real tokens.
 
-**Test.** `cached_prompt_taken_for_hang` in `tests/test_open_engines.py`, which is expected to fail.
+**Test.** `test_an_unstreamed_answer_to_a_cached_prompt_in_an_engines_only_seat_is_kept` in tests/test_places.py.

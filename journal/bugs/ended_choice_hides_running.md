@@ -6,6 +6,6 @@
 
 **Cause.** `is_all_counted` needs the gauges to reach all seats that were asked for, so `has_begun` is never set.
 
-**Fix.** None has been tried.
+**Fix.** The rule in [who_waits_in_an_engine](who_waits_in_an_engine.md) replaced the guess. It follows the rise of the counts and not their level, and an answer may have begun if they may include it.
 
-**Test.** `ended_choice_hides_running` in `tests/test_open_engines.py`, which is expected to fail.
+**Test.** `test_an_unstreamed_answer_outlives_a_slow_step_beside_a_choice_that_has_ended` in tests/test_places.py.

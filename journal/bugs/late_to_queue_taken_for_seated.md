@@ -6,6 +6,6 @@
 
 **Cause.** `served` grows while the gauges count it nowhere, so it passes `SEATED` and is never looked at again.
 
-**Fix.** None has been tried.
+**Fix.** The rule in [who_waits_in_an_engine](who_waits_in_an_engine.md) replaced the guess. Time alone seats nobody. What was set aside in doubt is taken back, at the router too, once the request proves to be waiting.
 
-**Test.** `late_to_queue_taken_for_seated` in `tests/test_open_engines.py`, which is expected to fail.
+**Test.** `test_an_unstreamed_request_that_is_slow_to_join_the_queue_waits_ten_seconds` in tests/test_places.py.

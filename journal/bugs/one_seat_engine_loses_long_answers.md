@@ -12,4 +12,6 @@
 
 **Cost.** Such an engine looks just the same when it has hung, and then holds an unstreamed request for five minutes unless another engine answers it. Losing every long answer of a sound engine is worse. `test_a_hung_engine_without_signs_holds_no_unstreamed_request_past_ten_seconds` is expected to fail.
 
-**A test was changed.** The queue's test of a hung scheduler had an engine with no sign at all, and so asked for this bug. Its engine now has events, and the case that it lost is the expected failure above.
+**Why the rest stays open.** Take two engines without gauges or events. One hangs as an unstreamed request arrives. In the other that request takes the last seat, and no answer ends for a minute. Both pass their health checks and answer no probe, so a bridge sees the same. The first needs a refusal at ten seconds, and the second must not get one. A trial of the number of seats would not help, since other clients may hold the rest. An accepted answer outranks a late refusal, so it is kept, for five minutes at most, and another engine is asked meanwhile.
+
+**A test was changed, and restored.** The queue's test of a hung scheduler was given an engine with events, which hid this case. It has all its cases again. This one, with its first assertions, is `a_hung_scheduler_without_signs_earns_an_unstreamed_request_no_more`, which is expected to fail.

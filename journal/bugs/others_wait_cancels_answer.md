@@ -6,6 +6,6 @@
 
 **Cause.** Places.rs pins the count on it although readings had counted it as running, and `Waiting` zeroes `served`, so it never reaches `SEATED`.
 
-**Fix.** None has been tried.
+**Fix.** The rule in [who_waits_in_an_engine](who_waits_in_an_engine.md) replaced the guess. One reading with nobody waiting gives a request its seat for good, and other clients that come later are its rivals.
 
-**Test.** `others_wait_cancels_answer` in `tests/test_open_engines.py`, which is expected to fail.
+**Test.** `test_an_unstreamed_answer_is_kept_while_another_client_of_its_engine_waits` in tests/test_places.py.

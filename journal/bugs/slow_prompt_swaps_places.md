@@ -6,6 +6,6 @@
 
 **Cause.** `is_silent` makes the first `Passed` and the second `Taken`.
 
-**Fix.** None has been tried.
+**Fix.** The rule in [who_waits_in_an_engine](who_waits_in_an_engine.md) replaced the guess. A stream that was counted while nobody waited, or whose blocks are published, has its seat however overdue it is.
 
-**Test.** `slow_prompt_swaps_places` in `tests/test_open_engines.py`, which is expected to fail.
+**Test.** `test_an_unstreamed_request_behind_a_slow_prompt_waits_ten_seconds` in tests/test_places.py.

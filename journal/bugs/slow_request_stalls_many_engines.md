@@ -6,6 +6,6 @@
 
 **Cause.** `blame` takes the step to have begun at the last step seen, up to 1 s before, so the culprit gets `AskOthers`.
 
-**Fix.** None has been tried.
+**Fix.** An earlier stream clears a request only if it came with or after the engine's last step, and was never counted as waiting. A request is in four stalled engines at most, whatever clears it. A stream that is fetching a picture, and came in the second before the stall, can still clear the cause on that engine.
 
-**Test.** `slow_request_stalls_many_engines` in `tests/test_open_engines.py`, which is expected to fail.
+**Test.** `test_a_request_that_stalls_engines_reaches_two_though_streams_wait_in_them` in tests/test_places.py.

@@ -6,6 +6,6 @@
 
 **Cause.** `is_missed` applies only if `decoding() == 1`, and `may_decode_unseen` then allows five minutes.
 
-**Fix.** None has been tried.
+**Fix.** Each request is now judged by itself: one whose prompt the engine must publish, and has not, is not being decoded, however many others there are. A hit in such an engine still looks like an answer, and is kept.
 
-**Test.** `two_unstreamed_hide_a_hang` in `tests/test_open_engines.py`, which is expected to fail.
+**Test.** `test_a_hung_engine_with_events_holds_no_two_requests_past_ten_seconds` in tests/test_places.py.
