@@ -55,7 +55,22 @@ def test_requests_that_cannot_hit_are_not_sent_to_the_holder_of_their_opening(no
 
 
 @known_bug("credit_without_events")
-@pytest.mark.parametrize("is_idle", [False, True], ids=["no events", "left idle"])
+def test_credit_ends_when_an_engine_without_events_evicts_one_prompt(nodes):
+    (router, [engine]), prompt = bridged(nodes, 1, has_events=False), ids(1, 2000)
+    ask(router, prompt)
+    eventually(lambda: credit(router, prompt), "credit")
+    rank = engine.ranks[0]
+    for block in rank.hashes(prompt, None):
+        del rank.cache[block]
+    time.sleep(5)
+    promise(not credit(router, prompt))
+
+
+@pytest.mark.parametrize(
+    "is_idle",
+    [False, pytest.param(True, marks=known_bug("credit_without_events"))],
+    ids=["no events", "left idle"],
+)
 def test_credit_ends_when_an_engine_empties_its_cache_and_does_not_say(nodes, is_idle):
     router, [engine] = bridged(nodes, 1, *["--let-engine-idle"] * is_idle, has_events=is_idle)
     prompt = ids(1, 2000)

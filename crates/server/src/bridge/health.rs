@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Bridge;
 use super::engine::{Listing, Unsuccessful};
+use super::salt_check::{Planted, is_hit};
 use super::state::State;
 use crate::clock::now;
 
@@ -29,6 +30,12 @@ const LISTING_INTERVAL: Duration = Duration::from_secs(2);
 impl State {
     fn wants_probe(&self) -> bool {
         self.pulse.is_idle(now()) || self.mirror.shares_blocks() && self.queue.wants_probe()
+    }
+
+    /// What an idle engine is asked for, if nothing else would show that its credit is still good.
+    fn keepsake_to_ask(&self) -> Option<Planted> {
+        let is_unwatched = !self.mirror.has_events() && self.mirror.credited_blocks() > 0;
+        self.keepsake.as_ref().filter(|_| is_unwatched && self.jobs.is_empty()).cloned()
     }
 
     /// llama.cpp has gauges only with `--metrics`, and none that counts its slots.
@@ -189,12 +196,30 @@ impl Bridge {
 
     async fn cause_step(&self) -> anyhow::Result<()> {
         if self.state.lock().mirror.shares_blocks() {
+            let keepsake = self.state.lock().keepsake_to_ask();
+            if let Some(keepsake) = keepsake {
+                return self.check_memory(keepsake).await;
+            }
             // SGLang takes the prompt `[0]` for an empty one.
             return self.time_prefill(None, &[1]).await.map(drop);
         }
         // Any prompt would take a session's slot. The list of slots comes from the scheduler too.
         self.engine.send(Method::GET, "/slots", &[], Bytes::new()).await?;
         self.state.lock().pulse.stepped(now());
+        Ok(())
+    }
+
+    /// Engines evict in order of use. One that has lost the keepsake has lost what came before it,
+    /// and may have been emptied since.
+    async fn check_memory(&self, Planted { salt, prompt, .. }: Planted) -> anyhow::Result<()> {
+        let stamp = self.state.lock().mirror.stamp();
+        let hit = self.time_prefill(Some(&salt), &prompt).await.inspect_err(|error| {
+            // The engine has come back with a smaller window.
+            self.state.lock().keepsake.take_if(|_| Unsuccessful::refusal(error).is_some());
+        })?;
+        if !is_hit(hit.unwrap_or(0)) {
+            self.change(|state| state.mirror.missed(stamp));
+        }
         Ok(())
     }
 

@@ -19,6 +19,7 @@ use super::blocks::Mover;
 use super::engine::{Engine, Listing};
 use super::job::{Inbox, RelayJob};
 use super::metrics::Metrics;
+use super::salt_check::Planted;
 use crate::clock::now;
 use crate::uplink::{Holder, RouterId, RouterLink, Uplink};
 
@@ -61,6 +62,8 @@ pub struct State {
     pub was_never_backed: bool,
     /// The shortest of the trials' prompts that this run of the engine has refused for its length.
     pub refused_tokens: Option<u32>,
+    /// A trial's prompt that has hit, by which an engine without events shows that it has forgotten.
+    pub keepsake: Option<Planted>,
     pub pulse: Pulse,
     pub listing: Listing,
     pub jobs: HashMap<(RouterId, JobId), Handle>,
@@ -105,6 +108,7 @@ impl State {
             is_retried: false,
             was_never_backed: true,
             refused_tokens: None,
+            keepsake: None,
             pulse: Pulse::new(now(), !args.let_engine_idle),
             listing: Listing::default(),
             jobs: HashMap::new(),

@@ -4,7 +4,7 @@ use std::collections::hash_map::Entry;
 use std::iter::successors;
 use std::sync::Arc;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
 
 use super::event::{EngineEvent, EngineHash, Medium, Salt, Stored};
@@ -25,6 +25,10 @@ pub struct Cache {
     /// Blocks whose sure copies have all gone, but not their doubtful ones. They earn no credit
     /// until the engine builds on them.
     doubted: HashMap<EngineHash, Box<Block>>,
+    /// Blocks that left ahead of their descendants, and those of them that have come back since
+    /// the last [`Self::mend`].
+    holes: HashSet<EngineHash>,
+    filled: Vec<EngineHash>,
     /// The cache group with full attention that is followed. Any others evict alike.
     group: Option<u64>,
     windows: Windows,
@@ -123,8 +127,31 @@ impl Cache {
 
     pub fn clear(&mut self) {
         (self.blocks, self.doubted, self.group, self.windows, self.slots) = Default::default();
+        (self.holes, self.filled) = Default::default();
         self.tree.clear();
         self.served.clear();
+    }
+
+    /// Credits again what hangs from the blocks that have come back. Blocks do not know their
+    /// children, so it takes a pass over all.
+    pub fn mend(&mut self) {
+        if self.filled.is_empty() && self.holes.len() <= self.blocks.len().max(FEW_DOUBTED) {
+            return;
+        }
+        let mut children = HashMap::<EngineHash, SmallVec<[EngineHash; 2]>>::default();
+        for (&hash, block) in &self.blocks {
+            block.parent.into_iter().for_each(|it| children.entry(it).or_default().push(hash));
+        }
+        self.holes = children.keys().copied().filter(|it| !self.blocks.contains_key(it)).collect();
+        let mut next = std::mem::take(&mut self.filled);
+        while let Some(hash) = next.pop() {
+            self.restore(hash, false);
+            let is_credited = |it: &Block| it.last().is_none_or(|last| self.tree.contains(last));
+            if self.blocks.get(&hash).is_some_and(|it| is_credited(it)) {
+                next.extend(children.remove(&hash).into_iter().flatten());
+                self.windows.disturbed.extend(self.windows.is_hybrid().then_some(hash));
+            }
+        }
     }
 
     /// Cuts a hybrid model's chains back to where it can still hit. Windows come and go while a
@@ -181,6 +208,7 @@ impl Cache {
             self.restore(parent, on_device);
         }
         for (index, &hash) in event.hashes.iter().enumerate() {
+            self.filled.extend(self.holes.take(&hash));
             self.blocks.extend(self.doubted.remove_entry(&hash));
             if let Some(block) = self.blocks.get_mut(&hash) {
                 match &mut block.copies[event.medium as usize] {
@@ -257,6 +285,7 @@ impl Cache {
         while let Some(hash) = next {
             if is_in_use && let Some(mut block) = self.doubted.remove(&hash) {
                 (block.copies[Medium::Device as usize], block.doubtful) = (1, block.doubtful - 1);
+                self.filled.extend(self.holes.take(&hash));
                 self.blocks.insert(hash, block);
             }
             // The length rules out a cycle, which only colliding hashes could make.
@@ -318,8 +347,12 @@ impl Cache {
         if let Entry::Occupied(entry) = self.blocks.entry(hash)
             && entry.get().copies == [0; 2]
         {
-            let block = entry.remove();
+            let (block, credited) = (entry.remove(), self.tree.len());
             block.discredit(&mut self.tree);
+            // A radix tree evicts only whole ends, in whatever order it names their blocks.
+            if credited - self.tree.len() > block.short_hashes().len() && !self.is_radix_tree {
+                self.holes.insert(hash);
+            }
             self.windows.disturbed.extend(block.parent.filter(|_| self.windows.is_hybrid()));
             // A hit that was only announced again is never removed a second time.
             if self.doubted.len() > self.blocks.len().max(FEW_DOUBTED) {

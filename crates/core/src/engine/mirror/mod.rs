@@ -173,9 +173,14 @@ impl Mirror {
         (held.len(), held.last().and_then(|&last| self.cache.tree.served_at(last)))
     }
 
+    /// A date that is later than every request's so far.
+    pub fn stamp(&mut self) -> Stamp {
+        self.cache.served.stamp()
+    }
+
     /// Dates a request as it is admitted. It must be [released](Self::release) in the end.
     pub fn admit(&mut self, short_hashes: &[ShortHash]) -> Stamp {
-        let stamp = self.cache.served.stamp();
+        let stamp = self.stamp();
         if !self.shares_blocks() {
             self.cache.slots.take(&mut self.cache.tree, short_hashes, stamp);
             self.collect();
@@ -236,6 +241,7 @@ impl Mirror {
             Verdict::Current { .. } => {
                 self.proven = Some(probe.sent);
                 self.salts.end_history();
+                self.cache.mend();
                 self.cache.trim();
                 self.collect();
             }

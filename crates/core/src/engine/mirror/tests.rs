@@ -513,6 +513,36 @@ fn a_slots_prompt_is_credited_only_while_no_request_has_it() {
     assert_eq!([credit(&mirror, &first), credit(&mirror, &other)], [1, 2]);
 }
 
+#[test]
+fn what_hangs_from_a_block_is_credited_again_when_that_comes_back() {
+    for size in [4, 16, 48] {
+        let (mut rig, prompt) = (Rig::new(), tokens(12 * size as u32));
+        rig.publish(stored(&Vec::from_iter(1..=12), None, &prompt));
+        rig.publish(removed(&[5, 9]));
+        for (hash, blocks) in [(5, 8), (9, 12)] {
+            let own = &prompt[(hash as usize - 1) * size..][..size];
+            rig.publish(stored(&[hash], Some(hash - 1), own));
+            rig.probe();
+            assert_eq!(rig.credit(&prompt), blocks * size, "{size}");
+        }
+        rig.publish(removed(&[10]));
+        assert_eq!(rig.credit(&prompt), 9 * size / 16 * 16, "{size}");
+    }
+}
+
+#[test]
+fn a_block_that_comes_back_brings_no_credit_beyond_a_hybrid_models_last_state() {
+    let (mut rig, prompt) = (Rig::new(), tokens(96));
+    rig.publish(in_group(stored(&[4, 6], None, &[]), 1, "mamba", 0));
+    rig.publish(stored(&[1, 2, 3, 4, 5, 6], None, &prompt));
+    rig.publish(with(removed(&[6]), "group_idx", 1));
+    rig.publish(removed(&[2]));
+    rig.probe();
+    rig.publish(stored(&[2], Some(1), &prompt[16..32]));
+    rig.probe();
+    assert_eq!(rig.credit(&prompt), 64);
+}
+
 fn in_group(event: Value, group: u64, kind: &str, window: u64) -> Value {
     let event = with(with(event, "group_idx", group), "kv_cache_spec_kind", kind);
     with(event, "kv_cache_spec_sliding_window", window)

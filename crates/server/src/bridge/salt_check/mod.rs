@@ -34,9 +34,9 @@ const PATIENCE: Duration = Duration::from_secs(120);
 
 /// A prompt that the engine has computed, and the salt of its owner.
 #[derive(Clone)]
-struct Planted {
-    salt: String,
-    prompt: Vec<u32>,
+pub struct Planted {
+    pub salt: String,
+    pub prompt: Vec<u32>,
     /// The salts of strangers who have computed its [head](Self::head), and nothing beyond.
     halfway: Vec<String>,
 }
@@ -57,7 +57,7 @@ fn random_tokens(count: usize) -> impl Iterator<Item = u32> {
 }
 
 /// A few tokens may be the engine's own opening ones.
-fn is_hit(tokens: u32) -> bool {
+pub fn is_hit(tokens: u32) -> bool {
     tokens as usize >= BLOCK_TOKENS
 }
 
@@ -238,7 +238,10 @@ impl Bridge {
         for tokens in self.prompt_lengths(2) {
             let planted = self.compute(tokens).await?;
             match self.reported_hit(&planted.salt, &planted.prompt).await? {
-                Some(hit) if is_hit(hit) => return Ok(Some(planted)),
+                Some(hit) if is_hit(hit) => {
+                    self.state.lock().keepsake.get_or_insert_with(|| planted.clone());
+                    return Ok(Some(planted));
+                }
                 Some(_) => {}
                 None => break,
             }

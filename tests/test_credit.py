@@ -1,0 +1,35 @@
+"""What routers credit an engine with follows what it holds."""
+
+from cluster import eventually
+from engine import removed
+from fleet import ask, credit
+from test_isolation import tokens
+from test_stalls import bridged
+
+
+def await_credit(router, prompt, count):
+    eventually(lambda: sum(credit(router, prompt).values()) == count, f"credit for {count}", 5)
+
+
+def test_the_blocks_after_one_that_comes_back_are_credited_again(nodes):
+    (router, [engine]), prompt = bridged(nodes, 1), tokens(640)
+    rank = engine.ranks[0]
+    rank.publish(rank.stored(prompt, None))
+    await_credit(router, prompt, 640)
+    rank.publish(removed(rank.hashes(prompt, None)[9:10]))
+    await_credit(router, prompt, 144)
+    rank.publish(rank.stored(prompt[:160], None, 9))
+    await_credit(router, prompt, 640)
+
+
+def test_credit_ends_when_an_idle_engine_without_events_is_emptied(nodes):
+    (router, [engine]), prompt = bridged(nodes, 1, has_events=False), tokens(640)
+    assert ask(router, prompt).status == 200
+    await_credit(router, prompt, 640)
+    probes = []
+    engine.on_probe = lambda _, body: probes.append(body)
+    eventually(lambda: len(probes) > 1, "the idle engine to be asked twice")
+    await_credit(router, prompt, 640)
+    with engine.ranks[0].computing:
+        engine.ranks[0].cache.clear()
+    await_credit(router, prompt, 0)
