@@ -270,3 +270,32 @@ def test_a_fast_clock_does_not_decide_between_definitions_that_were_made_apart(
     eventually(lambda: "turned this node away" in odd.log(), "the odd worker to lose", 15)
     for router in nodes.of("router"):
         answers_rightly(router)
+
+
+def test_no_request_is_refused_while_a_new_definitions_workers_dial_again(nodes):
+    router, old = nodes.router(), nodes.worker()
+    nodes.ready()
+    new = nodes.worker("--profile", "full")
+    eventually(lambda: router.call("/status").json()["misconfigured"], "the new worker to dial")
+    assert ask(router, PROMPT).worker == old.name
+    with ThreadPoolExecutor() as pool:
+        with new.paused():
+            assert router.call("/redefine", {"like": new.name}).status == 200
+            answer = pool.submit(ask, router, PROMPT, max_tokens=1)
+            time.sleep(0.1)
+        assert (answer.result().status, answer.result().worker) == (200, new.name)
+
+
+@pytest.mark.parametrize("has_near_model", [False, True])
+def test_a_restarted_router_that_is_ready_serves_a_distant_workers_model(nodes, has_near_model):
+    inner = nodes.address()
+    proxy = nodes.proxy(inner, 0.15)
+    router = nodes.router("--advertise", proxy.address, listen=inner)
+    nodes.worker("--routers", proxy.address)
+    if has_near_model:
+        nodes.worker("--routers", inner, "--model", "near")
+    nodes.ready()
+    assert ask(router, PROMPT, model="stand-in").text == RIGHT
+    router.restart().answers("/ready")
+    answer = ask(router, PROMPT, model="stand-in")
+    assert answer.text == RIGHT, answer.body

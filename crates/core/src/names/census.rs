@@ -200,6 +200,8 @@ pub struct Census {
 
 impl Census {
     pub const TICK: Duration = Duration::from_millis(100);
+    /// The time in which the most distant worker links.
+    pub const LINKING: Duration = Self::TICK.saturating_mul(LINKING_TICKS);
 
     pub fn join(&mut self, slot: Slot, name: Arc<str>, spec: Arc<ModelSpec>) {
         self.met.insert(spec.name.clone());

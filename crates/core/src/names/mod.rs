@@ -109,11 +109,20 @@ impl Names {
 
     /// Whether any worker takes requests.
     pub fn has_workers(&self) -> bool {
-        self.models.iter().flat_map(|it| &it.workers).any(|(_, reach)| *reach > Reach::Awaited)
+        self.models.iter().any(|it| it.has_workers())
     }
 }
 
 impl Served {
+    pub fn has_workers(&self) -> bool {
+        self.workers.iter().any(|(_, reach)| *reach > Reach::Awaited)
+    }
+
+    /// Whether some may be on their way to a router that was away.
+    pub fn awaits_workers(&self) -> bool {
+        self.workers.iter().any(|(_, reach)| *reach == Reach::Awaited)
+    }
+
     /// The largest, if any engine says.
     pub fn window(&self) -> Option<u32> {
         self.workers.iter().filter_map(|(traits, _)| traits.window).max()

@@ -28,7 +28,9 @@ use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use quillpath_core::index::partition::Ownership;
 use quillpath_core::index::{Index, Slot};
+use quillpath_core::ledger::Presence;
 use quillpath_core::model::ModelSpec;
+use quillpath_core::names::Census;
 use quillpath_core::stream::{Leases, Progress};
 use quillpath_core::wire::{FromRouter, Incarnation, JobId, Load, Member, Order, Role, Update};
 use quillpath_core::{TenantTag, Time};
@@ -268,8 +270,9 @@ impl Directory {
             members.welcome_credited(&self.leases, now);
             self.pace.suit(members.count());
             let (age, workers) = (now - started, self.followed.workers());
-            has_caught_up |=
-                age >= SHORTEST_START && members.is_settled(now) || age >= LONGEST_START;
+            let is_early = age < SHORTEST_START
+                || age < Census::LINKING && workers == 0 && self.expects_workers();
+            has_caught_up |= !is_early && members.is_settled(now) || age >= LONGEST_START;
             if !self.is_ready() {
                 let linked = members.have_all_joined(now).then_some(workers);
                 let is_ready = self.peers.allow_serving(has_caught_up, linked);
@@ -285,6 +288,13 @@ impl Directory {
             drop(members);
             self.review_partitions(has_caught_up, now);
         }
+    }
+
+    /// Whether the ledger knows of workers that no router has seen go.
+    fn expects_workers(&self) -> bool {
+        let ledger = self.ledger.get();
+        let mut sightings = ledger.listings().flat_map(|(_, it)| &it.sightings);
+        sightings.any(|it| it.presence == Presence::Here)
     }
 
     /// Whether the router has, since it started, caught up with all the nodes that answer, or found

@@ -23,11 +23,16 @@ use quillpath_core::{BlockKey, Namespace, Tenant};
 use tokio::runtime::Handle;
 
 use self::driver::Driver;
+use self::models::Model;
 use self::workers::Workers;
 use super::admin::{Candidate, Inspect, Reasons};
 use super::api::{Backend, Refusal, RefusalKind, Request};
 use super::directory::{Directory, Watcher};
 use crate::{clock, runners};
+
+/// How long a request waits for its model's first worker. Those of a new definition were being
+/// turned away, and redial twice a second. A distant one needs longer to link to a new router.
+const FIRST_WORKER_WAITS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(3)];
 
 pub struct Dispatcher(Arc<Shared>);
 
@@ -49,6 +54,20 @@ impl Shared {
     ) -> T {
         let (lookup, leases) = (&self.directory.lookup(keys), self.directory.leases());
         ask(&Query { now: clock::now(), tenant: &namespace.tenant, keys, tokens, lookup, leases })
+    }
+
+    /// The model of a request that came before any of its workers, once one takes requests.
+    async fn await_model(&self, request: &Request) -> Option<Arc<Model>> {
+        while self.directory.ledger().get().serves(&request.model) {
+            let names = self.workers.naming.names();
+            let served = names.get(&request.model.name)?;
+            let patience = FIRST_WORKER_WAITS[usize::from(served.awaits_workers())];
+            if served.has_workers() || clock::now() >= request.arrived + patience {
+                break;
+            }
+            tokio::time::sleep(Duration::from_millis(fastrand::u64(20..100))).await;
+        }
+        self.workers.models.served(&request.model)
     }
 
     fn held(&self) -> usize {
@@ -140,7 +159,10 @@ impl Backend for Dispatcher {
     }
 
     async fn start(&self, request: Request) -> Result<Driver, Refusal> {
-        let model = self.0.workers.models.served(&request.model).ok_or(RefusalKind::NoWorker)?;
+        let model = match self.0.workers.models.served(&request.model) {
+            Some(model) => model,
+            None => self.0.await_model(&request).await.ok_or(RefusalKind::NoWorker)?,
+        };
         Driver::start(self.0.clone(), model, request).await
     }
 }
