@@ -61,3 +61,12 @@ def test_engines_that_return_with_a_smaller_window_serve_what_fits_it(nodes):
     assert answer().status == 200
     restart_all(nodes, shrink)
     promise(holds_within(15, lambda: answer().status == 200), answer())
+
+
+def test_an_adapter_that_an_engine_returns_without_is_withdrawn(nodes):
+    router, engine = nodes.router(), nodes.engine(rank_count=2, adapters=["sql"])
+    nodes.bridge(engine)
+    nodes.ready()
+    assert holds_within(10, lambda: ask(router, [1], model="sql").status == 200)
+    restart_all(nodes, engine.adapters.clear)
+    promise(holds_within(15, lambda: ask(router, [1], model="sql").status == 404))

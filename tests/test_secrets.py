@@ -11,6 +11,13 @@ def secret_of(node):
     return node.argv[node.argv.index("--cluster-secret-file") + 1]
 
 
+def secrets(nodes):
+    whole, part = nodes.folder / "cluster.secret", nodes.folder / "store.secret"
+    whole.write_text("a secret that the nodes of this test share")
+    part.write_text(quillpath("store-secret", "--cluster-secret-file", whole).stdout)
+    return whole, part
+
+
 def test_what_up_gives_a_store_does_not_admit_a_worker(nodes):
     with up("--workers", 1, "--stores", 1, "--profile", "light") as cluster:
         router, store = cluster.routers[0], cluster.stores[0]
@@ -27,9 +34,7 @@ def test_what_up_gives_a_store_does_not_admit_a_worker(nodes):
 
 
 def test_a_store_keeps_its_blocks_when_it_trades_the_whole_secret_for_its_part(nodes):
-    whole, part = nodes.folder / "cluster.secret", nodes.folder / "store.secret"
-    whole.write_text("a secret that the nodes of this test share")
-    part.write_text(quillpath("store-secret", "--cluster-secret-file", whole).stdout)
+    whole, part = secrets(nodes)
     router, worker, store = (
         it("--cluster-secret-file", whole) for it in (nodes.router, nodes.worker, nodes.store)
     )
@@ -49,10 +54,15 @@ def test_a_store_keeps_its_blocks_when_it_trades_the_whole_secret_for_its_part(n
 
 
 def test_no_worker_takes_a_store_for_its_router(nodes):
-    whole, part = nodes.folder / "cluster.secret", nodes.folder / "store.secret"
-    whole.write_text("a secret that the nodes of this test share")
-    part.write_text(quillpath("store-secret", "--cluster-secret-file", whole).stdout)
+    whole, part = secrets(nodes)
     router = nodes.router("--cluster-secret-file", part).answers("/live")
     worker = nodes.worker("--cluster-secret-file", whole)
     eventually(lambda: "only a store's secret" in worker.log(), "its refusal")
     assert not live_at(router)
+
+
+def test_no_router_takes_a_store_for_the_router_that_it_joins(nodes):
+    whole, part = secrets(nodes)
+    impostor = nodes.router("--cluster-secret-file", part).answers("/live")
+    router = nodes.router("--cluster-secret-file", whole, "--join", impostor.listen)
+    eventually(lambda: "only a store's secret" in router.log(), "its refusal")

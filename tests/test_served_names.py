@@ -8,7 +8,7 @@ import pytest
 from clients import prompt_of, quillpath
 from cluster import eventually, request
 from engine import MODEL
-from fleet import ask, live_at, promise, status_of
+from fleet import ask, known_bug, live_at, promise, status_of
 
 PROMPT = list(range(1, 40))
 STOPS = pytest.mark.parametrize("how", [signal.SIGTERM, signal.SIGKILL])
@@ -110,12 +110,29 @@ def test_an_answer_goes_where_it_has_room_though_a_small_engine_holds_its_prompt
     assert ask(router, prompt, max_tokens=97).worker == large.name
 
 
-def test_an_answer_without_a_limit_is_not_cut_while_a_larger_engine_idles(nodes):
-    def writing_20_000_tokens(handler, body):
-        finish = "stop" if handler.engine.window > 20_020 else "length"
-        choice = {"index": 0, "message": {"content": "..."}, "finish_reason": finish}
-        return handler.reply({"choices": [choice]})
+def writing_20_000_tokens(handler, body):
+    finish = "stop" if handler.engine.window > 20_020 else "length"
+    choice = {"index": 0, "message": {"content": "..."}, "finish_reason": finish}
+    return handler.reply({"choices": [choice]})
 
+
+@known_bug("no_room_for_answer")
+def test_an_answer_without_a_limit_is_not_cut_while_the_larger_engine_restarts(nodes):
+    router, chat = nodes.router(), [{"role": "user", "content": "Go."}]
+    engines = [
+        nodes.engine(window=it, on_request=writing_20_000_tokens) for it in (16_384, 131_072)
+    ]
+    _, large = map(nodes.bridge, engines)
+    nodes.ready()
+    assert ask(router, messages=chat).worker == large.name
+    large.stop()
+    gone(router, large)
+    answer = ask(router, messages=chat)
+    assert answer.status in (200, 503)
+    promise('"length"' not in answer.body)
+
+
+def test_an_answer_without_a_limit_is_not_cut_while_a_larger_engine_idles(nodes):
     router = nodes.router()
     for window in [16_384, 16_384, 16_384, 131_072]:
         nodes.bridge(nodes.engine(window=window, on_request=writing_20_000_tokens))

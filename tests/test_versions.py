@@ -3,7 +3,7 @@
 import time
 
 from cluster import eventually
-from fleet import ask, promise
+from fleet import ask, known_bug, promise, status_of
 
 
 def version(nodes, name, percent=None):
@@ -62,3 +62,19 @@ def test_a_reset_link_does_not_give_a_versions_sessions_other_weights(nodes, poo
     answers = [ask(router, [1] * 40, max_tokens=1) for _ in range(20)] + [asked.result()]
     workers = [it.worker for it in answers if it.status == 200]
     promise(set(workers) == {new.name}, workers)
+
+
+@known_bug("slow_step_changes_weights")
+def test_a_step_that_outlasts_a_requests_wait_does_not_give_it_other_weights(nodes):
+    router, slow = nodes.router(), nodes.engine()
+    version(nodes, "old")
+    new = nodes.bridge(slow, "--weights-version", "new", "--session-percent", 100)
+    nodes.ready()
+    assert ask(router, [1] * 40).worker == new.name
+    slow.ranks[0].awake.clear()
+    eventually(lambda: status_of(f"{new.admin}/ready") == 503, "the step to be noticed")
+    during = ask(router, [1] * 40)
+    slow.ranks[0].awake.set()
+    nodes.ready()
+    assert during.status in (200, 429, 503) and ask(router, [1] * 40).worker == new.name
+    promise(during.status != 200, during.worker)

@@ -14,6 +14,8 @@ is down counts after 2 s, since it says that for a moment after a pause of its o
 **Tried first.** Keeping the sessions for the 30 s until the bridge calls the engine down gave a hung engine's sessions 429 beside idle engines.
 
 **What remains.** A step that outlasts a request's whole wait cannot be told from a hang in time. That request gets the other version.
+Up to its deadline the two engines send the same bytes, so any rule that refuses it also refuses a hung engine's sessions beside idle engines, which
+`test_the_sessions_of_a_version_whose_scheduler_hangs_go_to_the_other` forbids. `test_a_step_that_outlasts_a_requests_wait_does_not_give_it_other_weights` is expected to fail.
 
 **Tests.** `test_one_slow_step_does_not_give_a_versions_sessions_other_weights` and `a_request_with_time_to_spare_leaves_its_version_only_if_that_is_known_to_be_down`.
 

@@ -7,7 +7,7 @@
 **Cause.** Every link proved the one secret, and a node named its own role afterwards.
 
 **Fix.** Stores get a secret that is derived from the cluster's: a key of their own, and the seed of block keys, so stored blocks stay valid. A greeting says which secret a node has, and
-both ends prove the weaker. A router lets such a peer join only as a store, and say nothing that routers say to each other. No worker takes one for a router. `up` and the manifest give stores only
+both ends prove the weaker. A router lets such a peer join only as a store, and say nothing that routers say to each other. No worker or router takes one for a router. `up` and the manifest give stores only
 that, and `quillpath store-secret` prints it. A store with the whole secret still works, and warns.
 
 **Rejected.** Asking workers for the block secret: routers do not have it, and nor do most bridges.
