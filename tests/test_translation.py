@@ -2,6 +2,7 @@
 
 import json
 import shutil
+from functools import partial
 from pathlib import Path
 
 import anthropic
@@ -155,19 +156,107 @@ def test_a_call_that_fills_the_window_is_not_finished(nodes):
     assert json.loads(ask(router, path="/v1/responses", input="Go.").body)["status"] == "incomplete"
 
 
-@known_bug("dropped_text_unseen_without_tokenizer")
-def test_a_text_that_the_engines_template_drops_is_noticed_without_a_tokenizer(nodes):
+def rendering(owner, shown):
+    """An engine's hooks, whose template prints what `shown` gives for a chat."""
+
+    def render(body):
+        return json.dumps(shown(body))
+
+    def on_get(handler):
+        if owner == "llamacpp":
+            return handler.path == "/props" and handler.reply({"chat_template": "{{ ... }}"})
+        return handler.path in ("/tokenize", "/detokenize") and handler.reply({}, 405)
+
+    def on_probe(handler, body):
+        replies = {
+            "/apply-template": lambda: {"prompt": render(body)},
+            "/tokenize": lambda: {"tokens": list(render(body).encode())},
+            "/detokenize": lambda: {"prompt": bytes(body["tokens"]).decode()},
+        }
+        return handler.path in replies and handler.reply(replies[handler.path]())
+
     def on_request(handler, body):
-        # Its template has no place for a system message.
-        seen = " ".join(str(it["content"]) for it in body["messages"] if it["role"] != "system")
-        choice = {"index": 0, "message": {"content": seen}, "finish_reason": "stop"}
+        choice = {"index": 0, "message": {"content": render(body)}, "finish_reason": "stop"}
         usage = {"prompt_tokens": 20, "completion_tokens": 3}
         return handler.reply({"choices": [choice], "usage": usage})
 
-    router = nodes.router()
-    nodes.bridge(nodes.engine(on_request=on_request))
+    return {"owner": owner, "on_get": on_get, "on_probe": on_probe, "on_request": on_request}
+
+
+def behind_template(nodes, shown, owner="vllm"):
+    """Gives the engine, and a way to send it Messages through a router with no tokeniser."""
+    router, engine = nodes.router(), nodes.engine(**rendering(owner, shown))
+    nodes.bridge(engine)
     nodes.ready()
-    fields = {"system": "Speak French.", "messages": [QUESTION], "max_tokens": 9}
-    answer = ask(router, path="/v1/messages", model=MODEL, **fields)
+    return engine, partial(ask, router, path="/v1/messages", model=MODEL, max_tokens=9)
+
+
+def without_system(chat):
+    return [chat.get("tools"), [it for it in chat["messages"] if it["role"] != "system"]]
+
+
+READ = {"name": "read", "input_schema": {"type": "object"}}
+CALL = {"type": "tool_use", "id": "call_1", "name": "read", "input": {"path": "a"}}
+RESULT = {"type": "tool_result", "tool_use_id": "call_1", "content": "It is empty."}
+TURN = [
+    QUESTION,
+    {"role": "assistant", "content": [{"type": "text", "text": "Reading."}, CALL]},
+    {"role": "user", "content": [RESULT]},
+]
+
+
+@pytest.mark.parametrize("owner", ["vllm", "llamacpp"])
+def test_a_text_that_the_engines_template_drops_is_noticed_without_a_tokenizer(nodes, owner):
+    engine, send = behind_template(nodes, without_system, owner)
+    answer = send(system="Speak French.", messages=[QUESTION])
+    assert answer.status == 400 and "Speak French." in answer.body, answer.body
+    assert not engine.seen
+
+    answer = send(messages=TURN, tools=[READ])
+    assert answer.status == 200 and "It is empty." in answer.body, answer.body
+    # A chat in the engine's own format is the client's affair.
+    assert send(path=None, messages=[{"role": "system", "content": "Hm."}, QUESTION]).status == 200
+
+
+def test_tools_that_the_engines_template_drops_are_missed_if_they_may_be_called(nodes):
+    _, send = behind_template(nodes, lambda chat: chat["messages"])
+    answer = send(messages=[QUESTION], tools=[READ])
+    assert answer.status == 400 and "the tools" in answer.body, answer.body
+    assert send(messages=[QUESTION], tools=[READ], tool_choice={"type": "none"}).status == 200
+    assert send(messages=[QUESTION], tools=[]).status == 200
+
+
+@pytest.mark.parametrize("is_reasoning", [True, False])
+def test_an_engines_template_may_drop_the_text_beside_a_call_only_as_reasoning(nodes, is_reasoning):
+    def shown(chat):
+        is_kept = is_reasoning and chat["messages"][-1]["role"] == "tool"
+        messages = (it if is_kept else it.get("tool_calls", it) for it in chat["messages"])
+        return [chat.get("tools"), *messages]
+
+    _, send = behind_template(nodes, shown)
+    later = [*TURN, {"role": "assistant", "content": "Done."}, QUESTION]
+    answers = [send(messages=it, tools=[READ]) for it in (TURN, later)]
+    assert [it.status for it in answers] == [200 if is_reasoning else 400] * 2, answers
+
+
+def test_an_engine_that_is_too_busy_to_render_a_chat_does_not_get_it_unchecked(nodes):
+    engine, send = behind_template(nodes, without_system)
+    render, statuses = engine.on_probe, [429, 503]
+
+    def on_probe(handler, body):
+        is_busy = handler.path == "/tokenize" and statuses
+        return handler.reply({}, statuses.pop()) if is_busy else render(handler, body)
+
+    engine.on_probe = on_probe
+    answers = [send(system="Speak French.", messages=[QUESTION]) for _ in range(3)]
+    assert not engine.seen and answers[-1].status == 400, answers
+
+
+@known_bug("dropped_text_unseen_without_tokenizer")
+def test_a_dropped_text_is_noticed_on_an_engine_that_renders_no_chats(nodes):
+    engine, send = behind_template(nodes, without_system)
+    assert send(path=None, messages=[QUESTION]).status == 200
+    engine.on_get = engine.on_probe = lambda *_: None
+    answer = send(system="Speak French.", messages=[QUESTION])
     assert answer.status == 400 or "Go." in answer.body, answer.body
     promise(answer.status == 400 or "French" in answer.body, answer.body)

@@ -10,4 +10,4 @@
 
 **Test.** `a_text_that_is_dropped_is_missed_even_if_its_words_come_again`. Four agents' sessions on `trl`'s templates gave no false refusal.
 
-**Cost.** A converted request runs its template twice, the second time on short marks. Without `--tokenizer` a router still has no template to check.
+**Cost.** A converted request runs its template twice, the second time on short marks. `dropped_text_unseen_without_tokenizer.md` covers routers that have no template.

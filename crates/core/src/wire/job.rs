@@ -197,6 +197,8 @@ pub struct Relay {
     pub prompt_tokens: u32,
     /// Whether the prompt's keys are of tokens, and not of the request's own text.
     pub is_rendered: bool,
+    /// It was converted for a template that the router lacks, and that may leave out a part of it.
+    pub is_unchecked: bool,
     /// The LoRA adapter that the request names.
     pub adapter: Option<String>,
     /// The engine's other name for the model, if the request is for that.

@@ -207,6 +207,9 @@ impl RelayJob {
             Ok(request) => request,
             Err(error) => return Ok(self.reject(400, &format!("the body is not valid: {error:#}"))),
         };
+        if let Some(refusal) = self.check_template().await? {
+            return Ok(refusal);
+        }
         {
             let mut state = self.bridge.state.lock();
             let block_tokens = state.mirror.block_tokens().filter(|_| self.relay.is_rendered);

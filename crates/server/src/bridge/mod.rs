@@ -13,6 +13,7 @@ mod relay;
 mod salt_check;
 mod scrub;
 mod state;
+mod template;
 #[cfg(test)]
 mod tests;
 

@@ -1,6 +1,7 @@
 //! An engine's HTTP API.
 
 mod listing;
+mod rendering;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -59,6 +60,8 @@ pub struct Engine {
     pub rank: Option<u16>,
     /// It last reported several ranks, though it may have had only one when the bridge started.
     has_ranks: Arc<AtomicBool>,
+    /// It has shown that it renders chats without answering them.
+    renders: Arc<AtomicBool>,
     client: Client<HttpConnector, Full<Bytes>>,
 }
 
@@ -88,6 +91,7 @@ impl Engine {
             authorization: authorization.transpose()?,
             rank: None,
             has_ranks: Arc::default(),
+            renders: Arc::default(),
             client,
         })
     }

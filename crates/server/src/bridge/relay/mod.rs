@@ -21,7 +21,7 @@ use super::engine::{TooLong, read_whole};
 use super::job::{RelayJob, work_on};
 use crate::clock::now;
 
-const JSON: &str = "application/json";
+pub(super) const JSON: &str = "application/json";
 /// The time for new credit to reach routers.
 const REPORT_TIME: Duration = Duration::from_millis(20);
 
@@ -91,7 +91,7 @@ impl RelayJob {
         Ok(self.judge_error(status, content_type, read_whole(response.into_body()).await?))
     }
 
-    fn judge_error(&self, status: u16, content_type: String, body: Bytes) -> Update {
+    pub(super) fn judge_error(&self, status: u16, content_type: String, body: Bytes) -> Update {
         match status {
             // It is full or shutting down, which says nothing of the request.
             408 | 429 => self.hand_back(),
@@ -198,7 +198,7 @@ impl RelayJob {
     }
 }
 
-fn error_body(message: &str, kind: &str) -> Bytes {
+pub(super) fn error_body(message: &str, kind: &str) -> Bytes {
     json!({"error": {"message": message, "type": kind}}).to_string().into()
 }
 

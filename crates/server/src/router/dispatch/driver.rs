@@ -298,6 +298,7 @@ impl Context {
                 body: body.clone(),
                 prompt_tokens: prompt.token_count() as u32,
                 is_rendered: prompt.is_rendered(),
+                is_unchecked: prompt.is_unchecked(),
                 adapter: self.request.needs.adapter.clone(),
                 alias: self.request.needs.alias.clone(),
                 cached_anywhere: route.held_anywhere.max(route.shared) * BLOCK_TOKENS as u32,

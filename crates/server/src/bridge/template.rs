@@ -1,0 +1,171 @@
+//! Checks that an engine's template prints all of a converted chat, when routers lack that template.
+//!
+//! The engine renders the same chat with a numbered mark in place of each piece. That is short, and
+//! takes no step of its model.
+
+use bytes::Bytes;
+use quillpath_core::wire::Update;
+use quillpath_prompt::{mark, marks_in};
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+use serde_json::{Value, json};
+
+use super::engine::Unsuccessful;
+use super::job::{RelayJob, work_on};
+use super::relay::{JSON, error_body};
+
+/// What a template can see of a request.
+#[derive(Deserialize)]
+struct Chat {
+    messages: Vec<Value>,
+    tools: Option<Vec<IgnoredAny>>,
+    tool_choice: Option<Value>,
+    chat_template_kwargs: Option<Value>,
+    reasoning_effort: Option<Value>,
+    add_generation_prompt: Option<bool>,
+    continue_final_message: Option<bool>,
+}
+
+/// What a mark stands for.
+struct Piece {
+    description: String,
+    /// The place of its message, if it is the text beside a call.
+    beside_call: Option<usize>,
+}
+
+/// A chat with marks, and the piece of each mark's number.
+struct Marked {
+    request: Bytes,
+    pieces: Vec<Piece>,
+}
+
+#[derive(Default)]
+struct Marker(Vec<Piece>);
+
+impl Marker {
+    fn add(&mut self, description: String, beside_call: Option<usize>) -> Value {
+        self.0.push(Piece { description, beside_call });
+        mark(self.0.len() - 1).into()
+    }
+
+    fn replace(&mut self, piece: &mut Value, role: &str, beside_call: Option<usize>) {
+        if let Some(text) = piece.as_str().map(str::trim).filter(|it| !it.is_empty()) {
+            *piece =
+                self.add(format!("this part of a `{role}` message: `{text:.80}`"), beside_call);
+        }
+    }
+
+    fn mark_message(&mut self, message: &mut Value, at: usize) {
+        let role = message["role"].as_str().unwrap_or_default().to_owned();
+        let beside_call = message.get("tool_calls").map(|_| at);
+        match message.get_mut("content") {
+            Some(Value::Array(parts)) => {
+                for part in parts {
+                    match part.get_mut("text") {
+                        Some(text) => self.replace(text, &role, beside_call),
+                        None => *part = json!({"type": "text", "text": "media"}),
+                    }
+                }
+            }
+            Some(text) => self.replace(text, &role, beside_call),
+            None => {}
+        }
+        // Models expect the reasoning of earlier turns to be dropped.
+        if let Some(reasoning) = message.get_mut("reasoning_content").filter(|it| **it != "") {
+            *reasoning = "reasoning".into();
+        }
+        let calls = message.get_mut("tool_calls").and_then(Value::as_array_mut);
+        for call in calls.into_iter().flatten().filter_map(|it| it.get_mut("function")) {
+            let mut name = call["name"].clone();
+            self.replace(&mut name, &role, None);
+            *call = json!({"name": name, "arguments": "{}"});
+        }
+    }
+}
+
+impl Marked {
+    /// With `last_call`, the chat ends with the results of the message in that place.
+    fn new(body: &[u8], model: &str, last_call: Option<usize>) -> serde_json::Result<Self> {
+        let (mut chat, mut marker) = (serde_json::from_slice::<Chat>(body)?, Marker::default());
+        if let Some(at) = last_call {
+            let results = chat.messages.iter().skip(at + 1).take_while(|it| it["role"] == "tool");
+            chat.messages.truncate(at + 1 + results.count());
+            (chat.add_generation_prompt, chat.continue_final_message) = (None, None);
+        }
+        for (at, message) in chat.messages.iter_mut().enumerate() {
+            marker.mark_message(message, at);
+        }
+        let tools = chat.tools.filter(|it| !it.is_empty()).map(|_| {
+            let is_forbidden = chat.tool_choice.is_some_and(|it| it == "none");
+            let name =
+                if is_forbidden { "tool".into() } else { marker.add("the tools".into(), None) };
+            json!([{"type": "function", "function": {"name": name, "description": "A tool.",
+                "parameters": {"type": "object", "properties": {}}}}])
+        });
+        let fields = [
+            ("model", Some(model.into())),
+            ("messages", Some(chat.messages.into())),
+            ("tools", tools),
+            ("chat_template_kwargs", chat.chat_template_kwargs),
+            ("reasoning_effort", chat.reasoning_effort),
+            ("add_generation_prompt", chat.add_generation_prompt.map(Value::from)),
+            ("continue_final_message", chat.continue_final_message.map(Value::from)),
+        ];
+        let request =
+            Value::from_iter(fields.into_iter().filter_map(|(name, it)| Some((name, it?))));
+        Ok(Self { request: request.to_string().into(), pieces: marker.0 })
+    }
+}
+
+impl RelayJob {
+    /// The job's last update, if it must not be sent to the engine.
+    pub(super) async fn check_template(&self) -> anyhow::Result<Option<Update>> {
+        if !self.relay.is_unchecked {
+            return Ok(None);
+        }
+        match self.omission().await {
+            Ok(omitted) => Ok(omitted.map(|Piece { description, .. }| {
+                let advice = "A router that has the model's --tokenizer fits most requests to it";
+                let message =
+                    format!("the model's chat template leaves out {description}. {advice}");
+                self.reject(400, &message)
+            })),
+            Err(error) if error.is::<serde_json::Error>() => {
+                Ok(Some(self.reject(400, &format!("the body is not valid: {error}"))))
+            }
+            Err(error) => match Unsuccessful::status(&error) {
+                Some(status) => {
+                    let body = error_body(&format!("the engine's {error}"), "server_error");
+                    Ok(Some(self.judge_error(status, JSON.into(), body)))
+                }
+                None => Err(error),
+            },
+        }
+    }
+
+    async fn omission(&self) -> anyhow::Result<Option<Piece>> {
+        let mut missing = self.missing(None).await?;
+        // Some templates take the text beside a call for reasoning, and print it only in its own turn.
+        if let Some(at) = missing.iter().find_map(|it| it.beside_call)
+            && self.missing(Some(at)).await?.iter().all(|it| it.beside_call != Some(at))
+        {
+            missing.retain(|it| it.beside_call.is_none());
+        }
+        Ok(missing.into_iter().next())
+    }
+
+    /// The pieces that the engine does not print, as far as it shows that.
+    async fn missing(&self, last_call: Option<usize>) -> anyhow::Result<Vec<Piece>> {
+        let kind = self.bridge.state.lock().listing.kind;
+        let model = self.bridge.name_at_engine();
+        let name = model.clone();
+        let marked = work_on(self.relay.body.clone(), move |it| Marked::new(&it, &name, last_call));
+        let Marked { request, pieces } = marked.await??;
+        let Some(prompt) = self.bridge.engine.render(kind, &model, request).await? else {
+            return Ok(Vec::new());
+        };
+        let shown = marks_in(&prompt);
+        let numbered = pieces.into_iter().enumerate();
+        Ok(numbered.filter(|(number, _)| !shown.contains(number)).map(|it| it.1).collect())
+    }
+}
