@@ -412,3 +412,27 @@ def test_a_burst_of_long_answers_stays_within_the_limit(nodes, most):
         answers = list(pool.map(lambda n: ask(router, [n], "acme", max_tokens=300), range(8)))
     assert {it.status for it in answers} <= {200, 429}
     promise(300 * sum(it.status == 200 for it in answers) <= 1000)
+
+
+@pytest.mark.parametrize("stream", [False, True])
+def test_a_client_that_sends_one_request_at_a_time_keeps_a_limit_of_one(nodes, stream):
+    routers, proxies = proxied(nodes, 2, "open_requests = 1")
+    delay(proxies, 0.02)
+
+    def in_turn(tenant):
+        return [ask(it, [1], tenant, max_tokens=1, stream=stream).status for it in routers * 2]
+
+    with ThreadPoolExecutor(8) as pool:
+        assert Counter(itertools.chain(*pool.map(in_turn, TENANTS))) == {200: 4 * len(TENANTS)}
+
+
+def test_what_an_answer_left_of_its_estimate_is_free_for_the_next_request(nodes):
+    routers, proxies = proxied(nodes, 2, "output_tokens_per_minute = 1000")
+    delay(proxies, 0.02)
+
+    def in_turn(tenant):
+        first = ask(routers[0], [1], tenant, max_tokens=1).text
+        return [ask(it, [1], tenant, max_tokens=900, stop=first).status for it in routers * 2]
+
+    with ThreadPoolExecutor(8) as pool:
+        assert Counter(itertools.chain(*pool.map(in_turn, TENANTS))) == {200: 4 * len(TENANTS)}

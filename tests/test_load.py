@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import subprocess
 import time
@@ -85,6 +86,16 @@ def test_an_interrupted_warm_up_gives_the_workers_their_own_speed_back(small):
     # A worker is never faster than its pace, however busy the machine is.
     step = load(small, "--workload", "hot-prefix", "--no-fill", "--duration", 1)["steps"][0]
     assert step["extra_wait"]["p50"] > -0.011
+
+
+def test_the_folder_of_an_up_that_was_killed_leads_to_no_other_cluster(tmp_path):
+    with up(*SMALL) as other:
+        # What a killed `up` leaves, once another has taken its ports.
+        for name in ["cluster.json", "up.lock"]:
+            shutil.copy(other.folder / name, tmp_path)
+        flags = ["--no-fill", "--rate", 5, "--duration", 1]
+        refused = quillpath("load", "--cluster", tmp_path, *flags)
+        assert refused.returncode == 1 and "is not running" in refused.stderr, refused
 
 
 def test_a_run_that_fails_keeps_the_earlier_report(tmp_path):

@@ -136,7 +136,9 @@ def test_routers_hear_each_other_soon_after_one_wakes(nodes):
 def restart_by_argv(nodes, node):
     os.kill(node.pid, signal.SIGKILL)
     eventually(lambda: not os.path.exists(f"/proc/{node.pid}"), "its end")
-    return run_argv(nodes, node)
+    again = run_argv(nodes, node)
+    eventually(lambda: status_of(node.admin + "/ready") == 200, "its readiness")
+    return again
 
 
 def run_argv(nodes, node):

@@ -180,6 +180,8 @@ pub enum Call {
     /// Follows the replicas, and all else that was sent before the arbiter was known to have woken
     /// at this time.
     Informed(Time),
+    /// Asks for a [`Reply::Receipt`], which shows that all earlier calls have been handled.
+    Receipt(RequestId),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -193,6 +195,7 @@ pub enum Reply {
         woke_at: Time,
     },
     Verdict(RequestId, Verdict),
+    Receipt(RequestId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -236,7 +239,7 @@ impl Arbiter {
                 self.routers.entry(from).or_default().tenants.extend(own.tenants);
             }
             Call::Replica(replica) => self.take_in(now, replica),
-            Call::Informed(_) => {}
+            Call::Informed(_) | Call::Receipt(_) => {}
             Call::Change(tenant, version, change) => {
                 let usage = self.usage(from, tenant);
                 (usage.version, usage.is_second_hand) = (version, false);

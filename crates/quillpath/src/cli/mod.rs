@@ -95,6 +95,8 @@ impl Command {
                 variables::shed_variables().and_then(|()| process::on_every_core(demo::run()))
             }
             Self::Load(args) => process::on_every_core(async {
+                let mut folders = args.target.cluster.iter().filter(|it| it.is_dir());
+                folders.try_for_each(|dir| up::lock_of_up(dir).map(drop))?;
                 quillpath_load::run(*args, quillpath_server::shutdown::requested).await
             }),
             Self::Status(args) => process::on_one_thread(status::run(args)),

@@ -65,12 +65,14 @@ pub fn nodes_in(dir: &Path) -> anyhow::Result<(Vec<Node>, File)> {
     let read = || -> anyhow::Result<Manifest> { Ok(serde_json::from_slice(&fs::read(&path)?)?) };
     let Manifest { nodes } = read()
         .with_context(|| format!("cannot read {}; is `quillpath up` running?", path.display()))?;
-    // An `up` that was killed leaves the file, and another cluster may have its ports by now.
+    Ok((nodes, lock_of_up(dir)?))
+}
+
+/// An `up` that was killed leaves its `cluster.json`, and another cluster may have the ports by now.
+pub fn lock_of_up(dir: &Path) -> anyhow::Result<File> {
     let is_held = |lock: &File| matches!(lock.try_lock_shared(), Err(TryLockError::WouldBlock));
-    let lock = File::open(dir.join(LOCK)).ok().filter(is_held).with_context(|| {
-        format!("the `quillpath up` that wrote {} is not running", path.display())
-    })?;
-    Ok((nodes, lock))
+    let lock = File::open(dir.join(LOCK)).ok().filter(is_held);
+    lock.with_context(|| format!("the `quillpath up` of {} is not running", dir.display()))
 }
 
 /// The routers that run in the folder `dir`. There is at least one.

@@ -20,7 +20,7 @@ use quillpath_server::tenants::Tenants;
 use quillpath_server::{admin, shutdown};
 
 pub use args::{Args, EXAMPLES};
-pub use folder::{Node, Role, routers_in};
+pub use folder::{Node, Role, lock_of_up, routers_in};
 pub use restarted::report_back;
 
 use crate::cli::{Cli, Command};

@@ -5,6 +5,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
+use futures_util::future::{self, Fuse, FusedFuture, FutureExt};
 use futures_util::{Stream, StreamExt, stream};
 use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt, Full};
@@ -23,14 +24,25 @@ pub fn json(body: impl Into<Bytes>) -> Response<Reply> {
     typed(Full::new(body.into()).boxed_unsync(), JSON)
 }
 
-/// A response that may be long. It keeps `held` until the client has taken the end of it.
-pub fn long_json(body: impl Into<Bytes>, held: impl Send + Unpin + 'static) -> Response<Reply> {
-    let body = Sliced { rest: body.into(), more: None::<stream::Empty<_>>, _held: held };
+/// A response that may be long. `ending` is run once the client is ready for its last slice.
+pub fn long_json(
+    body: impl Into<Bytes>,
+    ending: impl Future<Output = ()> + Send + 'static,
+) -> Response<Reply> {
+    let body = Sliced {
+        rest: body.into(),
+        more: None::<stream::Empty<_>>,
+        ending: Box::pin(ending).fuse(),
+    };
     claimed(body.boxed_unsync(), JSON)
 }
 
 pub fn event_stream(events: impl Stream<Item = Bytes> + Send + 'static) -> Response<Reply> {
-    let body = Sliced { rest: Bytes::new(), more: Some(Box::pin(events)), _held: () };
+    let body = Sliced {
+        rest: Bytes::new(),
+        more: Some(Box::pin(events)),
+        ending: future::pending().fuse(),
+    };
     let mut response = claimed(body.boxed_unsync(), EVENT_STREAM);
     let headers = response.headers_mut();
     headers.insert(CACHE_CONTROL, HeaderValue::from_static("no-cache"));
@@ -56,10 +68,11 @@ fn typed(body: Reply, content_type: &'static str) -> Response<Reply> {
 struct Sliced<S, T> {
     rest: Bytes,
     more: Option<S>,
-    _held: T,
+    /// Runs before the last slice, if there is no `more`.
+    ending: Fuse<T>,
 }
 
-impl<S: Stream<Item = Bytes> + Unpin, T: Unpin> Body for Sliced<S, T> {
+impl<S: Stream<Item = Bytes> + Unpin, T: Future<Output = ()> + Unpin> Body for Sliced<S, T> {
     type Data = Bytes;
     type Error = Infallible;
 
@@ -67,6 +80,9 @@ impl<S: Stream<Item = Bytes> + Unpin, T: Unpin> Body for Sliced<S, T> {
         mut self: Pin<&mut Self>,
         cx: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
+        if self.more.is_none() && self.rest.len() <= BUFFER_BYTES && !self.ending.is_terminated() {
+            ready!(self.ending.poll_unpin(cx));
+        }
         let slice = if self.rest.is_empty() {
             let Some(more) = &mut self.more else { return Poll::Ready(None) };
             let Some(next) = ready!(more.poll_next_unpin(cx)) else { return Poll::Ready(None) };

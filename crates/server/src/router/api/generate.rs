@@ -106,7 +106,7 @@ impl<B: Backend> Service<B> {
             earlier,
         ) = match begun.await {
             Ok(begun) => begun,
-            Err(error) => return tally.refuse(error),
+            Err(error) => return tally.refuse(error).await,
         };
         let headers = source_headers(&answer);
         let writer = |sink| match is_streamed {
@@ -121,7 +121,7 @@ impl<B: Backend> Service<B> {
                 let mut source = StandIn::new(answer, *output, earlier, usage, &mut writer);
                 match source.begin(&mut writer, &mut tally).await {
                     Ok(()) => reply::respond(source, writer, tally, &batching.count_only()).await,
-                    Err(error) => tally.refuse(error),
+                    Err(error) => tally.refuse(error).await,
                 }
             }
             Plan::Translate => match engine_failure(&mut answer, &mut tally).await {
@@ -131,7 +131,7 @@ impl<B: Backend> Service<B> {
                     let source = Translated::new(answer, usage, asking);
                     reply::respond(source, writer(Sink::default()), tally, batching).await
                 }
-                Err(error) => tally.refuse(error),
+                Err(error) => tally.refuse(error).await,
             },
         };
         response.headers_mut().extend(headers.into_iter().chain(standing));
@@ -149,10 +149,10 @@ impl<B: Backend> Service<B> {
         let mut tally = Tally::open(self, shape, PREFETCH, head);
         let mut request = match self.admit(shape, head, body, connection, &mut tally).await {
             Ok(mut admitted) => self.request(&mut admitted, head, 0..0),
-            Err(error) => return tally.refuse(error),
+            Err(error) => return tally.refuse(error).await,
         };
         if let Err(error) = self.ask_limits(&mut request, 0, head, &mut tally).await {
-            return tally.refuse(error);
+            return tally.refuse(error).await;
         }
         let prompt_tokens = request.prompt.token_count();
         let counts = |cached: u32| {
@@ -170,7 +170,7 @@ impl<B: Backend> Service<B> {
         match self.start(request, 0, &mut tally).await {
             Ok((answer, _)) if let Some((status @ 400.., _)) = answer.relay_head() => {
                 let status = StatusCode::from_u16(status).unwrap_or(StatusCode::BAD_GATEWAY);
-                tally.refuse(engine_error(status, b"the engine refused this prompt"))
+                tally.refuse(engine_error(status, b"the engine refused this prompt")).await
             }
             Ok((answer, usage)) => {
                 tally.record(Outcome::Answered).await;
@@ -178,7 +178,7 @@ impl<B: Backend> Service<B> {
                 response.headers_mut().extend(source_headers(&answer));
                 response
             }
-            Err(error) => tally.refuse(error),
+            Err(error) => tally.refuse(error).await,
         }
     }
 

@@ -172,7 +172,7 @@ impl<B: Backend> Service<B> {
                 }
                 let list = token_list(&tokens.ids, window);
                 room.hold(list.capacity())?;
-                Ok(body::long_json(list, room))
+                Ok(body::long_json(list, async move { drop(room) }))
             }
             Endpoint::CountTokens => {
                 let (tokens, _) =

@@ -62,6 +62,9 @@ impl Quotas {
             heard_at = Instant::now();
             match message {
                 Some(FromRouter::Quota(Reply::Verdict(id, verdict))) => self.heard(id, verdict),
+                Some(FromRouter::Quota(Reply::Receipt(id))) => {
+                    self.state.lock().receipts.remove(&id);
+                }
                 Some(FromRouter::Quota(Reply::Hello { router, is_informed, woke_at })) => {
                     let (sender, heard_at, is_passed_over) = (sender.clone(), clock::now(), false);
                     let peer =
@@ -128,6 +131,7 @@ impl Quotas {
             Call::Ask { .. } if !is_informed => return Some(Some(hello)),
             Call::Ask { id, .. } => (None, Some(*id)),
             Call::Hello(..) => (Some(hello), None),
+            &Call::Receipt(id) => (Some(Reply::Receipt(id)), None),
             // Nobody knows this router's usage better than it does.
             Call::Replica(replica) if replica.router == state.me => return Some(None),
             &Call::Informed(informed_to) => {

@@ -61,6 +61,8 @@ struct State {
     /// The links to routers that have shaken hands, and have yet to greet.
     ungreeted: HashSet<LinkId>,
     waiting: HashMap<RequestId, Question>,
+    /// Each is dropped when its receipt comes.
+    receipts: HashMap<RequestId, oneshot::Sender<()>>,
     /// When this router started, or last woke.
     woke_at: Time,
     /// When it last woke from a sleep that ended its links, and from a `LONG_SLEEP`.
@@ -90,6 +92,7 @@ struct Peer {
 struct Question {
     link: LinkId,
     tenant: Arc<str>,
+    limits: Limits,
     second: Second,
     estimate: Amounts,
     answer: oneshot::Sender<Decision>,
@@ -102,6 +105,9 @@ pub type Decision = (Verdict, Option<Permit>);
 pub struct Permit {
     quotas: Arc<Quotas>,
     tenant: Arc<str>,
+    limits: Limits,
+    /// It has made room under one of the limits, and the arbiter may not know yet.
+    has_made_room: bool,
     /// Until it is closed.
     id: Option<RequestId>,
     second: Second,
@@ -110,7 +116,7 @@ pub struct Permit {
 
 impl Quotas {
     pub fn new() -> Arc<Self> {
-        let (arbiter, callers, peers, ungreeted, waiting) = Default::default();
+        let (arbiter, callers, peers, ungreeted, waiting, receipts) = Default::default();
         let mut state = State {
             me: Incarnation(fastrand::u64(..)),
             last_id: 0,
@@ -120,6 +126,7 @@ impl Quotas {
             peers,
             ungreeted,
             waiting,
+            receipts,
             woke_at: clock::now(),
             unlinked_at: Time::ZERO,
             unlisted_at: None,
@@ -158,9 +165,11 @@ impl Quotas {
                 let call = Call::Ask { tenant: tenant.clone(), limits, id, second, estimate };
                 let Some(link) = state.arbiter_of(&tenant).filter(|_| clock::now() < until) else {
                     let verdict = state.call_itself(call).expect("a question gets a verdict");
-                    return Some(self.decide(&mut state, tenant, (id, second, estimate), verdict));
+                    let asked = (limits, id, second, estimate);
+                    return Some(self.decide(&mut state, tenant, asked, verdict));
                 };
-                let question = Question { link, tenant: tenant.clone(), second, estimate, answer };
+                let question =
+                    Question { link, tenant: tenant.clone(), limits, second, estimate, answer };
                 state.waiting.insert(id, question);
                 state.call(link, call);
                 link
@@ -192,8 +201,8 @@ impl Quotas {
     fn heard(self: &Arc<Self>, id: RequestId, verdict: Verdict) {
         let mut state = self.state.lock();
         let Some(question) = state.waiting.remove(&id) else { return };
-        let Question { tenant, second, estimate, answer, .. } = question;
-        let decision = self.decide(&mut state, tenant, (id, second, estimate), verdict);
+        let Question { tenant, limits, second, estimate, answer, .. } = question;
+        let decision = self.decide(&mut state, tenant, (limits, id, second, estimate), verdict);
         drop(state);
         if let Err((_, Some(mut unwanted))) = answer.send(decision) {
             unwanted.refund();
@@ -204,12 +213,13 @@ impl Quotas {
         self: &Arc<Self>,
         state: &mut State,
         tenant: Arc<str>,
-        (id, second, charged): (RequestId, Second, Amounts),
+        (limits, id, second, charged): (Limits, RequestId, Second, Amounts),
         verdict: Verdict,
     ) -> Decision {
         let permit = verdict.refusal.is_none().then(|| {
             state.change(&tenant, Change::Open(id, second, charged));
-            Permit { quotas: self.clone(), tenant, id: Some(id), second, charged }
+            let (quotas, id) = (self.clone(), Some(id));
+            Permit { quotas, tenant, limits, has_made_room: false, id, second, charged }
         });
         (verdict, permit)
     }
@@ -238,6 +248,7 @@ impl State {
     fn keep_house(&mut self) {
         self.call_itself(Call::Hello(self.me, clock::now()));
         self.arbiter.sweep(clock::now());
+        self.receipts.retain(|_, awaited| !awaited.is_closed());
     }
 
     fn is_informed(&self) -> bool {
@@ -313,6 +324,7 @@ impl Permit {
         amounts[at] = total - std::mem::replace(&mut self.charged[at], total);
         // A refund expires with the estimate that it corrects.
         let second = if amounts[at] < 0 { self.second } else { Second::of(clock::now()) };
+        self.has_made_room |= amounts[at] < 0 && self.limits.0[at].is_some();
         if amounts[at] != 0 {
             self.quotas.state.lock().change(&self.tenant, Change::Add(second, amounts));
         }
@@ -321,8 +333,26 @@ impl Permit {
     /// Ends the request, whose charges may still be corrected.
     pub fn close(&mut self) {
         if let Some(id) = self.id.take() {
+            self.has_made_room |= self.limits.0[Measure::OpenRequests as usize].is_some();
             self.quotas.state.lock().change(&self.tenant, Change::Close(id));
         }
+    }
+
+    /// Waits until the arbiter knows of the room that this request has made, unless it is silent.
+    /// The tenant's next request may go to another router, and so reach the arbiter first.
+    pub async fn announce_room(&mut self) {
+        if !std::mem::take(&mut self.has_made_room) {
+            return;
+        }
+        let (awaited, receipt) = oneshot::channel();
+        {
+            let mut state = self.quotas.state.lock();
+            let Some(link) = state.arbiter_of(&self.tenant) else { return };
+            let id = RequestId(state.next_id());
+            state.receipts.insert(id, awaited);
+            state.call(link, Call::Receipt(id));
+        }
+        _ = timeout(ANSWER_TIME, receipt).await;
     }
 
     fn refund(&mut self) {

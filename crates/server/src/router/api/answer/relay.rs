@@ -10,7 +10,7 @@ use hyper::{Response, StatusCode};
 use super::batch::Batching;
 use super::reply::{broken_off, next_piece};
 use super::translate::engine_error;
-use crate::router::api::body::{EVENT_STREAM, Reply, event_stream, long_json};
+use crate::router::api::body::{EVENT_STREAM, Reply, event_stream};
 use crate::router::api::error::{ApiError, Dialect, hint_retry};
 use crate::router::api::metering::tally::Tally;
 use crate::router::api::{Answer, Outcome, Piece};
@@ -70,7 +70,7 @@ pub async fn respond(
 ) -> Response<Reply> {
     let (status, content_type) = match head(&answer) {
         Ok(head) => head,
-        Err(error) => return tally.refuse(error),
+        Err(error) => return tally.refuse(error).await,
     };
     let is_stream = content_type.as_bytes().starts_with(EVENT_STREAM.as_bytes());
     let mut response = if status.is_success() && is_stream {
@@ -81,10 +81,9 @@ pub async fn respond(
                 if Outcome::of(status) != Outcome::Answered {
                     tally.note_cause(engine_error(status, &body).cause());
                 }
-                tally.record(Outcome::of(status)).await;
-                long_json(body, tally)
+                tally.answer(Outcome::of(status), body).await
             }
-            Err(error) => return tally.refuse(error),
+            Err(error) => return tally.refuse(error).await,
         }
     };
     *response.status_mut() = status;

@@ -8,7 +8,7 @@ use futures_util::{Stream, stream};
 use hyper::Response;
 
 use super::batch::Batching;
-use crate::router::api::body::{Reply, event_stream, long_json};
+use crate::router::api::body::{Reply, event_stream};
 use crate::router::api::error::ApiError;
 use crate::router::api::format::{Block, Ending, Format, Sink, Usage};
 use crate::router::api::metering::tally::Tally;
@@ -92,11 +92,11 @@ pub async fn respond(
         match source.step(&mut writer, &mut tally).await {
             Ok(Some(ending)) => break ending,
             Ok(None) => {}
-            Err(error) => return tally.refuse(error),
+            Err(error) => return tally.refuse(error).await,
         }
     };
-    tally.record(Outcome::Answered).await;
-    long_json(writer.format.whole(writer.blocks.unwrap_or_default(), &ending), tally)
+    let body = writer.format.whole(writer.blocks.unwrap_or_default(), &ending);
+    tally.answer(Outcome::Answered, body).await
 }
 
 fn events(source: impl Source, writer: Writer, tally: Tally) -> impl Stream<Item = Bytes> {

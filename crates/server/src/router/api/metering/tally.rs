@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use hyper::Response;
 use quillpath_core::model::ModelSpec;
 use quillpath_core::quota::Measure;
@@ -18,6 +19,7 @@ use super::batches::DoubtfulBatch;
 use super::meter::Meter;
 use crate::clock;
 use crate::router::api::admission::account::Reservation;
+use crate::router::api::body::long_json;
 use crate::router::api::error::{ApiError, Dialect};
 use crate::router::api::format::Shape;
 use crate::router::api::head::Head;
@@ -215,9 +217,45 @@ impl Tally {
         self.count_output(usage.completion);
     }
 
-    /// Writes the request's line. The response's last bytes are sent after this, so that no client
-    /// has an answer which the log of a killed router lacks.
+    /// Ends the request. The response's last bytes are sent after this.
     pub async fn record(&mut self, outcome: Outcome) {
+        self.write_line(outcome).await;
+        self.make_room().await;
+    }
+
+    /// Like [`Self::record`], for a request that stays open until its client takes the end of `body`.
+    pub async fn answer(mut self, outcome: Outcome, body: impl Into<Bytes>) -> Response<Reply> {
+        self.write_line(outcome).await;
+        long_json(body, async move { self.make_room().await })
+    }
+
+    /// So that a client which has had its answer is not refused because of it.
+    async fn make_room(&mut self) {
+        self.close_permit();
+        if let Some(permit) = &mut self.permit {
+            permit.announce_room().await;
+        }
+    }
+
+    fn close_permit(&mut self) {
+        let was_refused = self.forget_if_refused();
+        let (Some(permit), Some((meter, _))) = (&mut self.permit, &self.meter) else { return };
+        permit.close();
+        permit.charge(Measure::Requests, (!was_refused).into());
+        // Nobody knows how far an engine had got with a whole answer, so its estimate stands.
+        let is_unseen =
+            self.job.as_ref().is_some_and(|job| job.model.is_engine() && !job.shows_first_token);
+        if !(is_unseen && self.outcome == Outcome::Cancelled && self.output_tokens == 0) {
+            permit.charge(Measure::OutputTokens, self.output_tokens.into());
+        }
+        if meter.is_settled() {
+            let sources = all_sources(self.sources, self.announced, meter);
+            permit.charge(Measure::ComputedTokens, sources.computed.into());
+        }
+    }
+
+    /// So that no client has an answer which the log of a killed router lacks.
+    async fn write_line(&mut self, outcome: Outcome) {
         self.outcome = outcome;
         let meter = self.meter(false).filter(|_| self.entry.is_some());
         let Some((meter, log)) = meter.zip(self.metering.log.clone()) else { return };
@@ -255,10 +293,14 @@ impl Tally {
         was_refused
     }
 
-    pub fn refuse(mut self, error: ApiError) -> Response<Reply> {
+    pub async fn refuse(mut self, error: ApiError) -> Response<Reply> {
         self.outcome = error.outcome();
         error.refusal.inspect(|refusal| self.observer.refused(refusal.kind));
         self.note_cause(error.cause());
+        // A refusal must not be late, and tells its client to wait anyway.
+        if error.refusal.is_none() {
+            self.make_room().await;
+        }
         error.response(self.dialect)
     }
 
@@ -303,17 +345,9 @@ impl Drop for Tally {
         let (tenant, job) = (self.tenant.as_ref(), self.job.as_ref());
         self.observer.ended(tenant, job, self.outcome, self.output_tokens);
 
+        self.close_permit();
         let Some((meter, _unsettled)) = self.meter.take() else { return };
         let mut permit = self.permit.take();
-        if let Some(permit) = &mut permit {
-            permit.close();
-            permit.charge(Measure::Requests, (!was_refused).into());
-            // Nobody knows how far an engine had got with a whole answer, so its estimate stands.
-            let is_unseen = job.is_some_and(|job| job.model.is_engine() && !job.shows_first_token);
-            if !(is_unseen && self.outcome == Outcome::Cancelled && self.output_tokens == 0) {
-                permit.charge(Measure::OutputTokens, self.output_tokens.into());
-            }
-        }
         let line = self.finished_entry().zip(self.metering.log.clone());
         let (sources, announced) = (self.sources, self.announced);
         let settle = move |meter: &Meter| {

@@ -1,0 +1,15 @@
+# A request that had ended got the next one refused
+
+**Found by** an independent test of the operator's tools (by a model).
+
+**How it showed.** A client with `open_requests = 1` sent one request at a time, to routers in turn. One or two in a hundred got a 429 on one host, and most did with 5 ms between the routers.
+
+**Cause.** A router told the arbiter of a request's end when its tally was dropped, after the last byte, and did not wait. The next request's question came by another link, and could arrive first. The refund of an unused estimate raced in the same way, and that refusal said to wait for a minute.
+
+**Fix.** The permit is closed and corrected before the last bytes. If that made room under a limit which is set, the router waits for the arbiter's receipt, for up to 1.25 s. A long unstreamed answer stays open until its last slice. A refusal does not wait, since it must not be late and its client is told to wait.
+
+**Considered.** Having the arbiter hear from every router before each refusal. That costs nothing for answers, but a message to every router for each request of a flood, and a deferred verdict races with the question's withdrawal.
+
+**Test.** `test_a_client_that_sends_one_request_at_a_time_keeps_a_limit_of_one` and `test_what_an_answer_left_of_its_estimate_is_free_for_the_next_request`, in `tests/test_accounts.py`.
+
+**Cost.** One more round trip to the arbiter before the last byte, only for tenants with `open_requests` or a refund. The routers' link has a new call and reply.
