@@ -264,6 +264,11 @@ class Proxy:
         delivery.join()
 
 
+def own_host():
+    """A loopback address that no other test uses."""
+    return "127." + ".".join(str(random.SystemRandom().randrange(1, 255)) for _ in "abc")
+
+
 def pair(address):
     host, port = address.rsplit(":", 1)
     return host, int(port)
@@ -284,7 +289,7 @@ class Fleet(contextlib.ExitStack):
     def __init__(self, folder):
         super().__init__()
         self.folder, self.nodes, self.tenants = folder, [], folder / "tenants.toml"
-        self.host = "127." + ".".join(str(random.SystemRandom().randrange(1, 255)) for _ in "abc")
+        self.host = own_host()
         self.ports = itertools.count(12_000, 8)
         self.block_secret = folder / "block.secret"
         self.block_secret.write_text("a secret that the workers of this test share")

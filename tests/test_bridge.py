@@ -2,23 +2,27 @@
 
 import contextlib
 import http.client
+import itertools
 import json
 import signal
-import socket
 import subprocess
 import time
 
 import pytest
 from clients import KEYS, bearer, complete, expected, prompt_of, sources, text_of
 from cluster import Node, binary, eventually, request
+from fleet import own_host
 
 MODELS = {"a": "stand-in", "b": "stand-in", "c": "other"}
 PROMISE = 5
 
 
+#: A port that the kernel finds free may be given out again before a node binds it.
+HOST, PORTS = own_host(), itertools.count(12_000)
+
+
 def free_address():
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return f"127.0.0.1:{listener.getsockname()[1]}"
+    return f"{HOST}:{next(PORTS)}"
 
 
 class Nodes:
