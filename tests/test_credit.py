@@ -1,5 +1,6 @@
 """What routers credit an engine with follows what it holds."""
 
+import pytest
 from cluster import eventually
 from engine import removed
 from fleet import ask, credit
@@ -33,3 +34,16 @@ def test_credit_ends_when_an_idle_engine_without_events_is_emptied(nodes):
     with engine.ranks[0].computing:
         engine.ranks[0].cache.clear()
     await_credit(router, prompt, 0)
+
+
+@pytest.mark.parametrize("stream", [False, True])
+def test_a_prompt_that_the_engine_truncated_earns_no_credit_for_the_rest(nodes, stream):
+    def truncated(body):
+        return body["prompt"][-body.get("truncate_prompt_tokens", 0) :]
+
+    router, _ = bridged(nodes, 1, tokens=truncated, has_events=False)
+    cut, whole = tokens(1024), tokens(1024)
+    assert ask(router, cut, truncate_prompt_tokens=300, stream=stream).is_whole
+    assert ask(router, whole, truncate_prompt_tokens=2000, stream=stream).is_whole
+    await_credit(router, whole, 1024)
+    assert not credit(router, cut)

@@ -49,6 +49,8 @@ pub struct Outgoing {
     pub wants_usage: bool,
     /// How many answers the engine is to decode: `n` for each prompt of a batch.
     pub answers: u32,
+    /// The most tokens of its prompt that vLLM is to keep. A negative number leaves that to vLLM.
+    kept_tokens: Option<i64>,
 }
 
 /// The length of a batch, without reading a lone prompt's ids.
@@ -99,7 +101,15 @@ impl Outgoing {
         }
         let prompts = given.get("prompt").and_then(|it| count_prompts(it)).unwrap_or(1);
         let answers = prompts.saturating_mul(field(&given, "n").unwrap_or(1));
-        Ok(Self { body: serde_json::to_vec(&fields)?.into(), stream, wants_usage, answers })
+        let kept_tokens = field(&given, "truncate_prompt_tokens");
+        let body = serde_json::to_vec(&fields)?.into();
+        Ok(Self { body, stream, wants_usage, answers, kept_tokens })
+    }
+
+    /// Whether the engine computes only part of a prompt of so many tokens.
+    pub fn truncates(&self, tokens: u32, window: Option<u32>) -> bool {
+        let most = self.kept_tokens.and_then(|it| u32::try_from(it).ok().or(window));
+        most.is_some_and(|most| most < tokens)
     }
 }
 

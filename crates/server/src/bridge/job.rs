@@ -216,7 +216,7 @@ impl RelayJob {
             state.queue.set_block_tokens(self.ticket, block_tokens);
             state.queue.set_seats(self.ticket, request.answers);
         }
-        let forecast = self.take_turns(inbox, salt.as_deref(), request.stream).await?;
+        let forecast = self.take_turns(inbox, salt.as_deref(), &request).await?;
         let headers = Vec::from_iter(headers.iter().cloned().map(with_own_id));
         let response = self.bridge.engine.send(Method::POST, path, &headers, request.body).await?;
         if !response.status().is_success() {
@@ -249,9 +249,11 @@ impl RelayJob {
         &self,
         mut inbox: Inbox,
         salt: Option<&str>,
-        is_streamed: bool,
+        request: &Outgoing,
     ) -> anyhow::Result<Forecast> {
-        let tokens = self.tokens_to_slice(inbox.tokens).await;
+        let (window, is_streamed) = (self.bridge.state.lock().listing.window, request.stream);
+        let is_truncated = request.truncates(self.relay.prompt_tokens, window);
+        let tokens = if is_truncated { None } else { self.tokens_to_slice(inbox.tokens).await };
         let (bridge, mut sliced) = (&self.bridge, 0);
         bridge.change(|state| state.queue.ready(self.ticket, tokens.is_some(), is_streamed));
         loop {
@@ -263,7 +265,7 @@ impl RelayJob {
                 Turn::Whole { cached } => {
                     bridge.state.lock().turns.remove(&self.ticket);
                     self.note_computed(sliced + self.relay.prompt_tokens.saturating_sub(cached));
-                    return Ok(Forecast { cached, sliced });
+                    return Ok(Forecast { cached, sliced, is_truncated });
                 }
             };
             let prefix = &tokens.as_deref().unwrap_or_default()[..to as usize];

@@ -31,6 +31,8 @@ pub struct Forecast {
     pub cached: u32,
     /// The part of `cached` that was computed for this request, in slices.
     pub sliced: u32,
+    /// The engine is to compute only part of it, so the router's keys and count do not describe it.
+    pub is_truncated: bool,
 }
 
 /// What is kept of an engine's usage, without the message that held it.
@@ -149,16 +151,18 @@ impl RelayJob {
         let loaded = self.found().loaded.cached();
         self.bridge.change(|state| {
             state.pulse.stepped(now());
-            state.mirror.served(&relay.short_hashes, self.stamp);
+            if !forecast.is_truncated {
+                state.mirror.served(&relay.short_hashes, self.stamp);
+            }
             let usage = usage?;
             let engine = Counts { cached: state.hits(usage.counts.cached), ..usage.counts };
             let ours = Counts { prompt: relay.prompt_tokens, cached: Some(forecast.cached) };
             state.queue.finished(now(), self.ticket, engine, usage.completion_tokens);
-            if engine.misses_most_of(ours) {
+            if engine.misses_most_of(ours) && !forecast.is_truncated {
                 self.relied_on.inspect(|&stamp| state.mirror.missed(stamp));
             }
             metrics.answered(ours, engine, usage.completion_tokens);
-            if relay.is_rendered {
+            if relay.is_rendered && !forecast.is_truncated {
                 let wasted_slices = forecast.sliced > 0 && engine.misses_most_of(ours);
                 let agreement = state.agreements.entry(relay.path.clone()).or_default();
                 agreement.compared(ours.prompt == engine.prompt && !wasted_slices);

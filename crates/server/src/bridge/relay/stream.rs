@@ -52,7 +52,8 @@ impl Stream<'_> {
         if !std::mem::replace(&mut self.has_begun, true) {
             job.bridge.change(|state| {
                 // Requests that share the prompt need not wait for the end of this answer.
-                if !state.agrees_on(&job.relay) || !state.mirror.has_events() {
+                let is_unseen = !state.agrees_on(&job.relay) || !state.mirror.has_events();
+                if is_unseen && !self.forecast.is_truncated {
                     state.mirror.served(&job.relay.short_hashes, job.stamp);
                 }
                 state.queue.began(now(), job.ticket);
