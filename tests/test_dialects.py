@@ -2,6 +2,7 @@
 
 import json
 
+import anthropic
 import pytest
 from engine import MODEL
 from fleet import ask, promise
@@ -123,3 +124,90 @@ def test_a_forced_call_is_made_or_refused(nodes):
     )
     has_called = answer.status == 200 and json.loads(answer.body)["stop_reason"] == "tool_use"
     promise(has_called or answer.status >= 400, answer.body)
+
+
+def llama(nodes, has_calls):
+    def on_get(handler):
+        if handler.path == "/props":
+            caps = {"supports_tools": has_calls, "supports_tool_calls": has_calls}
+            return handler.reply({"total_slots": 4, "chat_template_caps": caps})
+
+    return nodes.bridge(nodes.engine(on_get=on_get, **like("llamacpp")))
+
+
+def test_a_call_is_forced_by_the_engine_that_can_whatever_becomes_of_another(nodes):
+    router, unable, able = nodes.router(), llama(nodes, False), llama(nodes, True)
+    nodes.ready()
+    assert {message(router, **FORCED).worker for _ in range(10)} == {able.name}
+    unable.stop()
+    assert content(message(router, **FORCED))["type"] == "tool_use"
+
+
+@pytest.mark.parametrize("fault", ["dies", "freezes"])
+@pytest.mark.parametrize("first", ["vllm", "llamacpp"])
+def test_a_request_without_a_token_goes_to_an_engine_of_the_other_kind(nodes, fault, first):
+    def fail(handler, _):
+        handler.engine.stop() if fault == "dies" else handler.engine.thawed.clear()
+        handler.engine.thawed.wait()
+        return True
+
+    # A chat without a limit tries the larger window first.
+    router, struck = nodes.router(), nodes.engine(owner=first, on_request=fail)
+    other = nodes.engine(window=8192, **like("vllm" if first == "llamacpp" else "llamacpp"))
+    nodes.bridge(struck), nodes.bridge(other)
+    nodes.ready()
+    tools = [{"type": "function", "name": it["name"], "parameters": {}} for it in TOOLS]
+    choice = {"type": "function", "name": "read"}
+    answer = ask(router, path="/v1/responses", input="Go.", tools=tools, tool_choice=choice)
+    assert struck.seen and answer.status == 200, answer.body
+    assert json.loads(answer.body)["output"][0]["type"] == "function_call"
+    assert struck.seen[0]["tool_choice"] != other.seen[0]["tool_choice"]
+
+
+def counting(nodes, pieces):
+    """A llama.cpp that says only `stop`, whether it has met a stop string or the answer's end."""
+
+    def on_request(handler, body):
+        text = "".join(pieces)
+        for stop in body.get("stop", []):
+            text = text.split(stop)[0]
+        usage = {"prompt_tokens": 41, "completion_tokens": len(pieces)}
+        if not body.get("stream"):
+            choices = [{"message": {"content": text}, "finish_reason": "stop"}]
+            return handler.reply({"choices": choices, "usage": usage})
+        handler.open_stream()
+        for count, piece in enumerate([text] if "stop" in body else pieces, 1):
+            timings = {"cache_n": 30, "prompt_n": 11, "predicted_n": count}
+            more = {"timings": timings} if body.get("timings_per_token") else {}
+            handler.data({"choices": [{"delta": {"content": piece}}], **more})
+        handler.say("", "stop")
+        return handler.close_stream(usage)
+
+    nodes.list_tenants("acme")
+    router = nodes.router()
+    nodes.bridge(nodes.engine(owner="llamacpp", on_request=on_request), "--tenant", "acme")
+    nodes.ready()
+    return router
+
+
+@pytest.mark.parametrize("is_streamed", [False, True])
+def test_llama_cpps_answer_names_the_stop_sequence_that_ended_it(nodes, is_streamed):
+    router = counting(nodes, ["é <", "/x é", "</", "a>", " more <", "/"])
+    client = anthropic.Anthropic(base_url=router.url, api_key="sk-acme-1", max_retries=0).messages
+    for stops, text, met, tokens in [
+        (["</b>", "</a>"], "é </x é", "</a>", 4),
+        (["é"], "", "é", 1),
+        (["</b>"], "é </x é</a> more </", None, 6),
+    ]:
+        body = {"model": MODEL, "max_tokens": 99, "messages": [QUESTION], "stop_sequences": stops}
+        if is_streamed:
+            with client.stream(**body) as stream:
+                answer = stream.get_final_message()
+        else:
+            answer = client.create(**body)
+        reason = "stop_sequence" if met else "end_turn"
+        assert (answer.stop_reason, answer.stop_sequence) == (reason, met)
+        assert "".join(it.text for it in answer.content) == text
+        line = nodes.logged(router)[-1]
+        assert answer.usage.output_tokens == line["output_tokens"] == tokens
+        assert sum(line["prompt_tokens"].values()) == 41 and line["outcome"] == "answered"

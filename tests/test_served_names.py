@@ -2,6 +2,7 @@
 
 import json
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -140,6 +141,19 @@ def test_an_answer_without_a_limit_is_not_cut_while_a_larger_engine_idles(nodes)
     answers = [ask(router, messages=[{"role": "user", "content": f"{it}"}]) for it in range(40)]
     assert all(it.status == 200 for it in answers)
     promise(not any('"length"' in it.body for it in answers))
+
+
+def test_a_woken_router_keeps_chats_with_the_large_window_whose_lease_returns_last(nodes, pool):
+    inner, chat = nodes.address(), [{"role": "user", "content": "Go."}]
+    proxy = nodes.proxy(inner, 0.03)
+    router = nodes.router("--advertise", proxy.address, listen=inner)
+    nodes.bridge(nodes.engine(window=4096), "--routers", inner)
+    large = nodes.bridge(nodes.engine(window=32_768), "--routers", proxy.address)
+    nodes.ready()
+    with router.paused():
+        time.sleep(3)
+    asked = [time.sleep(0.01) or pool.submit(ask, router, messages=chat) for _ in range(20)]
+    assert {it.result().worker for it in asked} == {large.name}
 
 
 def test_a_prompt_with_images_goes_to_an_engine_with_room_for_it(nodes):

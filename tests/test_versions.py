@@ -78,3 +78,12 @@ def test_a_step_that_outlasts_a_requests_wait_does_not_give_it_other_weights(nod
     nodes.ready()
     assert during.status in (200, 429, 503) and ask(router, [1] * 40).worker == new.name
     promise(during.status != 200, during.worker)
+
+
+def test_a_request_that_comes_as_its_version_falls_silent_waits_for_it(nodes, pool):
+    router, _ = nodes.router(), version(nodes, "old")
+    new = version(nodes, "new", 100)
+    assert ask(router, [1] * 40).worker == new.name
+    with new.paused():
+        asked = [time.sleep(0.05) or pool.submit(ask, router, [1] * 40) for _ in range(70)]
+    assert {(it.result().status, it.result().worker) for it in asked} == {(200, new.name)}

@@ -7,8 +7,8 @@ A thinking budget of zero also reached engines that ignore it.
 
 **Cause.** The dialect was that of most of the model's engines, even if those served another tenant. And zero equals false, which asks for nothing.
 
-**Fix.** The request is written for each kind that the tenant may use. Once its version and window are known, the wording with the best engines is chosen, and the request is
-kept to the kinds that would be sent just that. Most requests read alike to all. Any budget counts as asked for.
+**Fix.** The request is written for each kind that the tenant may use. [Each attempt takes the wording for its engine](wording_pins_request_to_dead_kind.md).
+Most requests read alike to all. Any budget counts as asked for.
 
 **Rejected.** Keeping every converted request to one kind would leave the others idle.
 

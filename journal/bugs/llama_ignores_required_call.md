@@ -8,6 +8,6 @@
 
 **Fix.** The bridge offers that fact. Such a request goes to another kind of engine, or gets a 400 that names `tool_choice`.
 
-**Test.** `test_a_forced_call_is_made_or_refused`. The fix has not run against a live engine.
+**Test.** `test_a_forced_call_is_made_or_refused`. A live engine of build 9222 gets the 400 too.
 
-**Cost.** One such engine keeps forced calls from all of its model's llama.cpp engines.
+**Cost.** None, since [a later fix](wording_pins_request_to_dead_kind.md).

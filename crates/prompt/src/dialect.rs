@@ -33,6 +33,28 @@ impl Body {
         self.content.settings.is_some()
     }
 
+    /// Whether the router must find a converted request's stop strings itself, in a stream that it
+    /// asks the engine for. llama.cpp does not say whether it has met one, or which.
+    pub fn leaves_stops_to_router(&self) -> bool {
+        self.dialect == Dialect::LlamaCpp && self.is_converted() && !self.stop.is_empty()
+    }
+
+    /// A converted request's settings, as the engine is sent them.
+    pub(crate) fn engine_settings<'a>(&self, settings: &'a Record) -> Cow<'a, Record> {
+        let settings = self.dialect.settings(settings);
+        if !self.leaves_stops_to_router() {
+            return settings;
+        }
+        let mut streamed = Record::default();
+        for (name, value) in settings.fields().iter().filter(|(name, _)| &**name != "stop") {
+            streamed.set(name.clone(), value.clone());
+        }
+        let options = Record::default().with("include_usage", true);
+        // The stream may be left before its usage, which these timings also give.
+        let streamed = streamed.with("stream", true).with("timings_per_token", true);
+        Cow::Owned(streamed.with("stream_options", options))
+    }
+
     /// Refuses what the dialect has no words for, as encoding it for an engine would.
     pub fn check_dialect(&self) -> Result<(), BadRequest> {
         self.content.settings.iter().try_for_each(|it| self.dialect.check_settings(it))?;
@@ -70,7 +92,7 @@ impl Dialect {
 
     /// A converted request's settings, as the engine honours them. llama.cpp enforces JSON only
     /// with a schema.
-    pub(crate) fn settings(self, settings: &Record) -> Cow<'_, Record> {
+    fn settings(self, settings: &Record) -> Cow<'_, Record> {
         let format = settings.get("response_format").and_then(|it| Record::of(it)?.get("type"));
         if self != Self::LlamaCpp || format.and_then(Value::as_str) != Some("json_object") {
             return Cow::Borrowed(settings);

@@ -64,7 +64,8 @@ impl Body {
     /// it. llama.cpp's does, unless it is streamed.
     pub fn repeated_prefill(&self) -> Option<String> {
         let Input::Chat(chat) = &self.content.input else { return None };
-        let is_repeated = self.dialect == Dialect::LlamaCpp && !self.stream;
+        let is_streamed = self.stream || self.leaves_stops_to_router();
+        let is_repeated = self.dialect == Dialect::LlamaCpp && !is_streamed;
         let last = chat.messages.last().filter(|_| is_repeated && chat.continue_final_message)?;
         Some(last.texts().last()?.to_string())
     }

@@ -127,7 +127,7 @@ impl Tokenizer {
         };
         let chat = self.arranged(chat, reader, body.dialect);
         let (settings, spellings) =
-            (body.dialect.settings(settings), body.content.spellings.as_ref());
+            (body.engine_settings(settings), body.content.spellings.as_ref());
         // Calls are spelt a little longer in a chat.
         let expected_bytes = body.bytes.len() * 9 / 8 + 2048;
         json::compact_with(expected_bytes, spellings, |out| {

@@ -14,6 +14,6 @@ pub use self::alarm::{Agreement, Alarm, Cause, Counts};
 pub use self::catalog::Catalog;
 pub use self::isolation::{Barred, Isolation, SaltCheck};
 pub use self::mirror::{BadBatch, Batch, Evidence, Mirror, PROOF_LIFE, Stamp, Verdict, trial_salt};
-pub use self::offer::{EngineKind, Offer};
+pub use self::offer::{EngineKind, Manner, Offer};
 pub use self::pulse::Pulse;
 pub use self::queue::{Advice, Entry, Gauges, Queue, Ticket, Turn, WHOLE_PATIENCE};

@@ -26,6 +26,13 @@ impl EngineKind {
     }
 }
 
+/// All that decides how a converted request is written for an engine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Manner {
+    pub kind: EngineKind,
+    pub cannot_force_calls: bool,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Offer {
     pub kind: EngineKind,
@@ -53,6 +60,10 @@ pub struct Offer {
 }
 
 impl Offer {
+    pub fn manner(&self) -> Manner {
+        Manner { kind: self.kind, cannot_force_calls: self.cannot_force_calls }
+    }
+
     pub(crate) fn share(&self) -> Option<(&str, u8)> {
         self.version.as_deref().zip(self.session_percent)
     }

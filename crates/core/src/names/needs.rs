@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::{Names, Reach, Served, lots};
-use crate::engine::{EngineKind, Offer};
+use crate::engine::{Manner, Offer};
 use crate::ledger::{Sense, Traits};
 use crate::{Namespace, Tenant, TenantTag};
 
@@ -38,8 +38,8 @@ pub struct Needs {
     pub adapter: Option<String>,
     /// What an engine must keep apart. It is left out if none could, so that one words the refusal.
     pub namespace: Option<Namespace>,
-    /// The kinds of engine that understand its body, if the router has written that.
-    pub kinds: Option<Vec<EngineKind>>,
+    /// The engines for which it has a body, if the router has written those.
+    pub manners: Option<Vec<Manner>>,
     wish: Wish,
     is_pressed: bool,
     fit: Fit,
@@ -50,7 +50,7 @@ pub struct Needs {
 struct Fit {
     /// The version that its session falls to, or `Some(None)` for any that sets no share.
     version: Option<Option<String>>,
-    /// That version is quiet, and another could answer.
+    /// Another version could answer, should that one be silent for too long.
     has_fallback: bool,
     least_window: u32,
     /// Those of the engines which are tried first, in falling order.
@@ -63,7 +63,7 @@ impl Needs {
         self.alias.as_ref().is_none_or(|name| offer.aliases.contains(name))
             && self.adapter.as_ref().is_none_or(|name| offer.adapters.contains(name))
             && self.namespace.as_ref().is_none_or(|namespace| offer.keeps_apart(namespace))
-            && self.kinds.as_ref().is_none_or(|kinds| kinds.contains(&offer.kind))
+            && self.manners.as_ref().is_none_or(|all| all.contains(&offer.manner()))
             && self.fit.version.as_ref().is_none_or(|wanted| wanted.as_deref() == version)
             && offer.has_window(self.fit.least_window)
     }
@@ -113,6 +113,10 @@ impl Wish {
 }
 
 impl Traits {
+    fn manner(&self) -> Manner {
+        Manner { kind: self.kind, cannot_force_calls: self.cannot_force_calls }
+    }
+
     fn takes_salt_of(&self, kept_apart: Option<&Namespace>) -> bool {
         !self.ignores_salts || kept_apart.is_none_or(|it| it.salt.is_empty())
     }
@@ -161,40 +165,26 @@ impl Served {
             alias: named(Sense::Alias),
             adapter: named(Sense::Adapter),
             namespace: namespace.cloned(),
-            kinds: None,
+            manners: None,
             wish,
             is_pressed: false,
             fit: self.choose(wish, false, tenant, namespace),
         }
     }
 
-    pub fn kinds(&self, tenant: &Tenant) -> BTreeSet<EngineKind> {
-        self.workers_for(tenant).map(|(it, _)| it.kind).collect()
+    pub fn manners(&self, tenant: &Tenant) -> BTreeSet<Manner> {
+        self.workers_for(tenant).map(|(it, _)| it.manner()).collect()
     }
 
-    /// Whether every engine of this kind makes a call that is required.
-    pub fn forces_calls(&self, tenant: &Tenant, kind: EngineKind) -> bool {
-        self.workers_for(tenant).all(|(it, _)| it.kind != kind || !it.cannot_force_calls)
-    }
-
-    /// How well engines of these kinds can meet the needs: not at all, only once some are back, or
-    /// now, and then with how large a window.
-    pub fn fitness(
-        &self,
-        needs: &Needs,
-        tenant: &Tenant,
-        kinds: &[EngineKind],
-    ) -> Option<(bool, usize)> {
-        let Fit { version, least_window, better_windows, .. } = &needs.fit;
-        let suits = |it: &Traits| {
-            kinds.contains(&it.kind)
+    /// Whether an engine of this manner can meet the needs, if only once it is back.
+    pub fn can_meet(&self, needs: &Needs, tenant: &Tenant, manner: Manner) -> bool {
+        let Fit { version, least_window, .. } = &needs.fit;
+        self.workers_for(tenant).any(|(it, _)| {
+            it.manner() == manner
                 && it.takes_salt_of(needs.namespace.as_ref())
                 && version.as_ref().is_none_or(|wanted| wanted.as_deref() == it.version())
                 && it.has_window(*least_window)
-        };
-        let room = |it: &Traits| better_windows.iter().filter(|&&w| it.has_window(w)).count();
-        let workers = self.workers_for(tenant).filter(|(it, _)| suits(it));
-        workers.map(|(it, reach)| (*reach > Reach::Awaited, room(it))).max()
+        })
     }
 
     /// The version and the windows. Engines that are out of reach count too, so that a request
@@ -222,17 +212,21 @@ impl Served {
             let own = || workers.clone().filter(|(it, _)| it.version() == drawn);
             own().any(|(_, reach)| *reach >= least) && own().any(|(it, _)| it.has_window(window))
         };
-        let other = (drawn.filter(|&drawn| !is_live(Reach::Awaited, drawn)))
-            .and_then(|_| stand_by(workers.clone(), window, wish.session));
-        let waits = other.is_some() && !is_pressed && is_live(Reach::Quiet, drawn.flatten());
-        let version = other.filter(|_| !waits).or(drawn);
+        let other = drawn.and_then(|drawn| {
+            stand_by(workers.clone().filter(|(it, _)| it.version() != drawn), window, wish.session)
+        });
+        let least = if is_pressed { Reach::Awaited } else { Reach::Quiet };
+        let stays = is_live(least, drawn.flatten());
+        let version = other.filter(|_| !stays).or(drawn);
+        // A lease lapses a moment before its worker is called quiet.
+        let has_fallback = other.is_some() && stays && !is_pressed;
 
         let is_ours = |it: &Traits| version.is_none_or(|version| it.version() == version);
         let at_hand = workers.filter(|(it, reach)| *reach > Reach::Awaited && is_ours(it));
         let at_hand = at_hand.filter_map(|(it, _)| it.window);
         let (least_window, better_windows) = wish.windows(window, at_hand);
         let version = version.map(|version| version.map(str::to_owned));
-        Fit { version, has_fallback: waits, least_window, better_windows }
+        Fit { version, has_fallback, least_window, better_windows }
     }
 }
 

@@ -63,6 +63,8 @@ pub struct Search<'a> {
     pub is_blamed: bool,
     /// It has not looked before.
     pub is_first: bool,
+    /// The router has just woken from a stall, so a worker without a lease may be well.
+    pub is_waking: bool,
     pub failed: &'a [Slot],
     pub needs: Option<&'a Needs>,
 }
@@ -151,7 +153,11 @@ impl Pool {
             choice.best(&network, &is_wanted)
         };
         let mut better = search.needs.into_iter().flat_map(Needs::better_windows);
-        let best = better.find_map(|&it| best_with(it).ok()).map_or_else(|| best_with(0), Ok);
+        let settles = |it: &Result<_, _>| {
+            it.is_ok() || search.is_waking && matches!(it, Err(Obstacle::NoWorker))
+        };
+        let best = better.find_map(|&it| Some(best_with(it)).filter(settles));
+        let best = best.unwrap_or_else(|| best_with(0));
         let best = best.map_err(|obstacle| (obstacle, uncached))?;
         let lacking = query.tokens as u32 - best.tokens.fast;
         if !ticket.pass(query.now, choice.search.standing, lacking) {

@@ -271,6 +271,10 @@ impl Pool {
         self.endpoints.read(slot, |endpoint| Some(endpoint.load.paces.compute)).unwrap_or(0.0)
     }
 
+    pub fn manner(&self, slot: Slot) -> Option<crate::engine::Manner> {
+        self.endpoints.read(slot, |endpoint| Some(endpoint.load.offer.as_ref()?.manner()))
+    }
+
     /// A new plan for a job that has `held` blocks, if a job of lower rank has begun on the rest.
     pub fn replan(&self, query: &Query<'_>, (slot, held): (Slot, u32), rank: Rank) -> Option<Plan> {
         let spin = self.common.lock().rng.u64(..);

@@ -99,6 +99,7 @@ impl Request {
             is_choosy: self.refusals < CHOOSY_REFUSALS,
             is_blamed: false,
             is_first: self.ticket.is_none(),
+            is_waking: self.failed.is_empty() && now < self.woke + WORKER_GRACE / 2,
             failed: &self.failed,
             needs: needs.as_ref(),
         };

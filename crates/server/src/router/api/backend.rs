@@ -13,7 +13,7 @@ use quillpath_core::wire::{EngineUsage, TokenSources};
 use quillpath_core::{Namespace, Tenant, Time};
 use quillpath_prompt::Prompt;
 
-use super::{Meter, Refusal, Unread};
+use super::{Meter, Refusal, Unread, Wording, Wordings};
 
 /// Answers requests that the API has authenticated, checked and tokenised.
 pub trait Backend: Send + Sync + 'static {
@@ -72,8 +72,8 @@ pub struct Request {
     pub path: &'static str,
     /// The headers to pass on to an engine. Empty for a stand-in.
     pub headers: Vec<(String, String)>,
-    /// The completion or chat for an engine. Empty for a stand-in.
-    pub body: Bytes,
+    /// The completion or chat for each kind of engine. Empty for a stand-in.
+    pub wordings: Wordings,
     pub unread: Unread,
     /// Only if a limit or the log needs it.
     pub meter: Option<Meter>,
@@ -92,6 +92,11 @@ pub trait Answer: Send + 'static {
 
     /// The status and content type of an engine's response. `None` for a stand-in's.
     fn relay_head(&self) -> Option<(u16, &str)>;
+
+    /// What the engine that answers was sent.
+    fn wording(&self) -> Option<&Wording> {
+        None
+    }
 
     /// An engine's own counts, once its last piece has come.
     fn engine_usage(&self) -> Option<EngineUsage> {

@@ -99,7 +99,7 @@ impl<B: Backend> Service<B> {
             Ok((admitted.asked, plan, answer, usage, earlier))
         };
         let (
-            Asked { model, envelope, is_streamed, max_tokens, stop, repeated, .. },
+            Asked { model, envelope, is_streamed, max_tokens, stop, .. },
             plan,
             mut answer,
             usage,
@@ -127,7 +127,7 @@ impl<B: Backend> Service<B> {
             Plan::Translate => match engine_failure(&mut answer, &mut tally).await {
                 Ok(()) => {
                     let window = self.backend.names().get(&model.name).and_then(|it| it.window());
-                    let asking = Asking { max_tokens, window, stop, repeated };
+                    let asking = Asking { max_tokens, window, stop };
                     let source = Translated::new(answer, usage, asking);
                     reply::respond(source, writer(Sink::default()), tally, batching).await
                 }
@@ -196,7 +196,7 @@ impl<B: Backend> Service<B> {
         let (tenant, arrived) = (head.tenant_now(&self.api.tenants).await?, received.arrived);
         tally.watch = Some(self.api.tenants.watch(&tenant));
         let (mut asked, prompt) = self.prepare(shape, head, tenant, received, room).await?;
-        let weight = Relay::weight(asked.engine_body.len(), prompt.keys().len());
+        let weight = Relay::weight(asked.wordings.longest_bytes(), prompt.keys().len());
         if weight > MAX_ORDER_WEIGHT {
             return Err(ApiError::too_large(format!(
                 "written out for the engine, the request comes to {weight} bytes, which is over the \
@@ -228,7 +228,7 @@ impl<B: Backend> Service<B> {
             in_socket: *in_socket,
             path: shape.at_engine().path(),
             headers: if asked.model.is_engine() { head.engine_headers() } else { Vec::new() },
-            body: std::mem::take(&mut asked.engine_body),
+            wordings: std::mem::take(&mut asked.wordings),
             unread: Unread { share: account.memory.clone(), reserved },
             meter: None,
         }

@@ -44,6 +44,7 @@ pub use generate::UNREAD_UPDATES;
 pub use metering::meter::{JobMeter, Meter};
 pub use metering::observer::{Dispatched, Observer, Outcome, Served, Start};
 pub use prepare::suit_engines;
+pub use wording::{Wording, Wordings};
 
 use self::admission::account::Accounts;
 use self::answer::batch::Batching;

@@ -23,7 +23,7 @@ use super::error::ApiError;
 use super::format::{Envelope, Shape};
 use super::head::Head;
 use super::service::Service;
-use super::wording::{self, Wording, Wordings};
+use super::wording::{self, Misfits, Wordings};
 use super::{Backend, RefusalKind};
 use crate::clock;
 
@@ -50,25 +50,21 @@ pub struct Asked {
     images: u32,
     pub max_tokens: Option<u32>,
     pub stop: Vec<String>,
-    /// The opening that the client gave the answer, if the engine will repeat it.
-    pub repeated: String,
     pub is_streamed: bool,
     /// `n` for each prompt of a batch.
     pub answers: u32,
     pub session: Option<String>,
     pub envelope: Envelope,
     /// Empty unless an engine needs it.
-    pub engine_body: Bytes,
-    /// Those two are chosen from these.
-    wordings: Wordings,
+    pub wordings: Wordings,
+    misfits: Misfits,
 }
 
 impl Asked {
     pub fn held_bytes(&self) -> usize {
         let stop_bytes: usize = self.stop.iter().map(String::len).sum();
         // A stream writes the echo twice at its start.
-        let rest = 3 * self.envelope.echo.len() + stop_bytes + self.wordings.held_bytes();
-        self.engine_body.len() + self.repeated.len() + rest
+        3 * self.envelope.echo.len() + stop_bytes + self.wordings.held_bytes()
     }
 }
 
@@ -162,9 +158,8 @@ impl<B: Backend> Service<B> {
                 session: known.or_else(|| Some(opening()?.short_hash().0)).unwrap_or(0),
             };
             asked.needs = asked.served.needs(wish, &asked.namespace);
-            let wordings = std::mem::take(&mut asked.wordings);
-            Wording { body: asked.engine_body, repeated: asked.repeated } =
-                wordings.choose(&asked.served, &asked.namespace.tenant, &mut asked.needs)?;
+            let (misfits, tenant) = (std::mem::take(&mut asked.misfits), &asked.namespace.tenant);
+            asked.wordings.narrow(misfits, &asked.served, tenant, &mut asked.needs)?;
         }
         // Buffers that grew while it was tokenised leave holes that nothing else fits.
         room.keep(asked.held_bytes() + prompt.held_bytes() * 3 / 2)?;
@@ -195,9 +190,9 @@ impl<B: Backend> Service<B> {
         let conversation = model.is_engine().then(|| body.conversation()).flatten();
         let images = if model.is_engine() { body.opaque_parts() as u32 } else { 0 };
         let encoder = self.api.encoder(&model.name).on(day);
-        let wordings = match model.is_engine() {
+        let (wordings, misfits) = match model.is_engine() {
             true => Wordings::of(&mut body, &served, &namespace.tenant, &encoder),
-            false => Wordings::default(),
+            false => Default::default(),
         };
         let pending = encoder.begin(&body, &model, &namespace)?;
         let Body { answers, max_tokens, stop, session, stream_options, aliases, echo, .. } = body;
@@ -214,12 +209,11 @@ impl<B: Backend> Service<B> {
             images,
             max_tokens,
             stop,
-            repeated: String::new(),
             is_streamed,
             session,
             envelope,
-            engine_body: Bytes::new(),
             wordings,
+            misfits,
         };
         Ok((asked, pending))
     }

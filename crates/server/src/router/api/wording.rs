@@ -1,26 +1,29 @@
 //! What engines are sent, if a model has several kinds of them.
 //!
-//! A converted request is written for each kind. Which kinds may answer it is known only once its
-//! tokens are counted. It is then kept to those that would all be sent the same.
+//! A converted request is written for each kind, and each attempt takes the wording for its engine.
+//! Whether some engine can serve it is known only once its tokens are counted.
 
 use bytes::Bytes;
 use quillpath_core::Tenant;
-use quillpath_core::engine::EngineKind;
+use quillpath_core::engine::{EngineKind, Manner};
 use quillpath_core::names::{Needs, Served};
 use quillpath_prompt::{BadRequest, Body, Dialect, Encoder};
 
-#[derive(Default, PartialEq)]
+#[derive(Clone, Default, PartialEq)]
 pub struct Wording {
     pub body: Bytes,
     /// The opening that the client gave the answer, if the engine will repeat it.
     pub repeated: String,
+    /// The engine is asked for a stream with no stop strings, which the router then cuts.
+    pub is_cut_here: bool,
 }
 
-/// Those that a wording is for, unless it is the client's own.
-type Kinds = Option<Vec<EngineKind>>;
+/// Each with the engines that it is for, unless it is for all.
+#[derive(Clone, Default)]
+pub struct Wordings(Vec<(Option<Vec<Manner>>, Wording)>);
 
-#[derive(Default)]
-pub struct Wordings(Vec<(Kinds, Result<Wording, BadRequest>)>);
+/// The engines for which a request cannot be written, and why.
+pub type Misfits = Vec<(Manner, BadRequest)>;
 
 pub fn dialect(kind: EngineKind) -> Dialect {
     match kind {
@@ -33,54 +36,78 @@ pub fn dialect(kind: EngineKind) -> Dialect {
 
 impl Wordings {
     /// Leaves the body with its dialect, unless only another can serve it.
-    pub fn of(body: &mut Body, served: &Served, tenant: &Tenant, encoder: &Encoder) -> Self {
-        let write = |body: &Body| {
-            body.check_dialect().map(|()| Wording {
-                body: encoder.engine_json(body, &served.model),
-                repeated: body.repeated_prefill().unwrap_or_default(),
-            })
+    pub fn of(
+        body: &mut Body,
+        served: &Served,
+        tenant: &Tenant,
+        encoder: &Encoder,
+    ) -> (Self, Misfits) {
+        let write = |body: &Body| Wording {
+            body: encoder.engine_json(body, &served.model),
+            repeated: body.repeated_prefill().unwrap_or_default(),
+            is_cut_here: body.leaves_stops_to_router(),
         };
-        let mut kinds = Vec::from_iter(served.kinds(tenant));
-        if !body.is_converted() || kinds.is_empty() {
-            let kinds = body.is_converted().then(Vec::new);
-            return Self(vec![(kinds, write(body))]);
+        if !body.is_converted() {
+            return (Self(vec![(None, write(body))]), Misfits::new());
         }
-        let (usual, mut able, mut all) = (body.dialect, None, Self::default());
-        kinds.sort_by_key(|&it| dialect(it) != usual);
-        for kind in kinds {
-            body.dialect = dialect(kind);
-            let wording = match served.forces_calls(tenant, kind) {
-                true => write(body),
-                false => body.check_no_call_is_forced().and_then(|()| write(body)),
-            };
-            able = able.or(wording.is_ok().then_some(body.dialect));
-            let is_same = |it: &Wording| wording.as_ref().is_ok_and(|new| new == it);
-            match all.0.iter_mut().find(|(_, it)| it.as_ref().is_ok_and(is_same)) {
-                Some((kinds, _)) => kinds.get_or_insert_default().push(kind),
-                None => all.0.push((Some(vec![kind]), wording)),
+        let (usual, mut able) = (body.dialect, None);
+        let (mut all, mut misfits) = (Self::default(), Misfits::new());
+        let mut manners = Vec::from_iter(served.manners(tenant));
+        manners.sort_by_key(|it| dialect(it.kind) != usual);
+        for manner in manners {
+            body.dialect = dialect(manner.kind);
+            let calls = manner.cannot_force_calls.then(|| body.check_no_call_is_forced());
+            if let Err(refusal) = calls.unwrap_or(Ok(())).and_then(|()| body.check_dialect()) {
+                misfits.push((manner, refusal));
+                continue;
+            }
+            let wording = write(body);
+            able.get_or_insert(body.dialect);
+            match all.0.iter_mut().find(|(_, it)| *it == wording) {
+                Some((manners, _)) => manners.get_or_insert_default().push(manner),
+                None => all.0.push((Some(vec![manner]), wording)),
             }
         }
         body.dialect = able.unwrap_or(body.dialect);
-        all
+        (all, misfits)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Wording> {
+        self.0.iter().map(|(_, it)| it)
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.0.iter().flat_map(|(_, it)| it).map(|it| it.body.len() + it.repeated.len()).sum()
+        self.iter().map(|it| it.body.len() + it.repeated.len()).sum()
     }
 
-    /// The one whose engines best meet the `needs`, which it narrows to those.
-    pub fn choose(
-        self,
+    pub fn longest_bytes(&self) -> usize {
+        self.iter().map(|it| it.body.len()).max().unwrap_or(0)
+    }
+
+    pub fn for_engine(&self, manner: Option<Manner>) -> Option<&Wording> {
+        let suits = |all: &Vec<Manner>| manner.is_some_and(|it| all.contains(&it));
+        self.0.iter().find(|(all, _)| all.as_ref().is_none_or(suits)).map(|(_, it)| it)
+    }
+
+    /// Keeps the `needs` to the engines that have a wording, unless only others could meet them.
+    pub fn narrow(
+        &self,
+        mut misfits: Misfits,
         served: &Served,
         tenant: &Tenant,
         needs: &mut Needs,
-    ) -> Result<Wording, BadRequest> {
-        let best = self.0.into_iter().rev().max_by_key(|(kinds, wording)| {
-            let fitness = kinds.as_ref().and_then(|it| served.fitness(needs, tenant, it));
-            (fitness.is_some(), wording.is_ok(), fitness)
-        });
-        let (kinds, wording) = best.expect("a request for an engine has a wording");
-        needs.kinds = kinds;
-        wording
+    ) -> Result<(), BadRequest> {
+        let manners: Option<Vec<_>> = self.0.iter().map(|(it, _)| it.as_deref()).collect();
+        let Some(manners) = manners.map(|it| it.concat()) else { return Ok(()) };
+        let can_meet = |manner| served.can_meet(needs, tenant, manner);
+        misfits.sort_by_key(|&(manner, _)| !can_meet(manner));
+        if let Some((manner, refusal)) = misfits.into_iter().next()
+            && !manners.iter().copied().any(can_meet)
+            && (manners.is_empty() || can_meet(manner))
+        {
+            return Err(refusal);
+        }
+        needs.manners = Some(manners);
+        Ok(())
     }
 }

@@ -19,7 +19,7 @@ use super::Shared;
 use super::models::{InUse, Model};
 use super::workers::Attempt;
 use crate::clock;
-use crate::router::api::{Answer, Credit, Piece, Refusal, RefusalKind, Request};
+use crate::router::api::{Answer, Credit, Piece, Refusal, RefusalKind, Request, Wording};
 use crate::router::directory::Directory;
 
 pub struct Driver {
@@ -29,6 +29,7 @@ pub struct Driver {
     spares: Vec<Attempt>,
     /// The worker that began the answer.
     worker: Option<Arc<str>>,
+    wording: Option<Wording>,
     credit: Credit,
     first: Option<Piece>,
     /// The client has been sent tokens since the last piece was asked for.
@@ -75,7 +76,7 @@ impl Driver {
             share: request.share,
             extra_wait: request.max_wait.saturating_sub(PROMISED_WAIT),
             output: request.output.clone(),
-            is_streamed: request.is_streamed,
+            is_streamed: request.is_streamed || request.wordings.iter().any(|it| it.is_cut_here),
             needs: Some(request.needs.clone()),
         };
         let state = routing::Request::new(arrived, demands);
@@ -87,6 +88,7 @@ impl Driver {
             attempt,
             spares,
             worker,
+            wording: None,
             credit,
             first,
             was_delivered,
@@ -144,8 +146,13 @@ impl Driver {
                         [route.held, route.held_anywhere.max(route.plan.store_to)]
                             .map(|blocks| blocks * BLOCK_TOKENS as u32);
                     self.credit = Credit { at_worker, anywhere };
-                    let order = self.context.order(route, self.state.output()).await;
-                    self.attempt = shared.workers.begin(slot, model, order, &self.context.request);
+                    let request = &self.context.request;
+                    let manner = model.spec.is_engine().then(|| model.pool.manner(slot)).flatten();
+                    let wording = request.wordings.for_engine(manner);
+                    let order = self.context.order(route, self.state.output(), wording).await;
+                    self.attempt =
+                        order.and_then(|it| shared.workers.begin(slot, model, it, request));
+                    self.attempt.iter_mut().for_each(|it| it.wording = wording.cloned());
                     self.ping(ping);
                     next = self.attempt.is_none().then_some(Input::LinkLost);
                     continue;
@@ -175,6 +182,7 @@ impl Driver {
             if let Some(attempt) = &mut self.attempt {
                 attempt.is_over = self.state.is_finished();
                 self.worker.get_or_insert_with(|| attempt.worker.name.clone());
+                self.wording = attempt.wording.take().or(self.wording.take());
             }
             self.lookup_time = Directory::PATIENCE;
             return Ok(piece);
@@ -287,15 +295,21 @@ fn refusal(cause: routing::Refusal) -> Refusal {
 }
 
 impl Context {
-    async fn order(&self, route: Route, output: Range<u32>) -> Order {
-        let Request { namespace, prompt, path, headers, body, .. } = &self.request;
+    /// None if the engine has left, or changed its kind, since it was chosen.
+    async fn order(
+        &self,
+        route: Route,
+        output: Range<u32>,
+        wording: Option<&Wording>,
+    ) -> Option<Order> {
+        let Request { namespace, prompt, path, headers, .. } = &self.request;
         let (namespace, terms) = (namespace.clone(), route.terms);
         if self.model.spec.is_engine() {
-            return Order::Relay(Box::new(Relay {
+            return Some(Order::Relay(Box::new(Relay {
                 namespace,
                 path: (*path).to_owned(),
                 headers: headers.clone(),
-                body: body.clone(),
+                body: wording?.body.clone(),
                 prompt_tokens: prompt.token_count() as u32,
                 is_rendered: prompt.is_rendered(),
                 is_unchecked: prompt.is_unchecked(),
@@ -307,18 +321,18 @@ impl Context {
                 is_notice: output.is_empty(),
                 short_hashes: prompt.keys().iter().map(|key| key.short_hash()).collect(),
                 terms,
-            }));
+            })));
         }
         let prompt =
             route.outline(prompt.keys(), self.tokens_from(route.compute_from as usize).await);
-        Order::Run(Box::new(Job {
+        Some(Order::Run(Box::new(Job {
             namespace,
             prompt,
             output,
             batch: self.request.batch,
             plan: route.plan,
             terms,
-        }))
+        })))
     }
 
     async fn tokens_from(&self, block: usize) -> Vec<u32> {
@@ -351,6 +365,10 @@ impl Answer for Driver {
     fn relay_head(&self) -> Option<(u16, &str)> {
         let (status, content_type) = self.head().relay.as_ref()?;
         Some((*status, content_type))
+    }
+
+    fn wording(&self) -> Option<&Wording> {
+        self.wording.as_ref()
     }
 
     fn engine_usage(&self) -> Option<EngineUsage> {

@@ -63,9 +63,9 @@ impl Blocks {
         }
     }
 
-    /// `position` is the delta's place in its chunk.
-    pub fn call(&mut self, delta: CallDelta, position: usize, writer: &mut Writer) {
-        let index = delta.index.filter(|_| writer.is_streamed()).unwrap_or(position as i64);
+    /// `position` is the delta's place in its chunk. A whole message's indices are not believed.
+    pub fn call(&mut self, delta: CallDelta, position: usize, is_chunk: bool, writer: &mut Writer) {
+        let index = delta.index.filter(|_| is_chunk).unwrap_or(position as i64);
         let Function { name, arguments } = delta.function.unwrap_or_default();
         let call = self.call_for(index, delta.id.unwrap_or_default(), name.unwrap_or_default());
         // White space alone is no sign of arguments, and Anthropic's SDK cannot parse it.

@@ -62,17 +62,30 @@ impl StopScanner {
             return release(&token.text());
         }
         token.text().into_iter().for_each(|byte| self.scan(byte));
-        let held = &self.held[..];
-        let in_doubt = match self.partial.first() {
-            Some(oldest) if !is_last && self.cut.is_none() => oldest.length,
-            _ => 0,
-        };
+        let (held, in_doubt) = (&self.held[..], self.in_doubt(is_last));
         let settled = (held.len() - in_doubt) / TOKEN_BYTES * TOKEN_BYTES;
         let text_end = self.cut.map_or(held.len(), |(at, _)| at);
         for start in (0..settled).step_by(TOKEN_BYTES) {
             release(&held[start.min(text_end)..(start + TOKEN_BYTES).min(text_end)]);
         }
         self.held.drain(..settled);
+    }
+
+    /// The same for an engine's pieces of text, which need not be released whole. None may follow
+    /// the one that completes a stop string.
+    pub fn push_text(&mut self, text: &str, is_last: bool) -> String {
+        text.bytes().for_each(|byte| self.scan(byte));
+        let settled = self.cut.map_or(self.held.len() - self.in_doubt(is_last), |(at, _)| at);
+        if is_last {
+            self.partial.clear();
+        }
+        // A stop string begins where a character does.
+        String::from_utf8_lossy(self.held.drain(..settled).as_slice()).into_owned()
+    }
+
+    /// The last bytes, in which a stop string may yet begin.
+    fn in_doubt(&self, is_last: bool) -> usize {
+        self.partial.first().filter(|_| !is_last && self.cut.is_none()).map_or(0, |it| it.length)
     }
 
     fn scan(&mut self, byte: u8) {

@@ -4,6 +4,7 @@ use std::borrow::Cow;
 
 use hyper::StatusCode;
 use memchr::memmem;
+use quillpath_core::wire::EngineUsage;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::Value;
@@ -11,10 +12,11 @@ use serde_json::Value;
 use super::blocks::{Blocks, CallDelta};
 use super::relay::{collect, next_relayed};
 use super::reply::{Source, Writer, broken_off};
-use crate::router::api::Answer;
+use super::stop::StopScanner;
 use crate::router::api::error::ApiError;
 use crate::router::api::format::{Block, Ending, Finish, Usage};
 use crate::router::api::metering::tally::Tally;
+use crate::router::api::{Answer, Wording};
 
 #[derive(Deserialize)]
 struct Chunk<'a> {
@@ -22,6 +24,7 @@ struct Chunk<'a> {
     choices: Vec<Choice<'a>>,
     usage: Option<Counts>,
     error: Option<IgnoredAny>,
+    timings: Option<Value>,
 }
 
 #[derive(Deserialize)]
@@ -64,24 +67,48 @@ pub struct Asking {
     /// The most tokens of the prompt and the answer together, if that is known.
     pub window: Option<u32>,
     pub stop: Vec<String>,
-    /// The opening that the client gave the answer, if the engine will repeat it.
-    pub repeated: String,
 }
 
 pub struct Translated<A> {
-    answer: A,
+    /// None once the router has cut it, so that its engine stops.
+    answer: Option<A>,
     asking: Asking,
+    /// The opening that the client gave the answer, if the engine repeats it.
+    repeated: String,
     /// The opening of an event that has not all arrived.
     buffer: Vec<u8>,
     blocks: Blocks,
+    /// Only if the engine was asked for a stream with no stop strings.
+    scanner: Option<StopScanner>,
     finish: Option<Finish>,
     usage: Usage,
 }
 
-impl<A> Translated<A> {
+impl<A: Answer> Translated<A> {
     /// `usage` is the router's, which stands until the engine gives its own.
     pub fn new(answer: A, usage: Usage, asking: Asking) -> Self {
-        Self { answer, asking, buffer: Vec::new(), blocks: Blocks::default(), finish: None, usage }
+        let Wording { repeated, is_cut_here, .. } = answer.wording().cloned().unwrap_or_default();
+        let scanner = is_cut_here.then(|| StopScanner::new(asking.stop.clone()));
+        let (buffer, blocks, finish) = Default::default();
+        Self { answer: Some(answer), asking, repeated, buffer, blocks, scanner, finish, usage }
+    }
+
+    fn reads_chunks(&self, writer: &Writer) -> bool {
+        writer.is_streamed() || self.scanner.is_some()
+    }
+
+    /// The stop string at which the router has cut the answer.
+    fn cut_at(&self) -> Option<&str> {
+        self.scanner.as_ref()?.stopped_by()
+    }
+
+    /// Takes llama.cpp's counts so far.
+    fn count(&mut self, timings: &Value) -> Option<()> {
+        let count = |name: &str| u32::try_from(timings[name].as_u64()?).ok();
+        let (cached_tokens, output_tokens) = (count("cache_n")?, count("predicted_n")?);
+        let prompt_tokens = count("prompt_n")?.checked_add(cached_tokens)?;
+        self.usage = Usage { prompt_tokens, cached_tokens, output_tokens, reasoning_tokens: 0 };
+        Some(())
     }
 
     fn read(&mut self, json: &[u8], writer: &mut Writer) -> Result<(), ApiError> {
@@ -96,16 +123,25 @@ impl<A> Translated<A> {
             self.usage.output_tokens += 1;
             let reasoning = delta.reasoning.filter(|it| !it.is_empty()).or(delta.reasoning_content);
             self.blocks.text(Block::Reasoning, &reasoning.unwrap_or_default(), writer);
-            let (text, repeated) = (delta.content.unwrap_or_default(), &*self.asking.repeated);
+            let (text, repeated) = (delta.content.unwrap_or_default(), &*self.repeated);
             // Its template may have trimmed the opening.
             let new = [repeated, repeated.trim_start(), repeated.trim()]
                 .into_iter()
                 .find_map(|it| text.strip_prefix(it));
-            self.blocks.text(Block::Text, new.unwrap_or(&text), writer);
-            for (position, call) in delta.tool_calls.into_iter().flatten().enumerate() {
-                self.blocks.call(call, position, writer);
+            let (new, calls) = (new.unwrap_or(&text), delta.tool_calls.unwrap_or_default());
+            let finish_reason = finish_reason.filter(|reason| !reason.is_empty());
+            let is_last = finish_reason.is_some() || !calls.is_empty();
+            let settled = self.scanner.as_mut().map(|it| it.push_text(new, is_last));
+            self.blocks.text(Block::Text, settled.as_deref().unwrap_or(new), writer);
+            if let Some(stop) = self.cut_at() {
+                self.finish = Some(Finish::Stop(Some(stop.to_owned())));
+                chunk.timings.and_then(|it| self.count(&it));
+                return Ok(());
             }
-            if let Some(reason) = finish_reason.filter(|reason| !reason.is_empty()) {
+            for (position, call) in calls.into_iter().enumerate() {
+                self.blocks.call(call, position, self.reads_chunks(writer), writer);
+            }
+            if let Some(reason) = finish_reason {
                 // An engine also stops at strings of its model's own.
                 let stop = self.asking.stop.iter().find(|stop| stop_reason == **stop).cloned();
                 self.finish.get_or_insert(Finish::of(&reason, stop).ok_or_else(broken_off)?);
@@ -130,6 +166,7 @@ impl<A> Translated<A> {
         let complete = memmem::rfind(&buffer, b"\n").map_or(0, |at| at + 1);
         for line in buffer[..complete].split(|&byte| byte == b'\n') {
             match line.strip_prefix(b"data:").map(<[u8]>::trim_ascii) {
+                _ if self.cut_at().is_some() => break,
                 Some(b"[DONE]") | None => {}
                 Some(json) => self.read(json, writer)?,
             }
@@ -146,15 +183,23 @@ impl<A: Answer> Source for Translated<A> {
         writer: &mut Writer,
         tally: &mut Tally,
     ) -> Result<Option<Ending>, ApiError> {
-        if !writer.is_streamed() {
-            let body = collect(&mut self.answer, tally).await?;
+        let reads_chunks = self.reads_chunks(writer);
+        let answer = self.answer.as_mut().ok_or_else(broken_off)?;
+        if !reads_chunks {
+            let body = collect(answer, tally).await?;
             self.read(&body, writer)?;
-        } else if let Some(bytes) = next_relayed(&mut self.answer, tally).await? {
+        } else if let Some(bytes) = next_relayed(answer, tally).await? {
             self.read_events(&bytes, writer)?;
-            if writer.out.is_empty() && self.finish.is_none() {
-                writer.ping();
+            if self.cut_at().is_none() {
+                if writer.out.is_empty() && self.finish.is_none() {
+                    writer.ping();
+                }
+                return Ok(None);
             }
-            return Ok(None);
+            self.answer = None;
+            let Usage { prompt_tokens: prompt, output_tokens: completion, .. } = self.usage;
+            let cached = Some(self.usage.cached_tokens);
+            tally.correct(EngineUsage { prompt, cached, completion });
         }
         tally.count_output(self.usage.output_tokens);
         let Usage { prompt_tokens, output_tokens, .. } = self.usage;
@@ -163,7 +208,7 @@ impl<A: Answer> Source for Translated<A> {
             self.asking.max_tokens.into_iter().chain(room).any(|it| output_tokens == it);
         let finish = match self.finish.take().ok_or_else(broken_off)? {
             // Some of vLLM's parsers report a call as made even if the answer ran out in it.
-            Finish::Stop(_) if self.blocks.has_cut_call(is_at_limit, writer.is_streamed()) => {
+            Finish::Stop(_) if self.blocks.has_cut_call(is_at_limit, reads_chunks) => {
                 Finish::Length
             }
             finish => finish,

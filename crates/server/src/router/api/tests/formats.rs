@@ -149,7 +149,8 @@ async fn an_engines_chunks_become_whole_blocks_of_a_message() {
     let body = hello(MESSAGES, json!({"model": "engine", "stream": true}));
     let stream = data(&router.post(MESSAGES, &[], body).await);
     let request = router.fleet.last_relayed.lock().take().unwrap();
-    let sent: Value = serde_json::from_slice(&request.body).unwrap();
+    let sent: Value =
+        serde_json::from_slice(&request.wordings.iter().next().unwrap().body).unwrap();
     assert_eq!((request.path, &sent["messages"]), (CHAT, &hello(CHAT, json!({}))["messages"]));
     assert_eq!(joined(&stream, "/content_block/type"), "thinkingtexttool_usetool_use");
     let block =

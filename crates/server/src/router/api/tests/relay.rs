@@ -12,7 +12,8 @@ async fn an_engine_gets_the_request_whole_and_its_stream_is_passed_on() {
     assert_eq!(got.body, "data: {\"a\":1}\n\ndata: [DONE]\n\n");
     assert_eq!(got.header("content-type"), EVENTS);
     let request = router.fleet.last_relayed.lock().take().unwrap();
-    assert_eq!((request.path, &request.body[..]), (COMPLETIONS, body.as_bytes()));
+    let sent = &request.wordings.for_engine(None).unwrap().body;
+    assert_eq!((request.path, &sent[..]), (COMPLETIONS, body.as_bytes()));
     let passed = [("x-request-id".into(), "r".into()), ("traceparent".into(), "00-ab".into())];
     assert_eq!(request.headers, passed);
     router.post(COMPLETIONS, &[("last-event-id", "a:1")], body).await.assert_error(400, "engine");
