@@ -10,6 +10,8 @@
 
 **Test.** `test_a_client_that_shuts_down_its_sending_half_gets_its_whole_answer`, and `a_client_that_leaves_after_it_has_stopped_sending_is_noticed`.
 
-**Cost.** A disconnect is noticed one round trip later. A client that half-closes, waits over three seconds and then leaves is noticed at the next write, or when its host forgets the socket, which takes Linux a minute. An HTTP/1.0 stream has no place for a probe, so its next event serves.
+**Cost.** A disconnect is noticed one round trip later. A client that half-closes, waits over three seconds and then leaves is noticed at the next write, or when its host forgets the socket, which takes Linux a minute.
+
+**A bug that it caused.** An HTTP/1.0 stream had no probe, so a client that left while it was silent was not cancelled until the next event. An independent test of clients (by a model) found that. Such a stream now gets blank lines between its events, and the second test covers it.
 
 **What failed.** We first wrote in the docs that half-closing counts as a disconnect, which was no fix. Keep-alives alone do not work, since a closed socket acknowledges them for that minute. A `100 Continue` would work, but the client sees it, and HTTP/1.0 forbids it. Urgent data is invisible, but middleboxes turn it into ordinary data.

@@ -1,9 +1,9 @@
 //! Tells an HTTP/1 client that has gone from one that has only shut down its sending half.
 //!
 //! Both send the same FIN, but only the first answers data with a reset. So after a FIN the client is
-//! sent bytes that change nothing: the opening of the coming status line, ahead of its time, or zeros
-//! before the size of the next chunk. They go one at a time, since it may also leave later, and a
-//! proxy may pass a reset on only at the next write.
+//! sent bytes that change nothing: the opening of the coming status line, ahead of its time, zeros
+//! before the size of the next chunk, or blank lines between events. They go one at a time, since it
+//! may also leave later, and a proxy may pass a reset on only at the next write.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -13,6 +13,9 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
+use hyper::Response;
+use hyper::body::Body;
+use hyper::header::CONTENT_TYPE;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::sleep;
@@ -21,6 +24,8 @@ use tokio::time::sleep;
 const OPENING: &[u8] = b"HTTP/1.";
 /// Clients take a chunk's size of up to 16 digits.
 const ZEROS: &[u8] = b"0000000";
+/// For HTTP/1.0, which has no chunks. A stream is written in whole events.
+const BLANK_LINES: &[u8] = b"\n\n\n\n\n\n\n";
 /// The pause between probes doubles from the first of these to the second.
 const PAUSES: [Duration; 2] = [Duration::from_millis(50), Duration::from_secs(4)];
 
@@ -39,15 +44,22 @@ impl Probes {
 }
 
 impl Exchange {
-    /// A body that is not chunked has no place for a probe.
-    pub fn respond(&self, is_chunked: bool) {
-        *self.0.0.lock() = if is_chunked { ZEROS } else { &[] };
+    /// Any other body has no place for a probe.
+    pub fn respond(&self, response: &Response<impl Body>, has_chunks: bool) {
+        let kind = response.headers().get(CONTENT_TYPE);
+        *self.0.0.lock() = match response.body().size_hint().exact() {
+            None if has_chunks => ZEROS,
+            None if kind.is_some_and(|it| it.as_bytes().starts_with(b"text/event-stream")) => {
+                BLANK_LINES
+            }
+            _ => &[],
+        };
     }
 }
 
 impl Drop for Exchange {
     fn drop(&mut self) {
-        self.respond(false);
+        *self.0.0.lock() = &[];
     }
 }
 

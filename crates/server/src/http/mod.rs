@@ -281,7 +281,7 @@ impl<H: Handler> Server<H> {
             let watched = is_http2.then(|| connection.clone());
             let places = self.places.clone();
             response.map(move |response| {
-                exchange.respond(has_chunks && response.body().size_hint().exact().is_none());
+                exchange.respond(&response, has_chunks);
                 Watched::response(response, watched, &places, exchange)
             })
         });

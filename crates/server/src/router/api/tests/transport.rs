@@ -118,10 +118,11 @@ async fn a_disconnect_is_noticed_behind_bytes_that_are_not_yet_read() {
 
 #[tokio::test]
 async fn a_client_that_leaves_after_it_has_stopped_sending_is_noticed() {
-    for stream in [false, true] {
+    for (stream, version) in [(false, "1.1"), (true, "1.1"), (false, "1.0"), (true, "1.0")] {
         let router = Router::start(Script::PauseAt(2));
         let body = completion(json!({"stream": stream})).to_string();
-        let head = format!("POST {COMPLETIONS} HTTP/1.1\r\nhost: localhost\r\ncontent-length");
+        let head =
+            format!("POST {COMPLETIONS} HTTP/{version}\r\nhost: localhost\r\ncontent-length");
         let mut client = router.send(&format!("{head}: {}\r\n\r\n{body}", body.len())).await;
         client.shutdown().await.unwrap();
         // With nothing unread, closing sends no reset of its own.
