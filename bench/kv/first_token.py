@@ -6,7 +6,7 @@ log-probabilities of a local hit on the engine that computed the prompt.
 
 import argparse
 import json
-from collections import defaultdict
+from collections import Counter, defaultdict
 from itertools import zip_longest
 from statistics import median
 from typing import Any
@@ -56,7 +56,8 @@ def requests_finished(engine: str) -> int:
 def measure(quick: bool, ranks: int = 1) -> dict[str, Any]:
     trials = 3 if quick else 7
     times: dict[str, list[float]] = defaultdict(list)
-    wrong = missed = shared = 0
+    wrong = missed = 0
+    shared: Counter[str] = Counter()
     commands = engines.commands((3 * trials + 3) * TOKENS, engines.PLUGIN, ranks=ranks)
     with engines.running(commands, 1, engines.model_folder(), max_wait_s=60) as fleet:
 
@@ -78,12 +79,12 @@ def measure(quick: bool, ranks: int = 1) -> dict[str, Any]:
             raise RuntimeError(f"{engine} had other requests at every try")
 
         def load(route: str, engine: str) -> None:
-            nonlocal wrong, missed, shared
+            nonlocal wrong, missed
             for prompt, hit in hits[route]:
                 answer = timed(route, engine, prompt)
                 is_loaded = answer.sources[LOADS[route]] == answer.cached == LOADED
                 missed += not is_loaded
-                shared += not answer.was_alone
+                shared[route] += not answer.was_alone
                 if is_loaded and (found := fault_of_load(hit, answer, lone_hit(engine, prompt))):
                     wrong += 1
                     print(f"A load from {route} was wrong: {found}")
@@ -103,20 +104,21 @@ def measure(quick: bool, ranks: int = 1) -> dict[str, Any]:
         engines.await_plugins(fleet)
         engines.warm_up(fleet, TOKENS)
         load("the store, restarted", "engine-0")
-    if shared > trials:
-        raise RuntimeError(f"{shared} loads shared a step, so too few were compared exactly")
+    for route, count in shared.items():
+        if 3 * count > trials:
+            raise RuntimeError(f"{count} loads from {route} shared a step, so too few were exact")
     recompute = median(times["a recompute"])
     print(f"{'First token from':<30}{'median':>8}{'least':>8}{'most':>8}{'sooner':>8}")
     for route, seconds in times.items():
         cells = "".join(f"{1000 * of(seconds):6.0f}ms" for of in (median, min, max))
         print(f"{route:<30}{cells}{recompute / median(seconds):7.1f}x")
     print(f"Of {3 * trials} loads, {wrong} were wrong and {missed} came from another source.")
-    print(f"{shared} may have shared a step with another request.")
+    print(f"{shared.total()} may have shared a step with another request.")
     return {
         "first_token_ratio": round(min(recompute / median(times[it]) for it in LOADS), 2),
         "first_token_s": {route: round(median(it), 3) for route, it in times.items()},
         "missed_loads": missed,
-        "shared_loads": shared,
+        "shared_loads": shared.total(),
         "wrong": wrong,
     }
 

@@ -23,10 +23,10 @@ but from then on no exact comparison ran on an engine that batches.
 | The load | Must |
 |---|---|
 | Was alone | Equal a lone local hit exactly, as before 3f65de5 |
-| May have shared a step | Be within 0.5 at its first token, as in the hazards |
+| May have shared a step | Be within 0.5 at its first token |
 | Either | Leave blocks on which a lone local hit is exact. This is new |
 
-A second reader (a model) found the first row as strict as the original, and the second looser, with no bound on how many loads it could take. A run now fails if over a third shared a step.
+A second reader (a model) found the first row as strict as the original, and the second looser, with no bound on how many loads it could take. A run now fails if over a third of any one source's loads shared a step. Counted together, as they were at first, all of one source's could escape.
 Simply taking the flag out was no fix: the old comparison failed two local hits against each other, 8 times in 12, when one shared a step.
 
 **Test.** `test_only_a_load_that_shared_a_step_may_differ_and_never_its_blocks`. On live vLLM 0.32.0 and 9bb35fe, `--quick` had nine exact loads, none of which shared a step,
