@@ -1,10 +1,39 @@
-//! A store starts from any heads on its disk, takes any requests, and keeps to its capacity.
+//! A store starts from any heads on its disk, takes any requests, and keeps to its size.
+//!
+//! Its own blocks pass that only while it has another store's copies, and then come back down.
 #![no_main]
 
-use quillpath_core::store::{Head, InMemory, Place, Restore};
+use quillpath_core::store::{Catalog, Head, InMemory, Place, Restore};
 use quillpath_core::wire::ToStore;
 
 const CAPACITY: u64 = 100;
+
+fn own(catalog: &Catalog) -> u64 {
+    catalog.blocks() - catalog.provisional_blocks()
+}
+
+/// What a catalog held before a request.
+struct Before {
+    own: u64,
+    copies: u64,
+    evicted: u64,
+}
+
+impl Before {
+    fn of(catalog: &Catalog) -> Self {
+        let (copies, evicted) = (catalog.provisional_blocks(), catalog.evicted_blocks());
+        Self { own: own(catalog), copies, evicted }
+    }
+
+    /// `added` is what the request wrote, each block of which must push out one of any excess.
+    fn check(self, catalog: &Catalog, added: u64) {
+        let most = if self.copies == 0 { self.own.saturating_sub(added) } else { self.own + added };
+        let used_copies = self.copies.saturating_sub(catalog.provisional_blocks());
+        assert!(own(catalog) <= CAPACITY.max(most + used_copies));
+        assert!(catalog.blocks() <= CAPACITY + CAPACITY / 10);
+        assert!(catalog.evicted_blocks() == self.evicted || catalog.provisional_blocks() == 0);
+    }
+}
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let Ok((heads, rest)) = postcard::take_from_bytes::<Vec<Head>>(bytes) else { return };
@@ -13,27 +42,43 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     heads.into_iter().zip(places).for_each(|(head, place)| restore.add(head, place));
     let mut restored = restore.finish();
     while restored.shrink() {}
-    let mut fresh = InMemory::new(CAPACITY);
+    assert!(restored.blocks() <= CAPACITY);
+    restored.release_excess();
+    let (mut fresh, mut without_copies) = (InMemory::new(CAPACITY), InMemory::new(CAPACITY));
     for request in quillpath_fuzz::messages(rest) {
+        let (before, mut added) = (Before::of(&restored), 0);
         match &request {
             ToStore::Read { chunks, .. } | ToStore::Find { chunks, .. } => {
                 chunks.iter().for_each(|read| _ = restored.read(read));
             }
-            ToStore::Offer { chunks, .. } | ToStore::HandOver { chunks, .. } => {
+            ToStore::Offer { chunks, .. } => {
+                assert!(restored.offer_in_use(chunks).iter().all(|&held| held <= 64));
+            }
+            ToStore::HandOver { chunks, .. } => {
                 assert!(restored.offer(chunks).iter().all(|&held| held <= 64));
             }
             ToStore::Secret(_) => {}
             ToStore::Keep { chunks, .. } => _ = restored.keep(chunks),
             ToStore::Provisional(chunk) => _ = restored.write_provisional(chunk),
-            ToStore::Write { chunk, .. } => _ = restored.write(chunk),
+            ToStore::Write { chunk, .. } => {
+                let run = restored.write(chunk).ok().and_then(|written| written.added);
+                added = run.and_then(|it| restored.whole(it)).map_or(0, |it| it.blocks.len());
+            }
+        }
+        before.check(&restored, added as u64);
+        if !matches!(request, ToStore::Provisional(_)) {
+            without_copies.serve(request.clone());
+            assert!(without_copies.catalog.blocks() <= CAPACITY);
         }
         fresh.serve(request);
-        for catalog in [&restored, &fresh.catalog] {
-            assert!(catalog.blocks() - catalog.provisional_blocks() <= catalog.capacity());
-            assert!(catalog.blocks() <= CAPACITY + CAPACITY / 10);
-        }
+        assert!(fresh.catalog.blocks() <= CAPACITY + CAPACITY / 10);
     }
-    while restored.adopt() {}
-    restored.evict(u64::MAX);
-    assert_eq!((restored.blocks(), restored.runs()), (0, 0));
+    fresh.catalog.keep_excess();
+    for catalog in [&mut restored, &mut fresh.catalog] {
+        while catalog.adopt() {}
+        while catalog.shrink() {}
+        assert!(catalog.blocks() <= CAPACITY);
+        catalog.evict(u64::MAX);
+        assert_eq!((catalog.blocks(), catalog.runs()), (0, 0));
+    }
 });

@@ -12,4 +12,8 @@
 
 **Cost.** On full, busy stores the copies last only until a tenth of the size has been written. A store that is removed for good then loses blocks that were warmer than those that stay.
 
+**A bug that it caused.** A default size took that excess for what a restart had found, and so grew by a tenth whenever another store left. Only blocks that were found now count. A review of the fuzzer (by a model) found it, and `a_default_size_does_not_grow_by_the_copies_that_were_used` shows it.
+
+**The fuzzer.** Its bound on a store's own blocks contradicts this fix once there are copies, and was at first compared with a limit that the catalog itself raises. Now a store that has had no copy is held to its size at every step. In others, excess may arise only while there are copies, each new block must then push out one, none of the store's own may go before a copy, and the size holds again at the end. A seed fills the store, which two million inputs had not done beside copies.
+
 **What failed.** We first rewrote the promise, which was no fix. Dropping copies until the store's own blocks fit would drop all of them for one write.

@@ -387,6 +387,18 @@ fn a_default_size_follows_what_was_found_down_as_well_as_up() {
 }
 
 #[test]
+fn a_default_size_does_not_grow_by_the_copies_that_were_used() {
+    let mut catalog = Catalog::new(1_000);
+    fill(&mut catalog, "acme", false, 0..100);
+    lend(&mut catalog, 200..210);
+    (200..210).for_each(|n| _ = catalog.read(&read(&chain(&[n], 10), 0)));
+    catalog.keep_excess();
+    catalog.release_excess();
+    fill(&mut catalog, "acme", false, 100..120);
+    assert_eq!((catalog.blocks(), catalog.capacity()), (1_000, 1_000));
+}
+
+#[test]
 fn what_was_used_once_goes_first_but_keeps_half_of_the_store() {
     let mut catalog = Catalog::new(3_000);
     fill(&mut catalog, "acme", true, 0..50);

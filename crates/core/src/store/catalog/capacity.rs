@@ -192,6 +192,7 @@ impl Catalog {
 
     /// Makes room in the size for what a restart found and is still held, and for no more.
     pub fn keep_excess(&mut self) {
-        self.size = self.given_size.max(self.capacity.min(self.own_blocks()));
+        self.found = self.found.min(self.capacity).min(self.own_blocks());
+        self.size = self.given_size.max(self.found);
     }
 }

@@ -108,7 +108,9 @@ pub struct Catalog {
     given_size: u64,
     /// The given size, or more if the store [keeps what it found](Self::keep_excess).
     size: u64,
-    /// The size, or more for a while if a restart found more.
+    /// The blocks that a restart found. Copies that came later never raise the size.
+    found: u64,
+    /// The size, or more for a while if a restart found more or copies have made way.
     capacity: u64,
     is_excess_released: bool,
     found_overlaps: bool,
@@ -134,6 +136,7 @@ impl Catalog {
             ghosts: Ghosts::new(size),
             given_size: size,
             size,
+            found: 0,
             capacity: size,
             is_excess_released: false,
             found_overlaps: false,

@@ -63,7 +63,8 @@ impl Restore {
             slots[linked] = slot;
             linked += 1;
         }
-        catalog.capacity = catalog.capacity.max(catalog.blocks());
+        catalog.found = catalog.blocks();
+        catalog.capacity = catalog.capacity.max(catalog.found);
         catalog.max_runs = catalog.max_runs.max(catalog.runs());
         catalog
     }
