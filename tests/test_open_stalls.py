@@ -101,11 +101,14 @@ def test_a_mix_with_long_delays_is_answered_as_it_is_directly(tmp_path, pool):
 
 @known_bug("second_ask_blocks_next_request")
 def test_two_slow_requests_are_answered_by_two_engines(nodes, pool):
-    router, _ = bridged(nodes, 2, on_request=lambda handler, body: handler.answer(body, 7.5))
+    """Sent directly, each begins after 7.5 s. Behind the first, the second needs over ten."""
+    router, engines = bridged(nodes, 2, on_request=lambda handler, body: handler.answer(body, 7.5))
     first = pool.submit(ask, router, ids(1, 300), stream=True)
+    eventually(lambda: any(it.seen for it in engines), "the first to reach an engine")
     time.sleep(4.5)
     second = ask(router, ids(2, 300), stream=True)
     promise(has_answered(first.result(), 4) and has_answered(second, 4), second.body)
+    promise(second.began < 10, second.began)
 
 
 @known_bug("bystanders_follow_slow_request")

@@ -2,6 +2,7 @@
 
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 import pytest
@@ -201,3 +202,115 @@ def test_an_unstreamed_request_that_an_unstreamed_answer_has_passed_waits_ten_se
     router, waits = passed_over(nodes, pool, tenant="acme")
     pool.submit(ask, router, ids(1, 300), "acme", max_tokens=600)
     promise(waits.result().status == 429 and waits.result().ended < 11)
+
+
+def test_an_unstreamed_answer_is_kept_while_a_later_stream_is_preempted(nodes, pool):
+    """vLLM's order: first come, first served, and the newest running request is put back."""
+    seats, ended = threading.Event(), threading.Event()
+
+    def wait_for(handler, event):
+        handler.rank.running.discard(threading.get_ident())
+        handler.rank.waiting.add(threading.get_ident())
+        event.wait(40)
+        handler.rank.waiting.discard(threading.get_ident())
+
+    def on_request(handler, body):
+        user = body.get("user")
+        if user == "first":
+            handler.rank.prefill(body["prompt"], body.get("cache_salt"))
+            handler.open_stream()
+            while not seats.is_set():
+                handler.say("w0 ")
+                handler.rank.step()
+            handler.say("w0 ", "length")
+            return handler.close_stream()
+        if user == "whole":
+            wait_for(handler, seats)
+            handler.answer(body)
+            ended.set()
+        elif user == "stream":
+            wait_for(handler, seats)
+            handler.rank.prefill(body["prompt"], body.get("cache_salt"))
+            handler.open_stream()
+            for _ in range(100):
+                handler.say("w0 ")
+                handler.rank.step()
+            wait_for(handler, ended)
+            while not ended.is_set():
+                handler.say("w0 ")
+                handler.rank.step()
+            handler.say("w0 ", "length")
+            handler.close_stream()
+        else:
+            wait_for(handler, ended)
+            handler.answer(body)
+        return True
+
+    router, [engine] = bridged(nodes, 1, on_request=on_request)
+    pool.submit(ask, router, ids(0, 300), stream=True, user="first")
+    eventually(lambda: engine.ranks[0].running and engine.seen, "the engine to be full")
+    engine.on_probe = lambda handler, _: wait_for(handler, ended)
+    time.sleep(0.5)
+    sent = {}
+    for count, user in enumerate(["whole", "stream", "last"], 2):
+        body = {"user": user, "stream": user != "whole", "max_tokens": 1000}
+        sent[user] = pool.submit(ask, router, ids(count, 300), **body)
+        eventually(lambda it=count: len(engine.seen) == it, f"{user} to reach the engine")
+    time.sleep(1)
+    seats.set()
+    answer = sent["whole"].result()
+    ended.set()
+    promise(has_answered(answer, 1000), answer.body)
+
+
+def one_seat_in_order(over):
+    """The settings of an engine that serves one request at a time, in order, until it is `over`."""
+    line = []
+
+    def seated(handler, body):
+        line.append(handler)
+        handler.rank.waiting.add(threading.get_ident())
+        try:
+            while line[0] is not handler and not over.wait(0.02):
+                pass
+            return over.is_set() or handler.answer(body)
+        finally:
+            line.remove(handler)
+
+    return {"on_request": seated, "on_probe": seated}
+
+
+@pytest.mark.parametrize("owner", ["vllm", "other"], ids=["other clients", "no gauges"])
+def test_an_unstreamed_request_behind_a_probe_that_has_no_seat_waits_ten_seconds(nodes, owner):
+    settings = one_seat_in_order(over := threading.Event())
+    router, [engine] = bridged(nodes, 1, owner=owner, **settings)
+    direct = SimpleNamespace(url=f"http://{engine.address}")
+    begin_stream(direct if owner == "vllm" else router)
+    in_background(ask, direct, ids(2, 300))
+    await_readings(engine, 5)
+    seen = len(engine.seen)
+    with ThreadPoolExecutor(1) as pool:
+        answer = pool.submit(ask, router, ids(1, 300), timeout=13)
+        eventually(lambda: len(engine.seen) > seen, "the request to reach the engine")
+        await_readings(engine, 2)
+        in_background(ask, direct, ids(3, 300))
+    over.set()
+    promise(answer.result().status == 429 and answer.result().ended < 11)
+
+
+def test_requests_that_wait_for_their_grammars_beside_an_answer_hold_up_no_others(nodes, pool):
+    def compile_grammar(handler, body):
+        if "response_format" in body:
+            handler.rank.waiting.add(threading.get_ident())
+            compiled.wait(30)
+
+    compiled = threading.Event()
+    router, [engine] = bridged(nodes, 1, on_request=compile_grammar)
+    begin_stream(router)
+    slow = {"stream": True, "response_format": {"type": "json_object"}}
+    answers = [pool.submit(ask, router, ids(it, 300), **slow) for it in range(1, 9)]
+    eventually(lambda: len(engine.seen) == 9, "the requests to reach the engine")
+    await_readings(engine, 5)
+    other = ask(router, ids(9, 100), stream=True)
+    compiled.set()
+    promise(has_answered(other, 4) and all(has_answered(it.result(), 4) for it in answers))

@@ -12,4 +12,6 @@
 
 **Cost.** A job that moves at its last chance loses the slices that it had. A bridge still keeps one rate, so the second long prompt first waits 5 s at the wrong engine.
 
+**The last fix held only now and then.** Two sliced prompts take turns, and each always has a slice in the engine, while only a job with none could move. Now one whose slice waits behind another's can too: `a_job_that_loses_its_time_in_slices_behind_those_of_another_may_move`.
+
 **Not rerun.** The slow live llama.cpp that refused what round robin served.

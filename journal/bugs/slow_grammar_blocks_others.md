@@ -10,6 +10,6 @@
 
 **Test.** `requests_that_wait_in_an_idle_engine_for_their_grammars_hold_up_no_others`.
 
-**Cost.** None.
+**Beside other answers** such requests looked like a lack of seats, so the bridge took the engine for full with as few as it ran. Now a probe is sent behind any overdue turn while requests wait. One that it passes leaves the window too, and is taken off the count that shows a full engine. That needs no gauge of vLLM's own. The tests are `test_requests_that_wait_for_their_grammars_beside_an_answer_hold_up_no_others` and `slow_grammars_beside_answers_are_not_taken_for_a_lack_of_seats`, whose engine now answers probes.
 
-**Still open.** While the engine decodes other answers, such requests look like a lack of seats. vLLM's `num_requests_waiting_by_reason` may tell them apart. And requests that cannot hit, such as those with `prompt_logprobs`, still go to the holder of their opening: `test_requests_that_cannot_hit_are_not_sent_to_the_holder_of_their_opening`. Routers would have to know that before they look the prompt up.
+**Cost.** The probe. Each window of slow requests still holds others up for about a second, until it has been passed.

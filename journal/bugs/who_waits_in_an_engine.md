@@ -14,14 +14,8 @@
 - Counting other clients' later arrivals missed those that came as another left. Now any change makes them all rivals.
 - A request that was blamed by order, and then cleared by the probe, was taken for one that had been passed. That seated the real waiter.
 
-**What is left.** These figures are from 1,500 heavily overloaded model runs, before the third correction.
+**What is left.** Two bugs, each with a test of the model that is expected to fail: [unstreamed_request_waits_unseen](unstreamed_request_waits_unseen.md) and [answer_taken_for_the_request_it_passed](answer_taken_for_the_request_it_passed.md). The rule also overlooked [preemption](preempted_stream_cuts_running_answer.md).
 
-| Engine | Answers cancelled after 2 s of decoding | Longest wait |
-|---|---|---|
-| Gauges, in order, no other clients | 0 of 32,000 requests | 10.04 s |
-| Gauges, with other clients or requests that are passed | 25 of about 83,000 | Minutes |
-| No gauges | 1 of about 58,000 | Minutes |
+**Cost.** A probe of one token, at most once a reading, while an engine has both waiting and unstreamed requests. Where the bridge sees a doubt it keeps the request, so more wait late than before, and far fewer answers are cancelled.
 
-Two requests can change places between two readings and leave the counts as they were. A bridge then sees the same as if they had not, and blames the wrong one. Where it does see a doubt it keeps both, since a cancelled answer is worse than a late refusal. One that is known to have been passed has five minutes. Others wait for as long as the engine keeps them.
-
-**Cost.** A probe of one token, at most once a reading, while an engine has both waiting and unstreamed requests.
+**A trial seated a request.** `test_an_unstreamed_request_that_is_slow_to_join_the_queue_waits_ten_seconds` failed in 2 of 40 runs. A reading caught a salt trial as it ran, and the rise was put down to the request that had yet to show. With nothing waiting it was then seated for good. A rise must now exceed the bridge's own requests, open or just ended: `a_trial_that_runs_is_not_taken_for_a_request_that_has_yet_to_join_the_queue`.

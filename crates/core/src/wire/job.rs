@@ -71,6 +71,9 @@ pub enum Update {
     /// It carries the time so far that does not count as waiting: that in which blocks that the
     /// job needs were really computed, or in which an engine that shows life was answering it. A
     /// small prompt's first token is due regardless, so until then it carries zero.
+    ///
+    /// A bridge's value falls when an unstreamed request proves to have been waiting. That takes the
+    /// difference back from the deadline, unless the request has a head or another attempt open.
     Progress(Duration),
     /// The worker is short of CPU, and expects the job to lose this much more time if it stays.
     Lagging(Duration),

@@ -1,11 +1,13 @@
 //! The tasks that keep watch on the engine's health, its models and its load.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::ensure;
 use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use hyper::Method;
+use quillpath_core::Time;
 use quillpath_core::engine::{EngineKind, Gauges, SaltCheck};
 use serde_json::Value;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -24,14 +26,12 @@ pub const TICK: Duration = Duration::from_millis(100);
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// An idle request may have to wait for a seat. One that is withdrawn could never get to the front.
 const STIR_TIMEOUT: Duration = Duration::from_secs(60);
+/// SGLang takes the prompt `[0]` for an empty one.
+const PROBE: &[u32] = &[1];
 /// Adapters come and go while an engine runs.
 const LISTING_INTERVAL: Duration = Duration::from_secs(2);
 
 impl State {
-    fn wants_probe(&self) -> bool {
-        self.pulse.is_idle(now()) || self.mirror.shares_blocks() && self.queue.wants_probe()
-    }
-
     /// What an idle engine is asked for, if nothing else would show that its credit is still good.
     fn keepsake_to_ask(&self) -> Option<Planted> {
         let is_unwatched = !self.mirror.has_events() && self.mirror.credited_blocks() > 0;
@@ -140,7 +140,7 @@ impl Bridge {
                     let mut gauges = state.with_slots(gauges);
                     if let Some(gauges) = &mut gauges {
                         gauges.max_running = gauges.max_running.or(self.args.engine_seats);
-                        let probes = Arc::strong_count(&state.probes) as u32 - 1;
+                        let probes = state.queue.probes();
                         // While a trial's requests wait, the count says nothing of seats.
                         let is_on_trial = state.isolation.check() == SaltCheck::Pending;
                         let own = if is_on_trial { u32::MAX } else { loading + probes };
@@ -181,15 +181,31 @@ impl Bridge {
     }
 
     /// Has an idle scheduler take a step. That proves it alive, and makes it publish a reset of its
-    /// cache. The same probe shows whether a busy one lets requests pass those that wait.
+    /// cache.
     pub(super) async fn stir(&self) {
         loop {
             sleep(TICK).await;
-            if !self.state.lock().wants_probe() {
+            if !self.state.lock().pulse.is_idle(now()) {
                 continue;
             }
             if !matches!(timeout(STIR_TIMEOUT, self.cause_step()).await, Ok(Ok(()))) {
                 sleep(INTERVAL).await;
+            }
+        }
+    }
+
+    /// Sends the probes that show who waits in a busy engine.
+    pub(super) async fn sound(&self) {
+        let mut probes = FuturesUnordered::new();
+        loop {
+            tokio::select! {
+                Some(_) = probes.next() => continue,
+                () = sleep(TICK) => {}
+            }
+            let state = self.state.lock();
+            let is_left_alone = self.args.let_engine_idle && state.jobs.is_empty();
+            if state.mirror.shares_blocks() && !is_left_alone && state.queue.wants_probe(now()) {
+                probes.push(timeout(STIR_TIMEOUT, self.own_prefill(None, PROBE)));
             }
         }
     }
@@ -200,8 +216,7 @@ impl Bridge {
             if let Some(keepsake) = keepsake {
                 return self.check_memory(keepsake).await;
             }
-            // SGLang takes the prompt `[0]` for an empty one.
-            return self.time_prefill(None, &[1]).await.map(drop);
+            return self.time_prefill(None, PROBE).await.map(drop);
         }
         // Any prompt would take a session's slot. The list of slots comes from the scheduler too.
         self.engine.send(Method::GET, "/slots", &[], Bytes::new()).await?;
@@ -231,17 +246,36 @@ impl Bridge {
         prompt: &[u32],
     ) -> anyhow::Result<Option<u32>> {
         let (sent, tokens) = (now(), prompt.len() as u32);
-        let (admitted, _probe) = self.change(|state| {
-            (state.jobs.is_empty().then_some(state.admitted), state.probes.clone())
-        });
-        let hit = self.engine.prefill(&self.name_at_engine(), salt, prompt, None).await?;
+        let admitted = self.change(|state| state.jobs.is_empty().then_some(state.admitted));
+        let hit = self.own_prefill(salt, prompt).await?;
         self.change(|state| {
-            state.pulse.stepped(now());
-            state.queue.probed(sent);
             if admitted == Some(state.admitted) {
                 state.queue.timed(now(), tokens.saturating_sub(hit.unwrap_or(0)), now() - sent);
             }
         });
         Ok(hit)
+    }
+
+    async fn own_prefill(&self, salt: Option<&str>, prompt: &[u32]) -> anyhow::Result<Option<u32>> {
+        let probe = Probe { bridge: self, sent: now() };
+        self.state.lock().queue.begin_probe(probe.sent, prompt.len());
+        let hit = self.engine.prefill(&self.name_at_engine(), salt, prompt, None).await?;
+        self.change(|state| {
+            state.pulse.stepped(now());
+            state.queue.probed(probe.sent);
+        });
+        Ok(hit)
+    }
+}
+
+/// One of the bridge's own requests, while it is in the engine.
+struct Probe<'a> {
+    bridge: &'a Bridge,
+    sent: Time,
+}
+
+impl Drop for Probe<'_> {
+    fn drop(&mut self) {
+        self.bridge.state.lock().queue.end_probe(now(), self.sent);
     }
 }

@@ -239,6 +239,7 @@ impl Bridge {
             () = self.check_salts() => {}
             () = self.keep_time() => {}
             () = self.stir() => {}
+            () = self.sound() => {}
         }
         Ok(())
     }

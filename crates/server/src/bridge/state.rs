@@ -78,8 +78,6 @@ pub struct State {
     pub is_stopping: bool,
     /// The engine has lately shown all its signs of life.
     is_vouched: bool,
-    /// Each of the bridge's own requests holds a clone while it is in the engine.
-    pub probes: Arc<()>,
 }
 
 /// Dropping it cancels the job.
@@ -119,7 +117,6 @@ impl State {
             has_probed: !has_events,
             is_stopping: false,
             is_vouched: false,
-            probes: Arc::default(),
         }
     }
 

@@ -96,8 +96,8 @@ pub struct Running {
     pub may_read: bool,
     /// Nothing but computing has held it up, so its time shows the engine's speed.
     pub is_timed: bool,
-    /// It waits while the engine runs nothing, as for its grammar or its pictures, and so is in
-    /// nobody's way.
+    /// It waits while the engine runs nothing or lets others pass, as for its grammar or its
+    /// pictures, and so is in nobody's way.
     pub is_aside: bool,
     pub sighting: Sighting,
 }
@@ -138,16 +138,23 @@ impl QueuedJob {
         self.entry.prompt_tokens.saturating_sub(self.start())
     }
 
+    /// Whether the request itself has been sent, and not just a slice of its prompt.
+    pub fn is_in_engine(&self) -> bool {
+        self.turn.is_some_and(|turn| turn.to == self.entry.prompt_tokens)
+    }
+
     /// The turn, if it is one whose end will not be seen.
     pub fn hidden_turn(&self) -> Option<Running> {
-        let is_whole = |turn: &Running| turn.to == self.entry.prompt_tokens;
-        self.turn.filter(is_whole).filter(|_| self.form.is_some_and(|form| !form.is_streamed))
+        self.turn.filter(|_| self.is_in_engine() && self.form.is_some_and(|it| !it.is_streamed))
     }
 }
 
 /// A request whose first token has come, or should have.
 pub struct Answer {
+    pub sent: Time,
     pub began: Time,
+    /// When a stream last had a token.
+    pub heard: Time,
     /// As in [`QueuedJob`], until it began.
     pub own: Duration,
     pub tokens: u32,

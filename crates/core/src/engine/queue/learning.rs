@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use super::job::{CHUNK_TOKENS, OVERDUE, Running, Timing};
+use super::job::{Answer, CHUNK_TOKENS, OVERDUE, Running, Timing};
 use super::slicing::ALIGNMENT;
 use super::speed::{SharedTier, Votes};
 use super::{Entry, Gauges, Queue, Ticket, seconds};
@@ -30,14 +30,18 @@ impl Queue {
             it.hidden.is_some_and(|it| it.sighting.has_waited && !it.sighting.is_ahead())
         });
         let seated = answers - hidden.map(|it| it.seats).sum::<u32>();
-        let is_stuck = self.turns().any(|turn| turn.is_overdue(now));
+        let aside = self.set_aside(now);
+        let lacking = gauges.map_or(0, |it| it.waiting.saturating_sub(aside.0 + aside.1));
+        let is_stuck = self.turns().any(|turn| turn.is_overdue(now) && !turn.is_aside);
         let seems_full = match gauges {
             // A request also waits while the engine computes the prompt before it.
-            Some(it) => it.waiting > turns || is_stuck && it.running <= seated && it.waiting > 0,
+            Some(it) => {
+                lacking > turns - aside.0 || is_stuck && it.running <= seated && lacking > 0
+            }
             None => is_stuck && self.turns().all(|turn| turn.tokens < SHORT_TOKENS),
         };
         let seemed_full = std::mem::replace(&mut self.seats.seemed_full, seems_full);
-        let is_at_limit = |it: Gauges| it.waiting > 0 && self.seats.limit() == Some(it.running);
+        let is_at_limit = |it: Gauges| lacking > 0 && self.seats.limit() == Some(it.running);
         let is_full = seems_full && seemed_full && !is_still || gauges.is_some_and(is_at_limit);
         self.seats.observe(now, gauges.map_or(answers, |it| it.running), is_full);
         // A stall steers requests by itself, and says nothing of the rate at which the engine goes on.
@@ -45,18 +49,29 @@ impl Queue {
             self.bound_rate(now);
         }
         let has_none_waiting = gauges.is_some_and(|it| it.waiting == 0);
-        let runs_none = gauges.is_some_and(|it| it.running == 0 && it.waiting > 0);
         let is_held = self.jobs.len() > turns as usize;
         for job in self.jobs.values_mut() {
             // With no first token to correct it, a rate that is too low would starve the engine.
             let is_early =
                 has_none_waiting && is_held && !self.is_stalled && job.hidden_turn().is_some();
             if let Some(turn) = &mut job.turn {
-                turn.is_aside |= runs_none && turn.is_overdue(now);
                 turn.is_timed &= !self.seats.is_full && !turn.is_aside;
                 turn.due = if is_early && now - turn.sent > OVERDUE { now } else { turn.due };
             }
         }
+    }
+
+    /// Finds the requests that wait for something other than a seat, as for their grammars. Returns
+    /// the seats of those that have turns, and of unstreamed ones that are past theirs.
+    fn set_aside(&mut self, now: Time) -> (u32, u32) {
+        let runs_none = self.seats.gauges.is_some_and(|it| it.running == 0 && it.waiting > 0);
+        for turn in self.jobs.values_mut().filter_map(|job| job.turn.as_mut()) {
+            let is_passed = turn.sighting.waits(now) && turn.sent < self.latest_served;
+            turn.is_aside |= (runs_none || is_passed) && turn.is_overdue(now);
+        }
+        let is_passed = |it: &&Answer| it.hidden.is_some_and(|it| it.sighting.is_passed());
+        let hidden = self.answers.values().filter(is_passed).map(|it| it.seats).sum();
+        (self.beginning(|job| job.turn.is_some_and(|turn| turn.is_aside)), hidden)
     }
 
     /// Follows the blocks that the engine caches as it computes them. Predictions fall far short

@@ -11,6 +11,7 @@ mod load;
 #[cfg(test)]
 mod oracle;
 mod places;
+mod probes;
 mod progress;
 mod seats;
 mod slicing;
@@ -26,6 +27,7 @@ use foldhash::{HashMap, HashSet};
 pub use self::job::Entry;
 use self::job::{Answer, Form, Hidden, QueuedJob, Running};
 use self::places::{Census, Sighting};
+use self::probes::Probes;
 pub use self::progress::{Advice, WHOLE_PATIENCE};
 pub use self::seats::Gauges;
 use self::seats::Seats;
@@ -103,6 +105,7 @@ pub struct Queue {
     /// When the latest turn or probe that was seen to be served had been sent.
     latest_served: Time,
     census: Census,
+    probes: Probes,
     /// The engine takes no steps. Whatever it is not yet given can still move at no risk.
     is_stalled: bool,
     /// It may be about to stall, and any request in it may be the cause.
@@ -412,6 +415,11 @@ impl Queue {
         self.begin_answer(now, ticket, true);
     }
 
+    /// It has had another.
+    pub fn heard(&mut self, now: Time, ticket: Ticket) {
+        self.answers.entry(ticket).and_modify(|answer| answer.heard = now);
+    }
+
     fn begin_answer(&mut self, now: Time, ticket: Ticket, was_seen: bool) {
         let Some((turn, timing)) = self.end_turn(now, ticket, was_seen) else { return };
         let Some(job) = self.jobs.remove(&ticket) else { return };
@@ -432,7 +440,8 @@ impl Queue {
         });
         let seats = job.seats;
         let unseated = if turn.sighting.is_seated() { 0 } else { seats - 1 };
-        let answer = Answer { began: now, own, tokens, seats, unseated, timing, hidden };
+        let (sent, began, heard) = (turn.sent, now, now);
+        let answer = Answer { sent, began, heard, own, tokens, seats, unseated, timing, hidden };
         self.answers.insert(ticket, answer);
     }
 

@@ -7,7 +7,7 @@ use fastrand::Rng;
 use super::tests::{at, entry};
 use super::{Gauges, Queue, Ticket};
 use crate::engine::{Counts, Pulse};
-use crate::routing::DEADLINE;
+use crate::routing::{DEADLINE, PROMISED_WAIT};
 
 /// Milliseconds, like every time here.
 const TICK: u64 = 20;
@@ -32,6 +32,8 @@ struct World {
     /// Some requests are slow to join the queue, or are passed in it.
     has_laggards: bool,
     has_strangers: bool,
+    /// It lacks the memory for half of its seats in every other period of this length.
+    shortage: Option<u64>,
     /// No step is taken in this time, which may never end.
     stall: std::ops::Range<u64>,
 }
@@ -62,6 +64,7 @@ struct Request {
     is_hit: bool,
     steps: u64,
     began: Option<u64>,
+    was_put_back: bool,
 }
 
 /// What went wrong, for the tests to judge.
@@ -70,8 +73,17 @@ struct Record {
     /// Answers that were refused although the engine had been seen to decode them.
     cancelled: usize,
     longest_wait: u64,
+    /// Requests that waited for longer than is promised.
+    late: usize,
     answered: usize,
     refused: usize,
+}
+
+impl Record {
+    fn waited(&mut self, time: u64) {
+        self.longest_wait = self.longest_wait.max(time);
+        self.late += usize::from(time > PROMISED_WAIT.as_millis() as u64);
+    }
 }
 
 struct Run {
@@ -95,6 +107,7 @@ impl World {
             has_events: rng.bool(),
             has_laggards: rng.bool(),
             has_strangers: rng.bool(),
+            shortage: None,
             stall: [0..0, 0..0, from..from + 12_000, from..u64::MAX][rng.usize(..4)].clone(),
         }
     }
@@ -134,8 +147,16 @@ impl Run {
             let Some(ticket) = self.queue.admit(at(self.now), entry) else { continue };
             self.queue.set_block_tokens(ticket, self.world.has_events.then_some(16));
             self.queue.ready(ticket, false, is_streamed);
-            let came = self.now;
-            self.requests.push(Request { ticket, came, is_streamed, is_hit, steps, began: None });
+            let (came, began, was_put_back) = (self.now, None, false);
+            self.requests.push(Request {
+                ticket,
+                came,
+                is_streamed,
+                is_hit,
+                steps,
+                began,
+                was_put_back,
+            });
         }
     }
 
@@ -158,7 +179,14 @@ impl Run {
         if self.world.stall.contains(&self.now) {
             return;
         }
-        let (now, free) = (self.now, self.world.seats - self.running());
+        let is_short = self.world.shortage.is_some_and(|period| self.now / period % 2 == 1);
+        let seats = if is_short { self.world.seats.div_ceil(2) } else { self.world.seats };
+        for it in self.engine.iter_mut().filter(|it| it.seated.is_some()).skip(seats) {
+            it.seated = None;
+            let request = self.requests.iter_mut().find(|r| Owner::Bridge(r.ticket) == it.owner);
+            request.into_iter().for_each(|request| request.was_put_back = true);
+        }
+        let (now, free) = (self.now, seats - self.running());
         let ready =
             self.engine.iter_mut().filter(|it| it.seated.is_none() && it.is_ready_at <= now);
         ready.take(free).for_each(|it| it.seated = Some(now));
@@ -167,6 +195,7 @@ impl Run {
             if it.owner == Owner::Probe {
                 self.pulse.stepped(at(now));
                 self.queue.probed(at(it.sent));
+                self.queue.end_probe(at(now), at(it.sent));
             }
             let Some(index) =
                 self.requests.iter().position(|r| Owner::Bridge(r.ticket) == it.owner)
@@ -176,7 +205,7 @@ impl Run {
             let request = &mut self.requests[index];
             if request.began.is_none() {
                 request.began = Some(now);
-                self.record.longest_wait = self.record.longest_wait.max(now - request.came);
+                self.record.waited(now - request.came);
                 if self.world.has_events && !request.is_hit {
                     self.pulse.published(at(now), at(now));
                 }
@@ -186,6 +215,7 @@ impl Run {
             }
             if request.is_streamed || it.steps == 0 {
                 self.pulse.stepped(at(now));
+                self.queue.heard(at(now), request.ticket);
             }
             if it.steps == 0 {
                 let usage = Counts { prompt: PROMPT, cached: None };
@@ -201,7 +231,7 @@ impl Run {
     fn read_gauges(&mut self) {
         let is_waiting = |it: &&Sequence| it.seated.is_none() && it.joins <= self.now;
         let all = self.engine.iter().filter(is_waiting).count() as u32;
-        let excused = all.min(self.has_probe().into());
+        let excused = all.min(self.queue.probes());
         let gauges = (self.world.signs != Signs::NoGauges).then(|| Gauges {
             running: self.running() as u32,
             waiting: all - excused,
@@ -216,10 +246,6 @@ impl Run {
             self.pulse.stepped_since(at(self.now - 400), at(self.now));
         }
         self.queue.observe(at(self.now), gauges);
-    }
-
-    fn has_probe(&self) -> bool {
-        self.engine.iter().any(|it| it.owner == Owner::Probe)
     }
 
     /// Does what a bridge does, and refuses requests as its router would.
@@ -239,7 +265,8 @@ impl Run {
         self.pulse.responded(now);
         self.queue.review(now, &self.pulse);
         self.pulse.set_may_decode_unseen(self.queue.may_decode_unseen());
-        if !self.has_probe() && (self.pulse.is_idle(now) || self.queue.wants_probe()) {
+        if self.queue.probes() == 0 && self.pulse.is_idle(now) || self.queue.wants_probe(now) {
+            self.queue.begin_probe(now, 1);
             self.send(Owner::Probe, 1);
         }
         let is_lost = self.pulse.is_lost(now, Duration::ZERO);
@@ -253,8 +280,8 @@ impl Run {
     fn refuse(&mut self, request: Request, is_lost: bool) {
         let (now, owner) = (self.now, Owner::Bridge(request.ticket));
         match request.began {
-            None => self.record.longest_wait = self.record.longest_wait.max(now - request.came),
-            Some(_) if is_lost => {}
+            None => self.record.waited(now - request.came),
+            Some(_) if is_lost || request.was_put_back => {}
             Some(began) => {
                 let stall = &self.world.stall;
                 let until = if stall.contains(&now) { stall.start } else { now };
@@ -298,8 +325,43 @@ fn an_engine_with_seats_to_spare_loses_no_answer_whatever_its_order_and_its_othe
 /// In a full engine, two requests can change places between two readings with no trace in the counts.
 #[test]
 fn a_full_engine_that_keeps_no_order_loses_under_one_answer_in_a_thousand_requests() {
-    let records = Vec::from_iter((0..SEEDS).map(|seed| Run::record(seed, |_| {}).1));
-    let cancelled: usize = records.iter().map(|it| it.cancelled).sum();
-    let requests: usize = records.iter().map(|it| it.answered + it.refused).sum();
+    let (cancelled, requests) = total(|_| {}, |it| it.cancelled);
     assert!(1000 * cancelled < requests, "{cancelled} of {requests}");
+}
+
+/// The sum of some count over all seeds, and the number of requests.
+fn total(change: impl Fn(&mut World), count: impl Fn(&Record) -> usize) -> (usize, usize) {
+    let records = (0..SEEDS).map(|seed| Run::record(seed, &change).1);
+    records.fold((0, 0), |sum, it| (sum.0 + count(&it), sum.1 + it.answered + it.refused))
+}
+
+#[test]
+fn an_engine_that_puts_its_newest_requests_back_loses_no_other_answer() {
+    let change = |it: &mut World| {
+        (it.has_laggards, it.has_strangers, it.shortage) = (false, false, Some(3000));
+    };
+    assert_eq!(total(change, |it| it.cancelled).0, 0);
+}
+
+#[test]
+fn probes_end_most_waits_in_time_where_gauges_are_lacking_or_count_other_clients() {
+    for (signs, one_in) in [(Signs::NoGauges, 20), (Signs::Counter, 50)] {
+        let change = |it: &mut World| {
+            (it.signs, it.has_laggards, it.has_strangers) = (signs, false, true);
+        };
+        let (late, requests) = total(change, |it| it.late);
+        assert!(one_in * late < requests, "{signs:?}: {late} of {requests}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "answer_taken_for_the_request_it_passed")]
+fn no_engine_loses_an_answer_that_it_decodes() {
+    assert_eq!(total(|_| {}, |it| it.cancelled).0, 0, "answer_taken_for_the_request_it_passed");
+}
+
+#[test]
+#[should_panic(expected = "unstreamed_request_waits_unseen")]
+fn no_engine_keeps_a_request_waiting_past_ten_seconds() {
+    assert_eq!(total(|_| {}, |it| it.late).0, 0, "unstreamed_request_waits_unseen");
 }

@@ -3,7 +3,8 @@
 //! A request *waits* only if more are waiting than all its *rivals* could account for. Its rivals
 //! are the requests, the bridge's or another client's, that may be waiting in its stead:
 //!
-//! - None that is known to have a seat is a rival.
+//! - None that is known to have had a seat is a rival, unless it came later and is not seen to run.
+//!   An engine that is short of memory puts its newest requests back in the queue.
 //! - Once the engine has served anything that was sent after it, every other one is.
 //! - Until then it is taken to be in line, and earlier ones are ahead of it unless they have been
 //!   seen to hang back. A probe is sent behind it, so an engine that lets others pass soon shows that.
@@ -17,6 +18,8 @@ use crate::Time;
 
 /// A request may take so long to show in the gauges.
 pub const ARRIVAL: Duration = Duration::from_millis(300);
+/// A stream that is silent for longer may have been put back.
+const TOKEN_GAP: Duration = Duration::from_millis(100);
 /// An older reading proves nothing.
 const READING_LIFE: Duration = Duration::from_secs(2);
 
@@ -39,7 +42,7 @@ pub struct Sighting {
     is_confirmed: bool,
     /// The count of waiting requests included it in whatever order the engine takes them.
     waits_in_any_order: bool,
-    read: Time,
+    pub read: Time,
     /// The counts are known to include it.
     is_counted: bool,
     /// Since when they may have included it, and have not shown it to wait.
@@ -63,6 +66,11 @@ impl Sighting {
 
     pub fn seat(&mut self) {
         self.place = Place::Seated;
+    }
+
+    /// Whether it has waited for something other than a seat, and may be doing so still.
+    pub fn is_passed(&self) -> bool {
+        self.hangs_back && self.has_waited && !self.is_seated()
     }
 
     pub fn is_ahead(&self) -> bool {
@@ -101,8 +109,15 @@ impl Unseen<'_> {
 
 impl Census {
     /// Finds which requests a `total` includes, beside the streams that have begun and their seats.
-    /// Returns whether it may include the rest.
-    fn count(&mut self, now: Time, total: u32, streams: (u32, u32), line: &mut [Unseen]) -> bool {
+    /// It may include so many `probes` too. Returns whether it may include the rest.
+    fn count(
+        &mut self,
+        now: Time,
+        total: u32,
+        streams: (u32, u32),
+        probes: i64,
+        line: &mut [Unseen],
+    ) -> bool {
         let unexplained = |line: &[Unseen]| {
             let counted = line.iter().filter(|it| it.sighting.is_counted).map(|it| it.seats);
             i64::from(total) - i64::from(streams.1 + counted.sum::<u32>())
@@ -113,7 +128,7 @@ impl Census {
         // One may have come just as something else left, so a total that has room for all will do.
         let room = i64::from(total) - i64::from(streams.0) - line.len() as i64;
         for it in line.iter_mut() {
-            it.sighting.is_counted |= rise >= missing || room >= 0 && is_due(it);
+            it.sighting.is_counted |= rise >= missing + probes || room >= probes && is_due(it);
         }
         let surplus = match line.iter().all(|it| it.sighting.is_counted) {
             true => unexplained(line),
@@ -130,7 +145,7 @@ impl Census {
         rise > 0 || room + missing > 0
     }
 
-    fn strangers(&self) -> u32 {
+    pub fn strangers(&self) -> u32 {
         self.surplus.unwrap_or(0).max(0) as u32
     }
 }
@@ -142,8 +157,11 @@ impl Queue {
             self.census = Census::default();
             return;
         };
+        let probes = self.probes.may_count(now).saturating_sub(gauges.excused);
         let most_waiting = gauges.waiting.saturating_add(gauges.excused);
         let (mut line, mut streams, mut unseated) = (Vec::new(), (0, 0), 0);
+        // When each request that may have lost seats was sent, and how many.
+        let mut put_back = Vec::new();
         for job in self.jobs.values_mut() {
             let (seats, is_hidden) = (job.seats, job.hidden_turn().is_some());
             let Some(turn) = &mut job.turn else { continue };
@@ -157,13 +175,15 @@ impl Queue {
                 line.push(Unseen { sent, seats, is_hidden: true, sighting });
             } else {
                 answer.unseated = answer.unseated.min(most_waiting);
+                let flowing = u32::from(now - answer.heard <= TOKEN_GAP);
+                put_back.push((answer.sent, (seats - answer.unseated).saturating_sub(flowing)));
                 (streams, unseated) =
                     ((streams.0 + 1, streams.1 + seats), unseated + answer.unseated);
             }
         }
         line.sort_unstable_by_key(|it| it.sent);
         let total = gauges.running.saturating_add(gauges.waiting);
-        let may_be_counted = self.census.count(now, total, streams, &mut line);
+        let may_be_counted = self.census.count(now, total, streams, probes.into(), &mut line);
 
         // Those that were passed are still the ones that wait, if the engine has only taken more.
         let (served, strangers) = (self.latest_served, self.census.strangers());
@@ -180,14 +200,23 @@ impl Queue {
 
         let all: u32 = line.iter().map(Unseen::claim).sum();
         let (mut later, mut hanging_back) = (all, 0);
+        let mut seated_later = line.iter().map(|it| it.seats).sum::<u32>() - all;
+        put_back.sort_unstable();
+        let mut streams_later: u32 = put_back.iter().map(|it| it.1).sum();
+        let mut put_back = put_back.into_iter().peekable();
         for it in &mut line {
             let (claim, is_in_line, last) = (it.claim(), it.sent >= served, *it.sighting);
-            later -= claim;
+            (later, seated_later) = (later - claim, seated_later - (it.seats - claim));
+            while let Some((_, seats)) = put_back.next_if(|stream| stream.0 < it.sent) {
+                streams_later -= seats;
+            }
+            // An unstreamed one that got its seat while this one waited has simply passed it.
+            let lost = streams_later + if last.place == Place::Waiting { 0 } else { seated_later };
             let behind = later + if last.has_seen_strangers { strangers } else { 0 };
             let rivals = if is_in_line { behind + hanging_back } else { all - claim + strangers };
             let place = match last.place {
                 Place::Seated => Place::Seated,
-                _ if gauges.waiting >= unseated + rivals + claim => Place::Waiting,
+                _ if gauges.waiting >= unseated + rivals + lost + claim => Place::Waiting,
                 _ if is_in_line && gauges.waiting <= behind => Place::Ahead,
                 _ => Place::Unsure,
             };
@@ -196,7 +225,7 @@ impl Queue {
             *it.sighting = Sighting {
                 place,
                 is_confirmed: place == last.place,
-                waits_in_any_order: waits && gauges.waiting >= unseated + all + strangers,
+                waits_in_any_order: waits && gauges.waiting >= unseated + all + lost + strangers,
                 read: now,
                 present_since: last.present_since.or(Some(now)).filter(|_| is_present),
                 has_waited: last.has_waited || waits,
@@ -206,20 +235,5 @@ impl Queue {
             // A stream that had its seat would show a token.
             hanging_back += if it.sighting.hangs_back || !it.is_hidden { claim } else { 0 };
         }
-    }
-
-    /// Whether an unstreamed request's place rests on an order that no probe has tried.
-    pub fn wants_probe(&self) -> bool {
-        let mut hidden = self.answers.values().filter_map(|answer| answer.hidden);
-        self.seats.gauges.is_some_and(|it| it.waiting > 0)
-            && hidden.any(|it| {
-                !it.sighting.is_seated()
-                    && (self.latest_served..it.sighting.read).contains(&it.sent)
-            })
-    }
-
-    /// The engine has answered a request of the bridge's own, which needed a seat like any other.
-    pub fn probed(&mut self, sent: Time) {
-        self.latest_served = self.latest_served.max(sent);
     }
 }

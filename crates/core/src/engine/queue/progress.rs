@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use super::job::{Answer, Hidden, QueuedJob};
 use super::places::ARRIVAL;
+use super::probes::Probes;
 use super::{Gauges, Queue, Ticket, seconds};
 use crate::Time;
 use crate::engine::pulse::{LONGEST_STALL, LONGEST_UNSEEN, Pulse};
@@ -79,17 +80,22 @@ impl Hidden {
         self.publishes_after.is_some_and(|time| pulse.published_at() <= time)
     }
 
+    /// Whether the engine's counts, or a probe ahead of it, show that it has no seat.
+    fn waits(&self, now: Time, probes: &Probes, served: Time) -> bool {
+        self.sighting.waits(now)
+            || !self.sighting.is_seated() && probes.is_ahead_of(self.sent, served)
+    }
+
     /// Sets the time until then aside, unless it is waiting.
-    fn reckon(&mut self, now: Time, until: Time) {
-        if self.sighting.waits(now) {
+    fn reckon(&mut self, now: Time, until: Time, waits: bool) {
+        if waits {
             // An older one may have run, and have been put back for want of memory.
             if now - self.sent < PROMISED_WAIT {
                 self.served = Duration::ZERO;
             }
             (self.since, self.reckoned, self.has_begun) = (now, now, false);
         }
-        let is_doubted =
-            self.sighting.hangs_back && self.sighting.has_waited && !self.sighting.is_seated();
+        let is_doubted = self.sighting.is_passed();
         let until = if is_doubted { until.min(self.sent + LONGEST_UNSEEN) } else { until };
         self.served += until - self.reckoned;
         self.reckoned = self.reckoned.max(until);
@@ -138,7 +144,8 @@ impl Queue {
             let is_unseen = may_decode_unseen
                 && !hidden.is_unpublished(pulse)
                 && !pulse.had_hung_by(hidden.sent);
-            hidden.reckon(now, if hidden.has_begun || is_unseen { now } else { stepped });
+            let waits = hidden.waits(now, &self.probes, self.latest_served);
+            hidden.reckon(now, if hidden.has_begun || is_unseen { now } else { stepped }, waits);
         }
     }
 
@@ -209,12 +216,14 @@ impl Queue {
     /// How long a job is expected to take yet, if it is waiting for a seat or behind long prompts.
     pub fn lag(&self, now: Time, ticket: Ticket) -> Option<Duration> {
         // Such moves are not counted, so a request that stalls engines would reach them all.
-        if self.is_quiet && self.jobs.get(&ticket).is_none_or(|job| job.turn.is_some()) {
+        if self.is_quiet && self.jobs.get(&ticket).is_none_or(QueuedJob::is_in_engine) {
             return None;
         }
         let held_up = self.jobs.get(&ticket).map(|job| self.held_up(now, job));
         let hidden = self.answers.get(&ticket).and_then(|answer| answer.hidden);
-        let queued = hidden.filter(|it| it.sighting.waits(now)).map(|it| now - it.sent);
+        let queued = hidden
+            .filter(|it| it.waits(now, &self.probes, self.latest_served))
+            .map(|it| now - it.sent);
         let lag = held_up.or(queued).filter(|&time| time > HELD_UP);
         self.seat_lag(now, ticket).or(self.last_chance(now, ticket)).or(lag)
     }
@@ -222,10 +231,11 @@ impl Queue {
     /// A job that has lost half its time to others' turns, and is still losing it, is better off at
     /// any engine that could begin it, however slow that is predicted to be.
     fn last_chance(&self, now: Time, ticket: Ticket) -> Option<Duration> {
-        let job = self.jobs.get(&ticket).filter(|job| job.turn.is_none())?;
+        let job = self.jobs.get(&ticket).filter(|job| !job.is_in_engine())?;
         let is_patient = job.entry.terms.standing.priority == Priority::Batch;
         let waited = (now - job.arrived).saturating_sub(job.own);
-        (!is_patient && waited > PROMISED_WAIT / 2).then_some(LONGEST_STALL)
+        let is_losing = job.turn.is_none() || !self.computing()(ticket, job);
+        (!is_patient && is_losing && waited > PROMISED_WAIT / 2).then_some(LONGEST_STALL)
     }
 
     /// The time for which others' long prompts have kept a job from being computed.

@@ -603,6 +603,29 @@ fn an_unstreamed_request_waits_for_as_long_as_the_engine_counts_it_as_waiting() 
 }
 
 #[test]
+fn a_trial_that_runs_is_not_taken_for_a_request_that_has_yet_to_join_the_queue() {
+    for trial_ends in [390, 410] {
+        let (mut queue, mut pulse) = (Queue::default(), Pulse::new(at(0), true));
+        let ticket = queue.admit(at(0), entry("acme", 100)).unwrap();
+        queue.ready(ticket, false, false);
+        for now in (0..6000).step_by(10) {
+            queue.next_turn(at(now), |_| false);
+            match now {
+                380 => queue.begin_probe(at(now), 600),
+                _ if now == trial_ends => queue.end_probe(at(now), at(380)),
+                _ if now % 400 == 0 => {
+                    queue.observe(at(now), counts((now == 400).into(), (now > 2000).into()));
+                }
+                _ => {}
+            }
+            pulse.stepped(at(now));
+            queue.review(at(now), &pulse);
+        }
+        assert_eq!(queue.own_time(at(6000), ticket), Duration::ZERO);
+    }
+}
+
+#[test]
 fn a_prompt_that_routers_cannot_count_has_its_time_set_aside_while_the_engine_publishes() {
     let publishing = |gauges| {
         move |pulse: &mut Pulse, now| {
@@ -667,6 +690,20 @@ fn a_job_that_has_lost_half_its_time_may_move_to_an_engine_that_is_thought_far_s
 }
 
 #[test]
+fn a_job_that_loses_its_time_in_slices_behind_those_of_another_may_move() {
+    let mut queue = Queue::default();
+    let tickets = [(); 2].map(|()| queue.admit(at(0), entry("acme", 40_000)).unwrap());
+    tickets.into_iter().for_each(|ticket| queue.ready(ticket, true, true));
+    let (first, _) = queue.next_turn(at(0), |_| false).unwrap();
+    let (second, turn) = queue.next_turn(at(6000), |_| false).unwrap();
+    assert!(matches!(turn, Turn::Slice { .. }));
+    // A slice that takes longer than was predicted shows no step meanwhile.
+    queue.is_quiet = true;
+    let may_move = |ticket| queue.lag(at(6000), ticket) > Some(Duration::from_secs(60));
+    assert_eq!([first, second].map(may_move), [false, true]);
+}
+
+#[test]
 fn a_slow_step_is_not_taken_for_a_lack_of_seats() {
     for gauges in [counts(1, 1), counts(1, 1).map(|it| Gauges { progress: None, ..it })] {
         let mut queue = Queue::default();
@@ -685,7 +722,6 @@ fn a_slow_step_is_not_taken_for_a_lack_of_seats() {
 }
 
 #[test]
-#[should_panic(expected = "slow_grammar_blocks_others")]
 fn slow_grammars_beside_answers_are_not_taken_for_a_lack_of_seats() {
     let mut queue = Queue::default();
     let tickets = [(); 5].map(|()| queue.admit(at(0), entry("acme", 1000)).unwrap());
@@ -697,6 +733,10 @@ fn slow_grammars_beside_answers_are_not_taken_for_a_lack_of_seats() {
         let (progress, max_running) = (Some(now), Some(256));
         let gauges = Gauges { running: 1, waiting, progress, max_running, ..Gauges::default() };
         queue.observe(at(now), Some(gauges));
+        // The engine has seats to spare, so it answers any probe.
+        if queue.wants_probe(at(now + 100)) {
+            queue.probed(at(now + 100));
+        }
     }
-    assert!(queue.next_turn(at(2000), |_| false).is_some(), "slow_grammar_blocks_others");
+    assert!(queue.next_turn(at(2000), |_| false).is_some());
 }

@@ -59,7 +59,9 @@ impl Stream<'_> {
                 state.queue.began(now(), job.ticket);
             });
         }
-        job.bridge.state.lock().pulse.stepped(now());
+        let (mut state, now) = (job.bridge.state.lock(), now());
+        state.pulse.stepped(now);
+        state.queue.heard(now, job.ticket);
     }
 
     /// A keep-alive comes from the engine's server, and shows nothing of its scheduler. So before

@@ -1,0 +1,29 @@
+# An unstreamed request waits minutes inside an engine (partly open)
+
+**Found by** the queue's model engine, core/engine/queue/oracle.rs.
+
+**How it showed.** In a full engine that has no gauges, has other clients or lets requests pass, an unstreamed request waited for as long as the engine kept it. For the last two that was worse than at 505a473, which refused on a guess.
+
+**Cause.** The counts prove a wait only if no other request could account for them. Another client's running request looks like one that waits, and without gauges nothing is proved at all.
+
+**Fix.** A probe shows when it gets its seat. While the counts are missing or include other clients, the bridge sends one each second. A request that was sent 0.1 s or more behind a probe waits for as long as that does, unless the engine has served anything later than the probe.
+
+These are 1,500 heavily overloaded runs of the model, about 160,000 requests, with the same seeds. The first two columns count waits over 10.1 s, and the last those over 10 s.
+
+| Requests that waited too long | 505a473 | [Rivals](who_waits_in_an_engine.md) | And probes |
+|---|---|---|---|
+| Gauges, in order, no other clients | 12 | 0 | 2, of 10.04 s at most |
+| Gauges, in order, other clients | 2 | 855 | 198 |
+| Gauges, requests that are passed | 542 | 1,315 | 1,352 |
+| Gauges, both | 109 | 896 | 341 |
+| No gauges | 14,026 | 13,093 | 2,216 |
+| All | 14,691 | 16,159 | 4,109 |
+| Answers cancelled after 2 s of decoding | 799 | 24 | 25 |
+
+**Test.** `test_an_unstreamed_request_behind_a_probe_that_has_no_seat_waits_ten_seconds`, and the model's `probes_end_most_waits_in_time_where_gauges_are_lacking_or_count_other_clients`.
+
+**Cost.** Up to 12 probes of one token wait in such an engine. A server without gauges that spreads requests over several queues can have an answer refused, if it runs behind a stuck probe while nothing later is served.
+
+**Still open.** `no_engine_keeps_a_request_waiting_past_ten_seconds` is expected to fail. A request still waits unseen behind those that came since the last probe, and one that may have been passed is kept for up to five minutes. With gauges that remains worse than 505a473, the price of its cancelled answers.
+
+**Not built.** A probe just ahead of every request would narrow the first gap, but the two race to the scheduler, and holding the request back costs it a step. Streaming every request from the engine would end all doubt. But engines parse tool calls and reasoning differently in streams, so answers would change.
