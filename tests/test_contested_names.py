@@ -222,3 +222,24 @@ def test_a_clock_that_is_seconds_fast_does_not_decide_between_definitions(nodes,
 
     eventually(losers, "one definition to lose", 30)
     promise(losers() == workers[1:])
+
+
+def test_sglang_that_hides_its_settings_is_renamed_only_while_it_takes_no_adapters(nodes):
+    refusal = {"message": "LoRA adapter 'sql' was requested, but LoRA is not enabled."}
+
+    def hide(handler):
+        return handler.path == "/server_info" and handler.reply({}, 404)
+
+    def refuse(handler, body):
+        return ":" in body["model"] and handler.reply(refusal, 400)
+
+    engine = nodes.engine(owner="sglang", on_get=hide, on_request=refuse, on_probe=refuse)
+    router, bridge = nodes.router(), nodes.bridge(engine, "--model", "sql")
+    nodes.ready()
+    assert ask(router, PROMPT, model="sql").status == 200
+    engine.stop()
+    eventually(lambda: "takes no requests" in bridge.log(), "its absence to be seen")
+    engine.on_probe = engine.on_request = lambda *_: None
+    engine.start()
+    eventually(lambda: ask(router, PROMPT, model="sql").status == 200, "it to serve again")
+    assert engine.seen[-1]["model"] == f"{MODEL}:sql"

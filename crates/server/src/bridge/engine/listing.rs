@@ -23,6 +23,8 @@ pub struct Listing {
     /// How many requests llama.cpp runs at once.
     pub slots: Option<u32>,
     pub cannot_force_calls: bool,
+    /// SGLang has refused an adapter because it takes none.
+    pub(super) has_no_lora: bool,
 }
 
 #[derive(Deserialize)]
@@ -119,8 +121,8 @@ impl Listing {
     pub fn refined(mut self, model: &str, settings: &Value) -> Self {
         // SGLang answers to any name. One that it does not list may be an adapter that it has yet
         // to load, unless it can load none.
-        let has_no_lora =
-            matches!(settings.get("enable_lora"), Some(Value::Null | Value::Bool(false)));
+        let has_no_lora = self.has_no_lora
+            || matches!(settings.get("enable_lora"), Some(Value::Null | Value::Bool(false)));
         if self.kind.is_sglang() && self.name != model && !has_no_lora {
             let (name, base) = (model.to_owned(), Some(self.name));
             self = Self { name, base, kind: self.kind, window: self.window, ..Self::default() };

@@ -18,6 +18,7 @@ use hyper::{Method, Request, Response, StatusCode, Uri};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
+use memchr::memmem;
 use quillpath_core::engine::EngineKind;
 use quillpath_core::engine::{Gauges, trial_salt};
 use serde_json::Value;
@@ -28,6 +29,8 @@ use super::gauges;
 
 /// The longest unstreamed response, or event of a stream, that is relayed.
 pub const MAX_REPLY_BYTES: usize = 16 << 20;
+/// How SGLang refuses an adapter if it takes none.
+const NO_LORA: &[u8] = b"LoRA is not enabled";
 
 #[derive(Debug, thiserror::Error)]
 #[error("the engine's response is over the limit of {} MiB; ask for a stream", MAX_REPLY_BYTES >> 20)]
@@ -60,6 +63,8 @@ pub struct Engine {
     pub rank: Option<u16>,
     /// It last reported several ranks, though it may have had only one when the bridge started.
     has_ranks: Arc<AtomicBool>,
+    /// It has said in a refusal that it takes no adapters, and has not been away since.
+    has_no_lora: Arc<AtomicBool>,
     /// It has shown that it renders chats without answering them.
     renders: Arc<AtomicBool>,
     client: Client<HttpConnector, Full<Bytes>>,
@@ -91,6 +96,7 @@ impl Engine {
             authorization: authorization.transpose()?,
             rank: None,
             has_ranks: Arc::default(),
+            has_no_lora: Arc::default(),
             renders: Arc::default(),
             client,
         })
@@ -124,6 +130,9 @@ impl Engine {
         let response = self.send(method, path, &[], body).await?;
         let status = response.status();
         let body = read_whole(response.into_body()).await?;
+        if status == StatusCode::BAD_REQUEST && memmem::find(&body, NO_LORA).is_some() {
+            self.has_no_lora.store(true, Relaxed);
+        }
         ensure!(status.is_success(), Unsuccessful { path, status });
         Ok(body)
     }
@@ -142,12 +151,20 @@ impl Engine {
     }
 
     pub async fn check_health(&self) -> anyhow::Result<()> {
-        self.call(Method::GET, "/health", Bytes::new()).await.map(drop)
+        self.show_life("/health").await.map(drop)
+    }
+
+    /// Reads a page of the health checks. After a failure the next process may have other flags.
+    async fn show_life(&self, path: &'static str) -> anyhow::Result<Bytes> {
+        let page = self.call(Method::GET, path, Bytes::new()).await;
+        page.inspect_err(|_| self.has_no_lora.store(false, Relaxed))
     }
 
     /// The model of that name if the engine lists it, or else its first, and their other names.
     pub async fn listing(&self, name: Option<&str>) -> anyhow::Result<Listing> {
-        Listing::parse(&self.call(Method::GET, "/v1/models", Bytes::new()).await?, name)
+        let mut listing = Listing::parse(&self.show_life("/v1/models").await?, name)?;
+        listing.has_no_lora = self.has_no_lora.load(Relaxed);
+        Ok(listing)
     }
 
     /// How the engine was started, or null if it does not say. SGLang asks its scheduler for this,
