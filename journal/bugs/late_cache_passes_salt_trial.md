@@ -15,16 +15,18 @@ Its socket could not say so in time, since it first reads the weights. An engine
 
 **Cost.** Fleets with LMCache's multi-process server or vLLM's offloading need the flag. An engine that says nothing joins 2 to 4 s later.
 
-**Rejected.** Proving the other cache needs the owner to hit *there*, and vLLM can be made to forget its own copy only in development mode. Calling every silent engine unproven
-would confine all other OpenAI servers to one tenant.
+**Rejected.** Proving the other cache needs the owner to hit *there*, and vLLM can be made to forget its own copy only in development mode.
 
 **Left.** A cache that its engine does not announce, that ignores salts while the engine honours them, and that is over 2 s late, still leaks until the next trial. One with longer chunks than the bait
 is never found. `test_no_unannounced_cache_serves_one_tenant_from_anothers_prompt` shows both, and is expected to fail.
 
-**Why that is given up.** Until a second tenant sends the first one's prompt, such an engine answers every request just as a sound one does. So whatever guards against it must be done to every silent engine. Three ways were weighed, and none was built.
+**Why no trial can close it.** Take two silent engines. S is sound. L is the same with a hidden cache that ignores salts, and holds a prompt only after a delay or from some length on. Whatever a bridge
+asks in a finite time, there is an L that answers exactly as S does: one whose delay is longer, or whose chunks are. So the bridge treats both alike up to the moment when it sends a second tenant's
+request whose opening another has sent. If it sends that to S, it sends it to L, which may by then have written its cache, and the blocks are used before any response can show it.
+A stranger's probe with that very prompt just beforehand does not help, since L's write may fall between the two. Nor can a bridge single out such requests: other engines write to the same cache,
+and refusing only those would itself tell a tenant what another had sent. The only rule that never leaks on L therefore never serves two tenants on S.
 
-- Serving one tenant closes the hole, but refuses all others on every sound server that lacks vLLM's or SGLang's own report.
-- Having a stranger send each prompt first halves the engine's rate. Doing so only for prompts that another tenant has sent tells a client so by the delay, and makes sound engines leak.
-- Judging by a response's hits comes after the blocks were used, and for a stream after its text was sent.
-
-`--tenant` gives an operator the first of these.
+**Tried: that rule.** A build called every engine that does not say what lies behind it `backed`. That closed the late cache's script: the second tenant got 403. But the first got 403 too, as did every
+tenant with a key on sound engines. Of twelve scripts of independent tests that have engines, four broke on that: `restart_sees_part_of_engines`, `adapter_lost_with_bridge`, `silent_version_refuses_sessions`
+and `events_port_crashes_bridge`. It would do the same to vLLM with `--disable-log-stats` and to every other server that passes the trial, until the operator gave `--trust-engine-cache`, which restores the hole.
+So it was not kept. `--tenant` gives an operator that rule, and vLLM's and SGLang's own reports, which are on by default, rule the case out.
