@@ -260,3 +260,17 @@ def test_a_dropped_text_is_noticed_on_an_engine_that_renders_no_chats(nodes):
     answer = send(system="Speak French.", messages=[QUESTION])
     assert answer.status == 400 or "Go." in answer.body, answer.body
     promise(answer.status == 400 or "French" in answer.body, answer.body)
+
+
+def test_a_call_that_fills_its_own_engines_window_is_not_finished(nodes):
+    def run_out(handler, _):
+        choice = {"message": calling('{"path": "a.py"}'), "finish_reason": "tool_calls"}
+        usage = {"prompt_tokens": 20, "completion_tokens": handler.engine.window - 20}
+        return handler.reply({"choices": [choice], "usage": usage})
+
+    router = nodes.router()
+    _, large = (nodes.bridge(nodes.engine(window=it, on_request=run_out)) for it in (8192, 32_768))
+    nodes.ready()
+    large.stop()
+    answer = ask(router, path="/v1/responses", input="Go.")
+    assert json.loads(answer.body)["status"] == "incomplete"

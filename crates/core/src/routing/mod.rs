@@ -41,7 +41,7 @@ use self::offers::Offers;
 use self::popularity::Popularity;
 use self::survey::Survey;
 use crate::admission::{Door, MOST_DISTANCE};
-use crate::engine::Catalog;
+use crate::engine::{Catalog, Offer};
 use crate::index::{Lookup, Slot};
 use crate::stream::Leases;
 use crate::wire::{Load, Member, Outline, Plan, Rank, Terms};
@@ -271,8 +271,8 @@ impl Pool {
         self.endpoints.read(slot, |endpoint| Some(endpoint.load.paces.compute)).unwrap_or(0.0)
     }
 
-    pub fn manner(&self, slot: Slot) -> Option<crate::engine::Manner> {
-        self.endpoints.read(slot, |endpoint| Some(endpoint.load.offer.as_ref()?.manner()))
+    pub fn offer(&self, slot: Slot) -> Option<Arc<Offer>> {
+        self.endpoints.read(slot, |endpoint| endpoint.load.offer.clone())
     }
 
     /// A new plan for a job that has `held` blocks, if a job of lower rank has begun on the rest.

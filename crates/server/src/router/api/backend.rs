@@ -93,8 +93,8 @@ pub trait Answer: Send + 'static {
     /// The status and content type of an engine's response. `None` for a stand-in's.
     fn relay_head(&self) -> Option<(u16, &str)>;
 
-    /// What the engine that answers was sent.
-    fn wording(&self) -> Option<&Wording> {
+    /// `None` for a stand-in's.
+    fn exchange(&self) -> Option<&Exchange> {
         None
     }
 
@@ -114,6 +114,13 @@ pub trait Answer: Send + 'static {
     /// The next piece, beginning with the first, or `None` at the clean end. An error means that
     /// no worker can finish the answer. Not cancel-safe.
     fn next(&mut self) -> impl Future<Output = Result<Option<Piece>, Refusal>> + Send;
+}
+
+/// What an engine was sent, and the window in which it answers.
+#[derive(Clone, Default)]
+pub struct Exchange {
+    pub wording: Wording,
+    pub window: Option<u32>,
 }
 
 /// The tokens of a prompt that were thought to be cached when its request was routed.

@@ -99,7 +99,7 @@ impl<B: Backend> Service<B> {
             Ok((admitted.asked, plan, answer, usage, earlier))
         };
         let (
-            Asked { model, envelope, is_streamed, max_tokens, stop, .. },
+            Asked { envelope, is_streamed, max_tokens, stop, .. },
             plan,
             mut answer,
             usage,
@@ -126,8 +126,7 @@ impl<B: Backend> Service<B> {
             }
             Plan::Translate => match engine_failure(&mut answer, &mut tally).await {
                 Ok(()) => {
-                    let window = self.backend.names().get(&model.name).and_then(|it| it.window());
-                    let asking = Asking { max_tokens, window, stop };
+                    let asking = Asking { max_tokens, stop };
                     let source = Translated::new(answer, usage, asking);
                     reply::respond(source, writer(Sink::default()), tally, batching).await
                 }

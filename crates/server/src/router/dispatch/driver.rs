@@ -19,7 +19,7 @@ use super::Shared;
 use super::models::{InUse, Model};
 use super::workers::Attempt;
 use crate::clock;
-use crate::router::api::{Answer, Credit, Piece, Refusal, RefusalKind, Request, Wording};
+use crate::router::api::{Answer, Credit, Exchange, Piece, Refusal, RefusalKind, Request, Wording};
 use crate::router::directory::Directory;
 
 pub struct Driver {
@@ -29,7 +29,7 @@ pub struct Driver {
     spares: Vec<Attempt>,
     /// The worker that began the answer.
     worker: Option<Arc<str>>,
-    wording: Option<Wording>,
+    exchange: Option<Exchange>,
     credit: Credit,
     first: Option<Piece>,
     /// The client has been sent tokens since the last piece was asked for.
@@ -88,7 +88,7 @@ impl Driver {
             attempt,
             spares,
             worker,
-            wording: None,
+            exchange: None,
             credit,
             first,
             was_delivered,
@@ -147,12 +147,15 @@ impl Driver {
                             .map(|blocks| blocks * BLOCK_TOKENS as u32);
                     self.credit = Credit { at_worker, anywhere };
                     let request = &self.context.request;
-                    let manner = model.spec.is_engine().then(|| model.pool.manner(slot)).flatten();
-                    let wording = request.wordings.for_engine(manner);
+                    let offer = model.spec.is_engine().then(|| model.pool.offer(slot)).flatten();
+                    let wording = request.wordings.for_engine(offer.as_ref().map(|it| it.manner()));
                     let order = self.context.order(route, self.state.output(), wording).await;
                     self.attempt =
                         order.and_then(|it| shared.workers.begin(slot, model, it, request));
-                    self.attempt.iter_mut().for_each(|it| it.wording = wording.cloned());
+                    if let Some((attempt, wording)) = self.attempt.as_mut().zip(wording.cloned()) {
+                        let window = offer.and_then(|it| it.window);
+                        attempt.exchange = Some(Exchange { wording, window });
+                    }
                     self.ping(ping);
                     next = self.attempt.is_none().then_some(Input::LinkLost);
                     continue;
@@ -182,7 +185,7 @@ impl Driver {
             if let Some(attempt) = &mut self.attempt {
                 attempt.is_over = self.state.is_finished();
                 self.worker.get_or_insert_with(|| attempt.worker.name.clone());
-                self.wording = attempt.wording.take().or(self.wording.take());
+                self.exchange = attempt.exchange.take().or(self.exchange.take());
             }
             self.lookup_time = Directory::PATIENCE;
             return Ok(piece);
@@ -367,8 +370,8 @@ impl Answer for Driver {
         Some((*status, content_type))
     }
 
-    fn wording(&self) -> Option<&Wording> {
-        self.wording.as_ref()
+    fn exchange(&self) -> Option<&Exchange> {
+        self.exchange.as_ref()
     }
 
     fn engine_usage(&self) -> Option<EngineUsage> {

@@ -19,7 +19,7 @@ use super::naming::Naming;
 use crate::clock;
 use crate::ledger::SharedLedger;
 use crate::link::InLine;
-use crate::router::api::{JobMeter, Request, Wording};
+use crate::router::api::{Exchange, JobMeter, Request};
 use crate::router::directory::{Watcher, WorkerLink};
 
 pub struct Worker {
@@ -68,7 +68,7 @@ impl Workers {
         worker.meters.lock().extend(request.meter.as_ref().map(|meter| (id, meter.open_job())));
         let (tenant, in_line) = (request.namespace.tenant.tag(), Vec::new());
         let mut attempt =
-            Attempt { worker, id, tenant, updates, in_line, is_over: false, wording: None };
+            Attempt { worker, id, tenant, updates, in_line, is_over: false, exchange: None };
         attempt.send(order);
         Some(attempt)
     }
@@ -181,8 +181,7 @@ pub struct Attempt {
     in_line: Vec<InLine>,
     /// The worker has already forgotten the job.
     pub is_over: bool,
-    /// What its engine was sent.
-    pub wording: Option<Wording>,
+    pub exchange: Option<Exchange>,
 }
 
 impl Attempt {

@@ -16,7 +16,7 @@ use super::stop::StopScanner;
 use crate::router::api::error::ApiError;
 use crate::router::api::format::{Block, Ending, Finish, Usage};
 use crate::router::api::metering::tally::Tally;
-use crate::router::api::{Answer, Wording};
+use crate::router::api::{Answer, Exchange, Wording};
 
 #[derive(Deserialize)]
 struct Chunk<'a> {
@@ -64,8 +64,6 @@ struct Details {
 /// What an engine's answer has to be read against.
 pub struct Asking {
     pub max_tokens: Option<u32>,
-    /// The most tokens of the prompt and the answer together, if that is known.
-    pub window: Option<u32>,
     pub stop: Vec<String>,
 }
 
@@ -75,6 +73,8 @@ pub struct Translated<A> {
     asking: Asking,
     /// The opening that the client gave the answer, if the engine repeats it.
     repeated: String,
+    /// The most tokens of the prompt and the answer together, if the engine says.
+    window: Option<u32>,
     /// The opening of an event that has not all arrived.
     buffer: Vec<u8>,
     blocks: Blocks,
@@ -87,10 +87,21 @@ pub struct Translated<A> {
 impl<A: Answer> Translated<A> {
     /// `usage` is the router's, which stands until the engine gives its own.
     pub fn new(answer: A, usage: Usage, asking: Asking) -> Self {
-        let Wording { repeated, is_cut_here, .. } = answer.wording().cloned().unwrap_or_default();
+        let Exchange { wording, window } = answer.exchange().cloned().unwrap_or_default();
+        let Wording { repeated, is_cut_here, .. } = wording;
         let scanner = is_cut_here.then(|| StopScanner::new(asking.stop.clone()));
         let (buffer, blocks, finish) = Default::default();
-        Self { answer: Some(answer), asking, repeated, buffer, blocks, scanner, finish, usage }
+        Self {
+            answer: Some(answer),
+            asking,
+            repeated,
+            window,
+            buffer,
+            blocks,
+            scanner,
+            finish,
+            usage,
+        }
     }
 
     fn reads_chunks(&self, writer: &Writer) -> bool {
@@ -203,7 +214,7 @@ impl<A: Answer> Source for Translated<A> {
         }
         tally.count_output(self.usage.output_tokens);
         let Usage { prompt_tokens, output_tokens, .. } = self.usage;
-        let room = self.asking.window.map(|window| window.saturating_sub(prompt_tokens));
+        let room = self.window.map(|window| window.saturating_sub(prompt_tokens));
         let is_at_limit =
             self.asking.max_tokens.into_iter().chain(room).any(|it| output_tokens == it);
         let finish = match self.finish.take().ok_or_else(broken_off)? {
