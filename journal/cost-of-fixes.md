@@ -45,6 +45,18 @@ This build also has the fixes to what the second tests found. The method is the 
 | Worker, 36,000 token ids, ms | 0.529, 0.549, 0.584 | 0.549, 0.649, 0.564 | +3% |
 | Worker, the same never seen, ms | 10.2, 10.1, 9.8 | 11.7, 12.8, 12.7 | **+26%** |
 
+## b9ba563 against 9bb35fe
+
+This build also has the changes to moves, claims on memory and the ledger. The method is the same, with the second command alone.
+
+| 24 workers at 96% of their ceiling | 9bb35fe | b9ba563 |
+|---|---|---|
+| Extra wait at p90, ms | 69, 74, 72 | 70, 74, 71 |
+| Extra wait at p99, s | 0.52, 0.59, 0.58 | 0.51, 0.61, 0.63 |
+| CPU of all processes, s | 184, 180, 182 | 196, 200, 194 (**+7%**) |
+
+Every step was within the limits.
+
 ## Not timed
 
 Fixes also touched bridges, limits, the request log and stores. `bench/run store --quick` was given 45 s beside each run above, which was too short for either build to report.

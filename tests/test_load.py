@@ -129,8 +129,10 @@ def test_an_interrupted_run_reports_the_answers_that_it_has(tmp_path):
             client.send_signal(signal.SIGINT)
             report = json.loads(client.communicate(timeout=30)[0])
     # An answer may have left the router, and not yet have been read.
-    cut = report["failures"].pop("load was interrupted before the answer ended")
-    assert report["checked"] == 4 - cut > 0 and not report["wrong"] and not report["failures"]
+    cut, (step,) = 4 - report["checked"], report["steps"]
+    assert f"an interruption left {cut} open requests out of the figures" in report["warnings"]
+    assert not step["failed"] and step["first_token"]["p99"] is not None
+    assert 0 < cut < 4 and not report["wrong"] and not report["failures"]
     assert client.returncode == 1
 
 

@@ -1,5 +1,6 @@
 """What `/ready` and `/status` say while nodes stop, pause or cannot keep up."""
 
+import contextlib
 import itertools
 import os
 import signal
@@ -10,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from clients import prompt_of, quillpath
 from cluster import eventually, up
-from fleet import ask, live_at, status_of
+from fleet import ask, known_bug, live_at, promise, status_of
 
 
 def status(router):
@@ -161,6 +162,18 @@ def test_so_it_does_if_up_is_killed_but_one_that_starts_later_stands_alone(nodes
         cluster.launcher.kill()
         assert again.wait(5) == -signal.SIGKILL
         assert run_argv(nodes, worker).poll() is None
+
+
+@known_bug("paused_restarted_node_outlives_up")
+def test_so_it_does_if_it_is_paused_when_up_is_killed(nodes):
+    with up("--workers", 1, "--stores", 0, "--profile", "light") as cluster:
+        again = restart_by_argv(nodes, cluster.workers[0])
+        again.send_signal(signal.SIGSTOP)
+        os.waitpid(again.pid, os.WUNTRACED)
+        cluster.launcher.kill()
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            again.wait(2)
+        promise(again.returncode is not None)
 
 
 @pytest.mark.parametrize("secret", [b"0123456789abc", b" " * 12 + b"x"])

@@ -25,7 +25,8 @@ const CLOSED_LOOP_FAILURES: usize = 3;
 const MOST_CAUSES: usize = 20;
 /// How long a step's last answers are waited for without a word.
 const SILENCE: Duration = Duration::from_secs(10);
-const ABANDONED: &str = "load was interrupted before the answer ended";
+/// Counted among the failures' causes, though the report shows it apart.
+pub const ABANDONED: &str = "load was interrupted before the answer ended";
 
 #[derive(Debug, thiserror::Error)]
 #[error("interrupted")]
@@ -74,8 +75,6 @@ impl Sender<'_> {
             self.runtime.spawn(async move {
                 let lateness = due.elapsed();
                 let exchange = abandon.run_until_cancelled(client.exchange(&request)).await;
-                let ending = Ending::Failed(ABANDONED.into());
-                let exchange = exchange.unwrap_or(Exchange { ending, resends: 0 });
                 finished.send((request, demand, lateness, exchange)).ok();
             });
             sent += 1;
@@ -87,7 +86,7 @@ impl Sender<'_> {
         let mut step = Step { duration, ..Step::default() };
         let (mut unanswered, mut quiet_until) = (Vec::new(), Instant::now() + SILENCE);
         for index in 0..sent {
-            let (request, demand, lateness, Exchange { ending, resends }) = loop {
+            let (request, demand, lateness, exchange) = loop {
                 if self.carry_on().is_err() {
                     abandon.cancel();
                 } else if Instant::now() > quiet_until {
@@ -99,10 +98,14 @@ impl Sender<'_> {
                     break result;
                 }
             };
+            let Some(Exchange { ending, resends }) = exchange else {
+                *self.failures.entry(ABANDONED.into()).or_default() += 1;
+                continue;
+            };
             let (at, tenant) = (request.at, request.tenant.clone());
             let outcome = match ending {
                 Ending::Answered { tenant, answer, first_token, sources } => {
-                    let record = Some((number, index));
+                    let record = Some((number, step.records.len() as u32));
                     self.claims.push(Claim { tenant, request, answer, record, confirmed: false });
                     Outcome::Answered { first_token: first_token - (start + at), sources }
                 }

@@ -15,6 +15,7 @@ pub use self::text::{printable, step_line};
 use crate::Fleet;
 use crate::args::Shard;
 use crate::measure::{Outcome, Quantiles, Record, Summary};
+use crate::sender::ABANDONED;
 
 /// A timeline has one point a second, unless that would be more than this many.
 const MOST_MOMENTS: u64 = 600;
@@ -86,7 +87,7 @@ pub struct Moment {
 }
 
 impl Report {
-    pub fn of(run: Run) -> Self {
+    pub fn of(mut run: Run) -> Self {
         let fleet = run.setup.fleet;
         let mut steps: Vec<_> = run.steps.iter().map(|step| StepReport::of(step, &fleet)).collect();
         let Shard { index, count } = run.shard;
@@ -113,6 +114,9 @@ impl Report {
         if run.generators > 1 && run.steps.iter().any(|step| step.start_at.is_none()) {
             warnings
                 .push("the shards had no common --start-at, so may not have run together".into());
+        }
+        if let Some(count) = run.failures.remove(ABANDONED) {
+            warnings.push(format!("an interruption left {count} open requests out of the figures"));
         }
         if run.wrong > 0 {
             warnings.push(format!("{} answers were wrong", run.wrong));
