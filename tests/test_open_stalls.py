@@ -2,7 +2,6 @@
 
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from cluster import eventually
@@ -36,22 +35,6 @@ def test_a_quiet_tenant_gets_a_seat_when_long_answers_first_fill_a_vllm(nodes):
     eventually(lambda: len(engine.seen) > 7, "the seats to fill")
     time.sleep(2)
     promise(ask(router, ids(11, 300), "quiet", stream=True).is_whole)
-
-
-@known_bug("scoring_piles_up")
-def test_requests_that_cannot_hit_are_not_sent_to_the_holder_of_their_opening(nodes):
-    """vLLM computes the whole prompt of a request with `prompt_logprobs`."""
-    router, engines = bridged(nodes, 4, on_request=lambda handler, body: handler.answer(body, 0.5))
-    opening = ids(0, 50_000)
-
-    def score(seed):
-        return ask(router, opening + ids(seed, 20), prompt_logprobs=1, max_tokens=2)
-
-    assert score(1).is_whole
-    eventually(lambda: credit(router, opening), "credit")
-    with ThreadPoolExecutor(8) as pool:
-        list(pool.map(score, range(2, 10)))
-    promise(max(len(engine.seen) for engine in engines) <= 4)
 
 
 @known_bug("credit_without_events")

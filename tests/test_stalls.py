@@ -263,6 +263,20 @@ def test_requests_behind_a_slow_one_are_answered_though_they_follow_it(nodes, po
     assert sum(any("logprobs" in body for body in it.seen) for it in engines) == 2
 
 
+def test_requests_that_cannot_hit_are_not_sent_to_the_holder_of_their_opening(nodes, pool):
+    """vLLM computes the whole prompt of a request with `prompt_logprobs`."""
+    router, engines = bridged(nodes, 4, on_request=lambda handler, body: handler.answer(body, 0.5))
+    opening = ids(0, 50_000)
+
+    def score(seed):
+        return ask(router, opening + ids(seed, 20), prompt_logprobs=1, max_tokens=2)
+
+    assert score(1).is_whole
+    eventually(lambda: credit(router, opening), "credit")
+    assert all(it.is_whole for it in pool.map(score, range(2, 10)))
+    assert max(len(engine.seen) for engine in engines) <= 4
+
+
 def awkward(handler, body, delays):
     """Each kind of request that makes a healthy engine slower than it could be predicted to be."""
     kind, engine = body["user"], handler.engine

@@ -77,6 +77,8 @@ pub(crate) struct Content {
     pub add_special_tokens: bool,
     /// Whether the input is known not to be what an engine will read.
     pub is_approximate: bool,
+    /// It asks for the probabilities of its prompt's own tokens, which no cache holds.
+    pub is_scored: bool,
     /// Why a stand-in cannot serve it.
     pub objection: Option<BadRequest>,
     /// Why an engine cannot: a field would be lost in conversion. A stand-in would ignore it anyway.
@@ -204,6 +206,10 @@ impl Reader<'_> {
         let is_approximate = self.objection.is_some() || has_suffix;
 
         let is_native = settings.is_none();
+        // As vLLM reads them. A chat's `top_logprobs` is 0 unless it is given.
+        let is_echoed = matches!(fields.read("echo", flag), Ok(Some(true)))
+            && (kind == Kind::Chat || fields.get("logprobs").is_some());
+        let is_scored = is_native && (is_echoed || fields.get("prompt_logprobs").is_some());
         let choices = if is_native { fields.read("n", integer)?.unwrap_or(1) } else { 1 };
         if choices != 1 {
             self.object(Fault::new("only 1 is supported").at("n"));
@@ -235,6 +241,7 @@ impl Reader<'_> {
                 .unwrap_or(!matches!(input, Input::Chat(_))),
                 input,
                 is_approximate,
+                is_scored,
                 objection: self.objection.map(BadRequest::from),
                 loss,
                 routine_loss,

@@ -102,6 +102,7 @@ impl Request {
         let Self { encoder: Encoder { tokenizer, memo, day }, content, reader, .. } = &self;
         let day = tokenizer.is_dated(content).then(|| day.unwrap_or_else(Day::today));
         let is_unchecked = tokenizer.cannot_check(content, *reader);
+        let can_hit = !content.is_scored || *reader == Reader::StandIn;
         let Some((rendering, is_rendered)) =
             tokenizer.render(content, *reader, self.dialect, (effort, day.unwrap_or_default()))?
         else {
@@ -109,6 +110,7 @@ impl Request {
                 reader: *reader,
                 is_rendered: false,
                 is_unchecked,
+                can_hit,
                 day,
                 work: Work::Render(self),
             });
@@ -126,7 +128,7 @@ impl Request {
                 reader: *reader,
             }),
         };
-        Ok(Pending { work, reader: *reader, is_rendered, is_unchecked, day })
+        Ok(Pending { work, reader: *reader, is_rendered, is_unchecked, can_hit, day })
     }
 }
 
@@ -136,6 +138,7 @@ pub struct Pending {
     reader: Reader,
     is_rendered: bool,
     is_unchecked: bool,
+    can_hit: bool,
     day: Option<Day>,
 }
 
@@ -200,8 +203,8 @@ impl Pending {
             return Err(BadRequest::new("the prompt is empty"));
         }
         self.reader.check_length(prompt.token_count())?;
-        let Self { is_rendered, is_unchecked, day, .. } = self;
-        Ok(Prompt { is_rendered, is_unchecked, day, ..prompt })
+        let Self { is_rendered, is_unchecked, can_hit, day, .. } = self;
+        Ok(Prompt { is_rendered, is_unchecked, can_hit, day, ..prompt })
     }
 }
 

@@ -13,6 +13,7 @@ pub struct Prompt {
     pub(crate) head: Option<Head>,
     pub(crate) is_rendered: bool,
     pub(crate) is_unchecked: bool,
+    pub(crate) can_hit: bool,
     pub(crate) day: Option<Day>,
 }
 
@@ -25,7 +26,15 @@ pub(crate) struct Head {
 impl Prompt {
     pub fn from_tokens(root: BlockKey, tokens: Vec<u32>) -> Self {
         let keys = root.chain(&tokens).collect();
-        Self { keys, tail: tokens, head: None, is_rendered: true, is_unchecked: false, day: None }
+        Self {
+            keys,
+            tail: tokens,
+            head: None,
+            is_rendered: true,
+            is_unchecked: false,
+            can_hit: true,
+            day: None,
+        }
     }
 
     /// The day for which it was rendered, if its template prints the date.
@@ -48,6 +57,11 @@ impl Prompt {
         self.is_unchecked
     }
 
+    /// False if an engine computes all of it whatever it has cached, as for `prompt_logprobs`.
+    pub fn can_hit(&self) -> bool {
+        self.can_hit
+    }
+
     /// The memory that it keeps in use.
     pub fn held_bytes(&self) -> usize {
         let head = self
@@ -62,6 +76,11 @@ impl Prompt {
     /// The key of every whole block.
     pub fn keys(&self) -> &[BlockKey] {
         &self.keys
+    }
+
+    /// The keys by which it may hit.
+    pub fn reusable_keys(&self) -> &[BlockKey] {
+        if self.can_hit { &self.keys } else { &[] }
     }
 
     /// The tokens that are at hand: the position of a block, and all from there to the end.

@@ -200,6 +200,8 @@ pub struct Relay {
     pub prompt_tokens: u32,
     /// Whether the prompt's keys are of tokens, and not of the request's own text.
     pub is_rendered: bool,
+    /// Otherwise the engine computes the whole prompt, whatever it has cached.
+    pub can_hit: bool,
     /// It was converted for a template that the router lacks, and that may leave out a part of it.
     pub is_unchecked: bool,
     /// The LoRA adapter that the request names.

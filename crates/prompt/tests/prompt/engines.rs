@@ -146,3 +146,21 @@ fn old_sglang_adds_a_null_to_each_tool() {
     body.dialect = Dialect::OldSglang;
     assert_eq!(tokenizer.encode(&body), tokenizer.encode_text(r#"["defer_loading", null]"#));
 }
+
+#[test]
+fn a_request_that_scores_its_prompt_cannot_hit_in_an_engine() {
+    let encoder = encoder(embedded());
+    let can_hit = |kind, mut body: Value| {
+        (body["prompt"], body["messages"]) = (json!("a"), json!([user("a")]));
+        on_engine(&encoder, kind, &body).can_hit()
+    };
+    for (fields, expected) in [
+        (json!({"prompt_logprobs": 0}), [false, false]),
+        (json!({"echo": true, "logprobs": 0}), [false, false]),
+        (json!({"echo": true, "logprobs": null}), [true, false]),
+        (json!({"echo": false, "logprobs": 1, "prompt_logprobs": null}), [true, true]),
+    ] {
+        let found = [Kind::Completion, Kind::Chat].map(|kind| can_hit(kind, fields.clone()));
+        assert_eq!(found, expected, "{fields}");
+    }
+}

@@ -301,8 +301,9 @@ impl RelayJob {
         let Relay { prompt_tokens, adapter, .. } = &*self.relay;
         let is_worthwhile = {
             let state = self.bridge.state.lock();
-            // Slices would be wasted on the wrong tokens, or on a prompt that is to be rejected.
-            let agrees = state.agrees_on(&self.relay);
+            // Slices would be wasted on the wrong tokens, or on a prompt that cannot hit them or is
+            // to be rejected.
+            let agrees = state.agrees_on(&self.relay) && self.relay.can_hit;
             let fits = state.listing.window.is_none_or(|most| *prompt_tokens < most);
             agrees && fits && adapter.is_none() && state.queue.would_slice(now(), self.ticket)
         };

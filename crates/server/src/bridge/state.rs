@@ -270,9 +270,10 @@ impl Bridge {
         let bridge = self.this.upgrade().expect("the bridge is in use");
         let mut state = self.state.lock();
         state.isolation.recognise(&relay.namespace.tenant, &self.uplink.ledger().get());
-        let (held, relied_on) = state.mirror.expect(&relay.short_hashes);
+        let reusable = if relay.can_hit { &relay.short_hashes[..] } else { &[] };
+        let (held, relied_on) = state.mirror.expect(reusable);
         // The queue has jobs wait for the blocks that another is computing.
-        let shareable = if state.mirror.shares_blocks() { &relay.short_hashes[..] } else { &[] };
+        let shareable = if state.mirror.shares_blocks() { reusable } else { &[] };
         let Plan { peer, peer_to, store_to, .. } = &relay.plan;
         let (cached_anywhere, is_evicted) = match state.queue.moves_blocks() {
             // An adapter's blocks stay in their engine.

@@ -311,6 +311,7 @@ impl Rig {
             body,
             prompt_tokens: tokens as u32,
             is_rendered: true,
+            can_hit: true,
             is_unchecked: false,
             adapter: None,
             alias: None,

@@ -55,7 +55,7 @@ impl Surroundings for Context {
 
     fn query<T>(&mut self, ask: impl FnOnce(&Pool, &Query<'_>) -> T) -> T {
         let Request { namespace, prompt, .. } = &self.request;
-        self.shared.query(namespace, prompt.keys(), prompt.token_count(), |query| {
+        self.shared.query(namespace, prompt.reusable_keys(), prompt.token_count(), |query| {
             ask(&self.model.pool, query)
         })
     }
@@ -315,6 +315,7 @@ impl Context {
                 body: wording?.body.clone(),
                 prompt_tokens: prompt.token_count() as u32,
                 is_rendered: prompt.is_rendered(),
+                can_hit: prompt.can_hit(),
                 is_unchecked: prompt.is_unchecked(),
                 adapter: self.request.needs.adapter.clone(),
                 alias: self.request.needs.alias.clone(),

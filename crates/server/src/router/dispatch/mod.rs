@@ -155,7 +155,7 @@ impl Backend for Dispatcher {
         let Request { namespace, prompt, .. } = request;
         let Some(model) = self.0.workers.models.served(&request.model) else { return 0 };
         let ask = |query: &Query<'_>| model.pool.uncached_tokens(query);
-        self.0.query(namespace, prompt.keys(), prompt.token_count(), ask)
+        self.0.query(namespace, prompt.reusable_keys(), prompt.token_count(), ask)
     }
 
     async fn start(&self, request: Request) -> Result<Driver, Refusal> {
