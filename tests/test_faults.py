@@ -1,5 +1,6 @@
 """The five promises, while real nodes fail under load. The harness is bench/faults."""
 
+import asyncio
 import json
 import os
 import subprocess
@@ -16,6 +17,7 @@ import check_recovery
 import check_room
 import check_service
 import check_tenants
+import traffic
 from record import Record, Recorder, Verdict
 
 
@@ -79,11 +81,11 @@ def test_a_cluster_that_the_harness_did_not_start_can_be_watched(cluster):
 # The checks excuse some things that look like breaches. These records lie on both sides of each.
 
 
-def breaches(check, folder, rows):
+def breaches(check, folder, rows, **facts):
     recorder = Recorder(folder)
     with recorder.file:
         setup = {"own_fleet": True, "bridged": False, "decode": 12, "speed": 1, "tenants": ["acme"]}
-        recorder.write("setup", at=0, **setup)
+        recorder.write("setup", at=0, **setup | facts)
         for row in rows:
             recorder.write(**row)
     verdict = Verdict()
@@ -111,17 +113,56 @@ def fault(name, effect, start, end):
 def test_a_hit_on_a_new_prompt_is_excused_only_as_its_own_first_try(
     tmp_path, effect, ago, lost, text, is_wrong, is_breach
 ):
+    rows = [*hit_on_new_prompt(text, is_wrong, lost), fault("any", effect, 1, 20 - ago)]
+    found = breaches(check_tenants.check, tmp_path, rows)
+    assert len(found) == is_breach, found
+
+
+@pytest.mark.parametrize(
+    ("bridged", "ago", "handed_back", "text", "is_wrong", "is_breach"),
+    [
+        pytest.param(True, 0.5, 1, "a", False, False, id="a bridge handed it back"),
+        pytest.param(True, 0.5, 0, "a", False, True, id="none was handed back"),
+        pytest.param(False, 0.5, 1, "a", False, True, id="a worker does that before it computes"),
+        pytest.param(True, 3, 1, "a", False, True, id="with no fault"),
+        pytest.param(True, 0.5, 1, "a", True, True, id="the answer was wrong"),
+        pytest.param(True, 0.5, 1, "", False, True, id="no text shows whose blocks they were"),
+    ],
+)
+def test_a_job_that_a_bridge_handed_back_may_find_its_own_first_try(
+    tmp_path, bridged, ago, handed_back, text, is_wrong, is_breach
+):
+    rows = hit_on_new_prompt(text, is_wrong, handed_back=handed_back)
+    rows.append(fault("any", "starved", 1, 20 - ago))
+    found = breaches(check_tenants.check, tmp_path, rows, bridged=bridged)
+    assert len(found) == is_breach, found
+
+
+def hit_on_new_prompt(text, is_wrong, lost=0, handed_back=0):
+    """A request, and its router's counts before and after it."""
     attempt = {"router": "router-0", "sent": 20, "head": 22, "text": text}
     attempt["sources"] = {"fast": 160, "computed": 0}
     request = {"kind": "request", "at": 20, "tenant": "acme", "salt": "", "attempts": [attempt]}
     request |= {"segments": [["new", 160]]} | ({"is_wrong": True} if is_wrong else {})
-    counts = [
-        {"kind": "losses", "node": "router-0", "asked": at, "answered": at, "count": count}
-        for at, count in [(19.9, 7), (22.1, 7 + lost)]
-    ]
-    rows = [request, *counts, fault("any", effect, 1, 20 - ago)]
-    found = breaches(check_tenants.check, tmp_path, rows)
-    assert len(found) == is_breach, found
+    counts = {"kind": "losses", "node": "router-0"}
+    before = {"asked": 19.9, "answered": 19.9, "count": 7, "handed_back": 3}
+    after = {"asked": 22.1, "answered": 22.1, "count": 7 + lost, "handed_back": 3 + handed_back}
+    return [request, counts | before, counts | after]
+
+
+def test_a_plan_that_fails_leaves_no_open_request_out_of_the_record():
+    recorded = []
+
+    async def send(stop):
+        await stop.wait()
+        recorded.append("the open requests")
+
+    async def plan():
+        raise LookupError
+
+    with pytest.raises(LookupError):
+        asyncio.run(traffic.under_load(plan(), send, []))
+    assert recorded
 
 
 def samples(nature, held, credited):

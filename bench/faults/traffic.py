@@ -10,7 +10,7 @@ import random
 import sys
 import time
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from functools import partial
 from pathlib import Path
 
@@ -150,3 +150,21 @@ class Traffic:
             client.close()
         if any([await child.wait() for child in children]):
             raise RuntimeError("a client process failed")
+
+
+async def under_load(
+    plan: Awaitable[None],
+    send: Callable[[asyncio.Event], Coroutine[None, None, None]],
+    chores: Sequence[Coroutine[None, None, None]],
+) -> None:
+    """Open requests end even if the plan fails. Hits on a prompt that is missing from the record
+    would look like hits on another tenant's."""
+    stop, planning = asyncio.Event(), asyncio.ensure_future(plan)
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(send(stop))
+        running = [tasks.create_task(chore) for chore in chores]
+        await asyncio.wait([planning])
+        stop.set()
+        for chore in running:
+            chore.cancel()
+    planning.result()
