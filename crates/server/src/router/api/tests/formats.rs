@@ -293,10 +293,27 @@ async fn notice_of_a_turn_reaches_a_worker_even_if_its_client_leaves() {
     let head = format!("POST {MESSAGES}/prefetch HTTP/1.1\r\ncontent-length: {}", body.len());
     let socket = router.send(&format!("{head}\r\n\r\n{body}")).await;
     eventually("it starts", async || router.in_flight() == 1).await;
+    let routers_end = other_end(&socket);
     drop(socket);
-    // The router drops the connection a second after its client has gone.
-    tokio::time::sleep(Duration::from_secs(2)).await;
+    let is_open = || {
+        let mut files = std::fs::read_dir("/proc/self/fd").unwrap().flatten();
+        files.any(|file| file.path().read_link().is_ok_and(|it| it == routers_end))
+    };
+    eventually("the router drops the connection", async || !is_open()).await;
     assert_eq!(router.in_flight(), 1);
+}
+
+/// What the kernel calls the accepted end of a connection within this process.
+fn other_end(socket: &TcpStream) -> std::path::PathBuf {
+    let [own, peer] = [socket.local_addr(), socket.peer_addr()].map(|it| it.unwrap().port());
+    let ends = format!(":{peer:04X} 0100007F:{own:04X} 01 ");
+    // A reading may skip a line while other sockets come and go.
+    let inode = (0..10).find_map(|_| {
+        let table = std::fs::read_to_string("/proc/self/net/tcp").unwrap();
+        let line = table.lines().find(|line| line.contains(&ends))?;
+        line.split_whitespace().nth(9).map(str::to_owned)
+    });
+    format!("socket:[{}]", inode.expect("the router has accepted it")).into()
 }
 
 #[tokio::test]
