@@ -28,9 +28,10 @@ The test asks for more than an end to refusals: on its second seed, waits miss t
 
 On real nodes with links of 1.5 times, two runs of the congested fault check on a busy machine had no refusal 3 s after
 any shortage. Both missed another limit: while workers were starved, refusals took 1.3 and 1.9 s at p90, against 1 s.
-The first also missed it in the long dip, and had one slow second 8 s after that.
+The first also missed it in the long dip, and had one slow second 8 s after that. Slow refusals have [a cause of their own](mild_overload_refuses_slowly.md).
+A third run refused for 4 s after the fivefold burst, and one at 1.25 times missed the limit after six shortages.
 
-**Tests.** `a_fleet_with_little_headroom_stops_shedding_when_a_shortage_ends` in `sim/src/congestion.rs` is expected to
-fail.
+**Tests.** `a_fleet_with_little_headroom_stops_shedding_when_a_shortage_ends` and
+`a_fleet_with_some_headroom_stops_shedding_when_a_burst_ends` in `sim/src/congestion.rs` are expected to fail.
 
 **Cost.** None.

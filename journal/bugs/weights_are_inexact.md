@@ -9,7 +9,12 @@ eighteen times as much, whichever tenant has the weight. It has not been repeate
 **Cause.** By the code: a long job that has aged gives way only to a backlogged tenant or to a far lighter one. Short jobs
 count as backlogged from 40 times their service, and waiting for one long job is only 20.
 
-**Fix.** Open, and untried. The same rule keeps a fleet's largest tenant from starving on one worker, so it needs another
-order at the workers.
+A job keeps the label that it came with, so short jobs that are stuck behind long ones never come to count as backlogged.
+
+**Fix.** Open. The same rule keeps a fleet's largest tenant from starving on one worker.
+
+Letting a tenant pass once it has four short jobs queued on the worker gave 2.9 and 2.3 to 1, in place of 17.5 and 0.06. It changed nothing
+up to 95% of the ceiling. But in a minute at 105%, on eight simulated workers, it added refusals on 11 of 12 seeds: 3,798 became 4,387 for agents, and
+1,853 became 3,103 for steady traffic. One seed went from none to 248. So it was not kept. Taking the rule out gave the same ratios.
 
 **Test.** `weights_hold_between_short_jobs_and_ones_that_take_seconds` in `scheduler/tests.rs` is expected to fail.

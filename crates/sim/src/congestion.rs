@@ -8,9 +8,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use quillpath_core::worker::Tactics;
-use quillpath_load::Fleet;
 use quillpath_load::measure::{Ledger, Outcome, Record, Summary, recovery_s};
 use quillpath_load::workload::{Kind, Workload};
+use quillpath_load::{Fleet, Request};
 
 use crate::hosts::{Hosts, Resource};
 use crate::{Cluster, Setup};
@@ -23,6 +23,7 @@ const BEFORE: Duration = Duration::from_secs(5);
 const AFTER: Duration = Duration::from_secs(15);
 /// What is left of a scarce resource, as a share of its steady use.
 const SHORTAGE: f64 = 0.5;
+const BURST: f64 = 5.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Role {
@@ -37,6 +38,8 @@ pub enum Role {
 pub enum Scarce {
     Network,
     Processor,
+    /// Links, since five times the traffic comes; the role is ignored
+    Burst,
 }
 
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -114,7 +117,13 @@ impl Trial {
 
         let shortage = BEFORE..BEFORE + Duration::from_secs(self.seconds);
         let mut records = Vec::new();
-        let requests = workload.step(rate, shortage.end + AFTER).inspect(|request| {
+        let mut requests = Vec::from_iter(workload.step(rate, shortage.end + AFTER));
+        if self.scarce == Scarce::Burst {
+            let burst = workload.step((BURST - 1.0) * rate, shortage.end - BEFORE);
+            requests.extend(burst.map(|it| Request { at: it.at + BEFORE, ..it }));
+            requests.sort_by_key(|request| request.at);
+        }
+        let requests = requests.into_iter().inspect(|request| {
             let (at, tenant, demand) = (request.at, request.tenant.clone(), ledger.enter(request));
             records.push(Record { at, tenant, demand, outcome: Outcome::Failed });
         });
@@ -162,6 +171,8 @@ impl Trial {
                 for host in alike.clone() {
                     let is_hit = scarce == self.scarce && self.hosts_of(self.role).contains(&host);
                     let times = if is_short && is_hit { SHORTAGE } else { self.headroom };
+                    let is_ample = self.scarce == Scarce::Burst && scarce == Scarce::Processor;
+                    let times = if is_ample { BURST * times } else { times };
                     hosts.queue(host, resource).rate =
                         times * most as f64 / MEASURING.as_secs_f64();
                 }
@@ -220,5 +231,15 @@ mod tests {
                 Trial { role, scarce, seconds: 8, headroom: 1.25, hosts: 2, rate: 24.0, seed };
             assert!(trial.run().recovery_s <= 3, "shedding_outlasts_shortage");
         }
+    }
+
+    #[test]
+    #[should_panic(expected = "shedding_outlasts_shortage")]
+    fn a_fleet_with_some_headroom_stops_shedding_when_a_burst_ends() {
+        let (role, scarce) = (Role::Workers, Scarce::Burst);
+        let trial =
+            Trial { role, scarce, seconds: 3, headroom: 1.5, hosts: 1, rate: 24.0, seed: 1 };
+        let findings = trial.run();
+        assert!(findings.recovery_s <= 3, "shedding_outlasts_shortage: {findings}");
     }
 }

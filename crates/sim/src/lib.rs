@@ -16,6 +16,8 @@ mod message;
 mod model;
 mod network;
 mod nodes;
+#[cfg(test)]
+mod overload;
 mod world;
 
 pub use cluster::{Cluster, Setup};

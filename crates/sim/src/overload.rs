@@ -1,0 +1,123 @@
+//! Admission as clients see it, while the fleet is offered more than it can compute.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use quillpath_core::Tenant;
+use quillpath_core::routing::PROMISED_WAIT;
+use quillpath_core::scheduler::SHORT_TOKENS;
+use quillpath_core::worker::Tactics;
+use quillpath_load::measure::{Outcome, Quantiles};
+use quillpath_load::workload::{Kind, Workload};
+use quillpath_load::{Fleet, Request, Segment};
+
+use crate::nodes::Exchange;
+use crate::{Cluster, Setup};
+
+const FLEET: Fleet = Fleet { workers: 8, blocks_per_worker: 50_000, speed: 1.0 };
+/// The other tenants' requests a second, which take about half of the fleet.
+const RATE: f64 = 130.0;
+const FLOOD_S: Range<f64> = 3.0..18.0;
+const RUN: Duration = Duration::from_secs(28);
+/// By then the flood has been noticed, and what it had placed is gone.
+const SETTLED_S: f64 = FLOOD_S.start + 5.0;
+/// What the flood offers, as a multiple of what the fleet can compute.
+const FLOOD_PACE: f64 = 4.0;
+
+struct Sent {
+    at_s: f64,
+    is_flood: bool,
+    exchange: Exchange,
+}
+
+impl Sent {
+    fn is_answered(&self) -> bool {
+        matches!(self.exchange.outcome, Some(Outcome::Answered { .. }))
+    }
+}
+
+fn warm_fleet(seed: u64) -> (Cluster, Workload) {
+    let mut cluster = Cluster::new(Setup {
+        fleet: FLEET,
+        routers: 2,
+        shares_index: false,
+        stores: 2,
+        store_multiple: 4,
+        latency: Duration::from_micros(250),
+        event_delay: Duration::ZERO,
+        decode_tokens_per_s: None,
+        tactics: Tactics::QUILLPATH,
+        seed,
+    });
+    let mut workload = Workload::new(Kind::Steady, FLEET, seed);
+    cluster.warm_up(workload.warm_up().into_iter());
+    (cluster, workload)
+}
+
+/// Steady traffic, and a flood of fresh prompts of so many tokens.
+fn flood(tokens: u32, seed: u64) -> Vec<Sent> {
+    let (mut cluster, mut workload) = warm_fleet(seed);
+    let flooder = Tenant::new("flood");
+    let gap_s = f64::from(tokens) / (FLOOD_PACE * f64::from(FLEET.workers) * FLEET.compute_pace());
+    let times = (0..).map(|number| FLOOD_S.start + gap_s * f64::from(number));
+    let flood = (0..).zip(times.take_while(|it| FLOOD_S.contains(it))).map(|(id, at_s)| Request {
+        at: Duration::from_secs_f64(at_s),
+        tenant: flooder.clone(),
+        segments: vec![Segment { id, tokens }],
+        output_tokens: 1,
+    });
+    let (start, mut plan) = (cluster.world.now(), Vec::new());
+    for request in workload.step(RATE, RUN).chain(flood) {
+        plan.push((request.at.as_secs_f64(), request.tenant == flooder));
+        cluster.send(start + request.at, request, None);
+    }
+    cluster.run_for(2 * RUN);
+    let mut ended = cluster.take_ended();
+    ended.sort_by_key(|exchange| exchange.number);
+    assert_eq!(ended.len(), plan.len());
+    let sent = |((at_s, is_flood), exchange)| Sent { at_s, is_flood, exchange };
+    plan.into_iter().zip(ended).map(sent).collect()
+}
+
+fn wait_p90(sent: &[&Sent]) -> f64 {
+    Quantiles::of(sent.iter().map(|it| it.exchange.longest_wait.as_secs_f64())).p90
+}
+
+#[test]
+fn a_flood_is_shed_at_once_and_takes_only_what_other_tenants_leave() {
+    for (tokens, seed) in [(1_000, 1), (1_000, 2), (8_000, 1), (8_000, 2)] {
+        let sent = flood(tokens, seed);
+        let case = format!("prompts of {tokens} tokens, seed {seed}");
+        assert!(sent.iter().all(|it| it.exchange.longest_wait < PROMISED_WAIT), "{case}");
+        assert!(sent.iter().all(|it| it.is_flood || it.is_answered()), "{case}");
+
+        let lasting = sent.iter().filter(|it| (SETTLED_S..FLOOD_S.end).contains(&it.at_s));
+        let (flood, others): (Vec<_>, Vec<_>) = lasting.partition(|it| it.is_flood);
+        let (answered, refused): (Vec<&Sent>, _) = flood.iter().partition(|it| it.is_answered());
+        assert!(wait_p90(&others) < 0.5, "{case}");
+        assert!(wait_p90(&refused) < 1.0, "{case}");
+        assert!(FLOOD_PACE * answered.len() as f64 / flood.len() as f64 > 0.4, "{case}");
+        // Its long jobs stand behind all other tenants'.
+        assert!(tokens >= SHORT_TOKENS || wait_p90(&answered) < 2.0, "{case}");
+    }
+}
+
+/// The door's queue grows slowly, so those that are held until it is shed have waited for seconds.
+#[test]
+#[should_panic(expected = "mild_overload_refuses_slowly")]
+fn a_fleet_that_has_lost_half_of_its_pace_refuses_at_once() {
+    for seed in 1..=3 {
+        let (mut cluster, mut workload) = warm_fleet(seed);
+        let start = cluster.world.now();
+        for request in workload.step(1.5 * RATE, Duration::from_secs(15)) {
+            cluster.send(start + request.at, request, None);
+        }
+        cluster.workers.clone().for_each(|id| cluster.change_worker(id, |it| it.set_speed(0.5)));
+        cluster.run_for(RUN);
+        let mut refused = cluster.take_ended();
+        refused.retain(|it| matches!(it.outcome, Some(Outcome::Refused)));
+        refused.retain(|it| it.time.start - start >= Duration::from_secs(5));
+        let waits = Quantiles::of(refused.iter().map(|it| it.longest_wait.as_secs_f64()));
+        assert!(waits.p90 <= 1.0, "mild_overload_refuses_slowly: {} s", waits.p90);
+    }
+}

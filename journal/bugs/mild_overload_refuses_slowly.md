@@ -1,0 +1,16 @@
+# The first refusals of a mild overload take up to 3 s
+
+**Found by** the project's congested fault runs.
+
+**How it showed.** While workers had half of their CPU, refusals took 1.3 and 1.9 s at p90, against the check's limit of 1 s. A later run had
+0.97 s. No wait was over 10 s.
+
+**Cause.** The simulator repeats it with no congestion, at 1.0 to 2.5 s on five seeds of six. Workers' queues fill first, and the door's then has to
+grow for 2 s. So shedding begins 6 to 11 s into the shortage, and the check leaves out only 5 s. The slow refusals are mostly those
+that were being held at that moment.
+
+**Fix.** Open, and not tried. Shedding sooner would refuse bursts that the fleet can carry. Leaving those already held to wait would keep a backlog.
+
+**Test.** `a_fleet_that_has_lost_half_of_its_pace_refuses_at_once` in `sim/src/overload.rs` is expected to fail.
+
+**Cost.** None.
