@@ -62,6 +62,64 @@ def test_a_job_leaves_a_worker_that_stalls_for_a_second_at_a_time(nodes, pool, t
     promise(answer.result().status == 200, answer.result())
 
 
+def stall_in_turn(nodes, pool, answer):
+    """Each of two workers stands still for 1.1 s of every 2 s, the job's own first."""
+    workers = nodes.of("worker")
+    eventually(lambda: any(metric(it, "worker_open_jobs") for it in workers), "the job")
+    workers.sort(key=lambda it: -metric(it, "worker_open_jobs"))
+
+    def stall(worker, after):
+        time.sleep(after)
+        starve(worker, answer, 1.1, 0.9)
+
+    list(pool.map(stall, workers, [0.5, 1.5]))
+    return answer.result()
+
+
+def test_a_stream_outlasts_workers_that_all_stall(nodes, pool):
+    """Its worker stalls too much to hand the prompt over, and the other to compute it in time."""
+    router = nodes.router()
+    workers = [nodes.worker("--speed", 20, "--decode-tokens-per-s", 20) for _ in range(2)]
+    nodes.ready()
+    prompt = prompt_of(1, 200_000)
+    assert ask(router, prompt, max_tokens=1).status == 200
+    for worker in workers:
+        worker.call("/test/speed", {"speed": 1})
+    time.sleep(1.5)
+    answer = pool.submit(ask, router, prompt, max_tokens=200, stream=True)
+    assert stall_in_turn(nodes, pool, answer).is_whole
+
+
+def test_a_prompt_outlasts_workers_that_all_stall(nodes, pool):
+    """Where it is, the prompt is done in 6.3 s."""
+    router = nodes.router()
+    nodes.worker(), nodes.worker()
+    nodes.ready()
+    answer = pool.submit(ask, router, prompt_of(1, 45_000), max_tokens=1)
+    assert stall_in_turn(nodes, pool, answer).status == 200
+
+
+def test_streams_outlast_three_short_pauses_of_their_worker(nodes, pool):
+    """There is no store, and the other worker could not compute all their prompts in time."""
+    router, worker = nodes.router(), nodes.worker("--speed", 20, "--decode-tokens-per-s", 20)
+    nodes.ready()
+    prompts, seen = [prompt_of(it, 200_000) for it in range(8)], set()
+    for prompt in prompts:
+        assert ask(router, prompt, max_tokens=1).status == 200
+    worker.call("/test/speed", {"speed": 1})
+    time.sleep(1)
+    note = {"stream": True, "on_event": lambda it: seen.add(id(it))}
+    streams = [pool.submit(ask, router, it, max_tokens=200, **note) for it in prompts]
+    eventually(lambda: len(seen) == len(prompts), "their tokens", 30)
+    nodes.worker("--decode-tokens-per-s", 20)
+    nodes.ready()
+    for _ in range(3):
+        with worker.paused():
+            time.sleep(1.1)
+        time.sleep(0.28)
+    assert all(it.result().is_whole for it in streams)
+
+
 def test_a_job_leaves_a_starved_worker_while_it_copies(nodes, pool):
     """A long prompt's holder is full, so another copies it, and gets a fifteenth of the time."""
     router = nodes.router()

@@ -1,5 +1,6 @@
 """Waits for memory, and those that come from faults of routers and their links."""
 
+import statistics
 import time
 
 import pytest
@@ -98,6 +99,31 @@ def test_a_long_prompt_gets_its_memory_and_no_small_one_is_refused_for_it(
         time.sleep(1 / 6)
     assert long.result().status == 200
     assert {it.result().status for it in small} == {200}
+
+
+@pytest.mark.parametrize("is_futile", [True, False], ids=["futile", "met late"])
+def test_a_claim_on_memory_does_not_get_a_prompt_refused_that_fits(nodes, pool, is_futile):
+    """An answer pins 38% of the only worker, and small prompts keep it 35% busy."""
+    router = nodes.router()
+    nodes.worker("--blocks-per-worker", 10_000, "--decode-tokens-per-s", 20)
+    nodes.ready()
+    seen, done = [], []
+    note = {"stream": True, "on_event": lambda it: seen.append(it) or done}
+    too_long, fitting = prompt_of("too long", 110_000), prompt_of("fits", 42_000)
+    tokens = 3_000 if is_futile else 140
+    pool.submit(ask, router, prompt_of("answer", 60_000), max_tokens=tokens, **note)
+    eventually(lambda: seen, "a token", 30)
+    small, answer, start = [], None, time.monotonic()
+    while not (answer and answer.done()):
+        if len(small) == 10:
+            pool.submit(ask, router, too_long, max_tokens=1)
+        if len(small) == 17:
+            answer = pool.submit(ask, router, fitting, max_tokens=1)
+        small.append(pool.submit(ask, router, prompt_of(len(small), 1_050), max_tokens=1))
+        time.sleep(max(0, start + len(small) / 5 - time.monotonic()))
+    done.append(True)
+    assert answer.result().status == 200
+    assert not is_futile or statistics.median(it.result().ended for it in small[15:]) < 1
 
 
 def test_streams_that_branch_from_one_prompt_all_move_to_a_worker_that_it_overfills(nodes, pool):

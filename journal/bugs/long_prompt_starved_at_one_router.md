@@ -10,7 +10,7 @@ worker. And batch work makes no claim, even against its own class.
 
 **Fix.** A claim carries its class, and counts against that class and lower ones. From its second second it is firm for
 4.5 s in every 15: a heavy tenant's request that would be in its way then waits at the door if it has no other worker.
-That wait ends when half of the usual deadline is left, and does not count towards an overload. A claim reserves only
+That wait ends when half of the usual deadline [and time for its own compute](claim_gets_fitting_prompt_refused.md) are left, and does not count towards an overload. A claim reserves only
 the blocks that it needs, so in a fleet that is full of small requests it holds nothing back.
 
 A longer hold would drain no more, because the first requests held would have to go by then. So where there is one

@@ -63,6 +63,10 @@ pub struct Search<'a> {
     pub is_blamed: bool,
     /// It has not looked before.
     pub is_first: bool,
+    /// It has a worker, and only looks for a better one.
+    pub is_placed: bool,
+    /// A stand-in whose blocks are not to be counted on.
+    pub without: Option<Slot>,
     /// The router has just woken from a stall, so a worker without a lease may be well.
     pub is_waking: bool,
     pub failed: &'a [Slot],
@@ -126,7 +130,10 @@ impl Pool {
             let Common { slots, rng, claim, .. } = &mut *self.common.lock();
             (rng.fork(), Arc::clone(slots), claim.get(query.now))
         };
-        let survey = self.survey(query, search.rank, rng.u64(..));
+        let mut survey = self.survey(query, search.rank, rng.u64(..));
+        if let Some(slot) = search.without {
+            survey = survey.without(query, slot);
+        }
         Choice { pool: self, query, survey, search, slots, rng, claim, window: 0 }
     }
 
@@ -235,9 +242,8 @@ impl Choice<'_> {
         }
         if pool.catalog().is_some() {
             pool.popularity.lock().reprice(query, &self.survey, &mut candidates, search.is_first);
-        } else if !candidates
-            .iter()
-            .any(|it| it.can_pin_all || it.estimate.has_room && is_wanted(it))
+        } else if !search.is_placed
+            && !candidates.iter().any(|it| it.can_pin_all || it.estimate.has_room && is_wanted(it))
         {
             self.claim_memory(&candidates);
         }
@@ -361,12 +367,14 @@ impl Choice<'_> {
             let demand = demand(load);
             let mut candidate = Candidate::new(slot, held, &demand, load, is_suspect);
             let own = self.claim.filter(|&(claimed, _)| claimed == slot).map(|(_, claim)| claim);
+            // Once the worker reports it, the worker has judged whether a drain can meet it.
+            let own = own.filter(|own| load.claim.is_none_or(|it| it.rank != own.rank));
             let hinders =
                 |it: &Claim| it.is_hindered_by(&search.claim(demand.blocks()), &load.memory);
             let is_firm =
                 own.into_iter().chain(load.claim).filter(hinders).map(|it| it.is_firm).max();
             candidate.score += is_firm.map_or(0.0, |_| PRICE_S);
-            candidate.is_claimed = is_firm == Some(true) && search.gives_way();
+            candidate.is_claimed = is_firm == Some(true) && search.gives_way(&candidate.estimate);
             Some(candidate)
         })
     }

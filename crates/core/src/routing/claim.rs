@@ -1,20 +1,19 @@
 //! The [claim](Claim) that one router makes, and what any claim means for its other requests.
 
 use std::ops::Range;
-use std::time::Duration;
 
 use super::{DEADLINE, Search};
 use crate::Time;
 use crate::index::Slot;
-use crate::scheduler::{Claim, FirstClaim, Priority};
+use crate::scheduler::{Claim, Estimate, FirstClaim, Priority};
 use crate::wire::Rank;
 
 /// What the worker costs others. It is more than the copy of a usual context, or the price of a
 /// memory that is full.
 pub(super) const PRICE_S: f32 = 2.5;
 /// A price holds nothing back where there is no other worker, so a claim is firm for these seconds
-/// of each cycle. Holding for longer would drain no more, since the first held would have to go.
-const FIRM_S: Range<f32> = 1.0..5.5;
+/// of each cycle.
+const FIRM_S: Range<f32> = 1.0..1.0 + Claim::DRAIN.as_secs_f32();
 const CYCLE_S: f32 = 15.0;
 
 #[derive(Clone, Copy, Default)]
@@ -51,10 +50,14 @@ impl Search<'_> {
         Claim { rank, priority: standing.priority, waited, blocks, is_firm: false }
     }
 
-    /// Whether it waits for a firm claim. It keeps half of the usual time for its own answer, and
-    /// one tenant's long prompts never hold up a quiet tenant.
-    pub(super) fn gives_way(&self) -> bool {
-        const KEPT: Duration = DEADLINE.checked_div(2).unwrap();
-        self.standing.is_heavy && self.standing.priority != Priority::Accepted && self.left > KEPT
+    /// Whether it waits for a firm claim. One tenant's long prompts never hold up a quiet tenant.
+    ///
+    /// It keeps half of the usual time for the others that are let go with it, and on top of that
+    /// twice its own service, since shorter jobs will pass it.
+    pub(super) fn gives_way(&self, estimate: &Estimate) -> bool {
+        let kept_s = DEADLINE.as_secs_f32() / 2.0 + 2.0 * estimate.service();
+        self.standing.is_heavy
+            && self.standing.priority != Priority::Accepted
+            && self.left.as_secs_f32() > kept_s
     }
 }

@@ -31,6 +31,13 @@ impl Survey {
         survey
     }
 
+    /// The same among stand-ins, as if one of them had nothing.
+    pub fn without(mut self, query: &Query<'_>, slot: Slot) -> Self {
+        self.holders.retain(|&(holder, _)| holder != slot);
+        self.producers.retain(|producer| producer.slot != slot);
+        Self::new(query, self.holders, self.producers)
+    }
+
     /// The tokens that no node holds or is computing.
     pub fn uncached_tokens(&self, query: &Query<'_>) -> u32 {
         query.tokens as u32 - self.store_to.max(self.peer_to) * BLOCK_TOKENS as u32

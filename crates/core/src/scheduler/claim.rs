@@ -28,6 +28,10 @@ pub struct Claim {
 }
 
 impl Claim {
+    /// The longest that others are held for it. Holding for longer would drain no more, since the
+    /// first held would have to go.
+    pub const DRAIN: Duration = Duration::from_millis(4_500);
+
     fn precedes(&self, other: &Self) -> bool {
         let place = |it: &Self| (it.priority, Reverse(it.waited), it.rank);
         self.rank != other.rank && place(self) < place(other)

@@ -33,6 +33,9 @@ use crate::TenantTag;
 /// Work that takes less time than computing so many tokens is short. Cache hits fall well below it
 /// and cold prompts well above.
 pub const SHORT_TOKENS: u32 = 2048;
+/// On a stand-in at full speed, a new prompt of up to so many tokens is due by its deadline with its
+/// compute included.
+pub const SMALL_PROMPT_TOKENS: usize = 45_000;
 
 /// Each class is served only while the ones before it have nothing to do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -161,8 +161,11 @@ impl Decoder {
         }
     }
 
-    pub fn prompt_blocks(&self) -> impl Iterator<Item = usize> {
-        self.answers.values().map(|(_, answer)| answer.pin.position())
+    /// The blocks of each answer's prompt, and for how much longer it is to be decoded.
+    pub fn pinned_for(&self) -> impl Iterator<Item = (usize, Duration)> {
+        self.answers.values().map(|(_, Answer { pin, timing, unsent, .. })| {
+            (pin.position(), timing.gap.saturating_mul(unsent.len() as u32))
+        })
     }
 
     pub fn pins(&mut self) -> impl Iterator<Item = &mut Pin> {

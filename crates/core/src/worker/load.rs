@@ -2,7 +2,7 @@
 
 use super::job::PrefillJob;
 use super::{Kernel, Worker};
-use crate::scheduler::{Backlog, Demand, Occupancy, SHORT_TOKENS, Standing, Work};
+use crate::scheduler::{Backlog, Claim, Demand, Occupancy, SHORT_TOKENS, Standing, Work};
 use crate::wire::{Load, Paces, TokenSources};
 use crate::{BLOCK_TOKENS, ShortHash, Time};
 
@@ -56,9 +56,24 @@ impl<K: Kernel> Worker<K> {
         let jobs = || self.jobs.iter();
         let coming = jobs().map(|job| job.end().saturating_sub(job.position().max(job.shared_to)));
         let (pinned, limit) = (self.cache.pinned() + coming.sum::<usize>(), self.cache.capacity());
-        let prompts = jobs().map(PrefillJob::end).chain(self.decoder.prompt_blocks());
+        let prompts =
+            jobs().map(PrefillJob::end).chain(self.decoder.pinned_for().map(|(blocks, _)| blocks));
         let largest = if pinned >= limit { prompts.max().unwrap_or(0) } else { 0 };
         Occupancy { largest: largest as u64, ..Occupancy::new(pinned, limit) }
+    }
+
+    /// Whether a claim might fit beside the answers that would outlast a drain. Prompts may share
+    /// blocks, so this counts the least that those answers can have pinned.
+    fn may_drain_for(&self, claim: &Claim) -> bool {
+        let (mut longest, mut freed) = (0, self.jobs.iter().map(PrefillJob::end).sum::<usize>());
+        for (blocks, left) in self.decoder.pinned_for() {
+            match left > Claim::DRAIN {
+                true => longest = longest.max(blocks),
+                false => freed += blocks,
+            }
+        }
+        let lasting = self.cache.pinned().saturating_sub(freed).max(longest);
+        Occupancy::new(lasting, self.cache.capacity()).has_room(claim.priority, false, claim.blocks)
     }
 
     pub fn load(&self, now: Time) -> Load {
@@ -75,7 +90,10 @@ impl<K: Kernel> Worker<K> {
             inbound: Backlog::new(ready().map(|job| job.link_work(now, &paces)), 0.0),
             outbound: self.outbound.promised_s(&self.paces),
             memory: self.memory(),
-            claim: self.claim.get(now),
+            claim: self
+                .claim
+                .get(now)
+                .map(|it| Claim { is_firm: it.is_firm && self.may_drain_for(&it), ..it }),
             seats: Occupancy::new(self.jobs(), MAX_ANSWERS),
             queue: Occupancy::new(self.jobs.len(), MAX_JOBS),
             latency: 0.0,

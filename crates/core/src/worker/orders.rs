@@ -9,13 +9,10 @@ use super::job::PrefillJob;
 use super::pace::time_for;
 use super::{Caller, Kernel, Ticket, Worker};
 use crate::routing::DEADLINE;
-use crate::scheduler::Priority;
+use crate::scheduler::{Priority, SMALL_PROMPT_TOKENS};
 use crate::wire::{self, JobId, Order, PROGRESS_INTERVAL, Paces, Update};
 use crate::{BLOCK_TOKENS, MAX_OUTPUT_TOKENS, MAX_PROMPT_TOKENS, Time};
 
-/// A prompt of up to so many tokens, or fewer in proportion below speed 1, is promised its first
-/// token by the deadline with its own compute included.
-const SMALL_PROMPT: f32 = 45_000.0;
 /// A job with this much more urgent work before it may do better elsewhere.
 const OVERTAKEN_FROM: Duration = Duration::from_secs(2);
 
@@ -101,7 +98,8 @@ impl<K: Kernel> Worker<K> {
 
     /// The time that does not count against a job's deadline.
     pub(super) fn own_time(&self, job: &PrefillJob) -> Duration {
-        let small = SMALL_PROMPT * (self.paces.compute / Paces::stand_in(1.0).compute).min(1.0);
+        let speed = self.paces.compute / Paces::stand_in(1.0).compute;
+        let small = SMALL_PROMPT_TOKENS as f32 * speed.min(1.0);
         let is_large = (job.end() * BLOCK_TOKENS + job.rest().len()) as f32 > small;
         let counts = is_large || job.terms.standing.priority == Priority::Accepted;
         time_for(if counts { job.own_tokens } else { 0 }, self.paces.compute)

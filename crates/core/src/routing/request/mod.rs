@@ -5,6 +5,7 @@
 //! request is over after [`Action::Refuse`], or once [`Request::is_finished`].
 
 mod engine;
+mod lagging;
 mod pauses;
 mod placing;
 
@@ -157,6 +158,8 @@ struct Attempt {
     owed_from: Option<usize>,
     /// It began before any overload was known, and is shed if one comes to light while it waits.
     is_sheddable: bool,
+    /// A move from its worker must do without the blocks that are there.
+    is_doubted: bool,
     /// The worker's count of the time that was the job's own.
     own: Duration,
     /// The time to decode each token, once the first has come, and how much of the next one's has
@@ -199,6 +202,8 @@ pub struct Request {
     /// The worker that has just handed it back on the widest terms. It is passed over once, and so
     /// are all that have room only if the blocks that they hold are pinned already.
     full: Option<Slot>,
+    /// The worker that it last left for being slow, unless it was going back.
+    left_behind: Option<Slot>,
     is_stranded: bool,
     usage: Option<EngineUsage>,
 }
@@ -226,6 +231,7 @@ impl Request {
             failed,
             faults,
             full,
+            left_behind: None,
             is_stranded,
             usage,
         }
@@ -301,7 +307,7 @@ impl Request {
 
     fn react(&mut self, input: Input, router: &mut impl Surroundings) -> Step {
         let now = router.now();
-        self.note_stall(router.stall(now));
+        self.note_stall(router.stall(now), router);
         let outcome = match input {
             Input::Timer if now < self.wake_at() => Ok(Action::Wait),
             Input::Timer if now >= self.deadline() => Err(AttemptError::Late),

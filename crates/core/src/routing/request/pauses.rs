@@ -3,8 +3,9 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use super::{Request, SILENCE};
+use super::{DEADLINE, PROMISED_WAIT, Request, SILENCE, Surroundings};
 use crate::Time;
+use crate::scheduler::SMALL_PROMPT_TOKENS;
 
 /// A shorter stall fits in the ten seconds.
 const LONG: Duration = SILENCE.checked_div(2).unwrap();
@@ -13,7 +14,7 @@ const READING: Duration = Duration::from_millis(500);
 
 impl Request {
     /// A stall is no silence of a worker, and does not break an answer that has begun.
-    pub(super) fn note_stall(&mut self, stall: Range<Time>) {
+    pub(super) fn note_stall(&mut self, stall: Range<Time>, router: &mut impl Surroundings) {
         if stall.end <= self.woke {
             return;
         }
@@ -23,11 +24,20 @@ impl Request {
         self.attempt.iter_mut().for_each(|it| it.heard += part_since(it.heard));
         if self.head.is_some() {
             self.waiting_since += part_since(self.waiting_since);
-        } else if is_long && self.attempt.is_some() && !self.was_spared {
+        } else if is_long && !self.was_spared && self.gains_by_reports(stall.end, router) {
             // The time may all have been the request's own, and only those reports can say so.
             let lacking = stall.end + READING - self.deadline();
             self.waiting_since += lacking;
             self.was_spared = !lacking.is_zero();
         }
+    }
+
+    /// No report can extend a small prompt's time, so it waits for none while its limit can be kept.
+    fn gains_by_reports(&self, woke: Time, router: &mut impl Surroundings) -> bool {
+        let Some(attempt) = self.attempt else { return false };
+        woke >= self.deadline() + (PROMISED_WAIT - DEADLINE)
+            || !attempt.own.is_zero()
+            || router
+                .query(|pool, query| pool.catalog().is_some() || query.tokens > SMALL_PROMPT_TOKENS)
     }
 }

@@ -1,4 +1,4 @@
-//! Finding a request a worker: at first, after a failure, and when its own is silent or slow.
+//! Finding a request a worker: at first, after a failure, and when its own is silent or busy.
 
 use std::time::Duration;
 
@@ -8,14 +8,9 @@ use super::{
 };
 use crate::admission::Overload;
 use crate::names::Needs;
-use crate::routing::{Candidate, DEADLINE, Obstacle, Route, Search};
+use crate::routing::{Candidate, Obstacle, Route, Search};
 use crate::scheduler::{Priority, Standing};
 
-/// A job leaves a worker that has fallen behind only for one that is this much faster, so a fleet
-/// that is slow all over does not multiply its own work.
-const FASTER: f32 = 1.25;
-/// An answer that has lost half of its deadline bit by bit would lose the rest too, so it needs less.
-const SLIGHTLY_FASTER: f32 = 1.05;
 /// So many hand-backs are tried again at once, and only for the wait that was predicted.
 const CHOOSY_REFUSALS: u32 = 2;
 /// How long a new request waits for a worker to appear. It covers a router that wakes from a
@@ -99,6 +94,8 @@ impl Request {
             is_choosy: self.refusals < CHOOSY_REFUSALS,
             is_blamed: false,
             is_first: self.ticket.is_none(),
+            is_placed: self.attempt.is_some(),
+            without: self.attempt.filter(|it| it.is_doubted).map(|it| it.slot),
             is_waking: self.failed.is_empty() && now < self.woke + WORKER_GRACE / 2,
             failed: &self.failed,
             needs: needs.as_ref(),
@@ -124,6 +121,7 @@ impl Request {
             heard: now,
             owed_from: None,
             is_sheddable,
+            is_doubted: false,
             own,
             token_time: None,
             decoded: Duration::ZERO,
@@ -244,27 +242,6 @@ impl Request {
         self.leave(AttemptError::Slow, router, |it| {
             !it.is_suspect
                 && 2.0 * (it.estimate.wait() + it.estimate.copy.seconds) < wait.as_secs_f32()
-        })
-    }
-
-    /// `left` is the delay that the worker expects, if the job stays.
-    pub(super) fn leave_slow(&mut self, left: Duration, router: &mut impl Surroundings) -> Step {
-        let (now, is_bound) = (router.now(), self.is_bound_to_engine());
-        let Some(attempt) = self.attempt.as_mut().filter(|_| !is_bound) else {
-            return Step { ended: None, action: Action::Wait };
-        };
-        attempt.heard = now;
-        let (pace, is_engine) =
-            router.query(|pool, _| (pool.pace(attempt.slot), pool.catalog().is_some()));
-        let is_pressed = self.head.is_some() && self.deadline() - now < DEADLINE / 2;
-        let faster = if is_pressed && !is_engine { SLIGHTLY_FASTER } else { FASTER };
-        self.leave(AttemptError::Slow, router, |it| {
-            // An engine lags for want of a seat, so what counts is whether another has one.
-            let wait = it.estimate.wait().max(it.estimate.seat_wait);
-            let has_seat = is_engine && 4.0 * wait < left.as_secs_f32();
-            (has_seat || it.pace >= faster * pace)
-                && !it.is_suspect
-                && it.estimate.first_token() < left.as_secs_f32()
         })
     }
 }

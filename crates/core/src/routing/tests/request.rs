@@ -17,6 +17,7 @@ pub(super) struct Router {
     pub keys: Vec<BlockKey>,
     /// Those that answer probes.
     pub workers: Range<u32>,
+    pub stall: Range<Time>,
 }
 
 impl Surroundings for Router {
@@ -25,11 +26,11 @@ impl Surroundings for Router {
     }
 
     fn stall(&self, _: Time) -> Range<Time> {
-        Time::ZERO..Time::ZERO
+        self.stall.clone()
     }
 
     fn query<T>(&mut self, ask: impl FnOnce(&Pool, &Query<'_>) -> T) -> T {
-        let Self { now, pool, index, leases, keys, workers } = self;
+        let Self { now, pool, index, leases, keys, workers, .. } = self;
         workers.clone().for_each(|slot| leases.answered(Slot(slot), *now));
         let (tenant, lookup) = (&Tenant::new("tenant"), &index.lookup(keys));
         let tokens = keys.len() * BLOCK_TOKENS + 15;
@@ -79,6 +80,7 @@ impl Rig {
                 leases,
                 keys: Vec::new(),
                 workers: 0..workers,
+                stall: Time::ZERO..Time::ZERO,
             },
             request,
         }

@@ -4,7 +4,7 @@ use super::request::{Rig, SECOND, at_pace, began, full, request};
 use super::*;
 use crate::admission::Share;
 use crate::model::Seed;
-use crate::scheduler::{Occupancy, Priority};
+use crate::scheduler::{Claim, Occupancy, Priority};
 use crate::wire::{InFlightPrefix, Update};
 
 impl Rig {
@@ -264,5 +264,82 @@ fn an_answer_leaves_a_slightly_slow_worker_once_it_has_lost_half_its_deadline() 
         rig.router.pool.report(rig.router.now, slow, at_pace(0.85));
         let action = rig.step(Input::Update(Update::Lagging(5 * SECOND)));
         assert_eq!(matches!(action, Action::Start(_)), moves);
+    }
+}
+
+#[test]
+fn a_woken_router_waits_for_reports_unless_that_alone_would_break_the_ten_seconds() {
+    let at = |ms| Time::ZERO + Duration::from_millis(ms);
+    for (tokens, woke, waits) in
+        [(40_000, 9_750, false), (40_000, 11_000, true), (50_000, 9_750, true)]
+    {
+        let mut rig = Rig::new(1).with_prompt(tokens);
+        rig.start(Input::Timer);
+        rig.router.now = at(8_500);
+        rig.step(Input::Update(Update::Progress(Duration::ZERO)));
+        (rig.router.now, rig.router.stall) = (at(woke), at(8_500)..at(woke));
+        assert_eq!(matches!(rig.step(Input::Timer), Action::Wait), waits, "{tokens} {woke}");
+    }
+}
+
+#[test]
+fn a_prompt_keeps_half_of_the_deadline_and_time_for_its_own_compute_from_a_claim() {
+    for (tokens, held_ms) in [(1_600, 4_000..4_600), (15_000, 2_500..3_000), (42_000, 0..1)] {
+        let mut rig = Rig::new(1).with_prompt(tokens);
+        let (rank, priority, waited) = (Rank(0), Priority::Interactive, 20 * SECOND);
+        let claim = Some(Claim { rank, priority, waited, blocks: 9_000, is_firm: true });
+        rig.report_all(&Load { claim, memory: Occupancy::new(1_000, 10_000), ..at_pace(1.0) });
+        assert!(matches!(rig.wake(), Action::Start(_)));
+        let held = rig.router.now - Time::ZERO;
+        assert!(held_ms.contains(&held.as_millis()), "{tokens} {held:?}");
+    }
+}
+
+#[test]
+fn a_job_that_has_a_worker_claims_no_memory() {
+    let mut rig = Rig::new(1).with_prompt(100_000);
+    rig.start(Input::Timer);
+    rig.report_all(&Load { memory: Occupancy::new(6_250, 10_000), ..at_pace(0.5) });
+    for news in [Update::Lagging(10 * SECOND), Update::Overtaken(10 * SECOND)] {
+        assert!(matches!(rig.step(Input::Update(news)), Action::Wait));
+        assert_eq!(rig.router.pool.errands(Time::ZERO, &rig.router.leases), []);
+    }
+}
+
+#[test]
+fn a_stream_goes_back_to_its_slow_worker_and_stays_if_the_next_is_no_better() {
+    let mut rig = Rig::new(2);
+    let first = rig.begin_answer(true);
+    let lagging = || Input::Update(Update::Lagging(20 * SECOND));
+    rig.router.pool.report(Time::ZERO, first, at_pace(0.5));
+    let second = rig.start(lagging()).slot;
+    rig.router.pool.report(Time::ZERO, second, at_pace(0.5));
+    assert_eq!(rig.start(lagging()).slot, first);
+    rig.step(Input::Update(began(Duration::ZERO)));
+    rig.router.pool.report(Time::ZERO, second, at_pace(1.0));
+    assert!(matches!(rig.step(lagging()), Action::Wait));
+}
+
+#[test]
+fn a_prompt_risks_a_move_only_if_it_would_be_late_where_it_is() {
+    for (left_s, moves) in [(4, false), (6, true)] {
+        let mut rig = Rig::new(2).with_prompt(45_000);
+        let slow = rig.start(Input::Timer).slot;
+        rig.router.now += 3 * SECOND;
+        rig.router.pool.report(rig.router.now, slow, at_pace(0.5));
+        let action = rig.step(Input::Update(Update::Lagging(left_s * SECOND)));
+        assert_eq!(matches!(action, Action::Start(_)), moves);
+    }
+}
+
+#[test]
+fn a_stream_does_not_count_on_its_slow_worker_to_hand_the_prompt_over() {
+    for (tokens, moves) in [(20_000, true), (200_000, false)] {
+        let mut rig = Rig::new(2).with_prompt(tokens);
+        let slow = rig.begin_answer(true);
+        let in_flight = Vec::from_iter(InFlightPrefix::of(Rank(0), &rig.router.keys));
+        rig.router.pool.report(Time::ZERO, slow, Load { in_flight, ..at_pace(0.1) });
+        let action = rig.step(Input::Update(Update::Lagging(100 * SECOND)));
+        assert_eq!(matches!(action, Action::Start(_)), moves, "{tokens}");
     }
 }

@@ -1,0 +1,64 @@
+//! Whether a job leaves a worker that is short of CPU.
+//!
+//! An idle worker cannot tell that it is short too, and the lagging one may be unable to hand over
+//! the blocks. So a job that would keep its deadline where it is moves only if it would keep it even
+//! then. If the move turns out worse still, it goes back.
+
+use std::time::Duration;
+
+use super::{Action, AttemptError, Request, Step, Surroundings};
+use crate::routing::{Candidate, DEADLINE};
+use crate::scheduler::Priority;
+
+/// A job leaves a worker that has fallen behind only for one that is this much faster, so a fleet
+/// that is slow all over does not multiply its own work.
+const FASTER: f32 = 1.25;
+/// An answer that has lost half of its deadline bit by bit would lose the rest too, so it needs less.
+const SLIGHTLY_FASTER: f32 = 1.05;
+/// The allowance for error in an estimate that has to keep a deadline.
+const MARGIN: f32 = 1.25;
+/// Another worker is feared to be at most so much slower than it says. Otherwise the worse a worker
+/// lagged, the fewer streams would leave it.
+const MOST_FEARED: f32 = 4.0;
+
+impl Request {
+    /// `left` is the delay that the worker expects, if the job stays.
+    pub(super) fn leave_slow(&mut self, left: Duration, router: &mut impl Surroundings) -> Step {
+        let (now, is_bound) = (router.now(), self.is_bound_to_engine());
+        let stay = Step { ended: None, action: Action::Wait };
+        let Some(attempt) = self.attempt.as_mut().filter(|_| !is_bound) else { return stay };
+        attempt.heard = now;
+        let (slot, has_tokens) = (attempt.slot, attempt.token_time.is_some());
+        let (pace, is_engine) = router.query(|pool, _| (pool.pace(slot), pool.catalog().is_some()));
+        let (left_s, time_s) = (left.as_secs_f32(), (self.deadline() - now).as_secs_f32());
+        let is_pressed = self.head.is_some() && self.deadline() - now < DEADLINE / 2;
+        let faster = if is_pressed && !is_engine { SLIGHTLY_FASTER } else { FASTER };
+        // Each of its tokens renews the deadline.
+        let is_flowing = has_tokens && self.demands.share.priority == Priority::Accepted;
+        let can_stay = !is_engine && (is_flowing || MARGIN * left_s < time_s);
+        let left_behind = self.left_behind.filter(|_| !is_engine);
+        if can_stay && left_behind == Some(slot) {
+            return stay;
+        }
+        self.attempt.iter_mut().for_each(|it| it.is_doubted = can_stay);
+        let is_better = |it: &Candidate| {
+            if Some(it.slot) == left_behind && !has_tokens {
+                return 2.0 * it.estimate.first_token() < left_s;
+            }
+            // An engine lags for want of a seat, so what counts is whether another has one.
+            let wait = it.estimate.wait().max(it.estimate.seat_wait);
+            let has_seat = is_engine && 4.0 * wait < left_s;
+            let feared_s = it.estimate.first_token() * (it.pace / pace).min(MOST_FEARED);
+            let is_gamble = can_stay && MARGIN * feared_s > time_s;
+            (has_seat || it.pace >= faster * pace)
+                && !it.is_suspect
+                && !is_gamble
+                && it.estimate.first_token() < left_s
+        };
+        let step = self.leave(AttemptError::Slow, router, is_better);
+        if step.ended.is_some() && self.attempt.is_some_and(|it| Some(it.slot) != left_behind) {
+            self.left_behind = Some(slot);
+        }
+        step
+    }
+}

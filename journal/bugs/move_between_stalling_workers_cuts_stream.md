@@ -1,0 +1,22 @@
+# A move from a stalling worker cut a stream that would have finished there
+
+**Found by** an independent test of the fixes to waits (by a model), in two forms.
+
+**How it showed.** Two workers each stood still for 1.1 s of every 2 s. A stream on 200,000 tokens ended in an error, and a cold
+prompt of 45,000 was refused. With one sound worker, three short pauses of the other cut one of its eight streams
+(`three_pauses_cut_moved_stream`). Staying would have cost gaps of 1.1 s. [Counting long stalls](long_stalls_look_healthy.md)
+exposed it, but shorter stalls did the same before that.
+
+**Cause.** A move was priced with a copy from the very worker that stalled, which the new one gave up after 0.4 s of silence. It
+then computed the whole prompt, behind the other moved jobs, or on a worker that had looked sound only because it was idle.
+
+**Fix.** A job that would keep its deadline by staying looks for a worker as if its own held nothing. It moves only if it would keep
+the deadline on a worker as slow as its own, up to four times. If the new one lags before a token, the job may go back, and then stays
+for as long as it can. A job that would be late anyway moves as before.
+
+**What failed.** Going back alone kept the streams whole, but with gaps of up to 10 s, and a job that queues on a sound worker does not lag.
+
+**Tests.** The three that "outlast" stalls or pauses in `tests/test_moves.py`, and three on slow workers in `routing/tests/waits.rs`.
+
+**Cost.** A stream stays on a very slow worker if its prompt is over about 27,000 tokens and is nowhere else, or is too long to read
+from a store in 1.9 s. It is slow there, but whole.
