@@ -58,8 +58,7 @@ def test_a_router_that_gets_no_cpu_at_a_deadline_refuses_in_time(nodes, pool):
     nodes.ready()
     answer = pool.submit(ask, router, prompt_of(1, 45_000), max_tokens=1)
     eventually(lambda: open_jobs(worker), "the job")
-    worker.call("/test/speed", {"speed": 0.01})
-    with router.paused():
+    with worker.paused(), router.paused():
         time.sleep(10.5)
     promise(answer.result().ended <= 10)
 
