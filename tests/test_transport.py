@@ -81,7 +81,9 @@ def test_a_100_suits_the_size_of_the_clients_table_of_headers(router, table):
                     if isinstance(event, kind):
                         return dict(event.headers)[b":status"]
 
-        for stream in (1, 3, 5):
+        for stream, size in {1: None, 3: None, 5: None, 7: 4096, 9: 3000, 11: 0, 13: 50}.items():
+            if size is not None:
+                client.update_settings({h2.settings.SettingCodes.HEADER_TABLE_SIZE: size})
             client.send_headers(stream, head)
             assert status_in(h2.events.InformationalResponseReceived) == b"100"
             client.send_data(stream, b'{"prompt": "Hi", "max_tokens": 1}', end_stream=True)

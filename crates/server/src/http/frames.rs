@@ -3,6 +3,7 @@
 //! The `h2` crate reads all that has come before it hands over any request, and never shrinks the
 //! tables in which it keeps streams and frames.
 
+use std::collections::VecDeque;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
@@ -27,6 +28,7 @@ const HEADERS: u8 = 1;
 const RST_STREAM: u8 = 3;
 const SETTINGS: u8 = 4;
 const GOAWAY: u8 = 7;
+const ACK: u8 = 1;
 const END_STREAM: u8 = 1;
 const END_HEADERS: u8 = 4;
 const SETTING_BYTES: usize = 6;
@@ -55,8 +57,8 @@ struct State {
     bodiless: HashSet<u32>,
     /// The size of the client's table of headers, if the next head must begin by lowering it to that.
     lowered_table: Option<u32>,
-    /// What `h2` has lowered that table to. It never raises it again.
-    table: Option<u32>,
+    /// The size in each frame of settings that `h2` has yet to acknowledge, and so to apply.
+    table_sizes: VecDeque<Option<u32>>,
     /// The streams that are owed a 100.
     to_continue: Vec<u32>,
 }
@@ -98,8 +100,8 @@ impl Traffic {
         if matches!(frame.kind, DATA | HEADERS | RST_STREAM) {
             state.bodiless.remove(&frame.stream);
         }
-        if let Some(size) = frame.table.filter(|&it| it < state.table.unwrap_or(TABLE_BYTES)) {
-            (state.table, state.lowered_table) = (Some(size), Some(size));
+        if frame.kind == SETTINGS && frame.flags & ACK == 0 {
+            state.table_sizes.push_back(frame.table.filter(|&it| it < TABLE_BYTES));
         }
         if frame.kind == HEADERS && frame.stream > state.newest_stream {
             state.newest_stream = frame.stream;
@@ -293,6 +295,10 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Paced<'_, S> {
             self.outbound.scan(slice, |Frame { kind, flags, stream, .. }| {
                 if matches!(kind, HEADERS | RST_STREAM) {
                     state.bodiless.remove(&stream);
+                }
+                if kind == SETTINGS && flags & ACK != 0 {
+                    let size = state.table_sizes.pop_front().flatten();
+                    state.lowered_table = size.into_iter().chain(state.lowered_table).min();
                 }
                 state.lowered_table.take_if(|_| kind == HEADERS);
                 if kind == RST_STREAM || matches!(kind, DATA | HEADERS) && flags & END_STREAM != 0 {
