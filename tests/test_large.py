@@ -236,3 +236,12 @@ def test_a_small_router_counts_only_the_part_of_a_text_that_it_cannot_cut(nodes)
     words = "Some plain words. " * 70_000
     assert ask(router, "q" * 50_000 + words, max_tokens=1).status == 200
     assert ask(router, "q" * 900_000 + words, max_tokens=1).status == 413
+
+
+def test_a_small_router_counts_the_tokens_of_a_body_that_it_has_room_for(nodes):
+    router = nodes.router("--request-mib", 64)
+    nodes.worker()
+    nodes.ready()
+    messages = [{"role": "user", "content": "Some plain words. " * 50_000}]
+    answer = ask(router, path="/v1/messages/count_tokens", model="stand-in", messages=messages)
+    assert answer.status == 200 and json.loads(answer.body)["input_tokens"] > 200_000, answer.body

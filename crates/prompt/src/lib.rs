@@ -7,6 +7,7 @@
 mod body;
 mod chat;
 mod cost;
+mod counting;
 mod cuts;
 mod date;
 mod dialect;
@@ -34,6 +35,7 @@ mod whole;
 
 pub use body::{Body, Kind, StreamOptions};
 pub use cost::{peak_bytes, rendering_bytes};
+pub use counting::Counting;
 pub use date::Day;
 pub use dialect::Dialect;
 pub use digits::write_ids;

@@ -135,24 +135,35 @@ impl Tokenizer {
     }
 
     fn encode_as(&self, body: &Body, reader: Reader) -> Result<Tokens, BadRequest> {
-        let rendered =
-            self.render(&body.content, reader, body.dialect, (Effort::Full, Day::today()))?;
-        let (rendering, is_rendered) = rendered.expect("full effort is always enough");
-        let mut ids = Vec::new();
+        let (rendering, mut tokens) = self.render_whole(body, reader)?;
         match rendering {
             Rendering::Text(text) => {
                 self.check_size(&text, reader)?;
-                ids = self.tokens(utf8(&text), body.content.add_special_tokens)?
+                tokens.ids = self.tokens(utf8(&text), body.content.add_special_tokens)?
             }
-            Rendering::Ids(given) => ids = given,
-            Rendering::UnreadIds(unread) => unread.read(0..unread.bytes().len(), &mut ids)?,
+            Rendering::Ids(given) => tokens.ids = given,
+            Rendering::UnreadIds(unread) => {
+                unread.read(0..unread.bytes().len(), &mut tokens.ids)?
+            }
         }
-        reader.check_length(ids.len())?;
+        reader.check_length(tokens.ids.len())?;
+        Ok(tokens)
+    }
+
+    /// A body's prompt, and all that is known of its tokens but their ids.
+    pub(crate) fn render_whole(
+        &self,
+        body: &Body,
+        reader: Reader,
+    ) -> Result<(Rendering, Tokens), BadRequest> {
+        let rendered =
+            self.render(&body.content, reader, body.dialect, (Effort::Full, Day::today()))?;
+        let (rendering, is_rendered) = rendered.expect("full effort is always enough");
         let knows_vocabulary =
             reader == Reader::StandIn || self.origin == Origin::Model || !body.needs_tokenizer();
         let has_media =
             matches!(&body.content.input, Input::Chat(chat) if chat.first_opaque_part().is_some());
-        Ok(Tokens { ids, is_rendered, knows_vocabulary, has_media })
+        Ok((rendering, Tokens { ids: Vec::new(), is_rendered, knows_vocabulary, has_media }))
     }
 
     /// The tokens of a completion request whose `prompt` is `text`.

@@ -1,17 +1,18 @@
-//! `peak_bytes` is no less than what the dearest bodies really take. This test has a process to
-//! itself, since it counts every allocation.
+//! `peak_bytes` is no less than what the dearest bodies really take. These tests have a process to
+//! themselves, since they count every allocation.
 
 use std::fs;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use peak_alloc::PeakAlloc;
 use quillpath_core::Namespace;
 use quillpath_core::model::ModelSpec;
-use quillpath_prompt::{Body, Encoder, Kind, Tokenizer, peak_bytes, rendering_bytes};
+use quillpath_prompt::{Body, Counting, Encoder, Kind, Tokenizer, peak_bytes, rendering_bytes};
 
 #[global_allocator]
 static ALLOCATOR: PeakAlloc = PeakAlloc;
+static ALONE: Mutex<()> = Mutex::new(());
 
 /// A body, and what is repeated in place of its `@`. Each copy has its number in place of `#`.
 #[rustfmt::skip]
@@ -34,7 +35,20 @@ const SHAPES: [(Kind, &str, &str); 15] = [
 ];
 
 #[test]
+#[should_panic(expected = "tokeniser_keeps_scratch")]
+fn a_giant_word_leaves_no_memory_behind() {
+    let _alone = ALONE.lock();
+    let tokenizer = Tokenizer::load(None).unwrap();
+    tokenizer.encode_text("Some plain words.").unwrap();
+    let before = ALLOCATOR.current_usage();
+    tokenizer.encode_text(&"q".repeat(900_000)).unwrap();
+    let kept = ALLOCATOR.current_usage().saturating_sub(before);
+    assert!(kept < 10 << 20, "tokeniser_keeps_scratch: {kept} bytes");
+}
+
+#[test]
 fn no_body_takes_more_memory_than_is_counted() {
+    let _alone = ALONE.lock();
     let (model, namespace) = (ModelSpec::engine("m"), Namespace::new("t", ""));
     // A template that loops over content gets it as objects, which is the dearer form.
     let folder = tempfile::tempdir().unwrap();
@@ -62,5 +76,15 @@ fn no_body_takes_more_memory_than_is_counted() {
         check(rendering_bytes(&bytes));
         pending.finish().unwrap();
         check(finishing.min(peak_bytes(&bytes)));
+
+        let tokenizer = Arc::new(Tokenizer::load(Some(folder.path())).unwrap());
+        ALLOCATOR.reset_peak_usage();
+        let before = ALLOCATOR.current_usage();
+        let body = Body::parse(kind, bytes.clone()).unwrap();
+        let counting = Counting::new(&tokenizer, &body, &model).unwrap();
+        let counted = counting.peak_bytes(&bytes);
+        let ids = counting.finish().unwrap().ids;
+        assert!(ALLOCATOR.peak_usage() - before <= counted, "counting {unit} in {frame}");
+        assert!(ids == tokenizer.encode_for(&body, &model).unwrap().ids, "{unit} in {frame}");
     }
 }

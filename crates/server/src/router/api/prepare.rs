@@ -11,7 +11,7 @@ use quillpath_core::names::{Needs, Served, Wish};
 use quillpath_core::routing::PROMISED_WAIT;
 use quillpath_core::{MAX_PROMPT_TOKENS, Namespace, Tenant, TenantTag, Time};
 use quillpath_prompt::{
-    Body, Day, Dialect, Kind, Pending, Prompt, Tokens, peak_bytes, rendering_bytes,
+    Body, Counting, Day, Dialect, Kind, Pending, Prompt, Tokens, rendering_bytes,
 };
 use tokio::time::Instant;
 
@@ -227,18 +227,24 @@ impl<B: Backend> Service<B> {
         room: &mut Reservation,
     ) -> Result<(Tokens, Option<u32>), ApiError> {
         let Received { bytes, patience, .. } = self.receive(tenant, body, room).await?;
-        room.hold(bytes.len() + peak_bytes(&bytes))?;
+        let held = bytes.len();
+        room.hold(held + rendering_bytes(&bytes))?;
         let service = self.clone();
         let work = move || {
-            let mut body = Body::parse(kind, bytes)?;
+            let mut body = Body::parse(kind, bytes.clone())?;
             let served = service.resolve_for(&body)?;
             let model = &served.model;
             body.dialect = dialect(service.backend.catalog(model));
-            let tokens = service.api.encoder(&model.name).tokenizer().encode_for(&body, model)?;
-            Ok((tokens, window(&served)))
+            let counting =
+                Counting::new(service.api.encoder(&model.name).tokenizer(), &body, model)?;
+            Ok((counting.peak_bytes(&bytes), counting, window(&served)))
         };
         // A template may take long over the shortest body.
-        room.account.turns.on_thread(Line::Tokenise, patience, work).await
+        let (peak, counting, window) =
+            room.account.turns.on_thread(Line::Parse, patience, work).await?;
+        room.hold(held + peak)?;
+        let finish = move || Ok((counting.finish()?, window));
+        room.account.turns.on_thread(Line::Tokenise, patience, finish).await
     }
 }
 

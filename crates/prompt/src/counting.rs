@@ -1,0 +1,77 @@
+//! A body's tokens in two stages, so that each can be charged the memory that it needs.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use quillpath_core::model::ModelSpec;
+
+use crate::rendering::{Reader, Rendering};
+use crate::source::Source;
+use crate::{BadRequest, Body, Tokenizer, Tokens, cost};
+
+/// A text is tokenised up to the last cut in each part of this length.
+const PART_BYTES: usize = 32 << 10;
+/// For each byte of a text: its ids in a list that grows, and then as JSON.
+const ID_BYTES: usize = 12;
+
+/// A prompt that has been rendered, and uses no memo.
+pub struct Counting {
+    source: Option<Source>,
+    pieces: Vec<Range<usize>>,
+    reader: Reader,
+    tokens: Tokens,
+}
+
+impl Counting {
+    pub fn new(
+        tokenizer: &Arc<Tokenizer>,
+        body: &Body,
+        model: &ModelSpec,
+    ) -> Result<Self, BadRequest> {
+        let reader = Reader::of(model);
+        let (rendering, mut tokens) = tokenizer.render_whole(body, reader)?;
+        let source = match rendering {
+            Rendering::Text(text) => {
+                let add_special_tokens = body.content.add_special_tokens;
+                Some(Source::Text {
+                    text,
+                    add_special_tokens,
+                    tokenizer: tokenizer.clone(),
+                    reader,
+                })
+            }
+            Rendering::UnreadIds(ids) => Some(Source::Ids(ids)),
+            Rendering::Ids(ids) => {
+                tokens.ids = ids;
+                None
+            }
+        };
+        Ok(Self { pieces: source.as_ref().map(pieces).unwrap_or_default(), source, reader, tokens })
+    }
+
+    /// An upper estimate of the memory that finishing takes.
+    pub fn peak_bytes(&self, body: &[u8]) -> usize {
+        let lengths = || self.pieces.iter().map(Range::len);
+        let (longest, all) = (lengths().max().unwrap_or(0), lengths().sum::<usize>());
+        let tokenising = cost::tokenising_bytes(longest) + cost::SCRATCH_BYTES;
+        (cost::rendering_bytes(body) + tokenising + ID_BYTES * all).min(cost::peak_bytes(body))
+    }
+
+    pub fn finish(mut self) -> Result<Tokens, BadRequest> {
+        if let Some(source) = &self.source {
+            source.check_size(0..source.bytes().len())?;
+            for piece in self.pieces {
+                source.read(piece, &mut self.tokens.ids)?;
+            }
+        }
+        self.reader.check_length(self.tokens.ids.len())?;
+        Ok(self.tokens)
+    }
+}
+
+fn pieces(source: &Source) -> Vec<Range<usize>> {
+    let (length, mut start) = (source.bytes().len(), 0);
+    let parts = (PART_BYTES..length).step_by(PART_BYTES).map(|end| end - PART_BYTES..end);
+    let cuts = parts.filter_map(|part| source.last_cut(part)).filter(|&cut| cut > 0);
+    cuts.chain([length]).map(|end| std::mem::replace(&mut start, end)..end).collect()
+}
