@@ -13,3 +13,4 @@
 **Cost.** A worker counts its runs once more at each review. In a store that turns over within two hours, a large tenant grows into small ones' shares only by missing blocks. We did not measure that.
 
 **Other ways.** Strict equal shares cost 191% more compute, against 19%, when tenants were uneven. So the rest of those two rules stays: floods that use each prompt three times can still share a worker, and a tenant that loops over more than a store holds can still take half of a share.
+Two rows of the first test show those, and are expected to fail.
