@@ -25,11 +25,16 @@ impl Before {
         Self { own: own(catalog), copies, evicted }
     }
 
-    /// `added` is what the request wrote, each block of which must push out one of any excess.
-    fn check(self, catalog: &Catalog, added: u64) {
-        let most = if self.copies == 0 { self.own.saturating_sub(added) } else { self.own + added };
-        let used_copies = self.copies.saturating_sub(catalog.provisional_blocks());
-        assert!(own(catalog) <= CAPACITY.max(most + used_copies));
+    /// `most` bounds the store's own blocks. Without copies, each block that is `added` lowers it.
+    fn check(self, catalog: &Catalog, most: &mut u64, given: u64, added: u64) {
+        if self.copies == 0 {
+            *most = CAPACITY.max(most.saturating_sub(added));
+            assert!(own(catalog) <= CAPACITY.max(self.own));
+        } else {
+            let used_copies = self.copies.saturating_sub(catalog.provisional_blocks());
+            *most = (self.own + given + used_copies).clamp(*most, CAPACITY + CAPACITY / 10);
+        }
+        assert!(own(catalog) <= *most);
         assert!(catalog.blocks() <= CAPACITY + CAPACITY / 10);
         assert!(catalog.evicted_blocks() == self.evicted || catalog.provisional_blocks() == 0);
     }
@@ -45,8 +50,9 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     assert!(restored.blocks() <= CAPACITY);
     restored.release_excess();
     let (mut fresh, mut without_copies) = (InMemory::new(CAPACITY), InMemory::new(CAPACITY));
+    let mut most = CAPACITY;
     for request in quillpath_fuzz::messages(rest) {
-        let (before, mut added) = (Before::of(&restored), 0);
+        let (before, mut given, mut added) = (Before::of(&restored), 0, 0);
         match &request {
             ToStore::Read { chunks, .. } | ToStore::Find { chunks, .. } => {
                 chunks.iter().for_each(|read| _ = restored.read(read));
@@ -61,11 +67,12 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
             ToStore::Keep { chunks, .. } => _ = restored.keep(chunks),
             ToStore::Provisional(chunk) => _ = restored.write_provisional(chunk),
             ToStore::Write { chunk, .. } => {
+                given = chunk.blocks();
                 let run = restored.write(chunk).ok().and_then(|written| written.added);
                 added = run.and_then(|it| restored.whole(it)).map_or(0, |it| it.blocks.len());
             }
         }
-        before.check(&restored, added as u64);
+        before.check(&restored, &mut most, given as u64, added as u64);
         if !matches!(request, ToStore::Provisional(_)) {
             without_copies.serve(request.clone());
             assert!(without_copies.catalog.blocks() <= CAPACITY);
