@@ -1,5 +1,7 @@
 """What a store keeps and erases when its files, its disk or its fellows change under it."""
 
+import os
+import shutil
 import time
 from pathlib import Path
 
@@ -7,7 +9,7 @@ import pytest
 import reference_model
 from clients import prompt_of
 from cluster import eventually
-from fleet import ask, credit, metric, promise
+from fleet import ask, credit, known_bug, metric, promise
 from tenancy import purge
 from test_stalls import ids
 
@@ -100,13 +102,71 @@ def test_credit_ends_when_a_stores_records_are_damaged(nodes):
     eventually(lambda: store.name in credit(router, prompt), "credit")
     store.restart()
     eventually(lambda: store.name in credit(router, prompt), "credit after the restart")
-    files = list(Path(store.data).rglob("*.records"))
-    assert files
-    for file in files:
-        with file.open("r+b") as records:
-            records.write(bytes(file.stat().st_size))
+    zero(store)
     time.sleep(5)
     promise(store.name not in credit(router, prompt))
+
+
+def zero(store):
+    for file in Path(store.data).glob("*.records"):
+        with file.open("r+b") as records:
+            records.write(bytes(file.stat().st_size))
+
+
+def test_a_stores_own_writes_do_not_hide_damage_to_many_segments(nodes):
+    router, store = nodes.router(), nodes.store("--store-blocks", 100_000)
+    nodes.worker("--speed", 100)
+    nodes.ready()
+    prompts = [prompt_of(number, TOKENS) for number in range(100)]
+    for prompt in prompts:
+        save(router, [store], None, prompt)
+    eventually(lambda: on_disk(store, "default", prompts[-1:]), "the writes")
+    assert len(list(Path(store.data).glob("*.records"))) > 10
+    zero(store)
+    deadline, fresh = time.monotonic() + 5, (prompt_of(f"new {it}", 64) for it in range(1000))
+    while time.monotonic() < deadline and held([store], "default", prompts[-1]):
+        ask(router, next(fresh), max_tokens=1)
+        time.sleep(0.05)
+    assert not held([store], "default", prompts[-1])
+    eventually(lambda: not any(held([store], "default", it) for it in prompts), "the rest", 2)
+
+
+@known_bug("credit_on_a_damaged_store")
+def test_credit_ends_when_a_disk_rots_unannounced(nodes):
+    router, store, _ = nodes.router(), nodes.store(), nodes.worker("--speed", 100)
+    nodes.ready()
+    prompt = prompt_of(1, TOKENS)
+    save(router, [store], None, prompt)
+    store.restart()
+    eventually(lambda: store.name in credit(router, prompt), "credit after the restart")
+    [file] = Path(store.data).glob("*.records")
+    with store.paused():
+        before = file.stat()
+        zero(store)
+        os.utime(file, ns=(before.st_atime_ns, before.st_mtime_ns))
+    time.sleep(5)
+    promise(store.name not in credit(router, prompt))
+
+
+def test_a_purge_erases_records_that_were_copied_back_under_a_running_store(nodes):
+    nodes.list_tenants("acme", "globex")
+    router, store, _ = nodes.router(), nodes.store(), nodes.worker("--speed", 100)
+    nodes.ready()
+    prompts = [prompt_of(number, TOKENS) for number in range(4)]
+    for number, prompt in enumerate(prompts):
+        save(router, [store], ["acme", "globex"][number % 2], prompt)
+    eventually(lambda: on_disk(store, "globex", prompts) == 2, "the writes")
+    store.restart()
+    nodes.ready()
+    backup = shutil.copytree(store.data, nodes.folder / "backup")
+    assert purge(router, "acme").returncode == 0 and not on_disk(store, "acme", prompts)
+    with store.paused():
+        for file in backup.glob("blocks-v2-*"):
+            shutil.copy(file, Path(store.data) / file.name)
+    assert on_disk(store, "acme", prompts) == 2
+    assert purge(router, "acme").returncode == 0 and not on_disk(store, "acme", prompts)
+    assert on_disk(store, "globex", prompts) == 2
+    assert all(16 * held([store], "globex", it) == TOKENS for it in prompts[1::2])
 
 
 def test_a_store_that_workers_cannot_reach_is_reported_until_they_can(nodes):

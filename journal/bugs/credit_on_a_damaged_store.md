@@ -10,6 +10,8 @@
 
 **Test.** `test_credit_ends_when_a_stores_records_are_damaged` and `test_records_that_are_overwritten_lose_their_credit_until_they_are_put_back`.
 
-**Cost.** One more system call for each segment each second. Changed segments are checked at one a second, and writes wait meanwhile.
+At first the store's own next write hid a change, so damage to a busy store's newest segment went unseen, and only one segment was checked each second. It now looks before and after each of its own writes, and checks segments for half of each second. `test_a_stores_own_writes_do_not_hide_damage_to_many_segments` shows both.
 
-**What no fix can do.** A disk that rots tells nobody, and a store cannot read all of it every five seconds. Such damage, and a write that coincides with the store's own, is found by the first read. That costs a recompute and never a wrong answer.
+**Cost.** One more system call for each segment each second, and two for each batch of writes. Writes wait while a segment is checked.
+
+**What no fix can do.** A disk that rots tells nobody, and a store cannot read all of it every five seconds. Such damage, and a write within the same tick of the clock as the store's own, is found by the first read. That costs a recompute and never a wrong answer. `test_credit_ends_when_a_disk_rots_unannounced` is expected to fail.

@@ -78,7 +78,7 @@ pub struct Log {
     folder: Arc<Folder>,
     segment_bytes: u64,
     segments: BTreeMap<u32, Held>,
-    /// When it was opened, or last found damage that a restore may undo.
+    /// When it was opened, or last found that somebody else had written to it.
     doubted: Instant,
     /// The segment that takes the next runs. It may not exist yet.
     newest: u32,
@@ -219,11 +219,21 @@ impl Log {
         matches!(self.segments.get(&place.segment).map(read), Some(Ok(Some(_))))
     }
 
-    /// A segment whose records somebody else has written to.
+    /// Returns whether somebody else has written to any segment's records, and may be restoring them.
+    pub fn look_for_changes(&mut self) -> bool {
+        self.segments.values_mut().for_each(|it| it.segment.look_for_change());
+        let has_any = self.segments.values().any(|it| it.segment.is_changed);
+        if has_any {
+            self.doubted = Instant::now();
+        }
+        has_any
+    }
+
+    /// One of those segments.
     pub fn take_changed(&mut self) -> Option<u32> {
-        self.segments
-            .iter_mut()
-            .find_map(|(&number, it)| it.segment.take_change().then_some(number))
+        let mut segments = self.segments.iter_mut();
+        segments
+            .find_map(|(&number, it)| std::mem::take(&mut it.segment.is_changed).then_some(number))
     }
 
     /// Returns whether the run can be read and is damaged. The caller must then shelve it.
@@ -233,7 +243,6 @@ impl Log {
         let is_damaged = matches!(held.segment.records.read_at(head.id, place, bytes), Ok(None));
         if is_damaged {
             held.withdrawn.push((head.id, place, bytes));
-            self.doubted = Instant::now();
         }
         is_damaged
     }

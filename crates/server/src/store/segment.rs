@@ -203,8 +203,10 @@ pub struct Segment {
     freed: Vec<u32>,
     /// Entries that give runs an owner, and are not yet on disk.
     labels: Vec<u8>,
-    /// When the records were last changed, unless this store has written to them since it looked.
+    /// When the records were last changed, as far as this store knows.
     modified: Option<SystemTime>,
+    /// Somebody else has written to the records, and they have not been checked since.
+    pub is_changed: bool,
 }
 
 impl Segment {
@@ -234,6 +236,7 @@ impl Segment {
             freed: Vec::new(),
             labels: Vec::new(),
             modified: None,
+            is_changed: false,
         }
     }
 
@@ -282,10 +285,24 @@ impl Segment {
             || length_of(&self.paths[1]) > Some(self.heads_bytes)
     }
 
-    /// Whether somebody else has written to the records since the last call.
-    pub fn take_change(&mut self) -> bool {
-        let now = self.records.0.metadata().and_then(|it| it.modified()).ok();
-        now.is_some_and(|now| self.modified.replace(now).is_some_and(|before| before != now))
+    fn time_of_change(&self) -> Option<SystemTime> {
+        self.records.0.metadata().and_then(|it| it.modified()).ok()
+    }
+
+    /// Notes whether somebody else has written to the records. That may have been any tenant's.
+    pub fn look_for_change(&mut self) {
+        let Some(now) = self.time_of_change() else { return };
+        if self.modified.replace(now).is_some_and(|before| before != now) {
+            (self.is_changed, self.has_strays) = (true, true);
+        }
+    }
+
+    /// Writes to the records, without hiding that somebody else has.
+    fn change<T>(&mut self, write: impl FnOnce(&File) -> T) -> T {
+        self.look_for_change();
+        let outcome = write(&self.records.0);
+        self.modified = self.time_of_change();
+        outcome
     }
 
     pub fn lacks_heads(&self) -> bool {
@@ -330,11 +347,11 @@ impl Segment {
             Entry::Stored(offset, head).encode(&mut entries);
             places.push(self.place(offset));
         }
-        self.modified = None;
-        let written = self.records.0.write_all_at(&sealed, self.records_bytes);
+        let end = self.records_bytes;
+        let written = self.change(|records| records.write_all_at(&sealed, end));
         let written = written.and_then(|()| self.append_entries(&entries));
         // The records of a failed write are cut off, or else left for a purge to find.
-        if written.is_ok() || self.records.0.set_len(self.records_bytes).is_err() {
+        if written.is_ok() || self.change(|records| records.set_len(end)).is_err() {
             self.records_bytes += sealed.len() as u64;
             self.has_strays |= written.is_err();
         }
@@ -427,9 +444,9 @@ impl Segment {
         let entries = entries.map(|(_, at)| at.start as u64..at.end as u64);
         let records = kept.iter().map(|(offset, head)| extent(*offset, head));
         let erased = self.records_bytes - records.clone().map(|it| it.end - it.start).sum::<u64>();
-        self.modified = None;
+        let end = self.records_bytes;
         // Heads go last. After a crash they show that the work must be done again.
-        zero_all_but(&self.records.0, self.records_bytes, records)?;
+        self.change(|file| zero_all_but(file, end, records))?;
         zero_all_but(&self.heads()?, self.heads_bytes, entries)?;
         self.owners.retain(|&owner| !is_gone(owner));
         self.has_strays = false;

@@ -2,16 +2,32 @@
 //!
 //! They are shelved and not given up, because that program may be half way through a restore.
 
+use std::time::{Duration, Instant};
+
 use quillpath_core::store::Removed;
 
 use super::log::Log;
 use super::shard::Shard;
 
+/// No further segment is checked after this long, so that writes get their turn.
+const TURN: Duration = Duration::from_millis(500);
+
 impl Shard {
-    /// Checks one segment that has been changed from outside. Returns whether runs that were withdrawn
-    /// from it are whole again.
-    pub(super) fn check_changed_segment(&self, log: &mut Log) -> bool {
-        let Some(number) = log.take_changed() else { return false };
+    /// Checks segments that have been changed from outside. Returns whether runs that were withdrawn
+    /// from one are whole again.
+    pub(super) fn check_changed_segments(&self, log: &mut Log) -> bool {
+        let began = Instant::now();
+        while began.elapsed() < TURN
+            && let Some(number) = log.take_changed()
+        {
+            if self.check_segment(log, number) {
+                return true;
+            }
+        }
+        false
+    }
+
+    fn check_segment(&self, log: &mut Log, number: u32) -> bool {
         if log.has_healed(number) {
             return true;
         }

@@ -188,10 +188,14 @@ impl Shard {
         Ok(())
     }
 
-    fn look_for_returns(&self, disk: &mut Disk) {
+    /// Returns whether somebody else has written to a segment.
+    fn look_for_returns(&self, disk: &mut Disk) -> bool {
         disk.checked = Instant::now();
         disk.is_outdated |= disk.log.is_outdated() || self.folder.files.has_returns();
-        disk.is_outdated = disk.is_outdated || self.check_changed_segment(&mut disk.log);
+        let is_changed = disk.log.look_for_changes();
+        disk.was_in_doubt |= is_changed;
+        disk.is_outdated = disk.is_outdated || self.check_changed_segments(&mut disk.log);
+        is_changed
     }
 
     /// Moves the runs out of the files that have lost their names to others.
@@ -352,9 +356,8 @@ impl Shard {
             !self.folder.files.awaited.lock().holds_up_purges(),
             "files that must be erased are away with their folder, and have ten minutes to return"
         );
-        self.look_for_returns(disk);
-        if disk.is_outdated {
-            return Ok(false);
+        if self.look_for_returns(disk) || disk.is_outdated {
+            return Ok(!disk.is_outdated);
         }
         disk.log.note_purged(&gone);
         self.update(|state| state.is_purging = state.gone != gone);
