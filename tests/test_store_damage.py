@@ -186,3 +186,19 @@ def test_a_store_that_workers_cannot_reach_is_reported_until_they_can(nodes):
     proxy.close()
     assert ask(router, prompt_of(1, TOKENS), max_tokens=1).status == 200
     eventually(has_health("degraded"), "a report after a failed save", 30)
+
+
+def test_a_store_that_has_left_the_lists_is_still_waited_for_by_a_purge(nodes):
+    nodes.list_tenants("acme")
+    router, leaver, _ = nodes.router(), nodes.store(), nodes.worker("--speed", 100)
+    nodes.ready()
+    prompts = [prompt_of(1, TOKENS)]
+    save(router, [leaver], "acme", prompts[0])
+    eventually(lambda: on_disk(leaver, "acme", prompts), "the write")
+    nodes.store()
+    nodes.ready()
+    leaver.process.terminate()
+    eventually(lambda: "serving for a moment" in leaver.log(), "the handover")
+    with leaver.paused():
+        assert purge(router, "acme").returncode == 1 or not leaver.is_running
+    assert leaver.process.wait(30) == 0

@@ -228,6 +228,8 @@ pub enum ToRouter {
     Question(Question),
     /// On a job link: the stores that this node cannot dial. Each replaces the one before.
     Unreached(Vec<Arc<str>>),
+    /// On a job link: the store is to be listed no more. It stays linked, and so hears of purges.
+    Withdrawn,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

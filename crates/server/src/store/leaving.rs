@@ -38,9 +38,14 @@ pub async fn leave(shard: &Arc<Shard>, peers: &Peers, limit: Duration, withdraw:
     let has_heirs = peers.others().iter().any(|store| !leaving.closed.contains(store));
     if has_heirs && shard.metrics.blocks.get() > 0 {
         withdraw();
+        tracing::info!("serving for a moment more, until workers have stopped asking");
         sleep(LINGER).await;
-        let limit = limit.saturating_sub(began.elapsed()).max(LINGER);
-        is_late = timeout(limit, leaving.round()).await.is_err();
+        let rest = limit.saturating_sub(began.elapsed());
+        is_late = timeout(rest.max(LINGER), leaving.round()).await.is_err();
+        // Routers do not wait for a store that has gone, and this one may never return.
+        while shard.state.lock().is_purging && began.elapsed() < limit {
+            sleep(PAUSE).await;
+        }
     }
     let left: u64 = leaving.left().await.iter().map(|run| u64::from(run.blocks)).sum();
     let why = match is_late {

@@ -139,7 +139,7 @@ pub async fn run(args: Args) -> Result<()> {
     let listener = network.listen().await?;
     let peers = Peers::new(&network, &args.holder.name(), uplink.stores());
     let service = Service::new(shard.clone(), peers);
-    let withdraw = link_to_routers(&uplink, shard.clone())?;
+    let unlink = link_to_routers(&uplink, shard.clone())?;
 
     let (name, held) = (args.holder.name(), shard.clone());
     let explain =
@@ -161,7 +161,9 @@ pub async fn run(args: Args) -> Result<()> {
         // A store with nothing to hand over closes its links at once.
         uplink.flush().await;
     };
-    service.run(listener, stop, Duration::from_secs(args.handover_s.into()), withdraw).await;
+    let limit = Duration::from_secs(args.handover_s.into());
+    service.run(listener, stop, limit, || uplink.withdraw()).await;
+    unlink();
     // Not `spawn_blocking`: the runtime would wait for that without limit on a disk that hangs.
     let (closed, drained) = tokio::sync::oneshot::channel();
     std::thread::spawn(move || {
@@ -193,12 +195,12 @@ async fn once_readable<T>(folder: &Path, mut open: impl FnMut() -> Result<T>) ->
 /// result closes them.
 fn link_to_routers(uplink: &Uplink, shard: Arc<Shard>) -> Result<impl FnOnce() + use<>> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let (uplink, (withdraw, withdrawn)) = (uplink.clone(), tokio::sync::oneshot::channel::<()>());
+    let (uplink, (unlink, unlinked)) = (uplink.clone(), tokio::sync::oneshot::channel::<()>());
     std::thread::Builder::new().name("uplink".into()).spawn(move || {
         runtime.block_on(async {
             uplink.start(shard);
-            _ = withdrawn.await;
+            _ = unlinked.await;
         });
     })?;
-    Ok(|| drop(withdraw))
+    Ok(|| drop(unlink))
 }

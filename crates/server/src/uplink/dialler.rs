@@ -164,9 +164,7 @@ impl Dialler {
             ledger: dated(Ledger::clone(&told)),
         });
         let _ = jobs.send(&ToRouter::Jobs(ticket));
-        if shared.is_leaving.load(Ordering::SeqCst) {
-            let _ = jobs.send(&ToRouter::Leaving);
-        }
+        shared.farewells.lock().iter().for_each(|farewell| _ = jobs.send(farewell));
         let id = RouterId(self.next_id.fetch_add(1, Ordering::Relaxed));
         let router = RouterLink { id, sender: jobs };
         self.reporter.add(id, sender.clone());

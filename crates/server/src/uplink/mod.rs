@@ -107,8 +107,8 @@ struct Shared {
     /// Names and addresses on which the node's first try has not yet ended.
     untried: Mutex<HashSet<Arc<str>>>,
     started: AtomicBool,
-    /// The node is stopping, which routers that it links to later are told too.
-    is_leaving: AtomicBool,
+    /// What the node has said of its stopping, which routers that it links to later are told too.
+    farewells: Mutex<Vec<ToRouter>>,
 }
 
 struct LinkedRouter {
@@ -142,7 +142,7 @@ impl Uplink {
             stores: watch::Sender::default(),
             links: watch::Sender::default(),
             started: AtomicBool::new(false),
-            is_leaving: AtomicBool::new(false),
+            farewells: Mutex::default(),
         }))
     }
 
@@ -154,8 +154,17 @@ impl Uplink {
     /// Waits for `stop`, and then tells the routers, so that they do not report this node as lost.
     pub async fn leave_at(&self, stop: impl Future<Output = ()>) {
         stop.await;
-        self.0.is_leaving.store(true, Ordering::SeqCst);
-        self.0.links.borrow().iter().for_each(|link| _ = link.jobs.send(&ToRouter::Leaving));
+        self.bid(ToRouter::Leaving);
+    }
+
+    /// Has routers stop listing this store.
+    pub fn withdraw(&self) {
+        self.bid(ToRouter::Withdrawn);
+    }
+
+    fn bid(&self, farewell: ToRouter) {
+        self.0.farewells.lock().push(farewell.clone());
+        self.0.links.borrow().iter().for_each(|link| _ = link.jobs.send(&farewell));
     }
 
     pub fn ledger(&self) -> &SharedLedger {

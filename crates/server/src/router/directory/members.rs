@@ -37,6 +37,8 @@ pub struct Node {
     pub remains: Remains,
     /// It has said that it is stopping.
     pub is_leaving: bool,
+    /// It is a store that has handed its blocks over.
+    pub is_withdrawn: bool,
     /// The stores that it cannot dial.
     pub unreached: Vec<Arc<str>>,
     /// Cancelled once the node is removed, and the watcher has been told.
@@ -180,8 +182,8 @@ impl Members {
     /// A node that does not answer is not waited for, nor listed if it is a store.
     pub fn set_answering(&mut self, slot: Slot, answering: bool) {
         self.newcomers.entry(slot).and_modify(|answers| *answers = answering);
-        if let Some(Node { member, role: Role::Store, .. }) = self.nodes.get(&slot) {
-            if answering {
+        if let Some(Node { member, role: Role::Store, is_withdrawn, .. }) = self.nodes.get(&slot) {
+            if answering && !is_withdrawn {
                 self.stores.insert(member.clone());
             } else {
                 self.stores.remove(member);
@@ -253,6 +255,11 @@ impl Members {
 
     pub fn note_leaving(&mut self, slot: Slot) {
         self.nodes.entry(slot).and_modify(|node| node.is_leaving = true);
+    }
+
+    pub fn withdraw(&mut self, slot: Slot) {
+        self.nodes.entry(slot).and_modify(|node| node.is_withdrawn = true);
+        self.set_answering(slot, false);
     }
 
     pub fn note_unreached(&mut self, slot: Slot, stores: Vec<Arc<str>>) {

@@ -135,6 +135,7 @@ impl Reception {
                 unconfirmed: Default::default(),
                 remains: Default::default(),
                 is_leaving: false,
+                is_withdrawn: false,
                 unreached: Vec::new(),
                 gone,
             };
@@ -232,6 +233,7 @@ async fn pass_updates(
             (ToRouter::Unreached(stores), _) => {
                 directory.members.lock().note_unreached(slot, stores)
             }
+            (ToRouter::Withdrawn, _) => directory.members.lock().withdraw(slot),
             (ToRouter::Leaving, _) => {
                 directory.members.lock().note_leaving(slot);
                 watcher.iter().for_each(|watcher| watcher.leaving(slot));
