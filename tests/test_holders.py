@@ -2,14 +2,17 @@
 
 import contextlib
 import hashlib
+import json
 import os
 import shutil
 import time
 
+import pytest
 from clients import prompt_of
 from cluster import eventually
 from fleet import credit, known_bug, metric, promise
-from tenancy import cached, list_keys, send
+from tenancy import cached, list_keys, purge, send
+from test_store_damage import on_disk
 
 PROMPT, WHOLE = prompt_of(1, 1025), 1024
 TRIGGER = not os.environ.get("NO_TRIGGER")
@@ -230,3 +233,97 @@ def test_a_router_that_links_late_after_a_hand_over_revives_no_holder(nodes):
     eventually(lambda: send(sleeper, "second", prompt_of(9, 40)).status == 200, "an answer")
     hit = cached(sleeper, "second", PROMPT)
     promise(hit == 0, f"the next holder hit {hit} tokens")
+
+
+def test_a_router_that_stopped_last_and_missed_a_rotation_erases_nothing(nodes):
+    list_keys(nodes, acme=["old"])
+    sleeper, other, _, store = nodes.router(), nodes.router(), nodes.worker(), nodes.store()
+    nodes.ready()
+    assert [cached(sleeper, "old", PROMPT) for _ in range(2)] == [0, WHOLE]
+    eventually(lambda: metric(store, "store_blocks ") == WHOLE // 16, "the save")
+    other.stop()
+    saved = nodes.folder / sleeper.name / "ledger.json"
+
+    def knows_no_other():
+        (book,) = json.loads(saved.read_text())["contents"]["books"].values()
+        return sorted(book["seats"].values()) == [1, 2]
+
+    eventually(knows_no_other, "the other router's departure to be saved")
+    sleeper.stop()
+    other.start().answers("/ready")
+    eventually(lambda: send(other, "old", PROMPT).status == 200, "an answer")
+    spread(nodes, other, "old", "new")
+    spread(nodes, other, "new")
+    sleeper.start()
+    nodes.ready()
+    assert [cached(it, "new", PROMPT) for it in (sleeper, other)] == [WHOLE, WHOLE]
+
+
+def beside_a_lagging_file(nodes, key):
+    """Gives a router, and a function that lists keys in a second router's copy of the file."""
+    list_keys(nodes, acme=[key])
+    copy = nodes.folder / "copy.toml"
+    copy.write_text(nodes.tenants.read_text())
+    router, lagging, _ = nodes.router(), nodes.router("--tenants", copy), nodes.worker()
+    nodes.ready()
+    assert [cached(it, key, PROMPT) for it in (router, lagging)] == [0, WHOLE]
+
+    def late(*keys):
+        share_news(router)
+        change_copy(copy, lagging, *keys)
+        share_news(lagging)
+
+    return router, late
+
+
+def share_news(router):
+    """A purge succeeds once every node has the ledger. The second follows what they passed on."""
+    assert [purge(router, "nobody").returncode for _ in range(2)] == [0, 0]
+
+
+def test_a_late_reading_of_a_keys_addition_does_not_undo_its_revocation(nodes):
+    router, late = beside_a_lagging_file(nodes, "owner")
+    spread(nodes, router, "owner", "guest")
+    spread(nodes, router, "owner")
+    late("owner", "guest")
+    spread(nodes, router, "guest")
+    late("guest")
+    assert cached(router, "guest", PROMPT) == 0
+
+
+@known_bug("second_rotation_with_lagging_file_loses_cache")
+def test_two_rotations_keep_the_cache_beside_a_file_that_lags(nodes):
+    router, late = beside_a_lagging_file(nodes, "a")
+    spread(nodes, router, "a", "b"), late("a", "b")
+    spread(nodes, router, "b")
+    spread(nodes, router, "b", "c"), late("b")
+    spread(nodes, router, "c"), late("c")
+    promise(cached(router, "c", PROMPT) == WHOLE)
+
+
+def test_a_name_that_goes_back_to_its_first_key_keeps_what_it_caches_next(nodes):
+    router, late = beside_a_lagging_file(nodes, "a")
+    for keys in [("a", "b"), ("b",)]:
+        spread(nodes, router, *keys), late(*keys)
+    change(nodes, router, "a")
+    assert cached(router, "a", PROMPT) == 0
+    late("a")
+    assert cached(router, "a", PROMPT) == WHOLE
+
+
+@pytest.mark.parametrize("other", ["skips the holder", "is stopped later"])
+def test_a_cache_is_erased_once_every_router_has_read_the_hand_over(nodes, other):
+    router, late = beside_a_lagging_file(nodes, "a")
+    store, secret = nodes.store(), prompt_of("b's own", 1025)
+    nodes.ready()
+    change(nodes, router, "b")
+    cached(router, "b", secret)
+    eventually(lambda: on_disk(store, "acme", [secret]), "the save")
+    share_news(router)
+    if other == "is stopped later":
+        late("b")
+        nodes["router-1"].stop()
+    change(nodes, router, "c")
+    if other == "skips the holder":
+        late("c")
+    eventually(lambda: not on_disk(store, "acme", [secret]), "the erasure")

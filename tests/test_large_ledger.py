@@ -3,10 +3,12 @@
 import json
 import time
 import zlib
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 
 from clients import prompt_of
 from cluster import eventually
-from fleet import known_bug, promise, status_of
+from fleet import ask, known_bug, promise, status_of
 from tenancy import cached, list_keys
 
 TENANTS = 600_000
@@ -37,3 +39,45 @@ def test_nodes_link_when_600_000_tenants_have_sent_a_request(nodes):
     while status_of(worker.admin + "/ready") != 200:
         promise(time.monotonic() < deadline, worker.log()[-500:])
         time.sleep(0.1)
+
+
+def test_many_tenants_first_requests_get_nobody_refused(nodes):
+    """Each of 20,000 tenants sends one token, 800 a second in all, as after a cluster's start."""
+    tenants = [f"t{number}" for number in range(20_000)]
+    nodes.list_tenants("quiet", *tenants)
+    routers, _, _ = [nodes.router(), nodes.router()], nodes.worker(), nodes.store()
+    nodes.ready()
+    assert ask(routers[0], [1], "quiet", max_tokens=1).status == 200
+    pool = nodes.enter_context(ThreadPoolExecutor(800))
+    began, sent, bad = time.monotonic(), [], []
+
+    def send(router, tenant):
+        if not bad:
+            answer = ask(router, [1], tenant, max_tokens=1, timeout=15)
+            if answer.status != 200 or answer.ended > 10:
+                bad.append((answer.status, round(answer.ended), answer.body[:90]))
+
+    for number in range(len(tenants)):
+        time.sleep(max(0, began + number / 800 - time.monotonic()))
+        tenant = tenants[number]
+        sent.append(pool.submit(send, routers[number % 2], tenant if number % 50 else "quiet"))
+        if bad:
+            break
+    for request in sent:
+        request.result()
+    assert not bad, f"after {len(sent)} requests: {Counter(bad).most_common(3)}"
+
+
+def test_one_tenants_first_request_holds_up_no_other_beside_a_large_file(nodes):
+    nodes.list_tenants("quiet", *(f"t{number}" for number in range(300_000)))
+    router, _ = nodes.router(), nodes.worker()
+    nodes.ready()
+    assert ask(router, [1], "quiet", max_tokens=1).status == 200
+    # Until the router has reviewed that.
+    time.sleep(5)
+    waits = []
+    for number in range(20):
+        tenant = f"t{number}" if number % 2 else "quiet"
+        waits.append(ask(router, [1], tenant, max_tokens=1).ended)
+        time.sleep(0.1)
+    assert max(waits) < 0.3, [round(it, 2) for it in waits]

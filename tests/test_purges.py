@@ -8,8 +8,9 @@ from pathlib import Path
 import pytest
 from clients import prompt_of
 from cluster import eventually
-from fleet import known_bug, metric, promise
+from fleet import known_bug, metric, promise, status_of
 from tenancy import cached, list_keys, purge, send
+from test_store_damage import on_disk
 
 PROMPT = prompt_of(1, 1025)
 WHOLE = 1024
@@ -186,3 +187,39 @@ def test_a_purge_of_requests_without_a_key_outlasts_every_ledger(nodes):
     bridge.start()
     nodes.ready()
     promise(cached(router, "", PROMPT) == 0)
+
+
+def test_a_store_that_missed_a_purge_erases_its_part_after_a_change_of_secret(nodes):
+    secret = nodes.folder / "cluster.secret"
+    secret.write_text("the secret that the cluster had at first")
+    flags = ["--cluster-secret-file", secret]
+    router, worker, store = nodes.router(*flags), nodes.worker(*flags), nodes.store(*flags)
+    nodes.ready()
+    cached(router, "", PROMPT)
+    eventually(lambda: on_disk(store, "default", [PROMPT]), "the save")
+    store.stop()
+    assert purge(router, "default").returncode == 0 and on_disk(store, "default", [PROMPT])
+    router.stop(), worker.stop()
+    secret.write_text("the secret that replaces the first one")
+    for node in nodes.nodes:
+        node.start()
+    nodes.ready()
+    # A store confirms this only once it has acted on the whole ledger.
+    assert purge(router, "a-stranger").returncode == 0
+    assert not on_disk(store, "default", [PROMPT])
+
+
+def test_a_purge_succeeds_beside_a_router_that_drains(nodes):
+    list_keys(nodes, acme=["a"], other=["o"])
+    near, far, _ = nodes.router(), nodes.router(), nodes.worker("--decode-tokens-per-s", 20)
+    nodes.ready()
+    with ThreadPoolExecutor() as pool:
+        stream, last = (begin_stream(pool, far, key, 1000) for key in "ao")
+        stopping = pool.submit(far.stop)
+        eventually(lambda: status_of(far.admin + "/ready") != 200, "the drain")
+        # The second of these ends the router's last request, and so the router.
+        for name, ended in [("acme", stream), ("other", last)]:
+            purged = purge(near, name)
+            assert purged.returncode == 0, purged
+            assert "event: error" in ended.result().body
+        stopping.result()

@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
+use parking_lot::Mutex;
 use quillpath_core::ledger::{ClusterId, Ledger, Retired, Saved};
 use quillpath_core::model::ModelSpec;
 use tokio::sync::watch;
@@ -21,6 +22,11 @@ pub const OLD_ROSTER_FILE: &str = "tenants.json";
 /// Work that was under way when its tenant was retired may add to a cache afterwards. By this time
 /// its router has cancelled it, or has lost its link.
 const STRAGGLERS: Duration = Duration::from_secs(12);
+/// A router is out of touch this long after it last said otherwise, as after a pause.
+const TOUCH: Duration = Duration::from_millis(500);
+/// A file is written whole, so the next write waits for some times as long as each tenant takes.
+const REST_PER_TENANT: Duration = Duration::from_micros(20);
+const LONGEST_REST: Duration = Duration::from_secs(1);
 const SAVE_RETRY: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
@@ -30,12 +36,14 @@ pub struct SharedLedger {
     saved: Arc<OnceLock<watch::Receiver<Arc<Ledger>>>>,
     started: Instant,
     is_store: Arc<AtomicBool>,
+    /// When this router last had every node that answers, and at least one.
+    in_touch_at: Arc<Mutex<Option<Instant>>>,
 }
 
 impl Default for SharedLedger {
     fn default() -> Self {
-        let (current, saved, is_store) = Default::default();
-        Self { current, saved, started: Instant::now(), is_store }
+        let (current, saved, is_store, in_touch_at) = Default::default();
+        Self { current, saved, started: Instant::now(), is_store, in_touch_at }
     }
 }
 
@@ -68,6 +76,15 @@ impl SharedLedger {
         }
     }
 
+    /// The nodes have told this router of every other that they reach. Call several times a second.
+    pub fn note_in_touch(&self) {
+        *self.in_touch_at.lock() = Some(Instant::now());
+    }
+
+    pub fn is_in_touch(&self) -> bool {
+        self.in_touch_at.lock().is_some_and(|at| at.elapsed() < TOUCH)
+    }
+
     /// How much this node's word counts between rival caches. A store serves no requests, so it
     /// cannot tell which are in use.
     fn weight(&self) -> u64 {
@@ -82,8 +99,8 @@ impl SharedLedger {
         let (mut changes, mut swept, mut again) = (self.subscribe(), Retired::default(), None);
         loop {
             let retired = changes.borrow_and_update().retired();
-            if retired != swept {
-                (swept, again) = (retired, Some(Instant::now() + STRAGGLERS));
+            if retired.renew(&mut swept) {
+                again = Some(Instant::now() + STRAGGLERS);
                 sweep(swept.clone());
             }
             match again {
@@ -157,7 +174,9 @@ async fn keep_saved(
         match file.save_in_background(ledger.clone()).await {
             Ok(()) => {
                 is_failing = false;
+                let tenants = ledger.tenant_count();
                 saved.send_replace(ledger);
+                rest_after_saving(tenants).await;
             }
             Err(error) => {
                 if !std::mem::replace(&mut is_failing, true) {
@@ -167,6 +186,10 @@ async fn keep_saved(
             }
         }
     }
+}
+
+pub async fn rest_after_saving(tenants: usize) {
+    sleep(LONGEST_REST.min(REST_PER_TENANT * tenants as u32)).await;
 }
 
 pub fn is_upgraded(folder: &Path) -> bool {

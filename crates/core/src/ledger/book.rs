@@ -29,6 +29,7 @@ pub(super) enum Heritage {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Book {
     pub origins: Origins,
+    #[serde(default)]
     pub seats: Seats,
     pub heritage: Heritage,
     pub has_purge: bool,
@@ -124,12 +125,6 @@ impl Book {
                 }
             }
         });
-    }
-
-    /// The names that have a holder whose erasure awaits the routers' consent.
-    pub fn awaiting_consent(&self) -> Vec<TenantTag> {
-        let awaits = |tenure: &Tenure| tenure.holders.iter().any(Holder::awaits_consent);
-        self.tenures.iter().filter(|(_, tenure)| awaits(tenure)).map(|(tag, _)| tag).collect()
     }
 
     pub fn forget_oldest(&mut self, now: u64) {

@@ -6,7 +6,7 @@
 //! - Keys *reach* a holder's cache if every [`Trail`] leads to them. That is worked out afresh from
 //!   what is known, so a cache that is out of reach comes back once the missing step is heard of.
 //! - A cache is *erased* once its holder is removed, which nothing undoes. For a change of keys,
-//!   every trail must be broken, and every router must have agreed to just those trails.
+//!   a router must have seen them go, and every router must have agreed to just those trails.
 
 use std::collections::BTreeSet;
 
@@ -15,11 +15,11 @@ use serde::{Deserialize, Serialize};
 use super::origins::Origin;
 use super::seats::Seat;
 use super::tenure::{hash, heir_of};
-use super::trail::Trail;
+use super::trail::{REPEATS, Repeat, Trail};
 use crate::Generation;
 
 /// Routers that have disagreed so often are followed no further, and their keys begin a new holder.
-const MOST_TRAILS: usize = 16;
+const MOST_TRAILS: usize = 16 * REPEATS.len();
 
 /// Part of a bearer key's hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -50,24 +50,30 @@ pub(super) struct Holder {
     pub born: u64,
     pub changed: u64,
     is_removed: bool,
-    /// In order. None accounts for another, so there is one unless routers disagree.
+    /// In order. None accounts for another, so there is one for each [`Repeat`] unless routers
+    /// disagree.
+    #[serde(alias = "keys", deserialize_with = "super::legacy::trails")]
     trails: Vec<Trail>,
     /// The routers that have agreed to its removal, each with a hash of the trails that it knew.
+    #[serde(default)]
     consents: BTreeSet<(Seat, u64)>,
 }
 
 /// How far one router has come with one holder.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Place {
-    /// It ends in the keys that the router last read.
-    trail: Trail,
+    /// One for each [`Repeat`]. They end in the keys that the router last read.
+    trails: [Trail; 2],
     /// As far as this router's own file has shown, the holder still has the name.
     pub stands_by: bool,
+    /// That was so at some time.
+    pub has_stood_by: bool,
 }
 
 impl Holder {
     pub fn new(id: u64, origin: Origin, born: u64, keys: &Keys) -> Self {
-        Self { id, origin, born, changed: born, trails: vec![Trail::new(keys)], ..Self::default() }
+        let trails = REPEATS.map(|repeat| Trail::new(keys, repeat)).into();
+        Self { id, origin, born, changed: born, trails, ..Self::default() }
     }
 
     /// The holder of what an earlier release kept under `generation`.
@@ -96,7 +102,7 @@ impl Holder {
         !self.is_removed && self.trails.len() <= MOST_TRAILS
     }
 
-    fn admits(&self, keys: &Keys) -> bool {
+    pub fn admits(&self, keys: &Keys) -> bool {
         self.is_followed() && self.trails.iter().all(|trail| trail.admits(keys))
     }
 
@@ -129,7 +135,7 @@ impl Holder {
     /// The place of a router that lists just the keys which the holder was last seen with.
     pub fn join(&self, keys: &Keys) -> Option<Place> {
         let is_last = self.is_open() && self.trails.iter().all(|trail| trail.ends_in(keys));
-        self.trails.first().filter(|_| is_last).map(Place::at)
+        is_last.then(|| Place::among(&self.trails))?
     }
 
     /// A router that has no place here has had these `readings`. They may be older than the trails,
@@ -141,41 +147,56 @@ impl Holder {
             .filter(|_| self.is_open())?;
         let trails = Vec::from_iter(self.trails.iter().map(|trail| trail.then_found(first)));
         trails.iter().for_each(|trail| self.enter(trail));
-        let mut place = Place::at(trails.first()?);
+        let mut place = Place::among(&trails)?;
         later.iter().for_each(|keys| self.follow(&mut place, keys));
         Some(place)
     }
 
     /// The router at `place` lists `keys`, which need not be a change.
     pub fn follow(&mut self, place: &mut Place, keys: &Keys) {
-        place.stands_by &= place.trail.ends_in_any(keys);
-        if !self.is_followed() {
+        place.stands_by &= place.trails[0].ends_in_any(keys);
+        if self.is_followed() {
+            place.trails.iter_mut().for_each(|own| self.step(own, keys));
+            place.take_stand();
+        }
+    }
+
+    fn step(&mut self, own: &mut Trail, keys: &Keys) {
+        let is_change = !own.ends_in(keys);
+        *own = self.fullest(&own.then(keys));
+        if !is_change || !own.is_whole() {
             return;
         }
-        let is_change = !place.trail.ends_in(keys);
-        self.advance(place, &place.trail.then(keys));
-        // A change that could be the newest counts as that, even if an earlier step looks the same.
-        if is_change && place.trail.is_whole() {
-            let open = self.trails.iter().filter(|trail| trail.admits(keys));
-            for trail in Vec::from_iter(open.map(|trail| trail.then(keys))) {
-                match trail.accounts_for(&place.trail) {
-                    true => self.advance(place, &trail),
-                    false => self.enter(&trail),
-                }
+        // The change may be newer than all that other routers have read.
+        let is_behind = |trail: &&Trail| {
+            trail.repeat() == own.repeat()
+                && trail.admits(keys)
+                && (own.repeat() == Repeat::New || !trail.accounts_for(own))
+        };
+        for trail in Vec::from_iter(self.trails.iter().filter(is_behind).map(|it| it.then(keys))) {
+            match trail.accounts_for(own) {
+                true => *own = self.fullest(&trail),
+                false => self.enter(&trail),
             }
         }
     }
 
-    fn advance(&mut self, place: &mut Place, to: &Trail) {
-        self.enter(to);
-        let fullest = self.trails.iter().find_map(|trail| trail.as_far_as(to));
-        place.trail = fullest.expect("it has just been entered");
-        place.stands_by |= place.trail.is_whole();
+    /// Enters `trail`, and gives it with the steps between its own that other routers have read.
+    fn fullest(&mut self, trail: &Trail) -> Trail {
+        self.enter(trail);
+        self.trails.iter().find_map(|it| it.as_far_as(trail)).expect("it has just been entered")
     }
 
-    /// Whether no router is known to have seen its keys continued.
-    pub fn awaits_consent(&self) -> bool {
-        !self.is_removed && self.trails.iter().all(Trail::is_broken)
+    /// Whether some router has found the name in other hands.
+    pub fn is_in_doubt(&self) -> bool {
+        !self.is_removed && !(self.is_followed() && self.trails.iter().all(Trail::is_whole))
+    }
+
+    /// Whether the name has been seen to go on without each list of keys that the holder may have.
+    pub fn is_left_behind(&self) -> bool {
+        let left =
+            Vec::from_iter(self.trails.iter().filter(|it| it.has_moved_on()).map(Trail::held));
+        self.trails.iter().all(|trail| left.contains(&trail.held()))
     }
 
     pub fn consent(&mut self, seat: Seat) {
@@ -193,7 +214,16 @@ impl Holder {
 }
 
 impl Place {
-    fn at(trail: &Trail) -> Self {
-        Self { trail: trail.clone(), stands_by: trail.is_whole() }
+    fn among(trails: &[Trail]) -> Option<Self> {
+        let [late, new] = REPEATS.map(|repeat| trails.iter().find(|it| it.repeat() == repeat));
+        let trails = [late?.clone(), new?.clone()];
+        let mut place = Self { trails, stands_by: false, has_stood_by: false };
+        place.take_stand();
+        Some(place)
+    }
+
+    fn take_stand(&mut self) {
+        self.stands_by |= self.trails.iter().all(Trail::is_whole);
+        self.has_stood_by |= self.stands_by;
     }
 }

@@ -1,11 +1,12 @@
-//! What releases 4998ff3 and 9bb35fe saved about tenants, who were then told apart by numbers.
+//! What earlier releases saved about tenants. 4998ff3 and 9bb35fe told them apart by numbers.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::holder::{KeyId, Keys};
+use super::trail::{REPEATS, Trail};
 use crate::Generation;
 
 /// An entry of `tenants` in their `ledger.json`.
@@ -73,7 +74,43 @@ impl Former {
     }
 }
 
-/// A router's `tenants.json`: the keys that each name last had.
+/// 505a473 saved one for each key that a holder had had.
+#[derive(Deserialize)]
+struct OldRecord {
+    key: KeyId,
+    standing: OldStanding,
+}
+
+#[derive(Deserialize)]
+struct OldStanding {
+    state: String,
+}
+
+/// Reads a holder's trails, or the records that a file has in their place.
+pub(super) fn trails<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Trail>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(untagged)]
+    enum Either {
+        Trails(Vec<Trail>),
+        Records(Vec<OldRecord>),
+    }
+    if !from.is_human_readable() {
+        return Vec::deserialize(from);
+    }
+    Ok(match Either::deserialize(from)? {
+        Either::Trails(trails) if !trails.is_empty() => trails,
+        Either::Trails(_) => trails_of(&[]),
+        Either::Records(records) => trails_of(&records),
+    })
+}
+
+fn trails_of(records: &[OldRecord]) -> Vec<Trail> {
+    let all = records.iter().map(|it| it.key).collect();
+    let held = records.iter().filter(|it| it.standing.state == "Held").map(|it| it.key).collect();
+    REPEATS.map(|repeat| Trail::new(&all, repeat).then(&held)).into()
+}
+
+/// A router's `tenants.json`, or the `roster.json` of 505a473: the keys that each name last had.
 #[derive(Deserialize)]
 #[serde(transparent)]
 pub struct OldRoster(BTreeMap<Arc<str>, OldSighting>);

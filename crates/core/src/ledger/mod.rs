@@ -15,6 +15,7 @@ mod roster;
 mod saved;
 mod seats;
 mod shards;
+mod sighting;
 mod table;
 mod tenancy;
 mod tenure;

@@ -43,6 +43,7 @@ pub(super) struct Origins {
     /// With the Unix time of its first use, which orders those that no node has ranked.
     used: BTreeSet<(u64, Origin)>,
     /// The tenants without keys that have been served under each drawn origin.
+    #[serde(default)]
     keyless: BTreeMap<u64, Lots>,
     ranking: Ranking,
     /// Whether a store has had this ledger, and so may have kept blocks under its origins.
@@ -117,6 +118,10 @@ impl Origins {
 
     pub fn draw(&mut self, nonce: u64) {
         self.drawn.get_or_insert(nonce);
+    }
+
+    pub fn is_any_used(&self) -> bool {
+        !self.used.is_empty()
     }
 
     fn in_use(&self) -> Option<Origin> {

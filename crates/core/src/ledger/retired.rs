@@ -24,8 +24,9 @@ impl Ledger {
     /// A store keeps its blocks through a change of the secret, so another cluster's word counts,
     /// but only against generations that this cluster cannot be using.
     pub(super) fn covers(&self, Owner { tag, generation }: Owner) -> bool {
-        let is_unused = || {
-            is_inherited(generation) && !self.has_heritage() && tag != TenantTag::of(Tenant::OPEN)
+        let is_unused = || match tag == TenantTag::of(Tenant::OPEN) {
+            true => is_inherited(generation) && !self.has_begun(),
+            false => is_inherited(generation) && !self.has_heritage(),
         };
         self.books.iter().any(|(&cluster, book)| {
             book.tenures.get(tag).is_some_and(|tenure| {
@@ -61,6 +62,12 @@ impl Retired {
         digests.fold(0, u64::wrapping_add)
     }
 
+    /// Takes the place of `last`, and says whether it covers other owners. Comparing costs as much
+    /// as the ledger has changed between the two, so an old copy must not be kept.
+    pub fn renew(self, last: &mut Self) -> bool {
+        std::mem::replace(last, self) != *last
+    }
+
     fn agrees_with(&self, other: &Self) -> bool {
         let (no_book, no_tenure) = (Book::default(), Tenure::default());
         self.0.books.iter().all(|(cluster, ours)| {
@@ -73,7 +80,10 @@ impl Retired {
 
 impl PartialEq for Retired {
     fn eq(&self, other: &Self) -> bool {
-        let flags = |it: &Self| (it.has_purge(), it.0.has_heritage() && it.0.books.len() > 1);
+        let flags = |it: &Self| {
+            let own = (it.0.books.len() > 1).then(|| (it.0.has_heritage(), it.0.has_begun()));
+            (it.has_purge(), own.unwrap_or_default())
+        };
         flags(self) == flags(other) && self.agrees_with(other) && other.agrees_with(self)
     }
 }

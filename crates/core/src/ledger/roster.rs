@@ -4,7 +4,6 @@
 //! whatever a router has seen. A file that is being rewritten may parse and yet lack tenants, so the
 //! requests of a missing tenant end after a short absence, and its cache after a longer one.
 
-use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,16 +11,18 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::book::Heritage;
-use super::holder::{Keys, Place};
+use super::holder::Keys;
 use super::legacy::OldRoster;
-use super::{Ledger, Seat, millis};
+use super::shards::Shards;
+use super::sighting::Sighting;
+use super::tenure::Tenure;
+use super::{ClusterId, Ledger, Seat, millis};
 use crate::TenantTag;
 
 pub const TIME_TO_END_REQUESTS: Duration = Duration::from_millis(2500);
 pub const TIME_TO_REMOVE: Duration = Duration::from_millis(7500);
 /// A router that has not consented to an erasure for so long is taken to be gone for good.
 pub(super) const TIME_TO_GIVE_UP: Duration = Duration::from_secs(3600);
-const KEPT_READINGS: usize = 8;
 
 /// The keys of each name in a tenants file.
 pub type Entries<'a> = BTreeMap<&'a Arc<str>, &'a Keys>;
@@ -29,26 +30,23 @@ pub type Entries<'a> = BTreeMap<&'a Arc<str>, &'a Keys>;
 /// A router keeps it on disk, to notice what changed while it was down.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Roster {
-    names: BTreeMap<Arc<str>, Sighting>,
+    names: Shards<Sighting>,
     seat: Option<Seat>,
     #[serde(skip)]
     readings: u64,
+    #[serde(skip)]
+    has_tenants: bool,
+    #[serde(skip)]
+    missing: BTreeMap<TenantTag, Absence>,
     /// How long each holder's erasure has been waiting for other routers.
     #[serde(skip)]
     awaited: BTreeMap<(TenantTag, u64), Duration>,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-struct Sighting {
-    /// The name's latest lists of keys, for a holder that is yet to be heard of. None is empty.
-    readings: Vec<Keys>,
-    /// The last of them has been entered in a holder's trail. A later holder may have been begun
-    /// because of that, and entering it there too would go on without end.
-    is_told: bool,
-    /// By the holder's id.
-    places: BTreeMap<u64, Place>,
+    /// As they were at the last review, so that the next looks only at those that have changed.
     #[serde(skip)]
-    absence: Option<Absence>,
+    reviewed: BTreeMap<ClusterId, Shards<Tenure>>,
+    /// The router may not have heard of every other router, so their consent cannot be counted.
+    #[serde(skip)]
+    pub is_out_of_touch: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -88,8 +86,20 @@ impl Roster {
         if ledger.book().heritage != Heritage::None {
             ledger.claim_heritage(last.iter().map(|(name, keys)| (&**name, keys)));
         }
-        let names = last.into_iter().map(|(name, keys)| (name, Sighting::of(&keys))).collect();
-        Self { names, ..Self::default() }
+        Self::of(last)
+    }
+
+    /// Takes over from a release that knew holders, and so has given out the earlier caches.
+    pub fn resume(old: OldRoster) -> Self {
+        Self::of(old.entries())
+    }
+
+    fn of(entries: impl IntoIterator<Item = (Arc<str>, Keys)>) -> Self {
+        let mut roster = Self::default();
+        for (name, keys) in entries {
+            roster.names.update(TenantTag::of(&name), |it| *it = Sighting::of(name, &keys));
+        }
+        roster
     }
 
     /// Call before the first reading, and with `None` when the router stops. Other routers erase
@@ -103,7 +113,11 @@ impl Roster {
 
     /// If not, a reading has no effect unless the file or the ledger has changed.
     pub fn is_waiting(&self) -> bool {
-        !self.awaited.is_empty() || self.names.values().any(|it| it.absence.is_some())
+        !self.awaited.is_empty() || !self.missing.is_empty()
+    }
+
+    pub fn name_count(&self) -> usize {
+        self.names.len()
     }
 
     /// Takes in one good reading of the file, and tells the ledger what follows from it. The router
@@ -118,51 +132,110 @@ impl Roster {
         if ledger.has_unclaimed_heritage() && !file.is_empty() {
             ledger.claim_heritage(file.iter().map(|(name, keys)| (&***name, *keys)));
         }
-        self.readings += 1;
-        let (reading, refilled_from) = (self.readings, self.refilled_from(file));
+        (self.readings, self.has_tenants) = (self.readings + 1, !file.is_empty());
+        let (refilled_from, mut movements) = (self.refilled_from(file), Vec::new());
+        for (&name, &keys) in file {
+            movements.extend(self.list(name, keys).map(|movement| (name.clone(), movement)));
+        }
+        self.prolong_absences(watched, refilled_from, ledger, unix_time, &mut movements);
+        for (tag, sighting) in self.names.iter() {
+            if !file.contains_key(&sighting.name) && !self.missing.contains_key(&tag) {
+                let mut absence = Absence { since: self.readings, ..Absence::default() };
+                // It went at some time since the last reading.
+                absence.extend(watched / 2, self.has_tenants);
+                self.missing.insert(tag, absence);
+                movements.push((sighting.name.clone(), Movement::Vanished));
+            }
+        }
+        self.conclude(movements, watched, ledger, unix_time)
+    }
+
+    /// The same if the file is as it was last read. It costs as much as the ledger has changed,
+    /// however many tenants there are.
+    pub fn review<'a>(
+        &mut self,
+        file: impl FnOnce() -> Entries<'a>,
+        watched: Duration,
+        ledger: &mut Ledger,
+        unix_time: Duration,
+    ) -> Vec<(Arc<str>, Movement)> {
+        if self.readings == 0 || ledger.has_unclaimed_heritage() {
+            return self.read(&file(), watched, ledger, unix_time);
+        }
         let mut movements = Vec::new();
-        self.seat.into_iter().for_each(|seat| ledger.book_mut().seats.take(seat));
-        self.names.retain(|name, sighting| {
-            let movement = match (file.get(name), &mut sighting.absence) {
-                (Some(keys), _) => sighting.list(keys),
-                (None, absence @ None) => {
-                    // It went at some time since the last reading.
-                    absence
-                        .insert(Absence { since: reading, ..Absence::default() })
-                        .extend(watched / 2, !file.is_empty());
-                    Some(Movement::Vanished)
-                }
-                (None, Some(absence)) if refilled_from.is_some_and(|it| it <= absence.since) => {
-                    *absence = Absence { since: absence.since, ..Absence::default() };
-                    None
-                }
-                (None, Some(absence)) => absence.extend(watched, !file.is_empty()),
-            };
-            movements.extend(movement.map(|movement| (name.clone(), movement)));
-            let is_gone = movement == Some(Movement::Removed) && sighting.absence.is_some();
-            if is_gone {
+        self.prolong_absences(watched, None, ledger, unix_time, &mut movements);
+        self.conclude(movements, watched, ledger, unix_time)
+    }
+
+    fn list(&mut self, name: &Arc<str>, keys: &Keys) -> Option<Movement> {
+        let tag = TenantTag::of(name);
+        let was_missing = self.missing.remove(&tag).is_some();
+        let Some(sighting) = self.names.get(tag) else {
+            self.names.update(tag, |it| *it = Sighting::of(name.clone(), keys));
+            return Some(Movement::Added);
+        };
+        if keys.is_empty() || sighting.keys() == Some(keys) {
+            return was_missing.then_some(Movement::Returned);
+        }
+        let is_same = sighting.keys().is_none_or(|old| !widened(old, keys).is_disjoint(keys));
+        self.names.update(tag, |it| it.list(keys));
+        Some(match (is_same, was_missing) {
+            (true, true) => Movement::Returned,
+            (true, false) => Movement::Rotated,
+            (false, true) => Movement::Removed,
+            (false, false) => Movement::Replaced,
+        })
+    }
+
+    fn prolong_absences(
+        &mut self,
+        watched: Duration,
+        refilled_from: Option<u64>,
+        ledger: &mut Ledger,
+        unix_time: Duration,
+        movements: &mut Vec<(Arc<str>, Movement)>,
+    ) {
+        self.missing.retain(|&tag, absence| {
+            if refilled_from.is_some_and(|it| it <= absence.since) {
+                *absence = Absence { since: absence.since, ..Absence::default() };
+                return true;
+            }
+            let Some(movement) = absence.extend(watched, self.has_tenants) else { return true };
+            let sighting = self.names.get(tag).expect("a missing name has been seen");
+            movements.push((sighting.name.clone(), movement));
+            if movement == Movement::Removed {
                 // A router that has only seen the name shut out cannot tell its holders apart.
-                let keys = sighting.readings.last();
-                ledger.revise(name, unix_time, |holder| {
-                    if keys.is_none_or(|keys| holder.has_any(keys)) {
+                ledger.revise(tag, unix_time, |holder| {
+                    if sighting.keys().is_none_or(|keys| holder.has_any(keys)) {
                         holder.remove();
                     }
                 });
+                self.names.update(tag, |it| *it = Sighting::default());
             }
-            !is_gone
+            movement != Movement::Removed
         });
-        for (&name, &keys) in file {
-            self.names.entry(name.clone()).or_insert_with(|| {
-                movements.push((name.clone(), Movement::Added));
-                Sighting::of(keys)
-            });
+    }
+
+    /// Acts on the names that have moved, and on those of which the ledger has news.
+    fn conclude(
+        &mut self,
+        mut movements: Vec<(Arc<str>, Movement)>,
+        watched: Duration,
+        ledger: &mut Ledger,
+        unix_time: Duration,
+    ) -> Vec<(Arc<str>, Movement)> {
+        self.seat.into_iter().for_each(|seat| ledger.book_mut().seats.take(seat));
+        let mut tags = BTreeSet::from_iter(movements.iter().map(|it| TenantTag::of(&it.0)));
+        for (&cluster, book) in &ledger.books {
+            let reviewed = self.reviewed.insert(cluster, book.tenures.clone()).unwrap_or_default();
+            tags.extend(book.tenures.differing_from(&reviewed).map(|it| it.0));
         }
-        for (name, sighting) in &mut self.names {
-            if sighting.follow(name, ledger, unix_time) {
-                movements.push((name.clone(), Movement::Followed));
-            }
+        for &tag in &tags {
+            let followed = self.follow_tag(tag, ledger, unix_time);
+            movements.extend(followed.map(|name| (name, Movement::Followed)));
         }
-        let has_erased = self.erase_replaced(watched, ledger, unix_time);
+        tags.extend(self.awaited.keys().map(|it| it.0));
+        let has_erased = self.erase_replaced(tags, watched, ledger, unix_time);
         if has_erased || movements.iter().any(|it| it.1 == Movement::Removed) {
             ledger.books.values_mut().for_each(|book| book.forget_oldest(millis(unix_time)));
         }
@@ -172,34 +245,56 @@ impl Roster {
     /// Brings the ledger up to date with the last reading of one name, and says whether the roster
     /// has changed. A reading does that for all.
     pub fn follow(&mut self, name: &str, ledger: &mut Ledger, unix_time: Duration) -> bool {
-        self.names.get_mut(name).is_some_and(|it| it.follow(name, ledger, unix_time))
+        self.follow_tag(TenantTag::of(name), ledger, unix_time).is_some()
+    }
+
+    fn follow_tag(
+        &mut self,
+        tag: TenantTag,
+        ledger: &mut Ledger,
+        now: Duration,
+    ) -> Option<Arc<str>> {
+        self.names.get(tag)?;
+        let mut moved = None;
+        self.names.update(tag, |it| moved = it.follow(tag, ledger, now).then(|| it.name.clone()));
+        moved
     }
 
     /// Consents to the erasure of holders whose keys were all replaced, unless this router's own
     /// file says otherwise. Removes those that every router has given up, and says whether any was.
-    fn erase_replaced(&mut self, watched: Duration, ledger: &mut Ledger, now: Duration) -> bool {
+    fn erase_replaced(
+        &mut self,
+        tags: BTreeSet<TenantTag>,
+        watched: Duration,
+        ledger: &mut Ledger,
+        now: Duration,
+    ) -> bool {
         let (waited, mut seats) = (std::mem::take(&mut self.awaited), ledger.book().seats.clone());
-        let (kept, mut has_erased) = (LazyCell::new(|| standing_by(&self.names)), false);
-        for book in ledger.books.values_mut() {
-            for tag in book.awaiting_consent() {
-                book.revise(tag, millis(now), |holder| {
-                    if !holder.awaits_consent() || kept.contains(&(tag, holder.id)) {
-                        return;
-                    }
-                    self.seat.into_iter().for_each(|seat| holder.consent(seat));
-                    let silent =
-                        Vec::from_iter(seats.taken().filter(|&it| !holder.has_consent_of(it)));
-                    let waited =
-                        waited.get(&(tag, holder.id)).map_or(Duration::ZERO, |&it| it + watched);
-                    if silent.is_empty() || waited >= TIME_TO_GIVE_UP {
-                        silent.into_iter().for_each(|seat| seats.vacate(seat));
-                        holder.remove();
-                        has_erased = true;
-                    } else {
-                        self.awaited.insert((tag, holder.id), waited);
-                    }
-                });
-            }
+        let mut has_erased = false;
+        for tag in tags {
+            let sighting = self.names.get(tag);
+            ledger.revise(tag, now, |holder| {
+                if !holder.is_in_doubt() || sighting.is_some_and(|it| it.stands_by(holder)) {
+                    return;
+                }
+                self.seat.into_iter().for_each(|seat| holder.consent(seat));
+                let silent = Vec::from_iter(seats.taken().filter(|&it| !holder.has_consent_of(it)));
+                // Otherwise this router's file may be older than the holder.
+                let is_witnessed =
+                    !holder.is_open() || sighting.is_some_and(|it| it.has_stood_by(holder));
+                let waited = (waited.get(&(tag, holder.id)))
+                    .filter(|_| !self.is_out_of_touch && (is_witnessed || silent.is_empty()))
+                    .map_or(Duration::ZERO, |&it| it + watched);
+                let is_agreed = !self.is_out_of_touch && silent.is_empty();
+                if is_agreed && is_witnessed && holder.is_left_behind() || waited >= TIME_TO_GIVE_UP
+                {
+                    silent.into_iter().for_each(|seat| seats.vacate(seat));
+                    holder.remove();
+                    has_erased = true;
+                } else {
+                    self.awaited.insert((tag, holder.id), waited);
+                }
+            });
         }
         ledger.book_mut().seats = seats;
         has_erased
@@ -209,70 +304,15 @@ impl Roster {
     /// written, so the time starts afresh for those that vanished with it or later. Those that
     /// vanished before are not held up, or repeated rewrites could put off a removal for ever.
     fn refilled_from(&self, file: &Entries) -> Option<u64> {
-        let missing = self.names.iter().filter_map(|(name, it)| Some((name, it.absence?.since)));
-        missing.filter(|(name, _)| file.contains_key(name)).map(|(_, since)| since).min()
+        let is_back = |tag| self.names.get(tag).is_some_and(|it| file.contains_key(&it.name));
+        self.missing.iter().filter(|it| is_back(*it.0)).map(|it| it.1.since).min()
     }
-}
-
-fn standing_by(names: &BTreeMap<Arc<str>, Sighting>) -> BTreeSet<(TenantTag, u64)> {
-    let places = names.iter().flat_map(|(name, it)| it.places.iter().map(move |it| (name, it)));
-    let kept = places.filter(|(_, (_, place))| place.stands_by);
-    kept.map(|(name, (&id, _))| (TenantTag::of(name), id)).collect()
 }
 
 /// Completes the ids that an earlier release saved, where `new` has their keys.
 fn widened(old: &Keys, new: &Keys) -> Keys {
     let full: BTreeMap<_, _> = new.iter().map(|key| (key.short(), *key)).collect();
     old.iter().map(|key| *full.get(key).unwrap_or(key)).collect()
-}
-
-impl Sighting {
-    fn of(keys: &Keys) -> Self {
-        Self {
-            readings: Vec::from_iter((!keys.is_empty()).then(|| keys.clone())),
-            ..Self::default()
-        }
-    }
-
-    fn list(&mut self, new: &Keys) -> Option<Movement> {
-        let was_missing = self.absence.take().is_some();
-        if new.is_empty() || self.readings.last() == Some(new) {
-            return was_missing.then_some(Movement::Returned);
-        }
-        let is_same = self.readings.last().is_none_or(|old| !widened(old, new).is_disjoint(new));
-        self.readings.push(new.clone());
-        self.readings.drain(..self.readings.len().saturating_sub(KEPT_READINGS));
-        self.is_told = false;
-        Some(match (is_same, was_missing) {
-            (true, true) => Movement::Returned,
-            (true, false) => Movement::Rotated,
-            (false, true) => Movement::Removed,
-            (false, false) => Movement::Replaced,
-        })
-    }
-
-    /// Says whether that changed anything here.
-    fn follow(&mut self, name: &str, ledger: &mut Ledger, now: Duration) -> bool {
-        let Self { readings, is_told, places, .. } = self;
-        let Some(keys) = readings.last() else { return false };
-        let (before, was_told) = (places.clone(), *is_told);
-        ledger.revise(name, now, |holder| {
-            if holder.is_dead() {
-                places.remove(&holder.id);
-            } else if let Some(place) = places.get_mut(&holder.id) {
-                holder.follow(place, keys);
-            } else if let Some(place) = holder.join(keys) {
-                places.insert(holder.id, place);
-            } else if !was_told && let Some(place) = holder.meet(readings) {
-                places.insert(holder.id, place);
-                *is_told = true;
-            }
-        });
-        if *is_told {
-            readings.drain(..readings.len() - 1);
-        }
-        *places != before
-    }
 }
 
 impl Absence {

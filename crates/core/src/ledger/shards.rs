@@ -28,6 +28,10 @@ impl<V: Clone + Default + Eq> Shards<V> {
         self.0.values().flat_map(|shard| shard.iter()).map(|(tag, value)| (*tag, &**value))
     }
 
+    pub fn len(&self) -> usize {
+        self.0.values().map(|shard| shard.len()).sum()
+    }
+
     /// Copies stay shared if `change` changes nothing.
     pub fn update(&mut self, tag: TenantTag, change: impl FnOnce(&mut V)) {
         let (old, nothing) = (self.get(tag), V::default());

@@ -25,16 +25,24 @@ impl Ledger {
         self.book().tenures.get(TenantTag::of(name)).unwrap_or(&NO_TENURE)
     }
 
+    /// The open tenant's first generation is the same under every secret, so a cluster takes over
+    /// its purges under other secrets. One that has begun does not: the folder is a stranger's.
+    fn carried_over(&self, name: &str) -> Option<Tenure> {
+        (name == Tenant::OPEN && self.books.len() > 1 && !self.has_begun()).then(|| {
+            let mut own = self.tenure(name).clone();
+            let all = self.books.values().filter_map(|book| book.tenures.get(TenantTag::of(name)));
+            all.for_each(|tenure| own.merge_purges(tenure));
+            own
+        })
+    }
+
+    /// Whether anything has been cached under this cluster's secret.
+    pub(super) fn has_begun(&self) -> bool {
+        self.book().origins.is_any_used()
+    }
+
     /// A router calls it once it has read its folder. `nonce` is random, and new for each process.
     pub fn found(&mut self, nonce: u64) {
-        // The open tenant's first generation is the same under every secret, so a purge of it counts
-        // under a new one only if it is carried over.
-        if !self.books.contains_key(&self.cluster) {
-            let (open, mut purges) = (TenantTag::of(Tenant::OPEN), Tenure::default());
-            let earlier = self.books.values().filter_map(|book| book.tenures.get(open));
-            earlier.for_each(|tenure| purges.merge_purges(tenure));
-            self.book_mut().tenures.update(open, |tenure| *tenure = purges);
-        }
         self.book_mut().origins.draw(nonce);
         self.writer = nonce;
     }
@@ -55,7 +63,8 @@ impl Ledger {
 
     /// The tenant that has `name` and these `keys`. There are none without a tenants file.
     pub fn tenant(&self, name: Arc<str>, keys: &Keys) -> Tenant {
-        let (book, tenure) = (self.book(), self.tenure(&name));
+        let carried = self.carried_over(&name);
+        let (book, tenure) = (self.book(), carried.as_ref().unwrap_or_else(|| self.tenure(&name)));
         let unrecorded = match book.holder_of(tenure, keys) {
             Some(holder) => return tenure.tenant(name, holder),
             None if keys.is_empty() => book.keyless(&name, tenure),
@@ -76,12 +85,20 @@ impl Ledger {
         }
     }
 
+    /// How many names have an entry.
+    pub fn tenant_count(&self) -> usize {
+        self.books.values().map(|book| book.tenures.len()).sum()
+    }
+
     pub fn has_holder(&self, name: &str) -> bool {
         self.tenure(name).living().next().is_some()
     }
 
     /// Records the holder that [`tenant`](Self::tenant) gives, so that it can be continued and ended.
     pub fn enrol(&mut self, name: &str, keys: &Keys, unix_time: Duration) {
+        if let Some(open) = self.carried_over(Tenant::OPEN) {
+            self.book_mut().tenures.update(TenantTag::of(Tenant::OPEN), |tenure| *tenure = open);
+        }
         if keys.is_empty() {
             let origin = self.book().keyless(name, self.tenure(name)).origin;
             self.book_mut().origins.note_served(origin, TenantTag::of(name));
@@ -130,12 +147,12 @@ impl Ledger {
     /// In every cluster's book, since a store keeps its blocks when the secret changes.
     pub(super) fn revise(
         &mut self,
-        name: &str,
+        tag: TenantTag,
         now: Duration,
         mut change: impl FnMut(&mut Holder),
     ) {
         for book in self.books.values_mut() {
-            book.revise(TenantTag::of(name), millis(now), &mut change);
+            book.revise(tag, millis(now), &mut change);
         }
     }
 

@@ -2,6 +2,9 @@
 //!
 //! Files lag and skip, so no router need have seen them all. A trail whose steps all come in
 //! another, in order, is accounted for by it, and says nothing more.
+//!
+//! A list that has come before may be a late reading of that step, or a new edit. Either guess can
+//! hide a revocation, so trails are kept under both, and keys must pass both.
 
 use serde::{Deserialize, Serialize};
 
@@ -29,9 +32,18 @@ impl Step {
     }
 }
 
+/// What a trail takes a list for if it has come before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Repeat {
+    Late,
+    New,
+}
+
+pub(super) const REPEATS: [Repeat; 2] = [Repeat::Late, Repeat::New];
+
 /// Never empty.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Trail(Box<[Step]>);
+pub(super) struct Trail(Box<[Step]>, Repeat);
 
 /// Where a trail leaves its holder.
 struct End<'a> {
@@ -54,8 +66,12 @@ impl End<'_> {
 }
 
 impl Trail {
-    pub fn new(keys: &Keys) -> Self {
-        Self([Step::of(keys)].into())
+    pub fn new(keys: &Keys, repeat: Repeat) -> Self {
+        Self([Step::of(keys)].into(), repeat)
+    }
+
+    pub fn repeat(&self) -> Repeat {
+        self.1
     }
 
     fn end(&self) -> End<'_> {
@@ -76,6 +92,11 @@ impl Trail {
     /// A router has seen all of the holder's keys go at once.
     pub fn is_broken(&self) -> bool {
         self.end().is_broken()
+    }
+
+    /// A router has seen a change since the holder's keys, though perhaps in an old file.
+    pub fn has_moved_on(&self) -> bool {
+        self.end().others.iter().any(|step| !step.is_guess)
     }
 
     pub fn admits(&self, keys: &Keys) -> bool {
@@ -123,14 +144,14 @@ impl Trail {
 
     fn with(&self, keys: &Keys, is_guess: bool) -> Self {
         let step = (!self.ends_in(keys)).then(|| Step { is_guess, ..Step::of(keys) });
-        Self(self.0.iter().cloned().chain(step).collect())
+        Self(self.0.iter().cloned().chain(step).collect(), self.1)
     }
 
     /// How many steps it takes to account for `other`, if this trail does.
     fn steps_for(&self, other: &Self) -> Option<usize> {
         let mut steps = self.0.iter();
         let is_found = other.0.iter().all(|wanted| steps.any(|step| step.accounts_for(wanted)));
-        is_found.then(|| self.0.len() - steps.len())
+        (is_found && self.1 == other.1).then(|| self.0.len() - steps.len())
     }
 
     pub fn accounts_for(&self, other: &Self) -> bool {
@@ -139,6 +160,6 @@ impl Trail {
 
     /// The shortest opening of this trail that accounts for `other`.
     pub fn as_far_as(&self, other: &Self) -> Option<Self> {
-        Some(Self(self.0[..self.steps_for(other)?].into()))
+        Some(Self(self.0[..self.steps_for(other)?].into(), self.1))
     }
 }

@@ -2,18 +2,19 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use parking_lot::{Mutex, RwLock};
-use quillpath_core::ledger::{Movement, OldRoster, Roster, Seat};
+use quillpath_core::ledger::{Ledger, Movement, OldRoster, Roster, Seat};
 use tokio::sync::watch;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout_at};
 use tracing::{error, info, warn};
 
 use super::Tenants;
 use super::file::{self, Listing};
-use crate::ledger::{OLD_ROSTER_FILE, is_upgraded, unix_time};
+use crate::ledger::{OLD_ROSTER_FILE, is_upgraded, rest_after_saving, unix_time};
 use crate::state::StateFile;
 
 pub(super) const READING_INTERVAL: Duration = Duration::from_millis(250);
@@ -136,7 +137,7 @@ impl Tenants {
     pub(super) fn replace(&self, listing: &RwLock<Listing>, new: Listing, watched: Duration) {
         // Throughout, so that no request is enrolled under keys that the review has just seen go.
         let mut current = listing.write();
-        self.review(&new, watched);
+        self.take_in(&new, watched);
         let old = std::mem::replace(&mut *current, new);
         drop(current);
         match &*listing.read() {
@@ -147,9 +148,21 @@ impl Tenants {
     }
 
     /// Draws the conclusions from one good reading of the file.
+    fn take_in(&self, listing: &Listing, watched: Duration) {
+        let file = listing.entries();
+        self.act_on(|roster, ledger| roster.read(&file, watched, ledger, unix_time()));
+    }
+
+    /// The same if the file has not changed.
     fn review(&self, listing: &Listing, watched: Duration) {
-        let (file, mut roster) = (listing.entries(), self.roster.lock());
-        let movements = self.revise(|ledger| roster.read(&file, watched, ledger, unix_time()));
+        let file = || listing.entries();
+        self.act_on(|roster, ledger| roster.review(file, watched, ledger, unix_time()));
+    }
+
+    fn act_on(&self, step: impl FnOnce(&mut Roster, &mut Ledger) -> Vec<(Arc<str>, Movement)>) {
+        let mut roster = self.roster.lock();
+        roster.is_out_of_touch = !self.ledger.is_in_touch();
+        let movements = self.revise(|ledger| step(&mut roster, ledger));
         if !movements.is_empty() {
             self.roster_changed.notify_one();
         }
@@ -183,12 +196,12 @@ impl Tenants {
             };
             *self.roster.lock() = match old {
                 Some(old) => self.revise(|ledger| Roster::upgrade(old, &listing.entries(), ledger)),
-                None => StateFile::new(folder, ROSTER_FILE).load()?,
+                None => StateFile::new(folder, ROSTER_FILE).load_or_convert(Roster::resume)?,
             };
             self.roster_changed.notify_one();
         }
         self.revise(|ledger| self.roster.lock().move_to(seat, ledger));
-        self.review(&listing, Duration::ZERO);
+        self.take_in(&listing, Duration::ZERO);
         Ok(())
     }
 
@@ -199,6 +212,7 @@ impl Tenants {
         loop {
             self.roster_changed.notified().await;
             let roster = self.roster.lock().clone();
+            let tenants = roster.name_count();
             // First, or a crash between the two would forget a removal.
             self.ledger.saved().await;
             match file.save_in_background(roster).await {
@@ -209,6 +223,7 @@ impl Tenants {
                 }
                 Err(error) => error!("{error:#}"),
             }
+            rest_after_saving(tenants).await;
         }
     }
 }

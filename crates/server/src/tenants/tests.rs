@@ -123,6 +123,13 @@ impl Router {
             Arc::new(tenants.in_cluster(SharedLedger::default(), None, "router").unwrap());
         let following = tenants.clone();
         tokio::spawn(async move { following.follow().await });
+        let ledger = tenants.ledger.clone();
+        tokio::spawn(async move {
+            loop {
+                ledger.note_in_touch();
+                sleep(READING_INTERVAL).await;
+            }
+        });
         Self { file, tenants }
     }
 

@@ -54,9 +54,10 @@ impl Dialler {
         let (roster, targets, next_id, retiring) = Default::default();
         let dialler =
             Arc::new(Self { shared, holder, reporter, roster, targets, next_id, retiring });
-        dialler.retire();
+        dialler.retire(false);
         let sweeper = dialler.clone();
-        tokio::spawn(dialler.shared.ledger.clone().follow_retirements(move |_| sweeper.retire()));
+        let sweep = move |_| sweeper.retire(true);
+        tokio::spawn(dialler.shared.ledger.clone().follow_retirements(sweep));
         for seed in seeds {
             if seed.parse::<SocketAddr>().is_ok() {
                 dialler.target(seed);
@@ -215,9 +216,7 @@ impl Dialler {
     fn note(&self, news: &Ledger, sender: &Sender<ToRouter>) {
         let (ledger, sender) = (self.shared.ledger.clone(), sender.clone());
         ledger.merge(news);
-        if news.has_retirements() || *self.retiring.lock() != ledger.get().retired() {
-            self.retire();
-        }
+        self.retire(news.has_retirements());
         let holder = self.holder.clone();
         tokio::spawn(async move {
             ledger.saved().await;
@@ -229,12 +228,10 @@ impl Dialler {
         });
     }
 
-    fn retire(&self) {
+    /// Has the holder drop what is retired, if that has changed or it is to look `again`.
+    fn retire(&self, again: bool) {
         let mut told = self.retiring.lock();
-        let ledger = self.shared.ledger.get();
-        // A holder that one router took to have ended may live after all.
-        if ledger.has_retirements() || *told != Retired::default() {
-            *told = ledger.retired();
+        if self.shared.ledger.get().retired().renew(&mut told) || again {
             self.holder.retire(&told);
         }
     }

@@ -199,7 +199,7 @@ fn another_clusters_ledger_erases_only_its_own_blocks() {
     live.ledger.books = [(ClusterId(1), live.ledger.book().clone())].into();
     live.ledger.cluster = ClusterId(1);
     staging.ledger.propose(&ModelSpec::light("m"), START);
-    staging.ledger = staging.saved().in_cluster(ClusterId(1));
+    staging.restart(1, ClusterId(1));
     live.hear(&staging.ledger);
     assert!(live.serve("a") == ours && !live.erases(&open) && !live.ledger.retired().has_purge());
     assert!(live.erases(&theirs) && !live.erases(&kept) && live.ledger.definition("m").is_none());

@@ -171,6 +171,123 @@ fn routers_on_three_versions_of_a_file_begin_few_holders() {
     assert!(served.len() <= 4, "{served:?}");
 }
 
+#[test]
+fn a_late_reading_of_a_keys_addition_does_not_undo_its_revocation() {
+    for (files, late) in [
+        (&["a12", "a1"][..], &["a12"][..]),
+        (&["a12", "a123", "a13", "a1"], &["a12", "a123"]),
+        (&["a13", "a1", "a12", "a1", "a14"], &["a13", "a1", "a12"]),
+    ] {
+        let (mut prompt, mut lagging, first) = pair();
+        files.iter().for_each(|file| read_and_tell(&mut prompt, file, &mut lagging));
+        late.iter().for_each(|file| read_and_tell(&mut lagging, file, &mut prompt));
+        read_and_tell(&mut prompt, "a2", &mut lagging);
+        read_and_tell(&mut lagging, "a2", &mut prompt);
+        assert!(prompt.serve("a") != first && lagging.serve("a") != first, "{files:?}");
+        prompt.wait(TIME_TO_GIVE_UP + READING);
+        assert!(prompt.erases(&first), "{files:?}");
+    }
+}
+
+#[test]
+fn a_router_that_is_out_of_touch_does_not_take_itself_for_the_only_one() {
+    let (mut absent, first) = single();
+    let mut new = Node::listing("a1");
+    new.hear(&absent.ledger);
+    ["a12", "a2"].iter().for_each(|file| _ = new.read(file));
+    absent.roster.is_out_of_touch = true;
+    absent.read("a2");
+    absent.wait(TIME_TO_GIVE_UP + READING);
+    absent.meet(&mut new);
+    absent.roster.is_out_of_touch = false;
+    absent.wait(READING);
+    assert!(absent.serve("a") == first && new.serve("a") == first);
+}
+
+#[test]
+fn a_holder_that_began_beside_a_stale_file_is_erased_after_the_next_hand_over() {
+    for is_stopped in [false, true] {
+        let (mut prompt, mut lagging, _) = pair();
+        prompt.read("a2");
+        let second = prompt.serve("a");
+        prompt.meet(&mut lagging);
+        if is_stopped {
+            read_and_tell(&mut lagging, "a2", &mut prompt);
+            lagging.roster.move_to(None, &mut lagging.ledger);
+        }
+        read_and_tell(&mut prompt, "a3", &mut lagging);
+        if !is_stopped {
+            read_and_tell(&mut lagging, "a3", &mut prompt);
+        }
+        assert!(prompt.erases(&second));
+    }
+}
+
+#[test]
+fn a_stale_file_erases_no_holder_that_another_router_lists() {
+    let (mut prompt, first) = single();
+    let mut stale = Node::listing("a7");
+    for file in ["a7", "a78"] {
+        read_and_tell(&mut stale, file, &mut prompt);
+        stale.wait(TIME_TO_GIVE_UP + READING);
+        assert!(!stale.erases(&first));
+    }
+    prompt.roster.move_to(None, &mut prompt.ledger);
+    read_and_tell(&mut stale, "a78", &mut prompt);
+    assert_eq!(prompt.serve("a"), first);
+}
+
+#[test]
+fn a_hand_over_that_only_new_routers_find_is_erased_in_the_end() {
+    let (mut old, first) = single();
+    let mut new = Node::listing("a2");
+    old.roster.move_to(None, &mut old.ledger);
+    new.hear(&old.ledger);
+    assert!(new.serve("a") != first && !new.erases(&first));
+    new.wait(TIME_TO_GIVE_UP + READING);
+    assert!(new.erases(&first));
+}
+
+#[test]
+fn a_name_that_goes_back_to_its_first_key_keeps_what_it_caches_next() {
+    let (mut prompt, mut lagging, first) = pair();
+    for file in ["a12", "a2"] {
+        read_and_tell(&mut prompt, file, &mut lagging);
+        read_and_tell(&mut lagging, file, &mut prompt);
+    }
+    prompt.read("a1");
+    let next = prompt.serve("a");
+    read_and_tell(&mut prompt, "a1", &mut lagging);
+    assert!(next != first && prompt.serve("a") == next);
+    read_and_tell(&mut lagging, "a1", &mut prompt);
+    assert!(lagging.serve("a") == next && prompt.erases(&first));
+}
+
+#[test]
+fn a_hand_over_that_every_router_reads_is_erased_at_once() {
+    for files in [&["a2"][..], &["a", "a2"], &["a2", "a1"], &["a12", "a2", "a1"]] {
+        let (mut one, mut other, first) = pair();
+        for file in files {
+            read_and_tell(&mut one, file, &mut other);
+            read_and_tell(&mut other, file, &mut one);
+        }
+        assert!(one.erases(&first) && other.erases(&first), "{files:?}");
+    }
+}
+
+/// The last router's readings are also those of a file that revoked key 2 and then gave it the name.
+#[test]
+#[should_panic(expected = "stale_new_router_erases_rotated_tenant")]
+fn a_new_router_that_skips_the_overlap_does_not_spoil_a_rotation() {
+    let (mut prompt, first) = single();
+    prompt.read("a12");
+    let mut lagging = Node::listing("a1");
+    read_and_tell(&mut prompt, "a12", &mut lagging);
+    read_and_tell(&mut prompt, "a2", &mut lagging);
+    read_and_tell(&mut lagging, "a2", &mut prompt);
+    assert!(prompt.serve("a") == first, "stale_new_router_erases_rotated_tenant");
+}
+
 /// Every edit keeps a key, and one router sees each. Others read late, skip, and restart.
 fn rotate_at_random(seed: u64) {
     let (mut rng, (mut prompt, other, first)) = (fastrand::Rng::with_seed(seed), pair());

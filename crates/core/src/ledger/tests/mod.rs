@@ -76,11 +76,14 @@ impl Node {
 
     fn watch(&mut self, time: Duration) -> Vec<(Arc<str>, Movement)> {
         let mut movements = Vec::new();
-        for _ in 0..time.div_duration_f32(READING) as u32 {
+        for reading in 0..time.div_duration_f32(READING) as u32 {
             self.clock += READING;
             self.weight += 1;
-            let file = self.file.iter().collect();
-            movements.extend(self.roster.read(&file, READING, &mut self.ledger, self.clock));
+            let file = || self.file.iter().collect();
+            movements.extend(match reading {
+                0 => self.roster.read(&file(), READING, &mut self.ledger, self.clock),
+                _ => self.roster.review(file, READING, &mut self.ledger, self.clock),
+            });
         }
         movements
     }
@@ -88,8 +91,8 @@ impl Node {
     /// A router does it whenever its ledger changes.
     fn review(&mut self) {
         if !self.file.is_empty() {
-            let file = self.file.iter().collect();
-            self.roster.read(&file, Duration::ZERO, &mut self.ledger, self.clock);
+            let file = || self.file.iter().collect();
+            self.roster.review(file, Duration::ZERO, &mut self.ledger, self.clock);
         }
     }
 

@@ -278,6 +278,9 @@ impl Directory {
                 let is_ready = self.peers.allow_serving(has_caught_up, linked);
                 self.ready.store(is_ready || age >= LONGEST_START, Ordering::Release);
             }
+            if has_caught_up && members.iter().any(|it| self.leases.is_responsive(it.0, now)) {
+                self.ledger.note_in_touch();
+            }
             let is_linking =
                 age < LONGEST_LINKING && workers >= CROWD && !members.have_all_joined(now);
             self.is_linking.store(is_linking, Ordering::Relaxed);

@@ -10,7 +10,7 @@ use futures_util::future::{BoxFuture, join_all};
 use quillpath_core::ledger::Ledger;
 use quillpath_core::wire::{Confirmations, FromRouter, Remains, ToRouter};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::warn;
 
 use super::names::CONFIRMATION_TIME;
@@ -20,6 +20,11 @@ use crate::link::{Network, Sender};
 
 /// What another router is given beyond its own wait.
 const REPLY_TIME: Duration = Duration::from_secs(1);
+
+/// A router that drains may stop while it is asked, perhaps because the purge ends its last request.
+/// It is asked again, to tell that from a broken link.
+const RETRIES: [Duration; 3] =
+    [Duration::from_millis(20), Duration::from_millis(100), Duration::from_millis(500)];
 
 /// Ends a purged name's requests at this router, and drops its memos.
 type Forget = Box<dyn Fn(Arc<str>) -> BoxFuture<'static, ()> + Send + Sync>;
@@ -90,7 +95,7 @@ impl Directory {
 }
 
 async fn confirmations_of(network: &Network, peer: Arc<str>, order: &ToRouter) -> Confirmations {
-    let asking = async {
+    let ask = async || {
         let (sender, mut receiver) = network.dial(&peer).await?;
         let _ = sender.send(order);
         let Some(FromRouter::Purged(confirmations)) = receiver.recv().await else {
@@ -98,13 +103,20 @@ async fn confirmations_of(network: &Network, peer: Arc<str>, order: &ToRouter) -
         };
         Ok(*confirmations)
     };
+    let asking = async {
+        for pause in RETRIES {
+            match ask().await {
+                Err(error) if !is_refusal(&error) => sleep(pause).await,
+                outcome => return outcome,
+            }
+        }
+        ask().await
+    };
     let outcome: Result<Result<_>, _> = timeout(CONFIRMATION_TIME + REPLY_TIME, asking).await;
     match outcome.unwrap_or_else(|late| Err(late.into())) {
         Ok(confirmations) => confirmations,
         // Nothing listens there. It hears of the purge from its nodes before it uses them again.
-        Err(error) if error.chain().filter_map(|it| it.downcast_ref()).any(is_refusal) => {
-            Confirmations::default()
-        }
+        Err(error) if is_refusal(&error) => Confirmations::default(),
         Err(error) => {
             warn!("the router at {peer} has not confirmed a purge: {error:#}");
             let pending = vec![format!("the router at {peer}").into()];
@@ -113,8 +125,9 @@ async fn confirmations_of(network: &Network, peer: Arc<str>, order: &ToRouter) -
     }
 }
 
-fn is_refusal(error: &io::Error) -> bool {
-    error.kind() == ErrorKind::ConnectionRefused
+fn is_refusal(error: &anyhow::Error) -> bool {
+    let mut causes = error.chain().filter_map(|it| it.downcast_ref::<io::Error>());
+    causes.any(|it| it.kind() == ErrorKind::ConnectionRefused)
 }
 
 /// A node's word to any one router is enough.
