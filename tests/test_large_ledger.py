@@ -8,13 +8,12 @@ from concurrent.futures import ThreadPoolExecutor
 
 from clients import prompt_of
 from cluster import eventually
-from fleet import ask, known_bug, promise, status_of
+from fleet import ask, status_of
 from tenancy import cached, list_keys
 
 TENANTS = 600_000
 
 
-@known_bug("large_ledger_stops_cluster")
 def test_nodes_link_when_600_000_tenants_have_sent_a_request(nodes):
     list_keys(nodes, acme=["a"])
     router, worker = nodes.router(), nodes.worker()
@@ -37,8 +36,15 @@ def test_nodes_link_when_600_000_tenants_have_sent_a_request(nodes):
     worker.start()
     deadline = time.monotonic() + 8
     while status_of(worker.admin + "/ready") != 200:
-        promise(time.monotonic() < deadline, worker.log()[-500:])
+        assert time.monotonic() < deadline, worker.log()[-500:]
         time.sleep(0.1)
+    # Only the worker has it now.
+    router.kill()
+    router.start("--data", nodes.folder / "empty")
+    nodes.ready()
+    assert [cached(router, "a", prompt_of(2, 65)) for _ in range(2)] == [0, 64]
+    path = nodes.folder / "empty/ledger.json"
+    eventually(lambda: path.exists() and path.stat().st_size > len(text) * 0.9, "the whole ledger")
 
 
 def test_many_tenants_first_requests_get_nobody_refused(nodes):

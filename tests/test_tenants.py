@@ -239,7 +239,6 @@ def test_short_absences_cost_nothing_whatever_is_purged_meanwhile(nodes):
     assert cached(router, "a", PROMPT) == WHOLE
 
 
-@known_bug("purge_on_one_tenant_engine")
 def test_a_bridge_that_restarts_still_bars_the_next_holder_from_an_engine_without_salts(nodes):
     list_keys(nodes, acme=["old"])
     router = nodes.router()
@@ -249,6 +248,38 @@ def test_a_bridge_that_restarts_still_bars_the_next_holder_from_an_engine_withou
     change(nodes, router, "new")
     assert send(router, "new", PROMPT).status == 403
     bridge.restart()
+    nodes.ready()
+    answer = send(router, "new", PROMPT)
+    assert answer.status == 403 and "--name" in answer.body, answer
+    bridge.stop()
+    bridge.start("--name", "emptied").answers("/ready")
+    eventually(lambda: send(router, "new", [1]).status == 200, "the engine to change hands")
+
+
+def test_a_bridge_that_restarts_goes_on_serving_the_holder_of_an_engine_without_salts(nodes):
+    list_keys(nodes, acme=["old"])
+    router = nodes.router()
+    bridge = nodes.bridge(nodes.engine(honours_salts=False), "--tenant", "acme")
+    nodes.ready()
+    cached(router, "old", PROMPT)
+    change(nodes, router, "old", "new")
+    change(nodes, router, "new")
+    router.call("/purge", {"tenant": "acme"})
+    bridge.restart()
+    nodes.ready()
+    assert send(router, "new", PROMPT).status == 200
+
+
+@known_bug("purge_on_one_tenant_engine")
+def test_an_engine_without_salts_is_kept_from_the_next_holder_when_every_ledger_is_lost(nodes):
+    list_keys(nodes, acme=["old"])
+    router = nodes.router()
+    bridge = nodes.bridge(nodes.engine(honours_salts=False), "--tenant", "acme")
+    nodes.ready()
+    cached(router, "old", PROMPT)
+    router.kill(), bridge.kill()
+    list_keys(nodes, acme=["new"])
+    router.start("--data", nodes.folder / "empty"), bridge.start()
     nodes.ready()
     answer = send(router, "new", PROMPT)
     promise(f'"cached_tokens":{WHOLE}' not in answer.body.replace(" ", ""), answer)

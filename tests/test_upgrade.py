@@ -106,13 +106,22 @@ def test_a_ledger_that_an_earlier_release_has_written_over_gives_out_no_cache(no
     assert '"heritage":"None"' in (folder / "ledger.json").read_text()
 
 
-@known_bug("purge_leaves_copies")
-def test_a_purge_erases_the_blocks_of_a_release_that_named_no_owner(tmp_path):
+def test_blocks_that_name_no_owner_are_erased_once_every_tenant_has_been_purged():
     archive = Path(__file__).parent / "releases/674b11b.tar.gz"
     with up(*FLAGS, tenants=KEYS, unpack=archive) as cluster:
         for tenant in KEYS:
+            assert any(metric(store, "store_blocks ") for store in cluster.stores)
             purge(cluster, tenant)
-        promise(not any(metric(store, "store_blocks ") for store in cluster.stores))
+        assert not any(metric(store, "store_blocks ") for store in cluster.stores)
+
+
+@known_bug("purge_leaves_copies")
+def test_a_purge_erases_the_blocks_of_a_release_that_named_no_owner():
+    archive = Path(__file__).parent / "releases/674b11b.tar.gz"
+    with up(*FLAGS, tenants=KEYS, unpack=archive) as cluster:
+        before = sum(metric(store, "store_blocks ") for store in cluster.stores)
+        purge(cluster, "globex")
+        promise(sum(metric(store, "store_blocks ") for store in cluster.stores) < before)
 
 
 def record(archive):

@@ -205,10 +205,10 @@ pub fn note_heritage_in(folder: &Path) -> Result<()> {
     }
 }
 
-/// A ledger as it is sent, with this node's time.
-pub fn dated(mut ledger: Ledger) -> Box<Ledger> {
+/// A ledger as it is sent: in at least one part, with this node's time.
+pub fn in_parts(mut ledger: Ledger) -> impl DoubleEndedIterator<Item = Box<Ledger>> {
     ledger.note_sending(unix_time());
-    ledger.into()
+    ledger.into_parts().into_iter().map(Box::new)
 }
 
 pub fn unix_time() -> Duration {

@@ -47,7 +47,7 @@ pub enum Barred {
     Salt,
     #[error(
         "this model's engine may still cache the prompts of an earlier tenant of this name. \
-         Empty its caches and restart its bridge"
+         Empty its caches, and restart its bridge under another --name"
     )]
     Predecessor,
     #[error(
@@ -147,6 +147,19 @@ impl Isolation {
         if self.holder.as_ref().is_some_and(|it| it != tenant && ledger.is_one_holder(it, tenant)) {
             self.holder = Some(tenant.clone());
         }
+    }
+
+    /// An engine outlives its bridge, so the ledger says whom the bridge of this name served before.
+    pub fn recall(&mut self, worker: &str, ledger: &Ledger) {
+        if self.holder.is_none() && ledger.has_had_holder(self.one_tenant()) {
+            self.holder = ledger.holder_at(worker, self.one_tenant());
+        }
+    }
+
+    /// The holder that the ledger must be told of for that.
+    pub fn unrecorded(&self, worker: &str, ledger: &Ledger) -> Option<Tenant> {
+        let is_new = |it: &&Tenant| ledger.holder_at(worker, it.as_str()).is_none();
+        self.holder.as_ref().filter(is_new).cloned()
     }
 
     fn one_tenant(&self) -> &str {

@@ -39,6 +39,10 @@ pub(super) struct Book {
 }
 
 impl Book {
+    pub fn of(tenures: Shards<Tenure>) -> Self {
+        Self { tenures, ..Self::default() }
+    }
+
     pub fn merge(&mut self, other: &Self) {
         self.origins.merge(&other.origins);
         self.seats.merge(&other.seats);

@@ -189,7 +189,8 @@ impl Holder {
 
     /// Whether some router has found the name in other hands.
     pub fn is_in_doubt(&self) -> bool {
-        !self.is_removed && !(self.is_followed() && self.trails.iter().all(Trail::is_whole))
+        let is_sure = self.is_followed() && self.trails.iter().all(Trail::is_whole);
+        !self.is_removed && !is_sure
     }
 
     /// Whether the name has been seen to go on without each list of keys that the holder may have.

@@ -51,6 +51,14 @@ impl Retired {
         self.0.book().has_purge
     }
 
+    /// Whether every holder that inherited a cache from an earlier release has lost it since.
+    pub fn has_no_heir(&self) -> bool {
+        let book = self.0.book();
+        let has_heir =
+            |it: &Tenure| !it.is_purged() && it.living().any(|it| it.inherited.is_some());
+        book.heritage == Heritage::Claimed && !book.tenures.iter().any(|(_, it)| has_heir(it))
+    }
+
     /// Changes whenever the covered owners do, and is the same in every process. It is 0 for none.
     pub fn digest(&self) -> u64 {
         let digests = self.0.books.iter().flat_map(|(cluster, book)| {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::book::{Book, Heritage};
 use super::holder::{Holder, KeyId, Keys};
-use super::tenure::Tenure;
+use super::tenure::{Tenure, hash};
 use super::{Ledger, millis};
 use crate::{Generation, Tenant, TenantTag};
 
@@ -128,6 +128,22 @@ impl Ledger {
         one.has_holder_of(other)
             || one.as_str() == other.as_str()
                 && matches!(holders, [Some(one), Some(other)] if one.leads_to(other))
+    }
+
+    /// The holder of `name` whose prompts the engine of `worker` has had.
+    pub fn holder_at(&self, worker: &str, name: &str) -> Option<Tenant> {
+        self.tenure(name).engines.get(&hash(&worker)).map(|&it| Tenant::of(name.into(), it))
+    }
+
+    /// Whether `name` has had keys. One without never changes hands.
+    pub fn has_had_holder(&self, name: &str) -> bool {
+        !self.tenure(name).holders.is_empty()
+    }
+
+    pub fn note_holder_at(&mut self, worker: &str, tenant: &Tenant) {
+        self.book_mut().tenures.update(tenant.tag(), |tenure| {
+            tenure.engines.entry(hash(&worker)).or_insert(tenant.generation());
+        });
     }
 
     /// Whether a holder of any name has had this key.

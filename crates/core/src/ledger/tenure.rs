@@ -55,12 +55,19 @@ pub(super) struct Tenure {
     /// purge ends every cache that was begun without knowing of it, and no clock is asked.
     purges: BTreeMap<u64, u64>,
     pub former: Option<Box<Former>>,
+    /// The holder whose prompts each engine that ignores salts has had, by a hash of its worker's name.
+    #[serde(default)]
+    pub engines: BTreeMap<u64, Generation>,
 }
 
 impl Tenure {
     pub fn merge(&mut self, other: &Self) {
         other.holders.iter().for_each(|holder| self.enter(holder));
         self.merge_purges(other);
+        for (&engine, &theirs) in &other.engines {
+            let ours = self.engines.entry(engine).or_insert(theirs);
+            *ours = theirs.min(*ours);
+        }
         self.former = self.former.take().max(other.former.clone());
     }
 

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::{JobId, Load, Order, Update, packed};
 use crate::index::Holdings;
 use crate::index::partition::{Coverage, Partitions};
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, Outline};
 use crate::model::ModelSpec;
 use crate::stream::FleetSize;
 use crate::{ShortHash, Time, quota};
@@ -190,15 +190,17 @@ pub struct Confirmations {
 pub enum ToRouter {
     /// The first message on a job link: the ticket from the stream link's welcome.
     Jobs(Ticket),
-    /// The first message on a stream link.
+    /// The first message on a stream link, after any parts of the ledger but the last.
     Hello {
         member: Member,
         role: Role,
         incarnation: Incarnation,
         /// Only a stand-in worker has one.
         block_secret: Option<SecretId>,
-        /// The node's copy, so that a router knows all that the node does before it uses it.
+        /// What the welcome's outline lacks, so that a router knows all that the node does before it
+        /// uses it.
         ledger: Box<Ledger>,
+        outline: Box<Outline>,
     },
     /// What the node has learnt from other routers.
     Ledger(Box<Ledger>),
@@ -230,6 +232,8 @@ pub enum ToRouter {
     Unreached(Vec<Arc<str>>),
     /// On a job link: the store is to be listed no more. It stays linked, and so hears of purges.
     Withdrawn,
+    /// From another router, which gets what it may lack, and then [`FromRouter::Outline`].
+    Outline(Box<Outline>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -239,6 +243,7 @@ pub enum FromRouter {
         incarnation: Incarnation,
         address: Arc<str>,
         ticket: Ticket,
+        outline: Box<Outline>,
     },
     /// The last message, with the reason.
     TurnedAway(String),
@@ -268,4 +273,5 @@ pub enum FromRouter {
         address: Arc<str>,
         steps: u8,
     },
+    Outline(Box<Outline>),
 }

@@ -228,13 +228,26 @@ impl RelayJob {
         }
     }
 
-    /// Waits for any trial that is under way.
+    /// Waits for any trial that is under way, and for the ledger if it may know an earlier holder.
     async fn admit(&self) -> Result<(), Barred> {
+        let (uplink, namespace) = (&self.bridge.uplink, &self.relay.namespace);
+        let worker = &self.bridge.args.holder.node.name;
         loop {
             if let isolation = &mut self.bridge.state.lock().isolation
                 && isolation.check() != SaltCheck::Pending
+                && (!isolation.ignores_salts() || isolation.holder().is_some() || uplink.is_ready())
             {
-                return isolation.admit(&self.relay.namespace);
+                if !isolation.ignores_salts() {
+                    return isolation.admit(namespace);
+                }
+                let ledger = uplink.ledger().get();
+                isolation.recall(worker, &ledger);
+                isolation.recognise(&namespace.tenant, &ledger);
+                let outcome = isolation.admit(namespace);
+                if let Some(holder) = isolation.unrecorded(worker, &ledger) {
+                    uplink.ledger().change(|ledger| ledger.note_holder_at(worker, &holder));
+                }
+                return outcome;
             }
             sleep(TICK / 10).await;
         }

@@ -338,7 +338,8 @@ impl Holder for Shard {
     }
 
     fn retire(&self, retired: &Retired) {
-        let unowned = self.settings.purges_unowned && retired.has_purge();
+        let unowned =
+            retired.has_purge() && (self.settings.purges_unowned || retired.has_no_heir());
         let digest = retired.digest() ^ u64::from(unowned);
         let gone = Gone { retired: Arc::new(retired.clone()), unowned, digest };
         self.update(|state| {

@@ -19,7 +19,7 @@ use tracing::{info, warn};
 use super::reporter::Reporter;
 use super::{Holder, LinkedRouter, RouterId, RouterLink, Shared};
 use crate::clock;
-use crate::ledger::dated;
+use crate::ledger::in_parts;
 use crate::link::{Receiver, STALL_LIMIT, Sender, Urgency};
 
 const SHORTEST_REDIAL: Duration = Duration::from_millis(25);
@@ -132,7 +132,7 @@ impl Dialler {
     async fn link(self: &Arc<Self>, dialled: &Arc<str>, had_failed: bool) -> Result<()> {
         let shared = &self.shared;
         let (sender, mut receiver) = shared.network.dial_with(dialled, Urgency::Patient).await?;
-        let Ok(Some(FromRouter::Welcome { incarnation, address, ticket })) =
+        let Ok(Some(FromRouter::Welcome { incarnation, address, ticket, outline })) =
             timeout(STALL_LIMIT, receiver.recv()).await
         else {
             bail!("{dialled} gave no welcome: is it a router's --listen address?");
@@ -157,12 +157,16 @@ impl Dialler {
 
         let (member, role) = (shared.member.clone(), shared.role.clone());
         let told = shared.ledger.get();
+        let mut parts = in_parts(told.beyond(&outline));
+        let last = parts.next_back().expect("there is a part");
+        parts.for_each(|part| _ = sender.send(&ToRouter::Ledger(part)));
         let _ = sender.send(&ToRouter::Hello {
             member,
             role,
             incarnation: shared.incarnation,
             block_secret: shared.block_secret.get().copied(),
-            ledger: dated(Ledger::clone(&told)),
+            ledger: last,
+            outline: told.outline().into(),
         });
         let _ = jobs.send(&ToRouter::Jobs(ticket));
         shared.farewells.lock().iter().for_each(|farewell| _ = jobs.send(farewell));
@@ -208,7 +212,7 @@ impl Dialler {
         let mut ledger = self.shared.ledger.subscribe();
         loop {
             let current = ledger.wait_for(|current| !Arc::ptr_eq(current, &told)).await?.clone();
-            let _ = sender.send(&ToRouter::Ledger(dated(current.news_for(&told))));
+            in_parts(current.news_for(&told)).for_each(|it| _ = sender.send(&ToRouter::Ledger(it)));
             told = current;
         }
     }

@@ -231,6 +231,22 @@ fn only_an_erasure_changes_what_is_retired() {
 }
 
 #[test]
+fn a_large_ledger_travels_in_parts_and_only_where_it_differs() {
+    let (mut router, mut store) = (Node::listing("a1"), Ledger::default());
+    (0..20_000).for_each(|it| router.ledger.enrol(&it.to_string(), &[key(it)].into(), START));
+    router.ledger.propose(&ModelSpec::light("m"), START);
+    for most in [20_000, 200] {
+        let parts = router.ledger.beyond(&store.outline()).into_parts();
+        assert!(parts.iter().all(|part| part.tenant_count() < 5000));
+        assert!(parts.iter().map(Ledger::tenant_count).sum::<usize>() <= most);
+        assert!(parts.iter().rev().skip(1).all(|part| !part.has_begun() && !part.has_models()));
+        parts.iter().for_each(|part| store.merge(part));
+        assert!(router.ledger.news_for(&store).is_empty());
+        router.ledger.purge("7", START);
+    }
+}
+
+#[test]
 fn the_ledger_forgets_old_holders_and_no_purge() {
     let (mut router, mut store) = (Node::listing("a1 b9"), Node::default());
     let purged = router.serve("a");

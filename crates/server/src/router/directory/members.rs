@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use quillpath_core::Time;
 use quillpath_core::index::Slot;
-use quillpath_core::ledger::{Applicant, Ledger, Vetting};
+use quillpath_core::ledger::{Applicant, Ledger, Outline, Vetting};
 use quillpath_core::stream::{FleetSize, Leases, MAX_SLOTS};
 use quillpath_core::wire::{
     Confirmations, Fleet, FromRouter, Incarnation, Member, Remains, Role, SecretId,
@@ -14,7 +14,7 @@ use quillpath_core::wire::{
 use tokio_util::sync::CancellationToken;
 
 use super::Departure;
-use crate::ledger::dated;
+use crate::ledger::in_parts;
 use crate::link::{Frame, Sender};
 
 /// A router is listed for this long after a node last vouched for it, which nodes do every 10 s.
@@ -54,9 +54,11 @@ impl Node {
 
     /// Sends a node that has just said hello whatever its copy of the ledger lacks. Even if that is
     /// nothing it must confirm, since it may still be erasing.
-    fn catch_up(&mut self, ours: &Ledger, theirs: &Ledger) {
-        self.unconfirmed.push_back(0);
-        let _ = self.sender.send(&FromRouter::Ledger(dated(ours.news_for(theirs))));
+    fn catch_up(&mut self, ours: &Ledger, theirs: &Outline) {
+        for part in in_parts(ours.beyond(theirs)) {
+            self.unconfirmed.push_back(0);
+            let _ = self.sender.send(&FromRouter::Ledger(part));
+        }
     }
 }
 
@@ -110,7 +112,7 @@ impl Members {
     pub fn insert(
         &mut self,
         mut node: Node,
-        its: &Ledger,
+        its: &Outline,
         is_needed: bool,
         now: Time,
     ) -> Result<Slot, String> {
@@ -240,13 +242,15 @@ impl Members {
             return false;
         }
         self.edition += 1;
-        let frame = Frame::new(&FromRouter::Ledger(dated(ledger.news_for(&self.told_ledger))));
-        for node in self.nodes.values_mut() {
-            node.unconfirmed.push_back(self.edition);
-            match &frame {
-                Ok(frame) => _ = node.sender.send_frame(frame),
-                // It must not go on as if it had been told.
-                Err(_) => node.sender.close(),
+        for part in in_parts(ledger.news_for(&self.told_ledger)) {
+            let frame = Frame::new(&FromRouter::Ledger(part));
+            for node in self.nodes.values_mut() {
+                node.unconfirmed.push_back(self.edition);
+                match &frame {
+                    Ok(frame) => _ = node.sender.send_frame(frame),
+                    // It must not go on as if it had been told.
+                    Err(_) => node.sender.close(),
+                }
             }
         }
         self.told_ledger = ledger;

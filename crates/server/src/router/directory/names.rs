@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use quillpath_core::Time;
-use quillpath_core::ledger::{Ledger, TokenizerId, Verdict};
+use quillpath_core::ledger::{Ledger, Outline, TokenizerId, Verdict};
 use quillpath_core::model::ModelSpec;
 use quillpath_core::wire::{Confirmations, FromRouter, ToRouter};
 use serde::{Deserialize, Serialize};
@@ -17,8 +17,8 @@ use super::joining::RETRY_INTERVAL;
 use super::members::Members;
 use super::{CHORE_INTERVAL, Directory, Watcher};
 use crate::clock;
-use crate::ledger::{SharedLedger, dated, unix_time};
-use crate::link::{Network, STALL_LIMIT};
+use crate::ledger::{SharedLedger, in_parts, unix_time};
+use crate::link::{Network, Receiver, STALL_LIMIT, Sender};
 
 /// How long an operator's command waits for the nodes to confirm it.
 pub(super) const CONFIRMATION_TIME: Duration = Duration::from_secs(5);
@@ -118,12 +118,53 @@ impl Directory {
     /// Gives another router this one's ledger, and takes what that has beyond it.
     pub(super) async fn trade_ledgers(&self, network: &Network, router: &str) -> Result<()> {
         let (sender, mut receiver) = network.dial(router).await?;
-        let _ = sender.send(&ToRouter::Ledger(dated(Ledger::clone(&self.ledger.get()))));
-        let Ok(Some(FromRouter::Ledger(news))) = timeout(STALL_LIMIT, receiver.recv()).await else {
-            bail!("{router} did not answer: is it a router's --listen address?");
-        };
-        self.ledger.merge(&news.sent_by_clock(receiver.peer().ahead_ms));
-        Ok(())
+        let theirs = self.take_ledger(&sender, &mut receiver, router).await?;
+        let parts = in_parts(self.ledger.get().beyond(&theirs));
+        parts.for_each(|part| _ = sender.send(&ToRouter::Ledger(part)));
+        // Its answer shows that it has merged them.
+        self.take_ledger(&sender, &mut receiver, router).await.map(drop)
+    }
+
+    async fn take_ledger(
+        &self,
+        sender: &Sender<ToRouter>,
+        receiver: &mut Receiver<FromRouter>,
+        router: &str,
+    ) -> Result<Box<Outline>> {
+        let _ = sender.send(&ToRouter::Outline(self.ledger.get().outline().into()));
+        loop {
+            match timeout(STALL_LIMIT, receiver.recv()).await {
+                Ok(Some(FromRouter::Ledger(part))) => {
+                    self.ledger.merge(&part.sent_by_clock(receiver.peer().ahead_ms))
+                }
+                Ok(Some(FromRouter::Outline(theirs))) => return Ok(theirs),
+                _ => bail!("{router} did not answer: is it a router's --listen address?"),
+            }
+        }
+    }
+
+    /// The other end of [`trade_ledgers`](Self::trade_ledgers).
+    pub(super) async fn answer_trade(
+        &self,
+        mut message: ToRouter,
+        (sender, mut receiver): (Sender<FromRouter>, Receiver<ToRouter>),
+    ) {
+        loop {
+            match message {
+                ToRouter::Ledger(part) => {
+                    self.ledger.merge(&part.sent_by_clock(receiver.peer().ahead_ms))
+                }
+                ToRouter::Outline(theirs) => {
+                    let ours = self.ledger.get();
+                    let parts = in_parts(ours.beyond(&theirs));
+                    parts.for_each(|part| _ = sender.send(&FromRouter::Ledger(part)));
+                    let _ = sender.send(&FromRouter::Outline(ours.outline().into()));
+                }
+                _ => return,
+            }
+            let Ok(Some(next)) = timeout(STALL_LIMIT, receiver.recv()).await else { return };
+            message = next;
+        }
     }
 
     pub(super) fn vet(&self, members: &mut Members, watcher: &dyn Watcher, now: Time) {

@@ -7,7 +7,7 @@ use foldhash::HashMap;
 use futures_util::FutureExt;
 use parking_lot::Mutex;
 use quillpath_core::index::Slot;
-use quillpath_core::ledger::Ledger;
+use quillpath_core::ledger::Outline;
 use quillpath_core::stream::{PROBE_INTERVAL, Prober, Turn};
 use quillpath_core::wire::{FromRouter, Report, ReportBody, Role, Ticket, ToRouter};
 use tokio::runtime::Handle;
@@ -20,7 +20,6 @@ use super::indexer::{Input, Queue};
 use super::members::Node;
 use super::{Directory, Watcher, WorkerLink, pace};
 use crate::clock;
-use crate::ledger::dated;
 use crate::link::{Peer, Receiver, STALL_LIMIT, Sender, Urgency};
 
 /// Nodes are probed in this many groups. One waking serves a group, and a request may have to wait
@@ -74,7 +73,7 @@ impl Reception {
     }
 
     async fn pair(self: Arc<Self>, mut link: Link) {
-        let Peer { is_store, ahead_ms } = link.1.peer();
+        let is_store = link.1.peer().is_store;
         match timeout(STALL_LIMIT, link.1.recv()).await {
             Ok(Some(ToRouter::Jobs(ticket))) => {
                 if let Some(waiting) = self.tickets.lock().remove(&(ticket, is_store)) {
@@ -103,27 +102,40 @@ impl Reception {
             Ok(Some(ToRouter::Purge { names, news })) => {
                 self.directory.answer_purge(&names, &news, link.0).await
             }
-            Ok(Some(ToRouter::Ledger(theirs))) => {
-                let (ledger, theirs) = (&self.directory.ledger, theirs.sent_by_clock(ahead_ms));
-                ledger.merge(&theirs);
-                let _ = link.0.send(&FromRouter::Ledger(dated(ledger.get().news_for(&theirs))));
+            Ok(Some(first @ ToRouter::Outline(_))) => {
+                self.directory.answer_trade(first, link).await
             }
             _ => {}
         }
     }
 
     /// Welcomes a node, and waits for its hello and its job link.
-    async fn greet(&self, (sender, receiver): &mut Link) -> Option<(Node, Box<Ledger>, Link)> {
+    async fn greet(&self, (sender, receiver): &mut Link) -> Option<(Node, Box<Outline>, Link)> {
         let (ticket, (waiting, jobs)) = (Ticket(fastrand::u64(..)), oneshot::channel());
         let Peer { is_store, ahead_ms } = receiver.peer();
         self.tickets.lock().insert((ticket, is_store), waiting);
         let (incarnation, address) = (self.directory.incarnation, self.address.clone());
-        let _ = sender.send(&FromRouter::Welcome { incarnation, address, ticket });
-        let greeted = timeout(STALL_LIMIT, async {
-            let ToRouter::Hello { member, role, incarnation, block_secret, ledger } =
-                receiver.recv().await?
-            else {
-                return None;
+        let ledger = &self.directory.ledger;
+        let outline = ledger.get().outline().into();
+        let _ = sender.send(&FromRouter::Welcome { incarnation, address, ticket, outline });
+        let greeted = async {
+            let (member, role, incarnation, block_secret, outline) = loop {
+                match timeout(STALL_LIMIT, receiver.recv()).await.ok()?? {
+                    ToRouter::Ledger(part) => ledger.merge(&part.sent_by_clock(ahead_ms)),
+                    ToRouter::Hello {
+                        member,
+                        role,
+                        incarnation,
+                        block_secret,
+                        ledger: last,
+                        outline,
+                    } => {
+                        ledger.merge(&last.sent_by_clock(ahead_ms));
+                        break (member, role, incarnation, block_secret, outline);
+                    }
+                    _ => return None,
+                }
+                pace::give_way();
             };
             let (sender, gone) = (sender.clone(), Default::default());
             let node = Node {
@@ -139,16 +151,16 @@ impl Reception {
                 unreached: Vec::new(),
                 gone,
             };
-            Some((node, ledger.sent_by_clock(ahead_ms).into(), jobs.await.ok()?))
-        });
+            Some((node, outline, timeout(STALL_LIMIT, jobs).await.ok()?.ok()?))
+        };
         let greeted = greeted.await;
         self.tickets.lock().remove(&(ticket, is_store));
-        greeted.ok()?
+        greeted
     }
 
     async fn run(self: Arc<Self>, mut link: Link) {
         let (directory, welcomed) = (&*self.directory, clock::now());
-        let Some((node, ledger, (orders, updates))) = self.greet(&mut link).await else { return };
+        let Some((node, outline, (orders, updates))) = self.greet(&mut link).await else { return };
         let (member, role, incarnation) =
             (node.member.clone(), node.role.clone(), node.incarnation);
         let (name, (sender, receiver)) = (member.name.clone(), link);
@@ -162,7 +174,7 @@ impl Reception {
             );
         }
         let is_needed = matches!(&role, Role::Worker(spec) if self.watcher.is_in_use(spec));
-        let slot = match admit(directory, node, ledger, is_needed).await {
+        let slot = match admit(directory, node, &outline, is_needed).await {
             Ok(slot) => slot,
             Err(reason) => return turn_away(reason),
         };
@@ -248,16 +260,15 @@ async fn pass_updates(
 async fn admit(
     directory: &Directory,
     node: Node,
-    ledger: Box<Ledger>,
+    outline: &Outline,
     is_needed: bool,
 ) -> Result<Slot, String> {
-    directory.ledger.merge(&ledger);
     loop {
         let gone = {
             let mut members = directory.members.lock();
             let Some((slot, old)) = members.named(&node.member.name) else {
                 directory.spread(&mut members, clock::now());
-                return members.insert(node, &ledger, is_needed, clock::now());
+                return members.insert(node, outline, is_needed, clock::now());
             };
             // Two live nodes of one name would otherwise replace each other without end. One that
             // has restarted dials again once its old link has closed, or has lost its lease.

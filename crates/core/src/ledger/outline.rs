@@ -1,0 +1,54 @@
+//! Sending a ledger of any size: only the shards that the other end lacks, a few to a message.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::book::Book;
+use super::shards::Digests;
+use super::tenure::hash;
+use super::{ClusterId, Ledger, Models};
+
+const PART_TENANTS: usize = 4096;
+
+/// A few kilobytes that show which parts of two copies are the same.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outline {
+    tenures: BTreeMap<ClusterId, Digests>,
+    models: u64,
+}
+
+impl Ledger {
+    pub fn outline(&self) -> Outline {
+        let tenures = self.books.iter().map(|(&cluster, book)| (cluster, book.tenures.digests()));
+        Outline { tenures: tenures.collect(), models: hash(&self.models) }
+    }
+
+    /// All that may be news to the copy which has that outline.
+    pub fn beyond(&self, known: &Outline) -> Self {
+        let mut books = self.books.clone();
+        for (cluster, book) in &mut books {
+            known.tenures.get(cluster).into_iter().for_each(|it| book.tenures.drop_known(it));
+        }
+        let is_news = hash(&self.models) != known.models;
+        Self {
+            books,
+            models: if is_news { self.models.clone() } else { Models::default() },
+            ..*self
+        }
+    }
+
+    /// Parts to merge in order, of which there is at least one. The last has all but the tenures,
+    /// since a router that heard of a heritage first would give it out without knowing who had it.
+    pub fn into_parts(mut self) -> Vec<Self> {
+        let mut parts = Vec::new();
+        for (&cluster, book) in &mut self.books {
+            while let Some(tenures) = book.tenures.split_off(PART_TENANTS) {
+                let books = [(cluster, Book::of(tenures))].into();
+                parts.push(Self { cluster: self.cluster, books, ..Self::default() });
+            }
+        }
+        parts.push(self);
+        parts
+    }
+}
