@@ -159,7 +159,6 @@ def test_a_router_that_has_only_refused_a_request_leaves_caches_warm(nodes):
     promise(cached(spare, "a", PROMPT) == WHOLE)
 
 
-@known_bug("empty_first_store_empties_caches")
 def test_a_new_router_with_an_empty_first_store_leaves_caches_warm(nodes):
     router, _ = warm(nodes, "a")
     way = nodes.proxy(router.listen)
@@ -327,3 +326,56 @@ def test_a_cache_is_erased_once_every_router_has_read_the_hand_over(nodes, other
     if other == "skips the holder":
         late("c")
     eventually(lambda: not on_disk(store, "acme", [secret]), "the erasure")
+
+
+def beside_a_router_to_cut_off(nodes):
+    """Gives two routers, the way to the second, and the flags of a node that uses both."""
+    router, away = nodes.router(), nodes.router()
+    way = nodes.proxy(away.listen)
+    away.restart("--advertise", way.address)
+    return router, away, way, ["--routers", f"{router.listen},{way.address}"]
+
+
+def hit_of_held_request(router, key, pool):
+    """Returns once the request waits at the router, with a function that gives what it hit."""
+    asked = pool.submit(send, router, key, PROMPT)
+    eventually(lambda: asked.done() or reads(router, key), "the router to be awake")
+    time.sleep(0.3)
+
+    def hit():
+        if (answer := asked.result()).status == 200:
+            return json.loads(answer.body)["usage"]["prompt_tokens_details"]["cached_tokens"]
+        assert answer.status in (429, 503), answer
+        return 0
+
+    return hit
+
+
+def test_a_router_that_slept_through_a_hand_over_gives_a_waiting_request_no_hit(nodes, pool):
+    list_keys(nodes, acme=["owner", "guest"])
+    router, away, way, flags = beside_a_router_to_cut_off(nodes)
+    nodes.worker(*flags)
+    nodes.ready()
+    assert [cached(it, "owner", PROMPT) for it in (router, away)] == [0, WHOLE]
+    with way.cut():
+        with away.paused():
+            spread(nodes, router, "owner")
+            spread(nodes, router, "guest")
+            # Until its lease on the worker is over.
+            time.sleep(4)
+        hit = hit_of_held_request(away, "guest", pool)
+    assert hit() == 0
+    eventually(lambda: send(away, "guest", [1]).status == 200, "an answer")
+
+
+def test_a_router_that_was_cut_off_from_a_purge_gives_a_waiting_request_no_hit(nodes, pool):
+    list_keys(nodes, acme=["a"])
+    router, away, way, flags = beside_a_router_to_cut_off(nodes)
+    nodes.bridge(nodes.engine(), *flags)
+    nodes.ready()
+    cached(router, "a", PROMPT)
+    eventually(lambda: cached(away, "a", PROMPT) == WHOLE, "a hit")
+    with way.cut():
+        eventually(lambda: purge(router, "acme").returncode == 0, "a confirmed purge", 60)
+        hit = hit_of_held_request(away, "a", pool)
+    assert hit() == 0

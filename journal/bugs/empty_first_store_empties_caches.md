@@ -6,6 +6,6 @@
 
 **Cause.** `has_store` is set by a store with no blocks, so the old nodes do not stand.
 
-**Fix.** None has been tried. A router should begin no cache before a worker has joined it, so that a refusal leaves no rival for the store to back.
+**Fix.** A router begins no cache before a worker has joined it, so a refusal leaves no rival for the store to back.
 
-**Test.** `empty_first_store_empties_caches` in `tests/test_holders.py`, which is expected to fail.
+**Test.** `test_a_new_router_with_an_empty_first_store_leaves_caches_warm` in `tests/test_holders.py`.

@@ -23,6 +23,9 @@ when routers restart without their folders and serve one request before it has o
   its first has such a disk. `test_a_first_store_with_a_foreign_disk_leaves_caches_warm` is expected to fail.
 - A purge on a disk with the same secret is obeyed, since it cannot be told from one that this cluster has forgotten. It has such a test too.
 
+Neither can be fixed. `test_a_store_that_is_late_after_a_restart_brings_its_caches_back` takes the very same steps as the first of those tests, and needs the other cache, and a tenant's blocks have one root.
+The steps of the second are those of a purge whose routers all lost their folders while its store was down. There the purge must hold, and a purge that is undone is worse than a cold cache.
+
 **Cost.** After every router has lost its folder, an empty store that joins ahead of the old ones makes the tenants that were served meanwhile keep their new caches.
 
 **Tests.** `tests/test_rival_ledgers.py` and `crates/core/src/ledger/tests/rivals.rs`.

@@ -15,7 +15,8 @@ copy is lost, every cache starts cold. Each router draws a nonce, and where seve
 - If every copy that knew of a purge is lost, and an *older* copy survives, nothing in the cluster differs from one in which the purge never
   happened. No program can act on it. A purge is therefore confirmed only once it is on a disk.
 - Requests with no key, at routers with no tenants file, carry no salt, so that they hit what the engine cached before it had a bridge. A new
-  bridge cannot tell that from blocks whose purge is forgotten. There is only one holder of that name, so nothing crosses tenants.
+  bridge cannot tell that from blocks whose purge is forgotten. There is only one holder of that name, so nothing crosses tenants. Salting them too would cure it, and
+  would break the promise that they share that earlier cache. A marker prompt left in the engine at a purge would not: the engine may evict it, and a miss proves nothing.
 
 **Cost.** Losing every ledger now empties engines' caches. One surviving node of any role is enough to keep them.
 

@@ -7,8 +7,12 @@
 **Cause.** Another secret's purges [counted only](lagging_router_removes_again.md) against recorded holders. Tenants without keys have no record, and inherited caches have ids that any cluster may use.
 
 **Fix.** They count against every generation that this cluster cannot be using: those of the other ledger's origins, and inherited ones if this cluster has inherited nothing.
-Requests with no key have the same first generation everywhere, so a router that starts under a new secret carries that purge over.
+Requests with no key have the same first generation everywhere, so a cluster that has cached nothing under its own secret carries that purge over.
 
-**What is left.** That last needs a router that has kept its folder.
+**What was tried first.** Every router that started with another secret's folder carried it over. A second reader (a model) saw that such a folder then purged a live cluster's `default`, and that the test
+for this had been changed to leave out the router's start. That test is as it was again.
 
-**Test.** `a_purge_outlasts_a_change_of_the_secret` in `crates/core/src/ledger/tests/edits.rs`.
+**What is left.** The purge must be heard of before the new secret's first request.
+
+**Tests.** `a_purge_outlasts_a_change_of_the_secret` and `another_clusters_ledger_erases_only_its_own_blocks` in `crates/core/src/ledger/tests/edits.rs`, and
+`test_a_store_that_missed_a_purge_erases_its_part_after_a_change_of_secret` in `tests/test_purges.py`.

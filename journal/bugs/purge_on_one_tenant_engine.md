@@ -11,9 +11,12 @@ ended that, and the purged prompt hit. Salted requests were sent to that engine 
 bridge bars another *holder*, and not the same one after a purge. Its offer says that it ignores salts, and whom it has served, and routers keep salted
 requests and later holders away while any engine honours salts. If none does, the bridge words the 403.
 
-**What cannot be fixed.** A bridge cannot see whether such an engine's caches have been emptied. So starting it with `--tenant` is the operator's word that
-they hold nobody else's blocks. Keeping the holder in the ledger would survive the bridge's restart, and would leave no way to give the engine to the next one.
+A restart of the bridge still forgot the holder, and let the next one hit. So the ledger now notes whose prompts each such engine has had, under its bridge's name. A bridge cannot see whether an
+engine's caches have been emptied, so another `--name` is the operator's word for that. A crash or a supervisor's restart never gives it.
 
-**Cost.** A purge of that tenant always exits with 1.
+**What cannot be fixed.** If every ledger is lost, or the bridge comes back under a new name by itself, nothing differs from an engine that has just been emptied and bridged.
+`test_an_engine_without_salts_is_kept_from_the_next_holder_when_every_ledger_is_lost` in `tests/test_tenants.py` is expected to fail.
 
-**Test.** `test_a_purge_fails_at_an_engine_that_ignores_salts_and_locks_nobody_out` in `tests/test_purges.py`.
+**Cost.** A purge of that tenant always exits with 1. Handing the engine over takes a new name for its bridge.
+
+**Test.** `test_a_purge_fails_at_an_engine_that_ignores_salts_and_locks_nobody_out` in `tests/test_purges.py`, and the two that begin with `test_a_bridge_that_restarts` in `tests/test_tenants.py`.

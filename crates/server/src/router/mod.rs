@@ -99,7 +99,7 @@ pub async fn run(args: Args) -> Result<()> {
     );
     let parts = admin::Parts {
         api: api.clone(),
-        directory,
+        directory: directory.clone(),
         metrics: metrics.clone(),
         monitor: monitor.clone(),
         dispatcher: dispatcher.clone(),
@@ -112,6 +112,9 @@ pub async fn run(args: Args) -> Result<()> {
         api.tenants().leave();
     });
     monitor.run_while(quotas.saving(usage_file, api.serve(dispatcher, metrics, stop))).await;
+    if args.api.tenants.is_some() {
+        directory.hand_ledger_on().await;
+    }
     Ok(())
 }
 

@@ -142,6 +142,19 @@ impl Tenants {
         })
     }
 
+    /// Whether a request that was given `tenant` would now be kept from that cache. One whose key has
+    /// left the file since may finish.
+    pub fn has_lost(&self, key: Option<&[u8]>, tenant: &Tenant) -> bool {
+        let has_lost = |name, keys: &Keys| {
+            let ledger = self.ledger.get();
+            let now = ledger.tenant(name, keys);
+            now != *tenant
+                && (ledger.is_retired(tenant)
+                    || !keys.is_empty() && !ledger.is_one_holder(tenant, &now))
+        };
+        self.with_entry(key, has_lost).unwrap_or(false)
+    }
+
     /// The tenant that has `name` now.
     fn named(&self, name: &str) -> Tenant {
         let ledger = self.ledger.get();

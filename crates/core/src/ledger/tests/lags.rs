@@ -288,6 +288,26 @@ fn a_new_router_that_skips_the_overlap_does_not_spoil_a_rotation() {
     assert!(prompt.serve("a") == first, "stale_new_router_erases_rotated_tenant");
 }
 
+#[test]
+#[should_panic(expected = "lagging_files_swell_ledger")]
+fn ten_rotations_beside_files_that_lag_leave_a_small_entry() {
+    let (mut rng, mut steps) = (fastrand::Rng::with_seed(3), [0; 6]);
+    let mut routers = steps.map(|_| Node::new(rng.u64(..), START));
+    while let Some(slowest) = steps.into_iter().min().filter(|&it| it < 20) {
+        let at = rng.choice(Vec::from_iter((0..6).filter(|&it| steps[it] < slowest + 3))).unwrap();
+        let keys = (0..=steps[at] % 2).map(|it| key(steps[at] / 2 + it)).collect();
+        (routers[at].file, steps[at]) = ([("a".into(), keys)].into(), steps[at] + 1);
+        routers[at].wait(READING);
+        routers[at].serve("a");
+        for (from, to) in (1..6).map(|it| (it, 0)).chain((1..6).map(|it| (0, it))) {
+            let news = routers[from].ledger.clone();
+            routers[to].hear(&news);
+        }
+    }
+    let bytes = serde_json::to_vec(&routers[0].ledger).unwrap().len();
+    assert!(bytes < 30_000, "lagging_files_swell_ledger: {bytes} bytes");
+}
+
 /// Every edit keeps a key, and one router sees each. Others read late, skip, and restart.
 fn rotate_at_random(seed: u64) {
     let (mut rng, (mut prompt, other, first)) = (fastrand::Rng::with_seed(seed), pair());

@@ -52,6 +52,7 @@ pub trait Backend: Send + Sync + 'static {
 pub struct Request {
     pub model: Arc<ModelSpec>,
     pub namespace: Namespace,
+    pub pass: super::head::Pass,
     pub needs: Needs,
     pub share: Share,
     /// The limit on its wait for a token.

@@ -30,6 +30,7 @@ use super::head::{Head, header_value};
 use super::metering::batches::DoubtfulBatch;
 use super::metering::limits;
 use super::metering::tally::Tally;
+use super::naming::NOT_JOINED;
 use super::prepare::Asked;
 use super::service::{PREFETCH, Service};
 use super::{Answer, Backend, Outcome, Request, Unread};
@@ -191,10 +192,16 @@ impl<B: Backend> Service<B> {
     ) -> Result<Admitted, ApiError> {
         let room = tally.room.insert(self.api.accounts.reserve(head.tenant()?, connection)?);
         let received = self.receive(head.tenant()?, body, room).await?;
+        // A cache that was begun before any worker had joined would rival the cluster's own.
+        let has_workers = self.backend.names().are_keyed;
         // Again, since the key may have been revoked, or the tenant purged, while the body came.
-        let (tenant, arrived) = (head.tenant_now(&self.api.tenants).await?, received.arrived);
+        let (tenant, arrived) =
+            (head.tenant_now(&self.api.tenants, has_workers).await?, received.arrived);
         tally.watch = Some(self.api.tenants.watch(&tenant));
         let (mut asked, prompt) = self.prepare(shape, head, tenant, received, room).await?;
+        if !has_workers {
+            return Err(ApiError::unavailable(NOT_JOINED));
+        }
         let weight = Relay::weight(asked.wordings.longest_bytes(), prompt.keys().len());
         if weight > MAX_ORDER_WEIGHT {
             return Err(ApiError::too_large(format!(
@@ -215,6 +222,7 @@ impl<B: Backend> Service<B> {
         Request {
             model: asked.model.clone(),
             namespace: asked.namespace.clone(),
+            pass: head.pass(&self.api),
             share: self.api.tenants.share(&asked.namespace.tenant),
             max_wait: self.api.tenants.max_wait(&asked.namespace.tenant),
             needs: std::mem::take(&mut asked.needs),

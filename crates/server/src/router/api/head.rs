@@ -1,10 +1,13 @@
 //! The little that the API uses of a request's headers.
 
+use std::sync::Arc;
+
 use hyper::StatusCode;
 use hyper::header::{AUTHORIZATION, HeaderMap, HeaderName, HeaderValue};
 use hyper::http::request::Parts;
 use quillpath_core::Tenant;
 
+use super::Api;
 use super::error::{ApiError, Dialect};
 use crate::tenants::Tenants;
 
@@ -25,7 +28,7 @@ const MAX_TRACE_HEADER_BYTES: usize = 512;
 /// Copied out, because a header's value pins the whole buffer that it was read into.
 pub struct Head {
     pub tenant: Option<Tenant>,
-    key: Option<Box<[u8]>>,
+    key: Option<Arc<[u8]>>,
     pub dialect: Dialect,
     pub last_event_id: Option<Box<[u8]>>,
     /// The request's id and trace context, which go on to an engine and back to the client.
@@ -33,6 +36,20 @@ pub struct Head {
     pub answer_id: u64,
     pub session: Option<String>,
     pub is_codex: bool,
+}
+
+/// A request may wait for a worker, and the router may only then hear what it has missed.
+#[derive(Clone)]
+pub struct Pass {
+    api: Arc<Api>,
+    key: Option<Arc<[u8]>>,
+}
+
+impl Pass {
+    /// Whether the request's key still leads to the cache of `tenant`.
+    pub fn admits_to(&self, tenant: &Tenant) -> bool {
+        !self.api.tenants.has_lost(self.key.as_deref(), tenant)
+    }
 }
 
 impl Head {
@@ -67,7 +84,7 @@ impl Head {
         }
         Self {
             tenant: None,
-            key: key.map(Box::from),
+            key: key.map(Arc::from),
             dialect,
             last_event_id: given(LAST_EVENT_ID).map(Box::from),
             trace,
@@ -106,9 +123,19 @@ impl Head {
         self.tenant.as_ref().ok_or_else(|| self.unauthorised())
     }
 
-    pub async fn tenant_now(&self, tenants: &Tenants) -> Result<Tenant, ApiError> {
+    /// Unless the request `may_be_served`, no cache is begun for it.
+    pub async fn tenant_now(
+        &self,
+        tenants: &Tenants,
+        may_be_served: bool,
+    ) -> Result<Tenant, ApiError> {
         tenants.fresh().await;
-        tenants.enrol(self.key.as_deref()).ok_or_else(|| self.unauthorised())
+        let find = if may_be_served { Tenants::enrol } else { Tenants::identify };
+        find(tenants, self.key.as_deref()).ok_or_else(|| self.unauthorised())
+    }
+
+    pub fn pass(&self, api: &Arc<Api>) -> Pass {
+        Pass { api: api.clone(), key: self.key.clone() }
     }
 
     fn unauthorised(&self) -> ApiError {

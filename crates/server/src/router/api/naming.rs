@@ -10,7 +10,7 @@ use super::error::ApiError;
 use super::service::Service;
 use super::{Api, Backend};
 
-const NOT_JOINED: &str = "no worker for this model has joined the router";
+pub(super) const NOT_JOINED: &str = "no worker for this model has joined the router";
 
 impl Api {
     /// What a client's `name` stands for, or else the name that does not exist.

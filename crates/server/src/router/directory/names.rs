@@ -22,6 +22,7 @@ use crate::link::{Network, Receiver, STALL_LIMIT, Sender};
 
 /// How long an operator's command waits for the nodes to confirm it.
 pub(super) const CONFIRMATION_TIME: Duration = Duration::from_secs(5);
+const PARTING_TIME: Duration = Duration::from_millis(500);
 
 /// The tokeniser that this router has for each model.
 pub type Tokenizers = Box<dyn Fn(&str) -> TokenizerId + Send + Sync>;
@@ -96,6 +97,11 @@ impl Directory {
             timeout(CONFIRMATION_TIME, self.ledger.saved())
         );
         Confirmations { is_saved: saved == Ok(true), ..self.members.lock().confirmations(edition) }
+    }
+
+    /// Call before the router exits, or its last changes may reach nobody.
+    pub async fn hand_ledger_on(&self) {
+        _ = timeout(PARTING_TIME, self.confirmations()).await;
     }
 
     /// A change after a quiet spell does not wait for the next chores, so that a worker knows a

@@ -139,6 +139,10 @@ impl Driver {
             self.spares.truncate(self.state.spares());
             let piece = match action {
                 Action::Wait => continue,
+                // The router may have heard of a purge or a hand-over only as this worker linked.
+                Action::Start(_) if self.worker.is_none() && !self.context.is_admitted() => {
+                    return Err(RefusalKind::NoWorker.into());
+                }
                 Action::Start(route) => {
                     let (slot, Context { shared, model, .. }) = (route.slot, &self.context);
                     let ping = route.ping;
@@ -298,6 +302,10 @@ fn refusal(cause: routing::Refusal) -> Refusal {
 }
 
 impl Context {
+    fn is_admitted(&self) -> bool {
+        self.request.pass.admits_to(&self.request.namespace.tenant)
+    }
+
     /// None if the engine has left, or changed its kind, since it was chosen.
     async fn order(
         &self,

@@ -1,0 +1,11 @@
+# A purge failed because a router stopped meanwhile
+
+**Found by** an independent test of the operator's tools (by a model).
+
+**How it showed.** `purge` exited with 1 and named a router that was draining.
+
+**Cause.** The purge ended that router's last request, so it exited before it had confirmed. A closed link counted as silence.
+
+**Fix.** It is asked again, and its address then refuses the connection, which counts as down.
+
+**Test.** `test_a_purge_succeeds_beside_a_router_that_drains` in `tests/test_purges.py`.

@@ -1,0 +1,16 @@
+# A request that waited at a router reached a cache that had changed hands, or been purged
+
+**Found by** an independent test of the [trails](revoked_key_inherits_cache.md) (by a model).
+
+**How it showed.** A router slept through "AB, A, B". It woke, took B for a rotation, and held B's request until its links were back. The request hit the prompts of A.
+Likewise, a request that was held at a router that had been cut off from a purge hit an engine's purged blocks (`held_request_hits_purged_engine_cache`).
+
+**Cause.** A request's tenant was fixed when its body had come, which may be before its router has heard the ledger.
+
+**Fix.** Before each order to a worker, a request that has no token yet checks that its key still leads to that cache, and gets 503 if not. A router has a node's ledger before it uses the node.
+
+**Cost.** One more lookup of the key for each attempt.
+
+**What is left.** A router that is both paused and cut off for two edits, and wakes within the 2.5 s of its lease, can still send such an order. A worker cannot tell it from a running request of the last holder's.
+
+**Test.** The two tests that end in `gives_a_waiting_request_no_hit` in `tests/test_holders.py`.
