@@ -153,6 +153,7 @@ impl Queue {
         if let Some(hidden) = &mut answer.hidden {
             hidden.sighting.seat();
             self.latest_served = self.latest_served.max(hidden.sent);
+            self.latest_computed = self.latest_computed.max(hidden.sent);
         }
         let scale = (usage.prompt as f32 / answer.tokens.max(1) as f32).clamp(0.1, 10.0);
         // Lengths differ by a template's few tokens too, which says nothing of longer prompts.
@@ -183,6 +184,7 @@ impl Queue {
         let turn = job.turn.take()?;
         if was_seen {
             self.latest_served = self.latest_served.max(turn.sent);
+            self.latest_computed = self.latest_computed.max(turn.sent);
         }
         let Entry { cached, cached_anywhere, is_evicted, .. } = job.entry;
         let others = ((self.computed - turn.ended_before) as u32).saturating_sub(turn.done_before);

@@ -104,6 +104,8 @@ pub struct Queue {
     last_sent: Time,
     /// When the latest turn or probe that was seen to be served had been sent.
     latest_served: Time,
+    /// The same for those that may have published blocks, as one token cannot.
+    latest_computed: Time,
     census: Census,
     probes: Probes,
     /// The engine takes no steps. Whatever it is not yet given can still move at no risk.

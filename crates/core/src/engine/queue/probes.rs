@@ -81,5 +81,8 @@ impl Queue {
     /// The engine has answered a request of the bridge's own, which needed a seat like any other.
     pub fn probed(&mut self, sent: Time) {
         self.latest_served = self.latest_served.max(sent);
+        if !self.probes.open.contains(&(sent, 1)) {
+            self.latest_computed = self.latest_computed.max(sent);
+        }
     }
 }

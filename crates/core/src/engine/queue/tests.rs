@@ -639,6 +639,25 @@ fn a_prompt_that_routers_cannot_count_has_its_time_set_aside_while_the_engine_pu
 }
 
 #[test]
+fn blocks_count_for_a_lone_prompt_that_probes_pass_unless_those_can_publish_too() {
+    let own_time = |probe_tokens| {
+        let (mut queue, mut pulse) = (Queue::default(), Pulse::new(at(0), true));
+        let ticket = queue.admit(at(0), entry("acme", 20)).unwrap();
+        queue.ready(ticket, false, true);
+        queue.next_turn(at(0), |_| false).unwrap();
+        for now in (1..=30).map(|second| at(1000 * second)) {
+            queue.begin_probe(now, probe_tokens);
+            queue.probed(now);
+            queue.end_probe(now, now);
+            pulse.published(now, now);
+            queue.review(now, &pulse);
+        }
+        queue.own_time(at(30_000), ticket).as_secs()
+    };
+    assert_eq!([1, 600].map(own_time), [30, 0]);
+}
+
+#[test]
 fn requests_that_wait_in_an_idle_engine_for_their_grammars_hold_up_no_others() {
     let mut queue = Queue::default();
     for _ in 0..4 {
