@@ -16,7 +16,13 @@ A backlog that did reach a worker and aged there still went first. An aged job g
 usage, and its label fades to the 16 s that any tenant is charged for always waiting. Two cold prompts put a quiet
 tenant over half of that. Now any tenant below those 16 s passes it, since one that seldom waits cannot starve another.
 
-**Tests.** `a_patient_tenants_request_joins_a_long_queue_only_when_its_deadline_is_near` in `routing/tests/waits.rs`,
+An independent test (by a model) then got a tenant's fourth cold prompt in 6 s refused. A trace showed its usage at 20.5, against the flood's 29.7. Its router
+predicted that it would pass, but the flood's jobs aged meanwhile, and then gave way to nothing over those 16 s. Now a job that has aged itself
+passes on any lower usage, as a backlogged tenant's does.
+
+**Tests.** `of_two_jobs_that_have_aged_that_of_the_lighter_tenant_passes_a_backlog` in `scheduler/tests.rs`,
+`a_patient_tenants_request_joins_a_long_queue_only_when_its_deadline_is_near` in `routing/tests/waits.rs`,
 and `a_quiet_tenants_prompt_passes_a_backlog_that_has_aged_at_a_worker` in `scheduler/tests.rs`.
 
-**Cost.** While other tenants keep every queue above 5.5 s, a patient tenant's request waits until its last 7 s.
+**Cost.** While other tenants keep every queue above 5.5 s, a patient tenant's request waits until its last 7 s. The last change altered nothing
+up to 95% of the ceiling in the simulator. In a minute at 105%, refusals on twelve seeds rose from 5,651 to 6,188, nearly all of that on two seeds.

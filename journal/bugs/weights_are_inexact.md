@@ -17,4 +17,6 @@ Letting a tenant pass once it has four short jobs queued on the worker gave 2.9 
 up to 95% of the ceiling. But in a minute at 105%, on eight simulated workers, it added refusals on 11 of 12 seeds: 3,798 became 4,387 for agents, and
 1,853 became 3,103 for steady traffic. One seed went from none to 248. So it was not kept. Taking the rule out gave the same ratios.
 
+[A fix for cold prompts](patient_tenant_starves_quiet.md) lets jobs pass once they have aged too. That brought the ratios to 4.0 and 0.25, where 3 is right.
+
 **Test.** `weights_hold_between_short_jobs_and_ones_that_take_seconds` in `scheduler/tests.rs` is expected to fail.

@@ -65,6 +65,11 @@ impl Flow {
             [self.lengths[0].min(newer.lengths[0]), self.lengths[1].max(newer.lengths[1])];
     }
 
+    /// Its first job has waited for so long that it counts as having no length.
+    fn has_aged(&self) -> bool {
+        self.lengths[0] == 0.0
+    }
+
     /// How soon it goes ahead of another that is shorter, or has aged, if it ever does.
     pub fn passes_in(&self, other: &Self) -> Option<f32> {
         // Any finer order than this would cost a healthy fleet the gain of serving the shortest first.
@@ -72,7 +77,7 @@ impl Flow {
         let may_pass = match other.is_backlogged {
             // Otherwise a fleet's largest tenant can starve on one worker while others have time. But
             // a tenant that seldom waits takes little of any, however far the other's label has faded.
-            true if other.lengths[0] == 0.0 && !self.is_backlogged => {
+            true if other.has_aged() && !self.has_aged() && !self.is_backlogged => {
                 self.usage < other.usage.min(Standing::ALWAYS_WAITING_S).max(other.usage / 2.0)
             }
             true => self.usage < other.usage,

@@ -116,6 +116,17 @@ fn a_quiet_tenants_prompt_passes_a_backlog_that_has_aged_at_a_worker() {
 }
 
 #[test]
+fn of_two_jobs_that_have_aged_that_of_the_lighter_tenant_passes_a_backlog() {
+    let busy = Standing { usage: 30.0, is_backlogged: true, ..Standing::default() };
+    let aged = Work { waited: Duration::from_secs(5), ..work(1, busy, 2.0) };
+    for (waited_s, first) in [(2, 0), (4, 1)] {
+        let lighter = work(0, Standing { usage: 20.0, ..Standing::default() }, 2.7);
+        let lighter = Work { waited: Duration::from_secs(waited_s), ..lighter };
+        assert_eq!(next([aged, lighter].into_iter().enumerate()), Some(first));
+    }
+}
+
+#[test]
 fn busy_tenants_are_served_in_proportion_to_their_weights_whatever_their_lengths() {
     for lengths in [
         [0.003, 0.1],
@@ -132,7 +143,7 @@ fn busy_tenants_are_served_in_proportion_to_their_weights_whatever_their_lengths
     }
 }
 
-/// Long jobs that have aged give way only to a backlogged tenant, or to a far lighter one.
+/// Long jobs that have aged give way at once only to a backlogged tenant, or to a far lighter one.
 #[test]
 #[should_panic(expected = "weights_are_inexact")]
 fn weights_hold_between_short_jobs_and_ones_that_take_seconds() {
