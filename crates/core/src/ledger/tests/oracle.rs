@@ -115,10 +115,12 @@ impl Told {
             |it: usize| read.at_all >> it & 1 == 1 || versions[it].keys == versions[it - 1].keys;
         let is_replayed = |key| truth.replayed.get(key).is_some_and(|&step| step >= cache.first);
         // Otherwise the last holder's own keys may be back, after a new router's stale file.
-        let is_sure = read.as_hand_over >> handed & 1 == 1
-            || versions[handed..=now]
-                .iter()
-                .all(|it| it.keys.is_disjoint(&versions[handed - 1].keys));
+        let is_back = |at: usize| {
+            let keys = &versions[at].keys;
+            !keys.is_disjoint(&versions[handed - 1].keys)
+                && keys.is_disjoint(&versions[at - 1].keys)
+        };
+        let is_sure = read.as_hand_over >> handed & 1 == 1 || !(handed..=now).any(is_back);
         is_sure
             && (cache.version + 1..=now).all(is_known)
             && !versions[handed].keys.iter().chain(&versions[now].keys).any(is_replayed)
