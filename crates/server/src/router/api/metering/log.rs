@@ -2,6 +2,7 @@
 
 use std::fs::{File, OpenOptions};
 use std::io::{self, Seek, Write};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -11,6 +12,7 @@ use anyhow::Context;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::fs::{OFlags, fcntl_setfl};
 use serde::Serialize;
+use serde::de::IgnoredAny;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::error;
@@ -25,6 +27,7 @@ const REMINDER: Duration = Duration::from_secs(5);
 const LAST_WRITE_TIME: Duration = Duration::from_secs(3);
 /// Five seconds of a busy router's lines.
 const MAX_UNWRITTEN_BYTES: usize = 64 << 20;
+const LONGEST_LINE: u64 = 1 << 20;
 
 /// A thread of its own writes all the lines that have come since its last write.
 pub struct RequestLog {
@@ -155,11 +158,13 @@ impl RequestLog {
     fn append(&self, lines: &mut Vec<u8>) -> io::Result<()> {
         let mut file = open(&self.path)?;
         let written = file.write(lines)?;
-        if written == lines.len() {
-            return Ok(());
-        }
         if !file.metadata()?.is_file() {
             return file.write_all(&lines[written..]);
+        }
+        if written == lines.len() {
+            // The lines are in the file whatever comes of this, and must not be written twice.
+            _ = mend_seam(&mut file, lines);
+            return Ok(());
         }
         let whole = lines[..written].iter().rposition(|&byte| byte == b'\n').map_or(0, |at| at + 1);
         lines.drain(..whole);
@@ -170,18 +175,49 @@ impl RequestLog {
     }
 }
 
-/// Turns the part of a line that was just written into spaces at the end of the line before it.
-/// Cutting the file could take another router's lines too, so that is only for a disk that has no
-/// room even to overwrite.
+/// A kill can cut a write short, and the `lines` just written then continue half a line. That is
+/// looked for afterwards, since until then another router may be in the middle of its write.
+fn mend_seam(file: &mut File, lines: &[u8]) -> io::Result<()> {
+    let start = file.stream_position()? - lines.len() as u64;
+    let before = line_before(&File::open(format!("/proc/self/fd/{}", file.as_raw_fd()))?, start)?;
+    let text = before.trim_ascii_start();
+    if text.is_empty() {
+        return Ok(());
+    }
+    if serde_json::from_slice::<IgnoredAny>(text).is_err_and(|error| error.is_eof()) {
+        return blank(file, start - before.len() as u64, before.len());
+    }
+    // It lacks only its end, for which the first line makes room.
+    let first = lines.split_inclusive(|&byte| byte == b'\n').next().unwrap_or_default();
+    file.write_all(first)?;
+    blank(file, start + 1, first.len() - 1)
+}
+
+/// What lies between `end` and the last line end before it, up to the length of any line.
+fn line_before(file: &File, end: u64) -> io::Result<Vec<u8>> {
+    let last = |count: u64| {
+        let mut bytes = vec![0; count.min(end) as usize];
+        file.read_exact_at(&mut bytes, end - count.min(end)).map(|()| bytes)
+    };
+    let bytes = if last(1)? == b"\n" { Vec::new() } else { last(LONGEST_LINE)? };
+    Ok(bytes.rsplit(|&byte| byte == b'\n').next().unwrap_or_default().to_vec())
+}
+
+/// Blanks the part of a line that was just written. Cutting the file could take another router's
+/// lines too, so that is only for a disk that has no room even to overwrite.
 fn take_back(file: &mut File, bytes: usize) -> io::Result<()> {
     let start = file.stream_position()? - bytes as u64;
-    fcntl_setfl(&*file, OFlags::empty())?;
+    blank(file, start, bytes).or_else(|_| file.set_len(start))
+}
+
+/// Turns `bytes` from `start` on into spaces at the end of the line before them.
+fn blank(file: &File, start: u64, bytes: usize) -> io::Result<()> {
+    fcntl_setfl(file, OFlags::empty())?;
     let padding = " ".repeat(bytes);
     match start.checked_sub(1) {
         Some(line_end) => file.write_all_at((padding + "\n").as_bytes(), line_end),
         None => file.write_all_at(padding.as_bytes(), 0),
     }
-    .or_else(|_| file.set_len(start))
 }
 
 #[cfg(test)]
