@@ -3,6 +3,7 @@
 import itertools
 import time
 
+import httpx2
 import pytest
 from clients import prompt_of
 from cluster import eventually
@@ -53,8 +54,18 @@ def test_a_router_that_stalls_now_and_then_still_leaves_a_frozen_worker(nodes, p
     promise(answer.is_whole and wait < 10, (answer.status, wait, answer.body[-150:]))
 
 
-def test_only_a_request_that_was_sent_during_a_pause_has_waited_through_it(nodes, pool):
-    """An answer fills the only worker, so both are refused at their deadlines."""
+@pytest.mark.parametrize("http2", [False, True], ids=["HTTP/1", "HTTP/2"])
+def test_only_a_request_that_was_sent_during_a_pause_has_waited_through_it(nodes, pool, http2):
+    """An answer fills the only worker, so both are refused at their deadlines. Each has a new
+    connection."""
+
+    def refused_after(client, seed):
+        with client:
+            sent = time.monotonic()
+            response = client.post("/v1/completions", json={"prompt": prompt_of(seed, 5_000)})
+            assert response.status_code == 429
+            return time.monotonic() - sent
+
     router = nodes.router()
     nodes.worker("--blocks-per-worker", 1_000, "--decode-tokens-per-s", 1)
     nodes.ready()
@@ -62,11 +73,12 @@ def test_only_a_request_that_was_sent_during_a_pause_has_waited_through_it(nodes
     note = {"stream": True, "on_event": lambda it: seen.append(it) or done}
     pool.submit(ask, router, prompt_of(0, 15_000), max_tokens=60, **note)
     eventually(lambda: seen, "a token")
+    manner = {"http1": not http2, "http2": http2, "timeout": 60, "trust_env": False}
+    clients = [httpx2.Client(base_url=router.url, **manner) for _ in range(2)]
     with router.paused():
         time.sleep(0.5)
-        during = pool.submit(ask, router, prompt_of(1, 5_000))
+        during = pool.submit(refused_after, clients[0], 1)
         time.sleep(1.4)
-    after = ask(router, prompt_of(2, 5_000))
+    after = refused_after(clients[1], 2)
     done.append(True)
-    assert during.result().status == 429 and during.result().ended < 10
-    assert after.status == 429 and after.ended > 9
+    assert during.result() < 10 and after > 9

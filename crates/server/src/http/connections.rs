@@ -50,6 +50,8 @@ struct State {
     outlives_client: bool,
     /// The longest that bytes have lain in its socket since this was last taken.
     unread: Option<Duration>,
+    /// When its client opened it, if that is known.
+    opened: Option<Instant>,
 }
 
 /// Keeps a connection open until it is dropped.
@@ -77,6 +79,7 @@ impl Connections {
             untaken: 0,
             outlives_client: false,
             unread: Some(Duration::ZERO),
+            opened: None,
         };
         let connection = Arc::new(Connection { state: state.into(), evicted: Notify::new() });
         let key = self.open.lock().insert(connection.clone());
@@ -137,9 +140,14 @@ impl Connection {
         self.state.lock().outlives_client
     }
 
-    /// For how long the request that has just been read lay in the socket, if that is known.
+    /// For how long the request that has just been read can have lain in the socket, if that is known.
     pub fn take_unread(&self) -> Option<Duration> {
-        self.state.lock().unread.as_mut().map(std::mem::take)
+        let State { unread, opened, .. } = &mut *self.state.lock();
+        unread.as_mut().map(std::mem::take).or_else(|| opened.map(|it| it.elapsed()))
+    }
+
+    pub(super) fn note_age(&self, age: Duration) {
+        self.state.lock().opened = Instant::now().checked_sub(age);
     }
 
     pub(super) fn note_unread(&self, time: Duration) {

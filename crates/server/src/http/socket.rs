@@ -15,7 +15,7 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Connection;
-use super::unread::unread_for;
+use super::unread::{age, unread_for};
 
 /// Bytes cannot have lain in the socket for longer than since the last read, so after a shorter time
 /// the kernel is not asked.
@@ -63,6 +63,7 @@ pub(super) async fn wait_out(since: Instant, write_time: Duration) {
 
 impl Socket {
     pub fn new(tcp: TcpStream, connection: &Arc<Connection>, write_time: Duration) -> Self {
+        connection.note_age(age(&tcp));
         Self {
             tcp: tcp.into(),
             connection: connection.clone(),

@@ -6,8 +6,18 @@ use std::time::Duration;
 use tokio::net::TcpStream;
 
 /// The time since bytes last came, or the longest possible if that is unknown.
-#[expect(unsafe_code, reason = "TCP_INFO has no safe interface")]
 pub(super) fn unread_for(tcp: &TcpStream) -> Duration {
+    time(tcp, |info| info.tcpi_last_data_recv)
+}
+
+/// The same since a connection was opened, on which nothing has been sent yet. That may be long
+/// before it was accepted.
+pub(super) fn age(tcp: &TcpStream) -> Duration {
+    time(tcp, |info| info.tcpi_last_data_sent)
+}
+
+#[expect(unsafe_code, reason = "TCP_INFO has no safe interface")]
+fn time(tcp: &TcpStream, millis: fn(&libc::tcp_info) -> u32) -> Duration {
     let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
     // SAFETY: the structure holds only integers, and the kernel writes at most `length` bytes to it.
     let (status, info) = unsafe {
@@ -15,5 +25,5 @@ pub(super) fn unread_for(tcp: &TcpStream) -> Duration {
         let (socket, place) = (tcp.as_raw_fd(), (&raw mut info).cast());
         (libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, place, &mut length), info)
     };
-    if status == 0 { Duration::from_millis(info.tcpi_last_data_recv.into()) } else { Duration::MAX }
+    if status == 0 { Duration::from_millis(millis(&info).into()) } else { Duration::MAX }
 }
