@@ -230,13 +230,18 @@ def test_tools_that_the_engines_template_drops_are_missed_if_they_may_be_called(
 def test_an_engines_template_may_drop_the_text_beside_a_call_only_as_reasoning(nodes, is_reasoning):
     def shown(chat):
         is_kept = is_reasoning and chat["messages"][-1]["role"] == "tool"
-        messages = (it if is_kept else it.get("tool_calls", it) for it in chat["messages"])
+        messages = (
+            it if is_kept and "reasoning_content" not in it else it.get("tool_calls", it)
+            for it in chat["messages"]
+        )
         return [chat.get("tools"), *messages]
 
     _, send = behind_template(nodes, shown)
     later = [*TURN, {"role": "assistant", "content": "Done."}, QUESTION]
-    answers = [send(messages=it, tools=[READ]) for it in (TURN, later)]
-    assert [it.status for it in answers] == [200 if is_reasoning else 400] * 2, answers
+    thought = {"type": "thinking", "thinking": "Hm.", "signature": "x"}
+    reasoned = [QUESTION, TURN[1] | {"content": [thought, *TURN[1]["content"]]}, TURN[2]]
+    answers = [send(messages=it, tools=[READ]) for it in (TURN, later, reasoned)]
+    assert [it.status for it in answers] == [200 if is_reasoning else 400] * 3, answers
 
 
 def test_an_engine_that_is_too_busy_to_render_a_chat_does_not_get_it_unchecked(nodes):

@@ -84,12 +84,16 @@ impl Marker {
 }
 
 impl Marked {
-    /// With `last_call`, the chat ends with the results of the message in that place.
+    /// With `last_call`, the chat ends with the results of the message in that place. It then has
+    /// no reasoning, which may take the place of the text beside that call.
     fn new(body: &[u8], model: &str, last_call: Option<usize>) -> serde_json::Result<Self> {
         let (mut chat, mut marker) = (serde_json::from_slice::<Chat>(body)?, Marker::default());
         if let Some(at) = last_call {
             let results = chat.messages.iter().skip(at + 1).take_while(|it| it["role"] == "tool");
             chat.messages.truncate(at + 1 + results.count());
+            for message in chat.messages.iter_mut().filter_map(Value::as_object_mut) {
+                message.remove("reasoning_content");
+            }
             (chat.add_generation_prompt, chat.continue_final_message) = (None, None);
         }
         for (at, message) in chat.messages.iter_mut().enumerate() {
