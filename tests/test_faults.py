@@ -138,6 +138,17 @@ def test_a_job_that_a_bridge_handed_back_may_find_its_own_first_try(
     assert len(found) == is_breach, found
 
 
+@pytest.mark.parametrize(
+    ("speed", "lost", "text", "is_breach"),
+    [(0.5, 1, "a", False), (1, 1, "a", True), (0.5, 0, "a", True), (0.5, 1, "", True)],
+)
+def test_a_job_that_moved_in_a_slowed_fleet_may_find_its_own_first_try(
+    tmp_path, speed, lost, text, is_breach
+):
+    rows = [*hit_on_new_prompt(text, False, lost), fault("slow", "", 1, 30) | {"speed": speed}]
+    assert len(breaches(check_tenants.check, tmp_path, rows)) == is_breach
+
+
 def hit_on_new_prompt(text, is_wrong, lost=0, handed_back=0):
     """A request, and its router's counts before and after it."""
     attempt = {"router": "router-0", "sent": 20, "head": 22, "text": text}
