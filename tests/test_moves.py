@@ -62,6 +62,18 @@ def test_a_job_leaves_a_worker_that_stalls_for_a_second_at_a_time(nodes, pool, t
     promise(answer.result().status == 200, answer.result())
 
 
+def test_a_prompt_leaves_a_worker_before_its_shortage_grows(nodes, pool):
+    """Its worker has half of a CPU for 4.5 s and then a tenth. The other is sound."""
+    router, starved = nodes.router(), nodes.worker()
+    nodes.ready()
+    answer = pool.submit(ask, router, prompt_of(1, 45_000), max_tokens=1)
+    eventually(lambda: metric(starved, "worker_open_jobs"), "the job")
+    nodes.worker()
+    starve(starved, pool.submit(time.sleep, 4.4), 0.25, 0.25)
+    starve(starved, answer, 0.45, 0.05)
+    assert answer.result().status == 200
+
+
 def stall_in_turn(nodes, pool, answer):
     """Each of two workers stands still for 1.1 s of every 2 s, the job's own first."""
     workers = nodes.of("worker")

@@ -11,12 +11,14 @@ exposed it, but shorter stalls did the same before that.
 then computed the whole prompt, behind the other moved jobs, or on a worker that had looked sound only because it was idle.
 
 **Fix.** A job that would keep its deadline by staying looks for a worker as if its own held nothing. It moves only if it would keep
-the deadline on a worker as slow as its own, up to four times. If the new one lags before a token, the job may go back, and then stays
+the deadline there. A worker that has answered a probe late in the last 5 s is taken to be as slow as its own, up to four times. If the new one lags before a token, the job may go back, and then stays
 for as long as it can. A job that would be late anyway moves as before.
 
 **What failed.** Going back alone kept the streams whole, but with gaps of up to 10 s, and a job that queues on a sound worker does not lag.
+Fearing every worker made two new bugs, which another independent test (by a model) found: a prompt stayed on a worker whose shortage then
+grew (`prompt_stays_on_worsening_worker`), and a stream on 36,000 tokens never left one (`stream_never_leaves_starved_worker`).
 
 **Tests.** The three that "outlast" stalls or pauses in `tests/test_moves.py`, and three on slow workers in `routing/tests/waits.rs`.
 
-**Cost.** A stream stays on a very slow worker if its prompt is over about 27,000 tokens and is nowhere else, or is too long to read
-from a store in 1.9 s. It is slow there, but whole.
+**Cost.** A stream stays on a very slow worker if its prompt is over about 110,000 tokens and is nowhere else. It is slow there, but whole.
+On links with a round trip of over 0.2 s every worker is feared, and that limit is 27,000 tokens.

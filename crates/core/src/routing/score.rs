@@ -63,6 +63,8 @@ pub struct Candidate {
     pub can_pin_all: bool,
     /// Its memory is being kept for an older request.
     pub is_claimed: bool,
+    /// It may be slower than it says, since it has lately answered a probe late.
+    pub may_stall: bool,
     /// Lowest wins.
     pub score: f32,
 }
@@ -107,6 +109,7 @@ impl Candidate {
             is_suspect,
             can_pin_all: load.has_memory(demand, u64::from(tokens.fast) / BLOCK_TOKENS as u64),
             is_claimed: false,
+            may_stall: false,
             score,
         }
     }

@@ -10,12 +10,18 @@ use crate::index::{Lookup, Slot};
 /// The most nodes that one router follows.
 pub const MAX_SLOTS: u32 = 32_768;
 
+/// An echo that takes longer than the first of these is remembered for the second.
+const PUNCTUAL: Duration = Duration::from_millis(200);
+const LATENESS_MEMORY: Duration = Duration::from_secs(5);
+
 /// When each of a node's two leases ends. Each has one writer, so neither needs a lock.
 #[derive(Default)]
 struct Ends {
     /// Written by whoever reads the node's link.
     responsive: AtomicU64,
     round_trip: AtomicU64,
+    /// Until then, a late echo is held against it.
+    unpunctual: AtomicU64,
     /// Written by whoever applies the node's events.
     credited: AtomicU64,
 }
@@ -68,6 +74,14 @@ impl Leases {
     pub fn echoed(&self, slot: Slot, sent: Time, now: Time) {
         self.answered(slot, sent.min(now));
         self.ends(slot).round_trip.store((now - sent).as_nanos() as u64, Ordering::Relaxed);
+        if now - sent > PUNCTUAL {
+            self.ends(slot).unpunctual.store((now + LATENESS_MEMORY).as_nanos(), Ordering::Relaxed);
+        }
+    }
+
+    /// Whether all its recent echoes came promptly. Nothing else shows that an idle node stalls.
+    pub fn is_punctual(&self, slot: Slot, now: Time) -> bool {
+        now.as_nanos() >= self.ends(slot).unpunctual.load(Ordering::Relaxed)
     }
 
     /// That of the latest probe that the node answered.

@@ -1,8 +1,9 @@
 //! Whether a job leaves a worker that is short of CPU.
 //!
-//! An idle worker cannot tell that it is short too, and the lagging one may be unable to hand over
-//! the blocks. So a job that would keep its deadline where it is moves only if it would keep it even
-//! then. If the move turns out worse still, it goes back.
+//! That worker may be unable to hand over the blocks, and an idle one cannot tell that it is short
+//! too. So a job that would keep its deadline where it is moves only if it would also keep it without
+//! those blocks, and on a worker as slow if the other's probes suggest that. If the move turns out
+//! worse still, it goes back.
 
 use std::time::Duration;
 
@@ -48,8 +49,8 @@ impl Request {
             // An engine lags for want of a seat, so what counts is whether another has one.
             let wait = it.estimate.wait().max(it.estimate.seat_wait);
             let has_seat = is_engine && 4.0 * wait < left_s;
-            let feared_s = it.estimate.first_token() * (it.pace / pace).min(MOST_FEARED);
-            let is_gamble = can_stay && MARGIN * feared_s > time_s;
+            let feared = if it.may_stall { (it.pace / pace).min(MOST_FEARED) } else { 1.0 };
+            let is_gamble = can_stay && MARGIN * feared * it.estimate.first_token() > time_s;
             (has_seat || it.pace >= faster * pace)
                 && !it.is_suspect
                 && !is_gamble

@@ -321,10 +321,12 @@ fn a_stream_goes_back_to_its_slow_worker_and_stays_if_the_next_is_no_better() {
 }
 
 #[test]
-fn a_prompt_risks_a_move_only_if_it_would_be_late_where_it_is() {
-    for (left_s, moves) in [(4, false), (6, true)] {
+fn a_prompt_moves_to_a_worker_that_may_stall_only_if_it_would_be_late_where_it_is() {
+    for (left_s, echo_ms, moves) in [(4, 500, false), (6, 500, true), (4, 1, true)] {
         let mut rig = Rig::new(2).with_prompt(45_000);
         let slow = rig.start(Input::Timer).slot;
+        let echo = Time::ZERO + Duration::from_millis(echo_ms);
+        rig.router.leases.echoed(Slot(1 - slow.0), Time::ZERO, echo);
         rig.router.now += 3 * SECOND;
         rig.router.pool.report(rig.router.now, slow, at_pace(0.5));
         let action = rig.step(Input::Update(Update::Lagging(left_s * SECOND)));
@@ -334,7 +336,7 @@ fn a_prompt_risks_a_move_only_if_it_would_be_late_where_it_is() {
 
 #[test]
 fn a_stream_does_not_count_on_its_slow_worker_to_hand_the_prompt_over() {
-    for (tokens, moves) in [(20_000, true), (200_000, false)] {
+    for (tokens, moves) in [(100_000, true), (200_000, false)] {
         let mut rig = Rig::new(2).with_prompt(tokens);
         let slow = rig.begin_answer(true);
         let in_flight = Vec::from_iter(InFlightPrefix::of(Rank(0), &rig.router.keys));
