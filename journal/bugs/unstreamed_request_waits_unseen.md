@@ -14,11 +14,11 @@ These are 1,500 heavily overloaded runs of the model, about 160,000 requests, wi
 |---|---|---|---|
 | Gauges, in order, no other clients | 12 | 0 | 2, of 10.04 s at most |
 | Gauges, in order, other clients | 2 | 855 | 198 |
-| Gauges, requests that are passed | 542 | 1,315 | 1,352 |
-| Gauges, both | 109 | 896 | 341 |
+| Gauges, requests that are passed | 542 | 1,315 | 1,330 |
+| Gauges, both | 109 | 896 | 342 |
 | No gauges | 14,026 | 13,093 | 2,216 |
-| All | 14,691 | 16,159 | 4,109 |
-| Answers cancelled after 2 s of decoding | 799 | 24 | 25 |
+| All | 14,691 | 16,159 | 4,088 |
+| Answers cancelled after 2 s of decoding | 799 | 24 | 24 |
 
 **Test.** `test_an_unstreamed_request_behind_a_probe_that_has_no_seat_waits_ten_seconds`, and the model's `probes_end_most_waits_in_time_where_gauges_are_lacking_or_count_other_clients`.
 

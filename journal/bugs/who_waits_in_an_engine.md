@@ -19,3 +19,5 @@
 **Cost.** A probe of one token, at most once a reading, while an engine has both waiting and unstreamed requests. Where the bridge sees a doubt it keeps the request, so more wait late than before, and far fewer answers are cancelled.
 
 **A trial seated a request.** `test_an_unstreamed_request_that_is_slow_to_join_the_queue_waits_ten_seconds` failed in 2 of 40 runs. A reading caught a salt trial as it ran, and the rise was put down to the request that had yet to show. With nothing waiting it was then seated for good. A rise must now exceed the bridge's own requests, open or just ended: `a_trial_that_runs_is_not_taken_for_a_request_that_has_yet_to_join_the_queue`.
+
+**One reading could hide a passed request for good.** `test_an_unstreamed_request_that_an_unstreamed_answer_has_passed_waits_ten_seconds` failed in 1 of 42 runs, when a reading fell between the answer's sending and its showing. A request that the total has no room for is now no rival of one that was passed. The fixes for the trial and for preemption first raised that to 5 of 42. So probes are allowed for only while nothing waits, and an answer is no rival of a request that is known to have been passed. `a_request_that_an_answer_has_passed_waits_whatever_one_reading_catches` has all three cases.

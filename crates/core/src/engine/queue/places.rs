@@ -157,7 +157,9 @@ impl Queue {
             self.census = Census::default();
             return;
         };
+        // With none waiting, a request is seated for good once it is counted.
         let probes = self.probes.may_count(now).saturating_sub(gauges.excused);
+        let probes = if gauges.waiting == 0 { probes } else { 0 };
         let most_waiting = gauges.waiting.saturating_add(gauges.excused);
         let (mut line, mut streams, mut unseated) = (Vec::new(), (0, 0), 0);
         // When each request that may have lost seats was sent, and how many.
@@ -199,6 +201,8 @@ impl Queue {
         }
 
         let all: u32 = line.iter().map(Unseen::claim).sum();
+        let absent = line.iter().filter(|it| !it.sighting.is_counted && !may_be_counted);
+        let absent: u32 = absent.map(Unseen::claim).sum();
         let (mut later, mut hanging_back) = (all, 0);
         let mut seated_later = line.iter().map(|it| it.seats).sum::<u32>() - all;
         put_back.sort_unstable();
@@ -211,7 +215,9 @@ impl Queue {
                 streams_later -= seats;
             }
             // An unstreamed one that got its seat while this one waited has simply passed it.
-            let lost = streams_later + if last.place == Place::Waiting { 0 } else { seated_later };
+            let lost = streams_later
+                + if last.place == Place::Waiting || last.is_passed() { 0 } else { seated_later };
+            let all = if last.is_counted { all - absent } else { all };
             let behind = later + if last.has_seen_strangers { strangers } else { 0 };
             let rivals = if is_in_line { behind + hanging_back } else { all - claim + strangers };
             let place = match last.place {

@@ -626,6 +626,38 @@ fn a_trial_that_runs_is_not_taken_for_a_request_that_has_yet_to_join_the_queue()
 }
 
 #[test]
+fn a_request_that_an_answer_has_passed_waits_whatever_one_reading_catches() {
+    // The answer before it shows, a probe that has just ended, and a trial beside the answer.
+    for (sent, probed, tried) in [(1190, 500, 0), (1300, 1500, 0), (1300, 500, 2400)] {
+        let (mut queue, mut pulse) = (Queue::default(), Pulse::new(at(0), true));
+        let mut tickets = Vec::new();
+        for now in (0..6000).step_by(10) {
+            if now == 0 || now == sent {
+                tickets.extend(queue.admit(at(now), entry("acme", 100)));
+                queue.ready(*tickets.last().unwrap(), false, false);
+            }
+            queue.next_turn(at(now), |_| false);
+            if now == 500 || now == probed {
+                queue.probed(at(now));
+                queue.end_probe(at(now), at(now));
+            }
+            if now > 0 && now % 400 == 0 {
+                let running = u32::from(now > 1300) + u32::from(now == tried);
+                queue.observe(at(now), counts(running, 1));
+            }
+            pulse.stepped(at(now));
+            queue.review(at(now), &pulse);
+        }
+        let has_time = |it| queue.own_time(at(6000), it) > Duration::from_secs(1);
+        assert_eq!(
+            Vec::from_iter(tickets.into_iter().map(has_time)),
+            [false, true],
+            "{sent} {probed} {tried}"
+        );
+    }
+}
+
+#[test]
 fn a_prompt_that_routers_cannot_count_has_its_time_set_aside_while_the_engine_publishes() {
     let publishing = |gauges| {
         move |pulse: &mut Pulse, now| {
