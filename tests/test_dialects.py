@@ -1,10 +1,12 @@
 """A converted request goes only to a kind of engine that it was written for."""
 
 import json
+import threading
+import time
 
 import anthropic
 import pytest
-from engine import MODEL
+from engine import MODEL, words
 from fleet import ask, promise
 
 QUESTION = {"role": "user", "content": "Go."}
@@ -211,3 +213,31 @@ def test_llama_cpps_answer_names_the_stop_sequence_that_ended_it(nodes, is_strea
         line = nodes.logged(router)[-1]
         assert answer.usage.output_tokens == line["output_tokens"] == tokens
         assert sum(line["prompt_tokens"].values()) == 41 and line["outcome"] == "answered"
+
+
+@pytest.mark.parametrize("fault", ["dies", "errs"])
+def test_an_unstreamed_request_with_stop_strings_outlives_its_llama_cpp(nodes, fault):
+    struck, hung_up = [], threading.Event()
+
+    def on_request(handler, _):
+        struck.append(handler.engine)
+        handler.open_stream()
+        if len(struck) == 1:
+            handler.say("lost ")
+            time.sleep(0.3)
+            handler.engine.stop() if fault == "dies" else handler.data({"error": {"code": 500}})
+            return True
+        try:
+            for word in words(3000):
+                handler.say(word)
+                time.sleep(0.01)
+        except OSError:
+            hung_up.set()
+        return True
+
+    router = nodes.router()
+    for _ in range(2):
+        nodes.bridge(nodes.engine(owner="llamacpp", on_request=on_request))
+    nodes.ready()
+    assert content(message(router, stop_sequences=["2 w3"]))["text"] == "w0 w1 w"
+    assert hung_up.wait(10)

@@ -13,4 +13,4 @@ The counts come from `timings_per_token`, since such a stream never reaches its 
 
 **Test.** `test_llama_cpps_answer_names_the_stop_sequence_that_ended_it`. On the live engine, streamed and whole answers named the sequence, with and without a prefill.
 
-**Cost.** The engine decodes a token or so more. Such a request is not retried after its first token, even if it is unstreamed. A stop string within reasoning or a call's arguments does not end the answer.
+**Cost.** The engine decodes a token or so more. A stop string within reasoning or a call's arguments does not end the answer.

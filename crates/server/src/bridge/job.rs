@@ -221,6 +221,8 @@ impl RelayJob {
         let response = self.bridge.engine.send(Method::POST, path, &headers, request.body).await?;
         if !response.status().is_success() {
             self.relay_error(response).await
+        } else if request.stream && !self.relay.cut_at.is_empty() {
+            self.relay_to_stop(response, forecast).await
         } else if request.stream {
             self.relay_stream(response, forecast, request.wants_usage).await
         } else {
@@ -264,7 +266,8 @@ impl RelayJob {
         salt: Option<&str>,
         request: &Outgoing,
     ) -> anyhow::Result<Forecast> {
-        let (window, is_streamed) = (self.bridge.state.lock().listing.window, request.stream);
+        let window = self.bridge.state.lock().listing.window;
+        let is_streamed = request.stream && self.relay.cut_at.is_empty();
         let is_truncated = request.truncates(self.relay.prompt_tokens, window);
         let tokens = if is_truncated { None } else { self.tokens_to_slice(inbox.tokens).await };
         let (bridge, mut sliced) = (&self.bridge, 0);

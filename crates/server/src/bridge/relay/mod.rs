@@ -1,5 +1,6 @@
 //! Passing an engine's response on to the router, and learning from it.
 
+mod cut;
 mod sse;
 mod stream;
 
@@ -72,11 +73,21 @@ impl RelayJob {
             }
             read => read?,
         };
+        Ok(self.end_whole(content_type, body, usage, forecast).await)
+    }
+
+    async fn end_whole(
+        &self,
+        content_type: String,
+        body: Bytes,
+        usage: Option<Counted>,
+        forecast: Forecast,
+    ) -> Update {
         let cached = self.review(usage.as_ref(), forecast).unwrap_or(self.cached(forecast));
         self.release_slot().await;
         self.send_head(200, content_type, cached.saturating_sub(forecast.sliced));
         usage.inspect(|usage| self.send_usage(usage, forecast));
-        Ok(Update::RelayEnd(body))
+        Update::RelayEnd(body)
     }
 
     /// A prompt in a slot earns credit only as its answer ends, and an agent's next turn follows

@@ -83,7 +83,7 @@ impl Stream<'_> {
 }
 
 /// An error's status and body, in whichever way the stream gave it.
-fn named_error(data: Bytes) -> (u16, Bytes) {
+pub fn named_error(data: Bytes) -> (u16, Bytes) {
     let body = match serde_json::from_slice::<serde_json::Value>(&data) {
         Ok(error) if error.get("error").is_some() => data,
         Ok(error) if error.is_object() => serde_json::json!({"error": error}).to_string().into(),

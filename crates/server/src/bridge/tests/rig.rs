@@ -313,6 +313,7 @@ impl Rig {
             is_rendered: true,
             can_hit: true,
             is_unchecked: false,
+            cut_at: Vec::new(),
             adapter: None,
             alias: None,
             cached_anywhere: cached as u32,

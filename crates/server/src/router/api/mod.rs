@@ -38,6 +38,7 @@ use tokio_rustls::TlsAcceptor;
 pub use crate::share::{Backlog, Unread};
 pub use admission::refusal::{Refusal, RefusalKind};
 pub use alias::Alias;
+pub use answer::stop::StopScanner;
 pub use backend::{Answer, Backend, Credit, Exchange, Piece, Request};
 pub use format::Finish;
 pub use generate::UNREAD_UPDATES;

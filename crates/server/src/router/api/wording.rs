@@ -14,8 +14,8 @@ pub struct Wording {
     pub body: Bytes,
     /// The opening that the client gave the answer, if the engine will repeat it.
     pub repeated: String,
-    /// The engine is asked for a stream with no stop strings, which the router then cuts.
-    pub is_cut_here: bool,
+    /// The stop strings, if the engine is asked for a stream without them, which is then cut.
+    pub cut_at: Vec<String>,
 }
 
 /// Each with the engines that it is for, unless it is for all.
@@ -45,7 +45,7 @@ impl Wordings {
         let write = |body: &Body| Wording {
             body: encoder.engine_json(body, &served.model),
             repeated: body.repeated_prefill().unwrap_or_default(),
-            is_cut_here: body.leaves_stops_to_router(),
+            cut_at: if body.leaves_stops_to_router() { body.stop.clone() } else { Vec::new() },
         };
         if !body.is_converted() {
             return (Self(vec![(None, write(body))]), Misfits::new());
@@ -77,7 +77,8 @@ impl Wordings {
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.iter().map(|it| it.body.len() + it.repeated.len()).sum()
+        let stops = |it: &Wording| it.cut_at.iter().map(String::len).sum::<usize>();
+        self.iter().map(|it| it.body.len() + it.repeated.len() + stops(it)).sum()
     }
 
     pub fn longest_bytes(&self) -> usize {

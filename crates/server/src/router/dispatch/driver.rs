@@ -76,7 +76,7 @@ impl Driver {
             share: request.share,
             extra_wait: request.max_wait.saturating_sub(PROMISED_WAIT),
             output: request.output.clone(),
-            is_streamed: request.is_streamed || request.wordings.iter().any(|it| it.is_cut_here),
+            is_streamed: request.is_streamed,
             needs: Some(request.needs.clone()),
         };
         let state = routing::Request::new(arrived, demands);
@@ -325,6 +325,7 @@ impl Context {
                 is_rendered: prompt.is_rendered(),
                 can_hit: prompt.can_hit(),
                 is_unchecked: prompt.is_unchecked(),
+                cut_at: if self.request.is_streamed { Vec::new() } else { wording?.cut_at.clone() },
                 adapter: self.request.needs.adapter.clone(),
                 alias: self.request.needs.alias.clone(),
                 cached_anywhere: route.held_anywhere.max(route.shared) * BLOCK_TOKENS as u32,

@@ -88,8 +88,8 @@ impl<A: Answer> Translated<A> {
     /// `usage` is the router's, which stands until the engine gives its own.
     pub fn new(answer: A, usage: Usage, asking: Asking) -> Self {
         let Exchange { wording, window } = answer.exchange().cloned().unwrap_or_default();
-        let Wording { repeated, is_cut_here, .. } = wording;
-        let scanner = is_cut_here.then(|| StopScanner::new(asking.stop.clone()));
+        let Wording { repeated, cut_at, .. } = wording;
+        let scanner = (!cut_at.is_empty()).then(|| StopScanner::new(cut_at));
         let (buffer, blocks, finish) = Default::default();
         Self {
             answer: Some(answer),
@@ -200,6 +200,9 @@ impl<A: Answer> Source for Translated<A> {
             let body = collect(answer, tally).await?;
             self.read(&body, writer)?;
         } else if let Some(bytes) = next_relayed(answer, tally).await? {
+            if !writer.is_streamed() {
+                tally.hold_more(bytes.len())?;
+            }
             self.read_events(&bytes, writer)?;
             if self.cut_at().is_none() {
                 if writer.out.is_empty() && self.finish.is_none() {
