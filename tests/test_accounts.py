@@ -448,3 +448,18 @@ def test_what_an_answer_left_of_its_estimate_is_free_for_the_next_request(nodes)
 
     with ThreadPoolExecutor(8) as pool:
         assert Counter(itertools.chain(*pool.map(in_turn, TENANTS))) == {200: 4 * len(TENANTS)}
+
+
+def test_a_paused_arbiter_keeps_no_stream_silent_for_ten_seconds(nodes, pool):
+    router, other = limited(nodes, 2, "open_requests = 50")
+    assert statuses(router, other) == {200}
+    begun = set()
+    fields = {"max_tokens": 9000, "stream": True, "on_event": lambda it: begun.add(id(it))}
+    answers = [pool.submit(ask, router, [1], tenant, **fields) for tenant in TENANTS]
+    eventually(lambda: len(begun) == len(TENANTS), "tokens")
+    nodes.nodes[-1].kill()
+    # Each stream's error is due after 9.3 s, and a silent arbiter's link lasts for 2 s.
+    time.sleep(8.7)
+    with other.paused():
+        events = [it.result().events for it in answers]
+    assert max(it[-1][0] - it[-2][0] for it in events) < 10

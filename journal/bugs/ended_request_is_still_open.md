@@ -6,10 +6,12 @@
 
 **Cause.** A router told the arbiter of a request's end when its tally was dropped, after the last byte, and did not wait. The next request's question came by another link, and could arrive first. The refund of an unused estimate raced in the same way, and that refusal said to wait for a minute.
 
-**Fix.** The permit is closed and corrected before the last bytes. If that made room under a limit which is set, the router waits for the arbiter's receipt, for up to 1.25 s. A long unstreamed answer stays open until its last slice. A refusal does not wait, since it must not be late and its client is told to wait.
+**Fix.** The permit is closed and corrected before the last bytes. If that made room under a limit which is set, the router waits for the arbiter's receipt, for up to 0.3 s. A long unstreamed answer stays open until its last slice. A refusal does not wait, since it must not be late and its client is told to wait.
+
+**Failed at first.** The wait was as long as for a verdict, 1.25 s. An independent test under faults (by a model) paused the arbiter, and an answer or an error that was ready at 9.3 s came after 10.3 s (`receipt_comes_after_deadline`). The race is now left only where a router is over 0.3 s farther from the arbiter than the next.
 
 **Considered.** Having the arbiter hear from every router before each refusal. That costs nothing for answers, but a message to every router for each request of a flood, and a deferred verdict races with the question's withdrawal.
 
-**Test.** `test_a_client_that_sends_one_request_at_a_time_keeps_a_limit_of_one` and `test_what_an_answer_left_of_its_estimate_is_free_for_the_next_request`, in `tests/test_accounts.py`.
+**Test.** `test_a_paused_arbiter_keeps_no_stream_silent_for_ten_seconds`, `test_a_client_that_sends_one_request_at_a_time_keeps_a_limit_of_one` and `test_what_an_answer_left_of_its_estimate_is_free_for_the_next_request`, in `tests/test_accounts.py`.
 
 **Cost.** One more round trip to the arbiter before the last byte, only for tenants with `open_requests` or a refund. The routers' link has a new call and reply.

@@ -22,6 +22,8 @@ use crate::link::Sender;
 /// An arbiter that is silent for this long is passed over, until it is heard again. Routers then
 /// judge apart, so this allows for a sudden round trip of 0.8 s between two greetings.
 const ANSWER_TIME: Duration = Duration::from_millis(1250);
+/// A request may end at its deadline, and this must fit into what is then left of its ten seconds.
+const RECEIPT_TIME: Duration = Duration::from_millis(300);
 /// A link that is silent for this long is closed, and its router's open requests are given back.
 const SILENCE: Duration = Duration::from_secs(2);
 /// A router that has stood still for this long may have missed something.
@@ -352,7 +354,7 @@ impl Permit {
             state.receipts.insert(id, awaited);
             state.call(link, Call::Receipt(id));
         }
-        _ = timeout(ANSWER_TIME, receipt).await;
+        _ = timeout(RECEIPT_TIME, receipt).await;
     }
 
     fn refund(&mut self) {
