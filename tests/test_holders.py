@@ -351,7 +351,10 @@ def hit_of_held_request(router, key, pool):
     return hit
 
 
-def test_a_router_that_slept_through_a_hand_over_gives_a_waiting_request_no_hit(nodes, pool):
+@pytest.mark.parametrize("more_sleep", [0, 4], ids=["within its lease", "beyond its lease"])
+def test_a_router_that_slept_through_a_hand_over_gives_a_waiting_request_no_hit(
+    nodes, pool, more_sleep
+):
     list_keys(nodes, acme=["owner", "guest"])
     router, away, way, flags = beside_a_router_to_cut_off(nodes)
     nodes.worker(*flags)
@@ -361,8 +364,7 @@ def test_a_router_that_slept_through_a_hand_over_gives_a_waiting_request_no_hit(
         with away.paused():
             spread(nodes, router, "owner")
             spread(nodes, router, "guest")
-            # Until its lease on the worker is over.
-            time.sleep(4)
+            time.sleep(more_sleep)
         hit = hit_of_held_request(away, "guest", pool)
     assert hit() == 0
     eventually(lambda: send(away, "guest", [1]).status == 200, "an answer")

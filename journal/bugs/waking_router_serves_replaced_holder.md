@@ -9,8 +9,11 @@ Likewise, a request that was held at a router that had been cut off from a purge
 
 **Fix.** Before each order to a worker, a request that has no token yet checks that its key still leads to that cache, and gets 503 if not. A router has a node's ledger before it uses the node.
 
-**Cost.** One more lookup of the key for each attempt.
+A second test (`briefly_frozen_router_serves_replaced_holder`) froze the router for less than its lease, so that the order crossed the workers' news on the wire. So after a change of a tenant's keys, its requests
+now wait until every worker with a lease has answered that change. The answer comes on the link that carries the worker's news, and after it.
 
-**What is left.** A router that is both paused and cut off for two edits, and wakes within the 2.5 s of its lease, can still send such an order. A worker cannot tell it from a running request of the last holder's.
+**What was weighed and dropped.** A worker cannot refuse such an order by itself, since it looks like a request of the last holder's that is allowed to finish.
+
+**Cost.** One more lookup of the key for each attempt. After an edit of its keys, a tenant waits for one round trip to the workers, or up to 2.5 s if one has just fallen silent.
 
 **Test.** The two tests that end in `gives_a_waiting_request_no_hit` in `tests/test_holders.py`.

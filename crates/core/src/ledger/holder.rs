@@ -132,10 +132,18 @@ impl Holder {
         self.is_removed
     }
 
-    /// The place of a router that lists just the keys which the holder was last seen with.
-    pub fn join(&self, keys: &Keys) -> Option<Place> {
-        let is_last = self.is_open() && self.trails.iter().all(|trail| trail.ends_in(keys));
-        is_last.then(|| Place::among(&self.trails))?
+    /// The place of a router whose last reading has just the keys that the holder was last seen with.
+    pub fn join(&mut self, readings: &[Keys]) -> Option<Place> {
+        let keys = readings.last()?;
+        if !self.is_open() || !self.trails.iter().all(|trail| trail.ends_in(keys)) {
+            return None;
+        }
+        // Keys that were revoked before its first request may still be in other routers' files.
+        if self.trails.iter().all(Trail::is_new) {
+            let all = readings.iter().flatten().copied().collect();
+            self.enter(&Trail::new(&all, Repeat::Late).then(keys));
+        }
+        Place::among(&self.trails)
     }
 
     /// A router that has no place here has had these `readings`. They may be older than the trails,
@@ -163,6 +171,7 @@ impl Holder {
 
     fn step(&mut self, own: &mut Trail, keys: &Keys) {
         let is_change = !own.ends_in(keys);
+        let put_back = Keys::from_iter(keys.iter().copied().filter(|&key| own.has_dropped(key)));
         *own = self.fullest(&own.then(keys));
         if !is_change || !own.is_whole() {
             return;
@@ -173,7 +182,14 @@ impl Holder {
                 && trail.admits(keys)
                 && (own.repeat() == Repeat::New || !trail.accounts_for(own))
         };
-        for trail in Vec::from_iter(self.trails.iter().filter(is_behind).map(|it| it.then(keys))) {
+        // A list that is late brings back no key, unless this router's own trail has seen it go.
+        let extend = |trail: &Trail| {
+            let is_stale = |key: &KeyId| {
+                trail.repeat() == Repeat::Late && trail.has_dropped(*key) && !put_back.contains(key)
+            };
+            trail.then(&keys.iter().copied().filter(|key| !is_stale(key)).collect())
+        };
+        for trail in Vec::from_iter(self.trails.iter().filter(is_behind).map(extend)) {
             match trail.accounts_for(own) {
                 true => *own = self.fullest(&trail),
                 false => self.enter(&trail),

@@ -73,7 +73,7 @@ impl Sighting {
             if holder.is_dead() {
                 places.remove(&holder.id);
             } else if let Entry::Vacant(entry) = places.entry(holder.id) {
-                if let Some(place) = holder.join(keys) {
+                if let Some(place) = holder.join(readings) {
                     entry.insert(place);
                 } else if !was_told && let Some(place) = holder.meet(&readings[since..]) {
                     entry.insert(place);

@@ -90,10 +90,6 @@ impl Ledger {
         self.books.values().map(|book| book.tenures.len()).sum()
     }
 
-    pub fn has_holder(&self, name: &str) -> bool {
-        self.tenure(name).living().next().is_some()
-    }
-
     /// Records the holder that [`tenant`](Self::tenant) gives, so that it can be continued and ended.
     pub fn enrol(&mut self, name: &str, keys: &Keys, unix_time: Duration) {
         if let Some(open) = self.carried_over(Tenant::OPEN) {

@@ -16,11 +16,15 @@ struct Step {
     keys: Box<[KeyId]>,
     /// It has none of the keys before it, but no router saw those go. Its file may be an old one.
     is_guess: bool,
+    /// A router that was new to the holder found a dropped key here. Its file may be an old one, so
+    /// this step fills no gap in another router's trail.
+    #[serde(default)]
+    is_return: bool,
 }
 
 impl Step {
     fn of(keys: &Keys) -> Self {
-        Self { keys: keys.iter().copied().collect(), is_guess: false }
+        Self { keys: keys.iter().copied().collect(), is_guess: false, is_return: false }
     }
 
     fn has(&self, key: KeyId) -> bool {
@@ -28,7 +32,9 @@ impl Step {
     }
 
     fn accounts_for(&self, other: &Self) -> bool {
-        self.keys == other.keys && (other.is_guess || !self.is_guess)
+        self.keys == other.keys
+            && self.is_return == other.is_return
+            && (other.is_guess || !self.is_guess)
     }
 }
 
@@ -68,6 +74,10 @@ impl End<'_> {
 impl Trail {
     pub fn new(keys: &Keys, repeat: Repeat) -> Self {
         Self([Step::of(keys)].into(), repeat)
+    }
+
+    pub fn is_new(&self) -> bool {
+        self.0.len() == 1
     }
 
     pub fn repeat(&self) -> Repeat {
@@ -116,6 +126,11 @@ impl Trail {
         self.0.iter().any(|step| step.keys.contains(&key))
     }
 
+    /// Whether the name has had `key`, and the holder has it no more.
+    pub fn has_dropped(&self, key: KeyId) -> bool {
+        self.has_had(key) && !self.end().held.has(key)
+    }
+
     pub fn passes(&self, keys: &Keys) -> bool {
         self.0.iter().any(|step| step.keys.iter().eq(keys))
     }
@@ -134,23 +149,30 @@ impl Trail {
 
     /// A file has gone from its last keys to these.
     pub fn then(&self, keys: &Keys) -> Self {
-        self.with(keys, false)
+        self.with(keys, Step::of(keys))
     }
 
     /// A file has these keys, and nothing says what it had before.
     pub fn then_found(&self, keys: &Keys) -> Self {
-        self.with(keys, self.is_whole() && !self.admits(keys))
+        let is_guess = self.is_whole() && !self.admits(keys);
+        let is_return = self.1 == Repeat::Late
+            && self.admits(keys)
+            && keys.iter().any(|&key| self.has_dropped(key));
+        self.with(keys, Step { is_guess, is_return, ..Step::of(keys) })
     }
 
-    fn with(&self, keys: &Keys, is_guess: bool) -> Self {
-        let step = (!self.ends_in(keys)).then(|| Step { is_guess, ..Step::of(keys) });
+    fn with(&self, keys: &Keys, step: Step) -> Self {
+        let step = (!self.ends_in(keys)).then_some(step);
         Self(self.0.iter().cloned().chain(step).collect(), self.1)
     }
 
     /// How many steps it takes to account for `other`, if this trail does.
     fn steps_for(&self, other: &Self) -> Option<usize> {
         let mut steps = self.0.iter();
-        let is_found = other.0.iter().all(|wanted| steps.any(|step| step.accounts_for(wanted)));
+        let is_found = other.0.iter().all(|wanted| {
+            let next = steps.find(|step| step.accounts_for(wanted) || step.is_return);
+            next.is_some_and(|step| step.accounts_for(wanted))
+        });
         (is_found && self.1 == other.1).then(|| self.0.len() - steps.len())
     }
 

@@ -79,6 +79,8 @@ pub async fn run(args: Args) -> Result<()> {
     let mut registry = crate::admin::registry();
     let dispatcher = Arc::new(Dispatcher::new(directory.clone(), &mut registry));
     directory.start(network.clone(), dispatcher.workers()).await?;
+    let (rounds, hearing) = (api.tenants().rounds.clone(), directory.clone());
+    tokio::spawn(async move { rounds.make(|| hearing.hear_workers()).await });
     // The file may get a limit at any moment, and the links must be there by then.
     let (may_have_limits, members) = (args.api.tenants.is_some(), directory.clone());
     let peers = move || match may_have_limits {

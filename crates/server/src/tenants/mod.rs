@@ -2,6 +2,7 @@
 
 mod file;
 mod reading;
+mod rounds;
 #[cfg(test)]
 mod tests;
 
@@ -23,6 +24,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::file::{DEFAULT_MAX_WAIT, Listing, hash};
 use self::reading::Freshness;
+pub use self::rounds::Rounds;
 use crate::ledger::{SharedLedger, unix_time};
 
 /// Without a file, a tenant is named after so much of its key's hash, or has this name if it has none.
@@ -38,6 +40,9 @@ pub struct Tenants {
     /// Where the roster is kept.
     folder: Option<PathBuf>,
     roster_changed: Notify,
+    /// The names whose keys have lately changed, each with the round that it waits for.
+    edited: Mutex<HashMap<Arc<str>, u64>>,
+    pub rounds: Arc<Rounds>,
     next_watch: AtomicU64,
     watches: Arc<Watches>,
 }
@@ -117,6 +122,18 @@ impl Tenants {
         Some(then(name, &Keys::new()))
     }
 
+    /// Returns at once, unless the keys of this key's tenant have just changed. This router may have
+    /// skipped an edit that another saw, and the workers' word of that may be on its way.
+    pub async fn informed(&self, key: Option<&[u8]>) {
+        if !self.rounds.are_over()
+            && let Some(Some(round)) =
+                self.with_entry(key, |name, _| self.edited.lock().get(&name).copied())
+        {
+            // Boxed, so that other requests carry no room for it.
+            Box::pin(self.rounds.until_over(round)).await;
+        }
+    }
+
     /// The tenant of a request that bears `key`, or `None` if it may not be served. Wait until the
     /// file is [`fresh`](Self::fresh) first.
     pub fn identify(&self, key: Option<&[u8]>) -> Option<Tenant> {
@@ -129,13 +146,17 @@ impl Tenants {
             let mut ledger = self.ledger.get();
             if !ledger.is_enrolled(&name, keys) {
                 // It may have heard of the name's holder since it last reviewed its file.
-                if ledger.has_holder(&name) {
-                    let mut roster = self.roster.lock();
-                    if self.revise(|ledger| roster.follow(&name, ledger, unix_time())) {
-                        self.roster_changed.notify_one();
-                    }
+                let (mut roster, now) = (self.roster.lock(), unix_time());
+                let mut has_moved = false;
+                // In one change, so that no router hears of the holder without its past.
+                self.ledger.change(|ledger| {
+                    has_moved = roster.follow(&name, ledger, now);
+                    ledger.enrol(&name, keys, now);
+                    has_moved |= roster.follow(&name, ledger, now);
+                });
+                if has_moved {
+                    self.roster_changed.notify_one();
                 }
-                self.ledger.change(|ledger| ledger.enrol(&name, keys, unix_time()));
                 ledger = self.ledger.get();
             }
             ledger.tenant(name, keys)

@@ -166,6 +166,17 @@ impl Tenants {
         if !movements.is_empty() {
             self.roster_changed.notify_one();
         }
+        let edited =
+            movements.iter().filter(|it| matches!(it.1, Movement::Rotated | Movement::Returned));
+        let edited = Vec::from_iter(edited.map(|it| it.0.clone()));
+        if !edited.is_empty() {
+            let mut names = self.edited.lock();
+            if self.rounds.are_over() {
+                names.clear();
+            }
+            let round = self.rounds.ask();
+            names.extend(edited.into_iter().map(|name| (name, round)));
+        }
         for (movement, what) in [
             (Movement::Vanished, "tenants are missing, and will be removed"),
             (Movement::Returned, "missing tenants are back, with their caches"),

@@ -190,6 +190,40 @@ fn a_late_reading_of_a_keys_addition_does_not_undo_its_revocation() {
 }
 
 #[test]
+fn a_stale_file_does_not_excuse_a_hand_over_to_a_key_that_was_seen_to_be_revoked() {
+    for way in ["new folder", "unseen list", "first request"] {
+        let [mut prompt, mut lagging] = ["a123"; 2].map(Node::listing);
+        if way != "first request" {
+            prompt.serve("a");
+        }
+        prompt.meet(&mut lagging);
+        read_and_tell(&mut prompt, "a1", &mut lagging);
+        let first = prompt.serve("a");
+        match way {
+            "new folder" => lagging = Node::listing("a123"),
+            "unseen list" => _ = lagging.read("a12"),
+            _ => {}
+        }
+        lagging.meet(&mut prompt);
+        prompt.meet(&mut lagging);
+        read_and_tell(&mut prompt, "a2", &mut lagging);
+        read_and_tell(&mut lagging, "a2", &mut prompt);
+        assert!(prompt.serve("a") != first && lagging.serve("a") != first, "{way}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "stale_file_restores_revoked_key")]
+fn a_new_router_on_a_stale_file_keeps_a_revoked_key_from_the_cache_by_itself() {
+    let (mut prompt, first) = single();
+    ["a12", "a1"].iter().for_each(|file| _ = prompt.read(file));
+    let mut new = Node::listing("a12");
+    new.meet(&mut prompt);
+    new.read("a2");
+    assert!(new.serve("a") != first, "stale_file_restores_revoked_key");
+}
+
+#[test]
 fn a_router_that_is_out_of_touch_does_not_take_itself_for_the_only_one() {
     let (mut absent, first) = single();
     let mut new = Node::listing("a1");

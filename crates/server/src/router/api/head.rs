@@ -130,6 +130,7 @@ impl Head {
         may_be_served: bool,
     ) -> Result<Tenant, ApiError> {
         tenants.fresh().await;
+        tenants.informed(self.key.as_deref()).await;
         let find = if may_be_served { Tenants::enrol } else { Tenants::identify };
         find(tenants, self.key.as_deref()).ok_or_else(|| self.unauthorised())
     }

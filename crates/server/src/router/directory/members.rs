@@ -52,6 +52,10 @@ impl Node {
         Some(Applicant { name, spec: spec.clone(), block_secret: self.block_secret })
     }
 
+    fn lacks(&self, edition: u64) -> bool {
+        self.unconfirmed.front().is_some_and(|&oldest| oldest <= edition)
+    }
+
     /// Sends a node that has just said hello whatever its copy of the ledger lacks. Even if that is
     /// nothing it must confirm, since it may still be erasing.
     fn catch_up(&mut self, ours: &Ledger, theirs: &Outline) {
@@ -277,11 +281,17 @@ impl Members {
         }
     }
 
+    /// The workers that have yet to act on this `edition` of the ledger.
+    pub fn workers_behind(&self, edition: u64) -> impl Iterator<Item = Slot> {
+        let behind = self.iter().filter(move |(_, it)| it.role != Role::Store && it.lacks(edition));
+        behind.map(|(slot, _)| slot)
+    }
+
     /// Which nodes have acted on this `edition` of the ledger. Later ones may keep coming.
     pub fn confirmations(&self, edition: u64) -> Confirmations {
         let mut all = Confirmations::default();
-        for (_, Node { member, role, unconfirmed, remains, .. }) in self.iter() {
-            if unconfirmed.front().is_some_and(|&oldest| oldest <= edition) {
+        for (_, node @ Node { member, role, remains, .. }) in self.iter() {
+            if node.lacks(edition) {
                 all.pending.push(member.name.clone());
             } else {
                 all.confirmed.push((member.name.clone(), remains.clone()));

@@ -8,6 +8,7 @@ use anyhow::{Result, bail};
 use quillpath_core::Time;
 use quillpath_core::ledger::{Ledger, Outline, TokenizerId, Verdict};
 use quillpath_core::model::ModelSpec;
+use quillpath_core::stream::LEASE;
 use quillpath_core::wire::{Confirmations, FromRouter, ToRouter};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
@@ -22,6 +23,7 @@ use crate::link::{Network, Receiver, STALL_LIMIT, Sender};
 
 /// How long an operator's command waits for the nodes to confirm it.
 pub(super) const CONFIRMATION_TIME: Duration = Duration::from_secs(5);
+const HEARING_POLL: Duration = Duration::from_millis(5);
 const PARTING_TIME: Duration = Duration::from_millis(500);
 
 /// The tokeniser that this router has for each model.
@@ -97,6 +99,20 @@ impl Directory {
             timeout(CONFIRMATION_TIME, self.ledger.saved())
         );
         Confirmations { is_saved: saved == Ok(true), ..self.members.lock().confirmations(edition) }
+    }
+
+    /// Returns once each worker has answered the ledger's last change, and so has passed on all that
+    /// it knew before. One that has lost its lease does that before it gets another.
+    pub async fn hear_workers(&self) {
+        self.spread(&mut self.members.lock(), clock::now());
+        let edition = self.members.lock().edition;
+        let is_awaited = |slot| self.leases.is_responsive(slot, clock::now());
+        let heard = async {
+            while self.members.lock().workers_behind(edition).any(is_awaited) {
+                sleep(HEARING_POLL).await;
+            }
+        };
+        _ = timeout(LEASE, heard).await;
     }
 
     /// Call before the router exits, or its last changes may reach nobody.
