@@ -8,6 +8,7 @@ import sys
 
 import pytest
 from cluster import ROOT, binary
+from fleet import known_bug, promise
 
 sys.path.append(str(ROOT / "bench/faults"))
 
@@ -21,13 +22,15 @@ import traffic
 from record import Record, Recorder, Verdict
 
 
-def harness(*arguments):
+def harness(*arguments, may_breach=()):
     argv = [sys.executable, ROOT / "bench/faults/run", *arguments]
     environment = os.environ | {"QUILLPATH_BIN": binary()}
     run = subprocess.run(argv, env=environment, capture_output=True, text=True, timeout=900)
     # The last line of a failure's output says where its record is kept.
-    assert run.returncode == 0, run.stdout + run.stderr
-    return json.loads(run.stdout.splitlines()[-1])
+    assert run.returncode == 0 or may_breach, run.stdout + run.stderr
+    figures = json.loads(run.stdout.splitlines()[-1])
+    assert set(figures["breaches"]) <= set(may_breach), run.stdout + run.stderr
+    return figures
 
 
 @pytest.mark.long
@@ -63,6 +66,14 @@ def test_the_promises_for_engines_hold_through_bridges():
     faults = "kill-engine,lose-events-engine,pause-worker"
     figures = harness("--quick", "--bridged", "--only", faults)
     assert figures["stale_after_silence_s"] > 0 and figures["answered_as_chat"] > 0
+
+
+@pytest.mark.long
+@known_bug("starved_engine_earns_own_time")
+def test_a_small_prompt_at_starved_engines_is_answered_or_refused_in_time(tmp_path):
+    flags = ["--quick", "--bridged", "--record", tmp_path / "record"]
+    figures = harness(*flags, "--only", "stall-before-deadline", may_breach=["waits"])
+    promise(not figures["breaches"], figures)
 
 
 @pytest.mark.long
