@@ -11,7 +11,7 @@ exposed it, but shorter stalls did the same before that.
 then computed the whole prompt, behind the other moved jobs, or on a worker that had looked sound only because it was idle.
 
 **Fix.** A job that would keep its deadline by staying looks for a worker as if its own held nothing. It moves only if it would keep
-the deadline there. A worker that has answered a probe late in the last 5 s is taken to be as slow as its own, up to four times. If the new one lags before a token, the job may go back, and then stays
+the deadline there. A worker that has answered a probe late in the last 5 s is taken to be as slow as its own, up to four times. If the new one lags before a token, the job may go back, also after a move for silence, and then stays
 for as long as it can. A job that would be late anyway moves as before.
 
 **What failed.** Going back alone kept the streams whole, but with gaps of up to 10 s, and a job that queues on a sound worker does not lag.

@@ -56,10 +56,6 @@ impl Request {
                 && !is_gamble
                 && it.estimate.first_token() < left_s
         };
-        let step = self.leave(AttemptError::Slow, router, is_better);
-        if step.ended.is_some() && self.attempt.is_some_and(|it| Some(it.slot) != left_behind) {
-            self.left_behind = Some(slot);
-        }
-        step
+        self.leave(AttemptError::Slow, router, is_better)
     }
 }

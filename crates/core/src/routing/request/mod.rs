@@ -202,7 +202,7 @@ pub struct Request {
     /// The worker that has just handed it back on the widest terms. It is passed over once, and so
     /// are all that have room only if the blocks that they hold are pinned already.
     full: Option<Slot>,
-    /// The worker that it last left for being slow, unless it was going back.
+    /// The worker that it last left while that still had the job, unless it was going back.
     left_behind: Option<Slot>,
     is_stranded: bool,
     usage: Option<EngineUsage>,

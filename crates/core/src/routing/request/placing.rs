@@ -201,6 +201,9 @@ impl Request {
         match self.route(router, |it| Some(it.slot) != slot && is_better(it)) {
             Ok(route) => {
                 self.head.take_if(|head| head.relay.is_some());
+                if self.left_behind != Some(route.slot) {
+                    self.left_behind = slot;
+                }
                 Step { ended: Some(error), action: Action::Start(route) }
             }
             Err((obstacle, _)) => {

@@ -321,6 +321,15 @@ fn a_stream_goes_back_to_its_slow_worker_and_stays_if_the_next_is_no_better() {
 }
 
 #[test]
+fn a_stream_goes_back_to_a_worker_that_was_silent_if_the_next_lags() {
+    let mut rig = Rig::new(2);
+    let first = rig.begin_answer(true);
+    rig.router.now += 2 * SECOND;
+    assert_ne!(rig.start(Input::Timer).slot, first);
+    assert_eq!(rig.start(Input::Update(Update::Lagging(20 * SECOND))).slot, first);
+}
+
+#[test]
 fn a_prompt_moves_to_a_worker_that_may_stall_only_if_it_would_be_late_where_it_is() {
     for (left_s, echo_ms, moves) in [(4, 500, false), (6, 500, true), (4, 1, true)] {
         let mut rig = Rig::new(2).with_prompt(45_000);
