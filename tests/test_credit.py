@@ -47,3 +47,12 @@ def test_a_prompt_that_the_engine_truncated_earns_no_credit_for_the_rest(nodes, 
     assert ask(router, whole, truncate_prompt_tokens=2000, stream=stream).is_whole
     await_credit(router, whole, 1024)
     assert not credit(router, cut)
+
+
+def test_the_newest_prompts_keep_their_credit_when_load_has_turned_the_cache_over(nodes):
+    (router, [engine]), probes = bridged(nodes, 1, has_events=False, capacity=500), []
+    for prompt in [tokens(1000) for _ in range(20)]:
+        assert ask(router, prompt, max_tokens=1).status == 200
+    engine.on_probe = lambda _, body: probes.append(body)
+    eventually(lambda: len(probes) > 2, "the idle engine to be asked")
+    assert credit(router, prompt)

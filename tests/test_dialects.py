@@ -241,3 +241,26 @@ def test_an_unstreamed_request_with_stop_strings_outlives_its_llama_cpp(nodes, f
     nodes.ready()
     assert content(message(router, stop_sequences=["2 w3"]))["text"] == "w0 w1 w"
     assert hung_up.wait(10)
+
+
+@pytest.mark.parametrize("stream", [False, True])
+def test_an_answer_that_is_cut_at_a_stop_string_ends_once_its_slot_is_free(nodes, stream):
+    """llama.cpp gives up a slot only at its next token. Here that is at the third look."""
+    looks = []
+
+    def on_get(handler):
+        if handler.path == "/slots" and handler.engine.seen:
+            looks.append(len(looks) < 2)
+            return handler.reply([{"is_processing": looks[-1]}])
+
+    def on_request(handler, _):
+        handler.open_stream()
+        handler.say("a END")
+        handler.rfile.read(1)
+        return True
+
+    router = nodes.router()
+    nodes.bridge(nodes.engine(owner="llamacpp", on_get=on_get, on_request=on_request))
+    nodes.ready()
+    assert "END" in message(router, stop_sequences=["END"], stream=stream).body
+    assert False in looks

@@ -4,7 +4,8 @@
 
 **How it showed.** An engine without events was emptied, and kept all its credit until a client's prompt missed.
 
-**Fix, in part.** An idle engine is sent a request each second anyway. Without events, that is now a trial's prompt which it is known to have cached. A miss ends all its credit.
+**Fix, in part.** An idle engine is sent a request each second anyway. Without events, that is now a trial's prompt which it is known to have cached. A miss ends all its credit, unless half its memory's worth of prompts
+has come since the last time. Then only the credit from before that time ends.
 The request costs a hit of 600 tokens or more in place of one token. A busy engine is not asked, and shows a reset by its clients' misses.
 
 **Tests.** `test_credit_ends_when_an_idle_engine_without_events_is_emptied`, and the first case of `test_credit_ends_when_an_engine_empties_its_cache_and_does_not_say`.

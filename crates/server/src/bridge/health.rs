@@ -41,7 +41,7 @@ impl State {
     /// llama.cpp has gauges only with `--metrics`, and none that counts its slots.
     fn with_slots(&self, gauges: Option<Gauges>) -> Option<Gauges> {
         let Some(slots) = self.listing.slots else { return gauges };
-        let sent = self.jobs.len().saturating_sub(self.turns.len()) as u32;
+        let sent = self.jobs_in_engine() as u32;
         let (running, waiting) = (sent.min(slots), sent.saturating_sub(slots));
         let gauges = gauges.unwrap_or(Gauges { running, waiting, ..Gauges::default() });
         Some(Gauges { max_running: Some(slots), ..gauges })
@@ -224,17 +224,23 @@ impl Bridge {
         Ok(())
     }
 
-    /// Engines evict in order of use. One that has lost the keepsake has lost what came before it,
-    /// and may have been emptied since.
+    /// Engines evict in order of use. One that has lost the keepsake has lost what came before it.
+    /// If too little has come since to push that out, the engine has been emptied.
     async fn check_memory(&self, Planted { salt, prompt, .. }: Planted) -> anyhow::Result<()> {
         let stamp = self.state.lock().mirror.stamp();
         let hit = self.time_prefill(Some(&salt), &prompt).await.inspect_err(|error| {
             // The engine has come back with a smaller window.
             self.state.lock().keepsake.take_if(|_| Unsuccessful::refusal(error).is_some());
         })?;
-        if !is_hit(hit.unwrap_or(0)) {
-            self.change(|state| state.mirror.missed(stamp));
-        }
+        self.change(|state| {
+            let (asked, tokens) = std::mem::replace(&mut state.keepsake_age, (stamp, 0));
+            // Its memory holds at least one window.
+            let told = state.queue.gauges().and_then(|it| it.memory_tokens);
+            let memory = told.or(state.listing.window.map(u64::from)).unwrap_or(0);
+            if !is_hit(hit.unwrap_or(0)) {
+                state.mirror.missed(if tokens < memory / 2 { stamp } else { asked });
+            }
+        });
         Ok(())
     }
 

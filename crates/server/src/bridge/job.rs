@@ -221,7 +221,7 @@ impl RelayJob {
         let response = self.bridge.engine.send(Method::POST, path, &headers, request.body).await?;
         if !response.status().is_success() {
             self.relay_error(response).await
-        } else if request.stream && !self.relay.cut_at.is_empty() {
+        } else if request.stream && self.gathers_stream() {
             self.relay_to_stop(response, forecast).await
         } else if request.stream {
             self.relay_stream(response, forecast, request.wants_usage).await
@@ -267,7 +267,7 @@ impl RelayJob {
         request: &Outgoing,
     ) -> anyhow::Result<Forecast> {
         let window = self.bridge.state.lock().listing.window;
-        let is_streamed = request.stream && self.relay.cut_at.is_empty();
+        let is_streamed = request.stream && !self.gathers_stream();
         let is_truncated = request.truncates(self.relay.prompt_tokens, window);
         let tokens = if is_truncated { None } else { self.tokens_to_slice(inbox.tokens).await };
         let (bridge, mut sliced) = (&self.bridge, 0);

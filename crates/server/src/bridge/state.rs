@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use quillpath_core::engine::{
     Agreement, Alarm, EngineKind, Entry, Evidence, Isolation, Mirror, Offer, Pulse, Queue,
-    SaltCheck, Ticket, Turn,
+    SaltCheck, Stamp, Ticket, Turn,
 };
 use quillpath_core::ledger::Retired;
 use quillpath_core::model::ModelSpec;
@@ -64,6 +64,8 @@ pub struct State {
     pub refused_tokens: Option<u32>,
     /// A trial's prompt that has hit, by which an engine without events shows that it has forgotten.
     pub keepsake: Option<Planted>,
+    /// When that was last asked for, and the prompt tokens that have been admitted since.
+    pub keepsake_age: (Stamp, u64),
     pub pulse: Pulse,
     pub listing: Listing,
     pub jobs: HashMap<(RouterId, JobId), Handle>,
@@ -107,6 +109,7 @@ impl State {
             was_never_backed: true,
             refused_tokens: None,
             keepsake: None,
+            keepsake_age: Default::default(),
             pulse: Pulse::new(now(), !args.let_engine_idle),
             listing: Listing::default(),
             jobs: HashMap::new(),
@@ -118,6 +121,10 @@ impl State {
             is_stopping: false,
             is_vouched: false,
         }
+    }
+
+    pub fn jobs_in_engine(&self) -> usize {
+        self.jobs.len().saturating_sub(self.turns.len())
     }
 
     /// Whether the router's tokens for a request are likely to be the engine's.
@@ -308,6 +315,7 @@ impl Bridge {
         let ((give_turn, turns), (give_tokens, tokens)) = (mpsc::channel(1), oneshot::channel());
         let (wanted, cancelled) = oneshot::channel();
         state.admitted += 1;
+        state.keepsake_age.1 += u64::from(relay.prompt_tokens);
         state.turns.insert(ticket, give_turn);
         state.jobs.insert(
             (router.id(), id),

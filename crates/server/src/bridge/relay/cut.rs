@@ -1,12 +1,16 @@
-//! An unstreamed answer that its engine streams only so that it can be ended at a stop string.
+//! Ending llama.cpp's stream at a stop string that it was not told of.
 //!
-//! Its events reach the router together, so until then another engine can be asked, as for any
-//! unstreamed answer.
+//! If the client does not stream, the events reach the router together. Until then another engine
+//! can be asked, as for any unstreamed answer.
 
-use hyper::Response;
+use std::time::Duration;
+
+use bytes::Bytes;
 use hyper::body::Incoming;
+use hyper::{Method, Response};
 use quillpath_core::wire::Update;
 use serde_json::{Value, json};
+use tokio::time::{sleep, timeout};
 
 use super::sse::{Event, Events, data_event};
 use super::stream::named_error;
@@ -18,7 +22,40 @@ use crate::bridge::job::RelayJob;
 use crate::clock::now;
 use crate::router::api::StopScanner;
 
+/// The engine notices a closed connection at its next token or so. Other clients of its own can
+/// make that look longer.
+const SLOT_PATIENCE: Duration = Duration::from_millis(500);
+
+/// Reads a chunk's text as the router will, and says whether it completes a stop string.
+pub fn meets_stop(scanner: &mut StopScanner, chunk: &Value) -> bool {
+    let delta = &chunk["choices"][0]["delta"];
+    let has_calls = delta["tool_calls"].as_array().is_some_and(|it| !it.is_empty());
+    scanner.push_text(delta["content"].as_str().unwrap_or_default(), has_calls);
+    scanner.stopped_by().is_some()
+}
+
 impl RelayJob {
+    pub(in crate::bridge) fn gathers_stream(&self) -> bool {
+        !self.relay.cut_at.is_empty() && !self.relay.client_streams
+    }
+
+    /// Closes the stream, and waits for its slot to be free. A session's next turn would otherwise
+    /// be given another slot, and miss.
+    pub(super) async fn hang_up(&self, events: Events) {
+        drop(events);
+        let wait = async {
+            while let Ok(page) = self.bridge.engine.ask(Method::GET, "/slots", Bytes::new()).await {
+                let slots: Vec<Value> = serde_json::from_slice(&page).unwrap_or_default();
+                let busy = slots.iter().filter(|it| it["is_processing"] == true).count();
+                if busy < self.bridge.state.lock().jobs_in_engine() {
+                    break;
+                }
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        _ = timeout(SLOT_PATIENCE, wait).await;
+    }
+
     /// Returns the job's last update, which it has not sent.
     pub(in crate::bridge) async fn relay_to_stop(
         &self,
@@ -47,15 +84,13 @@ impl RelayJob {
             }
             self.bridge.state.lock().pulse.stepped(now());
             let chunk: Value = serde_json::from_slice(&data)?;
-            let delta = &chunk["choices"][0]["delta"];
-            let has_calls = delta["tool_calls"].as_array().is_some_and(|it| !it.is_empty());
-            scanner.push_text(delta["content"].as_str().unwrap_or_default(), has_calls);
+            let is_cut = meets_stop(&mut scanner, &chunk);
             let counts = Usage::find(&data);
             // The rest of a chunk is many times as long, and only the last one's counts are needed.
-            let kept = match (&counts, scanner.stopped_by()) {
-                (None, None) => json!({"choices": chunk["choices"]}).to_string().into(),
+            let kept = match (&counts, is_cut) {
+                (None, false) => json!({"choices": chunk["choices"]}).to_string().into(),
                 (Some(counts), _) => counts.without_slices(forecast.sliced).into(),
-                (None, Some(_)) => data,
+                (None, true) => data,
             };
             usage = counts.as_ref().map(Counted::of).or(usage);
             body.extend_from_slice(&data_event(&kept));
@@ -63,7 +98,9 @@ impl RelayJob {
                 return Ok(self.reject(400, &TooLong.to_string()));
             }
         }
-        drop(events);
+        if scanner.stopped_by().is_some() {
+            self.hang_up(events).await;
+        }
         Ok(self.end_whole(content_type, body.into(), usage, forecast).await)
     }
 }

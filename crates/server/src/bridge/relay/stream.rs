@@ -9,12 +9,14 @@ use quillpath_core::routing::PROMISED_WAIT;
 use quillpath_core::wire::Update;
 use tokio::time::timeout;
 
+use super::cut::meets_stop;
 use super::sse::{Event, Events, data_event};
 use super::{Counted, Forecast, JSON, content_type, error_body};
 use crate::bridge::body::{Usage, streamed_error, with_trailing_fields};
 use crate::bridge::ending::{Aborted, Choices, says_nothing};
 use crate::bridge::job::RelayJob;
 use crate::clock::now;
+use crate::router::api::StopScanner;
 
 /// vLLM gives the role before it looks at how a request has ended, and a parser may then be silent
 /// for long. So such messages are held back until the job is this old, and for at least the second.
@@ -104,6 +106,8 @@ impl RelayJob {
         let (held, has_begun, own) = Default::default();
         let mut stream = Stream { job: self, forecast, content_type, held, has_begun, own };
         let mut events = Events::new(response.into_body());
+        let stops = Some(&self.relay.cut_at).filter(|it| !it.is_empty());
+        let mut scanner = stops.cloned().map(StopScanner::new);
         let (mut last_usage, mut choices) = (None, Choices::default());
         let (mut last_chunk, mut held_until) = (None::<Bytes>, None);
         loop {
@@ -147,6 +151,14 @@ impl RelayJob {
             }
             stream.step();
             let mut event = data_event(&data);
+            if let Some(scanner) = &mut scanner
+                && meets_stop(scanner, &serde_json::from_slice(&data).unwrap_or_default())
+            {
+                stream.send(None).await;
+                self.hang_up(events).await;
+                self.release_slot().await;
+                return Ok(Update::RelayEnd(event));
+            }
             if choices.have_finished() || data == "[DONE]" {
                 self.release_slot().await;
             }

@@ -314,6 +314,7 @@ impl Rig {
             can_hit: true,
             is_unchecked: false,
             cut_at: Vec::new(),
+            client_streams: false,
             adapter: None,
             alias: None,
             cached_anywhere: cached as u32,
