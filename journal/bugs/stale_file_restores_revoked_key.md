@@ -3,7 +3,7 @@
 **Found by** an independent test of the [second trail](late_reading_restores_revoked_key.md) (by a model).
 
 **How it showed.** One router read "AB, A, B". Another had a stale list with B, and skipped to B, which hit the prompts of A. The second router was new, or its list was one that the first
-had skipped, or the holder had begun only after the revocation.
+had skipped, or the holder had begun only after the revocation. In a fourth way no file lagged: the second router was stopped at AB, and started again at B.
 
 **Cause.** Lateness was judged by whole lists. A step that brought back a dropped *key* was never in doubt, and the longer trail accounted for the broken one.
 
@@ -11,6 +11,7 @@ had skipped, or the holder had begun only after the revocation.
 
 - A list that is added to another router's trail loses the keys which that has dropped, unless the reader's own trail dropped them too.
 - A new router's list that brings a key back is marked, and fills no gap in another router's trail.
+- A reading that a router has since replaced brings no key back when the router first meets the holder.
 - A holder's trail opens with the keys that its router had read before the first request.
 
 **Cost.** A tenant goes cold if only new routers read that a key is back, and another router skips to its being the only key.

@@ -153,7 +153,12 @@ impl Holder {
         let (first, later) = readings[from.unwrap_or(readings.len().checked_sub(1)?)..]
             .split_first()
             .filter(|_| self.is_open())?;
-        let trails = Vec::from_iter(self.trails.iter().map(|trail| trail.then_found(first)));
+        // A reading that has been replaced may be from any time before.
+        let find = |trail: &Trail| match !later.is_empty() && trail.admits(first) {
+            true => trail.then_found(&trail.believes(first, &Keys::new())),
+            false => trail.then_found(first),
+        };
+        let trails = Vec::from_iter(self.trails.iter().map(find));
         trails.iter().for_each(|trail| self.enter(trail));
         let mut place = Place::among(&trails)?;
         later.iter().for_each(|keys| self.follow(&mut place, keys));
@@ -182,13 +187,7 @@ impl Holder {
                 && trail.admits(keys)
                 && (own.repeat() == Repeat::New || !trail.accounts_for(own))
         };
-        // A list that is late brings back no key, unless this router's own trail has seen it go.
-        let extend = |trail: &Trail| {
-            let is_stale = |key: &KeyId| {
-                trail.repeat() == Repeat::Late && trail.has_dropped(*key) && !put_back.contains(key)
-            };
-            trail.then(&keys.iter().copied().filter(|key| !is_stale(key)).collect())
-        };
+        let extend = |trail: &Trail| trail.then(&trail.believes(keys, &put_back));
         for trail in Vec::from_iter(self.trails.iter().filter(is_behind).map(extend)) {
             match trail.accounts_for(own) {
                 true => *own = self.fullest(&trail),

@@ -131,6 +131,14 @@ impl Trail {
         self.has_had(key) && !self.end().held.has(key)
     }
 
+    /// What a list that may be late says to this trail. It brings back no key but those `put_back`.
+    pub fn believes(&self, keys: &Keys, put_back: &Keys) -> Keys {
+        let is_stale = |key: &KeyId| {
+            self.1 == Repeat::Late && self.has_dropped(*key) && !put_back.contains(key)
+        };
+        keys.iter().copied().filter(|key| !is_stale(key)).collect()
+    }
+
     pub fn passes(&self, keys: &Keys) -> bool {
         self.0.iter().any(|step| step.keys.iter().eq(keys))
     }

@@ -224,6 +224,18 @@ fn a_new_router_on_a_stale_file_keeps_a_revoked_key_from_the_cache_by_itself() {
 }
 
 #[test]
+fn a_reading_from_before_a_restart_brings_no_revoked_key_back() {
+    let [mut prompt, mut stopped] = ["a12"; 2].map(Node::listing);
+    prompt.meet(&mut stopped);
+    prompt.read("a1");
+    let first = prompt.serve("a");
+    stopped.restart(1, ClusterId::default());
+    stopped.read("a2");
+    stopped.hear(&prompt.ledger);
+    assert_ne!(stopped.serve("a"), first);
+}
+
+#[test]
 fn a_router_that_is_out_of_touch_does_not_take_itself_for_the_only_one() {
     let (mut absent, first) = single();
     let mut new = Node::listing("a1");

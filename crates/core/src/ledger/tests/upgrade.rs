@@ -29,6 +29,15 @@ fn old(name: &str, generation: u64) -> Tenant {
 }
 
 #[test]
+fn a_tenant_whose_keys_an_old_roster_lacks_inherits_with_those_of_the_file() {
+    let saved: Saved = serde_json::from_str(r#"{"tenants": {}}"#).unwrap();
+    let (mut ledger, file) = (saved.in_cluster(ClusterId::default()), file("a1"));
+    let old = serde_json::from_str(r#"{"a": []}"#).unwrap();
+    Roster::upgrade(old, &file.iter().collect(), &mut ledger);
+    assert_eq!(ledger.tenant("a".into(), &file["a"]), Tenant::new("a"));
+}
+
+#[test]
 fn a_ledger_that_has_records_of_keys_gives_the_cache_to_those_that_were_held() {
     let (router, first) = super::edits::single();
     let mut saved = serde_json::to_value(&router.ledger).unwrap();
