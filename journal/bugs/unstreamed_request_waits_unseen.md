@@ -24,7 +24,7 @@ These are 1,500 heavily overloaded runs of the model, about 160,000 requests, wi
 
 **Cost.** Up to 12 probes of one token wait in such an engine. A server without gauges that spreads requests over several queues can have an answer refused, if it runs behind a stuck probe while nothing later is served.
 
-**The fix first refused videos** on engines without gauges. There a prompt is known to be computed only if nothing else has been served, and the new probes were. One token publishes no block, so they no longer count: `blocks_count_for_a_lone_prompt_that_probes_pass_unless_those_can_publish_too`.
+**The fix first refused videos** on engines without gauges. There a prompt is known to be computed only if nothing else has been served, and the new probes were. One token publishes no block, so they no longer count. The script also failed in 2 of 5 runs before there were such probes, most likely when a salt trial passed the video. That now counts only for the second in which its blocks may show: `blocks_count_for_a_lone_prompt_that_probes_pass_unless_those_can_publish_too`.
 
 **Still open.** `no_engine_keeps_a_request_waiting_past_ten_seconds` is expected to fail. A request still waits unseen behind those that came since the last probe, and one that may have been passed is kept for up to five minutes. With gauges that remains worse than 505a473, the price of its cancelled answers.
 

@@ -104,7 +104,7 @@ pub struct Queue {
     last_sent: Time,
     /// When the latest turn or probe that was seen to be served had been sent.
     latest_served: Time,
-    /// The same for those that may have published blocks, as one token cannot.
+    /// The same for turns alone.
     latest_computed: Time,
     census: Census,
     probes: Probes,

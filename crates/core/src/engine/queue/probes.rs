@@ -15,6 +15,8 @@ const HEAD_START: Duration = Duration::from_millis(100);
 const SPACING: Duration = Duration::from_secs(1);
 /// The least time between any two, since they may fail at once.
 const RETRY: Duration = Duration::from_millis(300);
+/// A prompt's blocks may show so long after it has been answered.
+const PUBLISHING: Duration = Duration::from_secs(1);
 /// They span a request's deadline.
 const MOST_PROBES: usize = 12;
 
@@ -25,9 +27,17 @@ pub struct Probes {
     /// When one was last sent, and when one last ended.
     last: Time,
     ended: Option<Time>,
+    /// By when the blocks of those that have ended will have shown.
+    published_by: Time,
 }
 
 impl Probes {
+    /// Whether new blocks may be those of a trial that has just ended. One token makes none, and
+    /// a trial that is still open may be waiting.
+    pub fn may_publish(&self, now: Time) -> bool {
+        now < self.published_by
+    }
+
     /// How many of them a reading of the gauges may include.
     pub fn may_count(&self, now: Time) -> u32 {
         self.open.len() as u32 + u32::from(self.ended.is_some_and(|it| now - it < ARRIVAL))
@@ -75,14 +85,14 @@ impl Queue {
     /// Call it however the probe has ended.
     pub fn end_probe(&mut self, now: Time, sent: Time) {
         self.probes.ended = Some(now);
+        if !self.probes.open.contains(&(sent, 1)) {
+            self.probes.published_by = now + PUBLISHING;
+        }
         self.probes.open.retain(|it| it.0 != sent);
     }
 
     /// The engine has answered a request of the bridge's own, which needed a seat like any other.
     pub fn probed(&mut self, sent: Time) {
         self.latest_served = self.latest_served.max(sent);
-        if !self.probes.open.contains(&(sent, 1)) {
-            self.latest_computed = self.latest_computed.max(sent);
-        }
     }
 }

@@ -127,7 +127,8 @@ impl Queue {
             // Others publish blocks too. So the engine must count it as running, or have shown no
             // work on anything else.
             let Some(turn) = job.turn else { continue };
-            let is_first = !has_answers && turn.sent >= self.latest_computed;
+            let is_first =
+                !has_answers && turn.sent >= self.latest_computed && !self.probes.may_publish(now);
             let runs = if has_gauges { turn.sighting.runs() } else { is_first };
             if runs && pulse.published_at() > last.max(turn.sent) {
                 job.proven = job.own;

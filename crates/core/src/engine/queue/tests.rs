@@ -672,13 +672,14 @@ fn a_prompt_that_routers_cannot_count_has_its_time_set_aside_while_the_engine_pu
 
 #[test]
 fn blocks_count_for_a_lone_prompt_that_probes_pass_unless_those_can_publish_too() {
-    let own_time = |probe_tokens| {
+    // A trial passes it in each of the first seconds, and a probe in each of the rest.
+    let own_time = |trials: u64| {
         let (mut queue, mut pulse) = (Queue::default(), Pulse::new(at(0), true));
         let ticket = queue.admit(at(0), entry("acme", 20)).unwrap();
         queue.ready(ticket, false, true);
         queue.next_turn(at(0), |_| false).unwrap();
         for now in (1..=30).map(|second| at(1000 * second)) {
-            queue.begin_probe(now, probe_tokens);
+            queue.begin_probe(now, if now <= at(1000 * trials) { 600 } else { 1 });
             queue.probed(now);
             queue.end_probe(now, now);
             pulse.published(now, now);
@@ -686,7 +687,7 @@ fn blocks_count_for_a_lone_prompt_that_probes_pass_unless_those_can_publish_too(
         }
         queue.own_time(at(30_000), ticket).as_secs()
     };
-    assert_eq!([1, 600].map(own_time), [30, 0]);
+    assert_eq!([0, 2, 30].map(own_time), [30, 30, 0]);
 }
 
 #[test]
