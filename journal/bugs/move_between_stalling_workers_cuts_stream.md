@@ -11,14 +11,16 @@ exposed it, but shorter stalls did the same before that.
 then computed the whole prompt, behind the other moved jobs, or on a worker that had looked sound only because it was idle.
 
 **Fix.** A job that would keep its deadline by staying looks for a worker as if its own held nothing. It moves only if it would keep
-the deadline there. A worker that has answered a probe late in the last 5 s is taken to be as slow as its own, up to four times. If the new one lags before a token, the job may go back, also after a move for silence, and then stays
-for as long as it can. A job that would be late anyway moves as before.
+the deadline there. It never goes to a worker whose probes' round trips have varied by 0.2 s in the last 5 s. If the new one lags before a token, the job may go back, also after a move for silence, and then stays
+for as long as it can. A job that would be late anyway moves as before, but to such a worker only if it has twice the time to compute what it would copy.
 
 **What failed.** Going back alone kept the streams whole, but with gaps of up to 10 s, and a job that queues on a sound worker does not lag.
 Fearing every worker made two new bugs, which another independent test (by a model) found: a prompt stayed on a worker whose shortage then
 grew (`prompt_stays_on_worsening_worker`), and a stream on 36,000 tokens never left one (`stream_never_leaves_starved_worker`).
+Taking a doubtful worker to be up to four times slower still cut streams where all lost five sixths of their time (`moves_still_cut_streams`),
+and lost an unstreamed answer (`move_loses_unstreamed_answer`). Keeping the old attempt until the new one has a token would need no guess, and was not tried.
 
 **Tests.** The three that "outlast" stalls or pauses in `tests/test_moves.py`, and three on slow workers in `routing/tests/waits.rs`.
 
 **Cost.** A stream stays on a very slow worker if its prompt is over about 110,000 tokens and is nowhere else. It is slow there, but whole.
-On links with a round trip of over 0.2 s every worker is feared, and that limit is 27,000 tokens.
+Any stream does if all links have a jitter of 0.2 s.

@@ -10,7 +10,7 @@ use crate::index::{Lookup, Slot};
 /// The most nodes that one router follows.
 pub const MAX_SLOTS: u32 = 32_768;
 
-/// An echo that takes longer than the first of these is remembered for the second.
+/// A round trip that differs from the last by more than the first of these is remembered for the second.
 const PUNCTUAL: Duration = Duration::from_millis(200);
 const LATENESS_MEMORY: Duration = Duration::from_secs(5);
 
@@ -73,13 +73,14 @@ impl Leases {
     /// The same for a probe, whose echo has just come.
     pub fn echoed(&self, slot: Slot, sent: Time, now: Time) {
         self.answered(slot, sent.min(now));
+        let before = self.round_trip(slot);
         self.ends(slot).round_trip.store((now - sent).as_nanos() as u64, Ordering::Relaxed);
-        if now - sent > PUNCTUAL {
+        if (now - sent).abs_diff(before) > PUNCTUAL {
             self.ends(slot).unpunctual.store((now + LATENESS_MEMORY).as_nanos(), Ordering::Relaxed);
         }
     }
 
-    /// Whether all its recent echoes came promptly. Nothing else shows that an idle node stalls.
+    /// Whether all its recent echoes took about as long. Nothing else shows that an idle node stalls.
     pub fn is_punctual(&self, slot: Slot, now: Time) -> bool {
         now.as_nanos() >= self.ends(slot).unpunctual.load(Ordering::Relaxed)
     }

@@ -2,8 +2,8 @@
 //!
 //! That worker may be unable to hand over the blocks, and an idle one cannot tell that it is short
 //! too. So a job that would keep its deadline where it is moves only if it would also keep it without
-//! those blocks, and on a worker as slow if the other's probes suggest that. If the move turns out
-//! worse still, it goes back.
+//! those blocks, and never to a worker whose probes suggest that it stalls. If the move turns out
+//! badly all the same, it goes back.
 
 use std::time::Duration;
 
@@ -18,9 +18,6 @@ const FASTER: f32 = 1.25;
 const SLIGHTLY_FASTER: f32 = 1.05;
 /// The allowance for error in an estimate that has to keep a deadline.
 const MARGIN: f32 = 1.25;
-/// Another worker is feared to be at most so much slower than it says. Otherwise the worse a worker
-/// lagged, the fewer streams would leave it.
-const MOST_FEARED: f32 = 4.0;
 
 impl Request {
     /// `left` is the delay that the worker expects, if the job stays.
@@ -49,12 +46,17 @@ impl Request {
             // An engine lags for want of a seat, so what counts is whether another has one.
             let wait = it.estimate.wait().max(it.estimate.seat_wait);
             let has_seat = is_engine && 4.0 * wait < left_s;
-            let feared = if it.may_stall { (it.pace / pace).min(MOST_FEARED) } else { 1.0 };
-            let is_gamble = can_stay && MARGIN * feared * it.estimate.first_token() > time_s;
+            let first_token_s = it.estimate.first_token();
+            let is_gamble = match it.may_stall && !is_engine {
+                true => {
+                    can_stay || 2.0 * (first_token_s + it.tokens.peer as f32 / it.pace) > time_s
+                }
+                false => can_stay && MARGIN * first_token_s > time_s,
+            };
             (has_seat || it.pace >= faster * pace)
                 && !it.is_suspect
                 && !is_gamble
-                && it.estimate.first_token() < left_s
+                && first_token_s < left_s
         };
         self.leave(AttemptError::Slow, router, is_better)
     }

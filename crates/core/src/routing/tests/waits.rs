@@ -331,8 +331,13 @@ fn a_stream_goes_back_to_a_worker_that_was_silent_if_the_next_lags() {
 
 #[test]
 fn a_prompt_moves_to_a_worker_that_may_stall_only_if_it_would_be_late_where_it_is() {
-    for (left_s, echo_ms, moves) in [(4, 500, false), (6, 500, true), (4, 1, true)] {
-        let mut rig = Rig::new(2).with_prompt(45_000);
+    for (tokens, left_s, echo_ms, moves) in [
+        (15_000, 4, 500, false),
+        (15_000, 6, 500, true),
+        (90_000, 7, 500, false),
+        (45_000, 4, 1, true),
+    ] {
+        let mut rig = Rig::new(2).with_prompt(tokens);
         let slow = rig.start(Input::Timer).slot;
         let echo = Time::ZERO + Duration::from_millis(echo_ms);
         rig.router.leases.echoed(Slot(1 - slow.0), Time::ZERO, echo);
