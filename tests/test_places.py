@@ -314,3 +314,27 @@ def test_requests_that_wait_for_their_grammars_beside_an_answer_hold_up_no_other
     other = ask(router, ids(9, 100), stream=True)
     compiled.set()
     promise(has_answered(other, 4) and all(has_answered(it.result(), 4) for it in answers))
+
+
+def test_an_unstreamed_request_behind_a_stream_of_two_answers_waits_ten_seconds(nodes, pool):
+    def take_two_seats_or_wait(handler, body):
+        if body.get("n") != 2:
+            handler.rank.waiting.add(threading.get_ident())
+            return over.wait(30)
+        eventually(lambda: handler.rank.waiting, "the other request to wait")
+        handler.rank.running |= {"first", "second"}
+        handler.open_stream()
+        while not over.is_set():
+            for index in range(2):
+                handler.say("w0 ", index=index)
+            handler.rank.step()
+        return True
+
+    over = threading.Event()
+    router, [engine] = bridged(nodes, 1, on_request=take_two_seats_or_wait)
+    in_background(lambda: ask(router, ids(0, 100), stream=True, n=2, max_tokens=3000))
+    eventually(lambda: engine.seen, "the stream to reach the engine")
+    engine.on_probe = take_two_seats_or_wait
+    answer = ask(router, ids(1, 100), timeout=13)
+    over.set()
+    promise(answer.status == 429 and answer.ended < 11, answer.ended)

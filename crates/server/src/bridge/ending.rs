@@ -1,7 +1,7 @@
 //! Whether an engine has really finished an answer.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Deserializer};
 use serde_json::Value;
@@ -42,6 +42,8 @@ pub enum Aborted {
 #[derive(Default)]
 pub struct Choices {
     has_finished: BTreeMap<i64, bool>,
+    /// Of several, those that have shown a token. vLLM gives all their roles as the first begins.
+    begun: BTreeSet<i64>,
     gives_reasons: bool,
 }
 
@@ -53,6 +55,7 @@ impl Choices {
             return Err(Aborted::Otherwise);
         }
         let Ok(Message { choices }) = serde_json::from_slice(json) else { return Ok(()) };
+        let is_alone = choices.len() == 1;
         for Choice { index, finish_reason, matched_stop } in choices {
             self.gives_reasons |= finish_reason.is_some();
             let reason = finish_reason.unwrap_or_default();
@@ -64,9 +67,19 @@ impl Choices {
             } else if !is_known || matched_stop == BROKEN_MODEL {
                 return Err(Aborted::Otherwise);
             }
-            *self.has_finished.entry(index.unwrap_or(0)).or_default() |= !reason.is_empty();
+            let index = index.unwrap_or(0);
+            *self.has_finished.entry(index).or_default() |= !reason.is_empty();
+            let is_doubted = self.has_finished.len() > 1 && !self.begun.contains(&index);
+            if !reason.is_empty() || is_doubted && is_alone && !says_nothing(json) {
+                self.begun.insert(index);
+            }
         }
         Ok(())
+    }
+
+    /// At least so many have had a seat, once any message has come.
+    pub fn seated(&self) -> u32 {
+        self.begun.len().max(1) as u32
     }
 
     pub fn have_finished(&self) -> bool {
@@ -109,6 +122,17 @@ mod tests {
         assert_eq!(outcome(&[going, done, r#"{"index":1,"finish_reason":"length"}"#, ""]), Ok(()));
         assert_eq!(outcome(&[r#"{"finish_reason":"abort"}"#]), Err(Aborted::OnPurpose));
         assert_eq!(outcome(&[r#"{"text":"an engine that gives no reasons"}"#]), Ok(()));
+    }
+
+    #[test]
+    fn a_choice_has_had_a_seat_once_it_says_more_than_its_role() {
+        let mut choices = Choices::default();
+        let mut seated = |index: u8, field: &str| {
+            let json = format!(r#"{{"choices":[{{"index":{index},"delta":{{"{field}":"a"}}}}]}}"#);
+            choices.read(json.as_bytes()).map(|()| choices.seated()).unwrap()
+        };
+        assert_eq!([0, 1, 2].map(|index| seated(index, "role")), [1, 1, 1]);
+        assert_eq!([0, 1, 1, 2].map(|index| seated(index, "content")), [1, 2, 2, 3]);
     }
 
     #[test]

@@ -417,9 +417,12 @@ impl Queue {
         self.begin_answer(now, ticket, true);
     }
 
-    /// It has had another.
-    pub fn heard(&mut self, now: Time, ticket: Ticket) {
-        self.answers.entry(ticket).and_modify(|answer| answer.heard = now);
+    /// It has had another, and so many of its choices have shown that they had a seat.
+    pub fn heard(&mut self, now: Time, ticket: Ticket, seated: u32) {
+        if let Some(answer) = self.answers.get_mut(&ticket) {
+            answer.heard = now;
+            answer.unseated = answer.unseated.min(answer.seats.saturating_sub(seated));
+        }
     }
 
     fn begin_answer(&mut self, now: Time, ticket: Ticket, was_seen: bool) {

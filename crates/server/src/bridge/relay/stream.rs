@@ -49,7 +49,7 @@ impl Stream<'_> {
     }
 
     /// Notes a message, which shows that the prompt is computed.
-    fn step(&mut self) {
+    fn step(&mut self, choices: &Choices) {
         let job = self.job;
         if !std::mem::replace(&mut self.has_begun, true) {
             job.bridge.change(|state| {
@@ -63,7 +63,7 @@ impl Stream<'_> {
         }
         let (mut state, now) = (job.bridge.state.lock(), now());
         state.pulse.stepped(now);
-        state.queue.heard(now, job.ticket);
+        state.queue.heard(now, job.ticket, choices.seated());
     }
 
     /// A keep-alive comes from the engine's server, and shows nothing of its scheduler. So before
@@ -149,7 +149,7 @@ impl RelayJob {
             if let Some(status) = streamed_error(&data) {
                 return Ok(stream.fail(status, data));
             }
-            stream.step();
+            stream.step(&choices);
             let mut event = data_event(&data);
             if let Some(scanner) = &mut scanner
                 && meets_stop(scanner, &serde_json::from_slice(&data).unwrap_or_default())
