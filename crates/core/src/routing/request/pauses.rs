@@ -5,12 +5,15 @@ use std::time::Duration;
 
 use super::{DEADLINE, PROMISED_WAIT, Request, SILENCE, Surroundings};
 use crate::Time;
+use crate::routing::{Pool, Query};
 use crate::scheduler::SMALL_PROMPT_TOKENS;
 
 /// A shorter stall fits in the ten seconds.
 const LONG: Duration = SILENCE.checked_div(2).unwrap();
 /// The time that a woken router takes to read what its workers have said meanwhile.
 const READING: Duration = Duration::from_millis(500);
+/// The time that a refusal then needs to reach its client.
+const REPLYING: Duration = Duration::from_millis(150);
 
 impl Request {
     /// A stall is no silence of a worker, and does not break an answer that has begun.
@@ -24,20 +27,20 @@ impl Request {
         self.attempt.iter_mut().for_each(|it| it.heard += part_since(it.heard));
         if self.head.is_some() {
             self.waiting_since += part_since(self.waiting_since);
-        } else if is_long && !self.was_spared && self.gains_by_reports(stall.end, router) {
-            // The time may all have been the request's own, and only those reports can say so.
-            let lacking = stall.end + READING - self.deadline();
+        } else if let Some(attempt) = self.attempt.filter(|_| is_long && !self.was_spared) {
+            // Those reports may hold the answer, or say that the time was all the request's own. A
+            // small prompt has no such time, so it keeps its limit while that can be done.
+            let (mut until, limit) =
+                (stall.end + READING, self.deadline() + (PROMISED_WAIT - DEADLINE));
+            let is_small = |pool: &Pool, query: &Query<'_>| {
+                pool.catalog().is_none() && query.tokens <= SMALL_PROMPT_TOKENS
+            };
+            if stall.end < limit && attempt.own.is_zero() && router.query(is_small) {
+                until = until.min(limit - REPLYING);
+            }
+            let lacking = until - self.deadline();
             self.waiting_since += lacking;
             self.was_spared = !lacking.is_zero();
         }
-    }
-
-    /// No report can extend a small prompt's time, so it waits for none while its limit can be kept.
-    fn gains_by_reports(&self, woke: Time, router: &mut impl Surroundings) -> bool {
-        let Some(attempt) = self.attempt else { return false };
-        woke >= self.deadline() + (PROMISED_WAIT - DEADLINE)
-            || !attempt.own.is_zero()
-            || router
-                .query(|pool, query| pool.catalog().is_some() || query.tokens > SMALL_PROMPT_TOKENS)
     }
 }

@@ -270,15 +270,16 @@ fn an_answer_leaves_a_slightly_slow_worker_once_it_has_lost_half_its_deadline() 
 #[test]
 fn a_woken_router_waits_for_reports_unless_that_alone_would_break_the_ten_seconds() {
     let at = |ms| Time::ZERO + Duration::from_millis(ms);
-    for (tokens, woke, waits) in
-        [(40_000, 9_750, false), (40_000, 11_000, true), (50_000, 9_750, true)]
+    for (tokens, woke, until) in
+        [(40_000, 9_750, 9_850), (40_000, 11_000, 11_500), (50_000, 9_750, 10_250)]
     {
         let mut rig = Rig::new(1).with_prompt(tokens);
         rig.start(Input::Timer);
         rig.router.now = at(8_500);
         rig.step(Input::Update(Update::Progress(Duration::ZERO)));
         (rig.router.now, rig.router.stall) = (at(woke), at(8_500)..at(woke));
-        assert_eq!(matches!(rig.step(Input::Timer), Action::Wait), waits, "{tokens} {woke}");
+        assert!(matches!(rig.step(Input::Timer), Action::Wait));
+        assert_eq!(rig.request.deadline(), at(until));
     }
 }
 
