@@ -158,7 +158,7 @@ early refusals stopped after about 9 s, and the rest came at the deadline. With 
 
 ### The check of 0bad6c5
 
-[Its breaches](../docs/benchmarks/faults.md#results) came after the last fix, and stand. It also showed three faults of the harness, which stand too.
+Its breaches came after the last fix. It also showed three faults of the harness, of which [the false alarms](bugs/harness_false_tenant_alarms.md) have since been cured.
 
 - `long-prompts` stops the run with an exception if its prompt is refused, since it then has no worker to kill. A record that ends so lacks its open requests, and raises false alarms about tenants.
 - The check of tenants does not excuse a request that finds its own first try unless its router counted a lost attempt. Once in 440,115 bridged requests it had not.
