@@ -132,3 +132,24 @@ def test_a_client_that_shuts_down_its_sending_half_gets_its_whole_answer(router)
 
     with ThreadPoolExecutor(8) as pool:
         list(pool.map(answer, itertools.product(["1.0", "1.1"], [False, True], [1, 100])))
+
+
+def test_a_half_closed_client_of_http_1_0_gets_large_events_whole(nodes):
+    def on_request(handler, body):
+        handler.open_stream()
+        for _ in range(12):
+            handler.say("x" * 500_000)
+            time.sleep(0.15)
+        handler.say("", "stop")
+        return handler.close_stream()
+
+    router = nodes.router()
+    nodes.bridge(nodes.engine(on_request=on_request))
+    nodes.ready()
+    with half_closed(router, "1.0", stream=True) as link:
+        time.sleep(3)
+        response = http.client.HTTPResponse(link)
+        response.begin()
+        *events, last = response.read().decode().split("data: ")[1:]
+    assert last.strip() == "[DONE]"
+    assert sum(len(json.loads(it)["choices"][0]["text"]) for it in events) == 6_000_000

@@ -12,6 +12,6 @@
 
 **Cost.** A disconnect is noticed one round trip later. A client that half-closes, waits over three seconds and then leaves is noticed at the next write, or when its host forgets the socket, which takes Linux a minute.
 
-**A bug that it caused.** An HTTP/1.0 stream had no probe, so a client that left while it was silent was not cancelled until the next event. An independent test of clients (by a model) found that. Such a stream now gets blank lines between its events, and the second test covers it.
+**A bug that it caused.** An HTTP/1.0 stream had no probe, so a client that left while it was silent was not cancelled until the next event. An independent test of clients (by a model) found that. Such a stream now gets blank lines between its events, and the second test covers it. We took each flush for the end of an event, but a large one is written in parts, and another such test found one torn. A blank line now follows only an event's last bytes: `test_a_half_closed_client_of_http_1_0_gets_large_events_whole`.
 
 **What failed.** We first wrote in the docs that half-closing counts as a disconnect, which was no fix. Keep-alives alone do not work, since a closed socket acknowledges them for that minute. A `100 Continue` would work, but the client sees it, and HTTP/1.0 forbids it. Urgent data is invisible, but middleboxes turn it into ordinary data.

@@ -24,7 +24,7 @@ use tokio::time::sleep;
 const OPENING: &[u8] = b"HTTP/1.";
 /// Clients take a chunk's size of up to 16 digits.
 const ZEROS: &[u8] = b"0000000";
-/// For HTTP/1.0, which has no chunks. A stream is written in whole events.
+/// For HTTP/1.0, which has no chunks. They go only between events, and a large one is written in parts.
 const BLANK_LINES: &[u8] = b"\n\n\n\n\n\n\n";
 /// The pause between probes doubles from the first of these to the second.
 const PAUSES: [Duration; 2] = [Duration::from_millis(50), Duration::from_secs(4)];
@@ -73,11 +73,13 @@ pub(super) struct Probing<S> {
     sent: usize,
     /// The bytes of the next write that have been sent already.
     ahead: usize,
+    /// The last two bytes that were written.
+    tail: [u8; 2],
 }
 
 impl<S> Probing<S> {
     pub fn new(socket: S, probes: Probes, half_closed: BoxFuture<'static, ()>) -> Self {
-        Self { socket, probes, due: half_closed, pause: PAUSES[0], sent: 0, ahead: 0 }
+        Self { socket, probes, due: half_closed, pause: PAUSES[0], sent: 0, ahead: 0, tail: [0; 2] }
     }
 }
 
@@ -107,7 +109,18 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Probing<S> {
     ) -> Poll<io::Result<usize>> {
         self.sent = 0;
         match std::mem::take(&mut self.ahead) {
-            0 => Pin::new(&mut self.socket).poll_write_vectored(cx, slices),
+            0 => {
+                let written = ready!(Pin::new(&mut self.socket).poll_write_vectored(cx, slices))?;
+                let mut left = written;
+                for slice in slices {
+                    let end = left.min(slice.len());
+                    left -= end;
+                    for &byte in &slice[end.saturating_sub(2)..end] {
+                        self.tail = [self.tail[1], byte];
+                    }
+                }
+                Poll::Ready(Ok(written))
+            }
             ahead => Poll::Ready(Ok(ahead)),
         }
     }
@@ -119,7 +132,9 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Probing<S> {
     /// hyper calls this whenever it has been woken and has nothing more to write.
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         let probes = *self.probes.0.lock();
-        while let Some(&probe) = probes.get(self.sent)
+        // The second ends a response's head. The lines of events have no CR.
+        let has_place = probes != BLANK_LINES || matches!(&self.tail, b"\n\n" | b"\r\n");
+        while let Some(&probe) = probes.get(self.sent).filter(|_| has_place)
             && self.due.poll_unpin(cx).is_ready()
         {
             self.due = sleep(self.pause).boxed();
