@@ -169,6 +169,29 @@ def test_a_purge_erases_records_that_were_copied_back_under_a_running_store(node
     assert all(16 * held([store], "globex", it) == TOKENS for it in prompts[1::2])
 
 
+def test_a_purge_in_the_middle_of_a_restore_loses_no_other_tenants_blocks(nodes):
+    nodes.list_tenants("acme", "stranger")
+    router, store, worker = nodes.router(), nodes.store(), nodes.worker("--speed", 100)
+    nodes.ready()
+    prompts = [prompt_of(number, TOKENS) for number in range(4)]
+    for prompt in prompts:
+        save(router, [store], "acme", prompt)
+    store.restart()
+    nodes.ready()
+    [records], [heads] = (Path(store.data).glob(it) for it in ("*.records", "*.heads"))
+    with store.paused():
+        records.write_bytes(records.read_bytes())
+    whole = heads.read_bytes()
+    with heads.open("wb", buffering=0) as file:
+        file.write(whole[: len(whole) // 2])
+        assert purge(router, "stranger").returncode == 0
+        file.write(whole[len(whole) // 2 :])
+    worker.stop()
+    store.restart()
+    assert on_disk(store, "acme", prompts) == 4
+    assert all(16 * held([store], "acme", it) == TOKENS for it in prompts)
+
+
 def test_a_store_that_workers_cannot_reach_is_reported_until_they_can(nodes):
     router, _, listen = nodes.router(), nodes.worker(), nodes.address()
     proxy = nodes.proxy(listen)

@@ -10,6 +10,8 @@
 
 **Test.** `test_a_purge_erases_records_that_were_copied_back_under_a_running_store`.
 
+**A bug that it caused.** A scrub keeps what the heads on disk list, so any tenant's purge zeroed others' records while the heads were half copied. Another independent test (by a model) found that. If the heads of such a segment lack a run that is held, the held runs now move to a new segment, and the old one is wiped. `test_a_purge_in_the_middle_of_a_restore_loses_no_other_tenants_blocks` shows it.
+
 **Cost.** One more scrub of a segment that was touched from outside.
 
 **Other ways.** Reading the owners again would scrub at once, and so zero other tenants' records while their heads were still being copied.

@@ -252,7 +252,7 @@ impl Log {
         withdrawn.any(|&(id, place, bytes)| self.is_intact(id, place, bytes))
     }
 
-    /// A segment that must be scrubbed, and cannot be because its heads have been deleted.
+    /// A segment that must be scrubbed, and cannot be because its heads are gone or incomplete.
     pub fn headless(&self, gone: &Gone) -> Option<u32> {
         let spares_strays = self.spares_strays(gone);
         let is_it = |it: &Segment| it.is_tainted(gone, spares_strays) && it.lacks_heads();
@@ -436,11 +436,19 @@ impl Log {
 
     /// Wipes the owners that are gone from one segment. Returns whether any had them. It fails only
     /// once all that can be wiped have been.
-    pub fn scrub(&mut self, gone: &Gone) -> anyhow::Result<bool> {
+    pub fn scrub(
+        &mut self,
+        gone: &Gone,
+        runs_in: impl Fn(u32) -> Vec<(Head, Place)>,
+    ) -> anyhow::Result<bool> {
         let (spares_strays, mut outcome) = (self.spares_strays(gone), Ok(false));
         for (&number, Held { segment, .. }) in &mut self.segments {
             if segment.is_tainted(gone, spares_strays) {
-                let Err(error) = segment.scrub(|owner| gone.covers(owner)) else { return Ok(true) };
+                segment.look_for_change();
+                let held = if segment.is_touched { runs_in(number) } else { Vec::new() };
+                let Err(error) = segment.scrub(|owner| gone.covers(owner), &held) else {
+                    return Ok(true);
+                };
                 let [records, _] = self.folder.segment_files(number);
                 outcome = Err(error).with_context(|| format!("cannot erase {}", records.display()));
             }

@@ -207,6 +207,10 @@ pub struct Segment {
     modified: Option<SystemTime>,
     /// Somebody else has written to the records, and they have not been checked since.
     pub is_changed: bool,
+    /// The same since the last scrub, so the heads may be half way through a restore.
+    pub is_touched: bool,
+    /// The heads have been found to lack runs that are held.
+    has_lost_heads: bool,
 }
 
 impl Segment {
@@ -237,6 +241,8 @@ impl Segment {
             labels: Vec::new(),
             modified: None,
             is_changed: false,
+            is_touched: false,
+            has_lost_heads: false,
         }
     }
 
@@ -293,7 +299,7 @@ impl Segment {
     pub fn look_for_change(&mut self) {
         let Some(now) = self.time_of_change() else { return };
         if self.modified.replace(now).is_some_and(|before| before != now) {
-            (self.is_changed, self.has_strays) = (true, true);
+            (self.is_changed, self.is_touched, self.has_strays) = (true, true, true);
         }
     }
 
@@ -306,7 +312,7 @@ impl Segment {
     }
 
     pub fn lacks_heads(&self) -> bool {
-        self.paths[1].try_exists().is_ok_and(|exists| !exists)
+        self.has_lost_heads || self.paths[1].try_exists().is_ok_and(|exists| !exists)
     }
 
     /// Whether somebody has put other records in the place of those that are open.
@@ -425,13 +431,23 @@ impl Segment {
         self.has_strays && !spares_strays || self.owners.iter().any(|&owner| gone.covers(owner))
     }
 
-    /// Overwrites with zeros all but the runs of the owners that stay.
-    pub fn scrub(&mut self, is_gone: impl Fn(Option<Owner>) -> bool) -> io::Result<()> {
+    /// Overwrites with zeros all but the runs of the owners that stay. It refuses if that would
+    /// take a run that is `held`.
+    pub fn scrub(
+        &mut self,
+        is_gone: impl Fn(Option<Owner>) -> bool,
+        held: &[(Head, Place)],
+    ) -> io::Result<()> {
         self.write_labels()?;
         // A failure that concerns the newest runs is reported to whichever sync comes first.
         self.sync()?;
         let heads = self.read_heads()?;
         let kept: Vec<_> = heads.runs().filter(|(_, head)| !is_gone(head.label.owner)).collect();
+        let has_head = |at: &Place| kept.binary_search_by_key(&at.offset, |it| it.0).is_ok();
+        self.has_lost_heads = !held.iter().all(|(_, at)| has_head(at));
+        if self.has_lost_heads {
+            return Err(io::Error::other("its heads lack runs that are in use"));
+        }
         let is_kept = |(entry, _): &(Entry, _)| match entry {
             Entry::Stored(offset, head) if u64::from(*offset) >= heads.end => {
                 !is_gone(head.label.owner)
@@ -449,7 +465,7 @@ impl Segment {
         self.change(|file| zero_all_but(file, end, records))?;
         zero_all_but(&self.heads()?, self.heads_bytes, entries)?;
         self.owners.retain(|&owner| !is_gone(owner));
-        self.has_strays = false;
+        (self.has_strays, self.is_touched) = (false, false);
         let mut note = Vec::new();
         Entry::Erased(erased).encode(&mut note);
         _ = self.append_entries(&note);

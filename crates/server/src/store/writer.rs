@@ -342,7 +342,8 @@ impl Shard {
         }
         // The heads must name every owner that the catalog knows, or a held run could be wiped.
         self.take_notes(self.state.lock(), log);
-        let has_scrubbed = log.scrub(&gone).or_else(|error| {
+        let runs_in = |number| self.state.lock().catalog.runs_in(number);
+        let has_scrubbed = log.scrub(&gone, runs_in).or_else(|error| {
             let number = log.headless(&gone).ok_or(error)?;
             self.leave_segment(log, number).map(|()| true)
         })?;
