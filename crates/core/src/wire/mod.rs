@@ -25,4 +25,4 @@ pub use load::*;
 pub use stream::*;
 
 /// Changes whenever a message does. Nodes with different versions refuse each other.
-pub const VERSION: u32 = 8;
+pub const VERSION: u32 = 9;
