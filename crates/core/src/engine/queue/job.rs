@@ -161,6 +161,8 @@ pub struct Answer {
     pub seats: u32,
     /// Those of a stream's other choices that may yet be waiting.
     pub unseated: u32,
+    /// The seats in use when it began, if it may not keep the [last](super::last_seat).
+    pub fills_to: Option<u32>,
     pub timing: Option<Timing>,
     pub hidden: Option<Hidden>,
 }

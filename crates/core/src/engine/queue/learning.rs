@@ -36,7 +36,9 @@ impl Queue {
         let seems_full = match gauges {
             // A request also waits while the engine computes the prompt before it.
             Some(it) => {
-                lacking > turns - aside.0 || is_stuck && it.running <= seated && lacking > 0
+                lacking > turns - aside.0
+                    || is_stuck && it.running <= seated && lacking > 0
+                    || it.running <= seated && self.lacks_next_seat(now)
             }
             None => is_stuck && self.turns().all(|turn| turn.tokens < SHORT_TOKENS),
         };

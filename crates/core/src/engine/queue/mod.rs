@@ -6,6 +6,7 @@
 //! [slice](slicing) of a cold prompt.
 
 mod job;
+mod last_seat;
 mod learning;
 mod load;
 #[cfg(test)]
@@ -26,6 +27,7 @@ use foldhash::{HashMap, HashSet};
 
 pub use self::job::Entry;
 use self::job::{Answer, Form, Hidden, QueuedJob, Running};
+pub use self::last_seat::{LONGEST_HOLD, Seating};
 use self::places::{Census, Sighting};
 use self::probes::Probes;
 pub use self::progress::{Advice, WHOLE_PATIENCE};
@@ -446,7 +448,9 @@ impl Queue {
         let seats = job.seats;
         let unseated = if turn.sighting.is_seated() { 0 } else { seats - 1 };
         let (sent, began, heard) = (turn.sent, now, now);
-        let answer = Answer { sent, began, heard, own, tokens, seats, unseated, timing, hidden };
+        let fills_to = if was_seen { self.take_seat(now, &job) } else { None };
+        let answer =
+            Answer { sent, began, heard, own, tokens, seats, unseated, fills_to, timing, hidden };
         self.answers.insert(ticket, answer);
     }
 

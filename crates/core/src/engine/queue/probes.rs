@@ -59,7 +59,9 @@ impl Queue {
 
     pub fn wants_probe(&self, now: Time) -> bool {
         let is_due = now - self.probes.last >= SPACING && self.probes.open.len() < MOST_PROBES;
+        let is_awaited = self.held_since(now).is_some_and(|began| self.probes.last < began);
         match self.seats.gauges {
+            _ if is_awaited && self.probes.open.len() < MOST_PROBES => true,
             None => is_due && self.jobs.len() + self.answers.len() > 0,
             Some(gauges) if gauges.waiting == 0 => false,
             Some(_) if is_due && self.census.strangers() > 0 => true,
@@ -94,5 +96,6 @@ impl Queue {
     /// The engine has answered a request of the bridge's own, which needed a seat like any other.
     pub fn probed(&mut self, sent: Time) {
         self.latest_served = self.latest_served.max(sent);
+        self.seats.proven = self.seats.proven.max(self.seated_since(sent) + 1);
     }
 }

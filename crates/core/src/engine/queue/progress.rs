@@ -109,7 +109,9 @@ impl Queue {
     /// [`Update::Progress`]: crate::wire::Update::Progress
     pub fn own_time(&mut self, now: Time, ticket: Ticket) -> Duration {
         self.accrue(now);
-        let answering = self.answers.get(&ticket).map(|answer| answer.own_time(now));
+        let answering = self.answers.get(&ticket).map(|answer| {
+            if self.is_held(now, answer) { answer.own } else { answer.own_time(now) }
+        });
         answering.or(self.jobs.get(&ticket).map(QueuedJob::allowance)).unwrap_or_default()
     }
 

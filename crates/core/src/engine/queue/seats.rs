@@ -35,10 +35,23 @@ struct Learnt {
 pub struct Seats {
     pub gauges: Option<Gauges>,
     learnt: Option<Learnt>,
+    /// The most that have been seen in use at once, since the engine was last full.
+    pub proven: u32,
     /// Requests are waiting in the engine for a seat or for memory.
     pub is_full: bool,
     /// The last reading suggested so. One alone may be older than the turns that it is set against.
     pub seemed_full: bool,
+}
+
+/// How many of so many seats are kept from such answers. A newcomer may be a quiet tenant or the
+/// first of many busy ones, so it gets half of the reserve.
+pub fn reserve(limit: u32, answers: Answers) -> u32 {
+    let whole = (limit as f32 / RESERVE as f32).round() as u32;
+    match answers {
+        Answers::Brief => 0,
+        Answers::Unknown => whole / 2,
+        Answers::Lasting => whole,
+    }
 }
 
 impl Seats {
@@ -51,22 +64,21 @@ impl Seats {
         self.is_full = is_full && decoding > 0;
         self.learnt.take_if(|it| now - it.last > MEMORY || decoding > it.limit);
         if self.is_full {
+            self.proven = self.proven.min(decoding);
             self.learnt.get_or_insert(Learnt { limit: decoding, first: now, last: now }).last = now;
         }
     }
 
-    /// The most answers at which one of this kind may begin. A newcomer may be a quiet tenant or the
-    /// first of many busy ones, so it gets half of the reserve.
+    /// The most answers at which one of this kind may begin.
     ///
     /// A limit that is too low would never show behind a reserve. So it is trusted in proportion to
     /// how long it has held, and then tried again with one request too many.
     pub fn open_to(&self, now: Time, answers: Answers) -> Option<u32> {
         let limit = self.limit().filter(|_| answers != Answers::Brief)?;
-        let reserve = (limit as f32 / RESERVE as f32).round() as u32;
         let is_told = self.gauges.is_some_and(|it| it.max_running == Some(limit));
         let holds = |it: Learnt| now - it.last <= (8 * (it.last - it.first)).min(MEMORY / 2);
         Some(match is_told || self.is_full || self.learnt.is_some_and(holds) {
-            true => limit - if answers == Answers::Unknown { reserve / 2 } else { reserve },
+            true => limit - reserve(limit, answers),
             false => limit + 1,
         })
     }

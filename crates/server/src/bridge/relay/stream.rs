@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use hyper::Response;
 use hyper::body::Incoming;
+use quillpath_core::engine::{LONGEST_HOLD, Seating};
 use quillpath_core::routing::PROMISED_WAIT;
 use quillpath_core::wire::Update;
 use tokio::time::timeout;
@@ -72,6 +73,13 @@ impl Stream<'_> {
         let own = self.job.bridge.state.lock().queue.own_time(now(), self.job.ticket);
         if self.has_begun || std::mem::replace(&mut self.own, own) < own && own >= PROMISED_WAIT {
             self.send(Some(event)).await;
+        }
+    }
+
+    fn seating(&self) -> Seating {
+        match self.content_type {
+            Some(_) => self.job.bridge.state.lock().queue.seating(now(), self.job.ticket),
+            None => Seating::Stay,
         }
     }
 
@@ -181,7 +189,14 @@ impl RelayJob {
                 last_chunk = Some(event);
                 continue;
             }
-            if stream.content_type.is_some() && says_nothing(&data) {
+            let seating = stream.seating();
+            if seating == Seating::Leave {
+                return Ok(self.hand_back());
+            } else if seating == Seating::Hold {
+                stream.held.extend_from_slice(&event);
+                let latest = now() + LONGEST_HOLD;
+                held_until = Some(held_until.map_or(latest, |until| latest.min(until)));
+            } else if stream.content_type.is_some() && says_nothing(&data) {
                 stream.held.extend_from_slice(&event);
                 held_until.get_or_insert((self.came + HOLD[0]).max(now() + HOLD[1]));
             } else {

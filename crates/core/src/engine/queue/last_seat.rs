@@ -1,0 +1,77 @@
+//! Keeping a seat free in a shared engine that does not tell how many it has.
+//!
+//! Such an engine shows its limit only when it is full, and an answer that its client has begun to
+//! read cannot be taken back. So a lasting stream that leaves the engine as full as it has ever been
+//! is held back until a probe, or the next stream, has found one more seat.
+
+use std::time::Duration;
+
+use super::job::{Answer, QueuedJob};
+use super::places::ARRIVAL;
+use super::seats::reserve;
+use super::{Queue, Ticket};
+use crate::Time;
+
+/// A probe that waits shows in two readings of the gauges within this.
+pub const LONGEST_HOLD: Duration = Duration::from_secs(2);
+
+/// What is to become of a stream of which nothing has been passed on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Seating {
+    Stay,
+    Hold,
+    /// It has taken the last seat, which is kept for briefer answers.
+    Leave,
+}
+
+impl Queue {
+    pub fn seating(&self, now: Time, ticket: Ticket) -> Seating {
+        match self.answers.get(&ticket).filter(|it| self.is_held(now, it)) {
+            None => Seating::Stay,
+            Some(_) if self.seats.is_full => Seating::Leave,
+            Some(_) => Seating::Hold,
+        }
+    }
+
+    /// The seats that are in use by the answers that had begun by then.
+    pub(super) fn seated_since(&self, then: Time) -> u32 {
+        let seated = |it: &Answer| it.hidden.is_none_or(|it| it.sighting.is_seated());
+        let answers = self.answers.values().filter(|it| it.began <= then && seated(it));
+        answers.map(|it| it.seats - it.unseated).sum()
+    }
+
+    /// Notes that a stream has begun. Returns the seats in use with it, if it may have to be held.
+    pub(super) fn take_seat(&mut self, now: Time, job: &QueuedJob) -> Option<u32> {
+        let is_untold = self.seats.gauges.is_some_and(|it| it.max_running.is_none());
+        if !is_untold {
+            return None;
+        }
+        let taken = self.seated_since(now) + 1;
+        self.seats.proven = self.seats.proven.max(taken);
+        // A large prompt would lose too much by leaving.
+        let may_leave = job.most_allowed().is_zero() && reserve(taken, job.answers()) > 0;
+        (may_leave && now < self.shared_until).then_some(taken)
+    }
+
+    pub(super) fn is_held(&self, now: Time, answer: &Answer) -> bool {
+        answer.fills_to.is_some_and(|taken| {
+            now - answer.began < LONGEST_HOLD
+                && taken >= self.seats.proven
+                && taken <= self.seated_since(now)
+                // A probe would wait behind a long prompt, seat or no seat.
+                && !self.turns().any(|turn| turn.is_long)
+        })
+    }
+
+    /// When the latest of the streams that are held began.
+    pub(super) fn held_since(&self, now: Time) -> Option<Time> {
+        self.answers.values().filter(|it| self.is_held(now, it)).map(|it| it.began).max()
+    }
+
+    /// Whether the engine has no seat for the probe that a held stream waits for.
+    pub(super) fn lacks_next_seat(&self, now: Time) -> bool {
+        self.seats.gauges.is_some_and(|it| it.excused > 0)
+            && self.probes.is_ahead_of(now - ARRIVAL, self.latest_served)
+            && self.held_since(now).is_some()
+    }
+}
