@@ -8,7 +8,7 @@ import sys
 
 import pytest
 from cluster import ROOT, binary
-from fleet import known_bug, promise
+from fleet import Broken, known_bug, promise
 
 sys.path.append(str(ROOT / "bench/faults"))
 
@@ -77,6 +77,15 @@ def test_a_small_prompt_at_starved_engines_is_answered_or_refused_in_time(tmp_pa
 
 
 @pytest.mark.long
+@pytest.mark.xfail(reason="refusals_through_bridges", raises=Broken, strict=False)
+def test_engines_refuse_nothing_after_an_overload_or_for_a_longer_route(tmp_path):
+    """Whether it shows depends on the machine, so it may pass."""
+    flags = ["--bridged", "--record", tmp_path / "record"]
+    figures = harness(*flags, "--only", "overload,delay", may_breach=["service"])
+    promise(not figures["breaches"], figures)
+
+
+@pytest.mark.long
 def test_a_fleet_on_tight_links_recovers_from_a_dip():
     figures = harness("--quick", "--congested", "1.5", "--load", "0.76", "--only", "dip-workers-2")
     assert figures["recovery_2_s_dip_of_workers_s"] <= 3
@@ -92,11 +101,11 @@ def test_a_cluster_that_the_harness_did_not_start_can_be_watched(cluster):
 # The checks excuse some things that look like breaches. These records lie on both sides of each.
 
 
-def breaches(check, folder, rows, **facts):
+def breaches(check, folder, rows):
     recorder = Recorder(folder)
     with recorder.file:
         setup = {"own_fleet": True, "bridged": False, "decode": 12, "speed": 1, "tenants": ["acme"]}
-        recorder.write("setup", at=0, **setup | facts)
+        recorder.write("setup", at=0, **setup)
         for row in rows:
             recorder.write(**row)
     verdict = Verdict()
@@ -130,26 +139,6 @@ def test_a_hit_on_a_new_prompt_is_excused_only_as_its_own_first_try(
 
 
 @pytest.mark.parametrize(
-    ("bridged", "ago", "handed_back", "text", "is_wrong", "is_breach"),
-    [
-        pytest.param(True, 0.5, 1, "a", False, False, id="a bridge handed it back"),
-        pytest.param(True, 0.5, 0, "a", False, True, id="none was handed back"),
-        pytest.param(False, 0.5, 1, "a", False, True, id="a worker does that before it computes"),
-        pytest.param(True, 3, 1, "a", False, True, id="with no fault"),
-        pytest.param(True, 0.5, 1, "a", True, True, id="the answer was wrong"),
-        pytest.param(True, 0.5, 1, "", False, True, id="no text shows whose blocks they were"),
-    ],
-)
-def test_a_job_that_a_bridge_handed_back_may_find_its_own_first_try(
-    tmp_path, bridged, ago, handed_back, text, is_wrong, is_breach
-):
-    rows = hit_on_new_prompt(text, is_wrong, handed_back=handed_back)
-    rows.append(fault("any", "starved", 1, 20 - ago))
-    found = breaches(check_tenants.check, tmp_path, rows, bridged=bridged)
-    assert len(found) == is_breach, found
-
-
-@pytest.mark.parametrize(
     ("speed", "lost", "text", "is_breach"),
     [(0.5, 1, "a", False), (1, 1, "a", True), (0.5, 0, "a", True), (0.5, 1, "", True)],
 )
@@ -160,15 +149,15 @@ def test_a_job_that_moved_in_a_slowed_fleet_may_find_its_own_first_try(
     assert len(breaches(check_tenants.check, tmp_path, rows)) == is_breach
 
 
-def hit_on_new_prompt(text, is_wrong, lost=0, handed_back=0):
+def hit_on_new_prompt(text, is_wrong, lost):
     """A request, and its router's counts before and after it."""
     attempt = {"router": "router-0", "sent": 20, "head": 22, "text": text}
     attempt["sources"] = {"fast": 160, "computed": 0}
     request = {"kind": "request", "at": 20, "tenant": "acme", "salt": "", "attempts": [attempt]}
     request |= {"segments": [["new", 160]]} | ({"is_wrong": True} if is_wrong else {})
     counts = {"kind": "losses", "node": "router-0"}
-    before = {"asked": 19.9, "answered": 19.9, "count": 7, "handed_back": 3}
-    after = {"asked": 22.1, "answered": 22.1, "count": 7 + lost, "handed_back": 3 + handed_back}
+    before = {"asked": 19.9, "answered": 19.9, "count": 7}
+    after = {"asked": 22.1, "answered": 22.1, "count": 7 + lost}
     return [request, counts | before, counts | after]
 
 

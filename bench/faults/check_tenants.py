@@ -70,8 +70,7 @@ def has_moved(record: Record, attempt: Row, losses: list[Row]) -> bool:
 
     That takes a fault, and its router must have counted a lost attempt while it waited. A bad link
     goes on losing attempts while TCP backs off. A hit is excused then only if the client got some
-    text, which shows whose blocks they were. The same goes for a job that a bridge handed back,
-    and for a fleet that was slowed.
+    text, which shows whose blocks they were. The same goes for a fleet that was slowed.
     """
     sent, head = attempt["sent"], attempt["head"]
 
@@ -88,8 +87,7 @@ def has_moved(record: Record, attempt: Row, losses: list[Row]) -> bool:
     if before >= 0 and after < len(losses):
         faults = record.faults_between(losses[before]["asked"], losses[after]["answered"])
         if not any(f.effect == "starting" and attempt["router"] in f.nodes for f in faults):
-            counts = ["count"] + ["handed_back"] * bool(record.setup["bridged"] and attempt["text"])
-            has_lost = any(losses[before].get(it) != losses[after].get(it) for it in counts)
+            has_lost = losses[before]["count"] != losses[after]["count"]
             return has_lost and bool(met_fault or met_backoff or met_slowness and attempt["text"])
     # The router's count began again, or ended, before it could be read.
     return bool(met_fault)

@@ -4,7 +4,7 @@ setup    the fleet's model and paces, and the token ids that prompts are made of
 request  one prompt, and every attempt that its client made
 credit   a router's /explain for a marker prompt
 holding  a worker's or store's /explain for it; `ranges` is null if the node did not answer
-losses   how many attempts a router has lost to a failed or silent worker, and had handed back
+losses   how many attempts a router has lost to a failed or silent worker, so far
 unready  a time in which a router had started and did not yet say that it was ready
 fault    something that was done to the fleet, as `Fault` describes
 progress how long the blocks of a large prompt were really being computed

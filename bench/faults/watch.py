@@ -21,9 +21,7 @@ MARKER_TOKENS = 2100
 ANSWER_SECONDS = 1.5
 # The ends of attempts after which a worker may have computed some of the prompt.
 CAUSES = ("silent", "failed", "link_lost", "slow")
-LOSSES = [f'quillpath_setbacks_total{{cause="{cause}"}}' for cause in CAUSES]
-# A bridge may hand a job back after its engine has computed some of it.
-HAND_BACKS = 'quillpath_setbacks_total{cause="refused"}'
+LOSSES = [f'setbacks_total{{cause="{cause}"}}' for cause in CAUSES]
 
 
 @dataclass
@@ -72,8 +70,8 @@ class Watch:
         node = self.nodes[worker]
         return await web.call((node.engine or node.admin) + path, self.token, body, seconds)
 
-    async def metric(self, node: str, *names: str) -> float:
-        text = await self.admin(node, "/metrics", seconds=10)
+    async def metric(self, node: str, *names: str, seconds: float = 10) -> float:
+        text = await self.admin(node, "/metrics", seconds=seconds)
         return total(text, *(f"quillpath_{name}" for name in names))
 
     async def jobs_taken(self, worker: str) -> float:
@@ -206,9 +204,8 @@ class Watch:
         while True:
             with contextlib.suppress(*web.BROKEN):
                 asked = time.time()
-                text = await self.admin(router, "/metrics", seconds=ANSWER_SECONDS)
-                row = {"node": router, "asked": asked, "answered": time.time()}
-                row |= {"count": total(text, *LOSSES), "handed_back": total(text, HAND_BACKS)}
+                count = await self.metric(router, *LOSSES, seconds=ANSWER_SECONDS)
+                row = {"node": router, "asked": asked, "answered": time.time(), "count": count}
                 self.recorder.write("losses", **row)
             await asyncio.sleep(0.25)
 

@@ -2,17 +2,16 @@
 
 **Found by** the project's fault runs.
 
-**How it showed.** A run that stopped with an error showed three hits beyond what their tenant had sent. And one bridged request, on a starved
-worker, hit its own fresh ending though its router had counted no lost attempt.
+**How it showed.** A run that stopped with an error showed three hits beyond what their tenant had sent. And in three bridged runs, requests in a slowed
+fleet hit their own fresh endings.
 
-**Cause.** An error in the plan killed the clients, so their open requests were missing from the record. The second is by the code, since that
-record is gone: a bridge can hand a job back after its engine has computed some of it, and hand-backs were not counted.
-A third kind came in two later runs: a fleet that was slowed did not count as a fault, though jobs move in it.
+**Cause.** An error in the plan killed the clients, so their open requests were missing from the record. And a slowed fleet did not count as a fault, though jobs move in it.
 
-**Fix.** The clients finish before the error is raised. Through bridges a hand-back counts as a lost attempt, but only beside a fault, and only if the
-client got text that was right, which another tenant's blocks would not allow. A slowed fleet counts on the same terms.
+**Fix.** The clients finish before the error is raised. A slowed fleet excuses a hit if the router counted a lost attempt, and the client got text that was right.
 
-**Tests.** `test_a_plan_that_fails_leaves_no_open_request_out_of_the_record` and the two that "may find its own first try"
-in `tests/test_faults.py`.
+One older alarm is not explained: a bridged request on a starved worker hit its own ending with no lost attempt counted, and its record is gone. A bridge may have
+handed it back after computing some of it. An excuse for hand-backs was tried and taken out, since a second reader (a model) showed that any request's hand-back would satisfy it.
 
-**Cost.** A bridge that overstated a hit could be excused in more of a run. A leak could not, since its answer would be wrong.
+**Tests.** `test_a_plan_that_fails_leaves_no_open_request_out_of_the_record` and `test_a_job_that_moved_in_a_slowed_fleet_may_find_its_own_first_try` in `tests/test_faults.py`.
+
+**Cost.** None.

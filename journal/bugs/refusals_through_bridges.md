@@ -12,6 +12,7 @@ earlier in the run. With nothing before it, the fault passed four times of four,
 
 **Fix.** Open, and not tried.
 
-**Test.** None. The first needs six cores and has been seen on one busy machine, and the second does not repeat reliably.
+**Test.** `test_engines_refuse_nothing_after_an_overload_or_for_a_longer_route` in `tests/test_faults.py` is expected to fail. It may also pass, since the
+first has been seen on only one machine, and the second does not repeat reliably.
 
 **Cost.** None.
