@@ -20,17 +20,20 @@ pub(super) fn single() -> (Node, Tenant) {
     (router, first)
 }
 
+/// Files that follow `a1`, and whether the cache outlasts them.
+pub(super) const EDITS: [(&[&str], bool); 7] = [
+    (&["a12", "a2"], true),
+    (&["a12", "a2", "a12", "a1"], true),
+    (&["a", "", "a", "a13", "", "a3"], true),
+    (&["a2"], false),
+    (&["a", "a2"], false),
+    (&["a2", "a1"], false),
+    (&["a12", "a2", "a1"], false),
+];
+
 #[test]
 fn keys_that_overlap_keep_the_cache_and_others_end_it() {
-    for (files, is_kept) in [
-        (&["a12", "a2"][..], true),
-        (&["a12", "a2", "a12", "a1"], true),
-        (&["a", "", "a", "a13", "", "a3"], true),
-        (&["a2"], false),
-        (&["a", "a2"], false),
-        (&["a2", "a1"], false),
-        (&["a12", "a2", "a1"], false),
-    ] {
+    for (files, is_kept) in EDITS {
         let (mut router, first) = single();
         files.iter().for_each(|file| _ = router.read(file));
         let last = router.serve("a");
@@ -192,20 +195,29 @@ fn a_purged_cache_stays_out_of_reach_once_every_ledger_is_lost() {
 
 #[test]
 fn another_clusters_ledger_erases_only_its_own_blocks() {
-    let [(mut live, _, ours), (mut staging, _, theirs)] = [(); 2].map(|()| pair());
-    let (kept, open) = (staging.serve("b"), Tenant::new("default"));
-    staging.ledger.purge("a", START);
-    staging.ledger.purge("default", START);
-    live.ledger.books = [(ClusterId(1), live.ledger.book().clone())].into();
-    live.ledger.cluster = ClusterId(1);
-    staging.ledger.propose(&ModelSpec::light("m"), START);
-    staging.restart(1, ClusterId(1));
-    live.hear(&staging.ledger);
-    assert!(live.serve("a") == ours && !live.erases(&open) && !live.ledger.retired().has_purge());
-    assert!(live.erases(&theirs) && !live.erases(&kept) && live.ledger.definition("m").is_none());
-    live.read("a1");
-    live.wait(TIME_TO_REMOVE);
-    assert!(live.erases(&kept));
+    for is_routers in [false, true] {
+        let [(mut live, _, ours), (mut staging, _, theirs)] = [(); 2].map(|()| pair());
+        let (kept, open) = (staging.serve("b"), Tenant::new("default"));
+        staging.ledger.purge("a", START);
+        staging.ledger.purge("default", START);
+        live.ledger.books = [(ClusterId(1), live.ledger.book().clone())].into();
+        live.ledger.cluster = ClusterId(1);
+        staging.ledger.propose(&ModelSpec::light("m"), START);
+        match is_routers {
+            true => staging.restart(1, ClusterId(1)),
+            false => staging.ledger = staging.saved().in_cluster(ClusterId(1)),
+        }
+        live.hear(&staging.ledger);
+        assert!(
+            live.serve("a") == ours && !live.erases(&open) && !live.ledger.retired().has_purge()
+        );
+        assert!(
+            live.erases(&theirs) && !live.erases(&kept) && live.ledger.definition("m").is_none()
+        );
+        live.read("a1");
+        live.wait(TIME_TO_REMOVE);
+        assert!(live.erases(&kept));
+    }
 }
 
 #[test]

@@ -8,6 +8,7 @@ use fastrand::Rng;
 use super::oracle::{Cache, Told, Truth};
 use super::*;
 use crate::BlockKey;
+use crate::ledger::roster::TIME_TO_GIVE_UP;
 
 const NAMES: [&str; 2] = ["a", "b"];
 const ROUTERS: usize = 3;
@@ -134,7 +135,8 @@ impl World {
             }
             self.read(router, self.newest());
         }
-        for _ in 0..8 {
+        let rounds = if matches!(self.weather, Weather::Calm | Weather::Late) { 2 } else { 3 };
+        for _ in 0..rounds {
             self.spread();
             if self.nodes.iter().all(|node| node.ledger.books == self.nodes[0].ledger.books) {
                 return;
@@ -250,6 +252,9 @@ impl World {
             _ => {}
         }
         self.check_erasures();
+        if self.weather == Calm {
+            self.check_erasures_after_an_hour();
+        }
     }
 
     fn check_erasures(&self) {
@@ -273,6 +278,44 @@ impl World {
                     assert!(is_erased || !is_due, "kept");
                 }
             }
+        }
+    }
+
+    /// The keys that the file has for each earlier holder's name, if one of `nodes` keeps its cache.
+    fn successors_of_kept(&self, nodes: &[Node]) -> Vec<&Keys> {
+        let is_kept = |it: &Cache| nodes.iter().any(|node| !node.ledger.is_retired(&it.tenant));
+        let earlier = self.caches.values().filter(|it| !is_current(it, &self.truths[it.name]));
+        earlier.filter(|it| is_kept(it)).filter_map(|it| self.keys_of(it)).collect()
+    }
+
+    fn keys_of(&self, cache: &Cache) -> Option<&Keys> {
+        self.files[self.newest()].get(NAMES[cache.name])
+    }
+
+    /// Copies, so that each step is checked before a later purge hides what was kept.
+    fn nodes_after_an_hour(&self) -> [Node; NODES] {
+        let mut nodes = self.nodes.clone();
+        for Node { roster, file, ledger, clock, .. } in &mut nodes[..ROUTERS] {
+            for time in [READING, TIME_TO_GIVE_UP] {
+                *clock += time;
+                roster.review(|| file.iter().collect(), time, ledger, *clock);
+            }
+        }
+        let [first, others @ ..] = &mut nodes;
+        others.iter().for_each(|other| first.hear(&other.ledger));
+        others.iter_mut().for_each(|other| other.hear(&first.ledger));
+        nodes
+    }
+
+    fn check_erasures_after_an_hour(&self) {
+        let nodes = self.nodes_after_an_hour();
+        assert!(self.successors_of_kept(&nodes).into_iter().all(Keys::is_empty), "kept for good");
+        for cache in self.caches.values().filter(|it| self.keys_of(it).is_some()) {
+            let is_erased = nodes[0].ledger.is_retired(&cache.tenant);
+            assert!(
+                !is_erased || !is_current(cache, &self.truths[cache.name]),
+                "erased by waiting"
+            );
         }
     }
 }
@@ -306,6 +349,9 @@ fn run(seed: u64, weather: Weather) {
             "a cold cache"
         );
     }
+    if weather == Weather::Calm {
+        world.check_erasures_after_an_hour();
+    }
 }
 
 fn run_seeds(seeds: u64, weather: Weather) {
@@ -331,4 +377,30 @@ fn routers_that_read_every_edit_however_late_end_with_the_first_cache() {
 #[test]
 fn routers_that_keep_up_give_each_holder_exactly_its_own_cache() {
     run_seeds(300, Weather::Calm);
+}
+
+fn check_each_calm_step(bug: &str, holds: impl Fn(&World) -> bool) {
+    for seed in 0..300 {
+        let mut world = World::new(seed, Weather::Calm);
+        for _ in 0..300 {
+            world.step();
+            assert!(holds(&world), "{bug}: seed {seed}, step {}", world.step);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "replaced_holder_waits_an_hour")]
+fn routers_that_keep_up_erase_every_earlier_holder_at_once() {
+    check_each_calm_step("replaced_holder_waits_an_hour", |world| {
+        world.successors_of_kept(&world.nodes).into_iter().all(Keys::is_empty)
+    });
+}
+
+#[test]
+#[should_panic(expected = "shut_out_name_keeps_earlier_holder")]
+fn routers_that_keep_up_erase_the_earlier_holders_of_names_without_keys_too() {
+    check_each_calm_step("shut_out_name_keeps_earlier_holder", |world| {
+        world.successors_of_kept(&world.nodes_after_an_hour()).is_empty()
+    });
 }

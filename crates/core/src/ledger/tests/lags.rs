@@ -1,6 +1,6 @@
 //! Routers that missed edits which others saw, or that no router saw.
 
-use super::edits::{pair, single};
+use super::edits::{EDITS, pair, single};
 use super::*;
 use crate::ledger::roster::TIME_TO_GIVE_UP;
 
@@ -295,6 +295,24 @@ fn a_hand_over_that_only_new_routers_find_is_erased_in_the_end() {
 }
 
 #[test]
+#[should_panic(expected = "shut_out_name_keeps_earlier_holder")]
+fn a_hand_over_that_only_new_routers_find_is_erased_though_the_name_is_then_shut_out() {
+    let is_erased_beside = |file| {
+        let (mut old, first) = single();
+        let mut new = Node::listing("a2 b9");
+        old.roster.move_to(None, &mut old.ledger);
+        new.hear(&old.ledger);
+        new.read("b9");
+        new.wait(TIME_TO_REMOVE);
+        new.read(file);
+        new.wait(TIME_TO_GIVE_UP + READING);
+        new.erases(&first)
+    };
+    assert!(is_erased_beside("b9") && is_erased_beside("a3 b9"));
+    assert!(is_erased_beside("a b9"), "shut_out_name_keeps_earlier_holder");
+}
+
+#[test]
 fn a_name_that_goes_back_to_its_first_key_keeps_what_it_caches_next() {
     let (mut prompt, mut lagging, first) = pair();
     for file in ["a12", "a2"] {
@@ -310,15 +328,29 @@ fn a_name_that_goes_back_to_its_first_key_keeps_what_it_caches_next() {
 }
 
 #[test]
-fn a_hand_over_that_every_router_reads_is_erased_at_once() {
-    for files in [&["a2"][..], &["a", "a2"], &["a2", "a1"], &["a12", "a2", "a1"]] {
+fn edits_that_every_router_reads_keep_the_cache_or_erase_it_at_once() {
+    for (files, is_kept) in EDITS {
         let (mut one, mut other, first) = pair();
         for file in files {
             read_and_tell(&mut one, file, &mut other);
             read_and_tell(&mut other, file, &mut one);
         }
-        assert!(one.erases(&first) && other.erases(&first), "{files:?}");
+        for router in [&mut one, &mut other] {
+            assert_eq!(router.erases(&first), !is_kept, "{files:?}");
+            let last = router.serve("a");
+            assert_eq!(root(&last) == root(&first), is_kept, "{files:?}");
+            assert_eq!(router.ledger.is_one_holder(&first, &last), is_kept, "{files:?}");
+        }
     }
+}
+
+#[test]
+#[should_panic(expected = "replaced_holder_waits_an_hour")]
+fn a_hand_over_is_erased_at_once_beside_a_router_that_was_killed() {
+    let (mut router, _killed, first) = pair();
+    router.read("a2");
+    assert_ne!(router.serve("a"), first);
+    assert!(router.erases(&first), "replaced_holder_waits_an_hour");
 }
 
 /// The last router's readings are also those of a file that revoked key 2 and then gave it the name.

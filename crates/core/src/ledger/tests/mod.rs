@@ -31,7 +31,7 @@ fn file(text: &str) -> File {
 }
 
 /// A router, or a store if it reads no file.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Node {
     ledger: Ledger,
     roster: Roster,
