@@ -34,7 +34,7 @@ impl Before {
             let used_copies = self.copies.saturating_sub(catalog.provisional_blocks());
             *most = (self.own + given + used_copies).clamp(*most, CAPACITY + CAPACITY / 10);
         }
-        assert!(own(catalog) <= *most);
+        assert!(own(catalog) <= catalog.capacity().min(*most));
         assert!(catalog.blocks() <= CAPACITY + CAPACITY / 10);
         assert!(catalog.evicted_blocks() == self.evicted || catalog.provisional_blocks() == 0);
     }
