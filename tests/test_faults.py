@@ -8,7 +8,7 @@ import sys
 
 import pytest
 from cluster import ROOT, binary
-from fleet import Broken, known_bug, promise
+from fleet import Broken, promise
 
 sys.path.append(str(ROOT / "bench/faults"))
 
@@ -69,11 +69,9 @@ def test_the_promises_for_engines_hold_through_bridges():
 
 
 @pytest.mark.long
-@known_bug("starved_engine_earns_own_time")
 def test_a_small_prompt_at_starved_engines_is_answered_or_refused_in_time(tmp_path):
     flags = ["--quick", "--bridged", "--record", tmp_path / "record"]
-    figures = harness(*flags, "--only", "stall-before-deadline", may_breach=["waits"])
-    promise(not figures["breaches"], figures)
+    harness(*flags, "--only", "stall-before-deadline")
 
 
 @pytest.mark.long

@@ -105,6 +105,20 @@ def test_a_request_that_is_in_the_slow_steps_of_two_engines_is_answered_by_a_thi
     promise(has_answered(answer, 4), answer.body)
 
 
+@known_bug("starved_engine_earns_own_time")
+def test_a_small_prompt_at_an_engine_that_is_starved_alone_has_ten_seconds(nodes):
+    def crawl(handler, body):
+        rank, prompt = handler.rank, body["prompt"]
+        rank.running.add(threading.get_ident())
+        for end in range(256, 6400, 256):
+            time.sleep(0.5)
+            rank.publish(rank.stored(prompt[:end], body.get("cache_salt"), (end - 256) // 16))
+
+    router, _ = bridged(nodes, 1, on_request=crawl)
+    answer = ask(router, ids(1, 9000), stream=True)
+    promise((answer.began if answer.is_whole else answer.ended) < 10, answer.status)
+
+
 @known_bug("one_seat_engine_loses_long_answers")
 def test_a_hung_engine_without_signs_holds_no_unstreamed_request_past_ten_seconds(nodes):
     router, [engine] = without_signs(nodes, 8)

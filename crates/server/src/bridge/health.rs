@@ -169,10 +169,15 @@ impl Bridge {
 
     /// Sends turns when they are due, and ends credit on time even when every probe hangs.
     pub(super) async fn keep_time(&self) {
+        let mut woke = now();
         loop {
             let wake_at = self.state.lock().queue.wake_at(now());
             let pause = wake_at.map_or(TICK, |at| TICK.min(at - now()));
             let _ = timeout(pause, self.signals.rescheduled.notified()).await;
+            let late = (now() - std::mem::replace(&mut woke, now())).saturating_sub(pause);
+            if late > TICK {
+                self.state.lock().queue.woke_late(now(), late);
+            }
             if !self.state.lock().turns.is_empty() {
                 self.change(|_| {});
             }

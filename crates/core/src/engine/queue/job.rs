@@ -51,6 +51,8 @@ pub struct QueuedJob {
     pub own: Duration,
     /// The part of that for which the engine has shown blocks.
     pub proven: Duration,
+    /// The part of `own` in which the bridge itself could not run. Its engine may not have either.
+    pub starved: Duration,
     /// It takes no turn until this is known.
     pub form: Option<Form>,
     pub had_slice: bool,

@@ -147,7 +147,7 @@ impl Queue {
         }
         let remaining = entry.prompt_tokens.saturating_sub(entry.cached.max(fetch_to));
         let size = (remaining, self.speed.seconds(remaining));
-        let (own, proven, form, had_slice, turn) = Default::default();
+        let (own, proven, starved, form, had_slice, turn) = Default::default();
         let job = QueuedJob {
             entry,
             arrived: now,
@@ -156,6 +156,7 @@ impl Queue {
             block_tokens: None,
             own,
             proven,
+            starved,
             form,
             had_slice,
             fetch_to,

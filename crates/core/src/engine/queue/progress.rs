@@ -46,7 +46,8 @@ pub enum Advice {
 
 impl QueuedJob {
     fn is_large(&self) -> bool {
-        self.size.0 > LARGE.0 || self.size.1.max(self.proven.as_secs_f32()) > LARGE.1
+        let seen = self.proven.saturating_sub(self.starved);
+        self.size.0 > LARGE.0 || self.size.1.max(seen.as_secs_f32()) > LARGE.1
     }
 
     /// The most time that may be set aside unless more is seen.
@@ -113,6 +114,16 @@ impl Queue {
             if self.is_held(now, answer) { answer.own } else { answer.own_time(now) }
         });
         answering.or(self.jobs.get(&ticket).map(QueuedJob::allowance)).unwrap_or_default()
+    }
+
+    /// Notes that the bridge has just woken so much later than it meant to. Time that is lost for
+    /// want of CPU is waiting, so it does not show a prompt to be large.
+    pub fn woke_late(&mut self, now: Time, late: Duration) {
+        self.accrue(now);
+        let is_computing = self.computing();
+        for (_, job) in self.jobs.iter_mut().filter(|(ticket, job)| is_computing(**ticket, job)) {
+            job.starved = job.own.min(job.starved + late);
+        }
     }
 
     /// Sets the engine's signs of life against the requests that it has. Call it often.

@@ -511,6 +511,23 @@ fn a_prompt_that_is_seen_to_advance_is_not_waiting_however_wrong_the_prediction(
 }
 
 #[test]
+fn time_that_a_bridge_loses_makes_no_small_prompt_large() {
+    // Its tokens, the milliseconds lost in each second, and the seconds set aside after nine.
+    for (tokens, lost, expected) in [(9000, 0, 9), (9000, 900, 0), (60_000, 900, 9)] {
+        let (mut queue, mut pulse) = (Queue::default(), Pulse::new(at(0), true));
+        let ticket = queue.admit(at(0), entry("acme", tokens)).unwrap();
+        queue.ready(ticket, false, true);
+        queue.next_turn(at(0), |_| false);
+        for now in (1..=9).map(|second| at(1000 * second)) {
+            pulse.published(now, now);
+            queue.review(now, &pulse);
+            queue.woke_late(now, Duration::from_millis(lost));
+        }
+        assert_eq!(queue.own_time(at(9000), ticket).as_secs(), expected, "{tokens} {lost}");
+    }
+}
+
+#[test]
 fn a_second_long_prompt_leaves_hits_a_share_of_the_engines_steps() {
     let mut rig = Rig { threshold: 4096, ..Rig::new() };
     rig.queue.tried(Duration::from_millis(850), Duration::from_millis(200));
