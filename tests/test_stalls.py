@@ -102,6 +102,30 @@ def test_an_engine_that_stops_in_a_long_prompt_loses_all_credit_within_five_seco
     eventually(lambda: not credit(router, held) and not in_flight(), "all credit to end", 5)
 
 
+def test_the_ages_of_an_engines_step_and_of_its_replay_do_not_add_up(nodes):
+    """A bridge has 2 s of the five. The rest is for a lease and another router's answer."""
+    (router, [engine]), prompt = bridged(nodes, 1), ids(1, 2000)
+    steps = []
+
+    def lose_a_reset(handler, body):
+        if len(steps) == 1:
+            # The reset came just after the last step. This one publishes it, and nobody hears.
+            time.sleep(max(0, steps[0] + 1.8 - time.monotonic()))
+            engine.answers_replays = False
+        handler.answer(body)
+        steps.append(time.monotonic())
+        return True
+
+    ask(router, prompt)
+    eventually(lambda: credit(router, prompt), "credit")
+    engine.on_probe = lose_a_reset
+    eventually(lambda: steps, "a step")
+    eventually(lambda: not credit(router, prompt), "credit to end")
+    assert time.monotonic() - steps[0] < 2.9
+    engine.answers_replays = True
+    eventually(lambda: credit(router, prompt), "credit to return")
+
+
 @pytest.mark.parametrize("owner", ["vllm", "other"])
 def test_a_hung_scheduler_holds_no_request_past_ten_seconds(nodes, pool, owner):
     router, [engine] = bridged(nodes, 1, owner=owner)

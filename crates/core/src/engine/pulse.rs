@@ -38,6 +38,9 @@ pub struct Pulse {
     answered: Option<Time>,
     stepped: Time,
     published: Time,
+    /// Its last step before the latest replay was asked for, and before the latest that was whole.
+    asked_after: Time,
+    replayed_after: Time,
     /// Its last health check failed outright, as when it is dead or shutting down.
     declines: bool,
     /// When its latest run of failed requests began.
@@ -125,8 +128,12 @@ impl Pulse {
 
     /// For how long before `then` it had owed a step.
     fn silence(&self, then: Time) -> Duration {
+        self.overdue(self.stepped, then)
+    }
+
+    fn overdue(&self, step: Time, then: Time) -> Duration {
         let grace = if self.is_stirred { Duration::ZERO } else { UNSTIRRED_GRACE };
-        (then - self.stepped).saturating_sub(grace)
+        (then - step).saturating_sub(grace)
     }
 
     /// Whether its last step was so long before `then` that it had already stopped. An idle engine
@@ -179,6 +186,26 @@ impl Pulse {
     pub fn has_published(&self, now: Time) -> bool {
         self.silence(now) < PROOF_LIFE
     }
+
+    pub fn begin_replay(&mut self) {
+        self.asked_after = self.stepped;
+    }
+
+    /// That replay has made the mirror current.
+    pub fn replayed(&mut self) {
+        self.replayed_after = self.asked_after;
+    }
+
+    /// Whether the mirror has all but those changes too. A replay shows only what the steps before
+    /// it have published, so a recent step and a recent replay would not do: their ages add up.
+    pub fn is_mirrored(&self, now: Time) -> bool {
+        self.overdue(self.replayed_after, now) < PROOF_LIFE
+    }
+
+    /// Whether a step has ended a silence, so that credit may lapse before the next replay is due.
+    pub fn wants_replay(&self, now: Time) -> bool {
+        self.stepped > self.asked_after && self.overdue(self.asked_after, now) > PROOF_LIFE / 2
+    }
 }
 
 #[cfg(test)]
@@ -203,6 +230,22 @@ mod tests {
                 assert_eq!(pulse.is_lost(now, Duration::ZERO), at > 90 + grace);
             }
         }
+    }
+
+    #[test]
+    fn a_replay_vouches_from_the_step_before_it() {
+        let at = |ms| Time::ZERO + Duration::from_millis(ms);
+        let mut pulse = Pulse::new(at(0), true);
+        pulse.stepped(at(1000));
+        pulse.begin_replay();
+        assert!(!pulse.wants_replay(at(2800)));
+        pulse.stepped(at(2900));
+        pulse.replayed();
+        assert!(pulse.wants_replay(at(2900)) && pulse.is_mirrored(at(2999)));
+        pulse.begin_replay();
+        assert!(!pulse.wants_replay(at(3000)) && !pulse.is_mirrored(at(3000)));
+        pulse.replayed();
+        assert!(pulse.is_mirrored(at(4899)) && !pulse.is_mirrored(at(4900)));
     }
 
     #[test]

@@ -40,7 +40,7 @@ pub struct Bridge {
 /// Lets the tasks tell each other of news.
 #[derive(Default)]
 pub struct Signals {
-    /// A live batch was out of turn.
+    /// A replay is wanted at once, as when a live batch was out of turn.
     pub gap: Notify,
     /// Batches arrive only by replay.
     pub deaf: Notify,
@@ -201,7 +201,11 @@ impl Bridge {
         let is_vouched = is_up && !state.pulse.declines() && state.pulse.has_published(now);
         state.is_vouched = is_vouched;
         let is_stalled = state.queue.is_stalled();
-        let credit_changed = state.mirror.expire(now, is_vouched);
+        let is_mirrored = !state.mirror.has_events() || state.pulse.is_mirrored(now);
+        let credit_changed = state.mirror.expire(now, is_vouched && is_mirrored);
+        if state.pulse.wants_replay(now) {
+            self.signals.gap.notify_one();
+        }
         drop(state);
         let up_changed = self.is_up.send_if_modified(|up| std::mem::replace(up, is_up) != is_up);
         match (up_changed, is_up) {

@@ -86,7 +86,11 @@ impl Bridge {
         let (mut unheard, mut asked) = ((0, 0), now());
         loop {
             let asked_before = std::mem::replace(&mut asked, now());
-            let probe = self.state.lock().mirror.probe(now());
+            let probe = {
+                let mut state = self.state.lock();
+                state.pulse.begin_replay();
+                state.mirror.probe(now())
+            };
             let reply = replay(&mut socket, endpoint, probe.from).await;
             if let (Err(error), false) = (&reply, was_failing) {
                 tracing::warn!("no replay from {endpoint}, so no cache credit: {error:#}");
@@ -96,6 +100,9 @@ impl Bridge {
                 state.has_probed = true;
                 let (batches, is_whole) = reply.ok()?;
                 let verdict = state.mirror.replayed(probe, &batches, is_whole);
+                if matches!(verdict, Verdict::Current { .. }) {
+                    state.pulse.replayed();
+                }
                 if matches!(verdict, Verdict::Current { recovered: 1.. }) {
                     state.pulse.published(asked_before, now());
                 }
