@@ -1,17 +1,18 @@
 """What `/ready` and `/status` say while nodes stop, pause or cannot keep up."""
 
-import contextlib
 import itertools
 import os
+import select
 import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from clients import prompt_of, quillpath
 from cluster import eventually, up
-from fleet import ask, known_bug, live_at, promise, status_of
+from fleet import ask, live_at, status_of
 
 
 def status(router):
@@ -164,16 +165,41 @@ def test_so_it_does_if_up_is_killed_but_one_that_starts_later_stands_alone(nodes
         assert run_argv(nodes, worker).poll() is None
 
 
-@known_bug("paused_restarted_node_outlives_up")
 def test_so_it_does_if_it_is_paused_when_up_is_killed(nodes):
     with up("--workers", 1, "--stores", 0, "--profile", "light") as cluster:
         again = restart_by_argv(nodes, cluster.workers[0])
         again.send_signal(signal.SIGSTOP)
         os.waitpid(again.pid, os.WUNTRACED)
         cluster.launcher.kill()
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            again.wait(2)
-        promise(again.returncode is not None)
+        assert again.wait(2) == -signal.SIGKILL
+
+
+def watcher_of(node):
+    (watcher,) = Path(f"/proc/{node.pid}/task/{node.pid}/children").read_text().split()
+    return os.pidfd_open(int(watcher))
+
+
+def has_ended(pidfd):
+    return bool(select.select([pidfd], [], [], 0)[0])
+
+
+def test_a_watcher_ends_with_its_node_and_a_node_does_without_its_watcher(nodes):
+    with up("--workers", 1, "--stores", 0, "--profile", "light") as cluster:
+        (worker,) = cluster.workers
+        first = restart_by_argv(nodes, worker)
+        nodes.callback(os.close, watcher := watcher_of(first))
+        first.kill()
+        first.wait()
+        eventually(lambda: has_ended(watcher), "the watcher's end")
+
+        second = run_argv(nodes, worker)
+        nodes.callback(os.close, watcher := watcher_of(second))
+        signal.pidfd_send_signal(watcher, signal.SIGKILL)
+        eventually(lambda: has_ended(watcher), "the watcher's end")
+        assert quillpath("up", "--dir", cluster.folder).returncode == 1
+        assert status_of(worker.admin + "/live") == 200
+        cluster.launcher.kill()
+        assert second.wait(5) == -signal.SIGKILL
 
 
 @pytest.mark.parametrize("secret", [b"0123456789abc", b" " * 12 + b"x"])

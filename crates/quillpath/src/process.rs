@@ -7,8 +7,8 @@ use anyhow::{Context, ensure};
 use rustix::process::{self, Pid, Resource, Rlimit, Signal};
 use tokio::runtime::Builder;
 
-/// Holds the pid of the `up` that started this node. It is not a flag, since a node that is
-/// started again from its `argv` has another parent.
+/// Holds the pid of the `up` that started this node, or of the node that started this watcher. It is
+/// not a flag, since a node that is started again from its `argv` has another parent.
 pub const LAUNCHER_VARIABLE: &str = "QUILLPATH_LAUNCHER_PID";
 
 pub fn prepare() -> anyhow::Result<()> {
@@ -25,11 +25,16 @@ fn raise_open_files_limit() -> anyhow::Result<()> {
 
 /// Covers the one way for `up` to end without stopping its nodes: being killed.
 fn die_with_launcher() -> anyhow::Result<()> {
-    let Ok(launcher) = std::env::var(LAUNCHER_VARIABLE) else { return Ok(()) };
+    if std::env::var_os(LAUNCHER_VARIABLE).is_none() {
+        return Ok(());
+    }
     process::set_parent_process_death_signal(Some(Signal::KILL))?;
-    let launcher = launcher.parse().ok().and_then(Pid::from_raw);
-    ensure!(process::getppid() == launcher, "the `quillpath up` that started this node is gone");
+    ensure!(process::getppid() == launcher(), "the `quillpath up` that started this node is gone");
     Ok(())
+}
+
+pub fn launcher() -> Option<Pid> {
+    Pid::from_raw(std::env::var(LAUNCHER_VARIABLE).ok()?.parse().ok()?)
 }
 
 /// Huge pages save a busy process a few percent of its CPU, and cost each of a thousand workers 8 MB.

@@ -83,6 +83,9 @@ Example:
         #[arg(long, value_name = "FILE")]
         cluster_secret_file: PathBuf,
     },
+    /// Kill the restarted node that ran this, once its `up` is gone
+    #[command(hide = true)]
+    WatchUp,
 }
 
 impl Command {
@@ -109,6 +112,7 @@ impl Command {
                 Ok(stdout().write_all(secret.as_bytes())?)
             }
             Self::Store(args) => process::without_huge_pages(quillpath_server::store::run(*args)),
+            Self::WatchUp => up::watch(),
         }
     }
 }

@@ -21,7 +21,7 @@ use quillpath_server::{admin, shutdown};
 
 pub use args::{Args, EXAMPLES};
 pub use folder::{Node, Role, lock_of_up, routers_in};
-pub use restarted::report_back;
+pub use restarted::{report_back, watch};
 
 use crate::cli::{Cli, Command};
 use children::{Children, log_excerpt};
