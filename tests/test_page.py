@@ -1,14 +1,20 @@
 """The live page, in a real browser."""
 
+import contextlib
+import itertools
 import json
 import os
 import re
 import shutil
 import signal
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from clients import KEYS, bearer, complete, prompt_of
+from clients import KEYS, bearer, complete, prompt_of, quillpath
 from cluster import eventually, request, up
+from fleet import ask, in_background
 from playwright.sync_api import expect, sync_playwright
 
 CHROMIUM = shutil.which("chromium") or shutil.which("google-chrome")
@@ -134,13 +140,11 @@ def test_the_prompt_box_names_a_slip_in_json_and_keeps_pasted_line_ends(page, ro
     page.goto(router.admin)
     explain(page, "acme", '{"prompt": "a",}')
     expect(page.locator("#verdict")).to_contain_text("it is not JSON")
-    paste = """(box, text) => {
-        const clipboardData = new DataTransfer();
-        clipboardData.setData("text/plain", text);
-        box.dispatchEvent(new ClipboardEvent("paste", { clipboardData }));
-    }"""
-    page.locator("#prompt").evaluate(paste, prompt)
-    explain(page, "acme", prompt)
+    page.context.grant_permissions(["clipboard-read", "clipboard-write"])
+    page.evaluate("text => navigator.clipboard.writeText(text)", prompt)
+    page.fill("#prompt", "")
+    page.press("#prompt", "ControlOrMeta+V")
+    page.get_by_role("button", name="Explain").click()
     expect(page.locator("#holders")).to_contain_text(f"{worker}fast")
 
 
@@ -254,3 +258,133 @@ def test_details_stay_open_and_text_stays_selected_through_refreshes(browser, ro
         expect(page.locator("#heat-detail")).to_contain_text("worker-1 at")
         expect(page.locator("#streams")).to_be_visible()
         assert page.evaluate("document.documentElement.scrollWidth") == size["width"]
+
+
+@contextlib.contextmanager
+def repeating(*sends):
+    """Each is called again and again on a thread of its own."""
+    over = threading.Event()
+
+    def repeat(send):
+        while not over.is_set():
+            send()
+
+    threads = [in_background(repeat, send) for send in sends]
+    try:
+        yield
+    finally:
+        over.set()
+        for thread in threads:
+            thread.join()
+
+
+def test_a_fleet_whose_clients_time_out_is_not_called_healthy(page, nodes):
+    router, seeds = nodes.router(), itertools.count()
+    for _ in range(4):
+        nodes.worker()
+    nodes.ready()
+    page.goto(router.admin)
+    expect(page.locator("#health")).to_have_text("healthy")
+
+    def client(tenant):
+        return lambda: ask(router, prompt_of(next(seeds), 12_000), tenant, max_tokens=1, timeout=5)
+
+    with repeating(*[client(f"t{number}") for number in range(12)] * 4):
+        expect(page.locator("#problems")).to_contain_text("time out before a first token")
+        expect(page.locator("#health")).to_have_text("outage")
+        expect(page.locator("#saturation")).to_contain_text(re.compile(r"[1-9]\d\d%"))
+
+
+@pytest.mark.parametrize("others_tokens", [200, 1000], ids=["idle", "busy"])
+def test_a_flood_of_repeating_documents_is_named_and_is_no_lost_cache(page, nodes, others_tokens):
+    others, documents = [f"t{it}" for it in range(6)], [prompt_of(it, 2048) for it in range(110)]
+    nodes.list_tenants("flood", *others)
+    router, turns, seeds = nodes.router(), itertools.count(), itertools.count(110)
+    for _ in range(2):
+        nodes.worker("--blocks-per-worker", 2000)
+    nodes.ready()
+    with ThreadPoolExecutor(4) as pool:
+        pool.map(lambda it: ask(router, it, "flood", max_tokens=1), documents)
+
+    def flood():
+        if ask(router, documents[next(turns) % 110], "flood", max_tokens=1).status != 200:
+            time.sleep(0.5)
+
+    def client(tenant):
+        def send():
+            ask(router, prompt_of(next(seeds), others_tokens), tenant, max_tokens=1)
+            time.sleep(0.4)
+
+        return send
+
+    def shows_refusals_and_misses():
+        with page.expect_response("**/status") as shown:
+            pass
+        recent = shown.value.json()["cluster"]["recent"]
+        misses = recent["computed_tokens"]
+        return recent["refusals"] and misses["evicted"] > 0.35 * sum(misses.values())
+
+    page.goto(router.admin)
+    with repeating(*[flood] * 200, *map(client, others)):
+        eventually(shows_refusals_and_misses, "the documents to come round", 120)
+        for _ in range(10):
+            shows_refusals_and_misses()
+            assert "cache was lost" not in page.text_content("#problems")
+            assert "Heaviest: flood" in page.text_content("#refusals")
+
+
+def test_after_a_routers_pause_both_pages_show_both_routers_and_their_traffic(browser, nodes):
+    routers = [nodes.router(), nodes.router()]
+    nodes.worker()
+    nodes.ready()
+
+    def client(router):
+        return lambda: ask(router, [1], max_tokens=1) and time.sleep(0.05)
+
+    with browser.new_context() as context, repeating(*map(client, routers)):
+        pages = [context.new_page() for _ in routers]
+        states = [page.locator("#routers td[data-label=State]") for page in pages]
+        for page, router, state in zip(pages, routers, states, strict=True):
+            page.goto(router.admin)
+            expect(state).to_have_text(["live"] * 2)
+        with routers[0].paused():
+            time.sleep(12)
+            expect(pages[1].locator("#problems")).to_contain_text(routers[0].name)
+        # What was sent during the pause is read first, and is fresh for 4 s.
+        time.sleep(5)
+        for page, state in zip(pages, states, strict=True):
+            expect(state).to_have_text(["live"] * 2, timeout=2000)
+            rates = page.locator('#routers td[data-label="Answered/s"]')
+            expect(rates).to_have_text([re.compile("[1-9]")] * 2, timeout=2000)
+
+
+def test_a_load_report_draws_no_wait_through_an_outage(page, tmp_path):
+    report = tmp_path / "report.html"
+    with up("--profile", "light", "--workers", 1, "--stores", 0, "--speed", 10) as cluster:
+        (router,), (worker,) = cluster.routers, cluster.workers
+        flags = ["--cluster", cluster.folder, "--no-fill", "--rate", 10, "--duration", 30]
+        load = in_background(quillpath, "load", *flags, "--report", report)
+
+        def is_steady():
+            history = router.call("/status").json()["cluster"]["history"][-5:]
+            return [5 <= it["requests"]["answered"] <= 20 for it in history] == [True] * 5
+
+        eventually(is_steady, "the timed step", 60)
+        os.kill(worker.pid, signal.SIGSTOP)
+        time.sleep(16)
+        os.kill(worker.pid, signal.SIGCONT)
+        load.join()
+    page.goto(report.as_uri())
+    lines = page.locator("svg", has_text="Seconds").first.locator('polyline[stroke-width="2"]')
+    spans = lines.evaluate_all("all => all.map(it => it.getBBox()).map(it => [it.x, it.width])")
+    (start, width), *_, (resumed, _) = sorted(spans)
+    assert resumed - (start + width) > 100, spans
+
+
+def test_a_load_report_says_that_its_search_sustained_no_rate(page, tmp_path):
+    report = tmp_path / "report.html"
+    with up("--profile", "light", "--workers", 1, "--stores", 0, "--speed", 10) as cluster:
+        flags = ["--cluster", cluster.folder, "--no-fill", "--search", "--duration", 1]
+        assert quillpath("load", *flags, "--rate", 300, "--report", report).returncode == 0
+    page.goto(report.as_uri())
+    expect(page.locator("body")).to_contain_text("none of the rates that were tried")

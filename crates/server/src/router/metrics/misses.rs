@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use quillpath_core::model::ModelSpec;
-use quillpath_core::{BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, Time};
+use quillpath_core::{BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, Tenant, Time};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -53,6 +53,7 @@ pub struct Losses {
 /// What is needed of one served prompt. Making it is all the work on the request's own thread.
 pub(super) struct Trace {
     pub model: Arc<ModelSpec>,
+    pub tenant: Tenant,
     worker: NodeTag,
     times: [Time; 2],
     /// Positions in the router's tokens: computing began, credit ended, and the prompt ended.
@@ -81,6 +82,7 @@ impl Trace {
         let missed = served.job.model.is_engine() && hit < expected.saturating_sub(CHUNK_TOKENS);
         Self {
             model: served.job.model.clone(),
+            tenant: served.job.tenant.clone(),
             worker: served.start.worker,
             times: [served.job.arrived, served.start.at],
             cached: (u64::from(sources.cached()) * u64::from(end) / u64::from(tokens.max(1)))
@@ -150,7 +152,8 @@ impl Explainer {
         }
     }
 
-    pub fn explain(&mut self, trace: &Trace, losses: &Losses) {
+    /// Returns the tokens, in chunks that are followed, that were computed again after an eviction.
+    pub fn explain(&mut self, trace: &Trace, losses: &Losses) -> u64 {
         let [arrived, began] = trace.times.map(tenths);
         let whole = trace.end / CHUNK_TOKENS * CHUNK_TOKENS;
         let misjudged = trace.misjudged.clamp(trace.cached, trace.end);
@@ -194,6 +197,7 @@ impl Explainer {
         pending.exact += Misses { never_seen, rendered_differently, ..Misses::default() };
         pending.unexplained += unexplained;
         pending.sampled += sampled;
+        sampled.evicted
     }
 
     /// The causes of the tokens since the last call, by model. Tokens for which there is no sample

@@ -119,9 +119,11 @@ impl Metrics {
 
         let (traces, mut explainer) =
             (std::mem::take(&mut self.live.lock().traces), self.explainer.lock());
-        let mut explained = Counts::default();
-        for trace in traces {
-            explainer.explain(&trace, losses);
+        let (mut explained, mut evicted) = (Counts::default(), HashMap::<_, u64>::default());
+        let one_in = u64::from(self.sampling_mask.load(Ordering::Relaxed)) + 1;
+        for trace in &traces {
+            *evicted.entry(trace.tenant.as_str()).or_default() +=
+                one_in * explainer.explain(trace, losses);
             let breaks = &mut slot(&mut explained.models, &trace.model.name).breaks;
             *breaks.entry(trace.break_at).or_default() += u64::from(trace.computed);
         }
@@ -138,7 +140,7 @@ impl Metrics {
         let (mut latest, in_flight) =
             (Counts { seconds, ..std::mem::take(&mut live.counts) }, live.in_flight);
         drop(live);
-        past.tenants.extend(seconds, activities);
+        past.tenants.extend(seconds, activities, &evicted);
         latest.join(&explained);
         past.sampled_at = now;
         past.totals.extend(&latest);

@@ -30,6 +30,9 @@ pub struct TenantTraffic {
     /// In the last ten seconds.
     #[serde(default)]
     pub recent_prompt_tokens: Tokens,
+    /// About so many of those were computed because they had been evicted.
+    #[serde(default)]
+    pub recent_evicted_tokens: u64,
     /// These three are since the router started.
     pub requests: Requests,
     pub prompt_tokens: Tokens,
@@ -49,6 +52,7 @@ impl TenantTraffic {
         self.share += other.share;
         self.share_last_minute += other.share_last_minute;
         self.recent_prompt_tokens += other.recent_prompt_tokens;
+        self.recent_evicted_tokens += other.recent_evicted_tokens;
         self.add(&Totals {
             requests: other.requests,
             prompt_tokens: other.prompt_tokens,
@@ -165,6 +169,7 @@ struct Second {
     ended: u32,
     refused: u32,
     prompt_tokens: Tokens,
+    evicted_tokens: u64,
 }
 
 #[derive(Default)]
@@ -181,7 +186,7 @@ impl Record {
         let expired = self.seconds.partition_point(|it| now - it.sample >= MINUTE_SAMPLES);
         self.seconds.drain(..expired);
         let (mut recent, mut minute) = (Shares::default(), Shares::default());
-        let (mut ended, mut refused, mut tokens) = (0, 0, Tokens::default());
+        let (mut ended, mut refused, mut tokens, mut evicted) = (0, 0, Tokens::default(), 0);
         for second in &self.seconds {
             minute += second.used;
             if now - second.sample < RECENT_SAMPLES {
@@ -189,6 +194,7 @@ impl Record {
                 ended += second.ended;
                 refused += second.refused;
                 tokens += second.prompt_tokens;
+                evicted += second.evicted_tokens;
             }
         }
         let traffic = &mut self.traffic;
@@ -197,6 +203,7 @@ impl Record {
         traffic.requests_per_second = ended as f32 / recent_s;
         traffic.refused_per_second = refused as f32 / recent_s;
         traffic.recent_prompt_tokens = tokens;
+        traffic.recent_evicted_tokens = evicted;
     }
 }
 
@@ -210,11 +217,18 @@ pub(super) struct Records {
 }
 
 impl Records {
-    pub fn extend(&mut self, seconds: f32, activities: Vec<Activity>) {
+    /// `evicted` has the tokens that each tenant had computed again after an eviction.
+    pub fn extend(
+        &mut self,
+        seconds: f32,
+        activities: Vec<Activity>,
+        evicted: &HashMap<&str, u64>,
+    ) {
         self.samples += 1;
         self.lengths.truncate(MINUTE_SAMPLES - 1);
         self.lengths.push_front(seconds);
         for Activity { name, totals, share, open_requests } in activities {
+            let evicted_tokens = evicted.get(&*name).copied().unwrap_or(0);
             let record = self.tenants.entry(name).or_default();
             record.traffic.add(&totals);
             record.traffic.open_requests = open_requests;
@@ -224,6 +238,7 @@ impl Records {
                 ended: totals.requests.total() as u32,
                 refused: totals.requests.refused() as u32,
                 prompt_tokens: totals.prompt_tokens,
+                evicted_tokens,
             });
         }
         let windows = [RECENT_SAMPLES, MINUTE_SAMPLES].map(|n| self.lengths.iter().take(n).sum());

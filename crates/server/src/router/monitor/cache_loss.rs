@@ -6,7 +6,7 @@ use crate::router::metrics::{Misses, TenantTraffic};
 
 /// With this share of its compute spent again, a fleet at the advised saturation of 0.7 is full.
 const NOTABLE_SHARE: f32 = 0.3;
-/// A tenant with this share of all tenants' compute has itself evicted what it computes again.
+/// If the heaviest tenant has this share of what is computed again, it has evicted that itself.
 const FLOOD_SHARE: f32 = 0.75;
 
 /// Much of what is computed had been cached. That overloads a fleet with no change in its traffic,
@@ -30,9 +30,11 @@ impl CacheLoss {
     }
 
     pub(super) fn is_due_to_one_of(&self, tenants: &[TenantTraffic]) -> bool {
-        let shares = || tenants.iter().map(|tenant| tenant.share.compute);
-        let is_flood = |share| share > FLOOD_SHARE * shares().sum::<f32>();
-        self.cause == "evicted" && tenants.len() > 1 && shares().any(is_flood)
+        let all: u64 = tenants.iter().map(|tenant| tenant.recent_evicted_tokens).sum();
+        let heaviest = tenants.iter().max_by(|a, b| a.share.compute.total_cmp(&b.share.compute));
+        let is_flood =
+            |it: &TenantTraffic| it.recent_evicted_tokens as f32 > FLOOD_SHARE * all as f32;
+        self.cause == "evicted" && tenants.len() > 1 && heaviest.is_some_and(is_flood)
     }
 
     /// It completes "Requests are refused, mostly because".

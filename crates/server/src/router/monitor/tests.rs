@@ -93,19 +93,22 @@ fn refusals_after_a_loss_of_cache_are_not_put_down_to_a_tenant() {
 }
 
 #[test]
-fn evictions_are_put_down_to_a_tenant_only_if_it_takes_most_of_the_compute() {
-    let is_due_to_one = |misses, shares: [f32; 3]| {
-        let tenants = shares.map(|compute| {
-            let mut tenant = TenantTraffic::default();
+fn evictions_are_put_down_to_the_heaviest_tenant_only_if_most_of_them_are_its_own() {
+    let is_due_to_one = |misses, uses: [(f32, u64); 3]| {
+        let tenants = uses.map(|(compute, recent_evicted_tokens)| {
+            let mut tenant = TenantTraffic { recent_evicted_tokens, ..TenantTraffic::default() };
             tenant.share.compute = compute;
             tenant
         });
         CacheLoss::of(&misses).unwrap().is_due_to_one_of(&tenants)
     };
-    let evicted = Misses { evicted: 9, ..Misses::default() };
-    assert!(is_due_to_one(evicted, [1.6, 0.1, 0.1]));
-    assert!(!is_due_to_one(evicted, [0.6, 0.3, 0.3]));
-    assert!(!is_due_to_one(Misses { lost_with_node: 9, ..Misses::default() }, [1.6, 0.1, 0.1]));
+    let (evicted, flood) =
+        (Misses { evicted: 9, ..Misses::default() }, [(1.6, 8), (0.1, 1), (0.1, 0)]);
+    assert!(is_due_to_one(evicted, flood));
+    assert!(is_due_to_one(evicted, [(0.6, 9), (0.3, 0), (0.3, 0)]));
+    assert!(!is_due_to_one(evicted, [(0.6, 5), (0.3, 2), (0.3, 2)]));
+    assert!(!is_due_to_one(evicted, [(0.6, 0), (0.3, 9), (0.3, 0)]));
+    assert!(!is_due_to_one(Misses { lost_with_node: 9, ..Misses::default() }, flood));
 }
 
 #[test]
