@@ -11,12 +11,13 @@ from zlib import crc32
 
 import pytest
 from clients import prompt_of
-from cluster import binary, eventually
+from cluster import ROOT, binary, eventually
 from engine import MODEL
 from fleet import ask, in_background, known_bug, metric, promise
 
 #: So many, that each router is the arbiter of some.
 TENANTS = [f"t{number}" for number in range(24)]
+VOCABULARY = ROOT / "crates/prompt/vocabulary"
 
 
 def limited(nodes, count, limit="requests_per_minute = 1", flags=lambda _: []):
@@ -82,6 +83,13 @@ def test_a_sudden_delay_of_seconds_gives_no_tenant_more_than_its_limit(nodes):
     # An arbiter's own grants must not reach the others before they pass it over.
     delay(proxies, 5)
     promise(served_at_once(routers) == {1})
+
+
+def test_a_router_that_hears_no_other_serves_tenants_that_have_used_nothing(nodes):
+    """It cannot tell this from the delay above, in which the others have served them."""
+    (router, *others), _ = proxied(nodes, 3)
+    with others[0].paused(), others[1].paused():
+        assert statuses(router) == {200}
 
 
 @pytest.mark.parametrize("seconds", [1, 3])
@@ -355,9 +363,9 @@ def test_text_that_a_resumed_stream_repeats_is_counted(nodes):
     assert lines[0]["output_tokens"] == 100
 
 
-def with_engine(nodes, *bridge_flags, **settings):
+def with_engine(nodes, *bridge_flags, router_flags=(), **settings):
     nodes.list_tenants(acme="output_tokens_per_minute = 1000")
-    router, engine = nodes.router(), nodes.engine(**settings)
+    router, engine = nodes.router(*router_flags), nodes.engine(**settings)
     nodes.bridge(engine, *bridge_flags)
     nodes.ready()
     return router, engine
@@ -398,7 +406,6 @@ def test_no_client_can_have_its_tokens_packed_into_fewer_events(nodes):
     assert "stream_interval" not in engine.seen[0]
 
 
-@known_bug("stream_interval_dodges_limit")
 def test_a_cancelled_stream_is_charged_for_every_token_of_its_events(nodes):
     packed = " ".join(["word"] * 50)
     router, engine = with_engine(nodes)
@@ -406,7 +413,65 @@ def test_a_cancelled_stream_is_charged_for_every_token_of_its_events(nodes):
     answer = ask(router, [1], "acme", max_tokens=5000, stream=True, on_event=lambda _: True)
     assert answer.text == packed
     (line,) = eventually(lambda: nodes.logged(router), "the line")
-    promise(line["output_tokens"] >= 50, line)
+    assert line["output_tokens"] >= 50, line
+
+
+def charge_for(nodes, router, engine, events, **body):
+    """The tokens that are logged for a stream that has these events' choices and never ends."""
+
+    def stream(handler, _):
+        handler.open_stream()
+        for choice in events:
+            handler.data({"choices": [{"index": 0, "finish_reason": None} | choice]})
+        handler.data({"choices": [{"index": 0, "text": "~", "delta": {"content": "~"}}]})
+        return over.wait(30)
+
+    over, engine.on_request, before = threading.Event(), stream, len(nodes.logged(router))
+    ask(router, tenant="acme", stream=True, on_event=lambda it: "~" in it.body, **body)
+    (line,) = eventually(lambda: nodes.logged(router)[before:], "the line")
+    over.set()
+    assert line["outcome"] == "cancelled"
+    return line["output_tokens"]
+
+
+CHAT = {"messages": [{"role": "user", "content": "a"}], "max_tokens": 5000}
+#: It has no spaces, so only a vocabulary can tell its tokens.
+DENSE = "f(x)+g(y)*h(z);" * 100
+
+
+@pytest.mark.parametrize(
+    ("choice", "body"),
+    [
+        ({"text": DENSE}, {"prompt": [1], "max_tokens": 5000}),
+        ({"delta": {"content": DENSE}}, CHAT),
+        ({"delta": {"content": DENSE}}, CHAT | {"path": "/v1/messages"}),
+        ({"delta": {"reasoning": DENSE, "reasoning_content": DENSE}}, CHAT),
+        ({"delta": {"tool_calls": [{"index": 0, "function": {"arguments": DENSE}}]}}, CHAT),
+    ],
+    ids=["completion", "chat", "messages", "reasoning", "call"],
+)
+def test_the_models_vocabulary_counts_them_and_the_limit_then_holds(nodes, choice, body):
+    router, engine = with_engine(nodes, router_flags=["--tokenizer", VOCABULARY])
+    counted = ask(router, DENSE + "~", "acme", path="/tokenize", add_special_tokens=False)
+    tokens = json.loads(counted.body)["count"]
+    assert charge_for(nodes, router, engine, [choice], model=MODEL, **body) == tokens > 1000
+    assert ask(router, [1], "acme", max_tokens=1).status == 429
+
+
+@pytest.mark.parametrize("flags", [[], ["--tokenizer", VOCABULARY]], ids=["unknown", "known"])
+def test_but_no_stream_is_charged_for_more_than_its_engine_wrote(nodes, flags):
+    router, engine = with_engine(nodes, router_flags=flags)
+
+    def charge(texts, **body):
+        events = [{"text": text} for text in texts]
+        return charge_for(nodes, router, engine, events, prompt=[1], **{"max_tokens": 400} | body)
+
+    assert charge([" the"] * 300) == 301
+    assert charge(["\ufffd"] * 20) == 21
+    assert charge([DENSE, " the"], echo=True) == 3
+    assert charge([DENSE], max_tokens=9) == 9
+    if not flags:
+        assert charge([" правительство", "中华人民"] * 20) <= 50
 
 
 @pytest.mark.parametrize(
@@ -424,6 +489,23 @@ def test_a_burst_of_long_answers_stays_within_the_limit(nodes, most):
         answers = list(pool.map(lambda n: ask(router, [n], "acme", max_tokens=300), range(8)))
     assert {it.status for it in answers} <= {200, 429}
     promise(300 * sum(it.status == 200 for it in answers) <= 1000)
+
+
+def test_a_burst_that_could_pass_the_limit_and_does_not_is_served_at_once(nodes):
+    """A router cannot tell it from the burst above until it has accepted all of it."""
+
+    def one_token(handler, body):
+        together.wait(5)
+        return handler.answer(body | {"max_tokens": 1}) or True
+
+    together = threading.Barrier(1)
+    router, _ = with_engine(nodes, token_time=0, on_request=one_token)
+    for _ in range(30):
+        assert ask(router, [1], "acme", max_tokens=300).is_whole
+    together = threading.Barrier(8)
+    with ThreadPoolExecutor(8) as pool:
+        answers = list(pool.map(lambda n: ask(router, [n], "acme", max_tokens=300), range(8)))
+    assert [it.status for it in answers] == [200] * 8
 
 
 @pytest.mark.parametrize("stream", [False, True])

@@ -42,6 +42,8 @@ pub enum Kind {
 pub struct Body {
     pub model: Option<String>,
     pub stream: bool,
+    /// An engine is to begin each answer with the prompt, or with a chat's last message.
+    pub echoes_prompt: bool,
     /// From 1 to [`MAX_OUTPUT_TOKENS`]. An engine is sent the client's own number.
     pub max_tokens: Option<u32>,
     /// None of them is empty. An engine may be given more, or longer ones, than a stand-in takes.
@@ -222,6 +224,9 @@ impl Reader<'_> {
         Ok(Body {
             model: fields.read("model", name)?,
             stream: fields.read("stream", flag)?.unwrap_or(false),
+            // Engines also take 1 and "true".
+            echoes_prompt: is_native
+                && !matches!(fields.read("echo", flag), Ok(None | Some(false))),
             max_tokens: self.max_tokens()?,
             stop: self.stop()?,
             cache_salt: fields.read("cache_salt", name)?.unwrap_or_default(),

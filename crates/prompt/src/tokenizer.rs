@@ -31,6 +31,8 @@ const OTHER_VOCABULARIES: [&str; 6] = [
     "config.json",
 ];
 
+const MAX_COUNTED_BYTES: usize = 64 << 10;
+
 pub struct Tokenizer {
     pub id: TokenizerId,
     vocabulary: tokenizers::Tokenizer,
@@ -177,6 +179,16 @@ impl Tokenizer {
         self.encode(&Body::parse(Kind::Chat, format!(r#"{{"messages":{messages}}}"#).into())?)
     }
 
+    /// The tokens that a model has needed to write `text`. Without the model's vocabulary, it is the
+    /// fewest that any would need. So it is for the end of a text that would hold up an I/O thread.
+    pub fn count_answer(&self, text: &str) -> u32 {
+        let most = if self.origin == Origin::Model { MAX_COUNTED_BYTES } else { 0 };
+        let (start, rest) = text.split_at(text.floor_char_boundary(most));
+        let counted =
+            self.tokens(start, false).map_or_else(|_| fewest_tokens(start), |it| it.len());
+        (counted + fewest_tokens(rest)) as u32
+    }
+
     /// What `add_special_tokens` puts before a text, and after it.
     pub(crate) fn frame(&self) -> [Vec<u32>; 2] {
         let frame = self.vocabulary.get_post_processor().single();
@@ -241,6 +253,12 @@ impl Tokenizer {
         })?;
         Ok(tokens.into_iter().map(u32::from).collect())
     }
+}
+
+/// No token spans two words, and in scripts without spaces a token averages well under 16 bytes.
+fn fewest_tokens(text: &str) -> usize {
+    let letters = text.chars().filter(|it| it.is_alphanumeric()).map(char::len_utf8);
+    text.split_whitespace().count().max(letters.sum::<usize>() / 16)
 }
 
 /// Settings such as `bos_token`, each a string or an object with its `content`.

@@ -29,6 +29,7 @@ use super::format::{Shape, Sink, Usage};
 use super::head::{Head, header_value};
 use super::metering::batches::DoubtfulBatch;
 use super::metering::limits;
+use super::metering::streamed::StreamedText;
 use super::metering::tally::Tally;
 use super::naming::NOT_JOINED;
 use super::prepare::Asked;
@@ -94,6 +95,11 @@ impl<B: Backend> Service<B> {
             let mut request = self.request(&mut admitted, head, wanted);
             self.check_countable(&admitted.asked, &mut tally)?;
             standing = self.ask_limits(&mut request, output_tokens, head, &mut tally).await?;
+            if request.meter.is_some() && request.model.is_engine() {
+                let tokenizer = self.api.encoder(&request.model.name).tokenizer().clone();
+                let text = StreamedText::new(tokenizer, admitted.asked.echoes_prompt);
+                tally.streamed = Some(text.into());
+            }
             let earlier = self.replay(&mut plan, &request, &admitted.account);
             let ((answer, usage), earlier) =
                 try_join(self.start(request, output_tokens, &mut tally), earlier).await?;

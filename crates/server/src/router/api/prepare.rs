@@ -51,6 +51,7 @@ pub struct Asked {
     pub max_tokens: Option<u32>,
     pub stop: Vec<String>,
     pub is_streamed: bool,
+    pub echoes_prompt: bool,
     /// `n` for each prompt of a batch.
     pub answers: u32,
     pub session: Option<String>,
@@ -198,7 +199,7 @@ impl<B: Backend> Service<B> {
         let Body { answers, max_tokens, stop, session, stream_options, aliases, echo, .. } = body;
         let id = format!("{id:016x}");
         let envelope = Envelope { id, model: name, stream_options, aliases, echo };
-        let is_streamed = body.stream;
+        let (is_streamed, echoes_prompt) = (body.stream, body.echoes_prompt);
         let asked = Asked {
             answers,
             model,
@@ -210,6 +211,7 @@ impl<B: Backend> Service<B> {
             max_tokens,
             stop,
             is_streamed,
+            echoes_prompt,
             session,
             envelope,
             wordings,

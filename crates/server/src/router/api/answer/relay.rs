@@ -34,8 +34,7 @@ pub async fn next_relayed(
         Some(Piece::Relayed(bytes)) => {
             match answer.engine_usage() {
                 Some(usage) => tally.correct(usage),
-                // An event is taken for a token, in case the client leaves before the end.
-                None => tally.count_output(tally.output_tokens() + count_events(&bytes)),
+                None => events(&bytes).for_each(|json| tally.count_event(json)),
             }
             Ok(Some(bytes))
         }
@@ -44,9 +43,10 @@ pub async fn next_relayed(
     }
 }
 
-fn count_events(bytes: &[u8]) -> u32 {
+/// The data of those that come before any error.
+fn events(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
     let lines = bytes.split(|&byte| byte == b'\n').take_while(|&line| line != ERROR_EVENT);
-    lines.filter(|line| line.starts_with(b"data: {")).count() as u32
+    lines.filter_map(|line| line.strip_prefix(b"data: ")).filter(|data| data.starts_with(b"{"))
 }
 
 pub async fn collect(answer: &mut impl Answer, tally: &mut Tally) -> Result<Vec<u8>, ApiError> {

@@ -5,6 +5,7 @@ pub mod limits;
 mod log;
 pub mod meter;
 pub mod observer;
+pub mod streamed;
 pub mod tally;
 
 use std::path::Path;

@@ -17,6 +17,7 @@ use tokio_util::task::task_tracker::TaskTrackerToken;
 use super::Metering;
 use super::batches::DoubtfulBatch;
 use super::meter::Meter;
+use super::streamed::StreamedText;
 use crate::clock;
 use crate::router::api::admission::account::Reservation;
 use crate::router::api::body::long_json;
@@ -52,6 +53,10 @@ pub struct Tally {
     /// The part of the meter's total that came with the answer, and so is among the sources.
     announced: u32,
     output_tokens: u32,
+    /// Those of an engine's stream.
+    events: u32,
+    /// Only for a request that has a meter, and until its engine has given its own count.
+    pub streamed: Option<Box<StreamedText>>,
     /// The tokens at which an engine would cut its answers short.
     pub most_output: u32,
     /// When the body's last byte was read.
@@ -114,6 +119,8 @@ impl Tally {
             is_predicted: false,
             announced: 0,
             output_tokens: 0,
+            events: 0,
+            streamed: None,
             most_output: u32::MAX,
             arrived: clock::now(),
             entry: entry.map(Box::new),
@@ -192,8 +199,17 @@ impl Tally {
         }
     }
 
-    pub fn output_tokens(&self) -> u32 {
-        self.output_tokens
+    /// Counts an event of an engine's stream, in case the client leaves before the end.
+    pub fn count_event(&mut self, json: &[u8]) {
+        self.events += 1;
+        let tokens = self.streamed.as_mut().map_or(0, |text| text.read(json));
+        self.count_output(self.events.max(tokens.min(self.most_output)));
+    }
+
+    fn count_last_text(&mut self) {
+        if let Some(text) = self.streamed.take() {
+            self.count_output(self.output_tokens.max(text.total().min(self.most_output)));
+        }
     }
 
     /// `tokens` is how many this response has had in all.
@@ -210,7 +226,7 @@ impl Tally {
     pub fn correct(&mut self, usage: EngineUsage) {
         let cached = usage.cached.unwrap_or(self.sources.cached());
         self.count_prompt(self.sources.with_counts(usage.prompt, cached));
-        self.is_predicted = false;
+        (self.is_predicted, self.streamed) = (false, None);
         if let Some(room) = &self.room {
             room.account.note_answer(usage.completion, self.most_output);
         }
@@ -257,6 +273,7 @@ impl Tally {
     /// So that no client has an answer which the log of a killed router lacks.
     async fn write_line(&mut self, outcome: Outcome) {
         self.outcome = outcome;
+        self.count_last_text();
         let meter = self.meter(false).filter(|_| self.entry.is_some());
         let Some((meter, log)) = meter.zip(self.metering.log.clone()) else { return };
         if !meter.is_settled() {
@@ -335,6 +352,7 @@ impl Drop for Tally {
             self.outcome = Outcome::Failed;
             self.note_cause("router_stopped");
         }
+        self.count_last_text();
         let was_refused = self.forget_if_refused();
         if !was_refused {
             self.served();
