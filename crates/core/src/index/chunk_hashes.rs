@@ -1,7 +1,8 @@
 //! The store tier: which stores hold which whole chunks.
 //!
 //! A store may get a chain's tail long before its head, so this is a flat set and not a tree. One
-//! set serves all stores, so that a lookup costs the same however many there are.
+//! set serves all stores, so that a lookup costs the same however many there are. Another holds
+//! workers' [gaps](crate::wire::Event::GapsOpened).
 
 use hashbrown::HashTable;
 

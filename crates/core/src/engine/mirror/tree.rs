@@ -1,6 +1,6 @@
 //! The blocks that a bridge credits, as the extents that routers are told of.
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use slab::Slab;
 
 use super::Stamp;
@@ -17,6 +17,8 @@ pub struct Tree {
     extents: Slab<Extent>,
     events: Vec<Event>,
     served: usize,
+    /// The blocks with which no hit can end.
+    gaps: HashSet<ShortHash>,
 }
 
 #[derive(Clone, Copy)]
@@ -175,6 +177,23 @@ impl Tree {
         }
     }
 
+    pub fn is_gap(&self, short_hash: ShortHash) -> bool {
+        self.gaps.contains(&short_hash)
+    }
+
+    pub fn set_gaps(&mut self, gaps: HashSet<ShortHash>) {
+        let opened = Vec::from_iter(gaps.difference(&self.gaps).copied());
+        let closed = Vec::from_iter(self.gaps.difference(&gaps).copied());
+        self.events.extend((!closed.is_empty()).then_some(Event::GapsClosed(closed)));
+        self.events.extend((!opened.is_empty()).then_some(Event::GapsOpened(opened)));
+        self.gaps = gaps;
+    }
+
+    pub fn close_gaps(&mut self, blocks: impl Iterator<Item = ShortHash>) {
+        let closed = Vec::from_iter(blocks.filter(|it| self.gaps.remove(it)));
+        self.events.extend((!closed.is_empty()).then_some(Event::GapsClosed(closed)));
+    }
+
     pub fn clear(&mut self) {
         *self = Self { events: vec![Event::Cleared], ..Self::default() };
     }
@@ -194,6 +213,8 @@ impl Tree {
             start: extent.start,
             short_hashes: extent.short_hashes.clone(),
         };
-        extents.into_iter().map(stored).collect()
+        let gaps = Vec::from_iter(self.gaps.iter().copied());
+        let gaps = (!gaps.is_empty()).then_some(Event::GapsOpened(gaps));
+        gaps.into_iter().chain(extents.into_iter().map(stored)).collect()
     }
 }
