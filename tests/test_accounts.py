@@ -314,14 +314,15 @@ def test_a_write_that_is_cut_short_tears_no_line(nodes):
     assert [json.loads(line)["outcome"] for line in lines] == ["answered"] * 2
 
 
-@pytest.mark.parametrize(("lost", "left"), [(100, 2), (1, 3)])
-def test_a_line_that_a_kill_cut_short_does_not_spoil_the_next(nodes, lost, left):
+@pytest.mark.parametrize(("last", "left"), [(b":", 2), (b".", 2), (b"}", 3)])
+def test_a_line_that_a_kill_cut_short_does_not_spoil_the_next(nodes, last, left):
     router, _ = nodes.router(), nodes.worker()
     nodes.ready()
     log = nodes.folder / f"{router.name}.requests"
     assert ask(router, [1]).is_whole
     # What another router that shares the file leaves if it is killed between two pages.
-    log.write_bytes((2 * log.read_bytes())[:-lost])
+    lines = 2 * log.read_bytes()
+    log.write_bytes(lines[: lines.rindex(last) + 1])
     assert ask(router, [2]).is_whole
     assert [line["outcome"] for line in nodes.logged(router)] == ["answered"] * left
 

@@ -8,6 +8,8 @@
 
 **Fix.** After each write the router reads the byte before it. Half a line there is turned into spaces: its request had no whole answer. A whole line that lacks only its end, as after an editor, is kept, and the router's own first line moves.
 
+**Failed at first.** Only a line at whose end the parser wanted more counted as half. One that was cut after a decimal point is "an invalid number", and stayed (`torn_number`, found by a model).
+
 **Considered.** Looking before the write cannot tell a torn line from one that another router is writing. A lock would let one paused router stop every log.
 
 **Test.** `test_a_line_that_a_kill_cut_short_does_not_spoil_the_next` in `tests/test_accounts.py`. It writes the torn line itself, since a kill seldom does.

@@ -1,11 +1,14 @@
-# A tenant that was shut out when 4998ff3 stopped lost its cache in the upgrade
+# A tenant that was shut out when 4998ff3 stopped loses its cache in the upgrade (open)
 
 **Found by** an independent test of upgrades (by a model).
 
-**How it showed.** The tenant had its key again at the first start, and missed.
+**How it shows.** The tenant has its key again at the first start, and misses. Its blocks have no holder, so deleting its entry does not erase them. `purge` does.
 
-**Cause.** That release saved an empty list for it, and the old roster's list was taken in place of the file's.
+**Cause.** That release saved an empty list for it, so nothing says whose the blocks are.
 
-**Fix.** An empty list says nothing, so the file's keys inherit, as they do without a roster.
+**Tried and undone.** The keys in the file inherited, when the old list was empty. But a router cannot know that its own first start is the cluster's. A second test (by a model, `late_old_folder_gives_cache_to_new_holder`)
+handed the name over after the upgrade, and then started a router that still had its old folder. The new holder got the old cache. A leak is worse than a cold cache.
 
-**Test.** `a_tenant_whose_keys_an_old_roster_lacks_inherits_with_those_of_the_file` in `crates/core/src/ledger/tests/upgrade.rs`.
+**Not tried.** Putting the claim off until the router has heard from the cluster.
+
+**Tests.** `a_folder_that_is_upgraded_late_gives_a_new_holder_no_old_cache` in `crates/core/src/ledger/tests/upgrade.rs`. The next there is expected to fail.

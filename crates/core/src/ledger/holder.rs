@@ -64,6 +64,9 @@ pub(super) struct Holder {
 pub(super) struct Place {
     /// One for each [`Repeat`]. They end in the keys that the router last read.
     trails: [Trail; 2],
+    /// The keys that its own file has had. Its trails also have steps that only others read.
+    #[serde(default)]
+    listed: Keys,
     /// As far as this router's own file has shown, the holder still has the name.
     pub stands_by: bool,
     /// That was so at some time.
@@ -138,12 +141,12 @@ impl Holder {
         if !self.is_open() || !self.trails.iter().all(|trail| trail.ends_in(keys)) {
             return None;
         }
+        let all = readings.iter().flatten().copied().collect();
         // Keys that were revoked before its first request may still be in other routers' files.
         if self.trails.iter().all(Trail::is_new) {
-            let all = readings.iter().flatten().copied().collect();
             self.enter(&Trail::new(&all, Repeat::Late).then(keys));
         }
-        Place::among(&self.trails)
+        Place::among(&self.trails, all)
     }
 
     /// A router that has no place here has had these `readings`. They may be older than the trails,
@@ -160,7 +163,7 @@ impl Holder {
         };
         let trails = Vec::from_iter(self.trails.iter().map(find));
         trails.iter().for_each(|trail| self.enter(trail));
-        let mut place = Place::among(&trails)?;
+        let mut place = Place::among(&trails, first.clone())?;
         later.iter().for_each(|keys| self.follow(&mut place, keys));
         Some(place)
     }
@@ -169,15 +172,17 @@ impl Holder {
     pub fn follow(&mut self, place: &mut Place, keys: &Keys) {
         place.stands_by &= place.trails[0].ends_in_any(keys);
         if self.is_followed() {
-            place.trails.iter_mut().for_each(|own| self.step(own, keys));
+            place.trails.iter_mut().for_each(|own| self.step(own, keys, &place.listed));
+            place.listed.extend(keys);
             place.take_stand();
         }
     }
 
-    fn step(&mut self, own: &mut Trail, keys: &Keys) {
+    fn step(&mut self, own: &mut Trail, keys: &Keys, listed: &Keys) {
         let is_change = !own.ends_in(keys);
-        let put_back = Keys::from_iter(keys.iter().copied().filter(|&key| own.has_dropped(key)));
-        *own = self.fullest(&own.then(keys));
+        let put_back = keys.intersection(listed).copied().filter(|&key| own.has_dropped(key));
+        let put_back = put_back.collect();
+        *own = self.fullest(&own.then_read(keys, &put_back));
         if !is_change || !own.is_whole() {
             return;
         }
@@ -230,10 +235,10 @@ impl Holder {
 }
 
 impl Place {
-    fn among(trails: &[Trail]) -> Option<Self> {
+    fn among(trails: &[Trail], listed: Keys) -> Option<Self> {
         let [late, new] = REPEATS.map(|repeat| trails.iter().find(|it| it.repeat() == repeat));
         let trails = [late?.clone(), new?.clone()];
-        let mut place = Self { trails, stands_by: false, has_stood_by: false };
+        let mut place = Self { trails, listed, stands_by: false, has_stood_by: false };
         place.take_stand();
         Some(place)
     }

@@ -78,12 +78,7 @@ impl Roster {
     /// Takes over from an earlier release, whose caches go to the keys that it last saw.
     pub fn upgrade(old: OldRoster, file: &Entries, ledger: &mut Ledger) -> Self {
         let widen = |(name, keys): (Arc<str>, Keys)| {
-            let keys = match file.get(&name) {
-                // 4998ff3 forgot the keys of a tenant that was shut out.
-                Some(&new) if keys.is_empty() => new.clone(),
-                Some(new) => widened(&keys, new),
-                None => keys,
-            };
+            let keys = file.get(&name).map_or_else(|| keys.clone(), |new| widened(&keys, new));
             (name, keys)
         };
         let last: BTreeMap<_, _> = old.entries().map(widen).collect();

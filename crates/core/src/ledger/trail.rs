@@ -16,7 +16,7 @@ struct Step {
     keys: Box<[KeyId]>,
     /// It has none of the keys before it, but no router saw those go. Its file may be an old one.
     is_guess: bool,
-    /// A router that was new to the holder found a dropped key here. Its file may be an old one, so
+    /// A router found a dropped key here that it had not seen go. Its file may be an old one, so
     /// this step fills no gap in another router's trail.
     #[serde(default)]
     is_return: bool,
@@ -160,13 +160,20 @@ impl Trail {
         self.with(keys, Step::of(keys))
     }
 
+    /// The same for a file that may be late with any key but those that it has `put_back`.
+    pub fn then_read(&self, keys: &Keys, put_back: &Keys) -> Self {
+        self.with(keys, self.step_to(keys, put_back))
+    }
+
     /// A file has these keys, and nothing says what it had before.
     pub fn then_found(&self, keys: &Keys) -> Self {
         let is_guess = self.is_whole() && !self.admits(keys);
-        let is_return = self.1 == Repeat::Late
-            && self.admits(keys)
-            && keys.iter().any(|&key| self.has_dropped(key));
-        self.with(keys, Step { is_guess, is_return, ..Step::of(keys) })
+        self.with(keys, Step { is_guess, ..self.step_to(keys, &Keys::new()) })
+    }
+
+    fn step_to(&self, keys: &Keys, put_back: &Keys) -> Step {
+        let is_return = self.admits(keys) && self.believes(keys, put_back) != *keys;
+        Step { is_return, ..Step::of(keys) }
     }
 
     fn with(&self, keys: &Keys, step: Step) -> Self {

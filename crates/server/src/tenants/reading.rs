@@ -98,6 +98,7 @@ impl Tenants {
     async fn answer_news(&self, listing: &RwLock<Listing>) -> ! {
         let mut news = self.ledger.subscribe();
         loop {
+            self.fresh().await;
             let began = Instant::now();
             self.review(&listing.read(), Duration::ZERO);
             sleep(began.elapsed() * REVIEW_SHARE).await;

@@ -226,6 +226,27 @@ async fn a_file_that_is_not_being_read_holds_requests_up_once() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_router_that_wakes_reads_its_file_before_it_acts_on_news() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, acme_with("old")).unwrap();
+    let ledger = SharedLedger::default();
+    let [awake, sleeper] = ["awake", "sleeper"].map(|name| {
+        Tenants::open(Some(file.path())).unwrap().in_cluster(ledger.clone(), None, name).unwrap()
+    });
+    reload(&awake, &acme_with("old', 'new"));
+    let first = awake.enrol(Some(b"new"));
+    std::fs::write(&file, acme_with("new")).unwrap();
+    sleep(Duration::from_secs(5)).await;
+
+    // The news that lay in its sockets comes in order.
+    _ = tokio::join!(tokio::time::timeout(SOON, sleeper.follow()), async {
+        sleep(Duration::from_millis(5)).await;
+        reload(&awake, &acme_with("new"));
+    });
+    assert_eq!([&awake, &sleeper].map(|it| it.enrol(Some(b"new"))), [first.clone(), first]);
+}
+
 #[test]
 fn a_purge_takes_a_key_for_its_tenant_and_refuses_one_that_has_left() {
     let names = |tenants: &Tenants, text| tenants.to_purge(text).map(|names| names.join(" ")).ok();

@@ -190,6 +190,24 @@ fn a_late_reading_of_a_keys_addition_does_not_undo_its_revocation() {
 }
 
 #[test]
+fn nor_does_one_at_a_router_that_met_the_holder_after_the_addition() {
+    for is_met_after_revocation in [false, true] {
+        let [mut prompt, mut lagging] = ["a1"; 2].map(Node::listing);
+        prompt.meet(&mut lagging);
+        prompt.read("a12");
+        let first = prompt.serve("a");
+        if !is_met_after_revocation {
+            read_and_tell(&mut prompt, "a12", &mut lagging);
+        }
+        read_and_tell(&mut prompt, "a1", &mut lagging);
+        read_and_tell(&mut lagging, "a12", &mut prompt);
+        read_and_tell(&mut prompt, "a2", &mut lagging);
+        read_and_tell(&mut lagging, "a2", &mut prompt);
+        assert!(prompt.serve("a") != first && lagging.serve("a") != first);
+    }
+}
+
+#[test]
 fn a_stale_file_does_not_excuse_a_hand_over_to_a_key_that_was_seen_to_be_revoked() {
     for way in ["new folder", "unseen list", "first request"] {
         let [mut prompt, mut lagging] = ["a123"; 2].map(Node::listing);
@@ -364,6 +382,26 @@ fn a_new_router_that_skips_the_overlap_does_not_spoil_a_rotation() {
     read_and_tell(&mut prompt, "a2", &mut lagging);
     read_and_tell(&mut lagging, "a2", &mut prompt);
     assert!(prompt.serve("a") == first, "stale_new_router_erases_rotated_tenant");
+}
+
+/// The absent router's readings are also those of a file that revoked key 2 and then gave it the name.
+#[test]
+#[should_panic(expected = "stale_reading_breaks_rotation")]
+fn a_router_that_missed_a_holders_beginning_may_be_the_first_to_read_its_rotation() {
+    let is_kept = |is_first: bool| {
+        let (mut prompt, mut absent) = (Node::listing("a1"), Node::listing("a1"));
+        prompt.meet(&mut absent);
+        prompt.read("a12");
+        let first = prompt.serve("a");
+        absent.read("a2");
+        if is_first {
+            absent.meet(&mut prompt);
+        }
+        read_and_tell(&mut prompt, "a2", &mut absent);
+        prompt.serve("a") == first
+    };
+    assert!(is_kept(false));
+    assert!(is_kept(true), "stale_reading_breaks_rotation");
 }
 
 #[test]

@@ -28,13 +28,35 @@ fn old(name: &str, generation: u64) -> Tenant {
     Tenant::of(name.into(), Generation(generation))
 }
 
+/// 4998ff3 forgot the keys of a tenant that was shut out.
+const SHUT_OUT: &str = r#"{"n":[]}"#;
+
 #[test]
-fn a_tenant_whose_keys_an_old_roster_lacks_inherits_with_those_of_the_file() {
-    let saved: Saved = serde_json::from_str(r#"{"tenants": {}}"#).unwrap();
-    let (mut ledger, file) = (saved.in_cluster(ClusterId::default()), file("a1"));
-    let old = serde_json::from_str(r#"{"a": []}"#).unwrap();
-    Roster::upgrade(old, &file.iter().collect(), &mut ledger);
-    assert_eq!(ledger.tenant("a".into(), &file["a"]), Tenant::new("a"));
+fn a_folder_that_is_upgraded_late_gives_a_new_holder_no_old_cache() {
+    let mut router = upgraded(SHUT_OUT, "n");
+    router.read("n7");
+    let mut late = upgraded(SHUT_OUT, "n7");
+    late.meet(&mut router);
+    assert!(late.serve("n") != old("n", 0) && router.serve("n") != old("n", 0));
+}
+
+#[test]
+#[should_panic(expected = "upgrade_drops_tenant_that_was_shut_out")]
+fn the_cache_of_a_tenant_whose_keys_an_old_roster_lacks_is_kept_or_erased() {
+    let mut router = upgraded(SHUT_OUT, "n6 x8");
+    let is_kept = router.serve("n") == old("n", 0);
+    router.read("x8");
+    router.wait(TIME_TO_REMOVE);
+    assert!(is_kept || router.erases(&old("n", 0)), "upgrade_drops_tenant_that_was_shut_out");
+}
+
+#[test]
+#[should_panic(expected = "stale_old_folder_loses_cache_at_upgrade")]
+fn an_old_roster_that_missed_a_rotation_does_not_spoil_it() {
+    let [mut router, mut stale] = [r#"{"n":[55]}"#, r#"{"n":[54]}"#].map(|it| upgraded(it, "n7"));
+    assert_eq!(router.serve("n"), old("n", 0));
+    stale.meet(&mut router);
+    assert!(router.serve("n") == old("n", 0), "stale_old_folder_loses_cache_at_upgrade");
 }
 
 #[test]

@@ -184,7 +184,7 @@ fn mend_seam(file: &mut File, lines: &[u8]) -> io::Result<()> {
     if text.is_empty() {
         return Ok(());
     }
-    if serde_json::from_slice::<IgnoredAny>(text).is_err_and(|error| error.is_eof()) {
+    if text.starts_with(b"{") && serde_json::from_slice::<IgnoredAny>(text).is_err() {
         return blank(file, start - before.len() as u64, before.len());
     }
     // It lacks only its end, for which the first line makes room.
