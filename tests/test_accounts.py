@@ -521,6 +521,21 @@ def test_a_client_that_sends_one_request_at_a_time_keeps_a_limit_of_one(nodes, s
         assert Counter(itertools.chain(*pool.map(in_turn, TENANTS))) == {200: 4 * len(TENANTS)}
 
 
+@pytest.mark.parametrize("tokens", [1, pytest.param(500, marks=known_bug("receipt_wait"))])
+def test_so_it_does_if_the_routers_are_far_apart(nodes, tokens):
+    routers, proxies = proxied(nodes, 2, "open_requests = 1")
+    delay(proxies, 0.4)
+
+    def in_turn(tenant):
+        first = ask(routers[0], [1], tenant, max_tokens=tokens, stream=True)
+        assert first.is_whole
+        return ask(routers[1], [1], tenant, max_tokens=1).status
+
+    with ThreadPoolExecutor(len(TENANTS)) as pool:
+        seen = Counter(pool.map(in_turn, TENANTS))
+    promise(seen == {200: len(TENANTS)}, seen)
+
+
 def test_what_an_answer_left_of_its_estimate_is_free_for_the_next_request(nodes):
     routers, proxies = proxied(nodes, 2, "output_tokens_per_minute = 1000")
     delay(proxies, 0.02)

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use quillpath_core::quota::{
     Amounts, Arbiter, Call, Change, Limits, Measure, RequestId, Second, Verdict, Version, rank,
 };
+use quillpath_core::routing::DEADLINE;
 use quillpath_core::wire::{Incarnation, ToRouter};
 use quillpath_core::{Tenant, Time};
 use tokio::sync::{oneshot, watch};
@@ -342,7 +343,7 @@ impl Permit {
 
     /// Waits until the arbiter knows of the room that this request has made, unless it is silent.
     /// The tenant's next request may go to another router, and so reach the arbiter first.
-    pub async fn announce_room(&mut self) {
+    pub async fn announce_room(&mut self, arrived: Time) {
         if !std::mem::take(&mut self.has_made_room) {
             return;
         }
@@ -354,7 +355,8 @@ impl Permit {
             state.receipts.insert(id, awaited);
             state.call(link, Call::Receipt(id));
         }
-        _ = timeout(RECEIPT_TIME, receipt).await;
+        let left = DEADLINE.saturating_sub(clock::now() - arrived);
+        _ = timeout(ANSWER_TIME.min(left + RECEIPT_TIME), receipt).await;
     }
 
     fn refund(&mut self) {

@@ -249,7 +249,7 @@ impl Tally {
     async fn make_room(&mut self) {
         self.close_permit();
         if let Some(permit) = &mut self.permit {
-            permit.announce_room().await;
+            permit.announce_room(self.arrived).await;
         }
     }
 
