@@ -57,6 +57,20 @@ This build also has the changes to moves, claims on memory and the ledger. The m
 
 Every step was within the limits.
 
+## 635f740 against 9bb35fe
+
+This build also checks a request's key before each attempt, and has the hybrid models' credit. The method is the same, with the first command alone.
+
+| CPU | 9bb35fe | 635f740 | Medians |
+|---|---|---|--:|
+| Router, a chat of 100 tokens, ms | 0.174, 0.170, 0.162 | 0.211, 0.173, 0.178 | +5% |
+| Router, a chat of 36,000 tokens, ms | 0.408, 0.381, 0.409 | 0.510, 0.468, 0.494 | **+21%** |
+| Router, 36,000 token ids, ms | 0.373, 0.385, 0.350 | 0.485, 0.461, 0.478 | **+28%** |
+| Router, the same never seen, ms | 1.84, 1.87, 1.65 | 1.81, 1.74, 1.82 | -2% |
+| Router, a token of 1,000 paced streams, µs | 22.6, 20.6, 18.6 | 23.3, 20.8, 23.5 | +13% |
+| Worker, 36,000 token ids, ms | 0.507, 0.542, 0.548 | 0.552, 0.543, 0.553 | +2% |
+| Worker, the same never seen, ms | 10.1, 10.5, 9.3 | 11.3, 11.2, 12.1 | **+12%** |
+
 ## Not timed
 
 Fixes also touched bridges, limits, the request log and stores. `bench/run store --quick` was given 45 s beside each run above, which was too short for either build to report.
