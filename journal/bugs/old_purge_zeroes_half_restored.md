@@ -10,6 +10,6 @@
 
 **Test.** `only_a_new_purge_erases_the_records_behind_half_restored_heads` in `crates/server/src/store/tests/returns.rs`.
 
-**Cost.** A new purge still erases what has no head, and so does the first start on a folder of an earlier release.
+**Cost.** A new purge still erases what has no head, [after a wait](purge_beside_heads_only_restore.md), and so does the first start on a folder of an earlier release.
 
 **Other ways.** A mark that says "a purge has begun" would be missed by a crash between the writing of the ledger and of the mark. A mark of the end fails on the safe side.

@@ -10,7 +10,7 @@
 
 **Test.** `test_a_purge_erases_records_that_were_copied_back_under_a_running_store`.
 
-**A bug that it caused.** A scrub keeps what the heads on disk list, so any tenant's purge zeroed others' records while the heads were half copied. Another independent test (by a model) found that. If the heads of such a segment lack a run that is held, the held runs now move to a new segment, and the old one is wiped. `test_a_purge_in_the_middle_of_a_restore_loses_no_other_tenants_blocks` shows it.
+**A bug that it caused.** A scrub keeps what the heads on disk list, so any tenant's purge zeroed others' records while the heads were half copied. Another independent test (by a model) found that. Moving the held runs to a new segment cured that case only, and [one rule](purge_beside_heads_only_restore.md) has replaced it. `test_a_purge_in_the_middle_of_a_restore_loses_no_other_tenants_blocks` shows it.
 
 **Cost.** One more scrub of a segment that was touched from outside.
 

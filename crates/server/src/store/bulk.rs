@@ -131,14 +131,14 @@ impl Shard {
         let fits = |it: &Unused| (it.owner, it.file.bytes) == (owner, bytes) && owner.is_some();
         let spare = unused.iter().rev().take(SPARE_FILES).position(fits);
         let spare = spare.and_then(|back| unused.remove(unused.len() - 1 - back));
-        state.arriving.push((owner, bytes));
+        let file = spare.map_or_else(|| self.folder.files.name(bytes), |spare| spare.file);
+        state.arriving.push(Unused { file, owner });
         let arriving = Free {
-            bytes: state.arriving.iter().map(|&(_, bytes)| u64::from(bytes)).sum(),
+            bytes: state.arriving.iter().map(|it| u64::from(it.file.bytes)).sum(),
             inodes: state.arriving.len() as u64,
         };
         drop(state);
 
-        let file = spare.map_or_else(|| self.folder.files.name(bytes), |spare| spare.file);
         let received = (spare.map_or_else(
             || self.make_disk(bytes, arriving, self.folder.free()?, is_provisional),
             |_| Ok(()),
@@ -147,7 +147,7 @@ impl Shard {
         .and_then(|file| fill(&file))
         .and_then(|()| if is_provisional { Ok(()) } else { self.await_parent(block) });
         self.update(|state| {
-            let at = state.arriving.iter().position(|it| *it == (owner, bytes));
+            let at = state.arriving.iter().position(|it| it.file == file);
             state.arriving.swap_remove(at.expect("this write is among them"));
             if received.is_err() || !self.admit_file(state, block, file, is_provisional) {
                 // Lent memory that was read too late may have held any tenant's bytes.

@@ -108,10 +108,9 @@ impl Files {
         folders.try_for_each(|it| unless_deleted(File::open(it).and_then(|it| it.sync_all())))
     }
 
-    /// Drops the runs whose files are missing, with those that hang from them, and awaits the files.
-    /// Returns the files that have no run.
-    pub fn reconcile(&self, catalog: &mut Catalog) -> io::Result<Vec<Unused>> {
-        let mut is_taken = HashMap::default();
+    /// The numbers of the files that are there.
+    fn list(&self) -> io::Result<Vec<u64>> {
+        let mut numbers = Vec::new();
         for folder in 0..FOLDERS {
             let entries = match fs::read_dir(self.folder(folder)) {
                 Err(error) if error.kind() == ErrorKind::NotFound => continue,
@@ -120,9 +119,16 @@ impl Files {
             self.note_folder(folder);
             for entry in entries {
                 let number = entry?.file_name().to_str().and_then(number_in);
-                is_taken.extend(number.filter(|it| it % FOLDERS == folder).map(|it| (it, false)));
+                numbers.extend(number.filter(|it| it % FOLDERS == folder));
             }
         }
+        Ok(numbers)
+    }
+
+    /// Drops the runs whose files are missing, with those that hang from them, and awaits the files.
+    /// Returns the files that have no run.
+    pub fn reconcile(&self, catalog: &mut Catalog) -> io::Result<Vec<Unused>> {
+        let mut is_taken: HashMap<_, _> = self.list()?.into_iter().map(|it| (it, false)).collect();
         let mut runs: Vec<_> = catalog.files().collect();
         let last = runs.iter().map(|(_, file)| &file.number).chain(is_taken.keys()).max();
         let next = last.map_or(0, |last| last.saturating_add(1)).min(u64::MAX / 2);
@@ -167,6 +173,20 @@ fn number_in(name: &str) -> Option<u64> {
 }
 
 impl Shard {
+    /// Whether somebody has put back files that are neither in use nor `shelved`.
+    pub(super) fn has_unknown_files(&self, shelved: &[Unused]) -> io::Result<bool> {
+        let files = &self.folder.files;
+        let (found, state) = (files.list()?, self.state.lock());
+        let idle = state.pending.unused.iter().chain(&state.arriving).chain(shelved);
+        let known = state.catalog.files().map(|(_, file)| file).chain(idle.map(|it| it.file));
+        let mut known: Vec<_> = known.map(|file| file.number).collect();
+        drop(state);
+        known.sort_unstable();
+        drop(files.deleting.write());
+        let mut unknown = found.into_iter().filter(|it| known.binary_search(it).is_err());
+        Ok(unknown.any(|number| files.path(Filed { number, bytes: 0 }).exists()))
+    }
+
     /// Deletes about `bytes` of the unused files, but not the `spared` latest. Returns whether more
     /// may be due.
     pub(super) fn delete_files(&self, bytes: usize, spared: usize) -> io::Result<bool> {

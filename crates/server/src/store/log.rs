@@ -19,6 +19,8 @@ use super::shard::Gone;
 const UNSYNCED_BYTES: u64 = 32 << 20;
 /// For this long after the opening, what seems to be missing may still be put back.
 pub const DOUBT: Duration = Duration::from_secs(600);
+/// A copy that has made no progress for this long no longer holds up a purge.
+pub const STALLED: Duration = Duration::from_secs(20);
 
 /// A little more than a run takes on disk, its head included.
 pub fn cost(size: Size) -> u64 {
@@ -51,6 +53,11 @@ struct Held {
 impl Held {
     fn new(segment: Segment, live: u64, dead: u64) -> Self {
         Self { segment, live, dead, has_shelved: false, withdrawn: Vec::new() }
+    }
+
+    /// Whether it may have runs that are not held, and that a missing file would bring back.
+    fn may_hold_more(&self) -> bool {
+        self.has_shelved || self.segment.is_torn
     }
 
     fn release(&mut self, size: Size) {
@@ -170,6 +177,29 @@ impl Log {
         self.is_in_doubt() && self.last_purge == Some(gone.digest)
     }
 
+    /// Whether it is too early to give up on missing heads, and erase what they may name.
+    pub fn awaits_heads(&self, gone: &Gone) -> bool {
+        self.spares_strays(gone) || self.doubted.elapsed() < STALLED || !self.is_whole()
+    }
+
+    /// Whether any segment may still have records of the owners that are gone.
+    pub fn is_tainted(&self, gone: &Gone) -> bool {
+        let spares_strays = self.spares_strays(gone);
+        self.segments.values().any(|held| held.segment.is_tainted(gone, spares_strays))
+    }
+
+    /// A segment in the folder that is not open, such as one whose other file is still to be copied.
+    pub fn unopened(&self) -> io::Result<Option<u32>> {
+        let is_it =
+            |it: &u32| !self.segments.contains_key(it) && !Segment::is_remnant(&self.folder, *it);
+        Ok(self.folder.segments()?.into_iter().find(is_it))
+    }
+
+    #[cfg(test)]
+    pub fn let_pass(&mut self, time: Duration) {
+        self.doubted -= time.min(DOUBT.saturating_sub(self.doubted.elapsed()));
+    }
+
     pub fn note_purged(&mut self, gone: &Gone) {
         if self.last_purge.replace(gone.digest) != Some(gone.digest) {
             self.folder.set_mark(Mark::LastPurge, gone.digest);
@@ -219,7 +249,7 @@ impl Log {
         matches!(self.segments.get(&place.segment).map(read), Some(Ok(Some(_))))
     }
 
-    /// Returns whether somebody else has written to any segment's records, and may be restoring them.
+    /// Returns whether somebody else has written to any segment, and may be restoring them.
     pub fn look_for_changes(&mut self) -> bool {
         self.segments.values_mut().for_each(|it| it.segment.look_for_change());
         let has_any = self.segments.values().any(|it| it.segment.is_changed);
@@ -252,11 +282,16 @@ impl Log {
         withdrawn.any(|&(id, place, bytes)| self.is_intact(id, place, bytes))
     }
 
-    /// A segment that must be scrubbed, and cannot be because its heads are gone or incomplete.
+    /// A segment that must be scrubbed, and cannot be because its heads are gone. All that it keeps
+    /// for others is held.
     pub fn headless(&self, gone: &Gone) -> Option<u32> {
-        let spares_strays = self.spares_strays(gone);
-        let is_it = |it: &Segment| it.is_tainted(gone, spares_strays) && it.lacks_heads();
-        self.segments.iter().find(|(_, held)| is_it(&held.segment)).map(|it| *it.0)
+        let (spares_strays, awaits_heads) = (self.spares_strays(gone), self.awaits_heads(gone));
+        let is_it = |it: &Held| {
+            it.segment.is_tainted(gone, spares_strays)
+                && it.segment.lacks_heads()
+                && !(awaits_heads && it.may_hold_more())
+        };
+        self.segments.iter().find(|(_, held)| is_it(held)).map(|it| *it.0)
     }
 
     /// A segment whose name now belongs to another file.
@@ -399,7 +434,7 @@ impl Log {
             held: held.live as f64 / held.segment.bytes().max(held.live + held.dead).max(1) as f64,
             has_dead: held.dead > 0,
             is_open: number == self.newest,
-            is_doubtful: may_doubt && (held.has_shelved || held.segment.is_torn),
+            is_doubtful: may_doubt && held.may_hold_more(),
         })
     }
 
@@ -442,11 +477,15 @@ impl Log {
         runs_in: impl Fn(u32) -> Vec<(Head, Place)>,
     ) -> anyhow::Result<bool> {
         let (spares_strays, mut outcome) = (self.spares_strays(gone), Ok(false));
-        for (&number, Held { segment, .. }) in &mut self.segments {
-            if segment.is_tainted(gone, spares_strays) {
-                segment.look_for_change();
-                let held = if segment.is_touched { runs_in(number) } else { Vec::new() };
-                let Err(error) = segment.scrub(|owner| gone.covers(owner), &held) else {
+        let (awaits_heads, is_whole) = (self.awaits_heads(gone), self.is_whole());
+        for (&number, held) in &mut self.segments {
+            // Otherwise the runs that are not held have been given up, and need no heads.
+            let awaits_heads = awaits_heads && (held.may_hold_more() || !is_whole);
+            let segment = &mut held.segment;
+            if segment.is_tainted(gone, spares_strays || awaits_heads && segment.has_spared) {
+                let Err(error) =
+                    segment.scrub(|it| gone.covers(it), || runs_in(number), awaits_heads)
+                else {
                     return Ok(true);
                 };
                 let [records, _] = self.folder.segment_files(number);

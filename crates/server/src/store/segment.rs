@@ -3,6 +3,7 @@
 //! Heads lie apart from records, so that a restart reads only the heads. Every run's records and
 //! every entry among the heads end with a checksum, so damage costs only what it touches.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, ErrorKind, IoSliceMut, Read};
 use std::ops::Range;
@@ -26,6 +27,10 @@ const CHECKSUM_BYTES: usize = 4;
 /// More than the longest entry. It bounds the search for the next entry after damage.
 const MAX_ENTRY_BYTES: usize = 400;
 
+/// Places in the pairs that describe a segment's two files.
+const RECORDS: usize = 0;
+const HEADS: usize = 1;
+
 /// On disk, an entry is its length in two bytes, itself and its head's file in postcard, and a checksum.
 #[derive(Serialize, Deserialize)]
 enum Entry {
@@ -33,7 +38,8 @@ enum Entry {
     Stored(u32, Head),
     /// The run at this offset is no longer held. Losing this only brings the run back.
     Freed(u32),
-    /// So many bytes of records have no head, and all are zeros. Losing this only repeats the work.
+    /// So many bytes of records were erased with their heads, so no head is missing for them. They
+    /// may have been copied back since.
     Erased(u64),
 }
 
@@ -88,12 +94,16 @@ struct Heads {
     replacing: HashMap<u32, Head>,
     /// Where the records of the last whole run end.
     end: u64,
-    /// The bytes of records that whole runs take, and those that are known to be zeros.
-    explained: u64,
+    /// The bytes of records that whole runs take.
+    named: u64,
+    /// It accounts for all of the records, names none that are missing, and ends with an entry.
+    is_whole: bool,
     /// The owners of the heads whose records lie beyond the end of their file.
     lack_records: HashSet<Option<Owner>>,
     /// Something other than zeros lies between two entries.
     is_damaged: bool,
+    /// Something other than zeros follows the last entry.
+    is_cut: bool,
 }
 
 impl Heads {
@@ -109,14 +119,16 @@ impl Heads {
                 }
                 Entry::Stored(at, head) if extent(at, &head).end <= records_bytes => {
                     heads.end = extent(at, &head).end;
-                    heads.explained += heads.end - u64::from(at);
+                    heads.named += heads.end - u64::from(at);
                 }
                 Entry::Stored(_, head) => _ = heads.lack_records.insert(head.label.owner),
                 Entry::Freed(offset) => _ = heads.freed.insert(offset),
                 Entry::Erased(bytes) => erased = bytes,
             }
         }
-        heads.explained += erased;
+        heads.is_cut = heads.bytes[parsed..].iter().any(|&byte| byte != 0);
+        heads.is_whole =
+            heads.named + erased == records_bytes && heads.lack_records.is_empty() && !heads.is_cut;
         heads
     }
 
@@ -192,8 +204,12 @@ pub struct Segment {
     heads_bytes: u64,
     /// Whose runs are in the files, held or not.
     owners: HashSet<Option<Owner>>,
-    /// Some records have no head, and so may be any tenant's.
+    /// There may be *strays*: bytes that no head names, and so may be any tenant's.
     has_strays: bool,
+    /// A scrub has seen strays, and left them because the rest of the files may be on its way.
+    pub has_spared: bool,
+    /// A scrub has failed, so zeros that are read may not be on the disk.
+    is_half_scrubbed: bool,
     /// The two files do not fit each other, as after a power cut or in the middle of a restore.
     pub is_torn: bool,
     pub is_damaged: bool,
@@ -203,14 +219,14 @@ pub struct Segment {
     freed: Vec<u32>,
     /// Entries that give runs an owner, and are not yet on disk.
     labels: Vec<u8>,
-    /// When the records were last changed, as far as this store knows.
-    modified: Option<SystemTime>,
-    /// Somebody else has written to the records, and they have not been checked since.
+    /// When each file was last changed, as far as this store knows.
+    modified: [Option<SystemTime>; 2],
+    /// Somebody else has written to the files, and the records have not been checked since.
     pub is_changed: bool,
-    /// The same since the last scrub, so the heads may be half way through a restore.
-    pub is_touched: bool,
-    /// The heads have been found to lack runs that are held.
-    has_lost_heads: bool,
+    /// The same since the opening, so the heads may be older than what the store knows.
+    is_touched: bool,
+    /// The same for the heads alone.
+    has_other_heads: bool,
 }
 
 impl Segment {
@@ -234,15 +250,17 @@ impl Segment {
             heads_bytes: 0,
             owners: HashSet::default(),
             has_strays: false,
+            has_spared: false,
+            is_half_scrubbed: false,
             is_torn: false,
             is_damaged: false,
             synced: [0; 2],
             freed: Vec::new(),
             labels: Vec::new(),
-            modified: None,
+            modified: [None; 2],
             is_changed: false,
             is_touched: false,
-            has_lost_heads: false,
+            has_other_heads: false,
         }
     }
 
@@ -254,8 +272,8 @@ impl Segment {
     ) -> io::Result<Self> {
         let paths = folder.segment_files(number);
         let mut segment = Self::new(number, open(&paths[0])?, paths);
-        let metadata = segment.records.0.metadata()?;
-        (segment.records_bytes, segment.modified) = (metadata.len(), metadata.modified().ok());
+        segment.look_for_change();
+        segment.records_bytes = segment.records.0.metadata()?.len();
         let heads = match segment.read_heads() {
             // A crash came between the making of the two files.
             Err(error) if error.kind() == ErrorKind::NotFound && segment.records_bytes == 0 => {
@@ -264,9 +282,8 @@ impl Segment {
             heads => heads?,
         };
         segment.heads_bytes = heads.bytes.len() as u64;
-        segment.has_strays = heads.explained != segment.records_bytes;
-        segment.is_torn =
-            segment.has_strays || heads.bytes.is_empty() || !heads.lack_records.is_empty();
+        segment.has_strays = heads.named != segment.records_bytes;
+        segment.is_torn = !heads.is_whole || heads.bytes.is_empty();
         segment.owners.clone_from(&heads.lack_records);
         segment.is_damaged = heads.is_damaged;
         for (offset, head) in heads.runs() {
@@ -285,34 +302,43 @@ impl Segment {
             && length_of(&heads) == Some(0)
     }
 
-    /// Whether somebody else has made either file longer.
+    /// Whether somebody else has made either file longer, or may have filled a hole in the heads.
     pub fn has_grown(&self) -> bool {
-        length_of(&self.paths[0]) > Some(self.records_bytes)
+        self.is_torn && self.has_other_heads
+            || length_of(&self.paths[0]) > Some(self.records_bytes)
             || length_of(&self.paths[1]) > Some(self.heads_bytes)
     }
 
-    fn time_of_change(&self) -> Option<SystemTime> {
-        self.records.0.metadata().and_then(|it| it.modified()).ok()
+    fn time_of_change(&self, file: usize) -> Option<SystemTime> {
+        let metadata =
+            if file == RECORDS { self.records.0.metadata() } else { self.paths[file].metadata() };
+        metadata.ok().filter(fs::Metadata::is_file)?.modified().ok()
     }
 
-    /// Notes whether somebody else has written to the records. That may have been any tenant's.
+    /// Notes whether somebody else has written to the files. That may have been any tenant's.
     pub fn look_for_change(&mut self) {
-        let Some(now) = self.time_of_change() else { return };
-        if self.modified.replace(now).is_some_and(|before| before != now) {
-            (self.is_changed, self.is_touched, self.has_strays) = (true, true, true);
+        [RECORDS, HEADS].into_iter().for_each(|file| self.look_at(file));
+    }
+
+    fn look_at(&mut self, file: usize) {
+        let Some(now) = self.time_of_change(file) else { return };
+        if self.modified[file].replace(now).is_some_and(|before| before != now) {
+            (self.is_changed, self.is_touched) = (true, true);
+            (self.has_strays, self.has_spared) = (true, false);
+            self.has_other_heads |= file == HEADS;
         }
     }
 
-    /// Writes to the records, without hiding that somebody else has.
-    fn change<T>(&mut self, write: impl FnOnce(&File) -> T) -> T {
-        self.look_for_change();
-        let outcome = write(&self.records.0);
-        self.modified = self.time_of_change();
+    /// Writes to one of the files, without hiding that somebody else has.
+    fn change<T>(&mut self, file: usize, write: impl FnOnce(&Self) -> T) -> T {
+        self.look_at(file);
+        let outcome = write(self);
+        self.modified[file] = self.time_of_change(file).or(self.modified[file]);
         outcome
     }
 
     pub fn lacks_heads(&self) -> bool {
-        self.has_lost_heads || self.paths[1].try_exists().is_ok_and(|exists| !exists)
+        self.paths[1].try_exists().is_ok_and(|exists| !exists)
     }
 
     /// Whether somebody has put other records in the place of those that are open.
@@ -354,10 +380,10 @@ impl Segment {
             places.push(self.place(offset));
         }
         let end = self.records_bytes;
-        let written = self.change(|records| records.write_all_at(&sealed, end));
+        let written = self.change(RECORDS, |it| it.records.0.write_all_at(&sealed, end));
         let written = written.and_then(|()| self.append_entries(&entries));
         // The records of a failed write are cut off, or else left for a purge to find.
-        if written.is_ok() || self.change(|records| records.set_len(end)).is_err() {
+        if written.is_ok() || self.change(RECORDS, |it| it.records.0.set_len(end)).is_err() {
             self.records_bytes += sealed.len() as u64;
             self.has_strays |= written.is_err();
         }
@@ -369,7 +395,9 @@ impl Segment {
             let heads = self.heads()?;
             // The file is longer than was read if an operator has put a whole one back.
             let end = heads.metadata()?.len().max(self.heads_bytes);
-            heads.write_all_at(entries, end).inspect_err(|_| _ = heads.set_len(end))?;
+            self.change(HEADS, |_| {
+                heads.write_all_at(entries, end).inspect_err(|_| _ = heads.set_len(end))
+            })?;
             self.heads_bytes += entries.len() as u64;
         }
         Ok(())
@@ -431,45 +459,114 @@ impl Segment {
         self.has_strays && !spares_strays || self.owners.iter().any(|&owner| gone.covers(owner))
     }
 
-    /// Overwrites with zeros all but the runs of the owners that stay. It refuses if that would
-    /// take a run that is `held`.
+    /// Overwrites with zeros the runs of the owners that are gone, and the strays. A run is known by
+    /// its head in the file, or by being `held`. While the store `awaits_heads`, strays are spared
+    /// unless the file of heads is whole.
     pub fn scrub(
         &mut self,
         is_gone: impl Fn(Option<Owner>) -> bool,
-        held: &[(Head, Place)],
+        held: impl FnOnce() -> Vec<(Head, Place)>,
+        awaits_heads: bool,
     ) -> io::Result<()> {
         self.write_labels()?;
         // A failure that concerns the newest runs is reported to whichever sync comes first.
         self.sync()?;
+        self.look_for_change();
         let heads = self.read_heads()?;
-        let kept: Vec<_> = heads.runs().filter(|(_, head)| !is_gone(head.label.owner)).collect();
-        let has_head = |at: &Place| kept.binary_search_by_key(&at.offset, |it| it.0).is_ok();
-        self.has_lost_heads = !held.iter().all(|(_, at)| has_head(at));
-        if self.has_lost_heads {
-            return Err(io::Error::other("its heads lack runs that are in use"));
-        }
-        let is_kept = |(entry, _): &(Entry, _)| match entry {
-            Entry::Stored(offset, head) if u64::from(*offset) >= heads.end => {
-                !is_gone(head.label.owner)
+        let mut runs = BTreeMap::new();
+        for (entry, _) in Entry::all(&heads.bytes) {
+            if let Entry::Stored(offset, head) = entry {
+                runs.insert(offset, (extent(offset, &head), head.label.owner));
             }
-            Entry::Stored(offset, _) => kept.binary_search_by_key(offset, |it| it.0).is_ok(),
-            Entry::Freed(_) => true,
-            Entry::Erased(_) => false,
-        };
-        let entries = Entry::all(&heads.bytes).filter(is_kept);
-        let entries = entries.map(|(_, at)| at.start as u64..at.end as u64);
-        let records = kept.iter().map(|(offset, head)| extent(*offset, head));
-        let erased = self.records_bytes - records.clone().map(|it| it.end - it.start).sum::<u64>();
-        let end = self.records_bytes;
+        }
+        let in_file = runs.len();
+        // Listing them holds up the whole store.
+        if self.is_touched || !heads.is_whole {
+            let run = |(head, at): (Head, Place)| {
+                (at.offset, (extent(at.offset, &head), head.label.owner))
+            };
+            runs.extend(held().into_iter().map(run));
+        }
+        self.owners.extend(runs.values().map(|it| it.1));
+        let end = self.records.0.metadata()?.len().min(self.records_bytes);
+        let kept = runs.values().filter(|it| !is_gone(it.1)).map(|it| it.0.clone());
+        let unnamed = gaps(end, runs.values().map(|it| it.0.clone()));
+        let has_strays =
+            heads.is_damaged || heads.is_cut || self.has_data(&unnamed).unwrap_or(true);
+        let may_get_heads = awaits_heads && !heads.is_whole;
+        let mut gone = runs.values().filter(|it| is_gone(it.1)).map(|it| &it.0);
+        // Such a run's head stays, to say whose its records are when they come.
+        let is_awaited = |run: &Range<u64>| may_get_heads && run.end > end;
+        let spares = has_strays && may_get_heads || gone.clone().any(is_awaited);
+        let has_gone = gone.next().is_some();
+
+        let mut has_missed = false;
+        if has_gone || has_strays && !spares || self.is_half_scrubbed {
+            let mut left: Vec<_> =
+                kept.clone().chain(unnamed.into_iter().filter(|_| spares)).collect();
+            left.sort_unstable_by_key(|it| it.start);
+            self.is_half_scrubbed = true;
+            self.change(RECORDS, |it| zero_all_but(&it.records.0, end, left.iter().cloned()))?;
+            // The file's time does not show what somebody else has written meanwhile.
+            let end = self.records.0.metadata()?.len().min(self.records_bytes);
+            has_missed = self.has_data(&gaps(end, left.into_iter())).unwrap_or(false);
+        }
         // Heads go last. After a crash they show that the work must be done again.
-        self.change(|file| zero_all_but(file, end, records))?;
-        zero_all_but(&self.heads()?, self.heads_bytes, entries)?;
+        let is_being_copied = may_get_heads || runs.len() > in_file;
+        if self.is_half_scrubbed || !heads.is_whole && !is_being_copied {
+            let is_theirs = |offset| is_gone(runs[&offset].1) && !is_awaited(&runs[&offset].0);
+            let within = kept.filter(|it| it.end <= self.records_bytes);
+            let erased =
+                self.records_bytes.saturating_sub(within.map(|it| it.end - it.start).sum());
+            self.scrub_heads(&heads, is_theirs, (!is_being_copied).then_some(erased))?;
+        }
         self.owners.retain(|&owner| !is_gone(owner));
-        (self.has_strays, self.is_touched) = (false, false);
+        (self.has_strays, self.has_spared) = (spares || has_missed, spares && !has_missed);
+        self.is_half_scrubbed = false;
+        Ok(())
+    }
+
+    /// Overwrites the heads at the offsets that are `theirs`. Given how many bytes of records are
+    /// `erased`, it notes that, and clears what is no entry. In a file that is being copied, that may be
+    /// the first part of one.
+    fn scrub_heads(
+        &mut self,
+        heads: &Heads,
+        is_theirs: impl Fn(u32) -> bool,
+        erased: Option<u64>,
+    ) -> io::Result<()> {
+        let must_go = |entry: &Entry| match entry {
+            Entry::Stored(offset, _) => is_theirs(*offset),
+            Entry::Freed(_) => false,
+            Entry::Erased(_) => erased.is_some(),
+        };
+        let entries = |going| {
+            let chosen = Entry::all(&heads.bytes).filter(move |it| must_go(&it.0) == going);
+            chosen.map(|(_, at)| at.start as u64..at.end as u64)
+        };
+        let (file, end) = (self.heads()?, heads.bytes.len() as u64);
+        let left =
+            if erased.is_some() { entries(false).collect() } else { gaps(end, entries(true)) };
+        self.change(HEADS, |_| zero_all_but(&file, end, left.into_iter()))?;
         let mut note = Vec::new();
-        Entry::Erased(erased).encode(&mut note);
+        erased.inspect(|&bytes| Entry::Erased(bytes).encode(&mut note));
         _ = self.append_entries(&note);
         Ok(())
+    }
+
+    /// Whether these parts of the records have anything but zeros.
+    fn has_data(&self, parts: &[Range<u64>]) -> io::Result<bool> {
+        let mut buffer = vec![0; 1 << 20];
+        for part in parts {
+            for at in part.clone().step_by(buffer.len()) {
+                let bytes = &mut buffer[..(part.end - at).min(1 << 20) as usize];
+                self.records.0.read_exact_at(bytes, at)?;
+                if bytes.iter().fold(0, |any, byte| any | byte) != 0 {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// Overwrites both files with zeros.
@@ -530,6 +627,17 @@ fn extent(offset: u32, head: &Head) -> Range<u64> {
     offset.into()..u64::from(offset) + (head.size().bytes() + CHECKSUM_BYTES) as u64
 }
 
+/// The parts of `0..length` that lie outside `ranges`, which must be in order.
+fn gaps(length: u64, ranges: impl Iterator<Item = Range<u64>>) -> Vec<Range<u64>> {
+    let mut from = 0;
+    let gap_before = |range: Range<u64>| {
+        let gap = from..range.start.min(length);
+        from = from.max(range.end);
+        (!gap.is_empty()).then_some(gap)
+    };
+    ranges.chain(std::iter::once(length..length)).filter_map(gap_before).collect()
+}
+
 /// `kept` must be in order.
 pub fn zero_all_but(
     file: &File,
@@ -537,13 +645,10 @@ pub fn zero_all_but(
     kept: impl Iterator<Item = Range<u64>>,
 ) -> io::Result<()> {
     static ZEROS: [u8; 1 << 16] = [0; _];
-    let mut from = 0;
-    for range in kept.chain(std::iter::once(length..length)) {
-        let to = range.start.min(length);
-        for at in (from..to).step_by(ZEROS.len()) {
-            file.write_all_at(&ZEROS[..ZEROS.len().min((to - at) as usize)], at)?;
+    for gap in gaps(length, kept) {
+        for at in gap.clone().step_by(ZEROS.len()) {
+            file.write_all_at(&ZEROS[..ZEROS.len().min((gap.end - at) as usize)], at)?;
         }
-        from = from.max(range.end);
     }
     file.sync_data()
 }

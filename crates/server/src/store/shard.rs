@@ -22,6 +22,7 @@ use quillpath_core::wire::{ChunkOffer, ChunkWrite, Event, Remains};
 use quillpath_core::{BlockKey, Owner};
 use tokio::sync::Notify;
 
+use super::files::Unused;
 use super::folder::Folder;
 use super::gate::Gate;
 use super::log::cost;
@@ -80,8 +81,8 @@ pub(super) struct State {
     pub takes_copies: bool,
     /// The log has said within this hour that the disk is short.
     pub has_told_shortage: bool,
-    /// The owner and the size of each file that is being received.
-    pub arriving: Vec<(Option<Owner>, u32)>,
+    /// The files that are being received.
+    pub arriving: Vec<Unused>,
     /// Since when every read of these runs has failed.
     pub unreadable: BTreeMap<RunRef, Instant>,
     /// The runs below the first id are durable, and those below the second are waited for.

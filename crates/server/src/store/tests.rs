@@ -1,5 +1,6 @@
 mod losses;
 mod model;
+mod restores;
 mod returns;
 mod shortage;
 

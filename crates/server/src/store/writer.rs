@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use foldhash::HashMap;
 use parking_lot::MutexGuard;
 use quillpath_core::store::{Catalog, Head, Restore, RunId, RunRef};
@@ -329,12 +329,12 @@ impl Shard {
             return Ok(true);
         }
         // In this order, because a file that stops arriving may join those to be deleted.
-        if self.state.lock().arriving.iter().any(|&(owner, _)| is_gone(owner)) {
+        if self.state.lock().arriving.iter().any(|it| is_gone(it.owner)) {
             return Ok(false);
         }
         let theirs = shelved.extract_if(.., |it| is_gone(it.owner));
         self.state.lock().pending.unused.extend(theirs);
-        if !log.spares_strays(&gone) {
+        if !log.awaits_heads(&gone) || !log.may_lack_heads() {
             self.state.lock().pending.unused.extend(unclaimed.drain(..));
         }
         if self.delete_files(FILE_BYTES_PER_STEP, 0)? {
@@ -344,12 +344,18 @@ impl Shard {
         self.take_notes(self.state.lock(), log);
         let runs_in = |number| self.state.lock().catalog.runs_in(number);
         let has_scrubbed = log.scrub(&gone, runs_in).or_else(|error| {
-            let number = log.headless(&gone).ok_or(error)?;
+            // Records that are being copied must not be moved, and taken for damaged.
+            let is_changed = log.look_for_changes();
+            let number = log.headless(&gone).filter(|_| !is_changed).ok_or(error)?;
             self.leave_segment(log, number).map(|()| true)
         })?;
         if has_scrubbed || !log.is_whole() {
             return Ok(has_scrubbed);
         }
+        ensure!(
+            !log.is_tainted(&gone) && (unclaimed.is_empty() || log.spares_strays(&gone)),
+            "some records have no head, and may be another tenant's that are being restored"
+        );
         // Segments that were deleted must not come back either.
         self.folder.sync()?;
         self.folder.files.sync_names()?;
@@ -357,8 +363,15 @@ impl Shard {
             !self.folder.files.awaited.lock().holds_up_purges(),
             "files that must be erased are away with their folder, and have ten minutes to return"
         );
+        if !disk.is_outdated && !log.spares_strays(&gone) {
+            disk.is_outdated = self.has_unknown_files(shelved)?;
+        }
         if self.look_for_returns(disk) || disk.is_outdated {
             return Ok(!disk.is_outdated);
+        }
+        if let Some(number) = disk.log.unopened()? {
+            let [records, heads] = self.folder.segment_files(number);
+            bail!("{} and {} must both be there, or neither", records.display(), heads.display());
         }
         disk.log.note_purged(&gone);
         self.update(|state| state.is_purging = state.gone != gone);

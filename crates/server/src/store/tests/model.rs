@@ -7,6 +7,7 @@ use fastrand::Rng;
 
 use super::losses::{Stepped, contents};
 use super::*;
+use crate::store::log::STALLED;
 
 const CHUNKS: usize = 600;
 const TENANTS: usize = 4;
@@ -201,6 +202,8 @@ impl Run {
         }
         wait_until(|| {
             self.work(u64::MAX);
+            // What a power cut leaves looks like a copy in progress, which is waited for.
+            self.node().disk.log.let_pass(STALLED);
             !self.node().store.0.is_retiring()
         });
         let later = files(self.dir.path()).into_iter().flat_map(fs::File::open);
