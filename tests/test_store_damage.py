@@ -65,8 +65,8 @@ def test_the_blocks_of_a_replaced_store_are_not_the_first_to_be_evicted(nodes):
     stores = [old, staying, nodes.store("--store-blocks", 8_000).answers("/ready")]
     eventually(lambda: all("moved runs" in it.log() for it in stores[:2]), "the moves")
     stores.pop(0).stop()
-    before = sum(held(stores, "quiet", it) for it in prompts)
-    assert before == 14 * TOKENS // 16
+    assert sum(held(stores, "quiet", it) for it in prompts) == 14 * TOKENS // 16
+    before = [sum(held([store], "quiet", it) for it in prompts) for store in stores]
     for prompt in prompts:
         worker.call("/reset_prefix_cache", {})
         eventually(lambda it=prompt: worker.name not in credit(router, it, "quiet"), "the reset")
@@ -74,8 +74,11 @@ def test_the_blocks_of_a_replaced_store_are_not_the_first_to_be_evicted(nodes):
     for number in range(40):
         assert ask(router, prompt_of(f"flood {number}", TOKENS), "flood").status == 200
     assert all(metric(it, "store_evicted_blocks_total") for it in stores)
-    after = sum(held(stores, "quiet", it) for it in prompts)
-    promise(after == before, f"{after} of {before} blocks are left")
+    after = [sum(held([store], "quiet", it) for it in prompts) for store in stores]
+    # Chunks are placed by chance, so one store may have got more than the tenant's share of it.
+    share = 8_000 // 2 // 64 * 64
+    is_kept = all(left >= min(had, share) for had, left in zip(before, after, strict=True))
+    promise(is_kept, f"{after} of {before} blocks are left")
 
 
 def test_records_that_are_overwritten_lose_their_credit_until_they_are_put_back(nodes):
