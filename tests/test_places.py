@@ -8,6 +8,7 @@ from types import SimpleNamespace
 import pytest
 from cluster import eventually
 from fleet import Fleet, ask, credit, in_background, promise
+from stepping import Stepping
 from test_stalls import bridged, has_answered, ids, passed_over, stall
 
 
@@ -338,3 +339,37 @@ def test_an_unstreamed_request_behind_a_stream_of_two_answers_waits_ten_seconds(
     answer = ask(router, ids(1, 100), timeout=13)
     over.set()
     promise(answer.status == 429 and answer.ended < 11, answer.ended)
+
+
+def stepping(nodes, seats, **settings):
+    router, engine = nodes.router(), nodes.engine(Stepping, seats=seats, **settings)
+    bridge = nodes.bridge(engine, f"--engine-seats={seats}")
+    nodes.ready()
+    return router, engine, bridge
+
+
+def test_an_unstreamed_request_behind_a_slow_step_in_the_last_seat_waits_ten_seconds(nodes):
+    router, engine, _ = stepping(nodes, 8, pace=2000)
+    for seed in range(7):
+        in_background(lambda it=seed: ask(router, ids(it, 100), max_tokens=1500))
+    eventually(lambda: engine.clients == 7 and engine.counts == (7, 0), "seven seats to fill")
+    await_readings(engine, 3)
+    in_background(lambda: ask(router, ids(7, 1900), max_tokens=1500))
+    eventually(lambda: engine.clients == 8, "the last seat to be taken")
+    answer = ask(router, ids(8, 100), max_tokens=2)
+    promise(answer.status == 429 and answer.ended < 10, (answer.status, answer.ended))
+
+
+def test_an_unstreamed_answer_that_waited_long_outlives_a_brief_pause_of_its_bridge(nodes, pool):
+    router, engine, bridge = stepping(nodes, 1)
+    leaves = threading.Event()
+    body = {"stream": True, "max_tokens": 3000, "on_event": lambda _: leaves.is_set()}
+    in_background(lambda: ask(router, ids(0, 30), **body))
+    eventually(lambda: engine.clients and engine.batch, "the seat to be taken")
+    answer = pool.submit(ask, router, ids(1, 30), max_tokens=400)
+    time.sleep(8)
+    leaves.set()
+    time.sleep(4)
+    with bridge.paused():
+        time.sleep(1.2)
+    promise(has_answered(answer.result(), 400), answer.result().ended)

@@ -6,6 +6,7 @@ import time
 import pytest
 from cluster import eventually
 from fleet import ask, in_background, known_bug, promise
+from stepping import Stepping
 from test_stalls import bridged, ids
 
 
@@ -50,3 +51,48 @@ def test_streams_that_are_held_back_in_an_engine_with_room_are_whole_and_run_onc
         thread.join()
     assert [it.is_whole for it in answers] == [True] * 12
     assert len(engine.seen) == 13
+
+
+CALL = {
+    "messages": [{"role": "user", "content": "a"}],
+    "tools": [{"type": "function", "function": {"name": "f", "parameters": {}}}],
+}
+
+
+@pytest.mark.parametrize(
+    ("seats", "count", "fields", "tenant"),
+    [
+        (8, 3, {"n": 4}, "quiet"),
+        (8, 5, {"n": 2}, "quiet"),
+        (8, 10, CALL, "quiet"),
+        pytest.param(64, 70, {}, "new", marks=known_bug("long_answers_refuse_quiet")),
+    ],
+    ids=["four answers", "two answers", "silent after the role", "newcomer"],
+)
+def test_a_seat_is_kept_whatever_streams_first_fill_a_vllm(nodes, seats, count, fields, tenant):
+    nodes.list_tenants("quiet", "busy", "new")
+    router, engine = nodes.router(), nodes.engine(Stepping, seats=seats)
+    nodes.bridge(engine)
+    nodes.ready()
+    assert ask(router, ids(0, 100), "quiet", stream=True).is_whole
+    for seed in range(1, count + 1):
+        prompt = None if "messages" in fields else ids(seed, 100)
+        in_background(
+            lambda it=prompt: ask(router, it, "busy", stream=True, max_tokens=2000, **fields)
+        )
+    eventually(lambda: len(engine.batch) == seats, "the seats to fill")
+    time.sleep(6)
+    answer = ask(router, ids(99, 100), tenant, stream=True)
+    promise(answer.is_whole, (answer.status, answer.ended))
+
+
+def test_a_first_token_that_comes_just_in_time_is_not_held_back_in_an_engine_with_room(nodes):
+    router, engine = shared_engine(nodes, 64)
+    begun = set()
+    for seed in range(1, 8):
+        body = {"stream": True, "max_tokens": 999, "on_event": lambda _, it=seed: begun.add(it)}
+        in_background(lambda it=seed, body=body: ask(router, ids(it, 300), "busy", **body))
+    eventually(lambda: len(begun) == 7, "seven streams to begin")
+    engine.on_request, engine.on_probe = lambda *_: time.sleep(7.7), lambda *_: time.sleep(3)
+    answer = ask(router, ids(8, 300), "busy", stream=True, max_tokens=200)
+    promise(answer.is_whole, (answer.status, answer.ended))

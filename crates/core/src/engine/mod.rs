@@ -16,6 +16,4 @@ pub use self::isolation::{Barred, Isolation, SaltCheck};
 pub use self::mirror::{BadBatch, Batch, Evidence, Mirror, PROOF_LIFE, Stamp, Verdict, trial_salt};
 pub use self::offer::{EngineKind, Manner, Offer};
 pub use self::pulse::Pulse;
-pub use self::queue::{
-    Advice, Entry, Gauges, LONGEST_HOLD, Queue, Seating, Ticket, Turn, WHOLE_PATIENCE,
-};
+pub use self::queue::{Advice, Entry, Gauges, Queue, Seating, Ticket, Turn, WHOLE_PATIENCE};

@@ -20,6 +20,7 @@ use super::blocks::Permit;
 use super::body::{Changes, Outgoing};
 use super::health::TICK;
 use super::relay::Forecast;
+use super::state::State;
 use crate::clock::now;
 use crate::uplink::RouterLink;
 
@@ -160,7 +161,10 @@ impl RelayJob {
             state.pulse.tick(now, true);
             ensure!(!state.pulse.is_lost(now, patience), "the engine stopped answering");
             if is_streaming || state.pulse.is_answering(now) {
-                own = state.queue.own_time(now, self.ticket);
+                // The last review may be from before a pause of the bridge.
+                let State { queue, pulse, .. } = &mut *state;
+                queue.review(now, pulse);
+                own = queue.own_time(now, self.ticket);
             }
             if !is_streaming && state.queue.is_in_the_way(now, self.ticket) {
                 drop(state);

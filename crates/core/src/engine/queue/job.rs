@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::last_seat::Hold;
 use super::places::Sighting;
 use crate::scheduler::{Answers, Priority};
 use crate::wire::Terms;
@@ -163,8 +164,8 @@ pub struct Answer {
     pub seats: u32,
     /// Those of a stream's other choices that may yet be waiting.
     pub unseated: u32,
-    /// The seats in use when it began, if it may not keep the [last](super::last_seat).
-    pub fills_to: Option<u32>,
+    /// It may not keep the [last seat](super::last_seat).
+    pub hold: Option<Hold>,
     pub timing: Option<Timing>,
     pub hidden: Option<Hidden>,
 }

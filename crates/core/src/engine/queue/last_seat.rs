@@ -13,7 +13,17 @@ use super::{Queue, Ticket};
 use crate::Time;
 
 /// A probe that waits shows in two readings of the gauges within this.
-pub const LONGEST_HOLD: Duration = Duration::from_secs(2);
+const LONGEST_HOLD: Duration = Duration::from_secs(2);
+/// An older request has too little time left to be held in an engine that has not been found full.
+const OLDEST_HELD: Duration = Duration::from_secs(7);
+
+/// What is noted of a stream that may have taken the last seat.
+#[derive(Clone, Copy)]
+pub struct Hold {
+    /// The seats that were claimed when it began.
+    taken: u32,
+    until: Time,
+}
 
 /// What is to become of a stream of which nothing has been passed on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,24 +50,35 @@ impl Queue {
         answers.map(|it| it.seats - it.unseated).sum()
     }
 
-    /// Notes that a stream has begun. Returns the seats in use with it, if it may have to be held.
-    pub(super) fn take_seat(&mut self, now: Time, job: &QueuedJob) -> Option<u32> {
+    /// Those in use, and those that streams' other choices have not yet been seen to take.
+    fn claimed(&self, now: Time) -> u32 {
+        let streams = self.answers.values().filter(|it| it.hidden.is_none());
+        self.seated_since(now) + streams.map(|it| it.unseated).sum::<u32>()
+    }
+
+    /// Notes that a stream has begun, and finds whether it may have to be held.
+    pub(super) fn take_seat(&mut self, now: Time, job: &QueuedJob) -> Option<Hold> {
         let is_untold = self.seats.gauges.is_some_and(|it| it.max_running.is_none());
         if !is_untold {
             return None;
         }
-        let taken = self.seated_since(now) + 1;
-        self.seats.proven = self.seats.proven.max(taken);
-        // A large prompt would lose too much by leaving.
-        let may_leave = job.most_allowed().is_zero() && reserve(taken, job.answers()) > 0;
-        (may_leave && now < self.shared_until).then_some(taken)
+        self.seats.proven = self.seats.proven.max(self.seated_since(now) + 1);
+        let taken = self.claimed(now) + job.seats;
+        // A large prompt would lose too much by leaving, and a lone request would never be served.
+        let may_leave =
+            job.most_allowed().is_zero() && taken > job.seats && reserve(taken, job.answers()) > 0;
+        let until = match self.seats.limit() {
+            Some(_) => now + LONGEST_HOLD,
+            None => (now + LONGEST_HOLD).min(job.arrived + OLDEST_HELD),
+        };
+        (may_leave && now < self.shared_until).then_some(Hold { taken, until })
     }
 
     pub(super) fn is_held(&self, now: Time, answer: &Answer) -> bool {
-        answer.fills_to.is_some_and(|taken| {
-            now - answer.began < LONGEST_HOLD
+        answer.hold.is_some_and(|Hold { taken, until }| {
+            now < until
                 && taken >= self.seats.proven
-                && taken <= self.seated_since(now)
+                && taken <= self.claimed(now)
                 // A probe would wait behind a long prompt, seat or no seat.
                 && !self.turns().any(|turn| turn.is_long)
         })

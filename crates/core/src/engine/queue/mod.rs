@@ -27,7 +27,7 @@ use foldhash::{HashMap, HashSet};
 
 pub use self::job::Entry;
 use self::job::{Answer, Form, Hidden, QueuedJob, Running};
-pub use self::last_seat::{LONGEST_HOLD, Seating};
+pub use self::last_seat::Seating;
 use self::places::{Census, Sighting};
 use self::probes::Probes;
 pub use self::progress::{Advice, WHOLE_PATIENCE};
@@ -449,9 +449,9 @@ impl Queue {
         let seats = job.seats;
         let unseated = if turn.sighting.is_seated() { 0 } else { seats - 1 };
         let (sent, began, heard) = (turn.sent, now, now);
-        let fills_to = if was_seen { self.take_seat(now, &job) } else { None };
+        let hold = if was_seen { self.take_seat(now, &job) } else { None };
         let answer =
-            Answer { sent, began, heard, own, tokens, seats, unseated, fills_to, timing, hidden };
+            Answer { sent, began, heard, own, tokens, seats, unseated, hold, timing, hidden };
         self.answers.insert(ticket, answer);
     }
 
@@ -459,9 +459,15 @@ impl Queue {
         self.accrue(now);
         self.census.has_freed_seats = true;
         if let Some(answer) = self.answers.remove(&ticket) {
+            if answer.hidden.is_some_and(|it| !it.sighting.is_seated()) {
+                self.census.withdraw(now, answer.seats);
+            }
             self.answer_time.add(now, (now - answer.began).as_secs_f32(), 1.0);
         }
-        if self.jobs.remove(&ticket).is_some() {
+        if let Some(job) = self.jobs.remove(&ticket) {
+            if job.turn.is_some() {
+                self.census.withdraw(now, job.seats);
+            }
             self.busy_until = self.busy_until.min(now + self.given());
         }
     }

@@ -34,6 +34,8 @@ struct World {
     has_strangers: bool,
     /// It lacks the memory for half of its seats in every other period of this length.
     shortage: Option<u64>,
+    /// The time of a step, and of one with new prompts. The counts then move only as a step ends.
+    slow_steps: Option<(u64, u64)>,
     /// No step is taken in this time, which may never end.
     stall: std::ops::Range<u64>,
 }
@@ -94,6 +96,9 @@ struct Run {
     pulse: Pulse,
     engine: Vec<Sequence>,
     tokens: u64,
+    /// When a slow step began and will end, and the counts that the last one left.
+    step: Option<(u64, u64)>,
+    shown: (u32, u32),
     requests: Vec<Request>,
     record: Record,
 }
@@ -108,6 +113,7 @@ impl World {
             has_laggards: rng.bool(),
             has_strangers: rng.bool(),
             shortage: None,
+            slow_steps: None,
             stall: [0..0, 0..0, from..from + 12_000, from..u64::MAX][rng.usize(..4)].clone(),
         }
     }
@@ -120,7 +126,9 @@ impl Run {
         change(&mut world);
         let (gap, pulse) = ([15, 60, 250][rng.usize(..3)], Pulse::new(at(0), true));
         let (now, queue, engine, tokens, requests, record) = Default::default();
-        let mut run = Self { world, rng, now, queue, pulse, engine, tokens, requests, record };
+        let (step, shown) = Default::default();
+        let mut run =
+            Self { world, rng, now, queue, pulse, engine, tokens, step, shown, requests, record };
         run.pulse.checked(at(0), true);
         while run.now < 40_000 || !run.requests.is_empty() {
             if (1000..40_000).contains(&run.now) && run.rng.u64(..gap) == 0 {
@@ -179,6 +187,29 @@ impl Run {
         if self.world.stall.contains(&self.now) {
             return;
         }
+        let Some((plain, with_prompts)) = self.world.slow_steps else {
+            self.seat();
+            return self.decode();
+        };
+        if let Some((began, _)) = self.step.take_if(|it| it.1 <= self.now) {
+            self.decode();
+            self.shown = self.counts(began);
+        }
+        if self.step.is_none() {
+            self.seat();
+            let is_new = |it: &Sequence| it.seated == Some(self.now) && it.owner != Owner::Probe;
+            let time = if self.engine.iter().any(is_new) { with_prompts } else { plain };
+            self.step = Some((self.now, self.now + time));
+        }
+    }
+
+    /// The requests that run, and those that wait and had joined by then.
+    fn counts(&self, then: u64) -> (u32, u32) {
+        let waiting = self.engine.iter().filter(|it| it.seated.is_none() && it.joins <= then);
+        (self.running() as u32, waiting.count() as u32)
+    }
+
+    fn seat(&mut self) {
         let is_short = self.world.shortage.is_some_and(|period| self.now / period % 2 == 1);
         let seats = if is_short { self.world.seats.div_ceil(2) } else { self.world.seats };
         for it in self.engine.iter_mut().filter(|it| it.seated.is_some()).skip(seats) {
@@ -190,6 +221,10 @@ impl Run {
         let ready =
             self.engine.iter_mut().filter(|it| it.seated.is_none() && it.is_ready_at <= now);
         ready.take(free).for_each(|it| it.seated = Some(now));
+    }
+
+    fn decode(&mut self) {
+        let now = self.now;
         for it in self.engine.iter_mut().filter(|it| it.seated.is_some()) {
             (it.steps, self.tokens) = (it.steps - 1, self.tokens + 1);
             if it.owner == Owner::Probe {
@@ -229,11 +264,10 @@ impl Run {
     }
 
     fn read_gauges(&mut self) {
-        let is_waiting = |it: &&Sequence| it.seated.is_none() && it.joins <= self.now;
-        let all = self.engine.iter().filter(is_waiting).count() as u32;
+        let (running, all) = self.world.slow_steps.map_or(self.counts(self.now), |_| self.shown);
         let excused = all.min(self.queue.probes());
         let gauges = (self.world.signs != Signs::NoGauges).then(|| Gauges {
-            running: self.running() as u32,
+            running,
             waiting: all - excused,
             excused,
             max_running: (self.world.signs == Signs::Seats).then_some(self.world.seats as u32),
@@ -309,6 +343,34 @@ fn an_engine_that_keeps_order_loses_no_answer_and_its_gauges_end_every_wait_in_t
         (answered, refused) = (answered + record.answered, refused + record.refused);
     }
     assert!(answered > 1000 && refused > 1000, "{answered} {refused}");
+}
+
+/// Engines that keep the order, and whose counts move only as their slow steps end.
+fn slow_records() -> impl Iterator<Item = (u64, World, Record)> {
+    [(20, 300), (20, 1000), (160, 160), (160, 600)].into_iter().flat_map(|steps| {
+        (0..SEEDS).map(move |seed| {
+            let (world, record) = Run::record(seed, |it| {
+                (it.has_laggards, it.has_strangers, it.stall) = (false, false, 0..0);
+                it.signs = if seed % 2 == 0 { Signs::Counter } else { Signs::Seats };
+                it.slow_steps = Some(steps);
+            });
+            (seed, world, record)
+        })
+    })
+}
+
+#[test]
+fn slow_steps_lose_no_answer_and_hide_no_wait_for_good() {
+    for (seed, world, record) in slow_records() {
+        let has_ended = record.longest_wait < 16_000;
+        assert!(record.cancelled == 0 && has_ended, "seed {seed}: {world:?} {record:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "unstreamed_request_waits_unseen")]
+fn slow_steps_keep_no_request_waiting_past_ten_seconds() {
+    assert!(slow_records().all(|it| it.2.late == 0), "unstreamed_request_waits_unseen");
 }
 
 #[test]

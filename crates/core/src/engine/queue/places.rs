@@ -15,9 +15,12 @@ use std::time::Duration;
 
 use super::{Gauges, Queue};
 use crate::Time;
+use crate::routing::PROMISED_WAIT;
 
 /// A request may take so long to show in the gauges.
 pub const ARRIVAL: Duration = Duration::from_millis(300);
+/// The most tokens that a step is taken to give one answer, as with speculative decoding.
+const STEP_TOKENS: u64 = 4;
 /// A stream that is silent for longer may have been put back.
 const TOKEN_GAP: Duration = Duration::from_millis(100);
 /// An older reading proves nothing.
@@ -45,11 +48,13 @@ pub struct Sighting {
     pub read: Time,
     /// The counts are known to include it.
     is_counted: bool,
+    /// It was slow to show in the counts, so whatever was sent before this time may be ahead of it.
+    joined: Option<Time>,
     /// Since when they may have included it, and have not shown it to wait.
     pub present_since: Option<Time>,
     pub has_waited: bool,
-    /// It was slow to show in the counts, or waited while a later one was served.
-    pub hangs_back: bool,
+    /// It has waited while a later one was served.
+    hangs_back: bool,
     /// Other clients have come or gone since it was sent, so any of theirs may be behind it.
     has_seen_strangers: bool,
 }
@@ -70,7 +75,7 @@ impl Sighting {
 
     /// Whether it has waited for something other than a seat, and may be doing so still.
     pub fn is_passed(&self) -> bool {
-        self.hangs_back && self.has_waited && !self.is_seated()
+        (self.hangs_back || self.joined.is_some()) && self.has_waited && !self.is_seated()
     }
 
     pub fn is_ahead(&self) -> bool {
@@ -89,6 +94,12 @@ pub struct Census {
     /// By how much the counts exceed the bridge's own requests. Other clients raise it. It is
     /// negative while the bridge is still relaying answers that the engine has finished.
     surplus: Option<i64>,
+    /// When requests were withdrawn that the counts may still include, and their seats.
+    withdrawn: Vec<(Time, u32)>,
+    /// So much of the surplus may have been theirs.
+    lingering: u32,
+    /// Times after which the engine is known to have ended two steps, and one.
+    stepped_after: [Time; 2],
     pub has_freed_seats: bool,
 }
 
@@ -108,14 +119,39 @@ impl Unseen<'_> {
 }
 
 impl Census {
+    pub fn withdraw(&mut self, now: Time, seats: u32) {
+        self.withdrawn.push((now, seats));
+    }
+
+    /// Notes the fewest steps that explain what has changed since the reading at `then`.
+    fn note_steps(&mut self, then: Time, before: Gauges, after: Gauges) {
+        let tokens = after.progress.unwrap_or(0).saturating_sub(before.progress.unwrap_or(0));
+        let answers = u64::from(before.running.max(after.running).max(1));
+        let shown = |it: Gauges| {
+            (it.running, it.waiting.saturating_add(it.excused), it.memory_share, it.progress)
+        };
+        if tokens > STEP_TOKENS * answers {
+            self.stepped_after = [then; 2];
+        } else if shown(before) != shown(after) {
+            self.stepped_after = [self.stepped_after[1], then];
+        }
+    }
+
+    /// Whether the counts should include what was `sent` then. Engines count as a step ends, and
+    /// may leave out whatever came during it.
+    fn should_show(&self, sent: Time) -> bool {
+        sent + ARRIVAL <= self.stepped_after[0]
+    }
+
     /// Finds which requests a `total` includes, beside the streams that have begun and their seats.
-    /// It may include so many `probes` too. Returns whether it may include the rest.
+    /// It may include so many `probes` too, and lack so many requests that were `mistaken` for
+    /// probes. Returns whether it may include the rest.
     fn count(
         &mut self,
         now: Time,
         total: u32,
         streams: (u32, u32),
-        probes: i64,
+        (probes, mistaken): (i64, i64),
         line: &mut [Unseen],
     ) -> bool {
         let unexplained = |line: &[Unseen]| {
@@ -128,9 +164,19 @@ impl Census {
         // One may have come just as something else left, so a total that has room for all will do.
         let room = i64::from(total) - i64::from(streams.0) - line.len() as i64;
         for it in line.iter_mut() {
+            if !it.sighting.is_counted {
+                it.sighting.joined = it.sighting.joined.and(Some(now));
+            }
             it.sighting.is_counted |= rise >= missing + probes || room >= probes && is_due(it);
         }
-        let surplus = match line.iter().all(|it| it.sighting.is_counted) {
+        let lingering = i64::from(self.lingering.min(self.strangers()));
+        let is_all_counted = line.iter().all(|it| it.sighting.is_counted);
+        let shown = self.stepped_after[0];
+        self.withdrawn.retain(|it| it.0 + ARRIVAL > shown && now - it.0 < PROMISED_WAIT);
+        if is_all_counted {
+            self.lingering = self.withdrawn.iter().fold(0, |sum, it| it.1.saturating_add(sum));
+        }
+        let surplus = match is_all_counted {
             true => unexplained(line),
             false => unexplained(line).min(self.surplus.unwrap_or(0)),
         };
@@ -138,9 +184,9 @@ impl Census {
             line.iter_mut().for_each(|it| it.sighting.has_seen_strangers = true);
         }
         // Some of those that are due are missing, and nothing says which.
-        let is_late = |it: &Unseen| !it.sighting.is_counted && is_due(it);
-        if rise < line.iter().filter(|it| is_late(it)).count() as i64 {
-            line.iter_mut().for_each(|it| it.sighting.hangs_back |= is_late(it));
+        let is_late = |it: &Unseen| !it.sighting.is_counted && self.should_show(it.sent);
+        if rise + mistaken + lingering < line.iter().filter(|it| is_late(it)).count() as i64 {
+            line.iter_mut().filter(|it| is_late(it)).for_each(|it| it.sighting.joined = Some(now));
         }
         rise > 0 || room + missing > 0
     }
@@ -157,6 +203,9 @@ impl Queue {
             self.census = Census::default();
             return;
         };
+        self.census.note_steps(self.observed, before.unwrap_or(gauges), gauges);
+        let shown = self.probes.times().filter(|&sent| self.census.should_show(sent)).count();
+        let mistaken = gauges.excused.saturating_sub(shown as u32);
         // With none waiting, a request is seated for good once it is counted.
         let probes = self.probes.may_count(now).saturating_sub(gauges.excused);
         let probes = if gauges.waiting == 0 { probes } else { 0 };
@@ -185,7 +234,8 @@ impl Queue {
         }
         line.sort_unstable_by_key(|it| it.sent);
         let total = gauges.running.saturating_add(gauges.waiting);
-        let may_be_counted = self.census.count(now, total, streams, probes.into(), &mut line);
+        let may_be_counted =
+            self.census.count(now, total, streams, (probes.into(), mistaken.into()), &mut line);
 
         // Those that were passed are still the ones that wait, if the engine has only taken more.
         let (served, strangers) = (self.latest_served, self.census.strangers());
@@ -201,9 +251,12 @@ impl Queue {
         }
 
         let all: u32 = line.iter().map(Unseen::claim).sum();
-        let absent = line.iter().filter(|it| !it.sighting.is_counted && !may_be_counted);
-        let absent: u32 = absent.map(Unseen::claim).sum();
+        let lack =
+            |it: &Unseen| if it.sighting.is_counted || may_be_counted { 0 } else { it.claim() };
+        let absent: u32 = line.iter().map(lack).sum();
+        let mut absent_later = absent;
         let (mut later, mut hanging_back) = (all, 0);
+        let mut latecomers = Vec::new();
         let mut seated_later = line.iter().map(|it| it.seats).sum::<u32>() - all;
         put_back.sort_unstable();
         let mut streams_later: u32 = put_back.iter().map(|it| it.1).sum();
@@ -217,9 +270,14 @@ impl Queue {
             // An unstreamed one that got its seat while this one waited has simply passed it.
             let lost = streams_later
                 + if last.place == Place::Waiting || last.is_passed() { 0 } else { seated_later };
-            let all = if last.is_counted { all - absent } else { all };
+            absent_later -= lack(it);
+            let (all, later) =
+                if last.is_counted { (all - absent, later - absent_later) } else { (all, later) };
             let behind = later + if last.has_seen_strangers { strangers } else { 0 };
-            let rivals = if is_in_line { behind + hanging_back } else { all - claim + strangers };
+            latecomers.retain(|&(joined, _)| joined > it.sent);
+            let late: u32 = latecomers.iter().map(|it| it.1).sum();
+            let rivals =
+                if is_in_line { behind + hanging_back + late } else { all - claim + strangers };
             let place = match last.place {
                 Place::Seated => Place::Seated,
                 _ if gauges.waiting >= unseated + rivals + lost + claim => Place::Waiting,
@@ -239,7 +297,11 @@ impl Queue {
                 ..last
             };
             // A stream that had its seat would show a token.
-            hanging_back += if it.sighting.hangs_back || !it.is_hidden { claim } else { 0 };
+            if it.sighting.hangs_back || !it.is_hidden {
+                hanging_back += claim;
+            } else {
+                latecomers.extend(last.joined.map(|joined| (joined, claim)));
+            }
         }
     }
 }

@@ -38,6 +38,11 @@ impl Probes {
         now < self.published_by
     }
 
+    /// When each that is open was sent.
+    pub fn times(&self) -> impl Iterator<Item = Time> {
+        self.open.iter().map(|it| it.0)
+    }
+
     /// How many of them a reading of the gauges may include.
     pub fn may_count(&self, now: Time) -> u32 {
         self.open.len() as u32 + u32::from(self.ended.is_some_and(|it| now - it < ARRIVAL))

@@ -44,8 +44,7 @@ impl Request {
     pub fn hear_spare(&mut self, now: Time, number: usize, update: Option<&Update>) -> Spare {
         match (update, self.spares.get_mut(number)) {
             (Some(Update::Progress(own)), Some(spare)) => {
-                let more = own.saturating_sub(spare.own);
-                spare.own += more;
+                let more = spare.report(now, *own);
                 self.allow(now, more);
                 Spare::Kept
             }

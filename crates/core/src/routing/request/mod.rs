@@ -162,12 +162,28 @@ struct Attempt {
     is_doubted: bool,
     /// The worker's count of the time that was the job's own.
     own: Duration,
+    /// It is an unstreamed one at an engine, which shows nothing until it ends.
+    is_hidden: bool,
+    /// When its own time was last reported, if that showed such an answer to run.
+    seen_running: Option<Time>,
     /// The time to decode each token, once the first has come, and how much of the next one's has
     /// been set aside.
     token_time: Option<Duration>,
     decoded: Duration,
     /// By when the worker should have all that was sent to it.
     delivered_by: Time,
+}
+
+impl Attempt {
+    /// Takes a report of the job's own time, and returns by how much that has grown.
+    fn report(&mut self, now: Time, own: Duration) -> Duration {
+        let more = own.saturating_sub(self.own);
+        self.own += more;
+        // With less time than that, its bridge may be about to find that it waits.
+        let runs = own > PROMISED_WAIT - DEADLINE && more >= PROGRESS_INTERVAL * 3 / 4;
+        self.seen_running = (self.is_hidden && runs).then_some(now);
+        more
+    }
 }
 
 pub struct Request {
@@ -336,8 +352,12 @@ impl Request {
         }
     }
 
+    /// An unstreamed answer keeps whatever little time its wait has left it, so one that runs is
+    /// given the usual silence for its next report.
     pub fn deadline(&self) -> Time {
-        self.waiting_since + DEADLINE + self.demands.extra_wait
+        let due = self.waiting_since + DEADLINE + self.demands.extra_wait;
+        let seen = self.attempt.iter().chain(&self.spares).filter_map(|it| it.seen_running).max();
+        seen.map_or(due, |seen| due.max(seen.min(due) + SILENCE))
     }
 
     /// Whether it is to be shed if it has to wait.
@@ -376,8 +396,7 @@ impl Request {
         let (slot, has_tokens, is_sheddable) =
             (attempt.slot, attempt.token_time.is_some(), attempt.is_sheddable);
         if let Update::Progress(own) | Update::Began { own, .. } = update {
-            let more = own.saturating_sub(attempt.own);
-            attempt.own += more;
+            let more = attempt.report(now, own);
             // A bridge has found that the job was waiting in time that it had set aside.
             if own < attempt.own
                 && self.head.is_none()

@@ -106,7 +106,7 @@ impl Request {
                 pool.route(query, search, self.ticket.get_or_insert_with(enter), is_wanted)?;
             // An engine is sent all of it.
             let from = pool.catalog().map_or(route.compute_from as usize, |_| 0);
-            Ok((query.delivered_by(route.slot, from), route))
+            Ok((query.delivered_by(route.slot, from), pool.catalog().is_some(), route))
         });
         // While links keep going down, a worker that looks reachable may not be.
         if self.head.is_some()
@@ -114,7 +114,7 @@ impl Request {
         {
             self.set_stranded(true);
         }
-        let (delivered_by, route) = route?;
+        let (delivered_by, is_engine, route) = route?;
         let (slot, own, is_sheddable) = (route.slot, Duration::ZERO, !self.is_blamed(now));
         self.attempt = Some(Attempt {
             slot,
@@ -123,6 +123,8 @@ impl Request {
             is_sheddable,
             is_doubted: false,
             own,
+            is_hidden: is_engine && !self.demands.is_streamed,
+            seen_running: None,
             token_time: None,
             decoded: Duration::ZERO,
             delivered_by,

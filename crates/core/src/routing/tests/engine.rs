@@ -63,6 +63,21 @@ fn time_that_a_bridge_takes_back_counts_as_waiting_again() {
 }
 
 #[test]
+fn an_unstreamed_answer_that_began_just_in_time_has_the_usual_silence_while_it_runs() {
+    let mut rig = Rig::new(1);
+    rig.report_all(&Load { offer: Some(Arc::default()), ..at_pace(1.0) });
+    rig.start(Input::Timer);
+    rig.router.now += 9 * SECOND;
+    let mut time_left = |halves: u32| {
+        rig.router.now += SECOND / 2;
+        rig.step(Input::Update(Update::Progress(halves * SECOND / 2)));
+        (rig.request.deadline() - rig.router.now).as_millis()
+    };
+    // It may be about to prove to be waiting, then runs, and then earns no more.
+    assert_eq!([1, 2, 3, 3].map(&mut time_left), [300, 2000, 2000, 0]);
+}
+
+#[test]
 fn a_request_goes_back_to_its_stalled_engine_if_the_other_fails() {
     let mut rig = Rig::new(4);
     rig.start(Input::Timer);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use hyper::Response;
 use hyper::body::Incoming;
-use quillpath_core::engine::{LONGEST_HOLD, Seating};
+use quillpath_core::engine::Seating;
 use quillpath_core::routing::PROMISED_WAIT;
 use quillpath_core::wire::Update;
 use tokio::time::timeout;
@@ -22,6 +22,8 @@ use crate::router::api::StopScanner;
 /// vLLM gives the role before it looks at how a request has ended, and a parser may then be silent
 /// for long. So such messages are held back until the job is this old, and for at least the second.
 const HOLD: [Duration; 2] = [Duration::from_secs(5), Duration::from_millis(250)];
+/// How often a stream that is held for its seat asks again, since it may have no more to say.
+const SEAT_INTERVAL: Duration = Duration::from_millis(50);
 
 struct Stream<'a> {
     job: &'a RelayJob,
@@ -70,6 +72,9 @@ impl Stream<'_> {
     /// A keep-alive comes from the engine's server, and shows nothing of its scheduler. So before
     /// the first message it passes only for a prompt that has long been computed, and still is.
     async fn keep_alive(&mut self, event: Bytes) {
+        if self.seating() != Seating::Stay {
+            return;
+        }
         let own = self.job.bridge.state.lock().queue.own_time(now(), self.job.ticket);
         if self.has_begun || std::mem::replace(&mut self.own, own) < own && own >= PROMISED_WAIT {
             self.send(Some(event)).await;
@@ -119,15 +124,23 @@ impl RelayJob {
         let (mut last_usage, mut choices) = (None, Choices::default());
         let (mut last_chunk, mut held_until) = (None::<Bytes>, None);
         loop {
-            let event = match held_until.filter(|_| !stream.held.is_empty()) {
-                Some(until) if until <= now() => None,
-                Some(until) => timeout(until - now(), events.next()).await.ok(),
+            let mut wake_at = held_until.filter(|_| !stream.held.is_empty());
+            if let Some(until) = wake_at {
+                match stream.seating() {
+                    Seating::Leave => return Ok(self.hand_back()),
+                    Seating::Hold => wake_at = Some(now() + SEAT_INTERVAL),
+                    Seating::Stay if until <= now() => {
+                        stream.send(None).await;
+                        continue;
+                    }
+                    Seating::Stay => {}
+                }
+            }
+            let event = match wake_at {
+                Some(at) => timeout(at - now(), events.next()).await.ok(),
                 None => Some(events.next().await),
             };
-            let Some(event) = event.transpose()? else {
-                stream.send(None).await;
-                continue;
-            };
+            let Some(event) = event.transpose()? else { continue };
             if let Some(chunk) = last_chunk.take() {
                 let whole = match &event {
                     Event::Data(data) if Usage::find(data).is_some() => {
@@ -189,16 +202,12 @@ impl RelayJob {
                 last_chunk = Some(event);
                 continue;
             }
-            let seating = stream.seating();
-            if seating == Seating::Leave {
-                return Ok(self.hand_back());
-            } else if seating == Seating::Hold {
-                stream.held.extend_from_slice(&event);
-                let latest = now() + LONGEST_HOLD;
-                held_until = Some(held_until.map_or(latest, |until| latest.min(until)));
-            } else if stream.content_type.is_some() && says_nothing(&data) {
+            if stream.content_type.is_some() && says_nothing(&data) {
                 stream.held.extend_from_slice(&event);
                 held_until.get_or_insert((self.came + HOLD[0]).max(now() + HOLD[1]));
+            } else if stream.seating() != Seating::Stay {
+                stream.held.extend_from_slice(&event);
+                held_until = Some(now());
             } else {
                 stream.send(Some(event)).await;
             }

@@ -1,0 +1,13 @@
+# Streams that still take the last seat (partly open)
+
+**Found by** an independent test of clients' requests to full engines (by a model). These were gaps in [the hold for the last seat](many_answers_take_reserve.md).
+
+**How it showed.** Streams with `n`, or chats that were silent after their role, filled a shared vLLM, and a quiet tenant got 429.
+
+**Cause.** The hold counted one seat for a stream, and the relay asked for its verdict only when a message came.
+
+**Fix.** The hold counts every seat that streams claim, and a held stream asks every 50 ms. A request that has the engine to itself is not held, however many answers it asks for.
+
+**Test.** `test_a_seat_is_kept_whatever_streams_first_fill_a_vllm`.
+
+**Still open.** The hold keeps one seat, and a newcomer may have only half of the reserve. So in an engine of 64 seats it gets none, and that case of the test is expected to fail. Giving it that seat would let the first long answer of a new tenant shut the quiet ones out. Probes of several seats could keep the whole reserve, and were not tried.

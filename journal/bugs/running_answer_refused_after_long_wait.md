@@ -1,0 +1,13 @@
+# A running answer is refused after a long wait
+
+**Found by** an independent test of clients' requests to full engines (by a model). 505a473 has it too.
+
+**How it showed.** An unstreamed request that had waited about 8.8 s for its seat got 429 after 10 to 22 s, while it was being decoded. After a wait of 8 s, a pause of 0.8 s in the bridge did it every time.
+
+**Cause.** Its deadline moves with each report of its own time, twice a second. So for its whole answer it had only what its wait had left, and the first report that was later than that ended it.
+
+**Fix.** While the last report shows an unstreamed answer to run, the router waits the usual 2 s for the next, for spare attempts too. That begins once 0.7 s are set aside: until then a refusal is within the ten seconds, and the bridge may be about to find that the request waits. A bridge brings the time up to date before it reports, or its first report after a pause would show none.
+
+**Test.** `test_an_unstreamed_answer_that_waited_long_outlives_a_brief_pause_of_its_bridge`, and `an_unstreamed_answer_that_began_just_in_time_has_the_usual_silence_while_it_runs`.
+
+**Cost.** If the bridge dies under such an answer, the refusal comes up to 2 s later than before.
