@@ -12,4 +12,4 @@
 
 **Cost.** A request that joins the queue under about a second late is no longer noticed. Over the model's unordered engines, 3 answers of 16,000 are [taken for the request that they passed](answer_taken_for_the_request_it_passed.md), where 2 were.
 
-**What is left.** A request that reaches the engine just before its deadline is refused only once the counts show it, two steps and two readings later. In 5 of the model's 600 runs, all with 64 seats, one waited longer than that, for a cause that was not traced. So did two requests of 3,000 tokens in 15 runs of the tester's random load, whose first tokens came after 11.3 and 11.7 s. `slow_steps_keep_no_request_waiting_past_ten_seconds` is expected to fail, as part of [unstreamed_request_waits_unseen](unstreamed_request_waits_unseen.md).
+**What is left.** A request that reaches the engine just before its deadline is refused only once the counts show it, two steps and two readings later. In 5 of the model's 600 runs, all with 64 seats, one waited longer than that, for a cause that was not traced. In 24 runs of the tester's random load, 15 of them with seeds that had failed, four first tokens came after 10.4 to 14.1 s. Those were not traced either. `slow_steps_keep_no_request_waiting_past_ten_seconds` is expected to fail, as part of [unstreamed_request_waits_unseen](unstreamed_request_waits_unseen.md).

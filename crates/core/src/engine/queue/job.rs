@@ -154,6 +154,7 @@ impl QueuedJob {
 
 /// A request whose first token has come, or should have.
 pub struct Answer {
+    pub tenant: TenantTag,
     pub sent: Time,
     pub began: Time,
     /// When a stream last had a token.

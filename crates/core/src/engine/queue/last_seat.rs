@@ -11,6 +11,7 @@ use super::places::ARRIVAL;
 use super::seats::reserve;
 use super::{Queue, Ticket};
 use crate::Time;
+use crate::scheduler::Answers;
 
 /// A probe that waits shows in two readings of the gauges within this.
 const LONGEST_HOLD: Duration = Duration::from_secs(2);
@@ -64,9 +65,15 @@ impl Queue {
         }
         self.seats.proven = self.seats.proven.max(self.seated_since(now) + 1);
         let taken = self.claimed(now) + job.seats;
+        // A tenant's first request can be the last to begin, and it is no newcomer by then.
+        let has_others = self.answers.values().any(|it| it.tenant == job.entry.tenant);
+        let answers = match job.answers() {
+            Answers::Unknown if has_others => Answers::Lasting,
+            answers => answers,
+        };
         // A large prompt would lose too much by leaving, and a lone request would never be served.
         let may_leave =
-            job.most_allowed().is_zero() && taken > job.seats && reserve(taken, job.answers()) > 0;
+            job.most_allowed().is_zero() && taken > job.seats && reserve(taken, answers) > 0;
         let until = match self.seats.limit() {
             Some(_) => now + LONGEST_HOLD,
             None => (now + LONGEST_HOLD).min(job.arrived + OLDEST_HELD),

@@ -450,8 +450,19 @@ impl Queue {
         let unseated = if turn.sighting.is_seated() { 0 } else { seats - 1 };
         let (sent, began, heard) = (turn.sent, now, now);
         let hold = if was_seen { self.take_seat(now, &job) } else { None };
-        let answer =
-            Answer { sent, began, heard, own, tokens, seats, unseated, hold, timing, hidden };
+        let answer = Answer {
+            tenant: job.entry.tenant,
+            sent,
+            began,
+            heard,
+            own,
+            tokens,
+            seats,
+            unseated,
+            hold,
+            timing,
+            hidden,
+        };
         self.answers.insert(ticket, answer);
     }
 

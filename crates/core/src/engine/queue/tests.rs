@@ -746,6 +746,25 @@ fn each_answer_of_a_request_counts_against_the_seats_that_are_kept_for_quiet_ten
 }
 
 #[test]
+fn a_tenants_first_stream_is_held_for_the_last_seat_only_if_it_has_others_by_then() {
+    for (last, expected) in [("busy", Seating::Hold), ("new", Seating::Stay)] {
+        let mut queue = Queue::default();
+        queue.observe(at(0), counts(0, 0));
+        let tickets = ["quiet"].into_iter().chain(["busy"; 6]).chain([last]).map(|tenant| {
+            let mut entry = entry(tenant, 10);
+            entry.terms.standing.answers = Answers::Unknown;
+            let ticket = queue.admit(at(0), entry).unwrap();
+            queue.ready(ticket, false, true);
+            queue.next_turn(at(0), |_| false).unwrap();
+            queue.began(at(0), ticket);
+            ticket
+        });
+        let ticket = Vec::from_iter(tickets)[7];
+        assert_eq!(queue.seating(at(0), ticket), expected);
+    }
+}
+
+#[test]
 fn a_job_that_has_lost_half_its_time_may_move_to_an_engine_that_is_thought_far_slower() {
     let mut queue = Queue::default();
     let tickets = [(); 2].map(|()| queue.admit(at(0), entry("acme", 20_000)).unwrap());

@@ -433,7 +433,10 @@ impl Request {
                 self.ticket.iter().for_each(|it| it.queued(now, now - self.waiting_since));
             }
         }
-        let is_slow = is_sheddable && (now - self.waiting_since).as_secs_f32() > QUEUE_S;
+        // An unstreamed answer that may have begun is as far along as a stream with its head.
+        let may_run = self.attempt.is_some_and(|it| it.is_hidden && !it.own.is_zero());
+        let is_slow =
+            is_sheddable && !may_run && (now - self.waiting_since).as_secs_f32() > QUEUE_S;
         let is_relayed = self.head.as_ref().is_some_and(|head| head.relay.is_some());
         Ok(match update {
             // What went to workers before the overload was known would take long to drain too.

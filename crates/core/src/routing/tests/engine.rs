@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use super::request::{Rig, SECOND, at_pace};
+use super::request::{Rig, SECOND, at_pace, full, request};
 use super::*;
 use crate::wire::{EngineResponse, InFlightPrefix, TokenSources, Update};
 
@@ -75,6 +75,26 @@ fn an_unstreamed_answer_that_began_just_in_time_has_the_usual_silence_while_it_r
     };
     // It may be about to prove to be waiting, then runs, and then earns no more.
     assert_eq!([1, 2, 3, 3].map(&mut time_left), [300, 2000, 2000, 0]);
+}
+
+#[test]
+fn an_overload_sheds_an_unstreamed_request_that_waits_in_an_engine_and_none_that_may_run() {
+    for (own, expected) in [(Duration::ZERO, true), (SECOND, false)] {
+        let (mut rig, mut held) = (Rig::new(2), Vec::new());
+        rig.report_all(&Load { offer: Some(Arc::default()), ..at_pace(1.0) });
+        rig.start(Input::Timer);
+        rig.report_all(&Load { offer: Some(Arc::default()), ..full() });
+        let is_shed = |action: Action| matches!(action, Action::Refuse(Refusal::Shed(_)));
+        while !held
+            .iter_mut()
+            .any(|it: &mut Request| is_shed(it.step(Input::Timer, &mut rig.router).action))
+        {
+            held.push(request(rig.router.now, Duration::ZERO));
+            rig.pass_in_silence(SECOND / 20);
+            assert!(rig.router.now < Time::ZERO + 3 * SECOND, "nothing was shed");
+        }
+        assert_eq!(is_shed(rig.step(Input::Update(Update::Progress(own)))), expected);
+    }
 }
 
 #[test]

@@ -101,7 +101,7 @@ impl Rig {
     }
 
     /// Time passes, in which workers say nothing but to answer the router's pings.
-    fn pass_in_silence(&mut self, time: Duration) {
+    pub fn pass_in_silence(&mut self, time: Duration) {
         let Router { now, pool, leases, .. } = &mut self.router;
         for _ in 0..time.as_millis() {
             *now += Duration::from_millis(1);
