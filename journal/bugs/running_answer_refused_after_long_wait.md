@@ -11,3 +11,5 @@
 **Test.** `test_an_unstreamed_answer_that_waited_long_outlives_a_brief_pause_of_its_bridge`, and `an_unstreamed_answer_that_began_just_in_time_has_the_usual_silence_while_it_runs`.
 
 **Cost.** If the bridge dies under such an answer, the refusal comes up to 2 s later than before.
+
+**A lead.** In one later run of the random load, a request for two answers got 429 at 9.3 s, though one of them had begun at 6.3 s. The other may have lacked a seat. That was not traced.
