@@ -548,6 +548,23 @@ def test_what_an_answer_left_of_its_estimate_is_free_for_the_next_request(nodes)
         assert Counter(itertools.chain(*pool.map(in_turn, TENANTS))) == {200: 4 * len(TENANTS)}
 
 
+def test_a_request_that_lay_in_a_socket_awaits_no_receipt_past_ten_seconds(nodes):
+    tenants = [f"t{number}" for number in range(96)]
+    nodes.list_tenants("warm", **dict.fromkeys(tenants, "open_requests = 1"))
+    router, arbiter, _ = nodes.router(), nodes.router(), nodes.worker()
+    nodes.ready()
+    assert ask(router, [1], "warm", max_tokens=1).status == 200
+    # Together they take the worker over ten seconds, so some answers come just before the deadline.
+    requests = [(prompt_of(it, 1500), it) for it in tenants]
+    with ThreadPoolExecutor(len(tenants)) as pool:
+        with router.paused():
+            asked = [pool.submit(ask, router, *it, max_tokens=1) for it in requests]
+            time.sleep(1.5)
+        time.sleep(6.8)
+        with arbiter.paused():
+            assert max(it.result().ended for it in asked) < 10
+
+
 def test_a_paused_arbiter_keeps_no_stream_silent_for_ten_seconds(nodes, pool):
     router, other = limited(nodes, 2, "open_requests = 50")
     assert statuses(router, other) == {200}

@@ -76,6 +76,13 @@ def test_secrets_are_private_and_lasting_and_only_workers_get_the_block_secret(t
     assert seen[0] == seen[1] and seen[0][0] != seen[0][1]
 
 
+def test_a_second_copy_of_a_node_says_only_that_it_cannot_bind():
+    with up("--workers", 1, "--stores", 0, "--profile", "light") as cluster:
+        for _ in range(10):
+            said = subprocess.run(cluster.workers[0].argv, capture_output=True, text=True).stderr
+            assert "cannot bind" in said and "is gone" not in said
+
+
 def test_a_dead_node_stays_down_until_its_argv_is_run_from_any_folder(tmp_path):
     (tmp_path / "tenants.toml").write_text('[tenants.acme]\nkeys = ["sk-acme-1"]\n')
     relative = command("cluster", "--workers", 1, "--tenants", "tenants.toml")

@@ -6,11 +6,11 @@
 
 **Cause.** A router told the arbiter of a request's end when its tally was dropped, after the last byte, and did not wait. The next request's question came by another link, and could arrive first. The refund of an unused estimate raced in the same way, and that refusal said to wait for a minute.
 
-**Fix.** The permit is closed and corrected before the last bytes. If that made room under a limit which is set, the router waits for the arbiter's receipt, for up to 1.25 s, and at most 0.3 s past the request's first deadline. A long unstreamed answer stays open until its last slice. A refusal does not wait, since it must not be late and its client is told to wait.
+**Fix.** The permit is closed and corrected before the last bytes. If that made room under a limit which is set, the router waits for the arbiter's receipt, for up to 1.25 s, and at most 0.3 s past the earliest deadline that the request can have. A long unstreamed answer stays open until its last slice. A refusal does not wait, since it must not be late and its client is told to wait.
 
-**Failed at first.** The wait was as long as for a verdict, 1.25 s. An independent test under faults (by a model) paused the arbiter, and an answer or an error that was ready at 9.3 s came after 10.3 s (`receipt_comes_after_deadline`). A flat 0.3 s then got 45% refused with routers 0.35 s apart (`receipt_wait`, found by a model).
+**Failed at first.** The wait was as long as for a verdict, 1.25 s. An independent test under faults (by a model) paused the arbiter, and an answer or an error that was ready at 9.3 s came after 10.3 s (`receipt_comes_after_deadline`). A flat 0.3 s then got 45% refused with routers 0.35 s apart (`receipt_wait`, found by a model). Counting from when the request was read forgot its time in a paused router's socket, and gave 10.5 s (`receipt_after_pause`, likewise).
 
-**What is left.** After an answer of over 9 s, the race remains where a router is over 0.3 s farther from the arbiter than the next. A tally does not know how much of such a request's time was waiting. `test_so_it_does_if_the_routers_are_far_apart` has both cases.
+**What is left.** After an answer of over 4 s, the race remains where a router is over 0.3 s farther from the arbiter than the next. A tally does not know how much of such a request's time was waiting. `test_so_it_does_if_the_routers_are_far_apart` has both cases.
 
 **Considered.** Having the arbiter hear from every router before each refusal. That costs nothing for answers, but a message to every router for each request of a flood, and a deferred verdict races with the question's withdrawal.
 

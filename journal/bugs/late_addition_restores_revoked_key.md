@@ -8,7 +8,7 @@
 
 **Fix.** A router remembers which keys its own file has listed, and can put back only those. Any other step that brings a key back is marked as [a new router's is](stale_file_restores_revoked_key.md), and fills no gap in another trail.
 
-**Cost.** A tenant goes cold if only such a router reads that a key is back, and another skips to its being the only key.
+**Cost.** A tenant goes cold if only such a router reads that a key is back, and another skips to its being the only key ([put_back_at_newer_router](put_back_at_newer_router.md)).
 
 **What is left.** Until a router that saw the revocation reads the hand-over, the lagging file counts as the newest, as a new router's does.
 

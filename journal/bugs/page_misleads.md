@@ -6,9 +6,9 @@
 
 **Cause.** In that order: cancelled requests were left out of the verdict; evictions always counted as a loss; the sender of summaries never read its link, and so missed that the other end had closed it; bad JSON was silently plain text, and a text area turns CRLF into LF; and a line joined whatever points there were.
 
-**Fix.** A client that leaves after a long wait for its first token counts as unserved, in the verdict and in saturation. Evictions are no loss while three quarters of what is computed again is the heaviest tenant's, which is a rule of thumb. The sender reads its link. The box names the slip and keeps the last paste. Lines break, and the report says so.
+**Fix.** A client that leaves after a long wait for its first token counts as unserved, in the verdict and in saturation. Evictions are no loss while three quarters of what is computed again is that of a tenant with most of the compute, which is a rule of thumb. The sender reads its link. The box names the slip and keeps the last paste. Lines break, and the report says so.
 
-**Tried.** The first rule for floods asked for three quarters of all compute. In a browser, a flood beside tenants that used 40% of the fleet was still called lost cache. So each tenant's evicted tokens are now counted.
+**Tried.** The first rule for floods asked for three quarters of all compute. In a browser, a flood beside tenants that used 40% of the fleet was still called lost cache. So each tenant's evicted tokens are now counted. Asking only that the tenant be the heaviest then named one whose cache three others had evicted (`victim_named`, found by a model).
 
 **Test.** `test_clients_that_time_out_make_an_outage` and `test_routers_hear_each_other_soon_after_one_wakes` in `tests/test_monitoring.py`. `tests/test_page.py` has each of the five in Chromium, with real nodes and traffic.
 

@@ -10,6 +10,8 @@
 
 **Considered, and not built.** `F_SETSIG` has the kernel send SIGKILL when a descriptor's other end closes. That needs something which only `up` holds. A named pipe in the folder would hang a backup that reads every file. Any local user can take an abstract socket's name. A watch on `up.lock` also fires when a second `up` is refused.
 
+**Failed at first.** The watcher of a node that could not start said that `up` was gone, on the node's standard error (`watcher_blames_up`, found by a model). It now has none.
+
 **Test.** `test_so_it_does_if_it_is_paused_when_up_is_killed` and the next test, in `tests/test_monitoring.py`.
 
 **Cost.** A sleeping process beside each restarted node. A frozen cgroup stops both, and they end when it thaws.

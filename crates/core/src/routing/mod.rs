@@ -30,7 +30,7 @@ pub use request::{
     Step, Surroundings,
 };
 pub use score::Candidate;
-pub use stalls::Stalls;
+pub use stalls::{MOST_AGEING, Stalls};
 
 use self::claim::OwnClaim;
 use self::endpoints::{Endpoint, Endpoints};

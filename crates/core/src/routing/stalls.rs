@@ -10,7 +10,7 @@ use crate::Time;
 /// the deadline leaves.
 const GAP: Duration = Duration::from_millis(400);
 /// No request is aged by more than this, so a fresh one still has time for an answer.
-const MOST_AGEING: Duration = Duration::from_secs(5);
+pub const MOST_AGEING: Duration = Duration::from_secs(5);
 /// A router has read what gathered in its sockets once its ticks have come no later than the first
 /// of these for as long as the second.
 const PUNCTUAL: Duration = Duration::from_millis(50);

@@ -45,6 +45,7 @@ pub fn report_back(dir: &Path) -> anyhow::Result<()> {
         .env(LAUNCHER_VARIABLE, std::process::id().to_string())
         .stdin(ups_lock.try_clone()?)
         .stdout(Stdio::null())
+        .stderr(Stdio::null())
         // Ctrl-Z must not pause it with the node.
         .process_group(0);
     let watcher = watcher.spawn().inspect_err(|error| {

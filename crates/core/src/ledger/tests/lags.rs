@@ -404,6 +404,28 @@ fn a_router_that_missed_a_holders_beginning_may_be_the_first_to_read_its_rotatio
     assert!(is_kept(true), "stale_reading_breaks_rotation");
 }
 
+/// The second router's readings are also those of a file that is late with the first attempt.
+#[test]
+#[should_panic(expected = "put_back_at_newer_router")]
+fn a_rotation_is_retried_at_a_router_that_missed_the_first_attempt() {
+    let is_kept = |is_added_later: bool| {
+        let (mut older, mut newer, first) = pair();
+        for file in ["a12", "a1"] {
+            read_and_tell(&mut older, file, &mut newer);
+            read_and_tell(&mut newer, file, &mut older);
+        }
+        if is_added_later {
+            newer = Node::listing("a1");
+            newer.meet(&mut older);
+        }
+        ["a12", "a2"].iter().for_each(|file| _ = newer.read(file));
+        come_back(&mut older, "a2", &mut newer);
+        newer.serve("a") == first
+    };
+    assert!(is_kept(false));
+    assert!(is_kept(true), "put_back_at_newer_router");
+}
+
 #[test]
 #[should_panic(expected = "lagging_files_swell_ledger")]
 fn ten_rotations_beside_files_that_lag_leave_a_small_entry() {

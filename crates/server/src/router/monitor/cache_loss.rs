@@ -6,7 +6,8 @@ use crate::router::metrics::{Misses, TenantTraffic};
 
 /// With this share of its compute spent again, a fleet at the advised saturation of 0.7 is full.
 const NOTABLE_SHARE: f32 = 0.3;
-/// If the heaviest tenant has this share of what is computed again, it has evicted that itself.
+/// If a tenant with most of the compute has this share of what is computed again, it has evicted
+/// that itself.
 const FLOOD_SHARE: f32 = 0.75;
 
 /// Much of what is computed had been cached. That overloads a fleet with no change in its traffic,
@@ -31,7 +32,8 @@ impl CacheLoss {
 
     pub(super) fn is_due_to_one_of(&self, tenants: &[TenantTraffic]) -> bool {
         let all: u64 = tenants.iter().map(|tenant| tenant.recent_evicted_tokens).sum();
-        let heaviest = tenants.iter().max_by(|a, b| a.share.compute.total_cmp(&b.share.compute));
+        let compute: f32 = tenants.iter().map(|tenant| tenant.share.compute).sum();
+        let heaviest = tenants.iter().find(|tenant| tenant.share.compute > compute / 2.0);
         let is_flood =
             |it: &TenantTraffic| it.recent_evicted_tokens as f32 > FLOOD_SHARE * all as f32;
         self.cause == "evicted" && tenants.len() > 1 && heaviest.is_some_and(is_flood)

@@ -105,9 +105,10 @@ fn evictions_are_put_down_to_the_heaviest_tenant_only_if_most_of_them_are_its_ow
     let (evicted, flood) =
         (Misses { evicted: 9, ..Misses::default() }, [(1.6, 8), (0.1, 1), (0.1, 0)]);
     assert!(is_due_to_one(evicted, flood));
-    assert!(is_due_to_one(evicted, [(0.6, 9), (0.3, 0), (0.3, 0)]));
-    assert!(!is_due_to_one(evicted, [(0.6, 5), (0.3, 2), (0.3, 2)]));
-    assert!(!is_due_to_one(evicted, [(0.6, 0), (0.3, 9), (0.3, 0)]));
+    assert!(is_due_to_one(evicted, [(0.6, 9), (0.2, 0), (0.2, 0)]));
+    assert!(!is_due_to_one(evicted, [(0.4, 9), (0.3, 0), (0.3, 0)]));
+    assert!(!is_due_to_one(evicted, [(0.6, 5), (0.2, 2), (0.2, 2)]));
+    assert!(!is_due_to_one(evicted, [(0.6, 0), (0.2, 9), (0.2, 0)]));
     assert!(!is_due_to_one(Misses { lost_with_node: 9, ..Misses::default() }, flood));
 }
 

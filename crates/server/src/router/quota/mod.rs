@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use quillpath_core::quota::{
     Amounts, Arbiter, Call, Change, Limits, Measure, RequestId, Second, Verdict, Version, rank,
 };
-use quillpath_core::routing::DEADLINE;
+use quillpath_core::routing::{DEADLINE, MOST_AGEING};
 use quillpath_core::wire::{Incarnation, ToRouter};
 use quillpath_core::{Tenant, Time};
 use tokio::sync::{oneshot, watch};
@@ -355,7 +355,8 @@ impl Permit {
             state.receipts.insert(id, awaited);
             state.call(link, Call::Receipt(id));
         }
-        let left = DEADLINE.saturating_sub(clock::now() - arrived);
+        // It may have lain in the socket of a paused router before it `arrived`.
+        let left = DEADLINE.saturating_sub(clock::now() - arrived + MOST_AGEING);
         _ = timeout(ANSWER_TIME.min(left + RECEIPT_TIME), receipt).await;
     }
 

@@ -1,0 +1,14 @@
+# A retried rotation loses the cache if no router read both attempts (open)
+
+**Found by** an independent test of [the fix for a leak](late_addition_restores_revoked_key.md) (by a model).
+
+**How it shows.** One router reads "A, AB, A", and is away for the retry. Another, which was added or started since, reads "AB, B". Once the first is back, B has an empty cache.
+
+**Cause.** The second router's readings are also those of a file that is late with the first "AB", before a hand-over to the revoked B. That fix made the case of an added router cold. The case of a restarted one was cold already.
+
+**Why the fix stays.** The two histories look alike to every node, and a leak is worse than a cold cache.
+
+**Random histories on real routers,** before and after that fix: one shared file lost 27 and then 4 caches, lagging files 197 and 205, and routers that read one at a time 76 and 85.
+The last kind also gave 25 and 24 hits to a next holder. Those that the tester traced reuse an earlier key, and look just like a rotation. It did not trace all.
+
+**Test.** `a_rotation_is_retried_at_a_router_that_missed_the_first_attempt` in `crates/core/src/ledger/tests/lags.rs`, which is expected to fail.
