@@ -38,7 +38,7 @@ only full attention, so credit outlived the hit.
 | Search below each evicted block | Not built. It is quadratic when a long prompt's windows go one by one |
 | After evictions, cut chains back in one pass at the next probe | **Chosen.** It costs a pass over the blocks a few times a second, for hybrid models only |
 
-That cannot say that the middle of a credited chain will miss, so bridges [also report gaps](bugs/credit_in_a_hybrid_chain.md).
+Credit covers whole prefixes, so it cannot say that the middle of a credited chain will miss. That error remains.
 
 Live vLLM 0.32 served 60 requests for nine prompts from a cache too small for them. The model had four layers, of which two were given a
 window of 256 tokens. Before the change, 7 requests were credited and hit nothing. After it none was, and all 24 hits were credited.

@@ -8,7 +8,7 @@ from types import SimpleNamespace
 
 import pytest
 from cluster import eventually
-from engine import removed, words
+from engine import words
 from fleet import ask, credit, in_background, status_of
 
 
@@ -124,24 +124,6 @@ def test_the_ages_of_an_engines_step_and_of_its_replay_do_not_add_up(nodes):
     assert time.monotonic() - steps[0] < 2.9
     engine.answers_replays = True
     eventually(lambda: credit(router, prompt), "credit to return")
-
-
-def test_credit_within_a_hybrid_models_chain_ends_with_the_state_there(nodes):
-    (router, [engine]), prompt = bridged(nodes, 1), ids(1, 2048)
-    rank, group = engine.ranks[0], {"group_idx": 1, "kv_cache_spec_kind": "mamba"}
-    hashes = rank.hashes(prompt, None)
-
-    def credited(at):
-        return [sum(credit(at, prompt[:end]).values()) for end in (512, 1024, 1536, 2048)]
-
-    states = {"block_hashes": [hashes[31], hashes[63], hashes[127]]}
-    rank.publish(rank.stored(prompt, None), rank.stored(prompt, None) | group | states)
-    eventually(lambda: credited(router) == [512, 1024, 1024, 2048], "credit")
-    rank.publish(removed([hashes[63]]) | group)
-    eventually(lambda: credited(router) == [512, 512, 512, 2048], "credit to fall back", 5)
-    router.restart()
-    nodes.ready()
-    eventually(lambda: credited(router) == [512, 512, 512, 2048], "the same from a snapshot")
 
 
 @pytest.mark.parametrize("owner", ["vllm", "other"])

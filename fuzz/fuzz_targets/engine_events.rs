@@ -23,9 +23,6 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     }
     let mut listed = 0;
     for event in mirror.contents() {
-        if matches!(event, Event::GapsOpened(_)) {
-            continue;
-        }
         let Event::Stored { short_hashes, .. } = event else { panic!("contents hold {event:?}") };
         assert!(short_hashes.iter().all(|&short_hash| mirror.credits(short_hash)));
         listed += short_hashes.len();

@@ -159,7 +159,6 @@ impl Translator {
                 Some(EngineEvent::AllBlocksCleared)
             }
             Event::ChunksStored(_) | Event::ChunksEvicted(_) => None,
-            Event::GapsOpened(_) | Event::GapsClosed(_) => None,
         }
     }
 }

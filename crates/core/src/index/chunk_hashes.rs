@@ -1,8 +1,7 @@
 //! The store tier: which stores hold which whole chunks.
 //!
 //! A store may get a chain's tail long before its head, so this is a flat set and not a tree. One
-//! set serves all stores, so that a lookup costs the same however many there are. Another holds
-//! workers' [gaps](crate::wire::Event::GapsOpened).
+//! set serves all stores, so that a lookup costs the same however many there are.
 
 use hashbrown::HashTable;
 

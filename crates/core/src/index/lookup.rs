@@ -1,10 +1,8 @@
 //! The reader's side of the index.
 
 use std::cell::{Cell, OnceCell};
-use std::cmp::Reverse;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -167,28 +165,10 @@ impl<'a> Lookup<'a> {
                 });
             });
         }
-        if self.leave_out_gaps(&mut found) {
-            found.retain(|&(_, overlap)| overlap > 0);
-            found.sort_by_key(|&(_, overlap)| Reverse(overlap));
-        }
         found
     }
 
-    /// Takes overlaps back to where a hit can end. Returns whether any may have changed.
-    fn leave_out_gaps(&self, workers: &mut [(Slot, u32)]) -> bool {
-        // Another router's answer has left them out already.
-        if self.told.is_some() || !self.index.has_gaps.load(Relaxed) {
-            return false;
-        }
-        for (slot, overlap) in workers {
-            let is_end = |key: &BlockKey| !self.index.gaps.any(key.short_hash(), |it| it == *slot);
-            let last = self.keys[..*overlap as usize].iter().rposition(is_end);
-            *overlap = last.map_or(0, |last| last as u32 + 1);
-        }
-        true
-    }
-
-    /// How many blocks from the start of the prompt would hit at the worker.
+    /// How many blocks the worker holds with no gap from the start of the prompt.
     pub fn overlap(&self, slot: Slot) -> u32 {
         let mut worker = [(slot, 0)];
         self.overlaps(&mut worker);
@@ -211,7 +191,6 @@ impl<'a> Lookup<'a> {
                 }
             });
         }
-        self.leave_out_gaps(workers);
     }
 
     /// How far whole chunks in usable stores reach on from block `from`, or `from` if not at all.

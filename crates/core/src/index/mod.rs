@@ -21,7 +21,7 @@ mod tree;
 #[cfg(test)]
 mod tests;
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -68,9 +68,6 @@ struct Holder {
     is_store: bool,
     /// Blocks were dropped for lack of memory, so later events may name what the index never saw.
     is_partial: bool,
-    has_gaps: bool,
-    /// Gaps were dropped too, so none of its blocks can be believed.
-    lacks_gaps: bool,
 }
 
 /// Holders are made a page at a time, and never move, so finding one takes no lock.
@@ -79,9 +76,6 @@ type Page = [Mutex<Holder>; 256];
 pub struct Index {
     tree: Tree,
     chunk_hashes: ChunkHashes,
-    gaps: ChunkHashes,
-    /// Until some worker has had one, lookups need not ask.
-    has_gaps: AtomicBool,
     holders: Box<[OnceLock<Box<Page>>]>,
     totals: Totals,
     pause: fn(),
@@ -109,8 +103,6 @@ impl Index {
             tree: Tree::new(shards),
             // Marks are small, and arrive in bulk: fewer shards put more of them under each lock.
             chunk_hashes: ChunkHashes::new(shards.div_ceil(16), pause),
-            gaps: ChunkHashes::new(shards.div_ceil(16), pause),
-            has_gaps: false.into(),
             holders: (0..256).map(|_| OnceLock::new()).collect(),
             totals: Totals {
                 memory: Memory::new(memory_limit_bytes),
@@ -166,7 +158,6 @@ impl Index {
         let mut editor =
             Editor { worker: id, extents: &mut holder.extents, tree: &self.tree, meter };
         let had_room = match event {
-            Event::Stored { .. } | Event::GapsOpened(_) if holder.lacks_gaps => Ok(false),
             Event::Stored { extent, parent, start, short_hashes } => {
                 editor.store(*extent, *parent, *start, short_hashes)
             }
@@ -182,27 +173,8 @@ impl Index {
                 holder.chunks -= self.chunk_hashes.remove(id, chunk_hashes, &mut store_meter());
                 Ok(true)
             }
-            Event::GapsOpened(blocks) => {
-                if !std::mem::replace(&mut holder.has_gaps, true) {
-                    self.has_gaps.store(true, Relaxed);
-                }
-                let (_, had_room) = self.gaps.insert(id, blocks, editor.meter);
-                if !had_room {
-                    editor.clear(self.pause);
-                    self.gaps.clear(id, editor.meter);
-                    holder.lacks_gaps = true;
-                }
-                Ok(had_room)
-            }
-            Event::GapsClosed(blocks) => {
-                self.gaps.remove(id, blocks, editor.meter);
-                Ok(true)
-            }
             Event::Cleared => {
                 editor.clear(self.pause);
-                if holder.has_gaps {
-                    self.gaps.clear(id, editor.meter);
-                }
                 if holder.chunks > 0 {
                     self.chunk_hashes.clear(id, &mut store_meter());
                 }

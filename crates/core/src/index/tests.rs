@@ -343,30 +343,6 @@ fn a_store_past_the_memory_limit_loses_credit_for_what_it_evicts() {
 }
 
 #[test]
-fn a_workers_gaps_shorten_only_its_own_overlap() {
-    let (index, keys) = (Index::new(UNLIMITED), chain([0; 10]));
-    let gaps = Vec::from_iter(keys[2..9].iter().map(|key| key.short_hash()));
-    index.apply(Slot(0), &[stored(0, None, 0, &keys), Event::GapsOpened(gaps.clone())]).unwrap();
-    index.apply(Slot(1), &[stored(0, None, 0, &keys[..5])]).unwrap();
-    let deepest = |blocks| index.lookup(&keys[..blocks]).deepest(2, 0, |_| true);
-    assert_eq!(deepest(10), [(Slot(0), 10), (Slot(1), 5)]);
-    assert_eq!(deepest(9), [(Slot(1), 5), (Slot(0), 2)]);
-    index.apply(Slot(0), &[Event::GapsClosed(vec![gaps[4]])]).unwrap();
-    assert_eq!(deepest(9), [(Slot(0), 7), (Slot(1), 5)]);
-    (0..2).for_each(|slot| index.forget(Slot(slot)));
-    assert_eq!(index.memory_bytes(), 0);
-}
-
-#[test]
-fn a_worker_whose_gaps_find_no_room_has_no_credit() {
-    let (index, keys) = (Index::new(100_000), chain([0; 10]));
-    let gaps = Event::GapsOpened((0..100_000).map(|n| ShortHash(spread(n))).collect());
-    index.apply(Slot(0), &[stored(0, None, 0, &keys), gaps, stored(1, None, 0, &keys)]).unwrap();
-    assert_eq!((index.lookup(&keys).overlap(Slot(0)), index.memory_bytes()), (0, 0));
-    assert_eq!(index.apply(Slot(0), &[]), Err(ApplyError::Incomplete));
-}
-
-#[test]
 fn stores_give_up_their_room_when_workers_need_it() {
     const LIMIT: usize = 4 << 20;
     let (index, store) = (Index::new(LIMIT), Slot(0));

@@ -5,7 +5,7 @@ use crate::wire::{Event, ExtentId};
 
 pub struct Labelled {
     pub event: Event,
-    /// With none, it concerns every router. A store's chunks have none, nor have gaps.
+    /// With none, it concerns every router. A store's chunks have none.
     partition: Option<Partition>,
 }
 
@@ -39,7 +39,6 @@ impl Labels {
             }
             Event::Evicted { extent, .. } => self.of(*extent),
             Event::ChunksStored(_) | Event::ChunksEvicted(_) | Event::Cleared => None,
-            Event::GapsOpened(_) | Event::GapsClosed(_) => None,
         }
     }
 

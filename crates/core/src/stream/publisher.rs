@@ -112,8 +112,7 @@ fn cut(events: Vec<Event>) -> impl Iterator<Item = Vec<Event>> {
     })
 }
 
-/// A store may name millions of chunks in one event, and a bridge as many gaps. Any other event is
-/// bounded by a prompt.
+/// A store may name millions of chunks in one event. A worker's event is bounded by a prompt.
 fn split(event: Event) -> impl Iterator<Item = Event> {
     const MARKS: usize = REPORT_BYTES / size_of::<crate::ShortHash>();
     let (whole, chunk_hashes, rebuild): (_, _, fn(_) -> _) = match event {
@@ -123,8 +122,6 @@ fn split(event: Event) -> impl Iterator<Item = Event> {
         Event::ChunksEvicted(chunk_hashes) if chunk_hashes.len() > MARKS => {
             (None, chunk_hashes, Event::ChunksEvicted)
         }
-        Event::GapsOpened(blocks) if blocks.len() > MARKS => (None, blocks, Event::GapsOpened),
-        Event::GapsClosed(blocks) if blocks.len() > MARKS => (None, blocks, Event::GapsClosed),
         event => (Some(event), Vec::new(), Event::ChunksStored),
     };
     let pieces = (0..chunk_hashes.len()).step_by(MARKS);

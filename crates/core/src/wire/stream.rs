@@ -62,11 +62,6 @@ pub enum Event {
     ChunksEvicted(#[serde(with = "packed")] Vec<ShortHash>),
     /// The node holds nothing.
     Cleared,
-    /// No hit can end with one of these blocks, though a longer one may pass through them. A hybrid
-    /// model's engine lacks its window or its state there.
-    GapsOpened(#[serde(with = "packed")] Vec<ShortHash>),
-    /// That is no longer so, or the blocks are gone.
-    GapsClosed(#[serde(with = "packed")] Vec<ShortHash>),
 }
 
 impl Event {
@@ -75,9 +70,7 @@ impl Event {
         let short_hashes = match self {
             Self::Stored { short_hashes, .. }
             | Self::ChunksStored(short_hashes)
-            | Self::ChunksEvicted(short_hashes)
-            | Self::GapsOpened(short_hashes)
-            | Self::GapsClosed(short_hashes) => short_hashes.len(),
+            | Self::ChunksEvicted(short_hashes) => short_hashes.len(),
             Self::Evicted { .. } | Self::Cleared => 0,
         };
         size_of::<Self>() + short_hashes * size_of::<ShortHash>()

@@ -57,8 +57,6 @@ fn wild_event() -> impl Strategy<Value = Event> {
         1 => short_hashes().prop_map(Event::ChunksStored),
         1 => short_hashes().prop_map(Event::ChunksEvicted),
         1 => Just(Event::Cleared),
-        1 => short_hashes().prop_map(Event::GapsOpened),
-        1 => short_hashes().prop_map(Event::GapsClosed),
     ]
 }
 

@@ -257,9 +257,9 @@ impl Bridge {
 fn explain_route(args: &Args, model: ModelSpec, ranks: Vec<Arc<Bridge>>) -> axum::Router {
     let ledger = ranks[0].uplink.ledger().clone();
     let holds = move |keys: &[BlockKey]| {
-        let short_hashes = Vec::from_iter(keys.iter().map(|key| key.short_hash()));
         let holding = |rank: &Arc<Bridge>| {
-            let held = rank.state.lock().mirror.credit(&short_hashes);
+            let mirror = &rank.state.lock().mirror;
+            let held = keys.partition_point(|key| mirror.credits(key.short_hash()));
             Holding::fast(&rank.args.holder.name(), held)
         };
         ranks.iter().flat_map(holding).collect()

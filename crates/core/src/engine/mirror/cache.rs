@@ -32,8 +32,6 @@ pub struct Cache {
     /// The cache group with full attention that is followed. Any others evict alike.
     group: Option<u64>,
     windows: Windows,
-    /// There have been events since the last [`Self::find_gaps`].
-    has_changed: bool,
     /// The engine holds each block once, however often it announces it.
     pub is_radix_tree: bool,
     pub block_size: usize,
@@ -91,7 +89,6 @@ impl Block {
 
 impl Cache {
     pub fn apply(&mut self, event: &EngineEvent, salts: &Salts) {
-        self.has_changed = true;
         match event {
             EngineEvent::Stored(stored) => {
                 // A connector's copies do not say of which kind their group is.
@@ -106,9 +103,6 @@ impl Cache {
                 self.windows.store(windowed);
                 let Some(&tail) = windowed.hashes.last() else { return };
                 self.restore(tail, false);
-                // A session's next turn may come before the next pass, which corrects this.
-                let blocks = windowed.hashes.iter().filter_map(|hash| self.blocks.get(hash));
-                self.tree.close_gaps(blocks.filter_map(|block| block.last()));
                 if self.group.is_none() && windowed.medium == Medium::Device {
                     self.served.stored(tail);
                 }
@@ -201,32 +195,6 @@ impl Cache {
                 .for_each(|count| *count -= 1);
             useless.into_iter().for_each(|block| block.discredit(tree));
         }
-    }
-
-    /// Finds the places within a hybrid model's chains where no hit can end, in a pass over all blocks.
-    pub fn find_gaps(&mut self) {
-        if !std::mem::take(&mut self.has_changed) || !self.windows.is_hybrid() {
-            return;
-        }
-        let mut blocks = Vec::from_iter(self.blocks.iter().map(|(&hash, it)| (it.end, hash, it)));
-        blocks.sort_unstable_by_key(|&(end, ..)| end);
-        // For each block at which no hit can end, the position before which that stays so.
-        let mut spoilt = HashMap::<EngineHash, usize>::default();
-        let (mut gaps, mut ends) = (HashSet::default(), Vec::new());
-        for (end, hash, block) in blocks {
-            let (end, above) = (end as usize, block.parent.and_then(|it| spoilt.get(&it).copied()));
-            let until = self.windows.lacks(hash, end).max(above.filter(|&until| until > end));
-            // A prompt that parts within one of the engine's blocks can hit only up to its parent.
-            if until.or(above).is_some() {
-                gaps.extend(block.short_hashes().iter().filter(|&&it| self.tree.contains(it)));
-            }
-            match until {
-                Some(until) => _ = spoilt.insert(hash, until),
-                None => ends.extend(block.last()),
-            }
-        }
-        ends.iter().for_each(|end| _ = gaps.remove(end));
-        self.tree.set_gaps(gaps);
     }
 
     fn store(&mut self, event: &Stored, salts: &Salts) {

@@ -169,18 +169,8 @@ impl Mirror {
             let (blocks, stamp) = self.cache.slots.find(short_hashes).unzip();
             return (blocks.unwrap_or(0), stamp);
         }
-        let hit = &short_hashes[..self.hit(short_hashes)];
-        (hit.len(), hit.last().and_then(|&last| self.cache.tree.served_at(last)))
-    }
-
-    fn hit(&self, short_hashes: &[ShortHash]) -> usize {
         let held = &short_hashes[..short_hashes.partition_point(|&it| self.holds(it))];
-        held.iter().rposition(|&it| !self.cache.tree.is_gap(it)).map_or(0, |last| last + 1)
-    }
-
-    /// The blocks of a prompt with which routers credit the engine.
-    pub fn credit(&self, short_hashes: &[ShortHash]) -> usize {
-        if self.shown { self.hit(short_hashes) } else { 0 }
+        (held.len(), held.last().and_then(|&last| self.cache.tree.served_at(last)))
     }
 
     /// A date that is later than every request's so far.
@@ -253,7 +243,6 @@ impl Mirror {
                 self.salts.end_history();
                 self.cache.mend();
                 self.cache.trim();
-                self.cache.find_gaps();
                 self.collect();
             }
             Verdict::Incomplete => {}
@@ -369,7 +358,7 @@ impl Mirror {
         if self.shown { self.cache.tree.len() } else { 0 }
     }
 
-    /// Whether routers are told of a block. If so, they are told of every earlier one of its prompt.
+    /// Whether a block is credited. If it is, so is every earlier block of its prompt.
     pub fn credits(&self, short_hash: ShortHash) -> bool {
         self.shown && self.holds(short_hash)
     }

@@ -1,6 +1,6 @@
 //! The blocks that a bridge credits, as the extents that routers are told of.
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use slab::Slab;
 
 use super::Stamp;
@@ -17,8 +17,6 @@ pub struct Tree {
     extents: Slab<Extent>,
     events: Vec<Event>,
     served: usize,
-    /// The blocks with which no hit can end.
-    gaps: HashSet<ShortHash>,
 }
 
 #[derive(Clone, Copy)]
@@ -177,23 +175,6 @@ impl Tree {
         }
     }
 
-    pub fn is_gap(&self, short_hash: ShortHash) -> bool {
-        self.gaps.contains(&short_hash)
-    }
-
-    pub fn set_gaps(&mut self, gaps: HashSet<ShortHash>) {
-        let opened = Vec::from_iter(gaps.difference(&self.gaps).copied());
-        let closed = Vec::from_iter(self.gaps.difference(&gaps).copied());
-        self.events.extend((!closed.is_empty()).then_some(Event::GapsClosed(closed)));
-        self.events.extend((!opened.is_empty()).then_some(Event::GapsOpened(opened)));
-        self.gaps = gaps;
-    }
-
-    pub fn close_gaps(&mut self, blocks: impl Iterator<Item = ShortHash>) {
-        let closed = Vec::from_iter(blocks.filter(|it| self.gaps.remove(it)));
-        self.events.extend((!closed.is_empty()).then_some(Event::GapsClosed(closed)));
-    }
-
     pub fn clear(&mut self) {
         *self = Self { events: vec![Event::Cleared], ..Self::default() };
     }
@@ -213,8 +194,6 @@ impl Tree {
             start: extent.start,
             short_hashes: extent.short_hashes.clone(),
         };
-        let gaps = Vec::from_iter(self.gaps.iter().copied());
-        let gaps = (!gaps.is_empty()).then_some(Event::GapsOpened(gaps));
-        gaps.into_iter().chain(extents.into_iter().map(stored)).collect()
+        extents.into_iter().map(stored).collect()
     }
 }

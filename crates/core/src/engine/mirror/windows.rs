@@ -54,14 +54,6 @@ impl Windows {
         }
     }
 
-    /// If some group lacks the block that ends at `end`, no hit can end there, nor anywhere further
-    /// along its chain before the position that is returned.
-    pub fn lacks(&self, hash: EngineHash, end: usize) -> Option<usize> {
-        let lacking = self.groups.values().filter(|group| !group.copies.contains_key(&hash));
-        let reach = |it: &Group| if end.is_multiple_of(it.block_size) { it.window } else { 0 };
-        lacking.map(|group| end + reach(group).saturating_sub(1)).max()
-    }
-
     /// The blocks for lack of which the engine cannot hit at the end of a chain, one at most for
     /// each group. `chain` runs from there towards the root, with the position where each ends.
     pub fn gaps(
