@@ -1,5 +1,6 @@
 """Jobs that must leave a worker which is busy with others, or short of CPU, for an idle one."""
 
+import itertools
 import time
 
 import pytest
@@ -59,6 +60,39 @@ def test_a_job_leaves_a_worker_that_stalls_for_a_second_at_a_time(nodes, pool, t
     eventually(lambda: metric(starved, "worker_open_jobs"), "the job")
     nodes.worker("--decode-tokens-per-s", 20)
     starve(starved, answer, 1.1, 0.2)
+    promise(answer.result().status == 200, answer.result())
+
+
+@pytest.mark.parametrize(
+    ("tokens", "max_tokens", "pause_s", "run_s"),
+    [(100, 600, 1.6, 2.3), (100, 600, 1.2, 3), (250_000, 1, 1.6, 2.3)],
+)
+def test_a_job_leaves_a_worker_whose_pauses_are_seconds_apart(
+    nodes, pool, tokens, max_tokens, pause_s, run_s
+):
+    router, pausing = nodes.router(), nodes.worker("--decode-tokens-per-s", 20)
+    nodes.ready()
+    answer = pool.submit(ask, router, prompt_of(1, tokens), max_tokens=max_tokens, timeout=90)
+    eventually(lambda: metric(pausing, "worker_open_jobs"), "the job")
+    nodes.worker("--decode-tokens-per-s", 20)
+    nodes.ready()
+    starve(pausing, answer, pause_s, run_s)
+    promise(answer.result().status == 200, answer.result())
+
+
+def test_a_prompt_that_would_be_late_moves_over_a_link_with_jitter(nodes, pool):
+    """Its worker gets a tenth of the time, and the other's round trip is 0 and 0.26 s in turn."""
+    router, starved = nodes.router(), nodes.worker()
+    nodes.ready()
+    answer = pool.submit(ask, router, prompt_of(1, 150_000), max_tokens=1)
+    eventually(lambda: metric(starved, "worker_open_jobs"), "the job")
+    link = nodes.proxy(router.listen, 0.13)
+    nodes.worker("--routers", link.address)
+    pool.submit(starve, starved, answer, 0.45, 0.05)
+    delays = itertools.cycle([0.13, 0])
+    while not answer.done():
+        link.delay = next(delays)
+        time.sleep(1.5)
     promise(answer.result().status == 200, answer.result())
 
 
@@ -129,6 +163,30 @@ def test_streams_outlast_three_short_pauses_of_their_worker(nodes, pool):
         with worker.paused():
             time.sleep(1.1)
         time.sleep(0.28)
+    assert all(it.result().is_whole for it in streams)
+
+
+@pytest.mark.parametrize(
+    ("count", "tokens", "pauses"), [(20, 36_000, [4, 4]), (6, 120_000, [7])], ids=["two", "one"]
+)
+def test_streams_outlast_long_pauses_of_their_worker(nodes, pool, count, tokens, pauses):
+    """Two idle workers could compute only some of the prompts in time."""
+    router, worker = nodes.router(), nodes.worker("--speed", 20, "--decode-tokens-per-s", 20)
+    nodes.ready()
+    prompts, seen = [prompt_of(it, tokens) for it in range(count)], set()
+    statuses = [ask(router, it, max_tokens=1).status for it in prompts]
+    assert set(statuses) == {200}
+    note = {"stream": True, "on_event": lambda it: seen.add(id(it))}
+    streams = [pool.submit(ask, router, it, max_tokens=150, **note) for it in prompts]
+    eventually(lambda: len(seen) == count, "their tokens")
+    worker.call("/test/speed", {"speed": 1})
+    for _ in range(2):
+        nodes.worker("--decode-tokens-per-s", 20)
+    nodes.ready()
+    for seconds in pauses:
+        with worker.paused():
+            time.sleep(seconds)
+        time.sleep(0.5)
     assert all(it.result().is_whole for it in streams)
 
 

@@ -18,7 +18,7 @@ for as long as it can. A job that would be late anyway moves as before, but to s
 Fearing every worker made two new bugs, which another independent test (by a model) found: a prompt stayed on a worker whose shortage then
 grew (`prompt_stays_on_worsening_worker`), and a stream on 36,000 tokens never left one (`stream_never_leaves_starved_worker`).
 Taking a doubtful worker to be up to four times slower still cut streams where all lost five sixths of their time (`moves_still_cut_streams`),
-and lost an unstreamed answer (`move_loses_unstreamed_answer`). Keeping the old attempt until the new one has a token would need no guess, and was not tried.
+and lost an unstreamed answer (`move_loses_unstreamed_answer`). Keeping the old attempt until the new one has a token would need no guess. So far [only a move for silence](silent_move_cuts_streams.md) does that.
 
 **Tests.** The three that "outlast" stalls or pauses in `tests/test_moves.py`, and three on slow workers in `routing/tests/waits.rs`.
 

@@ -65,8 +65,8 @@ pub struct Search<'a> {
     pub is_first: bool,
     /// It has a worker, and only looks for a better one.
     pub is_placed: bool,
-    /// A stand-in whose blocks are not to be counted on.
-    pub without: Option<Slot>,
+    /// The worker that it is leaving, if that can be counted on for a copy although it has `failed`.
+    pub lender: Option<Slot>,
     /// The router has just woken from a stall, so a worker without a lease may be well.
     pub is_waking: bool,
     pub failed: &'a [Slot],
@@ -131,8 +131,8 @@ impl Pool {
             (rng.fork(), Arc::clone(slots), claim.get(query.now))
         };
         let mut survey = self.survey(query, search.rank, rng.u64(..));
-        if let Some(slot) = search.without {
-            survey = survey.without(query, slot);
+        if !search.failed.is_empty() && !survey.is_of_engines {
+            survey.shun(query, |slot| search.failed.contains(&slot) && search.lender != Some(slot));
         }
         Choice { pool: self, query, survey, search, slots, rng, claim, window: 0 }
     }
@@ -301,7 +301,7 @@ impl Choice<'_> {
 
     /// The holders, the producers, and the least busy of a sample of the rest.
     fn candidates(&mut self) -> Vec<Candidate> {
-        let own = self.survey.holders.first().map_or(0, |&(_, held)| held);
+        let own = self.survey.holders.first().map_or(0, |&(_, held)| held.min(self.survey.peer_to));
         let is_thorough = self.query.tokens as u32 - own * BLOCK_TOKENS as u32 >= SHORT_TOKENS;
         let sample = shortlist(self.sample().take(SAMPLES[usize::from(is_thorough)]));
         let mut workers = self.survey.holders.clone();

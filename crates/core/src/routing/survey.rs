@@ -31,11 +31,11 @@ impl Survey {
         survey
     }
 
-    /// The same among stand-ins, as if one of them had nothing.
-    pub fn without(mut self, query: &Query<'_>, slot: Slot) -> Self {
-        self.holders.retain(|&(holder, _)| holder != slot);
-        self.producers.retain(|producer| producer.slot != slot);
-        Self::new(query, self.holders, self.producers)
+    /// Counts on no copy from the stand-ins that are shunned. Each can still use its own blocks.
+    pub fn shun(&mut self, query: &Query<'_>, is_shunned: impl Fn(Slot) -> bool) {
+        let others = self.sources().filter(|&(slot, _)| !is_shunned(slot));
+        self.peer_to = others.map(|(_, to)| to).max().unwrap_or(0);
+        self.store_to = query.stored_to(self.peer_to);
     }
 
     /// The tokens that no node holds or is computing.

@@ -7,6 +7,8 @@ use crate::Time;
 
 /// Long enough to span many short jobs, and short enough to follow a change in routing.
 const MEMORY_S: f32 = 2.0;
+/// Pauses with less than this between them are remembered together.
+const CLOSE: Duration = Duration::from_secs(2);
 
 /// Seconds of something for each second that passes, with older ones forgotten exponentially.
 #[derive(Clone, Copy, Default)]
@@ -38,6 +40,30 @@ pub struct Efficiency {
     lost: Meter,
     /// When the last long pause ended.
     paused: Option<Time>,
+    spaced: SpacedPauses,
+}
+
+/// Pauses that are too far apart for a [`Meter`], which forgets each before the next.
+#[derive(Clone, Copy, Default)]
+struct SpacedPauses {
+    /// When the last one ended.
+    last: Option<Time>,
+    /// The share of the time since the one before that it took, and until when that is believed.
+    lost: f32,
+    until: Time,
+}
+
+impl SpacedPauses {
+    const SHORTEST: Duration = Duration::from_millis(250);
+
+    fn add(&mut self, now: Time, pause: Duration) {
+        let Some(last) = self.last.replace(now) else { return };
+        let (ran, pause) = (now - pause - last, pause.min(CLOSE));
+        if ran >= CLOSE {
+            (self.lost, self.until) =
+                (pause.div_duration_f32(ran + pause), now + 2 * (ran + pause));
+        }
+    }
 }
 
 impl Efficiency {
@@ -48,14 +74,44 @@ impl Efficiency {
         // looking too slow to take anything. One that soon follows another does.
         const PAUSE: Duration = Duration::from_secs(1);
         let counts =
-            lost < PAUSE || self.paused.replace(now).is_some_and(|it| now - lost - it < 2 * PAUSE);
+            lost < PAUSE || self.paused.replace(now).is_some_and(|it| now - lost - it < CLOSE);
         self.lost.add(now, if counts { lost.min(PAUSE).as_secs_f32() } else { 0.0 });
+        if lost >= SpacedPauses::SHORTEST {
+            self.spaced.add(now, lost);
+        }
     }
 
     /// It drifts back to 1 while the worker idles, so that one which was once slow is tried again.
     pub fn share(&self, now: Time) -> f32 {
         const PRIOR: f32 = 0.025;
         let worked = self.worked.share(now) + PRIOR;
-        worked / (worked + self.lost.share(now))
+        let spaced = if now < self.spaced.until { self.spaced.lost } else { 0.0 };
+        (worked / (worked + self.lost.share(now))).min(1.0 - spaced)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn spaced_pauses_cost_their_share_of_the_time_until_they_stop() {
+        let ms = Duration::from_millis;
+        for (pause, run) in [(ms(1600), ms(2400)), (ms(1200), ms(10_800)), (ms(900), ms(8100))] {
+            let (mut efficiency, mut now, mut shares) = (Efficiency::default(), Time::ZERO, vec![]);
+            for lost in [pause, pause, ms(0), ms(0)] {
+                now += pause;
+                efficiency.add(now, ms(0), lost);
+                for _ in 0..100 {
+                    now += run / 100;
+                    efficiency.add(now, run / 100, ms(0));
+                }
+                shares.push(efficiency.share(now));
+            }
+            let expected = [1.0, run.div_duration_f32(run + pause), 1.0];
+            for (share, expected) in [shares[0], shares[1], shares[3]].into_iter().zip(expected) {
+                assert!((share - expected).abs() < 0.02, "{pause:?} {shares:?}");
+            }
+        }
     }
 }

@@ -9,7 +9,7 @@ use foldhash::HashMap;
 use quillpath_core::Time;
 use quillpath_core::index::{Lookup, Slot};
 use quillpath_core::routing::{
-    Action, Demands, Errand, Input, Pool, Query, Request, Stalls, Step, Surroundings,
+    Action, Demands, Errand, Input, Pool, Query, Request, Spare, Stalls, Step, Surroundings,
 };
 use quillpath_core::wire::{Job, JobId, Order, Rank, Update};
 
@@ -24,6 +24,8 @@ struct OpenRequest {
     prompt: Arc<Prompt>,
     request: Request,
     attempt: Option<(JobId, Slot)>,
+    /// An earlier attempt, whose silent worker may yet go on.
+    spare: Option<(JobId, Slot)>,
     attempts: u32,
     /// When its timer is set for. An earlier one makes a later one void.
     wake: Option<Time>,
@@ -33,6 +35,16 @@ impl OpenRequest {
     fn ping(&self, ping: Option<Time>, post: &mut Post<'_>) {
         if let Some(((_, slot), now)) = self.attempt.zip(ping) {
             post.send(slot.0 as NodeId, Message::Ping(self.pool, now));
+        }
+    }
+
+    fn drop_spare(&mut self, jobs: &mut HashMap<JobId, AskId>, post: &mut Post<'_>) {
+        if let Some((job, slot)) = self.spare.take() {
+            jobs.remove(&job);
+            post.send(
+                slot.0 as NodeId,
+                Message::Order { pool: self.pool, job, order: Order::Cancel },
+            );
         }
     }
 
@@ -138,10 +150,10 @@ impl Requests {
                 let demands = Demands { rank, share, extra_wait, output, is_streamed: true, needs };
                 let request = Request::new(arrived, demands);
                 let (client, pool) = (from, self.rng.usize(..self.pools_in_use));
-                let (attempt, attempts, wake) = Default::default();
+                let (attempt, spare, attempts, wake) = Default::default();
                 self.requests.insert(
                     ask,
-                    OpenRequest { client, pool, prompt, request, attempt, attempts, wake },
+                    OpenRequest { client, pool, prompt, request, attempt, spare, attempts, wake },
                 );
                 self.step(ask, Input::Timer, post);
             }
@@ -153,9 +165,12 @@ impl Requests {
             }
             Message::Pong(pool, sent) => self.pools[pool].pong(post.now, Slot(from as u32), sent),
             Message::Leave(ask) => {
-                self.land(ask).inspect(|open| open.order(Order::Cancel, post));
+                self.land(ask, post).inspect(|open| open.order(Order::Cancel, post));
             }
-            Message::Update(job, update) if let Some(&ask) = self.jobs.get(&job) => {
+            Message::Update(job, update)
+                if let Some(&ask) = self.jobs.get(&job)
+                    && self.is_current(ask, job, &update, post) =>
+            {
                 self.step(ask, Input::Update(update), post);
             }
             _ => {}
@@ -165,6 +180,22 @@ impl Requests {
                 self.step(ask, Input::Timer, post);
             }
         }
+    }
+
+    /// Whether an update is the current attempt's, once a spare that goes on has become that.
+    fn is_current(&mut self, ask: AskId, job: JobId, update: &Update, post: &mut Post<'_>) -> bool {
+        let open = self.requests.get_mut(&ask).expect("a job has its request");
+        if open.spare.is_none_or(|(spare, _)| spare != job) {
+            return true;
+        }
+        let fate = open.request.hear_spare(post.now, 0, Some(update));
+        if fate == Spare::Promoted {
+            std::mem::swap(&mut open.attempt, &mut open.spare);
+        }
+        if fate != Spare::Kept {
+            open.drop_spare(&mut self.jobs, post);
+        }
+        fate == Spare::Promoted
     }
 
     fn run_errands(&self, post: &mut Post<'_>) {
@@ -211,6 +242,9 @@ impl Requests {
             open.request.step(input, &mut Context { now: post.now, view, stalls, pool, prompt });
         if let Some(error) = ended {
             self.attempt_errors += 1;
+            if open.spare.is_none() && open.request.spares() > 0 {
+                open.spare = open.attempt.take();
+            }
             error.needs_cancel().then(|| open.order(Order::Cancel, post));
             open.attempt.take().inspect(|(job, _)| _ = self.jobs.remove(job));
         }
@@ -247,18 +281,22 @@ impl Requests {
             }
             Action::Wait | Action::Begin | Action::Relayed(_) => {}
         }
+        if open.request.spares() == 0 {
+            open.drop_spare(&mut self.jobs, post);
+        }
         open.request.is_called(&Arc::new(Call(ask, self.calls.0.clone())).into());
         let due = open.request.wake_at().max(post.now);
         if is_refused || open.request.is_finished() {
-            self.land(ask);
+            self.land(ask, post);
         } else if open.wake.is_none_or(|wake| due < wake) {
             open.wake = Some(due);
             post.remind(due, Message::Place(ask));
         }
     }
 
-    fn land(&mut self, ask: AskId) -> Option<OpenRequest> {
-        let open = self.requests.remove(&ask)?;
+    fn land(&mut self, ask: AskId, post: &mut Post<'_>) -> Option<OpenRequest> {
+        let mut open = self.requests.remove(&ask)?;
+        open.drop_spare(&mut self.jobs, post);
         open.attempt.inspect(|(job, _)| _ = self.jobs.remove(job));
         Some(open)
     }

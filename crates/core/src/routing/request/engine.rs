@@ -2,6 +2,7 @@
 //!
 //! A slow step cannot be told from a hang until it ends. So a request whose engine has stalled asks
 //! another and keeps the attempt as a *spare*. None is cancelled until one of them begins to answer.
+//! An answer whose stand-in has fallen silent does the same.
 
 use std::time::Duration;
 
@@ -37,7 +38,7 @@ impl Request {
     /// How many spares there are. If a step has added one, that is the attempt which it ended. They
     /// are numbered from the oldest.
     pub fn spares(&self) -> usize {
-        if self.head.is_none() { self.spares.len() } else { 0 }
+        if self.head.as_ref().is_some_and(|it| it.relay.is_some()) { 0 } else { self.spares.len() }
     }
 
     /// Takes a spare's next update, or the end of its updates.
@@ -51,9 +52,10 @@ impl Request {
             (Some(Update::Stalled { .. } | Update::Lagging(_) | Update::NeedTokens), Some(_)) => {
                 Spare::Kept
             }
-            (Some(Update::RelayHead { .. }), Some(_)) => {
+            (Some(Update::RelayHead { .. } | Update::Tokens(_)), Some(_)) => {
                 self.promote_spare(now, number);
                 self.spares.clear();
+                self.left_behind = None;
                 Spare::Promoted
             }
             (_, None) => Spare::Dropped,
@@ -68,7 +70,7 @@ impl Request {
     /// to take.
     pub fn falls_back(&mut self, now: Time, input: &Input) -> bool {
         let has_failed = matches!(input, Input::Update(Update::Failed | Update::EngineError(_)));
-        let falls_back = has_failed && self.spares() > 0;
+        let falls_back = has_failed && self.head.is_none() && !self.spares.is_empty();
         if falls_back {
             self.faults.extend(self.attempt.as_ref().map(|attempt| attempt.slot));
             self.promote_spare(now, self.spares.len() - 1);

@@ -3,7 +3,7 @@
 //! That worker may be unable to hand over the blocks, and an idle one cannot tell that it is short
 //! too. So a job that would keep its deadline where it is moves only if it would also keep it without
 //! those blocks, and never to a worker whose probes suggest that it stalls. If the move turns out
-//! badly all the same, it goes back.
+//! badly all the same, it goes back. A job that is sure to be late where it is has nothing to lose.
 
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ use crate::scheduler::Priority;
 /// that is slow all over does not multiply its own work.
 const FASTER: f32 = 1.25;
 /// An answer that has lost half of its deadline bit by bit would lose the rest too, so it needs less.
-const SLIGHTLY_FASTER: f32 = 1.05;
+const SLIGHTLY_FASTER: f32 = 1.01;
 /// The allowance for error in an estimate that has to keep a deadline.
 const MARGIN: f32 = 1.25;
 
@@ -48,8 +48,10 @@ impl Request {
             let has_seat = is_engine && 4.0 * wait < left_s;
             let first_token_s = it.estimate.first_token();
             let is_gamble = match it.may_stall && !is_engine {
+                true if can_stay => true,
                 true => {
-                    can_stay || 2.0 * (first_token_s + it.tokens.peer as f32 / it.pace) > time_s
+                    let is_doomed = left_s * (1.0 - pace / it.pace) > MARGIN * time_s;
+                    !is_doomed && 2.0 * (first_token_s + it.tokens.peer as f32 / it.pace) > time_s
                 }
                 false => can_stay && MARGIN * first_token_s > time_s,
             };

@@ -193,7 +193,8 @@ pub struct Request {
     ticket: Option<Ticket>,
     head: Option<Head>,
     attempt: Option<Attempt>,
-    /// Earlier attempts, whose engines have stalled and may yet answer.
+    /// Earlier attempts, whose workers have stalled and may yet answer. A stand-in's would go on from
+    /// the start of `output`, so it ends when any token is taken.
     spares: Vec<Attempt>,
     /// The engines that have turned it down, and what the last one said.
     declined_by: Vec<Slot>,
@@ -510,6 +511,7 @@ impl Request {
             self.allow(now, own);
         }
         self.demands.output.start += tokens.len() as u32;
+        self.spares.clear();
         self.set_stranded(false);
         self.refusals = 0;
         self.failed.clear();

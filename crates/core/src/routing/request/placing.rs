@@ -95,7 +95,7 @@ impl Request {
             is_blamed: false,
             is_first: self.ticket.is_none(),
             is_placed: self.attempt.is_some(),
-            without: self.attempt.filter(|it| it.is_doubted).map(|it| it.slot),
+            lender: self.attempt.filter(|it| !it.is_doubted).map(|it| it.slot),
             is_waking: self.failed.is_empty() && now < self.woke + WORKER_GRACE / 2,
             failed: &self.failed,
             needs: needs.as_ref(),
@@ -226,8 +226,8 @@ impl Request {
 
     pub(super) fn leave_silent(&mut self, router: &mut impl Surroundings) -> Step {
         let now = router.now();
-        let Attempt { slot, heard, delivered_by, .. } =
-            *self.attempt.as_ref().expect("only an attempt falls silent");
+        let attempt = self.attempt.expect("only an attempt falls silent");
+        let Attempt { slot, heard, delivered_by, .. } = attempt;
         if now < delivered_by + SILENCE
             && router.query(|_, query| query.leases.is_responsive(slot, now))
         {
@@ -236,7 +236,17 @@ impl Request {
         }
         router.query(|pool, _| pool.suspect(now, slot));
         self.displace();
-        self.leave(AttemptError::Silent, router, |it| !it.is_suspect || now - heard >= 2 * SILENCE)
+        self.attempt = Some(Attempt { is_doubted: true, ..attempt });
+        let is_better = |it: &Candidate| !it.is_suspect || now - heard >= 2 * SILENCE;
+        let step = self.leave(AttemptError::Silent, router, is_better);
+        // A pause cannot be told from a hang, and a worker that is decoding needs no time to go on.
+        // But an answer whose waits add up cannot afford to go back again and again.
+        let may_resume = attempt.token_time.is_some() && heard - self.waiting_since < SILENCE;
+        match step.ended {
+            Some(_) => self.spares.extend(may_resume.then_some(attempt)),
+            None => self.attempt = Some(attempt),
+        }
+        step
     }
 
     /// The job's worker has since taken more urgent work, for which it would `wait` this long.

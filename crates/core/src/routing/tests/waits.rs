@@ -336,6 +336,7 @@ fn a_prompt_moves_to_a_worker_that_may_stall_only_if_it_would_be_late_where_it_i
         (15_000, 4, 500, false),
         (15_000, 6, 500, true),
         (90_000, 7, 500, false),
+        (90_000, 20, 500, true),
         (45_000, 4, 1, true),
     ] {
         let mut rig = Rig::new(2).with_prompt(tokens);
@@ -359,4 +360,49 @@ fn a_stream_does_not_count_on_its_slow_worker_to_hand_the_prompt_over() {
         let action = rig.step(Input::Update(Update::Lagging(100 * SECOND)));
         assert_eq!(matches!(action, Action::Start(_)), moves, "{tokens}");
     }
+}
+
+#[test]
+fn a_silent_worker_goes_on_with_its_stream_unless_the_next_has_sent_a_token() {
+    let next = Update::Tokens(vec![Seed([0; 32]).token(1)]);
+    for (has_begun, fate) in [(false, Spare::Promoted), (true, Spare::Dropped)] {
+        let mut rig = Rig::new(2);
+        rig.begin_answer(true);
+        rig.router.now += 2 * SECOND;
+        rig.start(Input::Timer);
+        assert_eq!(rig.request.spares(), 1);
+        if has_begun {
+            rig.step(Input::Update(began(Duration::ZERO)));
+        }
+        assert_eq!(rig.request.hear_spare(rig.router.now, 0, Some(&next)), fate);
+        assert_eq!(rig.request.spares(), 0);
+    }
+}
+
+#[test]
+fn an_unstreamed_answer_goes_back_to_a_silent_worker_only_once() {
+    let mut rig = Rig::new(2);
+    rig.begin_answer(false);
+    rig.router.now += 2 * SECOND;
+    rig.start(Input::Timer);
+    rig.router.now += SECOND;
+    let next = Update::Tokens(vec![Seed([0; 32]).token(1)]);
+    assert_eq!(rig.request.hear_spare(rig.router.now, 0, Some(&next)), Spare::Promoted);
+    assert!(matches!(rig.step(Input::Update(next)), Action::Tokens(_)));
+    rig.router.now += 2 * SECOND;
+    rig.start(Input::Timer);
+    assert_eq!(rig.request.spares(), 0);
+}
+
+#[test]
+fn a_move_is_not_priced_as_a_copy_from_the_silent_worker() {
+    let mut rig = Rig::new(2).with_prompt(100_000);
+    let silent = rig.begin_answer(true);
+    let in_flight = Vec::from_iter(InFlightPrefix::of(Rank(0), &rig.router.keys));
+    rig.router.pool.report(Time::ZERO, silent, Load { in_flight, ..at_pace(1.0) });
+    rig.router.now += 2 * SECOND;
+    let next = rig.start(Input::Timer).slot;
+    let load = rig.router.pool.endpoints.read(next, |it| Some(it.load.clone())).unwrap();
+    assert_eq!(load.inbound, Load::default().inbound);
+    assert_ne!(load.compute, Load::default().compute);
 }
